@@ -1,0 +1,191 @@
+#pragma once
+
+// The binary encoding of all wire messages and stored records, derived from the types' fields.
+//
+//   integer, enum, bool   LEB128 (zigzag if signed)     string, Bytes   LEB128 length, contents
+//   StrongId              8 bytes, little endian        vector          LEB128 count, elements
+//   optional              0, or 1 and the value         variant         LEB128 index, value
+//   aggregate             32-bit length, fields in declaration order
+//
+// A decoder skips trailing fields that it does not know and leaves missing ones at their defaults. A format therefore
+// stays compatible if fields, enumerators and variant alternatives are only appended.
+
+#include <cstring>
+#include <limits>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/fields.h"
+#include "base/ids.h"
+
+namespace fhv {
+
+class Encoder {
+ public:
+  template <typename T>
+  void write(const T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      write(std::to_underlying(value));
+    } else if constexpr (std::is_unsigned_v<T>) {
+      write_varint(value);
+    } else if constexpr (std::is_integral_v<T>) {
+      write_varint(static_cast<std::uint64_t>(value) << 1 ^ (value < 0 ? ~0ULL : 0));
+    } else {
+      const std::size_t length_offset = buffer_.size();
+      buffer_.append(sizeof(std::uint32_t), '\0');
+      const std::size_t start = get_size();
+      for_each_field(value, [this](const auto& field) { this->write(field); });
+      const auto length = static_cast<std::uint32_t>(get_size() - start);
+      std::memcpy(&buffer_[length_offset], &length, sizeof length);
+    }
+  }
+  template <typename Tag>
+  void write(const StrongId<Tag>& id) {
+    buffer_.append(reinterpret_cast<const char*>(&id.value), sizeof id.value);
+  }
+  template <typename T>
+  void write(const std::vector<T>& elements) {
+    write_varint(elements.size());
+    for (const T& element : elements) write(element);
+  }
+  template <typename T>
+  void write(const std::optional<T>& value) {
+    write_varint(value.has_value());
+    if (value) write(*value);
+  }
+  template <typename... Alternatives>
+  void write(const std::variant<Alternatives...>& value) {
+    write_varint(value.index());
+    std::visit([this](const auto& alternative) { this->write(alternative); }, value);
+  }
+  void write(const std::string& text);
+  void write(const Bytes& bytes);
+
+  // Large Bytes fields are referenced, not copied.
+  ByteChain finish() &&;
+
+ private:
+  void write_varint(std::uint64_t value) {
+    for (; value >= 0x80; value >>= 7) buffer_ += static_cast<char>(value | 0x80);
+    buffer_ += static_cast<char>(value);
+  }
+  std::size_t get_size() const { return buffer_.size() + referenced_size_; }
+
+  std::string buffer_;
+  std::vector<std::pair<std::size_t, Bytes>> references_;  // Each is inserted at its offset in buffer_.
+  std::size_t referenced_size_ = 0;
+};
+
+// Reads untrusted input. Allocation is bounded by a constant multiple of the input size.
+class Decoder {
+ public:
+  // Bytes fields share `source` if it is given, and are copied otherwise. `input` must outlive the decoder.
+  Decoder(std::string_view input, const Bytes* source)
+      : position_(input.data()), end_(input.data() + input.size()), source_(source) {}
+
+  template <typename T>
+  void read(T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      std::underlying_type_t<T> number{};
+      read(number);
+      value = static_cast<T>(number);
+    } else if constexpr (std::is_unsigned_v<T>) {
+      const std::uint64_t number = read_varint();
+      if (number > std::numeric_limits<T>::max()) fail();
+      value = static_cast<T>(number);
+    } else if constexpr (std::is_integral_v<T>) {
+      const std::uint64_t number = read_varint();
+      value = static_cast<T>(number >> 1 ^ -(number & 1));
+    } else {
+      const std::string_view fields = take(read_fixed<std::uint32_t>());
+      if (failed_) return;
+      const char* outer_end = std::exchange(end_, position_);
+      position_ = fields.data();
+      for_each_field(value, [this](auto& field) {
+        if (position_ != end_) this->read(field);
+      });
+      position_ = std::exchange(end_, outer_end);
+    }
+  }
+  template <typename Tag>
+  void read(StrongId<Tag>& id) {
+    id.value = read_fixed<std::uint64_t>();
+  }
+  template <typename T>
+  void read(std::vector<T>& elements) {
+    elements.clear();
+    for (std::uint64_t count = read_varint(); count > 0 && !failed_; --count) read(elements.emplace_back());
+  }
+  template <typename T>
+  void read(std::optional<T>& value) {
+    value.reset();
+    if (read_varint() != 0) read(value.emplace());
+  }
+  template <typename... Alternatives>
+  void read(std::variant<Alternatives...>& value) {
+    const std::uint64_t index = read_varint();
+    if (index >= sizeof...(Alternatives)) fail();
+    [&]<std::size_t... Index>(std::index_sequence<Index...>) {
+      ((Index == index ? read(value.template emplace<Index>()) : void()), ...);
+    }(std::index_sequence_for<Alternatives...>{});
+  }
+  void read(std::string& text) { text = take(read_varint()); }
+  void read(Bytes& bytes);
+
+  bool is_complete() const { return !failed_ && position_ == end_; }
+
+ private:
+  template <typename T>
+  T read_fixed() {
+    T value{};
+    if (const std::string_view bytes = take(sizeof value); !bytes.empty()) std::memcpy(&value, &bytes[0], sizeof value);
+    return value;
+  }
+  std::uint64_t read_varint();
+  std::string_view take(std::uint64_t length);
+  void fail() {
+    failed_ = true;
+    position_ = end_;
+  }
+
+  const char* position_;
+  const char* end_;
+  const Bytes* source_;
+  bool failed_ = false;
+};
+
+template <typename T>
+ByteChain encode_chain(const T& value) {
+  Encoder encoder;
+  encoder.write(value);
+  return std::move(encoder).finish();
+}
+
+template <typename T>
+Bytes encode(const T& value) {
+  return Bytes::concatenate(encode_chain(value));
+}
+
+// Fails with `corrupt` if `input` is truncated or malformed.
+template <typename T>
+Result<T> decode(std::string_view input, const Bytes* source = nullptr) {
+  Result<T> value{std::in_place};
+  Decoder decoder(input, source);
+  decoder.read(*value);
+  if (!decoder.is_complete()) value = make_error(ErrorCode::corrupt, "malformed encoding of {} bytes", input.size());
+  return value;
+}
+
+// Bytes fields of the result share the buffer of `input`.
+template <typename T>
+Result<T> decode(const Bytes& input) {
+  return decode<T>(input.view(), &input);
+}
+
+}  // namespace fhv

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/client_messages.h"
+#include "rpc/transport.h"
+
+namespace fhv {
+
+struct ClientOptions {
+  // How long to retry a request that is refused, or left unanswered, during a move or a failover. With zero, such a
+  // refusal is returned at once; redirects to a new owner and resends after a lost connection still happen.
+  Duration retry_timeout{};
+};
+
+struct IoCall {
+  Bytes command;
+  Bytes data;
+  bool is_mutation = false;
+  // Overrides the client's own id, for a gateway whose callers retry across its restarts.
+  std::optional<RequestId> request_id;
+};
+
+// Routes one volume's I/O to its current owner. Any number of calls may be in progress. Not thread-safe.
+class VolumeClient {
+ public:
+  virtual ~VolumeClient() = default;
+
+  // A mutation takes effect at most once, however often it is resent. After an attempt with an unknown outcome, any
+  // failure is reported as `unknown` (R10). `wrong_state` means not attached, and `not_found` means deleted.
+  virtual Task<Result<IoReply>> execute(IoCall call) = 0;
+  // Asks the owner, and yields once the volume is attached. Fails with `wrong_state` at `timeout`.
+  virtual Task<Status> wait_until_attached(Duration timeout) = 0;
+  // The latest configuration seen, without history.
+  virtual const Configuration& get_configuration() const = 0;
+};
+
+// One thread's access to the cluster's volumes. It needs no orchestrator. `transport` must outlive it.
+class Client {
+ public:
+  virtual ~Client() = default;
+  // Returns the cached handle for `name`, or locates the volume. Fails with `not_found` only if the silent nodes cannot
+  // hide it (F27), and with `unreachable` otherwise. A handle must not outlive the client.
+  virtual Task<Result<std::shared_ptr<VolumeClient>>> open_volume(std::string name) = 0;
+};
+
+std::unique_ptr<Client> create_client(Transport& transport, ClientOptions options);
+
+// True if `error` reports a move, a failover or overload, which a gateway passes on in its protocol's retryable form.
+bool is_retryable(const Error& error);
+
+}  // namespace fhv

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/error.h"
+#include "io/future.h"
+
+namespace fhv {
+
+// The scheduler of a real thread. It is the thread's current scheduler from construction to destruction, and uses no
+// CPU while idle. Every method except post must be called on that thread.
+class EventLoop final : public Scheduler {
+ public:
+  EventLoop();
+  ~EventLoop() override;
+
+  // Precondition: the current scheduler is an EventLoop.
+  static EventLoop& get_current();
+
+  // Runs the loop until `task` finishes.
+  template <typename T>
+  T run(Task<T> task) {
+    TaskScope scope;
+    if constexpr (std::is_void_v<T>) {
+      scope.spawn(std::move(task));
+      while (!scope.is_empty()) run_once();
+    } else {
+      const Future<T> result = start_task(scope, std::move(task));
+      while (!scope.is_empty()) run_once();
+      return std::move(result.get_value());
+    }
+  }
+
+  // Thread-safe. Calls `function` on the loop's thread.
+  void post(std::move_only_function<void()> function);
+  // Calls `function` on a worker thread. It keeps running if the result is dropped, so it must own what it uses.
+  Future<Done> run_blocking(std::move_only_function<void()> function);
+
+  // Wait for level-triggered readiness of a non-blocking descriptor. Call forget_descriptor before closing it.
+  Task<> wait_readable(int descriptor);
+  Task<> wait_writable(int descriptor);
+  void forget_descriptor(int descriptor);
+
+  // Asynchronous disk I/O. Each yields the system call's result, or -errno, and holds the buffers until completion.
+  Future<std::int64_t> read_file(int descriptor, std::uint64_t offset, Bytes buffer);
+  Future<std::int64_t> write_file(int descriptor, std::uint64_t offset, ByteChain buffers, bool is_durable);
+  Future<std::int64_t> sync_file(int descriptor);
+
+  // Yields at SIGINT or SIGTERM. Precondition: block_termination_signals ran before any thread was started.
+  Task<> wait_for_termination();
+
+  Instant get_time() override;
+  std::chrono::system_clock::time_point get_wall_time() override;
+  std::uint64_t draw_random() override;
+
+ private:
+  // Runs the ready coroutines; if there were none, first waits for I/O or the next timer.
+  void run_once();
+
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Blocks SIGINT and SIGTERM for wait_for_termination, and ignores SIGPIPE.
+void block_termination_signals();
+
+}  // namespace fhv

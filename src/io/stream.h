@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/error.h"
+#include "io/task.h"
+
+namespace fhv {
+
+// A connected byte stream on the current EventLoop. One read and one write may be in progress at a time. After a
+// cancelled write, the stream must be closed.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Yields the number of bytes stored in `buffer`; 0 is the end of the stream.
+  virtual Task<Result<std::size_t>> read_some(std::span<char> buffer) = 0;
+  virtual Task<Status> write_all(ByteChain chain) = 0;
+  // Ends both directions, which completes operations in progress with an error or the end of the stream.
+  virtual void shut_down() = 0;
+  // The peer's IP address without the port, or an empty string for a Unix socket.
+  virtual std::string get_peer_host() const = 0;
+  // The underlying socket, for socket options.
+  virtual int get_descriptor() const = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // Retries transient errors, such as descriptor exhaustion, itself.
+  virtual Task<std::unique_ptr<Stream>> accept_stream() = 0;
+  // With the port that the kernel chose, if the requested port was 0.
+  virtual std::string get_address() const = 0;
+  // True for loopback addresses and Unix sockets.
+  virtual bool is_local_only() const = 0;
+};
+
+// `address` is HOST:PORT, [IPV6]:PORT or unix:PATH. With `is_shared`, several threads can each listen on one TCP port.
+Result<std::unique_ptr<Listener>> open_listener(const std::string& address, bool is_shared = false);
+Task<Result<std::unique_ptr<Stream>>> connect_stream(std::string address);
+
+// Reads ahead, so that a run of small messages costs one system call. Results share the read buffer.
+class BufferedReader {
+ public:
+  explicit BufferedReader(Stream& stream) : stream_(stream) {}
+  // Fails if the stream ends first. The caller bounds `length`.
+  Task<Result<Bytes>> read_exactly(std::size_t length);
+  // Yields between 1 and `max_length` bytes, or none at the end of the stream.
+  Task<Result<Bytes>> read_available(std::size_t max_length);
+
+ private:
+  Stream& stream_;
+  Bytes buffered_;
+  Bytes unused_;
+};
+
+// Lets many coroutines send on one stream. Everything enqueued during one scheduler pass is sent in one system call.
+// A write error shuts the stream down.
+class BatchWriter {
+ public:
+  explicit BatchWriter(Stream& stream);
+  void enqueue(ByteChain chain);
+  // Yields once at most `byte_count` bytes are unsent, or the stream has failed.
+  Task<> wait_for_backlog(std::size_t byte_count);
+
+ private:
+  Task<> run_writer();
+
+  Stream& stream_;
+  ByteChain queued_;
+  std::size_t backlog_bytes_ = 0;
+  bool failed_ = false;
+  Signal enqueued_;
+  Signal written_;
+  TaskScope scope_;
+};
+
+}  // namespace fhv

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "rpc/transport.h"
+#include "store/store.h"
+
+namespace fhv {
+
+struct NodeOptions {
+  std::string name;
+  // How long a failed copy may take to return before its replacement copies the bulk data.
+  Duration backfill_grace = 60s;
+  // The time for one pass over all stored data; zero disables the scrub.
+  Duration scrub_period = 7 * 24h;
+  // Called with the step's name after each durable step of a move, and before its result is sent. For fault tests.
+  std::function<void(std::string_view step)> step_observer;
+};
+
+// A storage node on the current scheduler. It does all its I/O through `store` and `transport`, which must outlive it.
+// Running handlers must be cancelled before it is destroyed.
+class Node {
+ public:
+  virtual ~Node() = default;
+  virtual const Dispatcher& get_dispatcher() const = 0;
+};
+
+// Loads the records, draws a boot id and starts the catch-up (R13). An empty store becomes a new node.
+Task<Result<std::unique_ptr<Node>>> start_node(NodeOptions options, Store& store, Transport& transport);
+
+}  // namespace fhv

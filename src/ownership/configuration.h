@@ -1,0 +1,109 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+
+namespace fhv {
+
+enum class VolumeKind : std::uint8_t { block, file, bucket };
+enum class Role : std::uint8_t { owner, mirror, witness, none };
+
+// One boot of one node. `name` only locates it in the inventory.
+struct Member {
+  NodeId id;
+  BootId boot;
+  std::string name;
+  bool operator==(const Member&) const = default;
+};
+
+struct VolumeProperties {
+  std::string name;
+  VolumeKind kind = VolumeKind::block;
+  std::uint64_t size_bytes = 0;  // A disk's size, or the quota of a tree or bucket, where 0 is unlimited.
+  std::string tenant;
+  std::uint64_t iops_limit = 0;       // 0 is unlimited.
+  std::uint64_t bandwidth_limit = 0;  // Bytes per second; 0 is unlimited.
+  std::uint64_t created_unix_ms = 0;
+  bool operator==(const VolumeProperties&) const = default;
+};
+
+enum class Cause : std::uint8_t {
+  create,
+  move,
+  swap,
+  witness_change,
+  attach,
+  rollback,
+  restart,
+  failover,
+  maintenance,
+  update,
+  deletion,
+  recovery,
+};
+
+struct HistoryEntry {
+  Generation generation = 0;
+  Sequence start_sequence = 0;
+  std::uint64_t unix_ms = 0;
+  Cause cause = Cause::create;
+  std::string initiator;
+  std::string owner;
+  std::string mirror;
+  std::string witness;
+  MoveId move;  // The move that this generation completed, if any.
+  bool operator==(const HistoryEntry&) const = default;
+};
+
+// A copy that a failover or maintenance rotated out, and that takes `role` back when it returns.
+struct Displacement {
+  NodeId node;
+  Role role = Role::mirror;
+  bool is_planned = false;
+  bool operator==(const Displacement&) const = default;
+};
+
+inline constexpr std::size_t kHistoryLimit = 32;
+
+// The immutable value that the members of the previous generation chose (R1).
+struct Configuration {
+  VolumeId volume;
+  Generation generation = 0;
+  VolumeProperties properties;
+  Member owner;
+  Member mirror;
+  Member witness;
+  Sequence start_sequence = 0;  // The previous generation's final sequence (R3).
+  bool is_detached = false;
+  bool is_deleted = false;
+  // Superseded copies that hold data which a current copy may lack (R12). Empty if both copies started complete.
+  std::vector<Member> backfill_sources;
+  std::optional<Displacement> displacement;
+  std::vector<MoveId> ended_moves;    // The most recent completed or aborted moves, which never restart.
+  std::vector<HistoryEntry> history;  // Oldest first, ending with this generation; at most kHistoryLimit entries.
+  bool operator==(const Configuration&) const = default;
+};
+
+Role find_role(const Configuration& configuration, NodeId node);
+// Precondition: role != Role::none.
+const Member& get_member(const Configuration& configuration, Role role);
+inline bool is_copy(Role role) { return role == Role::owner || role == Role::mirror; }
+
+std::string_view get_kind_name(VolumeKind kind);
+std::string_view get_role_name(Role role);
+std::string_view get_cause_name(Cause cause);
+
+inline constexpr std::size_t kMaxVolumeNameLength = 128;
+inline constexpr std::uint64_t kMaxVolumeSize = 1024 * kTiB;
+inline constexpr std::uint64_t kSectorSize = 512;
+
+// A name consists of ASCII letters, digits, '.', '_' and '-', and starts with a letter or digit. A block volume's size
+// is a positive multiple of kSectorSize.
+Status validate_properties(const VolumeProperties& properties);
+
+}  // namespace fhv

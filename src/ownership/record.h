@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "ownership/configuration.h"
+
+namespace fhv {
+
+// Round 0 is no ballot, round 1 is the owner's handoff, and higher rounds are recovery (R1).
+struct Ballot {
+  std::uint64_t round = 0;
+  NodeId node;
+  BootId boot;
+  auto operator<=>(const Ballot&) const = default;
+};
+inline constexpr Ballot kHandoffBallot{.round = 1};
+
+struct Vote {
+  Ballot ballot;
+  Configuration successor;
+};
+
+// Replaces the copy on `source` with a new one on `destination`.
+struct MovePlan {
+  MoveId id;
+  NodeId source;
+  std::string source_name;
+  std::string destination_name;
+  std::string new_witness_name;       // If not empty, the handoff also replaces the witness.
+  bool hands_off_when_ready = false;  // The destination requests the handoff itself, so the move needs no caller.
+  bool is_offline = false;            // The volume is detached for the whole copy.
+  bool makes_owner = false;           // The destination becomes owner even if `source` is the mirror.
+  bool is_repair = false;             // Takes priority over drains and rebalancing.
+  std::string initiator;
+  // A planner's hint: the share of the bytes, in thousandths, to pull from `source` rather than the copy that stays.
+  std::optional<std::uint32_t> source_share_permille;
+  // A planner's hint: a transfer's share of a contended link is proportional to its weight. 0 is the default weight.
+  std::uint64_t weight = 0;
+};
+
+// What one node stores about one volume. If the node is not a member of `configuration`, this is a tombstone.
+struct Record {
+  Configuration configuration;
+  Ballot promise;  // Any promise seals the copy (R2).
+  std::optional<Vote> vote;
+  bool is_detached = false;
+  std::optional<MovePlan> incoming_move;
+  std::vector<MoveId> aborted_moves;  // Aborted under this generation; a successor inherits them.
+};
+
+inline bool is_sealed(const Record& record) { return record.promise.round != 0; }
+
+}  // namespace fhv

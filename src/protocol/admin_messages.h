@@ -1,0 +1,136 @@
+#pragma once
+
+// Requests from orchestrators and the command line. A refusal carries the node's VolumeStatus (R5).
+
+#include "protocol/methods.h"
+#include "protocol/status.h"
+
+namespace fhv {
+
+struct GetNodeRequest {
+  static constexpr Method kMethod = Method::get_node;
+  using Reply = NodeStatus;
+};
+
+// Durably changes the fields that are present, and extends the lists.
+struct SetIntentRequest {
+  static constexpr Method kMethod = Method::set_intent;
+  using Reply = NodeStatus;
+  std::optional<bool> is_cordoned;
+  std::optional<bool> is_draining;
+  std::optional<bool> is_in_maintenance;
+  std::optional<bool> is_drain_paused;
+  std::optional<std::uint64_t> drain_rate_limit;
+  std::vector<NodeId> banned_nodes;
+  std::vector<NodeId> retired_nodes;
+};
+
+struct ScanReply {
+  NodeStatus node;
+  std::vector<VolumeStatus> volumes;
+};
+
+// Reads records only and changes nothing.
+struct ScanRequest {
+  static constexpr Method kMethod = Method::scan;
+  using Reply = ScanReply;
+  std::vector<VolumeId> volumes;    // Empty selects all.
+  bool confirms_authority = true;   // Owners wait up to 1 s for their mirrors, to set is_authoritative.
+  bool includes_tombstones = true;  // Records of deleted or superseded volumes that hold no data and no move.
+};
+
+// Returns every record, claim or tombstone with one of `names` (R16).
+struct FindNamesRequest {
+  static constexpr Method kMethod = Method::find_names;
+  using Reply = ScanReply;
+  std::vector<std::string> names;
+};
+
+struct BatchReply {
+  std::vector<std::optional<Error>> errors;  // One element per item of the request; nullopt is success.
+};
+
+// Durably records generation-0 configurations that list the receiver in its current boot. The creator sends each to all
+// three members. A claim that is not resolved within a minute is cancelled by its members.
+struct ClaimRequest {
+  static constexpr Method kMethod = Method::claim;
+  using Reply = BatchReply;
+  std::vector<Configuration> claims;
+};
+
+// Sent to the claims' owner. Success means that the volume serves at generation 1, or that the claim is cancelled.
+struct ResolveClaimsRequest {
+  static constexpr Method kMethod = Method::resolve_claims;
+  using Reply = BatchReply;
+  std::vector<VolumeId> volumes;
+  bool activates = true;
+  std::string initiator;
+};
+
+// Sent to plan.destination_name, or to a copy, which forwards it. Replies once the move is durable on the destination,
+// and the copy continues in the background. Refused with `busy` if the volume has another move or the destination has
+// too many, with `no_space`, and with `wrong_state` for a cordoned destination or a repeated plan.id.
+struct SeedRequest {
+  static constexpr Method kMethod = Method::seed;
+  using Reply = VolumeStatus;
+  Target target;
+  MovePlan plan;
+  Member owner;  // The owner of target.generation, which the destination asks for the configuration.
+};
+
+enum class Verb : std::uint8_t {
+  detach,  // Keeps the generation.
+  attach,
+  handoff,          // Commits `move`, which must be ready. If `node_name` is the mirror, swaps the roles instead.
+  abort,            // Ends `move`. The destination forwards this to the owner.
+  failover,         // Sent to either copy, which becomes owner and rotates the other copy out.
+  replace_witness,  // With `node_name`. Waits up to 2 s for the new witness to store its record.
+  update,           // Replaces the size and the limits with those of `properties`. A disk cannot shrink.
+  erase,
+};
+
+// Sent to the owner unless the verb says otherwise. Replies once the verb has taken effect.
+struct VerbRequest {
+  static constexpr Method kMethod = Method::verb;
+  using Reply = VolumeStatus;
+  Target target;
+  Verb verb = Verb::detach;
+  MoveId move;  // For handoff and abort; 0 selects the current move.
+  std::string node_name;
+  VolumeProperties properties;
+  std::string initiator;
+};
+
+struct VerifyReply {
+  std::uint64_t compared_bytes = 0;
+  std::string difference;  // Describes the first difference; empty if there is none.
+  Bytes next_cursor;       // Empty at the end of the volume.
+};
+
+// Sent to the owner, which compares the next part of both copies at one sequence while I/O continues. Repeat with
+// next_cursor, which stays valid across generations.
+struct VerifyRequest {
+  static constexpr Method kMethod = Method::verify;
+  using Reply = VerifyReply;
+  Target target;
+  Bytes cursor;
+};
+
+// Tells a node with an outdated record to fetch the current configuration from `source`.
+struct InformRequest {
+  static constexpr Method kMethod = Method::inform;
+  using Reply = VolumeStatus;
+  VolumeId volume;
+  Member source;
+};
+
+struct MetricsReply {
+  std::string text;  // Prometheus text exposition format.
+};
+
+struct GetMetricsRequest {
+  static constexpr Method kMethod = Method::get_metrics;
+  using Reply = MetricsReply;
+};
+
+}  // namespace fhv

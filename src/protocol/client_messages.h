@@ -1,0 +1,63 @@
+#pragma once
+
+// Requests that a tenant credential may send, for its own volumes.
+
+#include "protocol/methods.h"
+#include "protocol/status.h"
+
+namespace fhv {
+
+inline constexpr std::size_t kMaxIoSize = 32 * kMiB;
+inline constexpr std::uint32_t kMaxSlotCount = 4096;
+
+// Identifies a mutating request across retries (R10). The volume replicates the last request number and result of each
+// slot, so a client uses a slot for one request at a time. A repeat gets the stored result. Slots expire after a day.
+struct RequestId {
+  ClientId client;
+  std::uint32_t slot = 0;  // Below kMaxSlotCount.
+  std::uint64_t number = 0;
+  // If set, numbers increase within a slot and a lower one is refused as `fenced`. Otherwise they are only compared for
+  // equality, which suits ids derived from another protocol's, such as NFS transaction ids.
+  bool is_ordered = true;
+};
+
+struct IoReply {
+  Bytes result;             // Encoded by the volume kind.
+  std::vector<Bytes> data;  // One element per Transaction::attach_extent call.
+};
+
+// Sent to the owner on Channel::data. Refused at once with `wrong_state` while the volume is not attached (P5).
+struct IoRequest {
+  static constexpr Method kMethod = Method::io;
+  using Reply = IoReply;
+  Target target;
+  ClientId client;
+  // The owner refuses, as `fenced`, an epoch below the highest that it has seen from `client` (R11). A client raises
+  // its epoch when it abandons a request whose outcome is unknown.
+  std::uint64_t client_epoch = 0;
+  std::optional<RequestId> request_id;  // Absent for a read-only request.
+  Bytes command;                        // Encoded by the volume kind.
+  Bytes data;                           // Bulk payload, kept apart from `command` so that it is never copied.
+};
+
+// Looks up `volume`, or else the record with `name`, preferring one that is not deleted. Fails with `not_found`.
+struct LocateRequest {
+  static constexpr Method kMethod = Method::locate;
+  using Reply = VolumeStatus;
+  std::string name;
+  VolumeId volume;
+  // With wait_ms, the reply is delayed until the node serves as owner of `generation` or later, or knows such a
+  // generation with another owner. At the timeout it reports the current status.
+  Generation generation = 0;
+  std::uint32_t wait_ms = 0;
+  bool includes_history = false;
+};
+
+// Asks a copy to probe the other copy, and to fail over if that is silent. Replies at once. A wrong report is harmless.
+struct ReportSilentRequest {
+  static constexpr Method kMethod = Method::report_silent;
+  using Reply = VolumeStatus;
+  Target target;
+};
+
+}  // namespace fhv

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+
+namespace fhv {
+
+// The values are part of the wire format: append only.
+enum class Method : std::uint16_t {
+  io = 1,
+  locate,
+  report_silent,
+  get_node,
+  set_intent,
+  scan,
+  find_names,
+  claim,
+  resolve_claims,
+  seed,
+  verb,
+  verify,
+  inform,
+  get_metrics,
+  probe,
+  exchange,
+  start_generation,
+  replicate,
+  confirm,
+  subscribe,
+  forward,
+  split_changes,
+  pull_changes,
+  digest,
+};
+
+// Names what a request is meant for. The receiver checks all three fields (F06).
+struct Target {
+  VolumeId volume;
+  NodeId node;
+  Generation generation = 0;
+};
+
+struct EmptyReply {};
+
+}  // namespace fhv

@@ -1,0 +1,26 @@
+#include "protocol/status.h"
+
+#include <array>
+
+#include "base/codec.h"
+
+namespace fhv {
+
+std::string_view get_state_name(LocalState state) {
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"claimed", "attached", "detached", "moving", "recovering", "catching_up", "superseded", "deleted"});
+  return std::to_underlying(state) < kNames.size() ? kNames[std::to_underlying(state)] : "unknown";
+}
+
+std::string_view get_phase_name(MovePhase phase) {
+  static constexpr auto kNames = std::to_array<std::string_view>({"queued", "seeding", "ready", "handing_off"});
+  return std::to_underlying(phase) < kNames.size() ? kNames[std::to_underlying(phase)] : "unknown";
+}
+
+std::optional<VolumeStatus> get_refusal_status(const Error& error) {
+  if (error.detail.empty()) return std::nullopt;
+  Result<VolumeStatus> status = decode<VolumeStatus>(error.detail);
+  return status ? std::optional(std::move(*status)) : std::nullopt;
+}
+
+}  // namespace fhv

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <optional>
+
+#include "ownership/record.h"
+
+namespace fhv {
+
+// One node's view of its own part in a volume.
+enum class LocalState : std::uint8_t {
+  claimed,      // Generation 0.
+  attached,     // An owner that serves, a mirror that accepts writes, or a witness that can vote.
+  detached,     // By the detach verb or an offline move.
+  moving,       // From the detach of a handoff until the successor's owner serves.
+  recovering,   // Sealed outside a handoff, or an owner that waits for data or for its mirror.
+  catching_up,  // Restarted, and has not heard from both other members (R13).
+  superseded,   // Not a member. It may be the destination of a move.
+  deleted,
+};
+
+enum class MovePhase : std::uint8_t { queued, seeding, ready, handing_off };
+
+struct MoveStatus {
+  MovePlan plan;
+  MovePhase phase = MovePhase::queued;
+  std::uint64_t copied_bytes = 0;  // Known at the destination only.
+  std::uint64_t total_bytes = 0;
+  std::uint64_t idle_ms = 0;  // Time since copied_bytes last grew.
+  std::string last_error;
+};
+
+struct VolumeStatus {
+  Configuration configuration;  // Without `history` and `ended_moves`, except where a request says otherwise.
+  Member node;                  // The reporting node in its current boot.
+  LocalState state = LocalState::superseded;
+  bool is_authoritative = false;    // Set only by a scan, after the mirror's confirmation (R15).
+  bool has_data = false;            // Also true for a seed and for a superseded copy that is not yet deleted.
+  bool is_complete = false;         // A copy of this generation with no gaps.
+  bool is_mirror_complete = false;  // Reported by the owner.
+  std::uint64_t allocated_bytes = 0;
+  Sequence last_sequence = 0;
+  std::optional<MoveStatus> move;   // Reported by the destination and by the owner.
+  std::uint64_t written_bytes = 0;  // Accepted by this owner under this generation.
+};
+
+// Operator intent, stored on the node that it concerns.
+struct NodeIntent {
+  bool is_cordoned = false;        // Accepts no new claim, seed or witness role.
+  bool is_draining = false;        // Orchestrators move everything off it.
+  bool is_in_maintenance = false;  // Rotates its copies out, and takes them back when this is cleared.
+  bool is_drain_paused = false;
+  std::uint64_t drain_rate_limit = 0;  // Bytes per second for all moves whose source is this node; 0 is unlimited.
+  std::vector<NodeId> banned_nodes;    // Their messages are refused.
+  std::vector<NodeId> retired_nodes;   // Banned on every node, so catch-up and ballots no longer wait for them.
+};
+
+struct NodeStatus {
+  Member node;
+  NodeIntent intent;
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t free_bytes = 0;  // Less the space reserved for incoming moves.
+  std::uint64_t allocated_bytes = 0;
+  std::uint64_t transfer_bytes_sent = 0;  // In this boot, without live writes.
+  std::uint64_t transfer_bytes_received = 0;
+  std::uint32_t owner_count = 0;
+  std::uint32_t mirror_count = 0;
+  std::uint32_t witness_count = 0;
+  std::uint32_t incoming_move_count = 0;
+  std::uint64_t failover_count = 0;  // Failovers that this node decided in this boot.
+};
+
+std::string_view get_state_name(LocalState state);
+std::string_view get_phase_name(MovePhase phase);
+
+// Returns the status that a node attached to its refusal (R5), if any.
+std::optional<VolumeStatus> get_refusal_status(const Error& error);
+
+}  // namespace fhv

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "rpc/transport.h"
+
+namespace fhv {
+
+// The contents of cluster.toml.
+struct Inventory {
+  std::vector<NodeEntry> nodes;
+  std::string orchestrator_address;  // HOST:PORT of the HTTP API; empty if there is none.
+  bool encrypt = true;               // False opts out of TLS between machines. Connections are still authenticated.
+};
+
+// A cluster directory holds cluster.toml and credentials.
+Result<Inventory> load_inventory(const std::filesystem::path& cluster_directory);
+Status save_inventory(const std::filesystem::path& cluster_directory, const Inventory& inventory);
+// Creates the certificate authority, the administrator credential and the cluster secret, unless they exist.
+Status create_credentials(const std::filesystem::path& cluster_directory);
+// 32 random bytes shared by the administrator's processes, from which gateways derive keys.
+Result<std::string> load_cluster_secret(const std::filesystem::path& cluster_directory);
+
+// Opens a transport on the current EventLoop. It connects on demand, and rereads cluster.toml when that changes.
+Result<std::unique_ptr<Transport>> open_transport(const std::filesystem::path& cluster_directory);
+
+// Serves authenticated connections on the current EventLoop until it is destroyed, which cancels running handlers.
+class RpcServer {
+ public:
+  virtual ~RpcServer() = default;
+};
+Result<std::unique_ptr<RpcServer>> start_rpc_server(const std::filesystem::path& cluster_directory,
+                                                    const std::string& address, const Dispatcher& dispatcher);
+
+}  // namespace fhv

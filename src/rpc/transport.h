@@ -1,0 +1,109 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/codec.h"
+#include "io/future.h"
+
+namespace fhv {
+
+// Each channel to a node is a separate connection, so that votes and probes never queue behind data.
+enum class Channel : std::uint8_t { control, data, bulk };
+
+struct CallOptions {
+  Channel channel = Channel::control;
+  Duration timeout = 5s;  // Duration::max() waits until the connection fails.
+};
+
+// One entry of the inventory.
+struct NodeEntry {
+  std::string name;
+  std::string address;
+  std::string rack;
+};
+
+// What the caller's credential allows.
+struct Identity {
+  enum class Role : std::uint8_t { tenant, administrator };  // Nodes and orchestrators are administrators.
+  Role role = Role::tenant;
+  std::string name;
+  std::vector<std::string> volumes;  // The volume names that a tenant may locate and use for I/O.
+
+  bool may_access(const std::string& volume_name) const {
+    return role == Role::administrator || std::ranges::find(volumes, volume_name) != volumes.end();
+  }
+};
+
+// Sends requests to nodes by inventory name. A request type has a `kMethod` number and a `Reply` type.
+//
+// Calls to one node on one channel reach its handlers in the order in which they started, or fail. A call is never
+// resent. It fails with `unreachable` only if it was not sent, and otherwise with `unknown` or `timeout`.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  virtual Future<Result<Bytes>> start_call(const std::string& node_name, std::uint16_t method, ByteChain body,
+                                           CallOptions options) = 0;
+  // Fails the calls in progress to `node_name` and closes its connections.
+  virtual void disconnect(const std::string& node_name) = 0;
+  // The current inventory, in file order.
+  virtual std::vector<NodeEntry> list_nodes() = 0;
+
+  // Sends `request` before returning, whether or not the result is awaited.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> call(const std::string& node_name, const Request& request,
+                                             CallOptions options = {}) {
+    return decode_reply<typename Request::Reply>(
+        start_call(node_name, static_cast<std::uint16_t>(Request::kMethod), encode_chain(request), options));
+  }
+
+  template <typename Reply>
+  static Task<Result<Reply>> decode_reply(Future<Result<Bytes>> pending) {
+    Result<Bytes> body = co_await pending;
+    if (!body) co_return std::unexpected(std::move(body.error()));
+    Result<Reply> reply = decode<Reply>(*body);
+    if (!reply) reply.error().code = ErrorCode::unknown;
+    co_return reply;
+  }
+};
+
+// Routes received requests to handlers. A server starts each request with TaskScope::spawn in arrival order, so
+// handlers run in that order up to their first suspension. It lets them finish if the connection closes.
+class Dispatcher {
+ public:
+  // `handler(Request, const Identity&)` returns Task<Result<Request::Reply>>.
+  template <typename Request, typename Handler>
+  void add_handler(Identity::Role required_role, Handler handler) {
+    auto run = [handler = std::move(handler)](Bytes body, const Identity& identity) {
+      return run_handler<Request>(handler, std::move(body), identity);
+    };
+    routes_[static_cast<std::uint16_t>(Request::kMethod)] = {required_role, std::move(run)};
+  }
+
+  // `identity` must outlive the task.
+  Task<Result<ByteChain>> dispatch(std::uint16_t method, Bytes body, const Identity& identity) const;
+
+ private:
+  struct Route {
+    Identity::Role required_role = Identity::Role::administrator;
+    std::function<Task<Result<ByteChain>>(Bytes, const Identity&)> run;
+  };
+
+  template <typename Request, typename Handler>
+  static Task<Result<ByteChain>> run_handler(const Handler& handler, Bytes body, const Identity& identity) {
+    Result<Request> request = decode<Request>(body);
+    if (!request) co_return std::unexpected(std::move(request.error()));
+    Result<typename Request::Reply> reply = co_await handler(std::move(*request), identity);
+    if (!reply) co_return std::unexpected(std::move(reply.error()));
+    co_return encode_chain(*reply);
+  }
+
+  std::unordered_map<std::uint16_t, Route> routes_;
+};
+
+}  // namespace fhv

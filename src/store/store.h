@@ -1,0 +1,172 @@
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "io/future.h"
+
+namespace fhv {
+
+// A volume's content is an ordered key-value map plus sparse byte arrays ("objects") addressed by a 64-bit id. Extents
+// have byte granularity. Every key and byte range is stamped with the sequence of the mutation that last changed it,
+// and a deletion leaves a stamped tombstone, so "newer data wins" (R17) is a comparison of stamps.
+
+inline constexpr std::size_t kMaxKeySize = 4 * kKiB;
+inline constexpr std::size_t kMaxValueSize = kMiB;
+inline constexpr std::size_t kMaxMutationSize = 40 * kMiB;
+inline constexpr std::uint64_t kMaxObjectSize = 1ULL << 63;  // Bounds offset + length.
+
+struct Operation {
+  enum class Type : std::uint8_t { put_key, delete_key, write_extent, punch_extent };
+  Type type = Type::put_key;
+  std::string key;
+  std::uint64_t object = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;  // punch_extent only. The cost of a punch depends on the data it removes, not on this.
+  Bytes data;                // The value, or the extent's bytes.
+};
+
+// An atomic batch. Later operations override earlier ones.
+struct Mutation {
+  Sequence sequence = 0;
+  std::vector<Operation> operations;
+};
+
+// Stored content or a tombstone, with its stamp.
+struct Change {
+  Sequence sequence = 0;
+  Operation operation;
+};
+
+// A position in a volume's content. Keys sort before all extents. Equal on every copy, whatever its physical layout.
+struct Address {
+  enum class Space : std::uint8_t { keys, extents, end };
+  Space space = Space::keys;
+  std::string key;
+  std::uint64_t object = 0;
+  std::uint64_t offset = 0;
+  auto operator<=>(const Address&) const = default;
+};
+
+// Selects the content and tombstones in [start, end) that are stamped in (after, through].
+struct ChangeRange {
+  Sequence after = 0;
+  Sequence through = std::numeric_limits<Sequence>::max();
+  Address start;
+  Address end{.space = Address::Space::end};
+};
+
+struct ChangeBatch {
+  std::vector<Change> changes;  // In address order, clipped to the range.
+  Address next;                 // Where to continue; the range's end once it is exhausted.
+};
+
+// The part of a ChangeRange from the previous chunk's end, or the range's start, to `end`.
+struct ChangeChunk {
+  Address end;
+  std::uint64_t byte_count = 0;  // Keys, values and extent bytes.
+};
+
+// The copy lacks the changes stamped in (after, through] at addresses from `cursor` on.
+struct Gap {
+  Sequence after = 0;
+  Sequence through = 0;
+  Address cursor;
+};
+
+struct CopyState {
+  Sequence applied = 0;               // Reads see the mutations up to this one, except those in `gaps`.
+  std::deque<Mutation> tail;          // Logged and not applied; consecutive from applied + 1.
+  std::vector<Gap> gaps;              // In sequence order.
+  Sequence tombstone_horizon = 0;     // Tombstones stamped at or below this may be missing.
+  std::uint64_t allocated_bytes = 0;  // Live keys, values and extent bytes.
+
+  Sequence get_last_sequence() const { return applied + tail.size(); }
+};
+
+struct KeyValue {
+  std::string key;
+  Bytes value;
+};
+
+struct ExtentRange {
+  std::uint64_t object = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
+struct StoreUsage {
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t free_bytes = 0;  // What new content may use. It excludes the reserve for metadata and deletions.
+  Duration sync_stall{};         // The age of the oldest sync that has not completed.
+};
+
+// One node's durable state. Not thread-safe.
+//
+// A modification takes effect in memory at once and is logged in call order, across all volumes and the metadata.
+// Recovery from a crash yields a prefix of the modifications that includes everything before the last completed sync.
+// A failed write or fsync terminates the process (R14), so modifications return no error; callers check get_usage
+// before they add content. A volume with no copy behaves as an empty CopyState.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // Yields once every earlier modification is on stable storage. Syncs complete in call order and share disk writes.
+  virtual Future<Done> sync() = 0;
+  virtual StoreUsage get_usage() = 0;
+
+  // Small node-level values, such as ownership records. These can be written on a full disk.
+  virtual std::map<std::string, Bytes> load_metadata() = 0;
+  virtual void put_metadata(const std::string& key, Bytes value) = 0;
+
+  // The reference is valid until the next modification of `volume`.
+  virtual const CopyState& get_copy(VolumeId volume) = 0;
+  // Precondition: mutation.sequence == get_last_sequence() + 1.
+  virtual void append(VolumeId volume, Mutation mutation) = 0;
+  // Applies the tail up to `through`, leaving alone whatever a merge stamped higher. Starts no disk write of its own.
+  // Precondition: through <= get_last_sequence(). Has no effect if through <= applied.
+  virtual void apply(VolumeId volume, Sequence through) = 0;
+  // Removes the tail's mutations above `last_kept`. Precondition: last_kept >= applied.
+  virtual void truncate(VolumeId volume, Sequence last_kept) = 0;
+  // Atomically adds the gap (applied, through] and sets applied. Precondition: the tail is empty, through > applied.
+  virtual void skip_to(VolumeId volume, Sequence through) = 0;
+  // Records the progress of a transfer.
+  virtual void set_gaps(VolumeId volume, std::vector<Gap> gaps) = 0;
+  // Raises the horizon; a lower value has no effect. No tombstone is removed while the copy has gaps.
+  virtual void raise_tombstone_horizon(VolumeId volume, Sequence horizon) = 0;
+  // Stores each change wherever the existing stamp is not higher; an equal stamp is replaced, which repairs corruption.
+  // It counts as a modification from the moment the result is ready, and is discarded if drop is called before that.
+  virtual Future<Done> merge(VolumeId volume, std::vector<Change> changes) = 0;
+  // Resets the copy to an empty CopyState. Space is reclaimed in the background.
+  virtual void drop(VolumeId volume) = 0;
+
+  // Every read sees the applied state at the time of the call, and verifies checksums, failing with `corrupt`.
+  virtual Result<std::optional<Bytes>> get_value(VolumeId volume, std::string_view key) = 0;
+  // Returns the first `max_count` live keys in [start, end).
+  virtual Result<std::vector<KeyValue>> scan_keys(VolumeId volume, std::string_view start, std::string_view end,
+                                                  std::size_t max_count) = 0;
+  // Yields range.length bytes. Holes read as zeros.
+  virtual Future<Result<Bytes>> read_extent(VolumeId volume, ExtentRange range) = 0;
+  // Returns the first `max_count` maximal allocated ranges within `range`.
+  virtual Result<std::vector<ExtentRange>> list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) = 0;
+
+  // Both bound the index entries that they examine, so they can stop early, even with no change, but always advance.
+  // Yields about `max_bytes` of changes; the limit is exceeded by at most one key and value.
+  virtual Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range,
+                                                   std::size_t max_bytes) = 0;
+  // Splits a prefix of `range` into 1 to `max_count` chunks of about `chunk_bytes` each, without reading extent data.
+  virtual Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range,
+                                                         std::size_t chunk_bytes, std::size_t max_count) = 0;
+};
+
+// The bytes of keys, values and extents that `operations` carry.
+std::size_t get_payload_size(const Operation& operation);
+std::size_t get_payload_size(const std::vector<Operation>& operations);
+
+}  // namespace fhv

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "ownership/configuration.h"
+#include "store/store.h"
+
+namespace fhv {
+
+// Keys that start with this byte belong to the replication layer.
+inline constexpr char kReservedKeyPrefix = '\0';
+
+// One request's view of a volume on its owner. A request runs without suspension, so it is atomic and isolated.
+//
+// A mutating request reads its own writes and those of all earlier requests. A read-only request reads what is on both
+// copies and must not write. A store error, such as a checksum mismatch, makes reads return nothing; the caller of
+// execute_command then discards the writes and the result.
+class Transaction {
+ public:
+  virtual ~Transaction() = default;
+
+  virtual const VolumeProperties& get_properties() const = 0;
+  virtual VolumeId get_volume_id() const = 0;
+  virtual bool is_read_only() const = 0;
+  // The sequence that this request's mutation gets. It is unique in the volume's history, so it can serve as an id.
+  virtual Sequence get_sequence() const = 0;
+  virtual std::uint64_t get_unix_nanoseconds() const = 0;
+  virtual std::uint64_t get_allocated_bytes() const = 0;
+  virtual std::uint64_t get_free_bytes() const = 0;
+
+  virtual std::optional<Bytes> get_value(std::string_view key) = 0;
+  // Returns the first `max_count` keys in [start, end).
+  virtual std::vector<KeyValue> scan_keys(std::string_view start, std::string_view end, std::size_t max_count) = 0;
+  // Returns the first `max_count` allocated ranges within `range`. Extents of uncommitted mutations are not included.
+  virtual std::vector<ExtentRange> list_extents(ExtentRange range, std::size_t max_count) = 0;
+  // Read-only requests only. Appends the bytes of `range`, as of this transaction, to IoReply::data.
+  virtual void attach_extent(ExtentRange range) = 0;
+
+  virtual void put_value(std::string key, Bytes value) = 0;
+  virtual void delete_key(std::string key) = 0;
+  virtual void write_extent(std::uint64_t object, std::uint64_t offset, Bytes data) = 0;
+  virtual void punch_extent(ExtentRange range) = 0;
+};
+
+// Runs one IoRequest and returns its IoReply::result. `command` and `data` are untrusted. An error discards the writes
+// and is a refusal. An outcome of the kind's own protocol, such as ENOENT or NoSuchKey, belongs in the result. The
+// result of a mutation is replicated for deduplication, so it should be small.
+using CommandExecutor = Result<Bytes> (*)(Transaction& transaction, const Bytes& command, const Bytes& data);
+
+Result<Bytes> execute_block_command(Transaction& transaction, const Bytes& command, const Bytes& data);
+Result<Bytes> execute_file_command(Transaction& transaction, const Bytes& command, const Bytes& data);
+Result<Bytes> execute_bucket_command(Transaction& transaction, const Bytes& command, const Bytes& data);
+
+}  // namespace fhv
