@@ -1,0 +1,297 @@
+#include "support/memory_store.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace fhv {
+namespace {
+
+void check_operation(const Operation& operation) {
+  if (is_key_operation(operation)) {
+    FHV_CHECK(operation.key.size() <= kMaxKeySize && operation.data.size() <= kMaxValueSize);
+    return;
+  }
+  const std::uint64_t length = is_tombstone(operation) ? operation.length : operation.data.size();
+  FHV_CHECK(operation.offset <= kMaxObjectSize && length <= kMaxObjectSize - operation.offset);
+}
+
+std::unexpected<Error> make_corruption_error(VolumeId volume) {
+  return make_error(ErrorCode::corrupt, "injected checksum mismatch in volume {:016x}", volume.value);
+}
+
+void visit_extents(const MemoryCopy& copy, ExtentRange range, const StampedContent::Visitor& visitor) {
+  copy.content.visit_entries(make_extent_address(range.object, range.offset),
+                             make_extent_address(range.object, range.offset + range.length),
+                             [&](const auto& entry) { return is_tombstone(entry.change.operation) || visitor(entry); });
+}
+
+void remove_expired_tombstones(MemoryCopy& copy) {
+  if (copy.state.gaps.empty()) copy.content.remove_tombstones(copy.state.tombstone_horizon);
+}
+
+template <typename T>
+Task<T> yield_after(Duration latency, T value) {
+  co_await sleep_for(draw_jitter(latency));
+  co_return value;
+}
+
+}  // namespace
+
+const MemoryCopy& StoreImage::get_copy(VolumeId volume) const {
+  static const MemoryCopy kEmptyCopy;
+  const auto position = copies.find(volume);
+  return position == copies.end() ? kEmptyCopy : position->second;
+}
+
+MemoryStore::MemoryStore(MemoryStoreOptions options, StoreImage image)
+    : options_(options), image_(image), durable_image_(std::move(image)) {}
+
+void MemoryStore::modify(Modification modification) {
+  modification(image_);
+  unsynced_.push_back(std::move(modification));
+}
+
+void MemoryStore::modify_copy(VolumeId volume, std::function<void(MemoryCopy&)> modification) {
+  modify([volume, modification = std::move(modification)](StoreImage& image) {
+    MemoryCopy& copy = image.copies[volume];
+    modification(copy);
+    copy.state.allocated_bytes = copy.content.get_allocated_bytes();
+  });
+}
+
+void MemoryStore::make_durable(std::uint64_t modification_count) {
+  for (; durable_count_ < modification_count; ++durable_count_) {
+    unsynced_.front()(durable_image_);
+    unsynced_.pop_front();
+  }
+}
+
+Future<Done> MemoryStore::sync() {
+  const std::uint64_t modification_count = durable_count_ + unsynced_.size();
+  if (options_.sync_latency == Duration::zero() && !is_stalled_ && pending_syncs_.empty()) {
+    make_durable(modification_count);
+    return Future<Done>::make_ready({});
+  }
+  const Future<Done> result;
+  pending_syncs_.push_back({result, modification_count, get_time(), get_time() + draw_jitter(options_.sync_latency)});
+  if (pending_syncs_.size() == 1) tasks_.spawn(complete_syncs());
+  return result;
+}
+
+Task<> MemoryStore::complete_syncs() {
+  while (!pending_syncs_.empty()) {
+    co_await sleep_until(pending_syncs_.front().end_time);
+    while (is_stalled_) co_await stall_ended_.wait();
+    do {
+      make_durable(pending_syncs_.front().modification_count);
+      pending_syncs_.front().result.set_value({});
+      pending_syncs_.pop_front();
+    } while (!pending_syncs_.empty() && pending_syncs_.front().end_time <= get_time());
+  }
+}
+
+StoreUsage MemoryStore::get_usage() {
+  std::uint64_t used_bytes = 0;
+  for (const auto& [volume, copy] : image_.copies) used_bytes += copy.state.allocated_bytes;
+  return {.capacity_bytes = options_.capacity_bytes,
+          .free_bytes = is_full_ ? 0 : options_.capacity_bytes - std::min(used_bytes, options_.capacity_bytes),
+          .sync_stall = pending_syncs_.empty() ? Duration::zero() : get_time() - pending_syncs_.front().start_time};
+}
+
+void MemoryStore::put_metadata(const std::string& key, Bytes value) {
+  modify([this, key, value = std::move(value)](StoreImage& image) {
+    image.metadata[key] = value;
+    if (&image == &durable_image_ && metadata_observer_) metadata_observer_(key, value);
+  });
+}
+
+void MemoryStore::append(VolumeId volume, Mutation mutation) {
+  FHV_CHECK(mutation.sequence == get_copy(volume).get_last_sequence() + 1);
+  FHV_CHECK(get_payload_size(mutation.operations) <= kMaxMutationSize);
+  std::ranges::for_each(mutation.operations, check_operation);
+  modify_copy(volume, [mutation = std::move(mutation)](MemoryCopy& copy) { copy.state.tail.push_back(mutation); });
+}
+
+void MemoryStore::apply(VolumeId volume, Sequence through) {
+  FHV_CHECK(through <= get_copy(volume).get_last_sequence());
+  if (through <= get_copy(volume).applied) return;
+  modify_copy(volume, [through](MemoryCopy& copy) {
+    for (; copy.state.applied < through; ++copy.state.applied) {
+      const Mutation& mutation = copy.state.tail.front();
+      for (const Operation& operation : mutation.operations) copy.content.store_change({mutation.sequence, operation});
+      copy.state.tail.pop_front();
+    }
+  });
+}
+
+void MemoryStore::truncate(VolumeId volume, Sequence last_kept) {
+  FHV_CHECK(last_kept >= get_copy(volume).applied);
+  if (last_kept >= get_copy(volume).get_last_sequence()) return;
+  modify_copy(volume, [last_kept](MemoryCopy& copy) { copy.state.tail.resize(last_kept - copy.state.applied); });
+}
+
+void MemoryStore::skip_to(VolumeId volume, Sequence through) {
+  FHV_CHECK(get_copy(volume).tail.empty() && through > get_copy(volume).applied);
+  modify_copy(volume, [through](MemoryCopy& copy) {
+    copy.state.gaps.push_back({.after = copy.state.applied, .through = through});
+    copy.state.applied = through;
+  });
+}
+
+void MemoryStore::set_gaps(VolumeId volume, std::vector<Gap> gaps) {
+  FHV_CHECK(std::ranges::is_sorted(gaps, {}, &Gap::after));
+  modify_copy(volume, [gaps = std::move(gaps)](MemoryCopy& copy) {
+    copy.state.gaps = gaps;
+    remove_expired_tombstones(copy);
+  });
+}
+
+void MemoryStore::raise_tombstone_horizon(VolumeId volume, Sequence horizon) {
+  if (horizon <= get_copy(volume).tombstone_horizon) return;
+  modify_copy(volume, [horizon](MemoryCopy& copy) {
+    copy.state.tombstone_horizon = horizon;
+    remove_expired_tombstones(copy);
+  });
+}
+
+Future<Done> MemoryStore::merge(VolumeId volume, std::vector<Change> changes) {
+  for (const Change& change : changes) check_operation(change.operation);
+  return start_task(tasks_, complete_merge(volume, std::move(changes)));
+}
+
+Task<Done> MemoryStore::complete_merge(VolumeId volume, std::vector<Change> changes) {
+  const std::uint64_t drop_count = drop_counts_[volume];
+  if (options_.merge_latency != Duration::zero()) co_await sleep_for(draw_jitter(options_.merge_latency));
+  if (drop_counts_[volume] == drop_count) {
+    modify_copy(volume, [changes = std::move(changes)](MemoryCopy& copy) {
+      for (const Change& change : changes) copy.content.store_change(change);
+    });
+  }
+  co_return Done{};
+}
+
+void MemoryStore::drop(VolumeId volume) {
+  ++drop_counts_[volume];
+  modify([volume](StoreImage& image) { image.copies.erase(volume); });
+}
+
+Result<std::optional<Bytes>> MemoryStore::get_value(VolumeId volume, std::string_view key) {
+  const auto& entries = image_.get_copy(volume).content.get_entries();
+  const auto position = entries.find(make_key_address(key));
+  if (position == entries.end() || is_tombstone(position->second.change.operation)) return std::nullopt;
+  if (position->second.is_corrupt) return make_corruption_error(volume);
+  return position->second.change.operation.data;
+}
+
+Result<std::vector<KeyValue>> MemoryStore::scan_keys(VolumeId volume, std::string_view start, std::string_view end,
+                                                     std::size_t max_count) {
+  std::vector<KeyValue> pairs;
+  bool has_corruption = false;
+  image_.get_copy(volume).content.visit_entries(make_key_address(start), make_key_address(end), [&](const auto& entry) {
+    if (pairs.size() == max_count) return false;
+    const Operation& operation = entry.change.operation;
+    if (!is_tombstone(operation)) pairs.push_back({operation.key, operation.data});
+    has_corruption |= entry.is_corrupt;
+    return true;
+  });
+  if (has_corruption) return make_corruption_error(volume);
+  return pairs;
+}
+
+template <typename T>
+Future<T> MemoryStore::delay_read(T value) {
+  if (options_.read_latency == Duration::zero()) return Future<T>::make_ready(std::move(value));
+  return start_task(tasks_, yield_after(options_.read_latency, std::move(value)));
+}
+
+Future<Result<Bytes>> MemoryStore::read_extent(VolumeId volume, ExtentRange range) {
+  Result<Bytes> result = Bytes::allocate_zeroed(range.length);
+  visit_extents(image_.get_copy(volume), range, [&](const auto& entry) {
+    const Operation& operation = entry.change.operation;
+    std::ranges::copy(operation.data.view(), result->mutable_data() + (operation.offset - range.offset));
+    if (entry.is_corrupt) result = make_corruption_error(volume);
+    return result.has_value();
+  });
+  return delay_read(std::move(result));
+}
+
+Result<std::vector<ExtentRange>> MemoryStore::list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) {
+  std::vector<ExtentRange> extents;
+  visit_extents(image_.get_copy(volume), range, [&](const auto& entry) {
+    const Operation& operation = entry.change.operation;
+    if (extents.empty() || extents.back().offset + extents.back().length != operation.offset) {
+      if (extents.size() == max_count) return false;
+      extents.push_back({operation.object, operation.offset, 0});
+    }
+    extents.back().length += operation.data.size();
+    return true;
+  });
+  return extents;
+}
+
+ChangeBatch MemoryStore::select_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes,
+                                        bool& has_corruption) const {
+  ChangeBatch batch{.next = range.end};
+  std::size_t remaining_bytes = std::max<std::size_t>(max_bytes, 1);
+  std::size_t examined_count = 0;
+  image_.get_copy(volume).content.visit_entries(range.start, range.end, [&](const auto& entry) {
+    const Operation& operation = entry.change.operation;
+    if (remaining_bytes == 0 || examined_count++ == options_.max_examined_entries) {
+      batch.next = get_start_address(operation);
+      return false;
+    }
+    if (entry.change.sequence <= range.after || entry.change.sequence > range.through) return true;
+    has_corruption |= entry.is_corrupt;
+    if (operation.type == Operation::Type::write_extent && operation.data.size() > remaining_bytes) {
+      batch.changes.push_back(clip_extent_change(entry.change, operation.offset, operation.offset + remaining_bytes));
+      batch.next = get_end_address(batch.changes.back().operation);
+      return false;
+    }
+    batch.changes.push_back(entry.change);
+    remaining_bytes -= std::min(remaining_bytes, get_payload_size(operation));
+    return true;
+  });
+  return batch;
+}
+
+Future<Result<ChangeBatch>> MemoryStore::read_changes(VolumeId volume, const ChangeRange& range,
+                                                      std::size_t max_bytes) {
+  bool has_corruption = false;
+  Result<ChangeBatch> result = select_changes(volume, range, max_bytes, has_corruption);
+  if (has_corruption) result = make_corruption_error(volume);
+  return delay_read(std::move(result));
+}
+
+Result<std::vector<ChangeChunk>> MemoryStore::split_changes(VolumeId volume, const ChangeRange& range,
+                                                            std::size_t chunk_bytes, std::size_t max_count) {
+  FHV_CHECK(max_count > 0);
+  std::vector<ChangeChunk> chunks;
+  ChangeRange remainder = range;
+  do {
+    bool has_corruption = false;
+    const ChangeBatch batch = select_changes(volume, remainder, chunk_bytes, has_corruption);
+    chunks.push_back({.end = batch.next});
+    for (const Change& change : batch.changes) chunks.back().byte_count += get_payload_size(change.operation);
+    remainder.start = batch.next;
+  } while (chunks.size() < max_count && remainder.start < range.end);
+  return chunks;
+}
+
+StoreImage MemoryStore::get_crash_image(std::uint64_t random) const {
+  StoreImage image = durable_image_;
+  const std::size_t kept_count = random % (unsynced_.size() + 1);
+  for (std::size_t index = 0; index < kept_count; ++index) unsynced_[index](image);
+  return image;
+}
+
+void MemoryStore::set_stalled(bool is_stalled) {
+  is_stalled_ = is_stalled;
+  stall_ended_.notify_all();
+}
+
+void MemoryStore::inject_corruption(VolumeId volume, const Address& address) {
+  modify_copy(volume, [address](MemoryCopy& copy) { copy.content.mark_corrupt(address); });
+}
+
+}  // namespace fhv

@@ -1,0 +1,112 @@
+#pragma once
+
+#include "store/store.h"
+#include "support/stamped_content.h"
+
+namespace fhv {
+
+struct MemoryCopy {
+  CopyState state;
+  StampedContent content;
+};
+
+// Everything that a disk holds. A copy of it is a disk snapshot.
+struct StoreImage {
+  std::map<std::string, Bytes> metadata;
+  std::map<VolumeId, MemoryCopy> copies;
+
+  // Returns an empty copy if `volume` has none.
+  const MemoryCopy& get_copy(VolumeId volume) const;
+};
+
+// Each latency is drawn between half and all of its value. With zero latencies every Future is ready at once, and the
+// store needs no Scheduler.
+struct MemoryStoreOptions {
+  Duration sync_latency{};
+  Duration read_latency{};
+  Duration merge_latency{};
+  std::uint64_t capacity_bytes = kTiB;
+  std::size_t max_examined_entries = 4096;  // Per call of read_changes or split_changes.
+};
+
+// The reference implementation of Store, with fault injection. It aborts on a violated precondition, and removes each
+// tombstone as early as the contract allows.
+class MemoryStore final : public Store {
+ public:
+  explicit MemoryStore(MemoryStoreOptions options = {}, StoreImage image = {});
+
+  Future<Done> sync() override;
+  StoreUsage get_usage() override;
+  std::map<std::string, Bytes> load_metadata() override { return image_.metadata; }
+  void put_metadata(const std::string& key, Bytes value) override;
+
+  const CopyState& get_copy(VolumeId volume) override { return image_.get_copy(volume).state; }
+  void append(VolumeId volume, Mutation mutation) override;
+  void apply(VolumeId volume, Sequence through) override;
+  void truncate(VolumeId volume, Sequence last_kept) override;
+  void skip_to(VolumeId volume, Sequence through) override;
+  void set_gaps(VolumeId volume, std::vector<Gap> gaps) override;
+  void raise_tombstone_horizon(VolumeId volume, Sequence horizon) override;
+  Future<Done> merge(VolumeId volume, std::vector<Change> changes) override;
+  void drop(VolumeId volume) override;
+
+  Result<std::optional<Bytes>> get_value(VolumeId volume, std::string_view key) override;
+  Result<std::vector<KeyValue>> scan_keys(VolumeId volume, std::string_view start, std::string_view end,
+                                          std::size_t max_count) override;
+  Future<Result<Bytes>> read_extent(VolumeId volume, ExtentRange range) override;
+  Result<std::vector<ExtentRange>> list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) override;
+  Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override;
+  Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range, std::size_t chunk_bytes,
+                                                 std::size_t max_count) override;
+
+  const StoreImage& get_image() const { return image_; }
+  // The state at the last completed sync.
+  const StoreImage& get_durable_image() const { return durable_image_; }
+  // What recovery finds after a crash that keeps a prefix of the unsynced modifications. `random` selects its length.
+  StoreImage get_crash_image(std::uint64_t random) const;
+  bool is_syncing() const { return !pending_syncs_.empty(); }
+
+  // No sync completes while the log is stalled.
+  void set_stalled(bool is_stalled);
+  void set_full(bool is_full) { is_full_ = is_full; }
+  // Makes reads of the key or extent that starts at `address` fail, until it is overwritten.
+  void inject_corruption(VolumeId volume, const Address& address);
+  // `observer` is called with each metadata value at the moment at which it becomes durable.
+  using MetadataObserver = std::function<void(const std::string& key, const Bytes& value)>;
+  void set_metadata_observer(MetadataObserver observer) { metadata_observer_ = std::move(observer); }
+
+ private:
+  using Modification = std::function<void(StoreImage&)>;
+  struct PendingSync {
+    Future<Done> result;
+    std::uint64_t modification_count = 0;
+    Instant start_time;
+    Instant end_time;
+  };
+
+  void modify(Modification modification);
+  void modify_copy(VolumeId volume, std::function<void(MemoryCopy&)> modification);
+  void make_durable(std::uint64_t modification_count);
+  Task<> complete_syncs();
+  Task<Done> complete_merge(VolumeId volume, std::vector<Change> changes);
+  template <typename T>
+  Future<T> delay_read(T value);
+  // Returns about `max_bytes` of changes, and sets `has_corruption` if one of them is corrupt.
+  ChangeBatch select_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes,
+                             bool& has_corruption) const;
+
+  MemoryStoreOptions options_;
+  StoreImage image_;
+  StoreImage durable_image_;
+  std::deque<Modification> unsynced_;
+  std::uint64_t durable_count_ = 0;
+  std::deque<PendingSync> pending_syncs_;
+  std::map<VolumeId, std::uint64_t> drop_counts_;
+  MetadataObserver metadata_observer_;
+  bool is_stalled_ = false;
+  bool is_full_ = false;
+  Signal stall_ended_;
+  TaskScope tasks_;
+};
+
+}  // namespace fhv

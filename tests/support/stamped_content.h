@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "store/store.h"
+
+namespace fhv {
+
+// The keys, extents and tombstones of one copy, as non-overlapping changes in address order.
+class StampedContent {
+ public:
+  struct Entry {
+    Change change;
+    bool is_corrupt = false;
+  };
+  // Returns false to stop the iteration.
+  using Visitor = std::function<bool(const Entry&)>;
+
+  // Stores `change` wherever the existing stamp is not higher.
+  void store_change(const Change& change);
+  void remove_tombstones(Sequence horizon);
+  // Marks the entry that starts at `address`, if any.
+  void mark_corrupt(const Address& address);
+
+  // Visits the entries in [start, end), clipped to that range.
+  void visit_entries(const Address& start, const Address& end, const Visitor& visitor) const;
+  const std::map<Address, Entry>& get_entries() const { return entries_; }
+  std::uint64_t get_allocated_bytes() const { return allocated_bytes_; }
+
+ private:
+  using Iterator = std::map<Address, Entry>::iterator;
+
+  void insert_entry(Entry entry);
+  Iterator erase_entry(Iterator position);
+  void split_extent_at(const Address& address);
+
+  std::map<Address, Entry> entries_;
+  std::uint64_t allocated_bytes_ = 0;
+};
+
+bool is_tombstone(const Operation& operation);
+bool is_key_operation(const Operation& operation);
+Address make_key_address(std::string_view key);
+Address make_extent_address(std::uint64_t object, std::uint64_t offset);
+Address get_start_address(const Operation& operation);
+// The lowest address after everything that `operation` changes.
+Address get_end_address(const Operation& operation);
+// Returns the part of the extent `change` in the byte range [start, end), which must lie within it.
+Change clip_extent_change(Change change, std::uint64_t start, std::uint64_t end);
+
+}  // namespace fhv
