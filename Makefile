@@ -1,0 +1,54 @@
+# Entry points for a fresh Debian 12 machine. Each installs the packages that it lacks.
+
+CORE_COUNT := $(shell nproc)
+# A compiler process takes up to 1.5 GiB.
+JOBS ?= $(shell awk '/MemAvailable/ { n = int($$2 / 1572864); print (n < 1 ? 1 : n < $(CORE_COUNT) ? n : $(CORE_COUNT)) }' /proc/meminfo)
+PYTEST_ARGS ?=
+FUZZ_SECONDS ?= 10
+PYTHON := /usr/bin/python3
+
+# $(call compile,DIRECTORY,SANITIZERS,TARGET)
+compile = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DFHV_SANITIZER=$(2) && cmake --build $(1) -j $(JOBS) --target $(3)
+# $(call run_tests,DIRECTORY)
+run_tests = FHV_BUILD_DIRECTORY=$(abspath $(1)) $(PYTHON) -m pytest --numprocesses auto $(PYTEST_ARGS)
+
+.PHONY: build test test-large test-asan test-tsan fuzz lint demo package clean
+.NOTPARALLEL:
+
+build: dependencies-build
+	$(call compile,build,,fhv)
+
+test: dependencies-build dependencies-test
+	$(call compile,build,,all)
+	$(call run_tests,build)
+
+test-large: dependencies-build dependencies-test dependencies-package
+	$(call compile,build,,all)
+	$(call run_tests,build) --numprocesses 0 -m large
+
+test-asan: SANITIZERS := address,undefined
+test-tsan: SANITIZERS := thread
+test-asan test-tsan: test-%: dependencies-build dependencies-test
+	$(call compile,build-$*,$(SANITIZERS),all)
+	$(call run_tests,build-$*)
+
+fuzz: SANITIZERS := address,undefined,fuzzer-no-link
+fuzz: dependencies-build dependencies-test
+	$(call compile,build-fuzz,$(SANITIZERS),fuzz_targets)
+	scripts/run-fuzzers build-fuzz $(FUZZ_SECONDS) $(JOBS)
+
+# clang-tidy needs the compilation database and the generated headers.
+lint: dependencies-lint dependencies-test build
+	scripts/lint $(JOBS)
+
+demo: dependencies-test build
+	$(PYTHON) bench/demo
+
+package: dependencies-package build
+	packaging/build-package build/fhv dist
+
+clean:
+	rm -rf build build-asan build-tsan build-fuzz dist
+
+dependencies-%:
+	@scripts/install-dependencies $*

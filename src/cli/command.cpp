@@ -1,0 +1,126 @@
+#include "cli/command.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/log.h"
+#include "cli/units.h"
+
+namespace fhv {
+namespace {
+
+std::map<std::string, Command>& get_registry() {
+  static std::map<std::string, Command> commands;
+  return commands;
+}
+
+// Returns nullopt for a type that has no numeric value.
+std::optional<Result<std::uint64_t>> parse_number(ValueType type, const std::string& text) {
+  switch (type) {
+    case ValueType::integer:
+      return parse_integer(text);
+    case ValueType::size:
+      return parse_size(text);
+    case ValueType::duration: {
+      const Result<Duration> duration = parse_duration(text);
+      if (!duration) return std::unexpected(duration.error());
+      return duration->count();
+    }
+    case ValueType::link_rate:
+      return parse_link_rate(text);
+    default:
+      return std::nullopt;
+  }
+}
+
+Status validate_value(const Parameter& parameter, const std::string& text, Arguments& arguments) {
+  if (!parameter.choices.empty() && std::ranges::find(parameter.choices, text) == parameter.choices.end()) {
+    return make_error(ErrorCode::invalid_argument, "{}: '{}' is not one of {}", parameter.name, text,
+                      fmt::join(parameter.choices, ", "));
+  }
+  if (const std::optional<Result<std::uint64_t>> number = parse_number(parameter.type, text)) {
+    if (!*number) return make_error(ErrorCode::invalid_argument, "{}: {}", parameter.name, number->error().message);
+    arguments.numbers[parameter.name] = **number;
+  }
+  return {};
+}
+
+}  // namespace
+
+const std::vector<std::string>& Arguments::get_list(const std::string& name) const {
+  const auto match = values.find(name);
+  FHV_CHECK(match != values.end());
+  return match->second;
+}
+
+std::string Arguments::get_text(const std::string& name) const {
+  return has_value(name) ? get_list(name).back() : std::string();
+}
+
+std::uint64_t Arguments::get_number(const std::string& name) const { return find_number(name).value_or(0); }
+
+std::optional<std::uint64_t> Arguments::find_number(const std::string& name) const {
+  return has_value(name) ? std::optional(numbers.at(name)) : std::nullopt;
+}
+
+CommandRegistration::CommandRegistration(Command command) {
+  std::string name = command.name;
+  const bool is_new = get_registry().emplace(std::move(name), std::move(command)).second;
+  FHV_CHECK(is_new);
+}
+
+const std::map<std::string, Command>& get_commands() { return get_registry(); }
+
+std::vector<Parameter> list_parameters(const Command& command) {
+  std::vector<Parameter> parameters = command.parameters;
+  parameters.push_back({.name = "--cluster",
+                        .help = "The directory with cluster.toml and the credentials (default $FHV_CLUSTER)",
+                        .type = ValueType::path});
+  parameters.push_back({.name = "--json", .help = "Print one JSON document", .type = ValueType::flag});
+  return parameters;
+}
+
+std::string get_value_name(const Parameter& parameter) {
+  static constexpr auto kNames = std::to_array({"TEXT", "PATH", "", "N", "SIZE", "DURATION", "RATE"});
+  if (!parameter.choices.empty()) return fmt::to_string(fmt::join(parameter.choices, "|"));
+  return kNames[std::to_underlying(parameter.type)];
+}
+
+std::string get_group_summary(const std::string& group) {
+  std::vector<std::string> words;
+  for (const auto& [name, command] : get_commands()) {
+    if (name.starts_with(group + " ") && !command.is_hidden) words.push_back(name.substr(group.size() + 1));
+  }
+  return fmt::format("Subcommands: {}", fmt::join(words, ", "));
+}
+
+Result<Arguments> parse_arguments(const Command& command, std::map<std::string, std::vector<std::string>> values) {
+  Arguments arguments{.values = std::move(values)};
+  for (const Parameter& parameter : list_parameters(command)) {
+    std::vector<std::string>& texts = arguments.values[parameter.name];
+    if (texts.empty() && !parameter.default_value.empty()) texts.push_back(parameter.default_value);
+    for (const std::string& text : texts) {
+      if (Status valid = validate_value(parameter, text, arguments); !valid) return std::unexpected(valid.error());
+    }
+  }
+  arguments.is_json = arguments.has_value("--json");
+  std::string directory = arguments.get_text("--cluster");
+  if (const char* variable = std::getenv("FHV_CLUSTER"); !arguments.has_value("--cluster") && variable != nullptr) {
+    directory = variable;
+  }
+  if (!directory.empty()) {
+    arguments.cluster_directory = std::filesystem::weakly_canonical(std::filesystem::absolute(directory));
+  } else if (command.needs_cluster) {
+    return make_error(ErrorCode::invalid_argument, "no cluster directory: pass --cluster DIR or set FHV_CLUSTER");
+  }
+  return arguments;
+}
+
+std::unexpected<Error> make_failure(Error error) {
+  error.code = ErrorCode::io_error;
+  return std::unexpected(std::move(error));
+}
+
+}  // namespace fhv
