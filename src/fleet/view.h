@@ -1,0 +1,94 @@
+#pragma once
+
+// What a scan learns about the fleet. It is a cache: only the nodes' records are authoritative.
+
+#include <map>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/status.h"
+#include "rpc/transport.h"
+
+namespace fhv {
+
+struct NodeView {
+  NodeEntry entry;
+  std::optional<NodeStatus> status;  // Absent if the node did not answer.
+  std::string error;                 // Why it did not answer.
+};
+
+enum class VolumeState : std::uint8_t {
+  attached,  // Serves, with two complete copies.
+  detached,
+  moving,    // Between the detach and the activation of a handoff.
+  degraded,  // The generation is current, but a copy is silent, incomplete or recovering.
+  unknown,   // A later generation may exist on nodes that did not answer.
+};
+
+// The part of one node's VolumeStatus that differs between nodes.
+struct RecordSummary {
+  Member node;
+  Generation generation = 0;
+  LocalState state = LocalState::superseded;
+  bool has_data = false;
+};
+
+struct VolumeView {
+  Configuration configuration;  // The highest generation reported. It may be a claim or a deletion.
+  VolumeState state = VolumeState::unknown;
+  std::uint64_t allocated_bytes = 0;
+  std::vector<std::string> authoritative;    // Every node that claims authority, at any generation.
+  std::vector<std::string> complete_copies;  // The owner first.
+  std::vector<std::string> needed_nodes;     // For `unknown`, the nodes whose answers would resolve it.
+  std::optional<MoveStatus> move;
+  std::vector<RecordSummary> records;
+  bool is_witness_confirmed = false;  // The witness answered with this generation.
+  bool has_disagreement = false;      // The nodes that answered differ, so a repeated query may change the result.
+};
+
+class NodeTable {
+ public:
+  NodeTable() = default;
+  explicit NodeTable(std::vector<NodeEntry> entries);
+
+  // The find methods return nullptr if there is no such node.
+  const NodeView* find_node(const std::string& name) const;
+  NodeView* find_node(const std::string& name);
+  // Finds the node only if it answered with the id of `member`. An empty disk under the same name is another node.
+  const NodeStatus* find_status(const Member& member) const;
+  // Fails with `not_found` if `name` is not in the inventory, and with `unreachable` if the node did not answer.
+  Result<NodeStatus> get_status(const std::string& name) const;
+  std::vector<std::string> list_unreachable() const;
+  // True if all three members of a volume may be among the nodes that did not answer (R16).
+  bool can_hide_volume() const;
+
+  auto begin() const { return nodes_.begin(); }
+  auto end() const { return nodes_.end(); }
+  std::size_t size() const { return nodes_.size(); }
+
+ private:
+  std::vector<NodeView> nodes_;
+  std::unordered_map<std::string, std::size_t> index_by_name_;
+};
+
+struct FleetView {
+  NodeTable nodes;
+  std::map<VolumeId, VolumeView> volumes;
+};
+
+// False for a deleted volume, and for a claim that is known not to be activated.
+bool is_live(const VolumeView& volume);
+// Returns the live volumes, sorted by name.
+std::vector<const VolumeView*> list_live_volumes(const FleetView& view);
+const RecordSummary* find_record(const VolumeView& volume, NodeId node);
+// True if the node answered and accepts new roles.
+bool is_schedulable(const NodeView& node);
+std::string_view get_state_name(VolumeState state);
+
+// Derives a volume's state from what the nodes reported about it (R15, F26, F27). `latest` is the configuration with
+// the highest known generation. A node that answered according to `nodes` but is not in `reports` has no record.
+VolumeView resolve_volume(const Configuration& latest, const std::vector<VolumeStatus>& reports, const NodeTable& nodes);
+
+}  // namespace fhv

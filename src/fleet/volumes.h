@@ -1,0 +1,57 @@
+#pragma once
+
+// Operations on volumes by name. They need no orchestrator. `transport` must outlive each task.
+
+#include "fleet/view.h"
+#include "protocol/admin_messages.h"
+
+namespace fhv {
+
+struct VolumeSpec {
+  VolumeProperties properties;  // Creation sets created_unix_ms.
+  std::string owner_name;       // Empty selects the node by placement.
+  std::string mirror_name;
+};
+
+// Creates the volumes under unique names (R16), and yields one result per element of `specs`. Success means that the
+// volume serves. Fails with `exists` if the name is in use, and with `unreachable` if silent nodes may hide the name.
+Task<std::vector<Status>> create_volumes(Transport& transport, std::vector<VolumeSpec> specs, std::string initiator);
+Task<Status> create_volume(Transport& transport, VolumeSpec spec, std::string initiator);
+
+// Yields the configuration of every live volume, sorted by name, without history. It reads all records of the fleet.
+// Fails with `unreachable` if silent nodes may hide a volume.
+Task<Result<std::vector<Configuration>>> list_volumes(Transport& transport);
+
+// One volume, with the nodes that answered the query for it.
+struct LocatedVolume {
+  FleetView view;
+  VolumeId id;
+  const VolumeView& get_volume() const { return view.volumes.at(id); }
+  const Configuration& get_configuration() const { return get_volume().configuration; }
+};
+
+// Waits only for the nodes that the result depends on, and for `required_node` if that is not empty. The state may be
+// `unknown`. Fails with `not_found` only if the silent nodes cannot hide the volume, and otherwise with `unreachable`.
+Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, std::string required_node = {});
+
+// Yields the current configuration with its history, from any member that holds it.
+Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView& volume);
+
+// The following operations are sent to the owner, and retried for up to 10 s while the generation changes.
+Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator);
+
+struct PropertyChange {
+  std::optional<std::uint64_t> size_bytes;
+  std::optional<std::uint64_t> iops_limit;
+  std::optional<std::uint64_t> bandwidth_limit;
+};
+Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name, PropertyChange change,
+                                         std::string initiator);
+
+// Compares the two copies in full. The result's `difference` is empty if they are equal.
+Task<Result<VerifyReply>> verify_volume(Transport& transport, Configuration configuration);
+
+// Returns the target that names the owner of `configuration`.
+Target get_owner_target(const Configuration& configuration);
+
+}  // namespace fhv
