@@ -4,9 +4,20 @@
 #include <memory>
 
 #include "base/error.h"
+#include "io/descriptor.h"
 #include "io/future.h"
 
 namespace fhv {
+
+// The edge-triggered state of a descriptor. The loop sets a flag and notifies its signal at each event; the user clears
+// the flag after a system call that would block or that transferred less than it asked for.
+struct Readiness {
+  bool is_readable = false;
+  bool is_writable = false;
+  bool is_hung_up = false;  // No further event follows, so the flags must stay set.
+  Signal readable;
+  Signal writable;
+};
 
 // The scheduler of a real thread. It is the thread's current scheduler from construction to destruction, and uses no
 // CPU while idle. Every method except post must be called on that thread.
@@ -41,11 +52,14 @@ class EventLoop final : public Scheduler {
   Task<> wait_readable(int descriptor);
   Task<> wait_writable(int descriptor);
   void forget_descriptor(int descriptor);
+  // Like those, without a system call per wait. The result is valid until forget_descriptor.
+  Readiness& watch_descriptor(int descriptor);
 
   // Asynchronous disk I/O. Each yields the system call's result, or -errno, and holds the buffers until completion.
+  // Operations start together at the end of the scheduler pass; keep `descriptor` open until they complete.
   Future<std::int64_t> read_file(int descriptor, std::uint64_t offset, Bytes buffer);
   Future<std::int64_t> write_file(int descriptor, std::uint64_t offset, ByteChain buffers, bool is_durable);
-  Future<std::int64_t> sync_file(int descriptor);
+  Future<std::int64_t> sync_file(int descriptor);  // fdatasync
 
   // Yields at SIGINT or SIGTERM. Precondition: block_termination_signals ran before any thread was started.
   Task<> wait_for_termination();
@@ -60,6 +74,24 @@ class EventLoop final : public Scheduler {
 
   struct State;
   std::unique_ptr<State> state_;
+};
+
+// Owns a non-blocking descriptor and its registration with the current EventLoop.
+class WatchedDescriptor {
+ public:
+  explicit WatchedDescriptor(UniqueDescriptor descriptor)
+      : descriptor_(std::move(descriptor)),
+        loop_(EventLoop::get_current()),
+        readiness_(loop_.watch_descriptor(descriptor_.get())) {}
+  ~WatchedDescriptor() { loop_.forget_descriptor(descriptor_.get()); }
+
+  int get() const { return descriptor_.get(); }
+  Readiness& get_readiness() const { return readiness_; }
+
+ private:
+  UniqueDescriptor descriptor_;
+  EventLoop& loop_;
+  Readiness& readiness_;
 };
 
 // Blocks SIGINT and SIGTERM for wait_for_termination, and ignores SIGPIPE.

@@ -15,7 +15,8 @@ class Stream {
  public:
   virtual ~Stream() = default;
 
-  // Yields the number of bytes stored in `buffer`; 0 is the end of the stream.
+  // Yields the number of bytes stored in `buffer`; 0 is the end of the stream. It does not suspend after storing a
+  // byte, so the streams of a thread can share one buffer.
   virtual Task<Result<std::size_t>> read_some(std::span<char> buffer) = 0;
   virtual Task<Status> write_all(ByteChain chain) = 0;
   // Ends both directions, which completes operations in progress with an error or the end of the stream.
@@ -39,9 +40,13 @@ class Listener {
 
 // `address` is HOST:PORT, [IPV6]:PORT or unix:PATH. With `is_shared`, several threads can each listen on one TCP port.
 Result<std::unique_ptr<Listener>> open_listener(const std::string& address, bool is_shared = false);
+// Fails with `unreachable`. The caller applies the timeout.
 Task<Result<std::unique_ptr<Stream>>> connect_stream(std::string address);
+// True if the peer is on this machine: a loopback address or a Unix socket.
+bool is_peer_local(const Stream& stream);
 
-// Reads ahead, so that a run of small messages costs one system call. Results share the read buffer.
+// Reads ahead, so that a run of small messages costs one system call. The results of one system call
+// share a buffer of its size, and a reader that waits between messages holds none.
 class BufferedReader {
  public:
   explicit BufferedReader(Stream& stream) : stream_(stream) {}
@@ -50,10 +55,16 @@ class BufferedReader {
   // Yields between 1 and `max_length` bytes, or none at the end of the stream.
   Task<Result<Bytes>> read_available(std::size_t max_length);
 
+  // Returns the next `length` bytes if they have already been read ahead.
+  std::optional<Bytes> take_buffered(std::size_t length);
+  // Puts the unused end of the last result back.
+  void unread(Bytes bytes);
+
  private:
+  Task<Status> fill_buffer();
+
   Stream& stream_;
   Bytes buffered_;
-  Bytes unused_;
 };
 
 // Lets many coroutines send on one stream. Everything enqueued during one scheduler pass is sent in one system call.
@@ -64,6 +75,7 @@ class BatchWriter {
   void enqueue(ByteChain chain);
   // Yields once at most `byte_count` bytes are unsent, or the stream has failed.
   Task<> wait_for_backlog(std::size_t byte_count);
+  std::size_t get_backlog_size() const { return backlog_bytes_; }
 
  private:
   Task<> run_writer();

@@ -1,0 +1,97 @@
+#include "io/disk_queue.h"
+
+#include <liburing.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "base/error.h"
+#include "base/log.h"
+
+namespace fhv {
+namespace {
+
+constexpr unsigned kSubmissionEntryCount = 128;
+// The kernel keeps any excess in an overflow list, so this does not limit the operations in progress.
+constexpr unsigned kCompletionEntryCount = 1024;
+
+}  // namespace
+
+std::int64_t DiskOperation::execute_blocking() const {
+  const auto count = static_cast<int>(vectors.size());
+  const auto position = static_cast<off_t>(offset);
+  std::int64_t value = 0;
+  switch (kind) {
+    case Kind::read:
+      value = ::preadv2(descriptor, vectors.data(), count, position, flags);
+      break;
+    case Kind::write:
+      value = ::pwritev2(descriptor, vectors.data(), count, position, flags);
+      break;
+    case Kind::sync:
+      value = ::fdatasync(descriptor);
+      break;
+  }
+  return value < 0 ? -errno : value;
+}
+
+std::unique_ptr<DiskQueue> DiskQueue::create() {
+  if (const char* setting = std::getenv("FHV_IO_URING"); setting != nullptr && std::string_view(setting) == "off") {
+    return nullptr;
+  }
+  auto ring = std::make_unique<io_uring>();
+  io_uring_params parameters{.cq_entries = kCompletionEntryCount, .flags = IORING_SETUP_CQSIZE};
+  if (const int result = io_uring_queue_init_params(kSubmissionEntryCount, ring.get(), &parameters); result < 0) {
+    log_message(LogLevel::warning, "{}; disk I/O uses worker threads",
+                make_system_error(-result, "io_uring_setup").error().message);
+    return nullptr;
+  }
+  return std::make_unique<DiskQueue>(std::move(ring));
+}
+
+DiskQueue::DiskQueue(std::unique_ptr<io_uring> ring) : ring_(std::move(ring)) {}
+
+DiskQueue::~DiskQueue() {
+  while (has_operations()) {
+    io_uring_submit_and_wait(ring_.get(), 1);
+    reap_completions();
+  }
+  io_uring_queue_exit(ring_.get());
+}
+
+int DiskQueue::get_descriptor() const { return ring_->ring_fd; }
+
+void DiskQueue::enqueue(std::unique_ptr<DiskOperation> operation) {
+  if (io_uring_sq_space_left(ring_.get()) == 0) submit_pending();
+  io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
+  if (operation->kind == DiskOperation::Kind::sync) {
+    io_uring_prep_fsync(entry, operation->descriptor, IORING_FSYNC_DATASYNC);
+  } else {
+    const auto prepare = operation->kind == DiskOperation::Kind::read ? io_uring_prep_readv2 : io_uring_prep_writev2;
+    prepare(entry, operation->descriptor, operation->vectors.data(), operation->vectors.size(), operation->offset,
+            operation->flags);
+  }
+  io_uring_sqe_set_data(entry, operation.release());
+  ++operation_count_;
+}
+
+void DiskQueue::submit_pending() {
+  while (io_uring_sq_ready(ring_.get()) > 0) {
+    const int result = io_uring_submit(ring_.get());
+    if (result > 0) continue;
+    FHV_CHECK(result == 0 || result == -EBUSY || result == -EAGAIN || result == -EINTR || result == -ENOMEM);
+    reap_completions();
+  }
+}
+
+void DiskQueue::reap_completions() {
+  io_uring_cqe* completion = nullptr;
+  while (has_operations() && io_uring_peek_cqe(ring_.get(), &completion) == 0) {
+    const std::unique_ptr<DiskOperation> operation(static_cast<DiskOperation*>(io_uring_cqe_get_data(completion)));
+    operation->result.set_value(completion->res);
+    io_uring_cqe_seen(ring_.get(), completion);
+    --operation_count_;
+  }
+}
+
+}  // namespace fhv

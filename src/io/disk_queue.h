@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "io/future.h"
+
+struct io_uring;
+
+namespace fhv {
+
+struct DiskOperation {
+  enum class Kind : std::uint8_t { read, write, sync };
+  Kind kind = Kind::read;
+  int descriptor = -1;
+  std::uint64_t offset = 0;
+  int flags = 0;  // RWF_* values.
+  ByteChain buffers;
+  std::vector<iovec> vectors;  // Point into `buffers`.
+  Future<std::int64_t> result;
+
+  // Returns the system call's result, or -errno.
+  std::int64_t execute_blocking() const;
+};
+
+// Runs disk operations through one io_uring. The destructor waits for those in progress.
+class DiskQueue {
+ public:
+  // Returns nullptr if the kernel refuses io_uring, or if $FHV_IO_URING is "off".
+  static std::unique_ptr<DiskQueue> create();
+  explicit DiskQueue(std::unique_ptr<io_uring> ring);
+  ~DiskQueue();
+
+  // Readable while completions wait.
+  int get_descriptor() const;
+  // The operation starts at the next submit_pending call.
+  void enqueue(std::unique_ptr<DiskOperation> operation);
+  void submit_pending();
+  // Sets the results of the completed operations, with no system call.
+  void reap_completions();
+  bool has_operations() const { return operation_count_ > 0; }
+
+ private:
+  std::unique_ptr<io_uring> ring_;
+  std::size_t operation_count_ = 0;
+};
+
+}  // namespace fhv

@@ -1,0 +1,215 @@
+// Stream and Listener on non-blocking sockets.
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/un.h>
+
+#include <array>
+#include <climits>
+#include <filesystem>
+
+#include "base/log.h"
+#include "io/event_loop.h"
+#include "io/socket_address.h"
+#include "io/stream.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kAcceptRetryInterval = 100ms;
+// A socket that always has data must not keep the other coroutines of the thread from running.
+constexpr int kMaxReadsWithoutSuspension = 16;
+
+void enable_option(int descriptor, int level, int option) {
+  const int value = 1;
+  ::setsockopt(descriptor, level, option, &value, sizeof value);
+}
+
+UniqueDescriptor create_socket(const SocketAddress& address) {
+  UniqueDescriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (socket && !address.is_unix()) {
+    enable_option(socket.get(), IPPROTO_TCP, TCP_NODELAY);  // Accepted sockets inherit it.
+    // On outgoing sockets too, so that an ephemeral port in TIME_WAIT does not block a listener.
+    enable_option(socket.get(), SOL_SOCKET, SO_REUSEADDR);
+  }
+  return socket;
+}
+
+SocketAddress get_local_address(int descriptor) {
+  SocketAddress address;
+  ::getsockname(descriptor, address.get_pointer(), &address.length);
+  return address;
+}
+
+// Removes `byte_count` bytes from the front of `chain`, and the empty elements that follow them.
+void consume_bytes(std::span<Bytes>& chain, std::size_t byte_count) {
+  while (!chain.empty() && chain.front().size() <= byte_count) {
+    byte_count -= std::exchange(chain.front(), {}).size();
+    chain = chain.subspan(1);
+  }
+  if (byte_count > 0) chain.front() = chain.front().slice(byte_count);
+}
+
+ssize_t send_chain(int descriptor, std::span<const Bytes> chain) {
+  std::array<iovec, IOV_MAX> vectors;
+  const std::size_t count = std::min(chain.size(), vectors.size());
+  for (std::size_t index = 0; index < count; ++index) {
+    vectors[index] = {chain[index].mutable_data(), chain[index].size()};
+  }
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = count};
+  return ::sendmsg(descriptor, &message, MSG_NOSIGNAL);
+}
+
+class SocketStream final : public Stream {
+ public:
+  SocketStream(UniqueDescriptor socket, const SocketAddress& peer)
+      : socket_(std::move(socket)), peer_host_(peer.format_host()) {}
+
+  Readiness& get_readiness() const { return socket_.get_readiness(); }
+
+  Task<Result<std::size_t>> read_some(std::span<char> buffer) override {
+    Readiness& readiness = get_readiness();
+    if (readiness.is_readable && ++reads_without_suspension_ > kMaxReadsWithoutSuspension) {
+      co_await sleep_for(0s);
+      reads_without_suspension_ = 0;
+    }
+    while (true) {
+      if (!readiness.is_readable) {
+        co_await readiness.readable.wait();
+        reads_without_suspension_ = 0;
+      }
+      const ssize_t count = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+      if (count < 0 && errno != EAGAIN) co_return make_system_error(errno, "recv");
+      // A short read has emptied the socket, which saves the call that would return EAGAIN.
+      readiness.is_readable = count >= 0 && (readiness.is_hung_up || static_cast<std::size_t>(count) == buffer.size());
+      if (count >= 0) co_return count;
+    }
+  }
+
+  Task<Status> write_all(ByteChain chain) override {
+    std::span<Bytes> remaining = chain;
+    consume_bytes(remaining, 0);
+    while (!remaining.empty()) {
+      if (const ssize_t count = send_chain(socket_.get(), remaining); count >= 0) {
+        consume_bytes(remaining, count);
+      } else if (errno == EAGAIN) {
+        co_await get_readiness().writable.wait();
+      } else {
+        co_return make_system_error(errno, "sendmsg");
+      }
+    }
+    co_return Status{};
+  }
+
+  void shut_down() override { ::shutdown(socket_.get(), SHUT_RDWR); }
+  std::string get_peer_host() const override { return peer_host_; }
+  int get_descriptor() const override { return socket_.get(); }
+
+ private:
+  WatchedDescriptor socket_;
+  std::string peer_host_;
+  int reads_without_suspension_ = 0;
+};
+
+const char* get_unix_path(const SocketAddress& address) {
+  return reinterpret_cast<const sockaddr_un&>(address.storage).sun_path;
+}
+
+class SocketListener final : public Listener {
+ public:
+  explicit SocketListener(UniqueDescriptor socket)
+      : socket_(std::move(socket)), address_(get_local_address(socket_.get())) {}
+  ~SocketListener() override {
+    if (address_.is_unix()) ::unlink(get_unix_path(address_));
+  }
+
+  Task<std::unique_ptr<Stream>> accept_stream() override {
+    while (true) {
+      SocketAddress peer;
+      UniqueDescriptor socket(::accept4(socket_.get(), peer.get_pointer(), &peer.length, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (socket) co_return std::make_unique<SocketStream>(std::move(socket), peer);
+      if (const int error = errno; error == EAGAIN) {
+        co_await socket_.get_readiness().readable.wait();
+      } else if (error != ECONNABORTED) {
+        log_message(LogLevel::warning, "{}", make_system_error(error, "accept on " + get_address()).error().message);
+        co_await sleep_for(kAcceptRetryInterval);
+      }
+    }
+  }
+  std::string get_address() const override { return address_.format_address(); }
+  bool is_local_only() const override { return address_.is_local(); }
+
+ private:
+  WatchedDescriptor socket_;
+  SocketAddress address_;
+};
+
+// Removes the socket file that a killed process left. A file with a live listener, or of another type, stays.
+void remove_stale_socket(const SocketAddress& address) {
+  std::error_code error;
+  if (!std::filesystem::is_socket(get_unix_path(address), error)) return;
+  const UniqueDescriptor probe = create_socket(address);
+  if (::connect(probe.get(), address.get_pointer(), address.length) != 0 && errno == ECONNREFUSED) {
+    ::unlink(get_unix_path(address));
+  }
+}
+
+// Yields the stream, or an errno value.
+Task<std::expected<std::unique_ptr<Stream>, int>> connect_socket(SocketAddress address) {
+  UniqueDescriptor socket = create_socket(address);
+  if (!socket) co_return std::unexpected(errno);
+  const int descriptor = socket.get();
+  int error = ::connect(descriptor, address.get_pointer(), address.length) == 0 ? 0 : errno;
+  if (error != 0 && error != EINPROGRESS) co_return std::unexpected(error);
+  auto stream = std::make_unique<SocketStream>(std::move(socket), address);
+  if (error == EINPROGRESS) {
+    co_await stream->get_readiness().writable.wait();
+    socklen_t length = sizeof error;
+    ::getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &error, &length);
+    if (error != 0) co_return std::unexpected(error);
+    // TCP connects a socket to itself if nothing listens and the kernel picks the destination port as the source port.
+    if (get_local_address(descriptor).format_address() == address.format_address()) {
+      co_return std::unexpected(ECONNREFUSED);
+    }
+  }
+  co_return stream;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> open_listener(const std::string& address, bool is_shared) {
+  const auto resolved = resolve_address(address, true);
+  if (!resolved) return std::unexpected(resolved.error());
+  const SocketAddress& local = resolved->front();
+  if (local.is_unix()) remove_stale_socket(local);
+  UniqueDescriptor socket = create_socket(local);
+  if (socket && is_shared && !local.is_unix()) enable_option(socket.get(), SOL_SOCKET, SO_REUSEPORT);
+  if (!socket || ::bind(socket.get(), local.get_pointer(), local.length) != 0 ||
+      ::listen(socket.get(), SOMAXCONN) != 0) {
+    const int error = errno;
+    return make_system_error(error, "listen on " + address);
+  }
+  return std::make_unique<SocketListener>(std::move(socket));
+}
+
+Task<Result<std::unique_ptr<Stream>>> connect_stream(std::string address) {
+  const auto resolved = std::make_shared<Result<std::vector<SocketAddress>>>(resolve_address(address, false));
+  if (!*resolved) {
+    co_await EventLoop::get_current().run_blocking([resolved, address] { *resolved = resolve_address(address, true); });
+  }
+  if (!*resolved) co_return make_error(ErrorCode::unreachable, "{}", resolved->error().message);
+  int error = 0;
+  for (const SocketAddress& candidate : **resolved) {
+    auto stream = co_await connect_socket(candidate);
+    if (stream) co_return std::move(*stream);
+    error = stream.error();
+  }
+  co_return make_error(ErrorCode::unreachable, "{}", make_system_error(error, "connect to " + address).error().message);
+}
+
+bool is_peer_local(const Stream& stream) {
+  SocketAddress peer;
+  return ::getpeername(stream.get_descriptor(), peer.get_pointer(), &peer.length) == 0 && peer.is_local();
+}
+
+}  // namespace fhv

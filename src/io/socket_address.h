@@ -1,0 +1,32 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+
+namespace fhv {
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t length = sizeof storage;
+
+  sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&storage); }
+  const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  bool is_unix() const { return storage.ss_family == AF_UNIX; }
+  // True for loopback addresses and Unix sockets.
+  bool is_local() const;
+  // Empty for a Unix socket. An IPv4-mapped address is returned as IPv4.
+  std::string format_host() const;
+  // In the syntax that resolve_address accepts.
+  std::string format_address() const;
+};
+
+// Checks the syntax HOST:PORT, [IPV6]:PORT or unix:PATH.
+Status validate_address(const std::string& address);
+// Returns at least one address. With `allows_lookup` it may block on DNS; without, a host name fails.
+Result<std::vector<SocketAddress>> resolve_address(const std::string& address, bool allows_lookup);
+
+}  // namespace fhv

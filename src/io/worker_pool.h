@@ -1,0 +1,30 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace fhv {
+
+// Runs blocking functions on threads that are started on demand.
+class WorkerPool {
+ public:
+  void submit(std::move_only_function<void()> function);
+  // Waits for every submitted function. Call it once, before destruction.
+  void join_workers();
+
+ private:
+  void run_worker();
+
+  std::mutex mutex_;
+  std::condition_variable submitted_;
+  std::deque<std::move_only_function<void()>> queue_;
+  std::size_t idle_count_ = 0;
+  bool is_stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace fhv
