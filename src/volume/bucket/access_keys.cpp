@@ -1,0 +1,40 @@
+#include "volume/bucket/bucket.h"
+
+namespace fhv::bucket {
+namespace {
+
+constexpr std::size_t kMaxAccessKeySize = 256;
+
+}  // namespace
+
+Handled<void> check_access_key(Bucket& bucket, KeyId id) {
+  const auto record = bucket.load<KeyRecord>(make_key(Table::keys, id.value));
+  if (!record) return std::unexpected(Outcome::key_unknown);
+  if (record->entry.state != KeyState::active) return std::unexpected(Outcome::key_revoked);
+  return {};
+}
+
+Handled<NoReply> handle_command(Bucket& bucket, PutKey& command) {
+  if (!command.id || command.access_key.size() > kMaxAccessKeySize || command.state > KeyState::revoked) {
+    return bucket.reject("invalid access key: id {:016X}, {} bytes, state {}", command.id.value,
+                         command.access_key.size(), std::to_underlying(command.state));
+  }
+  const std::string key = make_key(Table::keys, command.id.value);
+  KeyRecord record = bucket.load<KeyRecord>(key).value_or(
+      KeyRecord{.entry = {command.id, std::move(command.access_key), command.state, bucket.get_time_ms()}});
+  record.entry.state = std::max(record.entry.state, command.state);
+  bucket.store(key, record);
+  return {};
+}
+
+Handled<KeysReply> handle_command(Bucket& bucket, ListKeys& command) {
+  KeysReply reply;
+  const std::string start = make_key(Table::keys, command.after.value) + '\0';
+  for (const KeyValue& entry :
+       bucket.get_transaction().scan_keys(start, get_prefix_end(make_key(Table::keys)), kMaxPageSize)) {
+    if (auto record = bucket.parse<KeyRecord>(entry.value)) reply.keys.push_back(std::move(record->entry));
+  }
+  return reply;
+}
+
+}  // namespace fhv::bucket

@@ -1,0 +1,125 @@
+#pragma once
+
+// The executor's view of a bucket, and the handlers of its commands. Internal to this directory.
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "volume/bucket/records.h"
+#include "volume/transaction.h"
+
+namespace fhv::bucket {
+
+// A handler checks everything that can give an Outcome before its first write.
+template <typename T>
+using Handled = std::expected<T, Outcome>;
+
+// Typed access to a bucket's records during one command.
+class Bucket {
+ public:
+  Bucket(Transaction& transaction, const Bytes& data) : transaction_(transaction), data_(data) {}
+
+  Transaction& get_transaction() { return transaction_; }
+  const Bytes& get_request_data() const { return data_; }
+  std::uint64_t get_time_ms() const { return transaction_.get_unix_nanoseconds() / 1'000'000; }
+
+  // Loaded on first use; save_state writes it if it changed.
+  StateRecord& get_state() {
+    if (!state_) state_ = loaded_state_ = load<StateRecord>(make_key(Table::state)).value_or(StateRecord{});
+    return *state_;
+  }
+  void save_state() {
+    if (state_ && *state_ != loaded_state_) store(make_key(Table::state), *state_);
+  }
+
+  // True if the quota allows `added_bytes` to replace `freed_bytes`. Shrinking is allowed above the quota too.
+  bool has_room(std::uint64_t added_bytes, std::uint64_t freed_bytes = 0) {
+    const std::uint64_t quota = transaction_.get_properties().size_bytes;
+    return quota == 0 || added_bytes <= freed_bytes || get_state().used_bytes + added_bytes - freed_bytes <= quota;
+  }
+
+  template <typename Record>
+  std::optional<Record> parse(const Bytes& value) {
+    Result<Record> record = decode<Record>(value);
+    if (record && record->version == kFormatVersion) return std::move(*record);
+    error_ = record ? make_error(ErrorCode::unsupported, "bucket record has format version {}, expected {}",
+                                 record->version, kFormatVersion)
+                          .error()
+                    : record.error();
+    return std::nullopt;
+  }
+  template <typename Record>
+  std::optional<Record> load(std::string_view key) {
+    const std::optional<Bytes> value = transaction_.get_value(key);
+    return value ? parse<Record>(*value) : std::nullopt;
+  }
+  template <typename Record>
+  void store(std::string key, const Record& record) {
+    transaction_.put_value(std::move(key), encode(record));
+  }
+
+  // Fails the whole command with `invalid_argument`, which discards its writes. The returned outcome is never sent.
+  template <typename... Arguments>
+  std::unexpected<Outcome> reject(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    error_ = make_error(ErrorCode::invalid_argument, format, std::forward<Arguments>(arguments)...).error();
+    return std::unexpected(Outcome::precondition_failed);
+  }
+  const std::optional<Error>& get_error() const { return error_; }
+
+ private:
+  Transaction& transaction_;
+  const Bytes& data_;
+  std::optional<StateRecord> state_;
+  StateRecord loaded_state_;
+  std::optional<Error> error_;
+};
+
+inline std::uint64_t get_charge(std::uint64_t size) { return std::max(size, kMinimumCharge); }
+
+// objects.cpp
+Handled<void> check_object_key(Bucket& bucket, std::string_view key);
+Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes);
+// Returns the object that a write of `key` under `condition` replaces, if there is one.
+Handled<std::optional<ObjectInfo>> find_replaced_object(Bucket& bucket, std::string_view key,
+                                                        const Condition& condition);
+// Stores `record` with the current time, charges it, and frees `replaced`.
+StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
+                           const std::optional<ObjectInfo>& replaced);
+Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command);
+Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command);
+Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command);
+
+// listing.cpp
+Handled<ListReply> handle_command(Bucket& bucket, ListEntries& command);
+
+// blobs.cpp
+std::optional<BlobRecord> load_blob(Bucket& bucket, BlobId id, BlobRecord::State expected_state);
+// Stores `blob` and moves its entry in Table::expirations to `expiry_ms`; 0 removes the entry.
+void store_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t expiry_ms);
+void erase_blob(Bucket& bucket, BlobId id, const BlobRecord& blob);
+// Returns the blob's quota, and stores it in `state` until `expiry_ms`.
+void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, BlobRecord::State state, std::uint64_t expiry_ms);
+Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command);
+Handled<NoReply> handle_command(Bucket& bucket, WriteChunk& command);
+Handled<ChunkReply> handle_command(Bucket& bucket, ReadChunk& command);
+Handled<NoReply> handle_command(Bucket& bucket, RenewBlob& command);
+Handled<NoReply> handle_command(Bucket& bucket, DiscardBlob& command);
+
+// uploads.cpp
+Handled<BlobRecord> load_upload(Bucket& bucket, std::string_view key, BlobId upload);
+void abort_upload(Bucket& bucket, BlobId id, BlobRecord& upload);
+Handled<BlobReply> handle_command(Bucket& bucket, CreateUpload& command);
+Handled<StoredReply> handle_command(Bucket& bucket, PutPart& command);
+Handled<PartsReply> handle_command(Bucket& bucket, ListParts& command);
+Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command);
+Handled<NoReply> handle_command(Bucket& bucket, AbortUpload& command);
+
+// reclamation.cpp
+void reclaim_expired_blobs(Bucket& bucket);
+
+// access_keys.cpp
+Handled<void> check_access_key(Bucket& bucket, KeyId id);
+Handled<NoReply> handle_command(Bucket& bucket, PutKey& command);
+Handled<KeysReply> handle_command(Bucket& bucket, ListKeys& command);
+
+}  // namespace fhv::bucket

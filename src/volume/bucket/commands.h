@@ -1,0 +1,350 @@
+#pragma once
+
+// The commands of a bucket volume. Each is one transaction on the owner. The encoding is append-only (base/codec.h).
+//
+// An object of at most kChunkSize bytes is written by one PutObject and read by one GetObject. A larger one is a blob:
+// StageBlob reserves a range that no reader can see, WriteChunk fills it, and PutObject or PutPart publishes it. The
+// bytes of a published blob never change, and blob ids are never reused, so a reader cannot mix two versions.
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace fhv::bucket {
+
+inline constexpr std::size_t kMaxObjectKeySize = 1024;
+inline constexpr std::size_t kMaxAttributesSize = 12 * kKiB;  // The names and values of an object's headers.
+inline constexpr std::size_t kMaxInlineSize = 8 * kKiB;       // Objects up to this size are stored in the index.
+inline constexpr std::size_t kChunkSize = kMiB;
+inline constexpr std::uint64_t kMaxBlobSize = 5 * kGiB;  // One put or one part.
+inline constexpr std::uint32_t kMaxPartCount = 10'000;
+inline constexpr std::uint32_t kMaxPageSize = 1000;
+inline constexpr std::size_t kMaxDeleteCount = 100;
+inline constexpr std::uint64_t kMinimumCharge = kKiB;  // An object, part or upload uses at least this much quota.
+
+// The lifetimes of blobs that no object refers to.
+inline constexpr std::uint64_t kLeaseMs = 60'000;             // From StageBlob, or from RenewBlob.
+inline constexpr std::uint64_t kRetirementGraceMs = 4000;     // From the object's deletion, for a reader to renew it.
+inline constexpr std::uint64_t kReaderLeaseMs = 10'000;       // From a reader's RenewBlob.
+inline constexpr std::uint64_t kMaxRetirementMs = 3'600'000;  // From the object's deletion, however often renewed.
+inline constexpr std::uint64_t kUploadIdleMs = 7 * 86'400'000ULL;  // From a multipart upload's last part.
+
+using KeyId = StrongId<struct KeyIdTag>;
+using BlobId = std::uint64_t;  // The sequence of the mutation that created it; 0 is none. Also names an upload.
+
+// A command with any outcome but `ok` had no effect.
+enum class Outcome : std::uint8_t {
+  ok,
+  bucket_closed,
+  bucket_not_empty,
+  key_unknown,  // The access key was never added to this bucket.
+  key_revoked,
+  no_such_object,
+  no_such_upload,
+  no_such_part,
+  precondition_failed,
+  quota_exceeded,
+  blob_expired,
+  upload_changed,  // A part was stored after the caller listed the parts.
+};
+
+struct Header {
+  std::string name;
+  std::string value;
+  bool operator==(const Header&) const = default;
+};
+
+enum class ChecksumAlgorithm : std::uint8_t { none, crc32, crc32c, crc64nvme, sha1, sha256 };
+
+struct Checksum {
+  ChecksumAlgorithm algorithm = ChecksumAlgorithm::none;
+  std::string digest;         // Binary, big endian.
+  bool is_composite = false;  // A digest of the parts' digests, not of the object's bytes.
+};
+
+// What the writer of an object chooses. The node does not interpret it, except to compare `etag`.
+struct Attributes {
+  std::string etag;  // Without quotes.
+  std::vector<Header> headers;
+  Checksum checksum;
+};
+
+struct ObjectInfo {
+  Attributes attributes;
+  std::uint64_t size = 0;
+  std::uint64_t modified_unix_ms = 0;
+  BlobId blob = 0;
+  std::uint32_t part_count = 0;  // 0 unless a multipart upload created the object.
+};
+
+// A precondition on the current object. With if_match, a missing object is `no_such_object`; "*" matches any ETag.
+struct Condition {
+  bool requires_absence = false;
+  std::optional<std::string> if_match;
+};
+
+// A byte range of a blob.
+struct Segment {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
+struct NoReply {};
+
+struct BucketInfo {
+  std::uint64_t object_count = 0;
+  std::uint64_t used_bytes = 0;  // What counts against the quota.
+};
+
+struct GetBucket {
+  static constexpr bool kIsMutation = false;
+  using Reply = BucketInfo;
+};
+
+// Fails with `bucket_not_empty`, or makes every later command except this one fail with `bucket_closed`.
+struct CloseBucket {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+};
+
+struct StoredReply {
+  std::uint64_t modified_unix_ms = 0;
+};
+
+// Stores the request's data, of at most kChunkSize bytes, or else publishes the staged `blob`.
+struct PutObject {
+  static constexpr bool kIsMutation = true;
+  using Reply = StoredReply;
+  std::string key;
+  Attributes attributes;
+  Condition condition;
+  BlobId blob = 0;
+};
+
+// An HTTP byte range. Without `first`, `last` is the length of a suffix.
+struct ByteRange {
+  std::optional<std::uint64_t> first;
+  std::optional<std::uint64_t> last;
+};
+
+struct ObjectReply {
+  ObjectInfo info;
+  bool is_satisfiable = true;  // False if the range starts past the end of the object.
+  Segment selection;           // The selected bytes, as offsets in the object.
+  Bytes inline_data;
+  std::vector<Segment> remainder;  // The selected bytes after those returned, as offsets in info.blob.
+};
+
+// Returns at most the first kChunkSize selected bytes, as inline_data or as attached data.
+struct GetObject {
+  static constexpr bool kIsMutation = false;
+  using Reply = ObjectReply;
+  std::string key;
+  bool includes_data = true;
+  std::optional<ByteRange> range;
+  std::uint32_t part_number = 0;  // If not 0, selects that part instead of `range`.
+};
+
+// Deletes at most kMaxDeleteCount objects; a missing one is no error. `condition` requires exactly one key.
+struct DeleteObjects {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  std::vector<std::string> keys;
+  Condition condition;
+};
+
+struct ListEntry {
+  std::string name;
+  bool is_prefix = false;
+  std::uint64_t size = 0;
+  std::uint64_t modified_unix_ms = 0;
+  std::string etag;
+  BlobId upload = 0;
+};
+
+struct ListReply {
+  std::vector<ListEntry> entries;
+  bool is_truncated = false;  // More entries follow. Then `entries` is not empty, but can be shorter than requested.
+};
+
+// Lists objects, or multipart uploads, and common prefixes that sort after `after`, in byte order.
+struct ListEntries {
+  static constexpr bool kIsMutation = false;
+  using Reply = ListReply;
+  std::string prefix;
+  std::string delimiter;
+  std::string after;
+  std::uint32_t max_count = kMaxPageSize;  // From 1 to kMaxPageSize.
+  bool lists_uploads = false;
+  BlobId after_upload = 0;  // If not 0, the later uploads of the key `after` are included.
+};
+
+struct BlobReply {
+  BlobId blob = 0;
+};
+
+// Reserves `size` bytes of quota for an object, or for a part of `upload`. `condition` is checked early for `key`.
+struct StageBlob {
+  static constexpr bool kIsMutation = true;
+  using Reply = BlobReply;
+  std::string key;
+  std::uint64_t size = 0;
+  BlobId upload = 0;
+  Condition condition;
+};
+
+// Writes the request's data, of at most kChunkSize bytes, to a staged blob.
+struct WriteChunk {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  BlobId blob = 0;
+  std::uint64_t offset = 0;
+};
+
+struct ChunkReply {
+  bool is_retired = false;  // The object was replaced or deleted, so the reader must renew the blob.
+};
+
+// Attaches at most kChunkSize bytes of a published blob. An empty `segment` only reports the blob's state.
+struct ReadChunk {
+  static constexpr bool kIsMutation = false;
+  using Reply = ChunkReply;
+  BlobId blob = 0;
+  Segment segment;
+};
+
+// Extends the lifetime of a staged or retired blob.
+struct RenewBlob {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  BlobId blob = 0;
+};
+
+// Frees a staged blob. Has no effect on a published one.
+struct DiscardBlob {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  BlobId blob = 0;
+};
+
+// Reclaims a bounded amount of expired data. Every other mutation does that too.
+struct ReclaimSpace {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+};
+
+// `attributes` holds the future object's headers and checksum algorithm.
+struct CreateUpload {
+  static constexpr bool kIsMutation = true;
+  using Reply = BlobReply;
+  std::string key;
+  Attributes attributes;
+};
+
+// Publishes the staged `blob` as a part, replacing any part with that number.
+struct PutPart {
+  static constexpr bool kIsMutation = true;
+  using Reply = StoredReply;
+  std::string key;
+  BlobId upload = 0;
+  BlobId blob = 0;
+  std::uint32_t number = 0;
+  std::string etag;
+  Checksum checksum;
+};
+
+struct Part {
+  std::uint32_t number = 0;
+  Segment segment;
+  std::uint64_t modified_unix_ms = 0;
+  std::string etag;
+  Checksum checksum;
+};
+
+struct PartsReply {
+  Attributes attributes;
+  std::uint64_t revision = 0;  // Changes with each PutPart.
+  std::vector<Part> parts;
+  bool is_truncated = false;
+};
+
+struct ListParts {
+  static constexpr bool kIsMutation = false;
+  using Reply = PartsReply;
+  std::string key;
+  BlobId upload = 0;
+  std::uint32_t after = 0;
+  std::uint32_t max_count = kMaxPageSize;  // At most kMaxPageSize.
+};
+
+// Publishes `segments`, taken from ListParts at `revision`, as the object. The caller validates the parts page by page,
+// so that this transaction does not read 10,000 records.
+struct CompleteUpload {
+  static constexpr bool kIsMutation = true;
+  using Reply = StoredReply;
+  std::string key;
+  BlobId upload = 0;
+  std::uint64_t revision = 0;
+  std::vector<Segment> segments;
+  Attributes attributes;
+  Condition condition;
+};
+
+struct AbortUpload {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  std::string key;
+  BlobId upload = 0;
+};
+
+// Only `active` admits requests. `revoking` marks a tenant key whose revocation may not have reached every bucket.
+enum class KeyState : std::uint8_t { active, revoking, revoked };
+
+struct KeyEntry {
+  KeyId id;
+  std::string access_key;
+  KeyState state = KeyState::active;
+  std::uint64_t created_unix_ms = 0;
+};
+
+// Adds an access key or advances its state. A state never goes back, so a revocation wins over a delayed addition.
+struct PutKey {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  KeyId id;
+  std::string access_key;
+  KeyState state = KeyState::active;
+};
+
+struct KeysReply {
+  std::vector<KeyEntry> keys;  // At most kMaxPageSize, in id order; empty at the end.
+};
+
+struct ListKeys {
+  static constexpr bool kIsMutation = false;
+  using Reply = KeysReply;
+  KeyId after;
+};
+
+struct Command {
+  // The access key on whose behalf the command runs. Absent for an administrator, which PutKey and ListKeys require.
+  std::optional<KeyId> key;
+  std::variant<GetBucket, CloseBucket, PutObject, GetObject, DeleteObjects, ListEntries, StageBlob, WriteChunk,
+               ReadChunk, RenewBlob, DiscardBlob, ReclaimSpace, CreateUpload, PutPart, ListParts, CompleteUpload,
+               AbortUpload, PutKey, ListKeys>
+      operation;
+};
+
+template <typename Reply>
+struct CommandResult {
+  Outcome outcome = Outcome::ok;
+  Reply reply;
+  // The time until ReclaimSpace may have work. Set by mutations and by GetBucket, if anything is due to expire.
+  std::optional<std::uint64_t> reclaim_delay_ms;
+};
+
+}  // namespace fhv::bucket

@@ -1,0 +1,80 @@
+#include "volume/bucket/bucket.h"
+
+namespace fhv::bucket {
+namespace {
+
+template <typename Operation, typename... Candidates>
+constexpr bool kIsOneOf = (std::is_same_v<Operation, Candidates> || ...);
+
+Handled<BucketInfo> handle_command(Bucket& bucket, GetBucket&) {
+  return BucketInfo{bucket.get_state().object_count, bucket.get_state().used_bytes};
+}
+
+Handled<NoReply> handle_command(Bucket& bucket, CloseBucket&) {
+  if (bucket.get_state().object_count != 0) return std::unexpected(Outcome::bucket_not_empty);
+  bucket.get_state().is_closed = true;
+  return {};
+}
+
+Handled<NoReply> handle_command(Bucket&, ReclaimSpace&) { return {}; }
+
+template <typename Operation>
+Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, std::optional<KeyId> key,
+                                                        Operation& operation) {
+  constexpr bool kManagesKeys = kIsOneOf<Operation, PutKey, ListKeys>;
+  if (Operation::kIsMutation && bucket.get_transaction().is_read_only()) {
+    return bucket.reject("a mutating bucket command requires a request id");
+  }
+  if (!Operation::kIsMutation && !bucket.get_transaction().is_read_only()) {
+    return bucket.reject("a read-only bucket command must not have a request id");
+  }
+  if (key) {
+    if (kManagesKeys) return bucket.reject("access key {:016X} cannot manage keys", key->value);
+    if (auto access = check_access_key(bucket, *key); !access) return std::unexpected(access.error());
+  }
+  // A closed bucket has no objects, so a GetObject that finds one need not read the state.
+  if (!kManagesKeys && !kIsOneOf<Operation, CloseBucket, GetObject> && bucket.get_state().is_closed) {
+    return std::unexpected(Outcome::bucket_closed);
+  }
+  return handle_command(bucket, operation);
+}
+
+template <typename Operation>
+Result<Bytes> execute_operation(Bucket& bucket, std::optional<KeyId> key, Operation& operation) {
+  CommandResult<typename Operation::Reply> result;
+  auto handled = authorize_and_handle(bucket, key, operation);
+  if (handled) {
+    result.reply = std::move(*handled);
+  } else {
+    result.outcome = handled.error();
+  }
+  if (handled && Operation::kIsMutation) {
+    reclaim_expired_blobs(bucket);
+    bucket.save_state();
+  }
+  if (handled && (Operation::kIsMutation || kIsOneOf<Operation, GetBucket>)) {
+    const std::uint64_t expiry_ms = bucket.get_state().next_expiry_ms;
+    if (expiry_ms != 0) result.reclaim_delay_ms = expiry_ms - std::min(expiry_ms, bucket.get_time_ms());
+  }
+  if (bucket.get_error()) return std::unexpected(*bucket.get_error());
+  return encode(result);
+}
+
+}  // namespace
+}  // namespace fhv::bucket
+
+namespace fhv {
+
+Result<Bytes> execute_bucket_command(Transaction& transaction, const Bytes& command, const Bytes& data) {
+  Result<bucket::Command> decoded = decode<bucket::Command>(command);
+  if (!decoded) return make_error(ErrorCode::invalid_argument, "malformed bucket command of {} bytes", command.size());
+  if (data.size() > bucket::kChunkSize) {
+    return make_error(ErrorCode::invalid_argument, "bucket command has {} bytes of data; the limit is {}", data.size(),
+                      bucket::kChunkSize);
+  }
+  bucket::Bucket bucket(transaction, data);
+  return std::visit([&](auto& operation) { return bucket::execute_operation(bucket, decoded->key, operation); },
+                    decoded->operation);
+}
+
+}  // namespace fhv

@@ -1,0 +1,179 @@
+#include "volume/bucket/bucket.h"
+
+namespace fhv::bucket {
+namespace {
+
+constexpr std::size_t kMaxDigestSize = 64;
+
+bool has_blob_record(const ObjectInfo& info) { return info.size > kChunkSize || info.part_count != 0; }
+
+// Uncharges an object whose index entry is being replaced or deleted, and frees or retires its extents.
+void free_object(Bucket& bucket, const ObjectInfo& info) {
+  bucket.get_state().object_count -= 1;
+  bucket.get_state().used_bytes -= get_charge(info.size);
+  if (!has_blob_record(info)) {
+    if (info.blob != 0) bucket.get_transaction().punch_extent({info.blob, 0, info.size});
+  } else if (auto blob = load_blob(bucket, info.blob, BlobRecord::State::published)) {
+    blob->retired_ms = bucket.get_time_ms();
+    release_blob(bucket, info.blob, *blob, BlobRecord::State::retired, blob->retired_ms + kRetirementGraceMs);
+  }
+}
+
+Handled<StoredReply> put_staged_object(Bucket& bucket, PutObject& command, const std::optional<ObjectInfo>& replaced) {
+  auto blob = load_blob(bucket, command.blob, BlobRecord::State::staged);
+  if (!blob) return std::unexpected(Outcome::blob_expired);
+  if (blob->range.object != command.blob) return bucket.reject("blob {} was staged as a part", command.blob);
+  release_blob(bucket, command.blob, *blob, BlobRecord::State::published, 0);
+  ObjectInfo info{.attributes = std::move(command.attributes), .size = blob->range.length, .blob = command.blob};
+  return publish_object(bucket, command.key, {.info = std::move(info)}, replaced);
+}
+
+// Returns nullopt if no byte of an object of `size` bytes is in `range` (RFC 9110, section 14.1.1).
+std::optional<Segment> resolve_range(const ByteRange& range, std::uint64_t size) {
+  const std::uint64_t first = range.first.value_or(size - std::min(size, range.last.value_or(size)));
+  if (first >= size) return std::nullopt;
+  const std::uint64_t last = range.first ? std::min(range.last.value_or(size), size - 1) : size - 1;
+  if (last < first) return std::nullopt;
+  return Segment{first, last - first + 1};
+}
+
+Segment locate_part(const std::vector<Segment>& layout, std::uint32_t part_number) {
+  Segment selection{0, layout[part_number - 1].length};
+  for (std::uint32_t index = 0; index + 1 < part_number; ++index) selection.offset += layout[index].length;
+  return selection;
+}
+
+// Translates `selection`, a range of the object, to ranges of its blob.
+std::vector<Segment> map_selection(const std::vector<Segment>& layout, Segment selection) {
+  std::vector<Segment> segments;
+  for (const Segment& segment : layout) {
+    const std::uint64_t skipped = std::min(selection.offset, segment.length);
+    const std::uint64_t length = std::min(selection.length, segment.length - skipped);
+    if (length != 0) segments.push_back({segment.offset + skipped, length});
+    selection.offset -= skipped;
+    selection.length -= length;
+  }
+  return segments;
+}
+
+void attach_first_chunk(Bucket& bucket, ObjectReply& reply) {
+  if (reply.remainder.empty()) return;
+  Segment& first = reply.remainder.front();
+  const std::uint64_t length = std::min<std::uint64_t>(first.length, kChunkSize);
+  bucket.get_transaction().attach_extent({reply.info.blob, first.offset, length});
+  first = {first.offset + length, first.length - length};
+  if (first.length == 0) reply.remainder.erase(reply.remainder.begin());
+}
+
+}  // namespace
+
+Handled<void> check_object_key(Bucket& bucket, std::string_view key) {
+  if (!key.empty() && key.size() <= kMaxObjectKeySize && !key.contains('\0')) return {};
+  return bucket.reject("object key of {} bytes must have 1 to {} bytes and no NUL", key.size(), kMaxObjectKeySize);
+}
+
+Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes) {
+  std::size_t size = 0;
+  for (const Header& header : attributes.headers) size += header.name.size() + header.value.size() + 1;
+  if (size > kMaxAttributesSize)
+    return bucket.reject("headers have {} bytes; the limit is {}", size, kMaxAttributesSize);
+  if (attributes.etag.size() > kMaxDigestSize || attributes.checksum.digest.size() > kMaxDigestSize ||
+      attributes.checksum.algorithm > ChecksumAlgorithm::sha256) {
+    return bucket.reject("invalid ETag of {} bytes, or checksum of {} bytes with algorithm {}", attributes.etag.size(),
+                         attributes.checksum.digest.size(), std::to_underlying(attributes.checksum.algorithm));
+  }
+  return {};
+}
+
+Handled<std::optional<ObjectInfo>> find_replaced_object(Bucket& bucket, std::string_view key,
+                                                        const Condition& condition) {
+  if (auto valid = check_object_key(bucket, key); !valid) return std::unexpected(valid.error());
+  auto record = bucket.load<ObjectRecord>(make_key(Table::objects, key));
+  if (!record) {
+    if (condition.if_match) return std::unexpected(Outcome::no_such_object);
+    return std::nullopt;
+  }
+  const std::string expected_etag = condition.if_match.value_or("*");
+  if (condition.requires_absence || (expected_etag != "*" && expected_etag != record->info.attributes.etag)) {
+    return std::unexpected(Outcome::precondition_failed);
+  }
+  return std::move(record->info);
+}
+
+StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
+                           const std::optional<ObjectInfo>& replaced) {
+  if (replaced) free_object(bucket, *replaced);
+  bucket.get_state().object_count += 1;
+  bucket.get_state().used_bytes += get_charge(record.info.size);
+  record.info.modified_unix_ms = bucket.get_time_ms();
+  bucket.store(make_key(Table::objects, key), record);
+  return {record.info.modified_unix_ms};
+}
+
+Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
+  if (auto valid = check_attributes(bucket, command.attributes); !valid) return std::unexpected(valid.error());
+  const auto replaced = find_replaced_object(bucket, command.key, command.condition);
+  if (!replaced) return std::unexpected(replaced.error());
+  if (command.blob != 0) return put_staged_object(bucket, command, *replaced);
+
+  const Bytes& data = bucket.get_request_data();
+  if (!bucket.has_room(get_charge(data.size()), *replaced ? get_charge((*replaced)->size) : 0)) {
+    return std::unexpected(Outcome::quota_exceeded);
+  }
+  ObjectRecord record{.info = {.attributes = std::move(command.attributes), .size = data.size()}};
+  if (data.size() <= kMaxInlineSize) {
+    record.inline_data = data;
+  } else {
+    record.info.blob = bucket.get_transaction().get_sequence();
+    bucket.get_transaction().write_extent(record.info.blob, 0, data);
+  }
+  return publish_object(bucket, command.key, std::move(record), *replaced);
+}
+
+Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
+  if (auto valid = check_object_key(bucket, command.key); !valid) return std::unexpected(valid.error());
+  auto record = bucket.load<ObjectRecord>(make_key(Table::objects, command.key));
+  if (!record) return std::unexpected(bucket.get_state().is_closed ? Outcome::bucket_closed : Outcome::no_such_object);
+
+  ObjectReply reply{.info = std::move(record->info)};
+  reply.selection = {0, reply.info.size};
+  std::vector<Segment> layout{reply.selection};
+  if (reply.info.part_count != 0 && (command.includes_data || command.part_number != 0)) {
+    layout =
+        bucket.load<ManifestRecord>(make_key(Table::manifests, reply.info.blob)).value_or(ManifestRecord{}).segments;
+  }
+  if (command.part_number > layout.size()) return std::unexpected(Outcome::no_such_part);
+  if (command.part_number != 0) {
+    reply.selection = locate_part(layout, command.part_number);
+  } else if (command.range) {
+    const auto selection = resolve_range(*command.range, reply.info.size);
+    reply.is_satisfiable = selection.has_value();
+    reply.selection = selection.value_or(Segment{});
+  }
+  if (!command.includes_data) return reply;
+  if (reply.info.blob == 0) {
+    reply.inline_data = record->inline_data.slice(reply.selection.offset, reply.selection.length);
+  } else {
+    reply.remainder = map_selection(layout, reply.selection);
+    attach_first_chunk(bucket, reply);
+  }
+  return reply;
+}
+
+Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command) {
+  const bool is_conditional = command.condition.requires_absence || command.condition.if_match;
+  const std::size_t max_count = is_conditional ? 1 : kMaxDeleteCount;
+  if (command.keys.size() > max_count) {
+    return bucket.reject("cannot delete {} objects at once; the limit is {}", command.keys.size(), max_count);
+  }
+  for (const std::string& key : command.keys) {
+    const auto deleted = find_replaced_object(bucket, key, command.condition);
+    if (!deleted) return std::unexpected(deleted.error());
+    if (!*deleted) continue;
+    free_object(bucket, **deleted);
+    bucket.get_transaction().delete_key(make_key(Table::objects, key));
+  }
+  return {};
+}
+
+}  // namespace fhv::bucket

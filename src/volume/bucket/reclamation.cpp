@@ -1,0 +1,90 @@
+// Frees expired blobs in bounded steps at the end of each mutation, so that a node needs no timer per bucket.
+
+#include <unordered_set>
+
+#include "volume/bucket/bucket.h"
+
+namespace fhv::bucket {
+namespace {
+
+using State = BlobRecord::State;
+
+// The work of one mutation, in bytes punched. Visiting a blob or a part also counts, as kRecordCost.
+constexpr std::int64_t kStepBudget = 256 * kMiB;
+constexpr std::int64_t kRecordCost = kMiB;
+constexpr std::size_t kMaxBlobsPerStep = 32;
+
+// Punches the end of `range`, as far as `budget` allows, and shortens it. Returns true if nothing is left.
+bool punch_tail(Bucket& bucket, ExtentRange& range, std::int64_t& budget) {
+  const auto length = std::min<std::uint64_t>(range.length, std::max(budget, kRecordCost));
+  range.length -= length;
+  budget -= static_cast<std::int64_t>(length);
+  if (length != 0) bucket.get_transaction().punch_extent({range.object, range.offset + range.length, length});
+  return range.length == 0;
+}
+
+// Deletes PartRecords of an ended upload, and punches the parts that its object does not use. `cursor` is the first
+// part number that may remain. Returns true if none does.
+bool delete_parts(Bucket& bucket, BlobId upload, std::uint64_t& cursor, std::int64_t& budget) {
+  std::unordered_set<std::uint64_t> used_offsets;
+  if (const auto manifest = bucket.load<ManifestRecord>(make_key(Table::manifests, upload))) {
+    for (const Segment& segment : manifest->segments) used_offsets.insert(segment.offset);
+  }
+  const std::size_t max_count = budget / kRecordCost + 1;
+  const std::vector<KeyValue> parts = bucket.get_transaction().scan_keys(
+      make_key(Table::parts, upload, cursor), get_prefix_end(make_key(Table::parts, upload)), max_count);
+  for (const KeyValue& stored : parts) {
+    auto record = bucket.parse<PartRecord>(stored.value);
+    if (!record) return false;
+    cursor = record->part.number;
+    Segment& segment = record->part.segment;
+    ExtentRange range{upload, segment.offset, segment.length};
+    if (!used_offsets.contains(segment.offset) && !punch_tail(bucket, range, budget)) {
+      segment.length = range.length;
+      bucket.store(stored.key, *record);
+      return false;
+    }
+    bucket.get_transaction().delete_key(stored.key);
+    budget -= kRecordCost;
+    if (budget <= 0) return false;
+  }
+  return parts.size() < max_count;
+}
+
+void reclaim_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::int64_t& budget) {
+  if (blob.state == State::upload) abort_upload(bucket, id, blob);
+  if (blob.state == State::retired) bucket.get_transaction().delete_key(make_key(Table::manifests, id));
+  if (blob.state != State::part_index) blob.state = State::dead;
+  bucket.get_state().used_bytes -= std::exchange(blob.charged_bytes, 0);
+  const bool is_finished = blob.state == State::dead
+                               ? punch_tail(bucket, blob.range, budget)
+                               : delete_parts(bucket, blob.range.object, blob.range.offset, budget);
+  if (is_finished) {
+    erase_blob(bucket, id, blob);
+  } else {
+    store_blob(bucket, id, blob, blob.expiry_ms);
+  }
+  budget -= kRecordCost;
+}
+
+}  // namespace
+
+void reclaim_expired_blobs(Bucket& bucket) {
+  const std::uint64_t now_ms = bucket.get_time_ms();
+  std::uint64_t& next_expiry_ms = bucket.get_state().next_expiry_ms;
+  std::int64_t budget = kStepBudget;
+  for (std::size_t blob_count = 0; next_expiry_ms != 0 && next_expiry_ms <= now_ms; ++blob_count) {
+    // Starting at next_expiry_ms skips the tombstones of earlier entries.
+    const std::vector<KeyValue> entries = bucket.get_transaction().scan_keys(
+        make_key(Table::expirations, next_expiry_ms), get_prefix_end(make_key(Table::expirations)), 1);
+    const std::string_view key = entries.empty() ? std::string_view() : std::string_view(entries.front().key).substr(1);
+    next_expiry_ms = parse_number(key);
+    if (entries.empty() || next_expiry_ms > now_ms || budget <= 0 || blob_count == kMaxBlobsPerStep) return;
+    const BlobId id = parse_number(key.substr(sizeof next_expiry_ms));
+    auto blob = bucket.load<BlobRecord>(make_key(Table::blobs, id));
+    if (!blob) return;  // Only after a store error, which discards the transaction.
+    reclaim_blob(bucket, id, *blob, budget);
+  }
+}
+
+}  // namespace fhv::bucket

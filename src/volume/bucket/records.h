@@ -1,0 +1,115 @@
+#pragma once
+
+// A bucket's stored keys and values. Numbers in keys are 64-bit big endian, so that they sort by value.
+
+#include <string>
+#include <string_view>
+
+#include "store/store.h"
+#include "volume/bucket/commands.h"
+
+namespace fhv::bucket {
+
+inline constexpr std::uint8_t kFormatVersion = 1;
+
+// The first byte of a key.
+enum class Table : char {
+  blobs = 'b',        // blob id -> BlobRecord
+  expirations = 'e',  // expiry time, blob id -> empty
+  keys = 'k',         // key id -> KeyRecord
+  manifests = 'm',    // blob id -> ManifestRecord
+  objects = 'o',      // object key -> ObjectRecord
+  parts = 'p',        // upload id, part number -> PartRecord
+  state = 's',        // -> StateRecord
+  uploads = 'u',      // object key, NUL, upload id -> UploadRecord
+};
+
+inline std::string format_number(std::uint64_t number) {
+  std::string bytes(sizeof number, '\0');
+  for (auto byte = bytes.rbegin(); byte != bytes.rend(); ++byte, number >>= 8) *byte = static_cast<char>(number);
+  return bytes;
+}
+
+inline std::uint64_t parse_number(std::string_view bytes) {
+  std::uint64_t number = 0;
+  for (const char byte : bytes.substr(0, sizeof number)) number = number << 8 | static_cast<std::uint8_t>(byte);
+  return number;
+}
+
+inline std::string make_key(Table table, std::string_view suffix = {}) {
+  return std::string(1, static_cast<char>(table)).append(suffix);
+}
+inline std::string make_key(Table table, std::uint64_t id) { return make_key(table, format_number(id)); }
+inline std::string make_key(Table table, std::uint64_t id, std::uint64_t second_id) {
+  return make_key(table, id) + format_number(second_id);
+}
+inline std::string make_upload_key(std::string_view object_key, BlobId upload) {
+  return make_key(Table::uploads, object_key) + '\0' + format_number(upload);
+}
+
+// Returns the lowest key above all keys that start with `prefix`. Precondition: `prefix` starts with a Table.
+inline std::string get_prefix_end(std::string prefix) {
+  while (prefix.back() == '\xff') prefix.pop_back();
+  prefix.back() = static_cast<char>(static_cast<std::uint8_t>(prefix.back()) + 1);
+  return prefix;
+}
+
+// An empty volume has no StateRecord, which equals the default one.
+struct StateRecord {
+  std::uint8_t version = kFormatVersion;
+  bool is_closed = false;
+  std::uint64_t object_count = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t next_expiry_ms = 0;  // No entry of Table::expirations is earlier; 0 if there is none.
+  bool operator==(const StateRecord&) const = default;
+};
+
+// Objects above kMaxInlineSize are in the extents of info.blob. Only those that need more than one command to read,
+// or that have parts, have a BlobRecord.
+struct ObjectRecord {
+  std::uint8_t version = kFormatVersion;
+  ObjectInfo info;
+  Bytes inline_data;
+};
+
+struct BlobRecord {
+  enum class State : std::uint8_t {
+    staged,      // Being written.
+    upload,      // The extents of an open multipart upload, in which each staged part gets the next free range.
+    published,   // An object refers to it.
+    retired,     // Its object is gone, and gets in progress can still read it.
+    dead,        // Being punched.
+    part_index,  // Stands for the PartRecords of the ended upload range.object, which are being deleted.
+  };
+  std::uint8_t version = kFormatVersion;
+  State state = State::staged;
+  ExtentRange range;
+  std::uint64_t expiry_ms = 0;      // Its entry in Table::expirations; 0 if it has none.
+  std::uint64_t charged_bytes = 0;  // The quota that a staged blob or an upload holds.
+  std::uint64_t retired_ms = 0;
+  std::string object_key;      // Of an upload.
+  std::uint64_t revision = 0;  // Of an upload.
+};
+
+struct ManifestRecord {
+  std::uint8_t version = kFormatVersion;
+  std::vector<Segment> segments;  // One per part, in object order.
+};
+
+struct UploadRecord {
+  std::uint8_t version = kFormatVersion;
+  Attributes attributes;
+  std::uint64_t created_unix_ms = 0;
+};
+
+struct PartRecord {
+  std::uint8_t version = kFormatVersion;
+  Part part;
+};
+
+struct KeyRecord {
+  std::uint8_t version = kFormatVersion;
+  KeyEntry entry;
+};
+
+}  // namespace fhv::bucket
