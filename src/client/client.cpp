@@ -1,0 +1,57 @@
+#include "client/client.h"
+
+#include "client/routed_volume.h"
+
+namespace fhv {
+namespace {
+
+class CachingClient final : public Client {
+ public:
+  CachingClient(Transport& transport, ClientOptions options)
+      : transport_(transport), options_(options), locator_(transport) {}
+
+  Task<Result<std::shared_ptr<VolumeClient>>> open_volume(std::string name) override {
+    if (auto cached = find_live_handle(name)) co_return cached;
+    Result<VolumeStatus> status = co_await locator_.locate_volume(name);
+    if (auto cached = find_live_handle(name)) co_return cached;  // A concurrent call finished first.
+    if (!status) co_return std::unexpected(std::move(status.error()));
+    co_return handles_[name] = std::make_shared<RoutedVolume>(transport_, locator_, options_, status->configuration);
+  }
+
+ private:
+  std::shared_ptr<VolumeClient> find_live_handle(const std::string& name) {
+    const auto entry = handles_.find(name);
+    if (entry == handles_.end()) return nullptr;
+    if (!entry->second->get_configuration().is_deleted) return entry->second;
+    handles_.erase(entry);
+    return nullptr;
+  }
+
+  Transport& transport_;
+  const ClientOptions options_;
+  Locator locator_;
+  std::map<std::string, std::shared_ptr<VolumeClient>> handles_;
+};
+
+}  // namespace
+
+std::unique_ptr<Client> create_client(Transport& transport, ClientOptions options) {
+  return std::make_unique<CachingClient>(transport, options);
+}
+
+bool is_retryable(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::unknown:
+    case ErrorCode::timeout:
+    case ErrorCode::unreachable:
+    case ErrorCode::wrong_node:
+    case ErrorCode::stale_generation:
+    case ErrorCode::wrong_state:
+    case ErrorCode::busy:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace fhv

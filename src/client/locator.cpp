@@ -1,0 +1,186 @@
+#include "client/locator.h"
+
+#include <set>
+
+#include "protocol/admin_messages.h"
+#include "protocol/client_messages.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kWindowSize = 32;        // Nodes that are queried at a time.
+constexpr Duration kWindowSlotTimeout = 50ms;  // A slower node no longer delays the sweep.
+constexpr Duration kStragglerTimeout = 400ms;  // How long a conclusive search waits for the remaining nodes.
+constexpr std::size_t kMemberCount = 3;
+
+bool is_confirmed_owner(const VolumeStatus& status) {
+  return status.node.id == status.configuration.owner.id &&
+         (status.state == LocalState::attached || status.state == LocalState::detached ||
+          status.state == LocalState::moving);
+}
+
+}  // namespace
+
+struct Locator::Search {
+  std::string name;
+  VolumeId volume;
+  std::size_t unvisited_count = 0;
+  std::size_t pending_count = 0;                  // Requests in progress.
+  std::map<std::string, std::string> unanswered;  // Maps each node that was asked and has not answered to its rack.
+  std::map<VolumeId, VolumeStatus> latest;        // The highest generation of each volume that has had the name.
+  std::optional<Result<VolumeStatus>> result;
+  Signal changed;
+
+  const VolumeStatus* find_live_status() const {
+    const VolumeStatus* best = nullptr;
+    for (const auto& [id, status] : latest) {
+      const Configuration& configuration = status.configuration;
+      if (configuration.is_deleted || configuration.generation == 0) continue;
+      if (best == nullptr ||
+          configuration.properties.created_unix_ms > best->configuration.properties.created_unix_ms) {
+        best = &status;
+      }
+    }
+    return best;
+  }
+
+  void finish_request(const std::string& node_name, const Error* error) {
+    if (error == nullptr || error->code == ErrorCode::not_found) unanswered.erase(node_name);
+    if (error != nullptr && error->code == ErrorCode::permission_denied && !result) result = std::unexpected(*error);
+    if (--pending_count == 0 || unvisited_count == 0 || result) changed.notify_all();
+  }
+};
+
+Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId volume) {
+  if (!is_sweep_running_) reload_inventory();
+  const auto search = std::make_shared<Search>();
+  search->name = std::move(name);
+  search->volume = volume;
+  search->unvisited_count = nodes_.size();
+  sweeping_.push_back(search);
+  if (!std::exchange(is_sweep_running_, true)) scope_.spawn(run_sweep());
+
+  while (!search->result && search->unvisited_count > 0) co_await search->changed.wait();
+  const Instant straggler_deadline = get_time() + kStragglerTimeout;
+  while (!search->result && search->pending_count > 0) {
+    const bool is_conclusive = search->find_live_status() != nullptr || !can_hide_volume(*search);
+    if (is_conclusive && get_time() >= straggler_deadline) break;
+    co_await search->changed.wait_until(is_conclusive ? straggler_deadline : Instant::max());
+  }
+  if (!search->result) search->result = conclude_search(*search);
+  co_return *search->result;
+}
+
+void Locator::reload_inventory() {
+  std::vector<NodeEntry> nodes = transport_.list_nodes();
+  if (std::ranges::equal(nodes, nodes_, {}, &NodeEntry::name, &NodeEntry::name)) return;
+  nodes_ = std::move(nodes);
+  std::set<std::string> racks;
+  for (const NodeEntry& node : nodes_) racks.insert(node.rack);
+  rack_count_ = racks.size();
+  for (const auto& search : sweeping_) {
+    search->unvisited_count = nodes_.size();
+    search->changed.notify_all();
+  }
+}
+
+Task<> Locator::run_sweep() {
+  co_await defer_until_idle();  // Lets the searches of this scheduler pass share the first requests.
+  for (std::size_t node_index = 0;; ++node_index) {
+    while (window_used_ >= kWindowSize) co_await window_freed_.wait();
+    if (node_index == nodes_.size()) {
+      reload_inventory();
+      node_index = 0;
+    }
+    std::erase_if(sweeping_, [](const auto& search) { return search->result || search->unvisited_count == 0; });
+    if (sweeping_.empty()) break;
+    scope_.spawn(hold_window_slot(nodes_[node_index], sweeping_));
+  }
+  is_sweep_running_ = false;
+}
+
+Task<> Locator::hold_window_slot(NodeEntry node, Searches searches) {
+  ++window_used_;
+  const Future<Done> query = start_task(scope_, query_node(std::move(node), std::move(searches)));
+  co_await query.wait_for(kWindowSlotTimeout);
+  --window_used_;
+  window_freed_.notify_all();
+}
+
+Task<Done> Locator::query_node(NodeEntry node, Searches searches) {
+  for (const auto& search : searches) {
+    search->unanswered[node.name] = node.rack;
+    ++search->pending_count;
+    if (--search->unvisited_count == 0) search->changed.notify_all();
+  }
+  if (may_batch_ && searches.size() > 1) {
+    FindNamesRequest request;
+    for (const auto& search : searches) request.names.push_back(search->name);
+    const Result<ScanReply> reply = co_await transport_.call(node.name, request);
+    if (reply || reply.error().code != ErrorCode::permission_denied) {
+      std::multimap<std::string_view, const VolumeStatus*> statuses;
+      if (reply) {
+        for (const VolumeStatus& status : reply->volumes)
+          statuses.emplace(status.configuration.properties.name, &status);
+      }
+      for (const auto& search : searches) {
+        for (auto [entry, end] = statuses.equal_range(search->name); entry != end; ++entry) {
+          record_status(search, *entry->second);
+        }
+        search->finish_request(node.name, reply ? nullptr : &reply.error());
+      }
+      co_return Done{};
+    }
+    may_batch_ = false;
+  }
+  TaskScope requests;
+  for (const auto& search : searches) requests.spawn(query_single(node.name, search, search->volume));
+  co_await requests.join();
+  co_return Done{};
+}
+
+// The caller has counted the request in search->pending_count.
+Task<> Locator::query_single(std::string node_name, std::shared_ptr<Search> search, VolumeId volume) {
+  const Result<VolumeStatus> status =
+      co_await transport_.call(node_name, LocateRequest{.name = search->name, .volume = volume});
+  if (status) record_status(search, *status);
+  search->finish_request(node_name, status ? nullptr : &status.error());
+}
+
+void Locator::record_status(const std::shared_ptr<Search>& search, const VolumeStatus& status) {
+  const Configuration& configuration = status.configuration;
+  if (search->result || (search->volume && search->volume != configuration.volume)) return;
+  const auto [entry, is_first] = search->latest.try_emplace(configuration.volume, status);
+  const Generation known_generation = entry->second.configuration.generation;
+  if (configuration.generation < known_generation) return;
+  entry->second = status;
+  if (configuration.is_deleted ? static_cast<bool>(search->volume) : is_confirmed_owner(status)) {
+    search->result = status;
+    search->changed.notify_all();
+  } else if (!configuration.is_deleted && (is_first || configuration.generation > known_generation)) {
+    ++search->pending_count;
+    scope_.spawn(query_single(configuration.owner.name, search, configuration.volume));
+  }
+}
+
+bool Locator::can_hide_volume(const Search& search) const {
+  for (const auto& [id, status] : search.latest) {
+    // A witness can still hold the claim of a volume that its two silent copies have activated.
+    const Configuration& configuration = status.configuration;
+    if (configuration.generation == 0 && search.unanswered.contains(configuration.owner.name)) return true;
+  }
+  if (search.unanswered.size() < std::min(kMemberCount, nodes_.size())) return false;
+  // With three or more racks, placement never puts all three members into one.
+  std::set<std::string_view> silent_racks;
+  for (const auto& [node_name, rack] : search.unanswered) silent_racks.insert(rack);
+  return rack_count_ < kMemberCount || silent_racks.size() > 1;
+}
+
+Result<VolumeStatus> Locator::conclude_search(const Search& search) const {
+  if (const VolumeStatus* status = search.find_live_status()) return *status;
+  if (!can_hide_volume(search)) return make_error(ErrorCode::not_found, "volume '{}' does not exist", search.name);
+  return make_error(ErrorCode::unreachable, "volume '{}' was not found, but {} of {} nodes did not answer", search.name,
+                    search.unanswered.size(), nodes_.size());
+}
+
+}  // namespace fhv

@@ -1,0 +1,139 @@
+#include "client/owner_tracker.h"
+
+#include "base/metrics.h"
+#include "protocol/client_messages.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kLongPollDuration = 400ms;
+constexpr Duration kPollBackoff = 50ms;  // After a poll that failed or brought no progress.
+constexpr Duration kRecheckInterval = 100ms;
+constexpr Duration kSilenceReportInterval = 200ms;
+constexpr Duration kFleetSearchDelay = 3s;  // Longer than a failover, which the members resolve by themselves.
+
+}  // namespace
+
+void OwnerTracker::observe_status(const VolumeStatus& status) {
+  if (status.configuration.volume != configuration_.volume) return;
+  if (status.configuration.generation > configuration_.generation) replace_configuration(status.configuration);
+  if (status.move && status.configuration.generation == configuration_.generation) {
+    const MovePlan& plan = status.move->plan;
+    if (plan.source == configuration_.owner.id || plan.makes_owner) destination_name_ = plan.destination_name;
+  }
+}
+
+void OwnerTracker::replace_configuration(Configuration configuration) {
+  configuration_ = std::move(configuration);
+  destination_name_.clear();
+  failed_nodes_.clear();
+  is_owner_suspected_ = false;
+  stalled_since_.reset();
+  handle_advance_();
+  changed_.notify_all();
+}
+
+void OwnerTracker::start_polls() {
+  if (configuration_.is_deleted) return;
+  const Instant now = get_time();
+  const Generation generation = configuration_.generation;
+  if (!stalled_since_) stalled_since_ = now;
+  const Duration stall = now - *stalled_since_;
+
+  const auto owner_poll = poll_start_times_.find({configuration_.owner.name, generation});
+  if (owner_poll != poll_start_times_.end() && now - owner_poll->second > kLongPollDuration + kSilenceTimeout) {
+    is_owner_suspected_ = true;
+  }
+  start_poll(configuration_.owner.name, generation);
+  if (!destination_name_.empty()) start_poll(destination_name_, generation + 1);
+  if (is_owner_suspected_ || stall > kLongPollDuration + kRecheckInterval) {
+    start_poll(configuration_.mirror.name, generation + 1);
+    start_poll(configuration_.witness.name, generation + 1);
+  }
+  if (is_owner_suspected_ && now >= next_silence_report_time_) scope_.spawn(report_silent_owner());
+  const bool are_copies_lost =
+      failed_nodes_.contains(configuration_.owner.name) && failed_nodes_.contains(configuration_.mirror.name);
+  if ((are_copies_lost || stall >= kFleetSearchDelay) && now >= next_search_time_) scope_.spawn(search_fleet());
+}
+
+Task<bool> OwnerTracker::wait_for_report(std::uint64_t report_count, Instant deadline) {
+  while (report_count_ == report_count && !configuration_.is_deleted) {
+    start_polls();
+    if (get_time() >= deadline) co_return false;
+    co_await changed_.wait_until(std::min(deadline, get_time() + kRecheckInterval));
+  }
+  co_return true;
+}
+
+void OwnerTracker::start_poll(const std::string& node_name, Generation generation) {
+  const auto [entry, is_new] = poll_start_times_.try_emplace({node_name, generation}, get_time());
+  if (is_new) scope_.spawn(run_poll(entry->first));
+}
+
+Task<> OwnerTracker::run_poll(PollKey key) {
+  const auto& [node_name, generation] = key;
+  const Generation initial_generation = configuration_.generation;
+  // Polling a move's destination on the data channel opens the connection that the resent requests need.
+  const CallOptions options{.channel = node_name == destination_name_ ? Channel::data : Channel::control};
+  const LocateRequest request{.name = configuration_.properties.name,
+                              .volume = configuration_.volume,
+                              .generation = generation,
+                              .wait_ms = kLongPollDuration / 1ms};
+  const Result<VolumeStatus> status = co_await transport_.call(node_name, request, options);
+
+  const std::uint64_t initial_report_count = report_count_;
+  if (status && status->configuration.volume == configuration_.volume) {
+    observe_status(*status);
+    failed_nodes_.erase(node_name);
+    if (status->node.id == configuration_.owner.id && status->configuration.generation == configuration_.generation) {
+      record_owner_answer(status->state);
+    }
+  } else if (configuration_.generation == initial_generation) {
+    if (failed_nodes_.insert(node_name).second) changed_.notify_all();
+    is_owner_suspected_ |= node_name == configuration_.owner.name;
+  }
+  if (report_count_ == initial_report_count && configuration_.generation == initial_generation) {
+    co_await sleep_until(poll_start_times_[key] + kPollBackoff);
+  }
+  poll_start_times_.erase(key);
+  changed_.notify_all();
+}
+
+void OwnerTracker::record_owner_answer(LocalState state) {
+  // A restarted owner may wait for its peers indefinitely, so only the mirror can tell whether it still counts.
+  is_owner_suspected_ = state == LocalState::catching_up;
+  if (state != LocalState::attached && state != LocalState::detached) return;
+  is_serving_ = state == LocalState::attached;
+  if (is_serving_) serving_time_ = get_time();
+  stalled_since_.reset();
+  ++report_count_;
+}
+
+Task<> OwnerTracker::report_silent_owner() {
+  static Metric& report_count = get_metric(MetricType::counter, "fhv_client_silence_reports_total",
+                                           "Reports of a silent owner sent to a mirror.");
+  ++report_count;
+  next_silence_report_time_ = get_time() + kSilenceReportInterval;
+  const Target target{configuration_.volume, configuration_.mirror.id, configuration_.generation};
+  const Result<VolumeStatus> reply = co_await transport_.call(configuration_.mirror.name, ReportSilentRequest{target});
+  if (const auto status = reply ? *reply : get_refusal_status(reply.error())) observe_status(*status);
+}
+
+Task<> OwnerTracker::search_fleet() {
+  static Metric& search_count = get_metric(MetricType::counter, "fhv_client_fleet_searches_total",
+                                           "Fleet-wide searches for a volume whose cached members did not lead to it.");
+  ++search_count;
+  next_search_time_ = Instant::max();
+  const Result<VolumeStatus> status =
+      co_await locator_.locate_volume(configuration_.properties.name, configuration_.volume);
+  next_search_time_ = get_time() + draw_jitter(kFleetSearchDelay);
+  if (status) {
+    observe_status(*status);
+  } else if (status.error().code == ErrorCode::not_found) {
+    Configuration deletion = configuration_;
+    deletion.is_deleted = true;
+    replace_configuration(std::move(deletion));
+  }
+}
+
+}  // namespace fhv

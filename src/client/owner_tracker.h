@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "client/locator.h"
+
+namespace fhv {
+
+// A request that is unanswered for this long makes the client report the owner to the mirror.
+inline constexpr Duration kSilenceTimeout = 400ms;
+
+// Follows one volume's owner through moves and failovers. It sends nothing unless a caller asks it to poll, and it
+// keeps at most one long poll per node and generation, however many requests are waiting.
+class OwnerTracker {
+ public:
+  // `handle_advance` is called whenever the configuration has been replaced by a later one.
+  OwnerTracker(Transport& transport, Locator& locator, Configuration configuration,
+               std::function<void()> handle_advance)
+      : transport_(transport),
+        locator_(locator),
+        configuration_(std::move(configuration)),
+        handle_advance_(std::move(handle_advance)) {}
+
+  const Configuration& get_configuration() const { return configuration_; }
+  // Counts the polls that the owner has answered as attached or detached. An increase is a reason to resend.
+  std::uint64_t get_report_count() const { return report_count_; }
+  // When the owner last answered a poll as attached.
+  Instant get_serving_time() const { return serving_time_; }
+  bool is_serving() const { return is_serving_; }
+
+  // Adopts the configuration if it is later than the cached one (F28), and notes the destination of a move.
+  void observe_status(const VolumeStatus& status);
+  // Makes the next polls involve the other members, until the owner answers.
+  void suspect_owner() { is_owner_suspected_ = true; }
+  // Starts the polls that are due, and returns at once.
+  void start_polls();
+  // Polls until get_report_count() exceeds `report_count` or the volume is deleted. Yields false at `deadline`.
+  Task<bool> wait_for_report(std::uint64_t report_count, Instant deadline);
+
+ private:
+  using PollKey = std::pair<std::string, Generation>;
+
+  void start_poll(const std::string& node_name, Generation generation);
+  Task<> run_poll(PollKey key);
+  void record_owner_answer(LocalState state);
+  Task<> report_silent_owner();
+  Task<> search_fleet();
+  void replace_configuration(Configuration configuration);
+
+  Transport& transport_;
+  Locator& locator_;
+  Configuration configuration_;
+  std::function<void()> handle_advance_;
+  std::uint64_t report_count_ = 0;
+  Instant serving_time_;
+  bool is_serving_ = false;
+
+  // These describe the current generation.
+  std::string destination_name_;  // Of the move in progress.
+  std::set<std::string> failed_nodes_;
+  bool is_owner_suspected_ = false;
+  std::optional<Instant> stalled_since_;  // The first poll since the owner's last report.
+
+  std::map<PollKey, Instant> poll_start_times_;
+  Instant next_silence_report_time_;
+  Instant next_search_time_;
+  Signal changed_;
+  TaskScope scope_;
+};
+
+}  // namespace fhv

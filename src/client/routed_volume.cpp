@@ -1,0 +1,202 @@
+#include "client/routed_volume.h"
+
+#include "base/metrics.h"
+
+namespace fhv {
+namespace {
+
+// A failover is awaited for at least this long, even without a retry timeout. It exceeds the 3 s that a freeze takes.
+constexpr Duration kMinFailoverTimeout = 5s;
+constexpr int kImmediateResendCount = 4;  // Covers a handoff: a refusal, a redirect and a refusal by the new owner.
+constexpr Duration kMaxBackoff = 100ms;
+
+void count_failure(ErrorCode code) {
+  const std::string label = format_metric_label("code", get_error_name(code));
+  if (is_outcome_unknown(code) || code == ErrorCode::unreachable) {
+    ++get_metric(MetricType::counter, "fhv_client_unanswered_total", "I/O attempts that got no answer.", label);
+  } else {
+    ++get_metric(MetricType::counter, "fhv_client_refusals_total", "I/O attempts that a node refused.", label);
+  }
+}
+
+}  // namespace
+
+// Holds a mutation's slot. If the mutation ends, or is cancelled, while an attempt may still arrive at the owner, it
+// raises the epoch, so that the attempt cannot take effect after a later request (F05).
+class RoutedVolume::MutationGuard {
+ public:
+  MutationGuard(RoutedVolume& volume, IoRequest& request) : volume_(volume) {
+    if (request.request_id) return;
+    if (volume.free_slots_.empty()) volume.free_slots_.push_back(volume.slot_count_++);
+    slot_ = volume.free_slots_.back();
+    volume.free_slots_.pop_back();
+    request.request_id = RequestId{volume.client_id_, *slot_, ++volume.last_request_number_};
+  }
+  MutationGuard(const MutationGuard&) = delete;
+  MutationGuard& operator=(const MutationGuard&) = delete;
+  ~MutationGuard() {
+    if (!is_settled_) ++volume_.epoch_;
+    if (!slot_) return;
+    volume_.free_slots_.push_back(*slot_);
+    volume_.slot_freed_.notify_all();
+  }
+  void mark_settled() { is_settled_ = true; }
+
+ private:
+  RoutedVolume& volume_;
+  std::optional<std::uint32_t> slot_;
+  bool is_settled_ = false;
+};
+
+RoutedVolume::RoutedVolume(Transport& transport, Locator& locator, ClientOptions options, Configuration configuration)
+    : transport_(transport),
+      options_(options),
+      tracker_(transport, locator, std::move(configuration), [this] { abandon_superseded_attempts(); }) {}
+
+Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
+  static Metric& retry_count = get_metric(MetricType::counter, "fhv_client_retries_total", "I/O requests resent.");
+  IoRequest request{.client = client_id_, .command = std::move(call.command), .data = std::move(call.data)};
+  std::optional<MutationGuard> guard;
+  if (call.is_mutation) {
+    request.request_id = call.request_id;
+    while (!call.request_id && free_slots_.empty() && slot_count_ == kMaxSlotCount) co_await slot_freed_.wait();
+    guard.emplace(*this, request);
+  }
+
+  bool may_have_executed = false;
+  Instant first_failure_time;
+  Error error;
+  for (int failure_count = 1; !get_configuration().is_deleted; ++failure_count) {
+    const std::uint64_t report_count = tracker_.get_report_count();
+    Result<IoReply> reply = co_await send_attempt(request);
+    if (reply) {
+      if (guard) guard->mark_settled();
+      co_return reply;
+    }
+    error = std::move(reply.error());
+    count_failure(error.code);
+    may_have_executed |= call.is_mutation && is_outcome_unknown(error.code);
+    if (failure_count == 1) first_failure_time = get_time();
+    const Reaction reaction = classify_failure(request, error);
+    if (!co_await wait_before_resend(reaction, report_count, first_failure_time, failure_count)) {
+      if (reaction == Reaction::wait_for_failover && !is_outcome_unknown(error.code)) {
+        error.code = ErrorCode::unreachable;
+      }
+      break;
+    }
+    ++retry_count;
+  }
+
+  if (get_configuration().is_deleted) error = make_deleted_error().error();
+  if (may_have_executed) {
+    error.code = ErrorCode::unknown;
+  } else if (guard) {
+    guard->mark_settled();
+  }
+  co_return std::unexpected(std::move(error));
+}
+
+Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
+  const Configuration& configuration = get_configuration();
+  request.target = {configuration.volume, configuration.owner.id, configuration.generation};
+  request.client_epoch = epoch_;
+  Attempt attempt{.reply = transport_.start_call(configuration.owner.name, std::to_underlying(IoRequest::kMethod),
+                                                 encode_chain(request), {Channel::data, Duration::max()}),
+                  .owner_id = configuration.owner.id,
+                  .owner_boot = configuration.owner.boot};
+  attempts_.push_back(attempt);
+
+  // There is no deadline while the owner answers polls as attached, since it is then slow rather than dead (F30).
+  const Instant send_time = get_time();
+  while (!co_await attempt.reply.wait_for(kSilenceTimeout)) {
+    const Duration silence = get_time() - std::max(send_time, tracker_.get_serving_time());
+    if (silence >= get_failover_timeout()) {
+      co_return make_error(ErrorCode::timeout, "node {} has not served volume '{}' for {} ms", configuration.owner.name,
+                           configuration.properties.name, silence / 1ms);
+    }
+    attempt.is_late = true;
+    abandon_superseded_attempts();
+    if (attempt.reply.is_ready()) break;
+    if (silence < kSilenceTimeout / 2) continue;  // The poll for another late request was just answered.
+    tracker_.suspect_owner();
+    tracker_.start_polls();
+  }
+  co_return co_await Transport::decode_reply<IoReply>(attempt.reply);
+}
+
+RoutedVolume::Reaction RoutedVolume::classify_failure(const IoRequest& request, const Error& error) {
+  const std::optional<VolumeStatus> status = get_refusal_status(error);
+  if (status) tracker_.observe_status(*status);
+  const bool has_advanced = get_configuration().generation > request.target.generation;
+  switch (error.code) {
+    case ErrorCode::wrong_state:
+      return has_advanced ? Reaction::resend : Reaction::wait_for_attachment;
+    case ErrorCode::busy:
+      return Reaction::back_off;
+    case ErrorCode::fenced:  // Another request of this client raised the epoch meanwhile.
+      return request.client_epoch < epoch_ ? Reaction::resend : Reaction::fail;
+    case ErrorCode::not_found:
+      if (!has_advanced && status && status->state == LocalState::attached) return Reaction::fail;
+      [[fallthrough]];
+    case ErrorCode::stale_generation:
+    case ErrorCode::wrong_node:
+    case ErrorCode::unreachable:
+      if (has_advanced) return Reaction::resend;
+      [[fallthrough]];
+    case ErrorCode::unknown:
+    case ErrorCode::io_error:
+      if (!has_advanced) tracker_.suspect_owner();
+      return Reaction::wait_for_failover;
+    default:
+      return Reaction::fail;
+  }
+}
+
+// Yields false if the failure is to be returned.
+Task<bool> RoutedVolume::wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant first_failure_time,
+                                            int failure_count) {
+  if (reaction == Reaction::fail || reaction == Reaction::resend) co_return reaction == Reaction::resend;
+  const Instant deadline =
+      first_failure_time + (reaction == Reaction::wait_for_failover ? get_failover_timeout() : options_.retry_timeout);
+  const bool has_expired = get_time() >= deadline;
+  // Even an expired request starts the polls, so that the caller's own retry finds the cache up to date.
+  if (reaction != Reaction::back_off && !co_await tracker_.wait_for_report(report_count, deadline)) co_return false;
+  if (has_expired) co_return false;
+  if (reaction == Reaction::back_off || failure_count > kImmediateResendCount) {
+    co_await sleep_until(
+        std::min(deadline, get_time() + draw_jitter(std::min<Duration>(kMaxBackoff, failure_count * 1ms))));
+  }
+  co_return true;
+}
+
+Task<Status> RoutedVolume::wait_until_attached(Duration timeout) {
+  const Instant deadline = get_time() + timeout;
+  while (co_await tracker_.wait_for_report(tracker_.get_report_count(), deadline)) {
+    if (get_configuration().is_deleted) co_return make_deleted_error();
+    if (tracker_.is_serving()) co_return Status{};
+  }
+  co_return make_error(ErrorCode::wrong_state, "volume '{}' was not attached within {} ms",
+                       get_configuration().properties.name, timeout / 1ms);
+}
+
+// A frozen owner never answers, so its late requests end as soon as a successor is known. After a handoff the old owner
+// answers every request itself, which keeps a refusal from turning into an unknown outcome.
+void RoutedVolume::abandon_superseded_attempts() {
+  const Configuration& configuration = get_configuration();
+  for (const Attempt& attempt : attempts_) {
+    const bool is_same_owner =
+        attempt.owner_id == configuration.owner.id && attempt.owner_boot == configuration.owner.boot;
+    if (is_same_owner || !attempt.is_late) continue;
+    attempt.reply.set_value(make_error(ErrorCode::unknown,
+                                       "generation {} of volume '{}' superseded the request's owner",
+                                       configuration.generation, configuration.properties.name));
+  }
+}
+
+Duration RoutedVolume::get_failover_timeout() const { return std::max(options_.retry_timeout, kMinFailoverTimeout); }
+
+std::unexpected<Error> RoutedVolume::make_deleted_error() const {
+  return make_error(ErrorCode::not_found, "volume '{}' was deleted", get_configuration().properties.name);
+}
+
+}  // namespace fhv

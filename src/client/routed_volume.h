@@ -1,0 +1,49 @@
+#pragma once
+
+#include "client/client.h"
+#include "client/owner_tracker.h"
+
+namespace fhv {
+
+// Sends requests to the owner that an OwnerTracker names, and decides when to resend them (R10, R11).
+class RoutedVolume final : public VolumeClient {
+ public:
+  RoutedVolume(Transport& transport, Locator& locator, ClientOptions options, Configuration configuration);
+
+  Task<Result<IoReply>> execute(IoCall call) override;
+  Task<Status> wait_until_attached(Duration timeout) override;
+  const Configuration& get_configuration() const override { return tracker_.get_configuration(); }
+
+ private:
+  // One transmission of a request.
+  struct Attempt : boost::intrusive::list_base_hook<Waiter::AutoUnlink> {
+    Future<Result<Bytes>> reply;
+    NodeId owner_id;
+    BootId owner_boot;
+    bool is_late = false;  // Unanswered for kSilenceTimeout.
+  };
+  class MutationGuard;
+  enum class Reaction : std::uint8_t { fail, resend, wait_for_attachment, wait_for_failover, back_off };
+
+  Task<Result<IoReply>> send_attempt(IoRequest& request);
+  Reaction classify_failure(const IoRequest& request, const Error& error);
+  Task<bool> wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant first_failure_time,
+                                int failure_count);
+  void abandon_superseded_attempts();
+  Duration get_failover_timeout() const;
+  std::unexpected<Error> make_deleted_error() const;
+
+  Transport& transport_;
+  const ClientOptions options_;
+  const ClientId client_id_ = draw_id<ClientId>();
+  std::uint64_t epoch_ = 1;
+  std::uint64_t last_request_number_ = 0;
+  // The volume stores one result per slot, so the most recently freed slot is reused first.
+  std::vector<std::uint32_t> free_slots_;
+  std::uint32_t slot_count_ = 0;
+  Signal slot_freed_;
+  boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts_;
+  OwnerTracker tracker_;
+};
+
+}  // namespace fhv
