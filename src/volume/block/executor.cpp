@@ -1,0 +1,174 @@
+#include <algorithm>
+#include <cstring>
+
+#include "base/codec.h"
+#include "protocol/client_messages.h"
+#include "volume/block/commands.h"
+#include "volume/transaction.h"
+
+namespace fhv::block {
+namespace {
+
+constexpr std::uint64_t kDiskObject = 0;
+constexpr std::string_view kAttachmentKey = "attachment";
+// A write is checked for zeros in aligned units of this size, the block size of common guest file systems.
+constexpr std::uint64_t kSparseUnitSize = 4 * kKiB;
+
+bool is_all_zero(std::string_view bytes) {
+  return bytes.empty() || (bytes.front() == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
+}
+
+// Appends `length` bytes to `extents`, merging them with the last extent if that is of the same kind.
+void append_extent(std::vector<Extent>& extents, std::uint64_t length, bool is_allocated) {
+  if (length == 0) return;
+  if (extents.empty() || extents.back().is_allocated != is_allocated) extents.push_back({0, is_allocated});
+  extents.back().length += length;
+}
+
+class Executor {
+ public:
+  Executor(Transaction& transaction, const Bytes& data) : transaction_(transaction), data_(data) {}
+
+  Result<Bytes> operator()(const Describe&) {
+    const Result<Attachment> attachment = load_attachment();
+    if (!attachment) return std::unexpected(attachment.error());
+    return encode_description(*attachment);
+  }
+
+  Result<Bytes> operator()(const Attach& command) {
+    if (Status status = check_request_type(true); !status) return std::unexpected(status.error());
+    if (command.holder.size() > kMaxHolderLength) {
+      return make_error(ErrorCode::invalid_argument, "holder name of {} bytes exceeds the limit of {}",
+                        command.holder.size(), kMaxHolderLength);
+    }
+    Result<Attachment> attachment = load_attachment();
+    if (!attachment) return std::unexpected(attachment.error());
+    if (command.takes_over || attachment->holder.empty() || attachment->holder == command.holder) {
+      ++attachment->epoch;
+      if (attachment->holder != command.holder) attachment->holder_epoch = attachment->epoch;
+      attachment->holder = command.holder;
+      transaction_.put_value(std::string(kAttachmentKey), encode(*attachment));
+    }
+    return encode_description(*attachment);
+  }
+
+  Result<Bytes> operator()(const Read& command) {
+    if (Status status = check_request(false, command.offset, command.length, kMaxIoSize); !status) {
+      return std::unexpected(status.error());
+    }
+    transaction_.attach_extent({kDiskObject, command.offset, command.length});
+    return Bytes{};
+  }
+
+  Result<Bytes> operator()(const Write& command) {
+    Result<Bytes> rejection = check_modification(command.epoch, command.offset, data_.size(), kMaxIoSize);
+    if (!rejection || !rejection->empty()) return rejection;
+    std::uint64_t position = 0;
+    for (const Extent& run : split_zero_runs(command.offset)) {
+      if (run.is_allocated) {
+        transaction_.write_extent(kDiskObject, command.offset + position, data_.slice(position, run.length));
+      } else {
+        transaction_.punch_extent({kDiskObject, command.offset + position, run.length});
+      }
+      position += run.length;
+    }
+    return Bytes{};
+  }
+
+  Result<Bytes> operator()(const Zero& command) {
+    Result<Bytes> rejection = check_modification(command.epoch, command.offset, command.length, kMaxVolumeSize);
+    if (rejection && rejection->empty()) transaction_.punch_extent({kDiskObject, command.offset, command.length});
+    return rejection;
+  }
+
+  Result<Bytes> operator()(const MapExtents& command) {
+    if (Status status = check_request(false, command.offset, command.length, kMaxVolumeSize); !status) {
+      return std::unexpected(status.error());
+    }
+    const std::size_t max_count = std::clamp(command.max_count, 1U, kMaxExtentCount);
+    const std::vector<ExtentRange> ranges =
+        transaction_.list_extents({kDiskObject, command.offset, command.length}, max_count);
+    const std::uint64_t end = command.offset + command.length;
+    std::vector<Extent> extents;
+    std::uint64_t position = command.offset;
+    for (const ExtentRange& range : ranges) {
+      // NBD clients expect sector-aligned extents, so a partly written sector counts as allocated.
+      const std::uint64_t range_start = std::max(position, range.offset / kSectorSize * kSectorSize);
+      const std::uint64_t range_end =
+          std::min(end, (range.offset + range.length + kSectorSize - 1) / kSectorSize * kSectorSize);
+      append_extent(extents, range_start - position, false);
+      append_extent(extents, range_end - range_start, true);
+      position = range_end;
+    }
+    if (ranges.size() < max_count) append_extent(extents, end - position, false);
+    extents.resize(std::min(extents.size(), max_count));
+    return encode(extents);
+  }
+
+ private:
+  Result<Attachment> load_attachment() {
+    const std::optional<Bytes> value = transaction_.get_value(kAttachmentKey);
+    Result<Attachment> attachment = value ? decode<Attachment>(*value) : Attachment{};
+    if (attachment && attachment->format_version != Attachment{}.format_version) {
+      return make_error(ErrorCode::unsupported, "unknown attachment format version {}", attachment->format_version);
+    }
+    return attachment;
+  }
+
+  Bytes encode_description(const Attachment& attachment) const {
+    return encode(DiskDescription{transaction_.get_properties().size_bytes, attachment});
+  }
+
+  Status check_request_type(bool is_mutation) const {
+    if (transaction_.is_read_only() != is_mutation) return {};
+    return make_error(ErrorCode::invalid_argument, "the block command {} a request id",
+                      is_mutation ? "requires" : "must not have");
+  }
+
+  Status check_request(bool is_mutation, std::uint64_t offset, std::uint64_t length, std::uint64_t max_length) const {
+    const std::uint64_t size = transaction_.get_properties().size_bytes;
+    if (length == 0 || length > max_length) {
+      return make_error(ErrorCode::invalid_argument, "length {} is not between 1 and {}", length, max_length);
+    }
+    if (offset > size || length > size - offset) {
+      return make_error(ErrorCode::invalid_argument, "offset {} and length {} exceed the volume size {}", offset,
+                        length, size);
+    }
+    return check_request_type(is_mutation);
+  }
+
+  // Returns the encoded Attachment if `epoch` is not current, and otherwise no bytes. The rejection is a result rather
+  // than an error so that it is deduplicated, and therefore stays definite after an attempt with an unknown outcome.
+  Result<Bytes> check_modification(std::uint64_t epoch, std::uint64_t offset, std::uint64_t length,
+                                   std::uint64_t max_length) {
+    if (Status status = check_request(true, offset, length, max_length); !status) {
+      return std::unexpected(status.error());
+    }
+    const Result<Attachment> attachment = load_attachment();
+    if (!attachment) return std::unexpected(attachment.error());
+    return attachment->epoch == epoch ? Bytes{} : encode(*attachment);
+  }
+
+  std::vector<Extent> split_zero_runs(std::uint64_t offset) const {
+    std::vector<Extent> runs;
+    for (std::uint64_t position = 0; position < data_.size();) {
+      const std::string_view unit =
+          data_.view().substr(position, kSparseUnitSize - (offset + position) % kSparseUnitSize);
+      append_extent(runs, unit.size(), !is_all_zero(unit));
+      position += unit.size();
+    }
+    return runs;
+  }
+
+  Transaction& transaction_;
+  const Bytes& data_;
+};
+
+}  // namespace
+}  // namespace fhv::block
+
+fhv::Result<fhv::Bytes> fhv::execute_block_command(Transaction& transaction, const Bytes& command, const Bytes& data) {
+  const Result<block::Command> decoded = decode<block::Command>(command);
+  if (!decoded) return make_error(ErrorCode::invalid_argument, "malformed block command of {} bytes", command.size());
+  return std::visit(block::Executor(transaction, data), *decoded);
+}
