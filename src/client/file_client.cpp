@@ -1,0 +1,28 @@
+#include "client/file_client.h"
+
+#include "base/log.h"
+
+namespace fhv::file {
+
+Bytes FileClient::encode_request(const FileRequest& request) { return encode(request); }
+
+int FileClient::convert_error(const VolumeClient& volume, const Error& error, bool is_mutation) {
+  if (is_mutation && is_outcome_unknown(error.code)) return kOutcomeUnknown;
+  if (is_retryable(error)) return kRefused;
+  if (error.code == ErrorCode::not_found) return ESTALE;
+  if (error.code == ErrorCode::no_space) return ENOSPC;
+  log_message(LogLevel::error, "file tree {}: {}", volume.get_configuration().properties.name, error.message);
+  return EIO;
+}
+
+Task<Result<FileClient>> open_file_tree(Client& client, std::string name) {
+  Result<std::shared_ptr<VolumeClient>> volume = co_await client.open_volume(name);
+  if (!volume) co_return std::unexpected(std::move(volume.error()));
+  if (const VolumeKind kind = (*volume)->get_configuration().properties.kind; kind != VolumeKind::file) {
+    co_return make_error(ErrorCode::invalid_argument, "volume '{}' has kind {}; expected file", name,
+                         get_kind_name(kind));
+  }
+  co_return FileClient(std::move(*volume));
+}
+
+}  // namespace fhv::file

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "client/client.h"
+#include "volume/file/commands.h"
+
+namespace fhv::file {
+
+// Besides a command's own errno values, FileClient reports these.
+inline constexpr int kRefused = EAGAIN;            // A move, a failover or overload. The command had no effect.
+inline constexpr int kOutcomeUnknown = ETIMEDOUT;  // A mutation that may have taken effect (R10).
+
+// Typed access to one file tree.
+class FileClient {
+ public:
+  explicit FileClient(std::shared_ptr<VolumeClient> volume) : volume_(std::move(volume)) {}
+
+  // `payload` is the data of a Write. `request_id` is as in IoCall. The arguments are encoded before this returns.
+  template <typename Request>
+  Task<FileResult<typename Request::Reply>> execute(const Caller& caller, Request command, Bytes payload = {},
+                                                    std::optional<RequestId> request_id = {}) const {
+    if (!Request::kIsMutation) request_id.reset();
+    return send<typename Request::Reply>(
+        volume_, {encode_request({caller, std::move(command)}), std::move(payload), Request::kIsMutation, request_id});
+  }
+
+  VolumeClient& get_volume() const { return *volume_; }
+
+ private:
+  template <typename Reply>
+  static Task<FileResult<Reply>> send(std::shared_ptr<VolumeClient> volume, IoCall call) {
+    const bool is_mutation = call.is_mutation;
+    const Result<IoReply> reply = co_await volume->execute(std::move(call));
+    if (!reply) co_return std::unexpected(convert_error(*volume, reply.error(), is_mutation));
+    Result<FileResponse<Reply>> response = decode<FileResponse<Reply>>(reply->result);
+    if (!response) co_return std::unexpected(convert_error(*volume, response.error(), is_mutation));
+    if (!response->reply) co_return std::unexpected(static_cast<int>(response->error_number));
+    if constexpr (std::is_same_v<Reply, Read::Reply>) {
+      if (!reply->data.empty()) response->reply->data = reply->data.front();
+    }
+    co_return std::move(*response->reply);
+  }
+
+  static Bytes encode_request(const FileRequest& request);
+  // Logs the errors that become EIO, since an errno value cannot carry their cause.
+  static int convert_error(const VolumeClient& volume, const Error& error, bool is_mutation);
+
+  std::shared_ptr<VolumeClient> volume_;
+};
+
+// Fails with `invalid_argument` if the volume is not a file tree.
+Task<Result<FileClient>> open_file_tree(Client& client, std::string name);
+
+}  // namespace fhv::file

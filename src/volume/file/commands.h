@@ -1,0 +1,377 @@
+#pragma once
+
+// The commands of a file tree. Each is one atomic transaction on the volume's owner. Modes, access masks and error
+// numbers have their Linux values. Fields and alternatives are part of the wire format: append only.
+
+#include <cerrno>
+#include <limits>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/error.h"
+
+namespace fhv::file {
+
+using InodeNumber = std::uint64_t;  // Never reused within a volume.
+using SessionId = std::uint64_t;    // Never reused within a volume; 0 means none.
+using Timestamp = std::int64_t;     // Nanoseconds since the Unix epoch.
+
+inline constexpr InodeNumber kRootInode = 1;
+inline constexpr std::size_t kMaxNameLength = 255;
+inline constexpr std::size_t kMaxLinkTargetLength = 4095;
+inline constexpr std::uint32_t kMaxLinkCount = 65000;
+inline constexpr std::uint64_t kMaxFileSize = std::numeric_limits<std::int64_t>::max();
+inline constexpr std::uint32_t kMaxTransferSize = 4 * kMiB;
+inline constexpr std::uint32_t kMaxPageEntryCount = 1024;
+inline constexpr std::size_t kMaxXattrValueSize = 64 * kKiB;
+inline constexpr std::size_t kMaxXattrCount = 255;
+inline constexpr std::size_t kMaxXattrTotalSize = 256 * kKiB;
+inline constexpr std::size_t kMaxLockCount = 4096;  // Per file.
+inline constexpr std::size_t kMaxSessionCount = 256;
+inline constexpr std::size_t kMaxOpenInodeCount = 65536;  // Per session.
+inline constexpr std::size_t kMaxExportRuleCount = 256;
+inline constexpr std::uint32_t kMaxRenewalIntervalMs = 2000;
+inline constexpr std::uint32_t kAnonymousId = 65534;
+
+// Error numbers that no system call on a local file returns. The command had no effect.
+inline constexpr int kSessionFenced = ECONNRESET;
+inline constexpr int kExportDenied = ECONNREFUSED;
+
+// The error is an errno value.
+template <typename T>
+using FileResult = std::expected<T, int>;
+
+// On whose behalf a command runs. The holder of the volume's credential is trusted to state it.
+struct Caller {
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::vector<std::uint32_t> groups;
+  SessionId session = 0;  // If set, the command fails with kSessionFenced once the session has ended.
+  // If set, an NFS client's address in the form of ExportRule::address, to which the export rules are applied.
+  std::string export_address;
+};
+
+struct Attributes {
+  InodeNumber inode = 0;
+  std::uint32_t mode = 0;
+  std::uint32_t link_count = 0;
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::uint64_t size = 0;
+  std::uint64_t allocated_bytes = 0;
+  std::uint64_t device = 0;
+  Timestamp access_time = 0;  // Reads do not update it.
+  Timestamp modify_time = 0;
+  Timestamp change_time = 0;  // Increases with every change, even if the clock does not.
+};
+
+struct TimeChange {
+  bool uses_current_time = false;
+  Timestamp value = 0;
+};
+
+struct AttributeChanges {
+  std::optional<std::uint32_t> mode;
+  std::optional<std::uint32_t> uid;
+  std::optional<std::uint32_t> gid;
+  std::optional<std::uint64_t> size;
+  std::optional<TimeChange> access_time;
+  std::optional<TimeChange> modify_time;
+};
+
+struct EntryName {
+  InodeNumber directory = 0;
+  std::string name;
+};
+
+struct EmptyReply {};
+
+// The attributes after the command.
+struct EntryReply {
+  Attributes attributes;
+  Attributes directory;
+};
+
+// Who may read or write a file's data.
+enum class DataAccess : std::uint8_t {
+  by_mode,
+  by_mode_or_owner,  // For a stateless protocol, where a chmod must not break an open file (RFC 1813, section 4.4).
+  opened,            // Checked when the file was opened.
+};
+
+// Also accepts "." and "..".
+struct Lookup {
+  static constexpr bool kIsMutation = false;
+  using Reply = EntryReply;
+  EntryName entry;
+};
+
+struct GetAttributes {
+  static constexpr bool kIsMutation = false;
+  struct Reply {
+    Attributes attributes;
+    std::uint32_t granted_access = 0;  // R_OK, W_OK and X_OK bits.
+  };
+  InodeNumber inode = 0;
+  bool is_opening = false;  // Fails with ESTALE for an unlinked file that Caller::session no longer holds.
+};
+
+struct SetAttributes {
+  static constexpr bool kIsMutation = true;
+  using Reply = Attributes;
+  InodeNumber inode = 0;
+  AttributeChanges changes;
+  DataAccess access = DataAccess::by_mode;
+  std::optional<Timestamp> expected_change_time;  // A mismatch fails with ECANCELED.
+};
+
+struct Create {
+  static constexpr bool kIsMutation = true;
+  using Reply = EntryReply;
+  EntryName entry;
+  std::uint32_t mode = 0;  // With the file type.
+  std::uint64_t device = 0;
+  std::string link_target;
+  AttributeChanges changes;  // Applied to a new file. Of these, an existing file takes only `size`.
+  // If set, an existing regular file is returned instead of EEXIST, provided that it grants this access mask.
+  std::optional<std::uint32_t> existing_file_access;
+  std::optional<std::uint64_t> verifier;  // An existing file that was created with the same value is returned.
+};
+
+struct Link {
+  static constexpr bool kIsMutation = true;
+  using Reply = EntryReply;
+  InodeNumber inode = 0;
+  EntryName entry;
+};
+
+// Every file that is open in Caller::session, which lets an unlink free any other file at once. nullopt means unknown.
+using OpenInodes = std::optional<std::vector<InodeNumber>>;
+
+struct Remove {
+  static constexpr bool kIsMutation = true;
+  struct Reply {
+    Attributes directory;
+    InodeNumber orphan = 0;  // The removed file, if it is retained for sessions that may have it open.
+  };
+  EntryName entry;
+  bool is_directory = false;
+  OpenInodes open_inodes;
+};
+
+struct Rename {
+  static constexpr bool kIsMutation = true;
+  enum class Mode : std::uint8_t { replace, no_replace, exchange };
+  struct Reply {
+    Attributes source_directory;
+    Attributes target_directory;
+    InodeNumber orphan = 0;
+  };
+  EntryName source;
+  EntryName target;
+  Mode mode = Mode::replace;
+  OpenInodes open_inodes;
+};
+
+struct ReadLink {
+  static constexpr bool kIsMutation = false;
+  using Reply = std::string;
+  InodeNumber inode = 0;
+};
+
+// Lists ".", ".." and then the entries in creation order. An entry keeps its cookie for as long as it exists.
+struct ListDirectory {
+  static constexpr bool kIsMutation = false;
+  struct Entry {
+    std::string name;
+    InodeNumber inode = 0;
+    std::uint32_t type = 0;  // The S_IFMT bits.
+    std::uint64_t cookie = 0;
+    std::optional<Attributes> attributes;
+  };
+  struct Reply {
+    Attributes directory;
+    std::vector<Entry> entries;
+    bool is_last_page = false;
+  };
+  InodeNumber inode = 0;
+  std::uint64_t after_cookie = 0;
+  std::uint32_t max_count = kMaxPageEntryCount;
+  bool includes_attributes = false;  // They are omitted if the caller may not search the directory.
+  bool is_opened = false;
+};
+
+struct Read {
+  static constexpr bool kIsMutation = false;
+  struct Reply {
+    Attributes attributes;
+    Bytes data;  // Shorter than `length` only at the end of the file. FileClient fills in an attached extent.
+  };
+  InodeNumber inode = 0;
+  std::uint64_t offset = 0;
+  std::uint32_t length = 0;
+  DataAccess access = DataAccess::by_mode;
+};
+
+// The bytes are the request's bulk payload.
+struct Write {
+  static constexpr bool kIsMutation = true;
+  using Reply = Attributes;
+  InodeNumber inode = 0;
+  std::optional<std::uint64_t> offset;  // nullopt appends.
+  DataAccess access = DataAccess::by_mode;
+};
+
+// fallocate(2) on an opened file. It reserves no space.
+struct Allocate {
+  static constexpr bool kIsMutation = true;
+  using Reply = Attributes;
+  InodeNumber inode = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+  bool punches_hole = false;
+  bool extends_size = false;
+};
+
+// SEEK_DATA or SEEK_HOLE on an opened file.
+struct Seek {
+  static constexpr bool kIsMutation = false;
+  using Reply = std::uint64_t;
+  InodeNumber inode = 0;
+  std::uint64_t offset = 0;
+  bool finds_hole = false;
+};
+
+struct GetXattr {
+  static constexpr bool kIsMutation = false;
+  using Reply = std::string;
+  InodeNumber inode = 0;
+  std::string name;
+};
+
+struct ListXattrs {
+  static constexpr bool kIsMutation = false;
+  using Reply = std::vector<std::string>;
+  InodeNumber inode = 0;
+};
+
+struct SetXattr {
+  static constexpr bool kIsMutation = true;
+  using Reply = EmptyReply;
+  InodeNumber inode = 0;
+  std::string name;
+  std::optional<std::string> value;  // nullopt removes the attribute.
+  bool must_exist = false;
+  bool must_not_exist = false;
+};
+
+// True for the namespaces that a tree stores. The others fail with EOPNOTSUPP.
+inline bool is_supported_xattr(std::string_view name) {
+  return name.starts_with("user.") || name.starts_with("trusted.");
+}
+
+struct GetUsage {
+  static constexpr bool kIsMutation = false;
+  struct Reply {
+    std::uint64_t total_bytes = 0;
+    std::uint64_t free_bytes = 0;
+  };
+};
+
+// Starts a mount session. Another session ends it if the volume serves for `timeout_ms` with no renewal.
+struct OpenSession {
+  static constexpr bool kIsMutation = true;
+  using Reply = SessionId;
+  std::uint32_t timeout_ms = 0;
+};
+
+// Renews Caller::session, ends the expired sessions, and releases one page of the unlinked files that are not open.
+struct RenewSession {
+  static constexpr bool kIsMutation = true;
+  struct Reply {
+    std::uint64_t sequence = 0;
+    InodeNumber next_orphan = 0;      // The next `first_orphan`; 0 after the last page.
+    bool has_recent_orphans = false;  // A renewal with this reply's `sequence` would release more files.
+  };
+  std::vector<InodeNumber> open_inodes;
+  std::uint64_t observed_sequence = 0;  // From a reply that was received before `open_inodes` was collected.
+  InodeNumber first_orphan = 0;
+};
+
+// Ends Caller::session, and with it the session's locks.
+struct CloseSession {
+  static constexpr bool kIsMutation = true;
+  using Reply = EmptyReply;
+};
+
+struct Lock {
+  enum class Type : std::uint8_t { unlocked, shared, exclusive };
+  Type type = Type::unlocked;
+  bool is_flock = false;    // flock and fcntl locks never conflict with each other.
+  std::uint64_t owner = 0;  // Unique within the session.
+  std::uint64_t first_byte = 0;
+  std::uint64_t last_byte = kMaxFileSize;
+  std::uint32_t pid = 0;
+  SessionId session = 0;  // Ignored in a command.
+};
+
+struct LockReply {
+  std::optional<Lock> conflict;
+  bool owner_holds_locks = false;  // On this file, after the command.
+};
+
+struct TestLock {
+  static constexpr bool kIsMutation = false;
+  using Reply = LockReply;
+  InodeNumber inode = 0;
+  Lock lock;
+};
+
+// Never waits. On a conflict nothing changes, except that a flock conversion drops the old lock, as in Linux.
+struct SetLock {
+  static constexpr bool kIsMutation = true;
+  using Reply = LockReply;
+  InodeNumber inode = 0;
+  Lock lock;
+};
+
+// Admits the NFS clients in one network. The first rule that matches applies.
+struct ExportRule {
+  std::string address;  // 16 bytes; an IPv4 address is mapped into ::ffff:0:0/96.
+  std::uint8_t prefix_length = 0;
+  bool squashes_root = true;
+  bool is_read_only = false;
+};
+
+struct GetExportRules {
+  static constexpr bool kIsMutation = false;
+  using Reply = std::vector<ExportRule>;
+};
+
+struct SetExportRules {
+  static constexpr bool kIsMutation = true;
+  using Reply = EmptyReply;
+  std::vector<ExportRule> rules;
+};
+
+using Command =
+    std::variant<Lookup, GetAttributes, SetAttributes, Create, Link, Remove, Rename, ReadLink, ListDirectory, Read,
+                 Write, Allocate, Seek, GetXattr, ListXattrs, SetXattr, GetUsage, OpenSession, RenewSession,
+                 CloseSession, TestLock, SetLock, GetExportRules, SetExportRules>;
+
+// The encoding of IoRequest::command.
+struct FileRequest {
+  Caller caller;
+  Command command;
+};
+
+// The encoding of IoReply::result.
+template <typename Reply>
+struct FileResponse {
+  std::uint32_t error_number = 0;
+  std::optional<Reply> reply;
+};
+
+}  // namespace fhv::file

@@ -1,0 +1,177 @@
+#include <algorithm>
+
+#include "volume/file/tree.h"
+
+namespace fhv::file {
+namespace {
+
+// Files up to this size are stored in a key, so that reading or moving one needs no disk read of its own.
+constexpr std::uint64_t kMaxInlineSize = 4 * kKiB;
+// Bounds the index work of one command. Beyond it, Attributes::allocated_bytes becomes an overestimate.
+constexpr std::size_t kMaxCountedExtents = 4096;
+
+FileResult<Inode> load_regular_file(Tree& tree, InodeNumber number, DataAccess access, std::uint32_t mask) {
+  FileResult<Inode> file = tree.load_inode(number);
+  FHV_RETURN_IF_ERROR(file);
+  FHV_RETURN_IF_ERROR(check_data_access(tree.caller, file->attributes, access, mask));
+  return file;
+}
+
+std::string load_inline_content(Tree& tree, const Attributes& file) {
+  if (file.allocated_bytes == 0) return {};
+  return std::string(tree.transaction.get_value(make_key(KeyType::content, file.inode)).value_or(Bytes{}).view());
+}
+
+void store_inline_content(Tree& tree, Attributes& file, std::string_view content) {
+  if (!content.empty()) {
+    tree.transaction.put_value(make_key(KeyType::content, file.inode), Bytes::copy_from(content));
+  } else if (file.allocated_bytes > 0) {
+    tree.transaction.delete_key(make_key(KeyType::content, file.inode));
+  }
+  file.allocated_bytes = content.size();
+}
+
+void convert_to_extents(Tree& tree, Inode& inode) {
+  inode.is_inline = false;
+  const std::string content = load_inline_content(tree, inode.attributes);
+  if (content.empty()) return;
+  tree.transaction.write_extent(inode.attributes.inode, 0, Bytes::copy_from(content));
+  tree.transaction.delete_key(make_key(KeyType::content, inode.attributes.inode));
+}
+
+// Counts the allocated bytes in [start, end).
+std::uint64_t count_allocated_bytes(Tree& tree, const Inode& inode, std::uint64_t start, std::uint64_t end) {
+  const Attributes& file = inode.attributes;
+  end = std::min(end, inode.is_inline ? file.allocated_bytes : file.size);
+  if (start >= end) return 0;
+  if (inode.is_inline || file.allocated_bytes == file.size) return end - start;
+  std::uint64_t total = 0;
+  for (const ExtentRange& range : tree.transaction.list_extents({file.inode, start, end - start}, kMaxCountedExtents)) {
+    total += range.length;
+  }
+  return std::min(total, file.allocated_bytes);
+}
+
+// Makes [start, end) read as zeros.
+void punch_range(Tree& tree, Inode& inode, std::uint64_t start, std::uint64_t end) {
+  Attributes& file = inode.attributes;
+  end = std::min(end, file.size);
+  if (start >= end) return;
+  if (inode.is_inline) {
+    std::string content = load_inline_content(tree, file);
+    if (end < content.size()) {
+      content.replace(start, end - start, end - start, '\0');
+    } else {
+      content.resize(std::min<std::uint64_t>(content.size(), start));
+    }
+    store_inline_content(tree, file, content);
+    return;
+  }
+  // Tools such as tar take a file with no blocks for one hole, so only a punch of all of it may reach zero.
+  const std::uint64_t remaining = file.allocated_bytes - count_allocated_bytes(tree, inode, start, end);
+  file.allocated_bytes = std::min(std::max<std::uint64_t>(remaining, 1), file.size - (end - start));
+  tree.transaction.punch_extent({file.inode, start, end - start});
+}
+
+void record_data_change(Tree& tree, Inode& inode) {
+  if (!is_root(tree.caller)) clear_privilege_bits(tree.caller, inode.attributes);
+  tree.update_modify_time(inode);
+  tree.store_inode(inode);
+}
+
+}  // namespace
+
+void resize_file(Tree& tree, Inode& inode, std::uint64_t size) {
+  punch_range(tree, inode, size, inode.attributes.size);
+  if (inode.is_inline && size > kMaxInlineSize) convert_to_extents(tree, inode);
+  if (size == 0) inode.is_inline = true;
+  inode.attributes.size = size;
+}
+
+FileResult<Read::Reply> run_command(Tree& tree, const Read& command) {
+  const FileResult<Inode> inode = load_regular_file(tree, command.inode, command.access, R_OK);
+  FHV_RETURN_IF_ERROR(inode);
+  if (command.length > kMaxTransferSize) return std::unexpected(EINVAL);
+  const Attributes& file = inode->attributes;
+  if (command.offset >= file.size || command.length == 0) return Read::Reply{file};
+  const std::uint64_t length = std::min<std::uint64_t>(command.length, file.size - command.offset);
+  if (!inode->is_inline) {
+    tree.transaction.attach_extent({file.inode, command.offset, length});
+    return Read::Reply{file};
+  }
+  std::string content = load_inline_content(tree, file);
+  content.resize(file.size);
+  return Read::Reply{file, Bytes::copy_from(std::string_view(content).substr(command.offset, length))};
+}
+
+FileResult<Attributes> run_command(Tree& tree, const Write& command) {
+  FileResult<Inode> inode = load_regular_file(tree, command.inode, command.access, W_OK);
+  FHV_RETURN_IF_ERROR(inode);
+  Attributes& file = inode->attributes;
+  const Bytes& data = tree.payload;
+  if (data.empty()) return file;
+  if (data.size() > kMaxTransferSize) return std::unexpected(EINVAL);
+  const std::uint64_t start = command.offset.value_or(file.size);
+  if (start > kMaxFileSize - data.size()) return std::unexpected(EFBIG);
+  const std::uint64_t end = start + data.size();
+  const std::uint64_t added_bytes = data.size() - count_allocated_bytes(tree, *inode, start, end);
+  FHV_RETURN_IF_ERROR(tree.check_quota(added_bytes));
+
+  resize_file(tree, *inode, std::max(file.size, end));
+  if (inode->is_inline) {
+    std::string content = load_inline_content(tree, file);
+    content.resize(std::max<std::uint64_t>(content.size(), end));
+    store_inline_content(tree, file, content.replace(start, data.size(), data.view()));
+  } else {
+    tree.transaction.write_extent(file.inode, start, data);
+    file.allocated_bytes = std::min(file.allocated_bytes + added_bytes, file.size);
+  }
+  record_data_change(tree, *inode);
+  return file;
+}
+
+FileResult<Attributes> run_command(Tree& tree, const Allocate& command) {
+  FileResult<Inode> inode = load_regular_file(tree, command.inode, DataAccess::opened, W_OK);
+  FHV_RETURN_IF_ERROR(inode);
+  if (command.length > kMaxFileSize || command.offset > kMaxFileSize - command.length) return std::unexpected(EFBIG);
+  const std::uint64_t end = command.offset + command.length;
+  if (command.extends_size && end > inode->attributes.size) {
+    FHV_RETURN_IF_ERROR(tree.check_quota(end - std::max(command.offset, inode->attributes.size)));
+    resize_file(tree, *inode, end);
+  }
+  if (command.punches_hole) punch_range(tree, *inode, command.offset, end);
+  record_data_change(tree, *inode);
+  return inode->attributes;
+}
+
+FileResult<std::uint64_t> run_command(Tree& tree, const Seek& command) {
+  const FileResult<Inode> inode = load_regular_file(tree, command.inode, DataAccess::opened, R_OK);
+  FHV_RETURN_IF_ERROR(inode);
+  const Attributes& file = inode->attributes;
+  if (command.offset >= file.size) return std::unexpected(ENXIO);
+  if (inode->is_inline || file.allocated_bytes == file.size) return command.finds_hole ? file.size : command.offset;
+
+  const auto ranges = tree.transaction.list_extents({file.inode, command.offset, file.size - command.offset}, 1);
+  if (command.finds_hole) {
+    return ranges.empty() || ranges[0].offset > command.offset ? command.offset : ranges[0].offset + ranges[0].length;
+  }
+  if (ranges.empty()) return std::unexpected(ENXIO);
+  return ranges[0].offset;
+}
+
+FileResult<std::string> run_command(Tree& tree, const ReadLink& command) {
+  const FileResult<Inode> inode = tree.load_inode(command.inode);
+  FHV_RETURN_IF_ERROR(inode);
+  if (!S_ISLNK(inode->attributes.mode)) return std::unexpected(EINVAL);
+  return load_inline_content(tree, inode->attributes);
+}
+
+FileResult<GetUsage::Reply> run_command(Tree& tree, const GetUsage&) {
+  const std::uint64_t used_bytes = tree.transaction.get_allocated_bytes();
+  const std::uint64_t free_bytes = tree.transaction.get_free_bytes();
+  const std::uint64_t quota = tree.transaction.get_properties().size_bytes;
+  if (quota == 0) return GetUsage::Reply{used_bytes + free_bytes, free_bytes};
+  return GetUsage::Reply{quota, std::min(free_bytes, quota - std::min(quota, used_bytes))};
+}
+
+}  // namespace fhv::file

@@ -1,0 +1,44 @@
+#include "volume/file/tree.h"
+
+namespace fhv {
+namespace file {
+namespace {
+
+template <typename Request>
+FileResult<typename Request::Reply> authorize_and_run(Tree& tree, const Request& command) {
+  if (tree.caller.session != 0 && !is_session_open(tree, tree.caller.session)) return std::unexpected(kSessionFenced);
+  if (!tree.caller.export_address.empty()) {
+    FHV_RETURN_IF_ERROR(apply_export_rules(tree, Request::kIsMutation));
+  }
+  return run_command(tree, command);
+}
+
+template <typename Request>
+Result<Bytes> execute_request(Tree& tree, const Request& command) {
+  if (Request::kIsMutation == tree.transaction.is_read_only()) {
+    return make_error(ErrorCode::invalid_argument, "the file command must be sent {} a request id",
+                      Request::kIsMutation ? "with" : "without");
+  }
+  FileResult<typename Request::Reply> reply = authorize_and_run(tree, command);
+  if (tree.format_error) return std::unexpected(std::move(*tree.format_error));
+  using Response = FileResponse<typename Request::Reply>;
+  return encode(reply ? Response{0, std::move(*reply)} : Response{static_cast<std::uint32_t>(reply.error())});
+}
+
+}  // namespace
+}  // namespace file
+
+Result<Bytes> execute_file_command(Transaction& transaction, const Bytes& command, const Bytes& data) {
+  // Above the largest valid command, which is a renewal with kMaxOpenInodeCount inodes.
+  constexpr std::size_t kMaxCommandSize = kMiB;
+  if (command.size() > kMaxCommandSize) {
+    return make_error(ErrorCode::invalid_argument, "the file command has {} bytes; the limit is {}", command.size(),
+                      kMaxCommandSize);
+  }
+  Result<file::FileRequest> request = decode<file::FileRequest>(command);
+  if (!request) return make_error(ErrorCode::invalid_argument, "file command: {}", request.error().message);
+  file::Tree tree(transaction, std::move(request->caller), data);
+  return std::visit([&tree](const auto& typed) { return file::execute_request(tree, typed); }, request->command);
+}
+
+}  // namespace fhv

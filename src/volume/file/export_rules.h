@@ -1,0 +1,15 @@
+#pragma once
+
+#include "volume/file/commands.h"
+
+namespace fhv::file {
+
+// Parses an IPv4 or IPv6 address into the form of ExportRule::address.
+Result<std::string> parse_export_address(const std::string& text);
+
+// Parses ADDRESS[/PREFIX_LENGTH][,OPTION]..., where an option is ro, rw, root_squash or no_root_squash.
+Result<ExportRule> parse_export_rule(const std::string& text);
+// Precondition: `rule` came from parse_export_rule or GetExportRules.
+std::string format_export_rule(const ExportRule& rule);
+
+}  // namespace fhv::file

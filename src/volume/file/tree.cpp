@@ -1,0 +1,96 @@
+#include "volume/file/tree.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace fhv::file {
+namespace {
+
+void append_number(std::string& key, std::uint64_t number) {
+  const std::uint64_t big_endian = std::byteswap(number);
+  key.append(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
+}
+
+// The root of an empty volume. Like /tmp, every user may create files in it.
+Inode make_initial_root(const VolumeProperties& properties) {
+  const auto time = static_cast<Timestamp>(properties.created_unix_ms * 1'000'000);
+  return {.attributes = {.inode = kRootInode,
+                         .mode = S_IFDIR | S_ISVTX | ACCESSPERMS,
+                         .link_count = 2,
+                         .access_time = time,
+                         .modify_time = time,
+                         .change_time = time},
+          .parent = kRootInode};
+}
+
+}  // namespace
+
+std::string make_key(KeyType type, std::uint64_t number) {
+  std::string key(1, std::to_underlying(type));
+  append_number(key, number);
+  return key;
+}
+
+std::string make_name_key(const EntryName& entry) { return make_key(KeyType::name, entry.directory) + entry.name; }
+
+std::string make_position_key(InodeNumber directory, std::uint64_t cookie) {
+  std::string key = make_key(KeyType::position, directory);
+  append_number(key, cookie);
+  return key;
+}
+
+Tree::Tree(Transaction& transaction, Caller caller, const Bytes& payload)
+    : transaction(transaction),
+      caller(std::move(caller)),
+      payload(payload),
+      current_time(static_cast<Timestamp>(transaction.get_unix_nanoseconds())) {}
+
+FileResult<Inode> Tree::load_inode(InodeNumber number) {
+  if (const std::optional<Inode> inode = load_record<Inode>(make_key(KeyType::inode, number))) return *inode;
+  if (number == kRootInode) return make_initial_root(transaction.get_properties());
+  return std::unexpected(ESTALE);
+}
+
+void Tree::store_inode(const Inode& inode) { store_record(make_key(KeyType::inode, inode.attributes.inode), inode); }
+
+void Tree::free_inode(const Inode& inode) {
+  const InodeNumber number = inode.attributes.inode;
+  transaction.delete_key(make_key(KeyType::inode, number));
+  if (!inode.is_inline) {
+    transaction.punch_extent({number, 0, inode.attributes.size});
+  } else if (inode.attributes.allocated_bytes > 0) {
+    transaction.delete_key(make_key(KeyType::content, number));
+  }
+  if (inode.has_xattrs) transaction.delete_key(make_key(KeyType::xattrs, number));
+  if (std::string key = make_key(KeyType::locks, number); transaction.get_value(key)) {
+    transaction.delete_key(std::move(key));
+  }
+}
+
+// NFS clients detect changes by this value, and the next owner's clock may be behind.
+void Tree::update_change_time(Inode& inode) const {
+  inode.attributes.change_time = std::max(current_time, inode.attributes.change_time + 1);
+}
+
+void Tree::update_modify_time(Inode& inode) const {
+  update_change_time(inode);
+  inode.attributes.modify_time = inode.attributes.change_time;
+}
+
+FileResult<void> Tree::check_quota(std::uint64_t byte_count) const {
+  const std::uint64_t quota = transaction.get_properties().size_bytes;
+  if (quota != 0 && byte_count != 0 && transaction.get_allocated_bytes() + byte_count > quota) {
+    return std::unexpected(EDQUOT);
+  }
+  return {};
+}
+
+void Tree::report_format_error(const std::string& key, const Bytes& value) {
+  const int version = value.empty() ? 0 : static_cast<std::uint8_t>(value.data()[0]);
+  format_error = make_error(version == kFormatVersion ? ErrorCode::corrupt : ErrorCode::unsupported,
+                            "cannot decode the file tree record '{}' with format version {}; this build reads {}",
+                            key.front(), version, kFormatVersion)
+                     .error();
+}
+
+}  // namespace fhv::file

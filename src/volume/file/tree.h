@@ -1,0 +1,153 @@
+#pragma once
+
+// The stored form of a file tree, shared by the command implementations. Numbers in keys are big endian.
+//
+//   i INODE              Inode             c INODE   the bytes of an inline file, or a link target
+//   n DIRECTORY NAME     NameRecord        x INODE   extended attributes
+//   p DIRECTORY COOKIE   PositionRecord    l INODE   locks
+//   s SESSION            a mount session   o INODE   the sessions that may have an unlinked file open
+//   t                    the service clock e         export rules
+//
+// The data of a file that is not inline is the extent object with its inode number, and ends at or before its size.
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/codec.h"
+#include "volume/file/permissions.h"
+#include "volume/transaction.h"
+
+namespace fhv::file {
+
+inline constexpr std::uint8_t kFormatVersion = 1;
+// The cookies of "." and ".." are 1 and 2.
+inline constexpr std::uint64_t kFirstEntryCookie = 3;
+
+enum class KeyType : char {
+  content = 'c',
+  export_rules = 'e',
+  inode = 'i',
+  locks = 'l',
+  name = 'n',
+  orphan = 'o',
+  position = 'p',
+  session = 's',
+  service_clock = 't',
+  xattrs = 'x',
+};
+
+std::string make_key(KeyType type, std::uint64_t number = 0);
+std::string make_name_key(const EntryName& entry);
+std::string make_position_key(InodeNumber directory, std::uint64_t cookie);
+
+struct Inode {
+  Attributes attributes;
+  InodeNumber parent = 0;  // This and the next two fields describe a directory.
+  std::uint64_t entry_count = 0;
+  std::uint64_t next_cookie = kFirstEntryCookie;
+  bool is_inline = true;  // The content key holds the first `allocated_bytes` bytes, and the rest are zeros.
+  bool has_xattrs = false;
+  std::optional<std::uint64_t> create_verifier;
+};
+
+struct NameRecord {
+  InodeNumber inode = 0;
+  std::uint64_t cookie = 0;
+};
+
+// One command's access to the tree. A command that fails with an errno value must not have changed any file.
+class Tree {
+ public:
+  Tree(Transaction& transaction, Caller caller, const Bytes& payload);
+
+  // A record that cannot be decoded reads as missing and sets `format_error`, which discards the transaction.
+  template <typename Record>
+  std::optional<Record> load_record(const std::string& key) {
+    const std::optional<Bytes> value = transaction.get_value(key);
+    return value ? decode_record<Record>(key, *value) : std::nullopt;
+  }
+  template <typename Record>
+  std::vector<Record> scan_records(const std::string& start, const std::string& end, std::size_t max_count) {
+    std::vector<Record> records;
+    for (const KeyValue& pair : transaction.scan_keys(start, end, max_count)) {
+      if (auto record = decode_record<Record>(pair.key, pair.value)) records.push_back(std::move(*record));
+    }
+    return records;
+  }
+  template <typename Record>
+  void store_record(std::string key, const Record& record) {
+    Encoder encoder;
+    encoder.write(kFormatVersion);
+    encoder.write(record);
+    transaction.put_value(std::move(key), Bytes::concatenate(std::move(encoder).finish()));
+  }
+
+  // Fails with ESTALE if the inode does not exist.
+  FileResult<Inode> load_inode(InodeNumber number);
+  void store_inode(const Inode& inode);
+  // Deletes the inode with its data, extended attributes and locks.
+  void free_inode(const Inode& inode);
+
+  void update_change_time(Inode& inode) const;
+  // Updates the change time too.
+  void update_modify_time(Inode& inode) const;
+  // Fails with EDQUOT if the volume cannot grow by `byte_count` within its quota.
+  FileResult<void> check_quota(std::uint64_t byte_count) const;
+
+  Transaction& transaction;
+  Caller caller;
+  const Bytes& payload;
+  const Timestamp current_time;
+  std::optional<Error> format_error;
+
+ private:
+  template <typename Record>
+  std::optional<Record> decode_record(const std::string& key, const Bytes& value) {
+    if (!value.empty() && value.data()[0] == kFormatVersion) {
+      if (Result<Record> record = decode<Record>(value.view().substr(1))) return std::move(*record);
+    }
+    report_format_error(key, value);
+    return std::nullopt;
+  }
+  void report_format_error(const std::string& key, const Bytes& value);
+};
+
+// Sets the size, discarding the data beyond it. The caller stores `inode`.
+void resize_file(Tree& tree, Inode& inode, std::uint64_t size);
+// Precondition: check_changes succeeded. The caller stores `inode`.
+void apply_changes(Tree& tree, Inode& inode, const AttributeChanges& changes);
+
+bool is_session_open(Tree& tree, SessionId session);
+// Disposes of a regular file whose last link was removed. Returns true if it is retained for a session.
+bool release_unlinked_file(Tree& tree, const Inode& inode, const OpenInodes& open_inodes);
+bool is_orphan_held_by_caller(Tree& tree, InodeNumber inode);
+
+// Checks Caller::export_address against the export rules, and squashes root in `tree.caller`.
+FileResult<void> apply_export_rules(Tree& tree, bool is_mutation);
+
+FileResult<Lookup::Reply> run_command(Tree& tree, const Lookup& command);
+FileResult<GetAttributes::Reply> run_command(Tree& tree, const GetAttributes& command);
+FileResult<SetAttributes::Reply> run_command(Tree& tree, const SetAttributes& command);
+FileResult<Create::Reply> run_command(Tree& tree, const Create& command);
+FileResult<Link::Reply> run_command(Tree& tree, const Link& command);
+FileResult<Remove::Reply> run_command(Tree& tree, const Remove& command);
+FileResult<Rename::Reply> run_command(Tree& tree, const Rename& command);
+FileResult<ReadLink::Reply> run_command(Tree& tree, const ReadLink& command);
+FileResult<ListDirectory::Reply> run_command(Tree& tree, const ListDirectory& command);
+FileResult<Read::Reply> run_command(Tree& tree, const Read& command);
+FileResult<Write::Reply> run_command(Tree& tree, const Write& command);
+FileResult<Allocate::Reply> run_command(Tree& tree, const Allocate& command);
+FileResult<Seek::Reply> run_command(Tree& tree, const Seek& command);
+FileResult<GetXattr::Reply> run_command(Tree& tree, const GetXattr& command);
+FileResult<ListXattrs::Reply> run_command(Tree& tree, const ListXattrs& command);
+FileResult<SetXattr::Reply> run_command(Tree& tree, const SetXattr& command);
+FileResult<GetUsage::Reply> run_command(Tree& tree, const GetUsage& command);
+FileResult<OpenSession::Reply> run_command(Tree& tree, const OpenSession& command);
+FileResult<RenewSession::Reply> run_command(Tree& tree, const RenewSession& command);
+FileResult<CloseSession::Reply> run_command(Tree& tree, const CloseSession& command);
+FileResult<TestLock::Reply> run_command(Tree& tree, const TestLock& command);
+FileResult<SetLock::Reply> run_command(Tree& tree, const SetLock& command);
+FileResult<GetExportRules::Reply> run_command(Tree& tree, const GetExportRules& command);
+FileResult<SetExportRules::Reply> run_command(Tree& tree, const SetExportRules& command);
+
+}  // namespace fhv::file
