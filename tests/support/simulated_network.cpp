@@ -1,0 +1,113 @@
+#include "support/simulated_network.h"
+
+#include "base/log.h"
+#include "support/simulated_connection.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kMaxRetransmissionDelay = 500ms;
+
+}  // namespace
+
+void SimulatedNetwork::unblock_link(const std::string& from, const std::string& to) {
+  FHV_CHECK(blocked_links_.extract({from, to}));
+  retry_blocked_deliveries();
+}
+
+void SimulatedNetwork::set_powered(const std::string& host, bool is_powered) {
+  if (!is_powered) {
+    unpowered_hosts_.insert(host);
+  } else if (unpowered_hosts_.erase(host) != 0) {
+    retry_blocked_deliveries();
+  }
+}
+
+void SimulatedNetwork::retry_blocked_deliveries() {
+  for (const auto& [connection, direction] : std::exchange(blocked_deliveries_, {})) {
+    schedule_delivery(connection, direction, simulator_.draw_duration(options_.min_latency, kMaxRetransmissionDelay));
+  }
+}
+
+void SimulatedNetwork::send_message(const std::shared_ptr<Connection>& connection, Direction direction,
+                                    Message message) {
+  if (connection->is_reset && message.type != Message::Type::reset) return;
+  if (message.type == Message::Type::request) ++request_count_;
+  if (message.body) byte_count_ += message.body->size();
+  std::deque<Message>& queue = connection->in_transit[direction];
+  queue.push_back(std::move(message));
+  if (queue.size() > 1) return;
+  const bool is_delayed = simulator_.draw_chance(options_.delay_probability);
+  schedule_delivery(
+      connection, direction,
+      simulator_.draw_duration(options_.min_latency, is_delayed ? options_.max_delay : options_.max_latency));
+}
+
+void SimulatedNetwork::schedule_delivery(const std::shared_ptr<Connection>& connection, Direction direction,
+                                         Duration delay) {
+  simulator_.schedule(delay, [this, connection, direction] { deliver_message(connection, direction); });
+}
+
+void SimulatedNetwork::reset_connection(const std::shared_ptr<Connection>& connection) {
+  if (std::exchange(connection->is_reset, true)) return;
+  send_message(connection, kToClient, {.type = Message::Type::reset});
+}
+
+void SimulatedNetwork::deliver_message(const std::shared_ptr<Connection>& connection, Direction direction) {
+  const std::string& from = direction == kToServer ? connection->client_name : connection->server_name;
+  const std::string& to = direction == kToServer ? connection->server_name : connection->client_name;
+  if (unpowered_hosts_.contains(from) || unpowered_hosts_.contains(to) ||
+      (!blocked_links_.empty() && blocked_links_.contains({from, to}))) {
+    blocked_deliveries_.emplace_back(connection, direction);
+    return;
+  }
+  std::deque<Message>& queue = connection->in_transit[direction];
+  if (!connection->is_reset && simulator_.draw_chance(options_.reset_probability)) {
+    log_message(LogLevel::debug, "network resets a connection from {} to {}", connection->client_name,
+                connection->server_name);
+    if (direction == kToServer && simulator_.draw_chance(0.5)) {
+      schedule_delivery(connection, direction, simulator_.draw_duration(1ms, options_.max_delay));
+    } else {
+      queue.clear();
+    }
+    reset_connection(connection);
+    return;
+  }
+  Message message = std::move(queue.front());
+  queue.pop_front();
+  if (!queue.empty())
+    schedule_delivery(connection, direction, Duration(simulator_.draw_below(options_.min_latency.count())));
+  if (direction == kToServer) {
+    deliver_to_server(connection, std::move(message));
+  } else if (SimulatedTransport* client = connection->client) {
+    client->process_.post([client, connection, message = std::move(message)]() mutable {
+      client->receive_as_client(connection, std::move(message));
+    });
+  }
+}
+
+void SimulatedNetwork::deliver_to_server(const std::shared_ptr<Connection>& connection, Message message) {
+  if (const auto listener = listeners_.find(connection->server_name);
+      message.type == Message::Type::open && listener != listeners_.end()) {
+    connection->server = listener->second;
+    std::erase_if(connection->server->accepted_connections_, [](const auto& other) { return other.use_count() == 1; });
+    connection->server->accepted_connections_.push_back(connection);
+  }
+  SimulatedTransport* server = connection->server;
+  if (server == nullptr) {
+    reset_connection(connection);
+    return;
+  }
+  if (message.type == Message::Type::request && connection->channel == Channel::control &&
+      simulator_.draw_chance(options_.duplicate_probability)) {
+    Message duplicate = message;
+    duplicate.call_id = 0;
+    simulator_.schedule(simulator_.draw_duration(options_.min_latency, options_.max_delay),
+                        [this, connection, duplicate] { deliver_to_server(connection, duplicate); });
+  }
+  server->process_.post([server, connection, message = std::move(message)]() mutable {
+    server->receive_as_server(connection, std::move(message));
+  });
+}
+
+}  // namespace fhv

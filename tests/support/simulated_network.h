@@ -1,0 +1,119 @@
+#pragma once
+
+#include <set>
+
+#include "rpc/transport.h"
+#include "support/simulator.h"
+
+namespace fhv {
+
+// The probabilities apply to each message.
+struct NetworkOptions {
+  Duration min_latency = 50us;
+  Duration max_latency = 200us;
+  double delay_probability = 0;  // Delays the message, and those behind it, by up to max_delay.
+  double reset_probability =
+      0;  // Resets the connection. Requests in transit are lost, or arrive up to max_delay later.
+  double duplicate_probability = 0;  // Delivers a request on Channel::control again, up to max_delay later.
+  Duration max_delay = 10s;
+};
+
+// One request, as the server receives it.
+struct ReceivedCall {
+  std::string client_name;
+  std::string server_name;
+  std::uint16_t method = 0;
+  Bytes body;
+};
+
+// Is called in the server's process, before each handler starts. The result, if any, is called as the handler returns.
+using ReplyObserver = std::function<void(const Result<Bytes>& reply)>;
+using CallObserver = std::function<ReplyObserver(const ReceivedCall& call)>;
+
+class SimulatedTransport;
+
+// Ordered connections between named hosts. As with TCP, a blocked link or a host without power delays messages rather
+// than losing them, a host without a listening process refuses connections, and a frozen process does not accept them.
+class SimulatedNetwork {
+ public:
+  SimulatedNetwork(Simulator& simulator, NetworkOptions options) : simulator_(simulator), options_(options) {}
+
+  void set_options(NetworkOptions options) { options_ = options; }
+  void set_call_observer(CallObserver observer) { call_observer_ = std::move(observer); }
+  void add_node(NodeEntry entry) { inventory_.push_back(std::move(entry)); }
+
+  // Links have a direction. Blocks nest: each needs its own unblock_link.
+  void block_link(const std::string& from, const std::string& to) { blocked_links_.emplace(from, to); }
+  void unblock_link(const std::string& from, const std::string& to);
+  void set_powered(const std::string& host, bool is_powered);
+  std::uint64_t get_request_count() const { return request_count_; }
+  std::uint64_t get_byte_count() const { return byte_count_; }
+
+ private:
+  friend class SimulatedTransport;
+  struct Message;
+  struct Connection;
+  enum Direction : std::uint8_t { kToServer, kToClient };
+
+  void send_message(const std::shared_ptr<Connection>& connection, Direction direction, Message message);
+  void schedule_delivery(const std::shared_ptr<Connection>& connection, Direction direction, Duration delay);
+  void deliver_message(const std::shared_ptr<Connection>& connection, Direction direction);
+  void deliver_to_server(const std::shared_ptr<Connection>& connection, Message message);
+  void reset_connection(const std::shared_ptr<Connection>& connection);
+  void retry_blocked_deliveries();
+
+  Simulator& simulator_;
+  NetworkOptions options_;
+  CallObserver call_observer_;
+  std::vector<NodeEntry> inventory_;
+  std::map<std::string, SimulatedTransport*> listeners_;
+  std::multiset<std::pair<std::string, std::string>> blocked_links_;
+  std::set<std::string> unpowered_hosts_;
+  std::vector<std::pair<std::shared_ptr<Connection>, Direction>> blocked_deliveries_;
+  std::uint64_t request_count_ = 0;
+  std::uint64_t byte_count_ = 0;
+};
+
+// The sockets of one process, on the host with the process's name. It must be destroyed with its process.
+class SimulatedTransport final : public Transport {
+ public:
+  SimulatedTransport(SimulatedNetwork& network, SimulatedProcess& process) : network_(network), process_(process) {}
+  ~SimulatedTransport() override;
+
+  Future<Result<Bytes>> start_call(const std::string& node_name, std::uint16_t method, ByteChain body,
+                                   CallOptions options) override;
+  void disconnect(const std::string& node_name) override;
+  std::vector<NodeEntry> list_nodes() override { return network_.inventory_; }
+
+  // Serves every caller as an administrator. Call stop_serving before `dispatcher` is destroyed.
+  void start_serving(const Dispatcher& dispatcher);
+  // Cancels the running handlers and resets the accepted connections.
+  void stop_serving();
+
+ private:
+  friend class SimulatedNetwork;
+  using Connection = SimulatedNetwork::Connection;
+  using Message = SimulatedNetwork::Message;
+
+  std::shared_ptr<Connection> get_connection(const std::string& node_name, Channel channel);
+  void send_message(std::shared_ptr<Connection> connection, SimulatedNetwork::Direction direction, Message message);
+  void receive_as_client(const std::shared_ptr<Connection>& connection, Message message);
+  void receive_as_server(const std::shared_ptr<Connection>& connection, Message message);
+  void close_connection(std::shared_ptr<Connection> connection);
+  Task<> expire_handshake(std::shared_ptr<Connection> connection);
+  Task<> expire_call(std::shared_ptr<Connection> connection, std::uint64_t call_id, Duration timeout);
+  Task<> serve_request(std::shared_ptr<Connection> connection, Message request);
+
+  SimulatedNetwork& network_;
+  SimulatedProcess& process_;
+  const Dispatcher* dispatcher_ = nullptr;
+  const Identity identity_{.role = Identity::Role::administrator, .name = "simulation"};
+  std::map<std::pair<std::string, Channel>, std::shared_ptr<Connection>> connections_;
+  std::vector<std::shared_ptr<Connection>> accepted_connections_;
+  std::uint64_t last_call_id_ = 0;
+  std::size_t postponed_send_count_ = 0;
+  TaskScope timers_;
+  TaskScope handlers_;
+};
+
+}  // namespace fhv

@@ -1,0 +1,140 @@
+#include "base/log.h"
+#include "support/simulated_connection.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 5s;
+
+}  // namespace
+
+SimulatedTransport::~SimulatedTransport() {
+  stop_serving();
+  for (const auto& [key, connection] : connections_) connection->client = nullptr;
+}
+
+void SimulatedTransport::start_serving(const Dispatcher& dispatcher) {
+  dispatcher_ = &dispatcher;
+  FHV_CHECK(network_.listeners_.emplace(process_.get_name(), this).second);
+}
+
+void SimulatedTransport::stop_serving() {
+  if (std::exchange(dispatcher_, nullptr) == nullptr) return;
+  handlers_.cancel();
+  network_.listeners_.erase(process_.get_name());
+  for (const auto& connection : std::exchange(accepted_connections_, {})) {
+    connection->server = nullptr;
+    network_.reset_connection(connection);
+  }
+}
+
+// A process that froze in the middle of a step sends the rest of that step's messages when it resumes.
+void SimulatedTransport::send_message(std::shared_ptr<Connection> connection, SimulatedNetwork::Direction direction,
+                                      Message message) {
+  if (!process_.is_frozen() && postponed_send_count_ == 0) {
+    network_.send_message(connection, direction, std::move(message));
+    return;
+  }
+  ++postponed_send_count_;
+  process_.post([this, connection = std::move(connection), direction, message = std::move(message)]() mutable {
+    --postponed_send_count_;
+    network_.send_message(connection, direction, std::move(message));
+  });
+}
+
+std::shared_ptr<SimulatedTransport::Connection> SimulatedTransport::get_connection(const std::string& node_name,
+                                                                                   Channel channel) {
+  std::shared_ptr<Connection>& connection = connections_[{node_name, channel}];
+  if (!connection) {
+    connection = std::make_shared<Connection>(Connection{process_.get_name(), node_name, channel, this});
+    send_message(connection, SimulatedNetwork::kToServer, {.type = Message::Type::open});
+    timers_.spawn(expire_handshake(connection));
+  }
+  return connection;
+}
+
+Future<Result<Bytes>> SimulatedTransport::start_call(const std::string& node_name, std::uint16_t method, ByteChain body,
+                                                     CallOptions options) {
+  const std::shared_ptr<Connection> connection = get_connection(node_name, options.channel);
+  Message request{Message::Type::request, ++last_call_id_, method, Bytes::concatenate(body)};
+  const Future<Result<Bytes>> result = connection->calls[last_call_id_];
+  if (options.timeout != Duration::max()) timers_.spawn(expire_call(connection, last_call_id_, options.timeout));
+  if (connection->is_established) {
+    send_message(connection, SimulatedNetwork::kToServer, std::move(request));
+  } else {
+    connection->unsent_requests.push_back(std::move(request));
+  }
+  return result;
+}
+
+void SimulatedTransport::disconnect(const std::string& node_name) {
+  for (const Channel channel : {Channel::control, Channel::data, Channel::bulk}) {
+    if (const auto entry = connections_.find({node_name, channel}); entry != connections_.end()) {
+      close_connection(entry->second);
+    }
+  }
+}
+
+// Requests in transit still arrive, possibly after those of a later connection.
+void SimulatedTransport::close_connection(std::shared_ptr<Connection> connection) {
+  if (std::exchange(connection->client, nullptr) == nullptr) return;
+  connections_.erase({connection->server_name, connection->channel});
+  const ErrorCode code = connection->is_established ? ErrorCode::unknown : ErrorCode::unreachable;
+  for (const auto& [call_id, result] : std::exchange(connection->calls, {})) {
+    result.set_value(make_error(code, "the connection to node '{}' is closed", connection->server_name));
+  }
+}
+
+Task<> SimulatedTransport::expire_handshake(std::shared_ptr<Connection> connection) {
+  co_await sleep_for(kHandshakeTimeout);
+  if (!connection->is_established) close_connection(connection);
+}
+
+Task<> SimulatedTransport::expire_call(std::shared_ptr<Connection> connection, std::uint64_t call_id,
+                                       Duration timeout) {
+  const Future<Result<Bytes>> result = connection->calls.at(call_id);
+  if (co_await result.wait_for(timeout)) co_return;
+  connection->calls.erase(call_id);
+  const bool was_unsent = std::erase_if(connection->unsent_requests,
+                                        [&](const Message& request) { return request.call_id == call_id; }) != 0;
+  result.set_value(make_error(was_unsent ? ErrorCode::unreachable : ErrorCode::timeout,
+                              "node '{}' did not reply within {} ms", connection->server_name, timeout / 1ms));
+}
+
+void SimulatedTransport::receive_as_client(const std::shared_ptr<Connection>& connection, Message message) {
+  if (connection->client == nullptr) return;
+  if (message.type == Message::Type::reset) {
+    close_connection(connection);
+  } else if (message.type == Message::Type::opened) {
+    connection->is_established = true;
+    for (Message& request : std::exchange(connection->unsent_requests, {})) {
+      send_message(connection, SimulatedNetwork::kToServer, std::move(request));
+    }
+  } else if (const auto call = connection->calls.extract(message.call_id)) {
+    call.mapped().set_value(std::move(message.body));
+  }
+}
+
+void SimulatedTransport::receive_as_server(const std::shared_ptr<Connection>& connection, Message message) {
+  if (dispatcher_ == nullptr) return;
+  if (message.type == Message::Type::open) {
+    send_message(connection, SimulatedNetwork::kToClient, {.type = Message::Type::opened});
+  } else {
+    handlers_.spawn(serve_request(connection, std::move(message)));
+  }
+}
+
+Task<> SimulatedTransport::serve_request(std::shared_ptr<Connection> connection, Message request) {
+  ReplyObserver observe_reply;
+  if (network_.call_observer_) {
+    observe_reply =
+        network_.call_observer_({connection->client_name, connection->server_name, request.method, *request.body});
+  }
+  const Result<ByteChain> chain = co_await dispatcher_->dispatch(request.method, *request.body, identity_);
+  Result<Bytes> reply = chain ? Result<Bytes>(Bytes::concatenate(*chain)) : std::unexpected(chain.error());
+  if (observe_reply) observe_reply(reply);
+  if (request.call_id == 0) co_return;
+  send_message(connection, SimulatedNetwork::kToClient, {Message::Type::reply, request.call_id, 0, std::move(reply)});
+}
+
+}  // namespace fhv
