@@ -7,6 +7,7 @@
 #include <cstdio>
 
 #include "cli/command.h"
+#include "cli/crash_report.h"
 #include "cli/output.h"
 
 namespace fhv {
@@ -115,6 +116,7 @@ Status run_command_line(std::vector<std::string> words) {
 
 int main(int argument_count, char** argument_values) {
   using namespace fhv;
+  install_crash_report();
   raise_descriptor_limit();
   const std::vector<std::string> words(argument_values + 1, argument_values + argument_count);
   Status status = run_command_line(words);

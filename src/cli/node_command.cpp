@@ -1,0 +1,105 @@
+#include "cli/node_command.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "base/log.h"
+#include "http/server.h"
+#include "node/node.h"
+#include "store/disk_store.h"
+
+namespace fhv {
+namespace {
+
+// The kernel releases a killed predecessor's file lock and ports only after cancelling its asynchronous I/O.
+constexpr Duration kPredecessorExitTimeout = 2s;
+
+// Repeats `open` while it fails with `retried_code`.
+template <typename Open>
+auto open_with_retry(ErrorCode retried_code, Open open) -> Task<decltype(open())> {
+  const Instant deadline = get_time() + kPredecessorExitTimeout;
+  while (true) {
+    auto result = open();
+    if (result || result.error().code != retried_code || get_time() >= deadline) co_return result;
+    co_await sleep_for(20ms);
+  }
+}
+
+// A hook for fault tests, off unless $FHV_BREAKPOINT_DIRECTORY is set. After each durable step of a move, the node
+// removes the file <node name>.<step> from that directory and, if the file existed, stops itself with SIGSTOP.
+std::function<void(std::string_view)> create_step_observer(const std::string& node_name) {
+  const char* directory = std::getenv("FHV_BREAKPOINT_DIRECTORY");
+  if (directory == nullptr) return nullptr;
+  return [prefix = fmt::format("{}/{}.", directory, node_name)](std::string_view step) {
+    const bool has_breakpoint = unlink((prefix + std::string(step)).c_str()) == 0;
+    log_message(LogLevel::info, "{} step {}", has_breakpoint ? "stopping at" : "passing", step);
+    if (has_breakpoint) std::raise(SIGSTOP);
+  };
+}
+
+NodeOptions get_node_options(const Arguments& arguments) {
+  NodeOptions options{.name = arguments.get_text("--name")};
+  if (arguments.has_value("--backfill-grace")) options.backfill_grace = arguments.get_duration("--backfill-grace");
+  if (arguments.has_value("--scrub-period")) options.scrub_period = arguments.get_duration("--scrub-period");
+  options.step_observer = create_step_observer(options.name);
+  return options;
+}
+
+Task<Status> run_node(const Arguments& arguments, Transport& transport) {
+  const std::string name = arguments.get_text("--name");
+  const std::vector<NodeEntry> entries = transport.list_nodes();
+  const auto entry = std::ranges::find(entries, name, &NodeEntry::name);
+  if (entry == entries.end()) {
+    co_return make_error(ErrorCode::invalid_argument, "--name: node '{}' is not in {}/cluster.toml", name,
+                         arguments.cluster_directory.string());
+  }
+  const std::string address = arguments.has_value("--listen") ? arguments.get_text("--listen") : entry->address;
+
+  const DiskStoreOptions store_options{.directory = arguments.get_text("--data-directory"),
+                                       .capacity_bytes = arguments.get_number("--capacity")};
+  const auto store = co_await open_with_retry(ErrorCode::busy, [&] { return open_disk_store(store_options); });
+  if (!store) co_return make_failure(store.error());
+  const auto node = co_await start_node(get_node_options(arguments), **store, transport);
+  if (!node) co_return make_failure(node.error());
+  const auto server = co_await open_with_retry(ErrorCode::io_error, [&] {
+    return start_rpc_server(arguments.cluster_directory, address, (*node)->get_dispatcher());
+  });
+  if (!server) co_return make_failure(server.error());
+  Result<std::unique_ptr<HttpServer>> metrics_server;
+  if (arguments.has_value("--metrics-listen")) {
+    metrics_server = co_await open_with_retry(
+        ErrorCode::io_error, [&] { return start_metrics_server(arguments.get_text("--metrics-listen")); });
+    if (!metrics_server) co_return make_failure(metrics_server.error());
+  }
+
+  log_message(LogLevel::info, "node {} listens on {}", name, address);
+  co_await EventLoop::get_current().wait_for_termination();
+  log_message(LogLevel::info, "node {} stops", name);
+  co_return Status{};
+}
+
+std::vector<Parameter> list_run_parameters() {
+  std::vector<Parameter> parameters = {
+      {.name = "--name", .help = "The node's name in cluster.toml", .is_required = true},
+      {.name = "--data-directory",
+       .help = "Where the node stores its data; an empty or absent directory becomes a new node",
+       .type = ValueType::path,
+       .is_required = true},
+      {.name = "--listen", .help = "HOST:PORT to listen on (default: the node's address in cluster.toml)"},
+      {.name = "--metrics-listen", .help = "HOST:PORT on which to serve Prometheus metrics"},
+  };
+  std::ranges::copy(list_node_tuning_parameters(), std::back_inserter(parameters));
+  return parameters;
+}
+
+const CommandRegistration kRun({
+    .name = "node run",
+    .summary = "Run one storage node in the foreground",
+    .parameters = list_run_parameters(),
+    .run = run_server<run_node>,
+});
+
+}  // namespace
+}  // namespace fhv
