@@ -1,0 +1,68 @@
+"""Fixtures and markers for every Python test."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Cluster  # noqa: E402
+
+TEST_TIMEOUT_SECONDS = 900
+
+
+def pytest_xdist_auto_num_workers():
+    """Each test runs several busy processes, so a worker gets two cores."""
+    return max(2, len(os.sched_getaffinity(0)) // 2)
+
+
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("root") and os.geteuid() != 0:
+        if os.environ.get("CI") == "true":
+            pytest.fail("this test needs root, and CI=true forbids skipping it")
+        pytest.skip("needs root")
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_call(item):
+    signal.signal(signal.SIGALRM, lambda *_: pytest.fail(f"timeout after {TEST_TIMEOUT_SECONDS} s"))
+    signal.alarm(0 if item.get_closest_marker("large") else TEST_TIMEOUT_SECONDS)
+    yield
+    signal.alarm(0)
+
+
+@contextlib.contextmanager
+def manage_clusters(request):
+    failure_count = request.session.testsfailed
+    with contextlib.ExitStack() as stack:
+
+        def create_cluster(node_count=4, *, binary=None, user=None, **options):
+            cluster = Cluster(binary=binary, user=user)
+            stack.callback(lambda: cluster.close(keeps_logs=request.session.testsfailed > failure_count))
+            if node_count is not None:
+                cluster.start_all(node_count, **options)
+            return cluster
+
+        yield create_cluster
+
+
+@pytest.fixture
+def create_cluster(request):
+    """A function that takes the arguments of Cluster and Cluster.start_all. node_count=None starts nothing."""
+    with manage_clusters(request) as create:
+        yield create
+
+
+@pytest.fixture(scope="module")
+def create_module_cluster(request):
+    """Like create_cluster, for a cluster that the tests of one module share."""
+    with manage_clusters(request) as create:
+        yield create
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    """Four nodes in four racks, with no orchestrator."""
+    return create_cluster(4)

@@ -1,0 +1,51 @@
+"""Paths, ports and polling."""
+
+import os
+import random
+import socket
+import time
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = Path(os.environ.get("FHV_BUILD_DIRECTORY", REPOSITORY / "build")).resolve()
+BINARY = Path(os.environ.get("FHV_BINARY", BUILD_DIRECTORY / "fhv")).resolve()
+
+port_locks = []
+
+
+def wait_until(predicate, description="the condition", timeout=60.0, interval=0.05):
+    """Returns the first true result of `predicate`. Fails after `timeout` seconds."""
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, f"timeout after {timeout} s waiting for {description}"
+        time.sleep(interval)
+    return result
+
+
+def reserve_port():
+    """Returns a free TCP port below the ephemeral range, which no other test gets until this process exits."""
+    for port in random.SystemRandom().sample(range(22000, 32000), 1000):
+        lock = socket.socket(socket.AF_UNIX)
+        try:
+            lock.bind(f"\0fhv-test-port-{port}")
+            with socket.socket() as probe:
+                probe.bind(("127.0.0.1", port))
+        except OSError:
+            lock.close()
+            continue
+        port_locks.append(lock)
+        return port
+    raise RuntimeError("no free port between 22000 and 32000")
+
+
+def accepts_connections(host, port):
+    with socket.socket() as probe:
+        return probe.connect_ex((host, port)) == 0
+
+
+def read_process_state(pid):
+    """Returns the state letter of proc(5), or None if the process does not exist."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+    except (FileNotFoundError, ProcessLookupError):
+        return None

@@ -1,0 +1,26 @@
+"""Runs each GoogleTest executable of the build directory, in shards, so that one worker pool schedules every test."""
+
+import os
+import subprocess
+
+import pytest
+
+from harness import BUILD_DIRECTORY, REPOSITORY
+
+SHARD_COUNT = 4
+NAMES = sorted(path.name for path in BUILD_DIRECTORY.glob("*_test") if path.is_file())
+
+
+def test_every_unit_test_directory_is_built():
+    expected_names = {f"{path.parent.name}_test" for path in (REPOSITORY / "tests/unit").glob("*/*.cpp")}
+    assert expected_names <= set(NAMES)
+
+
+@pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
+@pytest.mark.parametrize("name", NAMES)
+def test_executable(name, shard_index):
+    environment = {**os.environ, "GTEST_TOTAL_SHARDS": str(SHARD_COUNT), "GTEST_SHARD_INDEX": str(shard_index)}
+    result = subprocess.run([BUILD_DIRECTORY / name, "--gtest_brief=1"], env=environment, cwd=REPOSITORY, text=True,
+                            errors="replace", stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    if result.returncode != 0:
+        pytest.fail(f"{name} exited with {result.returncode}:\n{result.stdout[-20000:]}", pytrace=False)
