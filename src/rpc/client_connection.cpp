@@ -1,0 +1,135 @@
+#include "rpc/client_connection.h"
+
+namespace fhv {
+namespace {
+
+// Short, so that a new attempt replaces the kernel's growing pauses between SYNs after a partition ends.
+constexpr Duration kConnectTimeout = 4s;
+constexpr Duration kHandshakeTimeout = 10s;
+constexpr Duration kIdleTimeout = 2min;
+// Each expiry scans all pending calls, so expiries that are closer together than this share one scan.
+constexpr Duration kTimeoutResolution = 1ms;
+constexpr std::size_t kMaxBacklogSize = 512 * kMiB;
+
+}  // namespace
+
+ClientConnection::ClientConnection(NodeEntry node, const ClusterFiles& files) : node_(std::move(node)), files_(files) {}
+
+ClientConnection::~ClientConnection() { close_connection("the transport was closed"); }
+
+Future<Result<Bytes>> ClientConnection::start_call(std::uint16_t method, ByteChain body, Instant now,
+                                                   Duration timeout) {
+  Future<Result<Bytes>> result;
+  if (writer_ != nullptr && writer_->get_backlog_size() > kMaxBacklogSize) {
+    result.set_value(
+        make_error(ErrorCode::busy, "more than {} bytes wait to be sent to node {}", kMaxBacklogSize, node_.name));
+    return result;
+  }
+  const std::uint64_t call_id = ++last_call_id_;
+  const Instant deadline = timeout < Instant::max() - now ? now + timeout : Instant::max();
+  pending_.emplace(call_id, PendingCall{result, deadline});
+  last_call_time_ = now;
+  if (deadline < timer_.get_deadline()) timer_.set_deadline(deadline);
+  ByteChain frame = make_frame({.kind = FrameKind::request, .method = method, .call_id = call_id}, std::move(body));
+  if (writer_ != nullptr) {
+    send_frame(std::move(frame));
+  } else {
+    unsent_.push_back({call_id, std::move(frame)});
+    if (call_id == 1) scope_.spawn(run_connection());
+  }
+  return result;
+}
+
+void ClientConnection::close_connection(const std::string& reason) {
+  scope_.cancel();
+  fail_calls({ErrorCode::unreachable, reason});
+}
+
+Task<> ClientConnection::run_connection() { fail_calls(co_await exchange_frames()); }
+
+Task<Error> ClientConnection::exchange_frames() {
+  setup_deadline_ = get_time() + kConnectTimeout;
+  timer_.set_deadline(std::min(timer_.get_deadline(), setup_deadline_));
+  const Result<std::unique_ptr<Stream>> socket = co_await connect_stream(node_.address);
+  if (!socket) co_return socket.error();
+  enable_dead_peer_detection(**socket);
+
+  setup_deadline_ = get_time() + kHandshakeTimeout;
+  const std::shared_ptr<const Credential> credential = files_.get_credential();
+  const Result<Session> session =
+      co_await start_client_session(**socket, *credential, files_.requires_encryption(is_peer_local(**socket)));
+  if (!session) co_return session.error();
+  setup_deadline_ = Instant::max();
+
+  BufferedReader reader(session->get_stream());
+  BatchWriter writer(session->get_stream());
+  session_ = &*session;
+  writer_ = &writer;
+  send_frame({});  // Authenticates even if every call has expired.
+  for (UnsentCall& call : std::exchange(unsent_, {})) send_frame(std::move(call.frame));
+  while (true) {
+    const Result<Frame> response = co_await read_frame(reader, kMaxFrameBodySize);
+    if (!response) co_return response.error();
+    complete_call(*response);
+  }
+}
+
+void ClientConnection::send_frame(ByteChain frame) {
+  if (presented_credential_ != files_.get_credential()) {
+    presented_credential_ = files_.get_credential();
+    writer_->enqueue(make_authentication_frame(*session_, *presented_credential_));
+  }
+  writer_->enqueue(std::move(frame));
+}
+
+void ClientConnection::complete_call(const Frame& response) {
+  if (response.header.kind == FrameKind::rejection) presented_credential_.reset();
+  const auto call = pending_.find(response.header.call_id);
+  if (call == pending_.end()) return;  // It has timed out.
+  if (response.header.kind == FrameKind::reply) {
+    call->second.result.set_value(response.body);
+  } else {
+    // The copy keeps a stored Error::detail from holding on to the receive buffer.
+    call->second.result.set_value(std::unexpected(
+        decode<Error>(response.body.view()).value_or(Error{ErrorCode::unknown, "malformed error response"})));
+  }
+  pending_.erase(call);
+}
+
+void ClientConnection::handle_deadline() {
+  const Instant now = get_time();
+  Instant next_deadline = setup_deadline_;
+  boost::unordered::erase_if(pending_, [&](const auto& entry) {
+    const PendingCall& call = entry.second;
+    if (call.deadline > now) {
+      next_deadline = std::min(next_deadline, call.deadline);
+      return false;
+    }
+    call.result.set_value(
+        make_error(ErrorCode::timeout, "node {} at {} did not answer in time", node_.name, node_.address));
+    return true;
+  });
+  std::erase_if(unsent_, [this](const UnsentCall& call) { return !pending_.contains(call.call_id); });
+  const Instant idle_deadline = (pending_.empty() ? last_call_time_ : now) + kIdleTimeout;
+  if (setup_deadline_ <= now || idle_deadline <= now) {
+    close_connection("the connection attempt timed out");  // An idle connection has no call to report this to.
+  } else {
+    timer_.set_deadline(std::max(std::min(next_deadline, idle_deadline), now + kTimeoutResolution));
+  }
+}
+
+void ClientConnection::fail_calls(const Error& cause) {
+  Error error{ErrorCode::unknown, fmt::format("lost the connection to node {}: {}", node_.name, cause.message)};
+  if (writer_ == nullptr) {
+    const bool is_denied = cause.code == ErrorCode::permission_denied;
+    error = {is_denied ? cause.code : ErrorCode::unreachable, fmt::format("node {}: {}", node_.name, cause.message)};
+  }
+  for (const auto& [call_id, call] : std::exchange(pending_, {})) call.result.set_value(std::unexpected(error));
+  is_closed_ = true;
+  session_ = nullptr;
+  writer_ = nullptr;
+  unsent_.clear();
+  timer_.clear_deadline();
+}
+
+}  // namespace fhv

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "rpc/frame.h"
+#include "rpc/handshake.h"
+
+namespace fhv {
+
+// One connection to a node, from the connect to its end. Once closed it stays closed, and holds no socket.
+class ClientConnection {
+ public:
+  // `files` must outlive the connection. It connects at the first call.
+  ClientConnection(NodeEntry node, const ClusterFiles& files);
+  ~ClientConnection();
+
+  // Precondition: !is_closed().
+  Future<Result<Bytes>> start_call(std::uint16_t method, ByteChain body, Instant now, Duration timeout);
+  // Fails the calls in progress. Must not be called from one of the connection's own coroutines.
+  void close_connection(const std::string& reason);
+
+  bool is_closed() const { return is_closed_; }
+  const std::string& get_address() const { return node_.address; }
+
+ private:
+  struct PendingCall {
+    Future<Result<Bytes>> result;
+    Instant deadline;
+  };
+  struct UnsentCall {
+    std::uint64_t call_id = 0;
+    ByteChain frame;
+  };
+
+  Task<> run_connection();
+  // Yields the error that ended the connection.
+  Task<Error> exchange_frames();
+  void send_frame(ByteChain frame);
+  void complete_call(const Frame& response);
+  void handle_deadline();
+  void fail_calls(const Error& cause);
+
+  NodeEntry node_;
+  const ClusterFiles& files_;
+  bool is_closed_ = false;
+  std::uint64_t last_call_id_ = 0;
+  boost::unordered_flat_map<std::uint64_t, PendingCall> pending_;
+  std::vector<UnsentCall> unsent_;  // Until the handshake is complete.
+  Instant last_call_time_;
+  Instant setup_deadline_;
+
+  // Set while the connection is established. The objects live in exchange_frames.
+  const Session* session_ = nullptr;
+  BatchWriter* writer_ = nullptr;
+  std::shared_ptr<const Credential> presented_credential_;
+
+  // One timer serves every call's timeout, the set-up timeout and the idle timeout.
+  DeadlineTimer timer_{[this] { handle_deadline(); }};
+  TaskScope scope_;
+};
+
+}  // namespace fhv

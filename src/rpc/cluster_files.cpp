@@ -1,0 +1,76 @@
+#include "rpc/cluster_files.h"
+
+#include <numeric>
+
+#include "base/log.h"
+
+namespace fhv {
+namespace {
+
+bool report_reload(const Status& status) {
+  if (!status) log_message(LogLevel::warning, "{}; the previous contents stay in use", status.error().message);
+  return status.has_value();
+}
+
+}  // namespace
+
+bool ClusterFiles::WatchedFile::detect_change() {
+  struct stat status{};
+  ::stat(path.c_str(), &status);  // A missing file is a version too.
+  const decltype(version) current{status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+  return std::exchange(version, current) != current;
+}
+
+ClusterFiles::ClusterFiles(const std::filesystem::path& cluster_directory, Use use)
+    : directory_(cluster_directory),
+      use_(use),
+      inventory_file_{cluster_directory / kInventoryFileName},
+      credential_file_{cluster_directory / kCredentialFileName} {}
+
+Result<ClusterFiles> ClusterFiles::load(const std::filesystem::path& cluster_directory, Use use) {
+  ClusterFiles files(cluster_directory, use);
+  files.inventory_file_.detect_change();
+  files.credential_file_.detect_change();
+  if (Status status = files.reload_inventory(); !status) return std::unexpected(std::move(status.error()));
+  if (Status status = files.reload_credential(); !status) return std::unexpected(std::move(status.error()));
+  return files;
+}
+
+bool ClusterFiles::refresh_files() {
+  next_check_time_ = get_time() + kFileCheckInterval;
+  const bool has_new_inventory = inventory_file_.detect_change() && report_reload(reload_inventory());
+  const bool has_new_credential = credential_file_.detect_change() && report_reload(reload_credential());
+  return has_new_inventory || has_new_credential;
+}
+
+const NodeEntry* ClusterFiles::find_node(const std::string& name) const {
+  const auto get_name = [this](std::uint32_t index) -> const std::string& { return inventory_.nodes[index].name; };
+  const auto index = std::ranges::lower_bound(indexes_by_name_, name, {}, get_name);
+  return index != indexes_by_name_.end() && get_name(*index) == name ? &inventory_.nodes[*index] : nullptr;
+}
+
+Status ClusterFiles::reload_inventory() {
+  Result<Inventory> inventory = load_inventory(directory_);
+  if (!inventory) return std::unexpected(std::move(inventory.error()));
+  // An editor that rewrites the file in place empties it first.
+  if (inventory->nodes.empty() && !inventory_.nodes.empty()) {
+    return make_error(ErrorCode::invalid_argument, "'{}' lists no node", inventory_file_.path);
+  }
+  inventory_ = std::move(*inventory);
+  if (use_ == Use::server) inventory_.nodes = std::vector<NodeEntry>();
+  indexes_by_name_.resize(inventory_.nodes.size());
+  std::iota(indexes_by_name_.begin(), indexes_by_name_.end(), 0);
+  std::ranges::sort(indexes_by_name_, {},
+                    [this](std::uint32_t index) -> auto& { return inventory_.nodes[index].name; });
+  return {};
+}
+
+Status ClusterFiles::reload_credential() {
+  Result<Credential> credential =
+      use_ == Use::server ? load_administrator_credential(directory_) : load_credential(directory_);
+  if (!credential) return std::unexpected(std::move(credential.error()));
+  credential_ = std::make_shared<const Credential>(std::move(*credential));
+  return {};
+}
+
+}  // namespace fhv

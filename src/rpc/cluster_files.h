@@ -1,0 +1,59 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <tuple>
+
+#include "rpc/cluster.h"
+#include "rpc/credential.h"
+
+namespace fhv {
+
+// A busy process notices a changed file within this time.
+inline constexpr Duration kFileCheckInterval = 1s;
+
+// The inventory and the credential of a cluster directory. They are checked for changes when they are used, so an idle
+// process needs neither a timer nor an inotify instance, of which a user gets only 128 by default.
+class ClusterFiles {
+ public:
+  // A server needs the administrator credential, and does not keep the node list.
+  enum class Use : std::uint8_t { client, server };
+  static Result<ClusterFiles> load(const std::filesystem::path& cluster_directory, Use use);
+
+  // Rereads the files that changed, and returns true if any did. One that has become invalid is logged and ignored.
+  bool refresh_files();
+  // The same, at most once per kFileCheckInterval.
+  bool refresh_files_if_due(Instant now) { return now >= next_check_time_ && refresh_files(); }
+
+  const Inventory& get_inventory() const { return inventory_; }
+  // A reload replaces the pointer, so comparing pointers detects a change.
+  const std::shared_ptr<const Credential>& get_credential() const { return credential_; }
+  const NodeEntry* find_node(const std::string& name) const;
+  bool requires_encryption(bool is_peer_local) const {
+    return inventory_.encrypt && (!is_peer_local || inventory_.encrypt_loopback);
+  }
+
+ private:
+  struct WatchedFile {
+    // Returns true if the file differs from the one that the last call saw.
+    bool detect_change();
+
+    std::string path;
+    std::tuple<ino_t, off_t, time_t, long> version{};
+  };
+
+  ClusterFiles(const std::filesystem::path& cluster_directory, Use use);
+  Status reload_inventory();
+  Status reload_credential();
+
+  std::filesystem::path directory_;
+  Use use_;
+  WatchedFile inventory_file_;
+  WatchedFile credential_file_;
+  Instant next_check_time_;
+  Inventory inventory_;
+  std::vector<std::uint32_t> indexes_by_name_;  // Into inventory_.nodes.
+  std::shared_ptr<const Credential> credential_;
+};
+
+}  // namespace fhv

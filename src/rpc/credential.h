@@ -1,0 +1,66 @@
+#pragma once
+
+// A credential is a grant, which states an identity, and the key HMAC(root key, SHA-256(grant)). Administrators hold
+// the root keys, so a node derives any caller's key and needs no list of credentials. See docs/security.md.
+
+#include <filesystem>
+
+#include "rpc/crypto.h"
+#include "rpc/transport.h"
+
+namespace fhv {
+
+// A node reads this much at most from a peer that has not yet authenticated.
+inline constexpr std::size_t kMaxGrantSize = 64 * kKiB;
+
+// Its encoding is hashed, so a change to these fields invalidates every issued credential.
+struct Grant {
+  Identity::Role role = Identity::Role::tenant;
+  std::string name;
+  std::vector<std::string> volumes;
+  std::string salt;  // Keeps the digest, which is sent before encryption starts, from revealing the names.
+
+  Identity get_identity() const { return {role, name, volumes}; }
+};
+
+// Selects a credential's key. It is not secret.
+struct KeyReference {
+  Block256 root_key_id{};
+  Block256 grant_digest{};
+  bool operator==(const KeyReference&) const = default;
+};
+
+// The contents of credential.toml.
+struct Credential {
+  Grant grant;
+  KeyReference reference;
+  Block256 key{};
+
+  // Administrators only.
+  std::vector<Block256> root_keys;  // Oldest first. Nodes accept all; `reference` names the active one.
+  std::vector<std::string> revoked_names;
+
+  // Returns the key of any credential that was issued under one of root_keys.
+  std::optional<Block256> derive_key(const KeyReference& other) const;
+};
+
+Result<Credential> load_credential(const std::filesystem::path& cluster_directory);
+// The same, but fails with `permission_denied` for a tenant's.
+Result<Credential> load_administrator_credential(const std::filesystem::path& cluster_directory);
+
+// Makes `output_directory` a cluster directory for a tenant, under the active root key. It replaces an earlier tenant
+// credential there, but never an administrator's.
+Status issue_tenant_credential(const std::filesystem::path& cluster_directory, const std::string& name,
+                               const std::vector<std::string>& volumes, const std::filesystem::path& output_directory);
+// Makes nodes that read this directory refuse every tenant credential with `name`.
+Status revoke_tenant_credential(const std::filesystem::path& cluster_directory, const std::string& name);
+
+// The steps run in this order, and credential.toml must reach every administrator's directory between two steps.
+enum class RotationStep : std::uint8_t {
+  add,       // Nodes also accept a new root key.
+  activate,  // Administrators use it, and new tenant credentials derive from it.
+  retire,    // Nodes stop accepting the previous one.
+};
+Status rotate_root_key(const std::filesystem::path& cluster_directory, RotationStep step);
+
+}  // namespace fhv

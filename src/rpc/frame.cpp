@@ -1,0 +1,42 @@
+#include "rpc/frame.h"
+
+#include <cstring>
+
+#include "rpc/crypto.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kMinimumBodyTimeout = 30s;
+constexpr std::size_t kMinimumBytesPerSecond = 16 * kKiB;
+
+}  // namespace
+
+ByteChain make_frame(FrameHeader header, ByteChain body) {
+  header.body_size = get_total_size(body);
+  body.insert(body.begin(), Bytes::copy_from(view_as_bytes(header)));
+  return body;
+}
+
+Task<Result<Frame>> read_frame(BufferedReader& reader, std::size_t max_body_size, DeadlineTimer* stall_timer) {
+  Frame frame;
+  Result<Bytes> bytes = co_await reader.read_exactly(sizeof frame.header);
+  if (!bytes) co_return std::unexpected(std::move(bytes.error()));
+  std::memcpy(&frame.header, bytes->data(), sizeof frame.header);
+  const std::size_t body_size = frame.header.body_size;
+  if (body_size > max_body_size) {
+    co_return make_error(ErrorCode::corrupt, "frame of {} bytes exceeds the limit of {}", body_size, max_body_size);
+  }
+  if (std::optional<Bytes> body = reader.take_buffered(body_size)) {
+    frame.body = std::move(*body);
+    co_return frame;
+  }
+  if (stall_timer != nullptr) stall_timer->set_timeout(kMinimumBodyTimeout + 1s * (body_size / kMinimumBytesPerSecond));
+  bytes = co_await reader.read_exactly(body_size);
+  if (stall_timer != nullptr) stall_timer->clear_deadline();
+  if (!bytes) co_return std::unexpected(std::move(bytes.error()));
+  frame.body = std::move(*bytes);
+  co_return frame;
+}
+
+}  // namespace fhv

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "io/deadline_timer.h"
+#include "io/stream.h"
+
+namespace fhv {
+
+inline constexpr std::size_t kMaxFrameBodySize = 48 * kMiB;
+
+// The values are part of the wire format: append only.
+enum class FrameKind : std::uint8_t {
+  authenticate = 1,  // The client's first frame, repeated when its credential changes. It has no reply.
+  request,
+  reply,
+  error,      // The body is an encoded Error.
+  rejection,  // The same, for a request that was refused because the connection's credential is no longer valid.
+};
+
+// Little endian.
+struct FrameHeader {
+  std::uint32_t body_size = 0;
+  FrameKind kind = FrameKind::request;
+  std::uint8_t reserved = 0;
+  std::uint16_t method = 0;
+  std::uint64_t call_id = 0;  // Chosen by the client and repeated in the response.
+};
+static_assert(sizeof(FrameHeader) == 16);
+
+struct Frame {
+  FrameHeader header;
+  Bytes body;
+};
+
+// Sets header.body_size. Precondition: `body` has at most kMaxFrameBodySize bytes.
+ByteChain make_frame(FrameHeader header, ByteChain body);
+
+// Fails before allocating if the body is larger than `max_body_size`. While a body is incomplete, `stall_timer`, if
+// given, has a deadline that grows with the body's size.
+Task<Result<Frame>> read_frame(BufferedReader& reader, std::size_t max_body_size, DeadlineTimer* stall_timer = nullptr);
+
+}  // namespace fhv

@@ -1,0 +1,172 @@
+#include "rpc/handshake.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <cstring>
+
+#include "rpc/frame.h"
+
+namespace fhv {
+namespace {
+
+constexpr int kKeepAliveIdleSeconds = 15;
+constexpr int kKeepAliveIntervalSeconds = 3;
+constexpr int kUnacknowledgedLimitMs = 25'000;
+
+// The start of an authenticate frame. The encoded Grant follows.
+struct AuthenticationPrefix {
+  KeyReference reference;
+  Block256 proof{};
+};
+
+// Reads no byte beyond the hello, since TLS records may follow it.
+template <typename Hello>
+Task<Result<Hello>> read_hello(Stream& socket) {
+  Hello hello;
+  std::span<char> unfilled(reinterpret_cast<char*>(&hello), sizeof hello);
+  while (!unfilled.empty()) {
+    const Result<std::size_t> count = co_await socket.read_some(unfilled);
+    if (!count) co_return std::unexpected(count.error());
+    if (*count == 0) co_return make_error(ErrorCode::io_error, "connection closed during the handshake");
+    if (hello.magic != Hello{}.magic)
+      co_return make_error(ErrorCode::corrupt, "the peer does not speak the fhv protocol");
+    unfilled = unfilled.subspan(*count);
+  }
+  co_return hello;
+}
+
+template <typename Hello>
+Task<Status> write_hello(Stream& socket, const Hello& hello) {
+  return socket.write_all({Bytes::copy_from(view_as_bytes(hello))});
+}
+
+Block256 compute_transcript(const ClientHello& client_hello, ServerHello server_hello) {
+  server_hello.proof = {};
+  return compute_digest(fmt::format("{}{}", view_as_bytes(client_hello), view_as_bytes(server_hello)));
+}
+
+Block256 compute_server_proof(const Block256& key, const Session& session) {
+  return compute_mac(key, "fhv server proof", view_as_bytes(session.transcript));
+}
+
+Block256 compute_client_proof(const Block256& key, const Session& session) {
+  return compute_mac(key, "fhv client proof", view_as_bytes(session.transcript));
+}
+
+std::unique_ptr<TlsStream> create_tls_stream(Stream& socket, TlsRole role, const Block256& key,
+                                             const ClientHello& hello) {
+  return create_shared_key_tls_stream(socket, role, compute_mac(key, "fhv tls key", view_as_bytes(hello)));
+}
+
+Status check_outcome(const ClientHello& client_hello, const ServerHello& server_hello) {
+  switch (server_hello.outcome) {
+    case ServerHello::Outcome::accepted:
+      return {};
+    case ServerHello::Outcome::unknown_key:
+      return make_error(ErrorCode::permission_denied,
+                        "the credential is of another cluster, or its root key is retired");
+    case ServerHello::Outcome::encryption_required:
+      return make_error(ErrorCode::permission_denied,
+                        "the node requires TLS; set encrypt and encrypt_loopback in cluster.toml as on the node");
+    default:
+      return make_error(ErrorCode::unsupported, "the client speaks wire version {} and the node version {}",
+                        client_hello.version, server_hello.version);
+  }
+}
+
+}  // namespace
+
+Task<Result<Session>> start_client_session(Stream& socket, const Credential& credential, bool is_encrypted) {
+  const ClientHello hello{.is_encrypted = is_encrypted, .reference = credential.reference, .nonce = draw_secret()};
+  Session session{&socket};
+  // A failed write shows in the read below, after any refusal that the server sent before it closed the connection.
+  std::ignore = co_await write_hello(socket, hello);
+  if (is_encrypted) {
+    session.tls_stream = create_tls_stream(socket, TlsRole::client, credential.key, hello);
+    std::ignore = co_await session.tls_stream->start_handshake();
+  }
+  const Result<ServerHello> answer = co_await read_hello<ServerHello>(socket);
+  if (!answer) co_return std::unexpected(answer.error());
+  if (Status status = check_outcome(hello, *answer); !status) co_return std::unexpected(status.error());
+  session.transcript = compute_transcript(hello, *answer);
+  if (!is_same_secret(answer->proof, compute_server_proof(credential.key, session))) {
+    co_return make_error(ErrorCode::permission_denied,
+                         "the keys differ: the credential was edited, or the peer is not a node of this cluster");
+  }
+  if (is_encrypted) {
+    if (Status status = co_await session.tls_stream->complete_handshake(); !status) {
+      co_return std::unexpected(status.error());
+    }
+  }
+  co_return session;
+}
+
+Task<Result<Session>> start_server_session(Stream& socket, ClusterFiles& files) {
+  const Result<ClientHello> hello = co_await read_hello<ClientHello>(socket);
+  if (!hello) co_return std::unexpected(hello.error());
+  files.refresh_files();
+  const std::optional<Block256> key = files.get_credential()->derive_key(hello->reference);
+  ServerHello answer{.nonce = draw_secret()};
+  if (hello->version < kWireVersion) {
+    answer.outcome = ServerHello::Outcome::unsupported_version;
+  } else if (!key) {
+    answer.outcome = ServerHello::Outcome::unknown_key;
+  } else if (hello->is_encrypted == 0 && files.requires_encryption(is_peer_local(socket))) {
+    answer.outcome = ServerHello::Outcome::encryption_required;
+  }
+  Session session{.socket = &socket, .transcript = compute_transcript(*hello, answer)};
+  Status status = check_outcome(*hello, answer);
+  if (status) answer.proof = compute_server_proof(*key, session);
+  if (Status written = co_await write_hello(socket, answer); status) status = std::move(written);
+  if (status && hello->is_encrypted != 0) {
+    session.tls_stream = create_tls_stream(socket, TlsRole::server, *key, *hello);
+    status = co_await session.tls_stream->complete_handshake();
+  }
+  if (!status) co_return std::unexpected(std::move(status.error()));
+  co_return session;
+}
+
+ByteChain make_authentication_frame(const Session& session, const Credential& credential) {
+  const AuthenticationPrefix prefix{credential.reference, compute_client_proof(credential.key, session)};
+  return make_frame({.kind = FrameKind::authenticate},
+                    {Bytes::copy_from(view_as_bytes(prefix)), encode(credential.grant)});
+}
+
+Result<Authentication> verify_authentication(const Session& session, const Credential& server_credential, Bytes body) {
+  AuthenticationPrefix prefix;
+  const auto make_rejection = [] { return make_error(ErrorCode::permission_denied, "the client's proof is invalid"); };
+  if (body.size() < sizeof prefix) return make_rejection();
+  std::memcpy(&prefix, body.data(), sizeof prefix);
+  body = body.slice(sizeof prefix);
+  const std::optional<Block256> key = server_credential.derive_key(prefix.reference);
+  if (!key || !is_same_secret(prefix.proof, compute_client_proof(*key, session)) ||
+      compute_digest(body.view()) != prefix.reference.grant_digest) {
+    return make_rejection();
+  }
+  const Result<Grant> grant = decode<Grant>(body);
+  if (!grant) return std::unexpected(grant.error());
+  return Authentication{prefix.reference, grant->get_identity()};
+}
+
+Status check_validity(const Authentication& authentication, const Credential& server_credential) {
+  const Identity& identity = authentication.identity;
+  const std::vector<std::string>& revoked = server_credential.revoked_names;
+  if (identity.role == Identity::Role::tenant && std::ranges::find(revoked, identity.name) != revoked.end()) {
+    return make_error(ErrorCode::permission_denied, "credential '{}' is revoked", identity.name);
+  }
+  if (server_credential.derive_key(authentication.reference)) return {};
+  return make_error(ErrorCode::permission_denied, "the root key of credential '{}' is retired", identity.name);
+}
+
+void enable_dead_peer_detection(const Stream& socket) {
+  const auto set_option = [&socket](int level, int option, int value) {
+    ::setsockopt(socket.get_descriptor(), level, option, &value, sizeof value);
+  };
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+}  // namespace fhv

@@ -1,0 +1,193 @@
+// Accepts connections, authenticates them and dispatches their requests.
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "rpc/frame.h"
+#include "rpc/handshake.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kAuthenticationTimeout = 5s;
+// Beyond this the oldest is closed, so stalled peers cannot lock others out. It exceeds three per node of a full fleet.
+constexpr std::size_t kMaxUnauthenticatedCount = 4096;
+constexpr Duration kRejectionLogInterval = 10s;
+
+// A connection is not read while it exceeds one of these.
+constexpr std::size_t kMaxRunningRequestCount = 16384;
+constexpr std::size_t kMaxRunningRequestBytes = 128 * kMiB;
+constexpr std::size_t kMaxUnsentReplyBytes = 64 * kMiB;
+
+class ServerConnection {
+ public:
+  ServerConnection(const Session& session, ClusterFiles& files, const Dispatcher& dispatcher)
+      : session_(session), files_(files), dispatcher_(dispatcher) {}
+
+  Task<Status> read_authentication() {
+    const Result<Frame> frame = co_await read_frame(reader_, kMaxAuthenticationSize);
+    if (!frame) co_return std::unexpected(frame.error());
+    co_return authenticate_peer(*frame);
+  }
+
+  // Yields when the connection has ended and its handlers have finished.
+  Task<> serve_requests(DeadlineTimer& stall_timer) {
+    while (true) {
+      while (running_count_ >= kMaxRunningRequestCount || running_bytes_ > kMaxRunningRequestBytes) {
+        co_await request_finished_.wait();
+      }
+      if (writer_.get_backlog_size() > kMaxUnsentReplyBytes) co_await writer_.wait_for_backlog(kMaxUnsentReplyBytes);
+      Result<Frame> frame = co_await read_frame(reader_, kMaxFrameBodySize, &stall_timer);
+      if (!frame) break;
+      if (frame->header.kind == FrameKind::request) {
+        start_request(std::move(*frame));
+      } else if (frame->header.kind == FrameKind::authenticate) {
+        std::ignore = authenticate_peer(*frame);  // The previous credential stays in force, as long as it is valid.
+      } else {
+        break;
+      }
+    }
+    session_.get_stream().shut_down();
+    co_await handlers_.join();
+  }
+
+ private:
+  Status authenticate_peer(const Frame& frame) {
+    if (frame.header.kind != FrameKind::authenticate) {
+      return make_error(ErrorCode::permission_denied, "the first frame is not an authentication");
+    }
+    if (authentication_) files_.refresh_files();
+    Result<Authentication> authentication = verify_authentication(session_, *files_.get_credential(), frame.body);
+    if (!authentication) return std::unexpected(std::move(authentication.error()));
+    authentication_ = std::make_shared<const Authentication>(std::move(*authentication));
+    checked_credential_.reset();
+    return {};
+  }
+
+  void start_request(Frame request) {
+    files_.refresh_files_if_due(get_time());
+    if (checked_credential_ != files_.get_credential()) {
+      if (const Status status = check_validity(*authentication_, *files_.get_credential()); !status) {
+        return send_response(request.header, FrameKind::rejection, encode_chain(status.error()));
+      }
+      checked_credential_ = files_.get_credential();
+    }
+    handlers_.spawn(run_request(std::move(request), authentication_));
+  }
+
+  Task<> run_request(Frame request, std::shared_ptr<const Authentication> authentication) {
+    ++running_count_;
+    running_bytes_ += request.header.body_size;
+    Result<ByteChain> reply =
+        co_await dispatcher_.dispatch(request.header.method, std::move(request.body), authentication->identity);
+    if (const std::size_t size = reply ? get_total_size(*reply) : 0; size > kMaxFrameBodySize) {
+      reply = make_error(ErrorCode::io_error, "reply of {} bytes exceeds the limit of {}", size, kMaxFrameBodySize);
+    }
+    if (reply) {
+      send_response(request.header, FrameKind::reply, std::move(*reply));
+    } else {
+      send_response(request.header, FrameKind::error, encode_chain(reply.error()));
+    }
+    --running_count_;
+    running_bytes_ -= request.header.body_size;
+    request_finished_.notify_one();
+  }
+
+  void send_response(const FrameHeader& request, FrameKind kind, ByteChain body) {
+    writer_.enqueue(make_frame({.kind = kind, .method = request.method, .call_id = request.call_id}, std::move(body)));
+  }
+
+  const Session& session_;
+  ClusterFiles& files_;
+  const Dispatcher& dispatcher_;
+  BufferedReader reader_{session_.get_stream()};
+  BatchWriter writer_{session_.get_stream()};
+  std::shared_ptr<const Authentication> authentication_;
+  std::shared_ptr<const Credential> checked_credential_;  // The server's, when authentication_ was last found valid.
+  std::size_t running_count_ = 0;
+  std::size_t running_bytes_ = 0;
+  Signal request_finished_;
+  TaskScope handlers_;
+};
+
+class SocketServer final : public RpcServer {
+ public:
+  SocketServer(ClusterFiles files, std::unique_ptr<Listener> listener, const Dispatcher& dispatcher)
+      : files_(std::move(files)), listener_(std::move(listener)), dispatcher_(dispatcher) {
+    scope_.spawn(accept_connections());
+  }
+
+  std::string get_address() const override { return listener_->get_address(); }
+
+ private:
+  // An element of unauthenticated_. It unlinks itself on destruction.
+  struct UnauthenticatedPeer : boost::intrusive::list_base_hook<Waiter::AutoUnlink> {
+    Stream* socket = nullptr;
+  };
+
+  Task<> accept_connections() {
+    while (true) scope_.spawn(serve_connection(co_await listener_->accept_stream()));
+  }
+
+  Task<> serve_connection(std::unique_ptr<Stream> socket) {
+    DeadlineTimer timer([&socket] { socket->shut_down(); });
+    timer.set_timeout(kAuthenticationTimeout);
+    UnauthenticatedPeer peer{.socket = socket.get()};
+    add_unauthenticated(peer);
+    const Result<Session> session = co_await start_server_session(*socket, files_);
+    std::optional<ServerConnection> connection;
+    const Status status = session ? co_await connection.emplace(*session, files_, dispatcher_).read_authentication()
+                                  : std::unexpected(session.error());
+    remove_unauthenticated(peer);
+    if (!status) co_return report_rejection(*socket, status.error());
+    timer.clear_deadline();
+    enable_dead_peer_detection(*socket);
+    ++connection_count_;
+    co_await connection->serve_requests(timer);
+    --connection_count_;
+  }
+
+  void add_unauthenticated(UnauthenticatedPeer& peer) {
+    unauthenticated_.push_back(peer);
+    if (++unauthenticated_count_ <= kMaxUnauthenticatedCount) return;
+    unauthenticated_.front().socket->shut_down();
+    remove_unauthenticated(unauthenticated_.front());
+  }
+
+  void remove_unauthenticated(UnauthenticatedPeer& peer) {
+    if (peer.is_linked()) --unauthenticated_count_;
+    peer.unlink();
+  }
+
+  void report_rejection(const Stream& socket, const Error& error) {
+    if (error.code == ErrorCode::io_error) return;  // A port check, or a client that gave up.
+    ++rejection_count_;
+    if (get_time() < next_rejection_log_time_) return;
+    next_rejection_log_time_ = get_time() + kRejectionLogInterval;
+    log_message(LogLevel::warning, "rejected a connection from '{}': {}", socket.get_peer_host(), error.message);
+  }
+
+  ClusterFiles files_;
+  std::unique_ptr<Listener> listener_;
+  const Dispatcher& dispatcher_;
+  boost::intrusive::list<UnauthenticatedPeer, boost::intrusive::constant_time_size<false>> unauthenticated_;
+  std::size_t unauthenticated_count_ = 0;
+  Instant next_rejection_log_time_;
+  Metric& connection_count_ =
+      get_metric(MetricType::gauge, "fhv_rpc_connections", "Authenticated incoming connections");
+  Metric& rejection_count_ = get_metric(MetricType::counter, "fhv_rpc_rejected_connections_total",
+                                        "Incoming connections refused for their protocol or credential");
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<RpcServer>> start_rpc_server(const std::filesystem::path& cluster_directory,
+                                                    const std::string& address, const Dispatcher& dispatcher) {
+  Result<ClusterFiles> files = ClusterFiles::load(cluster_directory, ClusterFiles::Use::server);
+  if (!files) return std::unexpected(std::move(files.error()));
+  Result<std::unique_ptr<Listener>> listener = open_listener(address);
+  if (!listener) return std::unexpected(std::move(listener.error()));
+  return std::make_unique<SocketServer>(std::move(*files), std::move(*listener), dispatcher);
+}
+
+}  // namespace fhv
