@@ -82,7 +82,9 @@ class SocketStream final : public Stream {
       if (count < 0 && errno != EAGAIN) co_return make_system_error(errno, "recv");
       // A short read has emptied the socket, which saves the call that would return EAGAIN.
       readiness.is_readable = count >= 0 && (readiness.is_hung_up || static_cast<std::size_t>(count) == buffer.size());
-      if (count >= 0) co_return count;
+      if (count < 0) continue;
+      transferred_size_ += count;
+      co_return count;
     }
   }
 
@@ -92,6 +94,7 @@ class SocketStream final : public Stream {
     while (!remaining.empty()) {
       if (const ssize_t count = send_chain(socket_.get(), remaining); count >= 0) {
         consume_bytes(remaining, count);
+        transferred_size_ += count;
       } else if (errno == EAGAIN) {
         co_await get_readiness().writable.wait();
       } else {
@@ -104,10 +107,12 @@ class SocketStream final : public Stream {
   void shut_down() override { ::shutdown(socket_.get(), SHUT_RDWR); }
   std::string get_peer_host() const override { return peer_host_; }
   int get_descriptor() const override { return socket_.get(); }
+  std::uint64_t get_transferred_size() const override { return transferred_size_; }
 
  private:
   WatchedDescriptor socket_;
   std::string peer_host_;
+  std::uint64_t transferred_size_ = 0;
   int reads_without_suspension_ = 0;
 };
 

@@ -25,6 +25,8 @@ class Stream {
   virtual std::string get_peer_host() const = 0;
   // The underlying socket, for socket options.
   virtual int get_descriptor() const = 0;
+  // The bytes read and written so far, including those of operations in progress. For telling slow from stalled.
+  virtual std::uint64_t get_transferred_size() const { return 0; }
 };
 
 class Listener {
