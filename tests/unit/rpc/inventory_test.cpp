@@ -1,0 +1,60 @@
+#include "unit/rpc/rpc_fixture.h"
+
+namespace fhv {
+namespace {
+
+class InventoryTest : public TemporaryDirectoryTest {
+ protected:
+  Result<Inventory> load_text(std::string_view text) {
+    write_text(root_ / kInventoryFileName, text);
+    return load_inventory(root_);
+  }
+};
+
+TEST_F(InventoryTest, RoundTripsAThousandNodesInOrder) {
+  Inventory saved{.orchestrator_address = "[::1]:80", .encrypt = false};
+  for (int index = 999; index >= 0; --index) {
+    saved.nodes.push_back({fmt::format("n\"{}\\é", index), fmt::format("host{}:7000", index), "r#0"});
+  }
+  ASSERT_TRUE(save_inventory(root_, saved));
+  EXPECT_EQ(encode(load_inventory(root_).value()), encode(saved));
+}
+
+TEST_F(InventoryTest, AcceptsCrlfAndAByteOrderMarkAndEncryptsByDefault) {
+  const Inventory inventory =
+      load_text("\xef\xbb\xbf\r\n[[node]]\r\n name='n0' # first\r\n\r\naddress = \"a:1\"\r\nrack = \"r0\"").value();
+  EXPECT_EQ(encode(inventory), encode(Inventory{.nodes = {{"n0", "a:1", "r0"}}, .encrypt = true}));
+}
+
+TEST_F(InventoryTest, NamesTheLineAndTheCause) {
+  const std::string node = "[[node]]\nname = 'n0'\naddress = 'a:1'\nrack = 'r0'\n";
+  const std::pair<std::string, std::string> test_cases[] = {
+      {node + node, ":5: node name 'n0' is listed twice"},
+      {node + "[[node]]\nname = 'n1'\naddress = 'a:1'\nrack = 'r'", ":5: nodes 'n0' and 'n1' have the same address"},
+      {"[[node]]\nname = 'n0'\naddress = 'a:1'", ":1: key 'rack' is missing"},
+      {"[[node]]\nname = 'n0'\naddress = 'a'\nrack = 'r'", ":1: address 'a' is not HOST:PORT"},
+      {"[[node]]\nname = 'n0 '\naddress = 'a:1'\nrack = 'r'", ":1: name 'n0 ' must have"},
+      {"[[node]]\nname = 'n0'\naddress = 'a:1'\nrack = 7", ":4: 'rack' must be a quoted string"},
+      {"[node]\nname = 'n0'", ":1: 'node' must be written [[node]]"},
+      {"\nencrpyt = false", ":2: unknown key 'encrpyt'"},
+      {node + "encrypt = false", ":5: unknown key 'encrypt'"},
+      {"encrypt = 'false'", ":1: 'encrypt' must be true or false"},
+      {"orchestrator = 'http://a:1'", ":1: address 'http://a:1' is not"},
+      {"version = 2", ":1: 'version' must be 1"},
+      {"\n\nname = n0", ":3: "},
+  };
+  for (const auto& [text, expected] : test_cases) {
+    const Result<Inventory> inventory = load_text(text);
+    ASSERT_FALSE(inventory) << text;
+    EXPECT_TRUE(inventory.error().message.contains("cluster.toml" + expected)) << inventory.error().message;
+  }
+}
+
+TEST_F(InventoryTest, SavingAnInvalidInventoryKeepsTheFile) {
+  ASSERT_TRUE(save_inventory(root_, {.nodes = {{"n0", "a:1", "r0"}}}));
+  EXPECT_FALSE(save_inventory(root_, {.nodes = {{"n0", "a:1", "r0"}, {"n0", "a:2", "r0"}}}));
+  EXPECT_EQ(load_inventory(root_).value().nodes.size(), 1);
+}
+
+}  // namespace
+}  // namespace fhv
