@@ -18,6 +18,16 @@ class CachingClient final : public Client {
     co_return handles_[name] = std::make_shared<RoutedVolume>(transport_, locator_, options_, status->configuration);
   }
 
+  Task<Result<std::shared_ptr<VolumeClient>>> open_volume_by_id(VolumeId volume) override {
+    if (!handles_by_id_.contains(volume)) {
+      Result<VolumeStatus> status = co_await locator_.locate_volume({}, volume);
+      if (!status) co_return std::unexpected(std::move(status.error()));
+      handles_by_id_.emplace(volume,
+                             std::make_shared<RoutedVolume>(transport_, locator_, options_, status->configuration));
+    }
+    co_return handles_by_id_.at(volume);
+  }
+
  private:
   std::shared_ptr<VolumeClient> find_live_handle(const std::string& name) {
     const auto entry = handles_.find(name);
@@ -31,6 +41,7 @@ class CachingClient final : public Client {
   const ClientOptions options_;
   Locator locator_;
   std::map<std::string, std::shared_ptr<VolumeClient>> handles_;
+  std::map<VolumeId, std::shared_ptr<VolumeClient>> handles_by_id_;
 };
 
 }  // namespace

@@ -15,6 +15,21 @@ int FileClient::convert_error(const VolumeClient& volume, const Error& error, bo
   return EIO;
 }
 
+std::unexpected<Error> describe_failure(const std::string& name, int error_number) {
+  switch (error_number) {
+    case kRefused:
+      return make_error(ErrorCode::wrong_state, "file tree '{}' is not attached", name);
+    case kOutcomeUnknown:
+      return make_error(ErrorCode::unknown, "file tree '{}' did not answer; the request may have taken effect", name);
+    case kExportDenied:
+      return make_error(ErrorCode::permission_denied, "no export rule of file tree '{}' admits the client", name);
+    case EUSERS:
+      return make_error(ErrorCode::busy, "file tree '{}' already has {} mounts", name, kMaxSessionCount);
+    default:
+      return make_system_error(error_number, fmt::format("file tree '{}'", name));
+  }
+}
+
 Task<Result<FileClient>> open_file_tree(Client& client, std::string name) {
   Result<std::shared_ptr<VolumeClient>> volume = co_await client.open_volume(name);
   if (!volume) co_return std::unexpected(std::move(volume.error()));

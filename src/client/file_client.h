@@ -47,6 +47,9 @@ class FileClient {
   std::shared_ptr<VolumeClient> volume_;
 };
 
+// Converts the errno value of a command in the tree `name`, for a message to the operator.
+std::unexpected<Error> describe_failure(const std::string& name, int error_number);
+
 // Fails with `invalid_argument` if the volume is not a file tree.
 Task<Result<FileClient>> open_file_tree(Client& client, std::string name);
 

@@ -113,7 +113,8 @@ Task<Done> Locator::query_node(NodeEntry node, Searches searches) {
     ++search->pending_count;
     if (--search->unvisited_count == 0) search->changed.notify_all();
   }
-  if (may_batch_ && searches.size() > 1) {
+  const bool have_names = std::ranges::none_of(searches, [](const auto& search) { return search->name.empty(); });
+  if (may_batch_ && have_names && searches.size() > 1) {
     FindNamesRequest request;
     for (const auto& search : searches) request.names.push_back(search->name);
     const Result<ScanReply> reply = co_await transport_.call(node.name, request);

@@ -33,6 +33,8 @@ inline constexpr std::size_t kMaxSessionCount = 256;
 inline constexpr std::size_t kMaxOpenInodeCount = 65536;  // Per session.
 inline constexpr std::size_t kMaxExportRuleCount = 256;
 inline constexpr std::uint32_t kMaxRenewalIntervalMs = 2000;
+inline constexpr std::uint32_t kMinSessionTimeoutMs = 1000;
+inline constexpr std::uint32_t kMaxSessionTimeoutMs = 3'600'000;
 inline constexpr std::uint32_t kAnonymousId = 65534;
 
 // Error numbers that no system call on a local file returns. The command had no effect.
@@ -319,7 +321,7 @@ struct Lock {
 
 struct LockReply {
   std::optional<Lock> conflict;
-  bool owner_holds_locks = false;  // On this file, after the command.
+  SessionId holding_session = 0;  // Caller::session if the owner holds a lock on this file after the command, else 0.
 };
 
 struct TestLock {

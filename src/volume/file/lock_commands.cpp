@@ -68,8 +68,9 @@ std::vector<Lock> replace_range(const std::vector<Lock>& locks, const Lock& requ
   return result;
 }
 
-bool holds_any_lock(const std::vector<Lock>& locks, const Lock& requested) {
-  return std::ranges::any_of(locks, [&](const Lock& held) { return has_same_owner(held, requested); });
+LockReply make_reply(const std::optional<Lock>& conflict, const std::vector<Lock>& locks, const Lock& requested) {
+  const bool holds_lock = std::ranges::any_of(locks, [&](const Lock& held) { return has_same_owner(held, requested); });
+  return {conflict, holds_lock ? requested.session : 0};
 }
 
 }  // namespace
@@ -78,7 +79,7 @@ FileResult<LockReply> run_command(Tree& tree, const TestLock& command) {
   const FileResult<Lock> requested = validate_lock(tree, command.inode, command.lock);
   FHV_RETURN_IF_ERROR(requested);
   const std::vector<Lock> locks = load_locks(tree, command.inode);
-  return LockReply{find_conflict(locks, *requested), holds_any_lock(locks, *requested)};
+  return make_reply(find_conflict(locks, *requested), locks, *requested);
 }
 
 FileResult<LockReply> run_command(Tree& tree, const SetLock& command) {
@@ -87,7 +88,7 @@ FileResult<LockReply> run_command(Tree& tree, const SetLock& command) {
   std::vector<Lock> locks = load_locks(tree, command.inode);
   const std::optional<Lock> conflict = find_conflict(locks, *requested);
   if (conflict) {
-    if (!requested->is_flock) return LockReply{conflict, holds_any_lock(locks, *requested)};
+    if (!requested->is_flock) return make_reply(conflict, locks, *requested);
     requested->type = Lock::Type::unlocked;  // Otherwise two upgrades of shared locks would wait for each other.
   }
   locks = replace_range(locks, *requested);
@@ -97,7 +98,7 @@ FileResult<LockReply> run_command(Tree& tree, const SetLock& command) {
   } else {
     tree.store_record(std::move(key), locks);
   }
-  return LockReply{conflict, holds_any_lock(locks, *requested)};
+  return make_reply(conflict, locks, *requested);
 }
 
 }  // namespace fhv::file

@@ -14,8 +14,6 @@ namespace fhv::file {
 namespace {
 
 constexpr std::size_t kOrphanPageSize = 256;
-constexpr std::uint32_t kMinSessionTimeoutMs = 1000;
-constexpr std::uint32_t kMaxSessionTimeoutMs = 3'600'000;
 constexpr std::int64_t kMaxClockStepMs = kMaxRenewalIntervalMs + 1000;
 
 struct Session {

@@ -1,0 +1,166 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "cli/units.h"
+#include "gateway/fuse/mount.h"
+#include "gateway/nfs/server.h"
+#include "http/server.h"
+#include "volume/file/export_rules.h"
+
+namespace fhv {
+namespace {
+
+const Parameter kTreeParameter{.name = "NAME", .help = "The file tree", .is_required = true};
+const Parameter kMetricsParameter{.name = "--metrics-listen", .help = "Serve Prometheus metrics on HOST:PORT"};
+
+Parameter make_retry_parameter(std::string_view failure) {
+  return {.name = "--retry-timeout",
+          .help = fmt::format("Retry refused requests for this long before failing them with {}", failure),
+          .type = ValueType::duration,
+          .default_value = "0"};
+}
+
+// The result is null if --metrics-listen is not set.
+Result<std::unique_ptr<HttpServer>> start_requested_metrics(const Arguments& arguments) {
+  if (!arguments.has_value("--metrics-listen")) return nullptr;
+  return start_metrics_server(arguments.get_text("--metrics-listen"));
+}
+
+Task<Status> run_mount(const Arguments& arguments, Transport& transport) {
+  const file::MountOptions options{arguments.get_text("MOUNTPOINT"), arguments.get_duration("--session-timeout"),
+                                   arguments.get_duration("--cache-timeout")};
+  if (options.session_timeout < file::kMinSessionTimeoutMs * 1ms ||
+      options.session_timeout > file::kMaxSessionTimeoutMs * 1ms) {
+    co_return make_error(ErrorCode::invalid_argument, "--session-timeout {} is not between {} and {}",
+                         arguments.get_text("--session-timeout"), format_duration(file::kMinSessionTimeoutMs * 1ms),
+                         format_duration(file::kMaxSessionTimeoutMs * 1ms));
+  }
+  const auto metrics = start_requested_metrics(arguments);
+  if (!metrics) co_return make_failure(metrics.error());
+  const std::unique_ptr<Client> client = create_client(transport, {arguments.get_duration("--retry-timeout")});
+  const Result<file::FileClient> tree = co_await file::open_file_tree(*client, arguments.get_text("NAME"));
+  if (!tree) co_return std::unexpected(tree.error());
+  const auto mount = co_await file::mount_file_tree(*tree, options);
+  if (!mount) co_return std::unexpected(mount.error());
+  print_result(arguments.is_json, {{"mountpoint", options.mountpoint.string()}},
+               fmt::format("Mounted {} on {}", arguments.get_text("NAME"), options.mountpoint.string()));
+  co_return co_await (*mount)->serve();
+}
+
+Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
+  const std::string address = arguments.get_text("--listen");
+  if (address.starts_with("unix:")) {
+    co_return make_error(ErrorCode::invalid_argument, "--listen {} is a Unix socket; NFS needs HOST:PORT", address);
+  }
+  const Result<std::string> secret = load_cluster_secret(arguments.cluster_directory);
+  if (!secret) co_return make_failure(secret.error());
+  const auto metrics = start_requested_metrics(arguments);
+  if (!metrics) co_return make_failure(metrics.error());
+  const Result<std::unique_ptr<Listener>> listener = open_listener(address);
+  if (!listener) co_return std::unexpected(listener.error());
+
+  const std::unique_ptr<Client> client = create_client(transport, {arguments.get_duration("--retry-timeout")});
+  const file::NfsService service{*client, file::FileHandleCodec(*secret)};
+  TaskScope scope;
+  scope.spawn(file::serve_nfs(service, **listener));
+  print_result(arguments.is_json, {{"address", (*listener)->get_address()}},
+               "Serving NFS on " + (*listener)->get_address());
+  co_await EventLoop::get_current().wait_for_termination();
+  co_return Status{};
+}
+
+template <typename Request>
+Task<Result<typename Request::Reply>> send_export_command(const Arguments& arguments, Transport& transport,
+                                                          Request command) {
+  constexpr Duration kRetryTimeout = 5s;
+  const std::string name = arguments.get_text("NAME");
+  const std::unique_ptr<Client> client = create_client(transport, {kRetryTimeout});
+  const Result<file::FileClient> tree = co_await file::open_file_tree(*client, name);
+  if (!tree) co_return std::unexpected(tree.error());
+  auto reply = co_await tree->execute({}, std::move(command));
+  if (!reply) co_return file::describe_failure(name, reply.error());
+  co_return std::move(*reply);
+}
+
+void print_export_rules(const Arguments& arguments, const std::vector<file::ExportRule>& rules) {
+  std::vector<std::string> lines;
+  lines.reserve(rules.size());
+  for (const file::ExportRule& rule : rules) lines.push_back(file::format_export_rule(rule));
+  if (arguments.is_json) return print_json({{"name", arguments.get_text("NAME")}, {"rules", lines}});
+  for (const std::string& line : lines) print_line(line);
+  if (lines.empty()) print_line("No NFS client is admitted");
+}
+
+Task<Status> show_export(const Arguments& arguments, Transport& transport) {
+  const auto rules = co_await send_export_command(arguments, transport, file::GetExportRules{});
+  if (!rules) co_return std::unexpected(rules.error());
+  print_export_rules(arguments, *rules);
+  co_return Status{};
+}
+
+Task<Status> set_export(const Arguments& arguments, Transport& transport) {
+  const std::vector<std::string>& texts = arguments.get_list("RULE");
+  if (texts.empty() != arguments.has_value("--none") || texts.size() > file::kMaxExportRuleCount) {
+    co_return make_error(ErrorCode::invalid_argument, "expected either 1 to {} rules or --none, but got {} rules",
+                         file::kMaxExportRuleCount, texts.size());
+  }
+  file::SetExportRules command;
+  for (const std::string& text : texts) {
+    const Result<file::ExportRule> rule = file::parse_export_rule(text);
+    if (!rule) co_return std::unexpected(rule.error());
+    command.rules.push_back(*rule);
+  }
+  const auto reply = co_await send_export_command(arguments, transport, command);
+  if (!reply) co_return std::unexpected(reply.error());
+  print_export_rules(arguments, command.rules);
+  co_return Status{};
+}
+
+const CommandRegistration kMount({
+    .name = "mount",
+    .summary = "Mount a file tree through FUSE, in the foreground",
+    .parameters = {kTreeParameter,
+                   {.name = "MOUNTPOINT", .help = "A directory", .type = ValueType::path, .is_required = true},
+                   make_retry_parameter("EAGAIN"),
+                   {.name = "--session-timeout",
+                    .help = "Other mounts take over this mount's locks once it is silent for this long",
+                    .type = ValueType::duration,
+                    .default_value = "30s"},
+                   {.name = "--cache-timeout",
+                    .help = "Cache names and attributes for this long; other mounts' changes to them appear that late",
+                    .type = ValueType::duration,
+                    .default_value = "0"},
+                   kMetricsParameter},
+    .run = run_server<run_mount>,
+});
+
+const CommandRegistration kNfsGateway({
+    .name = "gateway nfs",
+    .summary = "Serve each file tree as /NAME over NFSv3, to the clients that its export rules admit",
+    .parameters = {{.name = "--listen", .help = "HOST:PORT, for both MOUNT and NFS", .is_required = true},
+                   make_retry_parameter("NFS3ERR_JUKEBOX"),
+                   kMetricsParameter},
+    .run = run_server<run_nfs_gateway>,
+});
+
+const CommandRegistration kShowExport({
+    .name = "export show",
+    .summary = "Show which NFS clients may use a file tree",
+    .parameters = {kTreeParameter},
+    .run = run_with_transport<show_export>,
+});
+
+const CommandRegistration kSetExport({
+    .name = "export set",
+    .summary = "Replace the list of NFS clients that may use a file tree",
+    .parameters = {kTreeParameter,
+                   {.name = "RULE",
+                    .help = "ADDRESS[/PREFIX][,ro][,no_root_squash]; the first rule that matches a client applies",
+                    .is_repeated = true},
+                   {.name = "--none", .help = "Admit no client", .type = ValueType::flag}},
+    .run = run_with_transport<set_export>,
+});
+
+}  // namespace
+}  // namespace fhv

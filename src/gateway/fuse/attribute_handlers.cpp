@@ -1,0 +1,123 @@
+#include <sys/xattr.h>
+
+#include <algorithm>
+
+#include "gateway/fuse/request.h"
+
+namespace fhv::file {
+namespace {
+
+constexpr std::uint64_t kStatfsBlockSize = 4 * kKiB;
+
+void reply_attributes(FuseRequest& request, const Attributes& attributes) {
+  const struct stat status = convert_attributes(attributes);
+  fuse_reply_attr(request.release(), &status, get_cache_seconds(request.mount));
+}
+
+// Clamps `time` to the range of Timestamp.
+TimeChange convert_time_change(const timespec& time, bool uses_current_time) {
+  constexpr std::int64_t kMaxSeconds = Duration::max() / 1s - 1;
+  return {uses_current_time, std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * (1s / 1ns) + time.tv_nsec};
+}
+
+Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info) {
+  const auto reply = co_await request.mount.session.execute({}, GetAttributes{inode});
+  if (!reply) co_return request.reply_status(reply);
+  reply_attributes(request, reply->attributes);
+}
+
+Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status, int fields, fuse_file_info file) {
+  AttributeChanges changes;
+  if ((fields & FUSE_SET_ATTR_MODE) != 0) changes.mode = status.st_mode;
+  if ((fields & FUSE_SET_ATTR_UID) != 0) changes.uid = status.st_uid;
+  if ((fields & FUSE_SET_ATTR_GID) != 0) changes.gid = status.st_gid;
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) changes.size = status.st_size;
+  if ((fields & FUSE_SET_ATTR_ATIME) != 0) {
+    changes.access_time = convert_time_change(status.st_atim, (fields & FUSE_SET_ATTR_ATIME_NOW) != 0);
+  }
+  if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
+    changes.modify_time = convert_time_change(status.st_mtim, (fields & FUSE_SET_ATTR_MTIME_NOW) != 0);
+  }
+  const DataAccess access = file.fh != 0 ? DataAccess::opened : DataAccess::by_mode;
+  const auto reply =
+      co_await request.mount.session.execute(request.get_caller(), SetAttributes{inode, changes, access});
+  if (!reply) co_return request.reply_status(reply);
+  reply_attributes(request, *reply);
+}
+
+Task<> check_access(FuseRequest request, InodeNumber inode, int mask) {
+  const auto reply = co_await request.mount.session.execute(request.get_caller(), GetAttributes{inode});
+  if (!reply) co_return request.reply_status(reply);
+  request.reply_status((mask & ~reply->granted_access) == 0 ? 0 : EACCES);
+}
+
+Task<> get_usage(FuseRequest request, InodeNumber) {
+  const auto usage = co_await request.mount.session.execute({}, GetUsage{});
+  if (!usage) co_return request.reply_status(usage);
+  const struct statvfs status{.f_bsize = kStatfsBlockSize,
+                              .f_frsize = kStatfsBlockSize,
+                              .f_blocks = usage->total_bytes / kStatfsBlockSize,
+                              .f_bfree = usage->free_bytes / kStatfsBlockSize,
+                              .f_bavail = usage->free_bytes / kStatfsBlockSize,
+                              .f_namemax = kMaxNameLength};
+  fuse_reply_statfs(request.release(), &status);
+}
+
+// A `capacity` of 0 asks for the size.
+void reply_xattr_bytes(FuseRequest& request, const std::string& bytes, std::size_t capacity) {
+  if (capacity == 0) {
+    fuse_reply_xattr(request.release(), bytes.size());
+  } else if (bytes.size() > capacity) {
+    request.reply_status(ERANGE);
+  } else {
+    fuse_reply_buf(request.release(), bytes.data(), bytes.size());
+  }
+}
+
+Task<> get_xattr(FuseRequest request, InodeNumber inode, std::string name, std::size_t capacity) {
+  // The kernel and ls ask for security.* and system.* attributes all the time.
+  if (!is_supported_xattr(name)) co_return request.reply_status(EOPNOTSUPP);
+  const auto value = co_await request.mount.session.execute(request.get_caller(), GetXattr{inode, name});
+  if (!value) co_return request.reply_status(value);
+  reply_xattr_bytes(request, *value, capacity);
+}
+
+Task<> list_xattrs(FuseRequest request, InodeNumber inode, std::size_t capacity) {
+  const auto names = co_await request.mount.session.execute(request.get_caller(), ListXattrs{inode});
+  if (!names) co_return request.reply_status(names);
+  std::string bytes;
+  for (const std::string& name : *names) bytes.append(name).push_back('\0');
+  reply_xattr_bytes(request, bytes, capacity);
+}
+
+Task<> change_xattr(FuseRequest request, SetXattr command) {
+  if (!is_supported_xattr(command.name)) co_return request.reply_status(EOPNOTSUPP);
+  request.reply_status(co_await request.mount.session.execute(request.get_caller(), std::move(command)));
+}
+
+void set_xattr(fuse_req_t raw_request, InodeNumber inode, const char* name, const char* value, std::size_t size,
+               int flags) {
+  FuseRequest request(raw_request);
+  TaskScope& handlers = request.mount.handlers;
+  handlers.spawn(change_xattr(std::move(request), {inode, name, std::string(value, size), (flags & XATTR_REPLACE) != 0,
+                                                   (flags & XATTR_CREATE) != 0}));
+}
+
+Task<> remove_xattr(FuseRequest request, InodeNumber inode, std::string name) {
+  return change_xattr(std::move(request), {inode, std::move(name)});
+}
+
+}  // namespace
+
+void add_attribute_handlers(fuse_lowlevel_ops& operations) {
+  operations.getattr = start_handler<get_attributes>;
+  operations.setattr = start_handler<set_attributes>;
+  operations.access = start_handler<check_access>;
+  operations.statfs = start_handler<get_usage>;
+  operations.getxattr = start_handler<get_xattr>;
+  operations.listxattr = start_handler<list_xattrs>;
+  operations.setxattr = set_xattr;
+  operations.removexattr = start_handler<remove_xattr>;
+}
+
+}  // namespace fhv::file

@@ -1,0 +1,131 @@
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "gateway/fuse/request.h"
+
+namespace fhv::file {
+namespace {
+
+void reply_entry(FuseRequest& request, const FileResult<EntryReply>& reply) {
+  if (!reply) return request.reply_status(reply);
+  const fuse_entry_param entry = convert_entry(request.mount, reply->attributes);
+  fuse_reply_entry(request.release(), &entry);
+}
+
+Task<> look_up_entry(FuseRequest request, InodeNumber directory, std::string name) {
+  MountSession& session = request.mount.session;
+  const std::uint64_t epoch = session.get_lookup_epoch();
+  const auto reply = co_await session.execute(request.get_caller(), Lookup{{directory, std::move(name)}});
+  if (reply) session.record_lookup(fuse_req_ctx(request.get())->pid, epoch, reply->attributes);
+  reply_entry(request, reply);
+}
+
+template <typename Request>
+Task<> add_entry(FuseRequest request, Request command) {
+  reply_entry(request, co_await request.mount.session.execute(request.get_caller(), std::move(command)));
+}
+
+Task<> create_node(FuseRequest request, InodeNumber directory, std::string name, mode_t mode, dev_t device) {
+  return add_entry(std::move(request), Create{{directory, std::move(name)}, mode, device});
+}
+
+Task<> create_directory(FuseRequest request, InodeNumber directory, std::string name, mode_t mode) {
+  return add_entry(std::move(request), Create{{directory, std::move(name)}, S_IFDIR | mode});
+}
+
+Task<> create_symlink(FuseRequest request, std::string target, InodeNumber directory, std::string name) {
+  return add_entry(std::move(request), Create{{directory, std::move(name)}, S_IFLNK, 0, std::move(target)});
+}
+
+Task<> create_link(FuseRequest request, InodeNumber inode, InodeNumber directory, std::string name) {
+  return add_entry(std::move(request), Link{inode, {directory, std::move(name)}});
+}
+
+Task<> read_link(FuseRequest request, InodeNumber inode) {
+  const auto target = co_await request.mount.session.execute({}, ReadLink{inode});
+  if (!target) co_return request.reply_status(target);
+  fuse_reply_readlink(request.release(), target->c_str());
+}
+
+template <bool kIsDirectory>
+Task<> remove_entry(FuseRequest request, InodeNumber directory, std::string name) {
+  Remove command{{directory, std::move(name)}, kIsDirectory};
+  request.reply_status(co_await request.mount.session.execute_unlink(request.get_caller(), std::move(command)));
+}
+
+Task<> rename_entry(FuseRequest request, InodeNumber directory, std::string name, InodeNumber target_directory,
+                    std::string target_name, unsigned flags) {
+  Rename command{{directory, std::move(name)}, {target_directory, std::move(target_name)}};
+  if (flags == RENAME_NOREPLACE) {
+    command.mode = Rename::Mode::no_replace;
+  } else if (flags == RENAME_EXCHANGE) {
+    command.mode = Rename::Mode::exchange;
+  } else if (flags != 0) {
+    co_return request.reply_status(EINVAL);
+  }
+  request.reply_status(co_await request.mount.session.execute_unlink(request.get_caller(), std::move(command)));
+}
+
+Task<> open_directory(FuseRequest request, InodeNumber inode, fuse_file_info file) {
+  if (const auto checked = co_await check_open(request, inode, R_OK); !checked) co_return request.reply_status(checked);
+  file.fh = ++request.mount.last_handle;
+  fuse_reply_open(request.release(), &file);
+}
+
+// Returns the index of the entry that follows `cookie`, if `page` determines it. The kernel may consume only part of a
+// reply, so any entry can be the position. Cookie 0 is a rewind, which must see the current entries.
+std::optional<std::size_t> find_next_entry(const ListDirectory::Reply& page, std::uint64_t cookie) {
+  const auto entry = std::ranges::lower_bound(page.entries, cookie, {}, &ListDirectory::Entry::cookie);
+  if (entry == page.entries.end() || entry->cookie != cookie) return std::nullopt;
+  if (entry + 1 == page.entries.end() && !page.is_last_page) return std::nullopt;
+  return entry + 1 - page.entries.begin();
+}
+
+Task<> read_directory(FuseRequest request, InodeNumber inode, std::size_t capacity, std::uint64_t cookie,
+                      fuse_file_info file) {
+  ListDirectory::Reply& page = request.mount.directory_pages[file.fh];
+  const std::optional<std::size_t> next_index = find_next_entry(page, cookie);
+  if (!next_index) {
+    auto reply = co_await request.mount.session.execute(
+        {}, ListDirectory{.inode = inode, .after_cookie = cookie, .is_opened = true});
+    if (!reply) co_return request.reply_status(reply.error() == ESTALE ? ENOENT : reply.error());
+    page = std::move(*reply);
+  }
+
+  const Bytes output = Bytes::allocate(capacity);
+  std::size_t size = 0;
+  for (const ListDirectory::Entry& entry : std::span(page.entries).subspan(next_index.value_or(0))) {
+    const struct stat status = convert_attributes({.inode = entry.inode, .mode = entry.type});
+    const std::size_t entry_size = fuse_add_direntry(request.get(), output.mutable_data() + size, capacity - size,
+                                                     entry.name.c_str(), &status, static_cast<off_t>(entry.cookie));
+    if (entry_size > capacity - size) break;
+    size += entry_size;
+  }
+  fuse_reply_buf(request.release(), output.data(), size);
+}
+
+Task<> release_directory(FuseRequest request, InodeNumber, fuse_file_info file) {
+  request.mount.directory_pages.erase(file.fh);
+  co_return request.reply_status(0);
+}
+
+}  // namespace
+
+void add_directory_handlers(fuse_lowlevel_ops& operations) {
+  operations.lookup = start_handler<look_up_entry>;
+  operations.mknod = start_handler<create_node>;
+  operations.mkdir = start_handler<create_directory>;
+  operations.symlink = start_handler<create_symlink>;
+  operations.link = start_handler<create_link>;
+  operations.readlink = start_handler<read_link>;
+  operations.unlink = start_handler<remove_entry<false>>;
+  operations.rmdir = start_handler<remove_entry<true>>;
+  operations.rename = start_handler<rename_entry>;
+  operations.opendir = start_handler<open_directory>;
+  operations.readdir = start_handler<read_directory>;
+  operations.releasedir = start_handler<release_directory>;
+}
+
+}  // namespace fhv::file

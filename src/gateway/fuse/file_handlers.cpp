@@ -1,0 +1,182 @@
+// Files are opened for direct I/O, so each read and write system call reaches the owner. There is no fsync handler,
+// because a write is durable when it returns; the kernel writes dirty mapped pages before it would send one.
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "gateway/fuse/request.h"
+
+namespace fhv::file {
+namespace {
+
+constexpr int kExecuteFlag = 040;  // The kernel's __FMODE_EXEC, which marks an open by execve.
+constexpr Duration kMinLockPollInterval = 500us;
+constexpr Duration kMaxLockPollInterval = 50ms;
+// A smaller write is copied, so that it does not keep a whole message buffer allocated.
+constexpr std::size_t kMinSharedWriteSize = kMaxFuseWriteSize / 4;
+
+std::uint32_t get_access_mask(int flags) {
+  if ((flags & kExecuteFlag) != 0) return X_OK;
+  const int mode = flags & O_ACCMODE;
+  return (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY || (flags & O_TRUNC) != 0 ? W_OK : 0);
+}
+
+void assign_handle(MountState& mount, fuse_file_info& file) {
+  file.fh = ++mount.last_handle;
+  file.direct_io = 1;
+}
+
+Task<FileResult<void>> prepare_open(const FuseRequest& request, InodeNumber inode, int flags) {
+  const FileResult<void> checked = co_await check_open(request, inode, get_access_mask(flags));
+  if (!checked || (flags & O_TRUNC) == 0) co_return checked;
+  const auto truncated =
+      co_await request.mount.session.execute(request.get_caller(), SetAttributes{inode, {.size = 0}});
+  co_return truncated ? FileResult<void>{} : std::unexpected(truncated.error());
+}
+
+Task<> open_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
+  MountSession& session = request.mount.session;
+  if (!session.can_open_file()) co_return request.reply_status(ENFILE);
+  session.add_open_file(inode);
+  if (const auto prepared = co_await prepare_open(request, inode, file.flags); prepared) {
+    assign_handle(request.mount, file);
+    if (fuse_reply_open(request.release(), &file) == 0) co_return;
+  } else {
+    request.reply_status(prepared);
+  }
+  session.remove_open_file(inode);
+}
+
+Task<> create_file(FuseRequest request, InodeNumber directory, std::string name, mode_t mode, fuse_file_info file) {
+  MountSession& session = request.mount.session;
+  if (!session.can_open_file()) co_return request.reply_status(ENFILE);
+  Create command{{directory, std::move(name)}, mode};
+  const bool is_exclusive = (file.flags & O_EXCL) != 0;
+  if (!is_exclusive) command.existing_file_access = get_access_mask(file.flags);
+  if ((file.flags & O_TRUNC) != 0) command.changes.size = 0;
+  const auto reply = co_await session.execute(request.get_caller(), std::move(command));
+  // If another mount has just created a link or a directory there, ESTALE makes the kernel resolve the path again.
+  if (!reply) co_return request.reply_status(reply.error() == EEXIST && !is_exclusive ? ESTALE : reply.error());
+
+  const fuse_entry_param entry = convert_entry(request.mount, reply->attributes);
+  assign_handle(request.mount, file);
+  if (fuse_reply_create(request.release(), &entry, &file) == 0) session.add_open_file(entry.ino);
+}
+
+Task<> flush_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
+  co_await request.mount.locks.release_owner({inode, false, file.lock_owner});
+  request.reply_status(0);
+}
+
+Task<> release_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
+  co_await request.mount.locks.release_handle(inode, file.fh);
+  request.mount.session.remove_open_file(inode);
+  request.reply_status(0);
+}
+
+Task<> read_file(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset, fuse_file_info) {
+  const auto reply = co_await request.mount.session.execute({}, Read{inode, offset, length, DataAccess::opened});
+  if (!reply) co_return request.reply_status(reply);
+  fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
+}
+
+Task<> send_write(FuseRequest request, Write command, Bytes data) {
+  const fuse_ctx& context = *fuse_req_ctx(request.get());
+  const auto reply = co_await request.mount.session.execute({context.uid, context.gid}, command, data);
+  if (!reply) co_return request.reply_status(reply);
+  fuse_reply_write(request.release(), data.size());
+}
+
+void write_file(fuse_req_t raw_request, InodeNumber inode, const char* data, std::size_t size, off_t offset,
+                fuse_file_info* file) {
+  FuseRequest request(raw_request);
+  MountState& mount = request.mount;
+  Write command{inode, offset, DataAccess::opened};
+  // The kernel derives the offset of an append from a size that another mount may have changed.
+  if ((file->flags & O_APPEND) != 0 && file->writepage == 0) command.offset.reset();
+  mount.is_message_shared = size >= kMinSharedWriteSize;
+  Bytes payload =
+      mount.is_message_shared ? mount.message.slice(data - mount.message.data(), size) : Bytes::copy_from({data, size});
+  mount.handlers.spawn(send_write(std::move(request), command, std::move(payload)));
+}
+
+Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uint64_t offset, std::uint64_t length,
+                      fuse_file_info) {
+  constexpr int kPunchingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((mode & ~(kPunchingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return request.reply_status(EOPNOTSUPP);
+  const Allocate command{inode, offset, length, (mode & kPunchingModes) != 0, (mode & FALLOC_FL_KEEP_SIZE) == 0};
+  request.reply_status(co_await request.mount.session.execute(request.get_caller(), command));
+}
+
+Task<> seek_file(FuseRequest request, InodeNumber inode, std::uint64_t offset, int whence, fuse_file_info) {
+  const auto found = co_await request.mount.session.execute({}, Seek{inode, offset, whence == SEEK_HOLE});
+  if (!found) co_return request.reply_status(found);
+  fuse_reply_lseek(request.release(), static_cast<off_t>(*found));
+}
+
+Lock convert_lock(const struct flock& range) {
+  return {.type = range.l_type == F_WRLCK   ? Lock::Type::exclusive
+                  : range.l_type == F_RDLCK ? Lock::Type::shared
+                                            : Lock::Type::unlocked,
+          .first_byte = static_cast<std::uint64_t>(range.l_start),
+          .last_byte = range.l_len == 0 ? kMaxFileSize : static_cast<std::uint64_t>(range.l_start) + range.l_len - 1,
+          .pid = static_cast<std::uint32_t>(range.l_pid)};
+}
+
+Task<> get_lock(FuseRequest request, InodeNumber inode, fuse_file_info file, struct flock range) {
+  const auto conflict = co_await request.mount.locks.test_lock({inode, false, file.lock_owner}, convert_lock(range));
+  if (!conflict) co_return request.reply_status(conflict);
+  range.l_type = F_UNLCK;
+  if (const std::optional<Lock>& held = *conflict) {
+    range.l_type = held->type == Lock::Type::exclusive ? F_WRLCK : F_RDLCK;
+    range.l_start = static_cast<off_t>(held->first_byte);
+    range.l_len = held->last_byte == kMaxFileSize ? 0 : static_cast<off_t>(held->last_byte - held->first_byte + 1);
+    range.l_pid = held->session == request.mount.session.get_id() ? static_cast<pid_t>(held->pid) : 0;
+  }
+  fuse_reply_lock(request.release(), &range);
+}
+
+Task<> acquire_lock(FuseRequest request, LockOwner owner, std::uint64_t handle, Lock lock, bool may_wait) {
+  LockTable& locks = request.mount.locks;
+  auto conflict = co_await locks.set_lock(owner, handle, lock);
+  // A waiter polls with reads, which cost no disk write.
+  for (Duration interval = kMinLockPollInterval; may_wait && conflict && *conflict;
+       interval = std::min(2 * interval, kMaxLockPollInterval)) {
+    co_await sleep_for(draw_jitter(interval));
+    if (fuse_req_interrupted(request.get()) != 0) co_return request.reply_status(EINTR);
+    conflict = co_await locks.test_lock(owner, lock);
+    if (conflict && !*conflict) conflict = co_await locks.set_lock(owner, handle, lock);
+  }
+  request.reply_status(!conflict ? conflict.error() : *conflict ? EAGAIN : 0);
+}
+
+Task<> set_lock(FuseRequest request, InodeNumber inode, fuse_file_info file, struct flock range, int may_wait) {
+  return acquire_lock(std::move(request), {inode, false, file.lock_owner}, file.fh, convert_lock(range), may_wait != 0);
+}
+
+Task<> set_flock(FuseRequest request, InodeNumber inode, fuse_file_info file, int operation) {
+  const Lock lock{.type = (operation & LOCK_EX) != 0   ? Lock::Type::exclusive
+                          : (operation & LOCK_SH) != 0 ? Lock::Type::shared
+                                                       : Lock::Type::unlocked,
+                  .is_flock = true};
+  return acquire_lock(std::move(request), {inode, true, file.lock_owner}, file.fh, lock, (operation & LOCK_NB) == 0);
+}
+
+}  // namespace
+
+void add_file_handlers(fuse_lowlevel_ops& operations) {
+  operations.open = start_handler<open_file>;
+  operations.create = start_handler<create_file>;
+  operations.flush = start_handler<flush_file>;
+  operations.release = start_handler<release_file>;
+  operations.read = start_handler<read_file>;
+  operations.write = write_file;
+  operations.fallocate = start_handler<allocate_range>;
+  operations.lseek = start_handler<seek_file>;
+  operations.getlk = start_handler<get_lock>;
+  operations.setlk = start_handler<set_lock>;
+  operations.flock = start_handler<set_flock>;
+}
+
+}  // namespace fhv::file

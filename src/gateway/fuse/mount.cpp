@@ -1,0 +1,162 @@
+#include "gateway/fuse/mount.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <array>
+
+#include "gateway/fuse/request.h"
+#include "io/event_loop.h"
+
+namespace fhv::file {
+namespace {
+
+constexpr std::size_t kMessageBufferSize = kMaxFuseWriteSize + 4 * kKiB;
+constexpr unsigned kMaxBackgroundRequestCount = 256;
+// Bounds how long a busy kernel queue delays the replies from the owner.
+constexpr int kMaxMessagesPerPass = 32;
+// FUSE_DIRECT_IO_ALLOW_MMAP, of Linux 6.6, as a bit of fuse_init_out::flags2. Older kernels ignore it.
+constexpr std::uint32_t kAllowSharedMappings = 1U << (36 - 32);
+
+void configure_connection(void*, fuse_conn_info* connection) {
+  connection->want &= ~FUSE_CAP_SPLICE_READ;
+  connection->max_write = kMaxFuseWriteSize;
+  connection->max_background = kMaxBackgroundRequestCount;
+  connection->congestion_threshold = kMaxBackgroundRequestCount;
+}
+
+// libfuse 3.14 cannot request these capabilities, so they are added to its reply to FUSE_INIT.
+ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* user_data) {
+  const MountState& mount = *static_cast<MountState*>(user_data);
+  if (mount.is_initializing && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
+    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply.flags |= FUSE_INIT_EXT | FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS;
+    reply.flags2 |= kAllowSharedMappings;
+  }
+  return ::writev(descriptor, parts, part_count);
+}
+
+ssize_t read_request(int descriptor, void* buffer, std::size_t size, void*) { return ::read(descriptor, buffer, size); }
+
+class KernelMount final : public FuseMount {
+ public:
+  KernelMount(FileClient client, MountOptions options) : state_(std::move(client), std::move(options)) {}
+  ~KernelMount() override { unmount(); }
+
+  Task<Status> start() {
+    if (const FileResult<void> started = co_await state_.session.start(); !started) {
+      co_return describe_failure(get_volume_name(), started.error());
+    }
+    const Status mounted = mount_in_kernel();
+    if (!mounted) co_await state_.session.close();
+    co_return mounted;
+  }
+
+  Task<Status> serve() override {
+    const Future<Status> result;
+    {
+      TaskScope scope;
+      scope.spawn(dispatch_requests(result));
+      scope.spawn(complete_at_termination(result));
+      co_await result.wait_until(Instant::max());
+    }
+    unmount();
+    co_await state_.session.close();
+    co_return result.get_value();
+  }
+
+ private:
+  std::string get_volume_name() const {
+    return state_.session.get_client().get_volume().get_configuration().properties.name;
+  }
+
+  Status mount_in_kernel() {
+    fuse_lowlevel_ops operations{.init = configure_connection};
+    add_attribute_handlers(operations);
+    add_directory_handlers(operations);
+    add_file_handlers(operations);
+    // The owner checks permissions. With default_permissions the kernel would fetch attributes for every check, but it
+    // is needed once names are cached, because then no lookup checks the search permission.
+    std::string program = "fhv";
+    std::string options =
+        fmt::format("-osubtype=fhv,noatime,fsname={}{}{}", get_volume_name(), ::geteuid() == 0 ? ",allow_other" : "",
+                    state_.options.cache_timeout > 0s ? ",default_permissions" : "");
+    std::array<char*, 2> words{program.data(), options.data()};
+    fuse_args arguments{static_cast<int>(words.size()), words.data(), 0};
+    session_ = fuse_session_new(&arguments, &operations, sizeof operations, &state_);
+    fuse_opt_free_args(&arguments);
+
+    const std::string& path = state_.options.mountpoint;
+    if (session_ == nullptr || fuse_session_mount(session_, path.c_str()) != 0) {
+      return make_error(ErrorCode::io_error, "cannot mount on '{}'; this needs /dev/fuse, and root or fusermount3",
+                        path);
+    }
+    const int descriptor = fuse_session_fd(session_);
+    const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
+    if (fuse_session_custom_io(session_, &custom_io, descriptor) != 0 ||
+        ::fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
+      return make_system_error(errno, "configuring /dev/fuse");
+    }
+    return {};
+  }
+
+  void unmount() {
+    if (session_ == nullptr) return;
+    state_.handlers.cancel();
+    EventLoop::get_current().forget_descriptor(fuse_session_fd(session_));
+    fuse_session_unmount(session_);
+    fuse_session_destroy(std::exchange(session_, nullptr));
+  }
+
+  static Task<> complete_at_termination(Future<Status> result) {
+    co_await EventLoop::get_current().wait_for_termination();
+    result.set_value({});
+  }
+
+  Task<> dispatch_requests(Future<Status> result) {
+    const int descriptor = fuse_session_fd(session_);
+    Readiness& readiness = EventLoop::get_current().watch_descriptor(descriptor);
+    for (int count = 1; fuse_session_exited(session_) == 0; ++count) {
+      if (state_.message.empty() || std::exchange(state_.is_message_shared, false)) {
+        state_.message = Bytes::allocate(kMessageBufferSize, alignof(fuse_in_header));
+      }
+      const ssize_t size = ::read(descriptor, state_.message.mutable_data(), state_.message.size());
+      if (size >= 0) {
+        const fuse_buf buffer{.size = static_cast<std::size_t>(size), .mem = state_.message.mutable_data()};
+        fuse_session_process_buf(session_, &buffer);
+        state_.is_initializing = false;
+        if (count % kMaxMessagesPerPass == 0) co_await sleep_for(0s);
+      } else if (errno == EAGAIN) {
+        co_await readiness.readable.wait();
+        count = 0;
+      } else if (errno == ENODEV) {
+        break;  // Unmounted.
+      } else if (errno != EINTR && errno != ENOENT) {
+        co_return result.set_value(make_system_error(errno, "reading /dev/fuse"));
+      }
+    }
+    result.set_value({});
+  }
+
+  MountState state_;
+  fuse_session* session_ = nullptr;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<FuseMount>>> mount_file_tree(FileClient client, MountOptions options) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::canonical(options.mountpoint, error);
+  if (error || !std::filesystem::is_directory(path, error)) {
+    const char* hint = error == std::errc::not_connected ? "; an earlier mount ended, so run umount on it" : "";
+    co_return make_error(ErrorCode::io_error, "mountpoint '{}': {}{}", options.mountpoint.string(),
+                         error ? error.message() : "not a directory", hint);
+  }
+  options.mountpoint = path;
+  auto mount = std::make_unique<KernelMount>(std::move(client), std::move(options));
+  if (Status started = co_await mount->start(); !started) co_return std::unexpected(std::move(started.error()));
+  co_return std::move(mount);
+}
+
+}  // namespace fhv::file

@@ -1,0 +1,97 @@
+#pragma once
+
+// What the handlers of FUSE requests share.
+
+#include <fuse3/fuse_lowlevel.h>
+
+#include "gateway/fuse/lock_table.h"
+#include "gateway/fuse/mount.h"
+
+namespace fhv::file {
+
+inline constexpr std::size_t kMaxFuseWriteSize = kMiB;
+
+// The libfuse session's user data.
+struct MountState {
+  MountState(FileClient client, MountOptions mount_options)
+      : options(std::move(mount_options)),
+        session(std::move(client), options.session_timeout, [this] { locks.update_lost_locks(); }) {}
+
+  const MountOptions options;
+  MountSession session;
+  LockTable locks{session};
+  std::uint64_t last_handle = 0;
+  std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.
+  Bytes message;  // The kernel message that is being dispatched. A large write shares it.
+  bool is_message_shared = false;
+  bool is_initializing = true;  // The first message is FUSE_INIT.
+  TaskScope handlers;
+};
+
+// A request that has not been answered. It is answered exactly once: with EIO if its handler is cancelled.
+class FuseRequest {
+ public:
+  explicit FuseRequest(fuse_req_t request);
+  FuseRequest(FuseRequest&& other) noexcept
+      : mount(other.mount), previous_lookup(other.previous_lookup), request_(other.release()) {}
+  ~FuseRequest() {
+    if (request_ != nullptr) reply_status(EIO);
+  }
+
+  fuse_req_t get() const { return request_; }
+  // For a fuse_reply function.
+  fuse_req_t release() { return std::exchange(request_, nullptr); }
+  // Reads the supplementary groups from /proc, unless the caller is root.
+  Caller get_caller() const;
+
+  // `error_number` is 0 for success.
+  void reply_status(int error_number) {
+    fuse_reply_err(release(), error_number == kOutcomeUnknown ? EIO : error_number);
+  }
+  template <typename T>
+  void reply_status(const FileResult<T>& result) {
+    reply_status(result ? 0 : result.error());
+  }
+
+  MountState& mount;
+  const std::optional<Attributes> previous_lookup;  // See MountSession::take_lookup.
+
+ private:
+  fuse_req_t request_;
+};
+
+// libfuse's pointer arguments are valid only during the callback, so a handler receives copies.
+inline std::string copy_argument(const char* text) { return text; }
+template <typename T>
+T copy_argument(T* pointer) {
+  return pointer != nullptr ? *pointer : T{};
+}
+template <typename T>
+  requires std::is_integral_v<T>
+T copy_argument(T value) {
+  return value;
+}
+
+// The libfuse callback that starts the coroutine `kHandler(FuseRequest, arguments...)`. A null fuse_file_info becomes
+// one with handle 0.
+template <auto kHandler, typename... Arguments>
+void start_handler(fuse_req_t raw_request, Arguments... arguments) {
+  FuseRequest request(raw_request);
+  TaskScope& handlers = request.mount.handlers;
+  handlers.spawn(kHandler(std::move(request), copy_argument(arguments)...));
+}
+
+struct stat convert_attributes(const Attributes& attributes);
+fuse_entry_param convert_entry(const MountState& mount, const Attributes& attributes);
+inline double get_cache_seconds(const MountState& mount) {
+  return std::chrono::duration<double>(mount.options.cache_timeout).count();
+}
+
+// Checks the access mask `mask` for an open of `inode`, without a round trip if the same system call looked it up.
+Task<FileResult<void>> check_open(const FuseRequest& request, InodeNumber inode, std::uint32_t mask);
+
+void add_attribute_handlers(fuse_lowlevel_ops& operations);
+void add_directory_handlers(fuse_lowlevel_ops& operations);
+void add_file_handlers(fuse_lowlevel_ops& operations);
+
+}  // namespace fhv::file

@@ -1,0 +1,107 @@
+#include "gateway/fuse/session.h"
+
+#include "base/log.h"
+
+namespace fhv::file {
+namespace {
+
+constexpr int kRenewalsPerTimeout = 4;
+// Lets one renewal release the files of a run of unlinks.
+constexpr Duration kMinRenewalInterval = 20ms;
+constexpr Duration kCloseTimeout = 2s;
+
+}  // namespace
+
+MountSession::MountSession(FileClient client, Duration timeout, std::function<void()> handle_fence)
+    : client_(std::move(client)), timeout_(timeout), handle_fence_(std::move(handle_fence)) {}
+
+Task<FileResult<void>> MountSession::start() {
+  const FileResult<void> opened = co_await ensure_open();
+  if (opened) scope_.spawn(run_renewals());
+  co_return opened;
+}
+
+Task<> MountSession::close() {
+  scope_.cancel();
+  if (id_ != 0) co_await await_with_timeout(client_.execute({.session = id_}, CloseSession{}), kCloseTimeout);
+}
+
+Task<FileResult<void>> MountSession::ensure_open() {
+  if (id_ != 0) co_return FileResult<void>{};
+  if (!opening_ || opening_->is_ready()) opening_ = start_task(scope_, open_session());
+  co_await *opening_;
+  co_return id_ != 0 ? FileResult<void>{} : std::unexpected(open_error_);
+}
+
+Task<Done> MountSession::open_session() {
+  const auto session = co_await client_.execute({}, OpenSession{static_cast<std::uint32_t>(timeout_ / 1ms)});
+  id_ = session.value_or(0);
+  // A session that was opened unknowingly expires, so to a waiting command this is a refusal.
+  open_error_ = session || session.error() == kOutcomeUnknown ? kRefused : session.error();
+  co_return Done{};
+}
+
+void MountSession::record_fence(SessionId session) {
+  if (session != id_) return;
+  log_message(LogLevel::warning, "mount session {} was fenced after {} ms without a renewal; starting a new session",
+              session, timeout_ / 1ms);
+  id_ = 0;
+  handle_fence_();
+}
+
+Task<> MountSession::run_renewals() {
+  const Duration interval = std::min<Duration>(timeout_ / kRenewalsPerTimeout, kMaxRenewalIntervalMs * 1ms);
+  while (true) {
+    if (!is_renewal_due_) co_await renewal_requested_.wait_for(interval - kMinRenewalInterval);
+    if (next_orphan_ == 0) co_await sleep_for(kMinRenewalInterval);
+    is_renewal_due_ = false;
+    if (co_await ensure_open()) co_await renew();
+  }
+}
+
+Task<> MountSession::renew() {
+  const Caller caller{.session = id_};
+  const auto reply =
+      co_await client_.execute(caller, RenewSession{list_open_inodes(), observed_sequence_, next_orphan_});
+  if (!reply) {
+    if (reply.error() == kSessionFenced) record_fence(caller.session);
+    co_return;
+  }
+  observed_sequence_ = reply->sequence;
+  next_orphan_ = reply->next_orphan;
+  is_renewal_due_ |= reply->has_recent_orphans || next_orphan_ != 0;
+}
+
+std::vector<InodeNumber> MountSession::list_open_inodes() {
+  invalidate_lookups();
+  std::vector<InodeNumber> inodes;
+  inodes.reserve(open_counts_.size());
+  for (const auto& [inode, count] : open_counts_) inodes.push_back(inode);
+  return inodes;
+}
+
+void MountSession::remove_open_file(InodeNumber inode) {
+  if (--open_counts_.at(inode) > 0) return;
+  open_counts_.erase(inode);
+  if (open_orphans_.erase(inode) > 0) {
+    is_renewal_due_ = true;
+    renewal_requested_.notify_all();
+  }
+}
+
+void MountSession::invalidate_lookups() {
+  ++lookup_epoch_;
+  lookups_.clear();
+}
+
+void MountSession::record_lookup(pid_t thread, std::uint64_t start_epoch, const Attributes& attributes) {
+  // Thread 0 stands for every caller outside the mount's PID namespace.
+  if (thread != 0 && start_epoch == lookup_epoch_ && pending_unlink_count_ == 0) lookups_[thread] = attributes;
+}
+
+std::optional<Attributes> MountSession::take_lookup(pid_t thread) {
+  const auto node = lookups_.extract(thread);
+  return node ? std::optional(node.mapped()) : std::nullopt;
+}
+
+}  // namespace fhv::file

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <functional>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "client/file_client.h"
+
+namespace fhv::file {
+
+// A mount's session in the volume. It renews the session, reports the open files, and replaces a fenced session.
+class MountSession {
+ public:
+  // `handle_fence` is called when the session turns out to have ended, and with it all of its locks.
+  MountSession(FileClient client, Duration timeout, std::function<void()> handle_fence);
+
+  Task<FileResult<void>> start();
+  Task<> close();
+
+  // Runs `command` in the current session, and again in a new one if that was fenced.
+  template <typename Request>
+  Task<FileResult<typename Request::Reply>> execute(Caller caller, Request command, Bytes payload = {}) {
+    constexpr bool kMayRelyOnLocks = Request::kIsMutation || std::is_same_v<Request, Read>;
+    while (true) {
+      if (const FileResult<void> opened = co_await ensure_open(); !opened) co_return std::unexpected(opened.error());
+      if (kMayRelyOnLocks && has_lost_locks_) co_return std::unexpected(EIO);
+      caller.session = id_;
+      auto reply = co_await client_.execute(caller, command, payload);
+      if (reply || reply.error() != kSessionFenced) co_return reply;
+      record_fence(caller.session);
+    }
+  }
+
+  // Runs a Remove or a Rename, which frees the unlinked file unless it is open.
+  template <typename Request>
+  Task<FileResult<typename Request::Reply>> execute_unlink(Caller caller, Request command) {
+    if (open_counts_.size() <= kMaxListedInodeCount) command.open_inodes = list_open_inodes();
+    ++pending_unlink_count_;
+    auto reply = co_await execute(std::move(caller), std::move(command));
+    --pending_unlink_count_;
+    invalidate_lookups();
+    if (reply && open_counts_.contains(reply->orphan)) open_orphans_.insert(reply->orphan);
+    co_return reply;
+  }
+
+  SessionId get_id() const { return id_; }
+  const FileClient& get_client() const { return client_; }
+  // While set, reads and mutations fail with EIO, since a lock on one file may protect any other.
+  void set_lost_locks(bool has_lost_locks) { has_lost_locks_ = has_lost_locks; }
+
+  bool can_open_file() const { return open_counts_.size() < kMaxOpenInodeCount; }
+  // Call it before the command that opens the file, so that no later report omits it.
+  void add_open_file(InodeNumber inode) { ++open_counts_[inode]; }
+  void remove_open_file(InodeNumber inode);
+
+  // The kernel looks a name up in the same system call just before it opens it, so the open needs no round trip of its
+  // own, provided that the open files have not been reported since the lookup began.
+  std::uint64_t get_lookup_epoch() const { return lookup_epoch_; }
+  void record_lookup(pid_t thread, std::uint64_t start_epoch, const Attributes& attributes);
+  // Call it for every request of `thread`. Returns the result of the thread's previous request, if that was a lookup.
+  std::optional<Attributes> take_lookup(pid_t thread);
+
+ private:
+  static constexpr std::size_t kMaxListedInodeCount = 256;
+
+  Task<FileResult<void>> ensure_open();
+  Task<Done> open_session();
+  void record_fence(SessionId session);
+  Task<> run_renewals();
+  Task<> renew();
+  std::vector<InodeNumber> list_open_inodes();
+  void invalidate_lookups();
+
+  const FileClient client_;
+  const Duration timeout_;
+  const std::function<void()> handle_fence_;
+  SessionId id_ = 0;
+  std::optional<Future<Done>> opening_;
+  int open_error_ = 0;
+  bool has_lost_locks_ = false;
+
+  std::unordered_map<InodeNumber, std::size_t> open_counts_;
+  std::unordered_set<InodeNumber> open_orphans_;
+  std::uint64_t observed_sequence_ = 0;
+  InodeNumber next_orphan_ = 0;
+  bool is_renewal_due_ = false;
+  Signal renewal_requested_;
+
+  std::unordered_map<pid_t, Attributes> lookups_;
+  std::uint64_t lookup_epoch_ = 0;
+  std::size_t pending_unlink_count_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace fhv::file

@@ -1,0 +1,94 @@
+#pragma once
+
+// What the NFS and MOUNT procedures share.
+
+#include <span>
+
+#include "client/file_client.h"
+#include "gateway/nfs/conversions.h"
+#include "gateway/nfs/service.h"
+
+namespace fhv::file {
+
+// The call's arguments cannot be decoded.
+inline constexpr int kGarbageArguments = EBADMSG;
+
+// One call in progress.
+class NfsCall {
+ public:
+  NfsCall(const NfsService& service, NfsPeer& peer, Caller caller, RequestId request_id, Bytes arguments)
+      : service(service), peer(peer), caller(std::move(caller)), arguments(std::move(arguments)), id_(request_id) {}
+
+  // Authenticates `handle`. The first handle selects the call's tree, and one of another tree fails with EXDEV.
+  FileResult<InodeNumber> resolve_handle(const nfs_fh3& handle);
+  FileResult<EntryName> resolve_entry(const diropargs3& entry);
+  std::string make_handle(InodeNumber inode) const { return service.handles.encode_handle({volume, inode}); }
+
+  // Runs `command` in the call's tree.
+  //
+  // After NFS3ERR_JUKEBOX a client retries under a new transaction id, which is not deduplicated. A mutation that may
+  // already have run is therefore never reported as refused (R10): it is repeated here until its outcome is known.
+  template <typename Request>
+  Task<FileResult<typename Request::Reply>> execute(Request command, Bytes payload = {}) {
+    bool may_have_run = Request::kIsMutation && start_time_ < peer.resend_deadline;
+    while (true) {
+      const FileResult<FileClient> tree = co_await open_tree();
+      FileResult<typename Request::Reply> reply = std::unexpected(tree ? 0 : tree.error());
+      if (tree) reply = co_await tree->execute(caller, command, payload, id_);
+      if (reply) co_return reply;
+      may_have_run |= reply.error() == kOutcomeUnknown;
+      if (!may_have_run || (reply.error() != kRefused && reply.error() != kOutcomeUnknown)) co_return reply;
+      if (get_time() - start_time_ > kUnknownOutcomeTimeout) co_return std::unexpected(kOutcomeUnknown);
+      co_await sleep_for(kRepeatInterval);
+    }
+  }
+
+  template <typename T>
+  FileResult<void> add_result(XdrFunction<T> function, T value) {
+    append_xdr(result, function, value);
+    return {};
+  }
+
+  const NfsService& service;
+  NfsPeer& peer;
+  const Caller caller;
+  const Bytes arguments;
+  Bytes trailing_arguments;  // What follows the procedure's argument type.
+  VolumeId volume;
+  std::string result;  // What follows the status of a successful call.
+  Bytes result_data;   // Follows `result`, and is padded.
+
+ private:
+  static constexpr Duration kUnknownOutcomeTimeout = 30s;
+  static constexpr Duration kRepeatInterval = 20ms;
+
+  Task<FileResult<FileClient>> open_tree() const;
+
+  const RequestId id_;
+  const Instant start_time_ = get_time();
+};
+
+struct Procedure {
+  Task<FileResult<void>> (*run)(NfsCall&) = nullptr;  // If null, the reply is empty.
+  // The failure arm of each result consists of optional attributes, all of which are sent as absent.
+  int absent_attribute_count = 0;
+};
+
+// Adapts `kHandler(NfsCall&, const Arguments&)` for Procedure::run.
+template <auto kFunction, auto kHandler>
+Task<FileResult<void>> decode_and_run(NfsCall& call) {
+  const XdrValue arguments(kFunction, call.arguments.view());
+  if (!arguments) co_return std::unexpected(kGarbageArguments);
+  call.trailing_arguments = call.arguments.slice(arguments.get_size());
+  co_return co_await kHandler(call, *arguments);
+}
+
+// Both are indexed by procedure number.
+std::span<const Procedure> get_nfs_procedures();
+std::span<const Procedure> get_mount_procedures();
+
+}  // namespace fhv::file
+
+// Ends the calling coroutine with the error of a FileResult.
+#define FHV_CO_RETURN_IF_ERROR(result) \
+  if (!(result)) co_return std::unexpected((result).error())

@@ -1,0 +1,80 @@
+// RFC 1813, appendix I. The gateway keeps no list of mounts, and does not reveal the names of the trees.
+
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "gateway/nfs/call.h"
+
+namespace fhv::file {
+namespace {
+
+// MOUNT has no status that clients retry, so it waits for a move or a failover.
+constexpr Duration kAttachTimeout = 5s;
+constexpr std::size_t kMaxMountPathLength = 1024;
+
+// Resolves /NAME or /NAME/DIRECTORY...
+Task<Result<InodeNumber>> resolve_mount_path(NfsCall& call, std::string path) {
+  std::vector<std::string> names;
+  for (const std::filesystem::path& name : std::filesystem::path(path).relative_path()) {
+    if (!name.empty()) names.push_back(name);
+  }
+  if (names.empty()) co_return make_error(ErrorCode::not_found, "the path names no file tree");
+  if (Status valid = validate_properties({.name = names.front(), .kind = VolumeKind::file}); !valid) {
+    co_return std::unexpected(std::move(valid.error()));
+  }
+  Result<FileClient> tree = co_await open_file_tree(call.service.client, names.front());
+  // A cached handle learns from a request that its tree was deleted, and the name may now belong to another.
+  if (tree && !co_await tree->execute({}, GetUsage{})) {
+    tree = co_await open_file_tree(call.service.client, names.front());
+  }
+  FHV_CO_RETURN_IF_ERROR(tree);
+  call.volume = tree->get_volume().get_configuration().volume;
+
+  InodeNumber inode = kRootInode;
+  const std::string volume_name = std::exchange(names.front(), ".");
+  const Instant deadline = get_time() + kAttachTimeout;
+  for (const std::string& name : names) {
+    FileResult<EntryReply> entry = co_await call.execute(Lookup{{inode, name}});
+    while (!entry && entry.error() == kRefused &&
+           co_await tree->get_volume().wait_until_attached(deadline - get_time())) {
+      entry = co_await call.execute(Lookup{{inode, name}});
+    }
+    if (entry && !S_ISDIR(entry->attributes.mode)) entry = std::unexpected(ENOTDIR);
+    if (!entry) co_return describe_failure(volume_name, entry.error());
+    inode = entry->attributes.inode;
+  }
+  co_return inode;
+}
+
+Task<FileResult<void>> mount_directory(NfsCall& call, const name3& arguments) {
+  const std::string path(view_opaque(arguments));
+  if (path.size() > kMaxMountPathLength) co_return std::unexpected(ENAMETOOLONG);
+  const Result<InodeNumber> inode = co_await resolve_mount_path(call, path);
+  if (!inode) {
+    log_message(LogLevel::info, "refused to mount '{}': {}", path, inode.error().message);
+    // A tree that does not exist looks like one that the client may not mount.
+    co_return std::unexpected(is_retryable(inode.error()) ? EIO : EACCES);
+  }
+  const std::string handle = call.make_handle(*inode);
+  unsigned flavor = AUTH_SYS;
+  co_return call.add_result(xdr_mountres3_ok, {make_opaque<nfs_fh3>(handle), {1, &flavor}});
+}
+
+// The status NFS3_OK, with nothing after it, is also the encoding of an empty list.
+Task<FileResult<void>> list_nothing(NfsCall&) { co_return FileResult<void>{}; }
+
+constexpr auto kProcedures = std::to_array<Procedure>({
+    {},                                            // NULL
+    {decode_and_run<xdr_name3, mount_directory>},  // MNT
+    {list_nothing},                                // DUMP
+    {},                                            // UMNT
+    {},                                            // UMNTALL
+    {list_nothing},                                // EXPORT
+});
+
+}  // namespace
+
+std::span<const Procedure> get_mount_procedures() { return kProcedures; }
+
+}  // namespace fhv::file

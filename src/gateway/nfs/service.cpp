@@ -1,0 +1,130 @@
+#include "gateway/nfs/service.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "base/metrics.h"
+#include "gateway/nfs/call.h"
+
+namespace fhv::file {
+namespace {
+
+constexpr unsigned kNfsProgram = 100003;
+constexpr unsigned kMountProgram = 100005;
+constexpr unsigned kProgramVersion = 3;
+constexpr unsigned kXdrUnitSize = 4;
+
+std::optional<Caller> authenticate_caller(const authentication& credential, const std::string& address) {
+  if (credential.flavor == AUTH_NONE)
+    return Caller{.uid = kAnonymousId, .gid = kAnonymousId, .export_address = address};
+  const XdrValue system(xdr_system_credential,
+                        {credential.body.authentication_body_val, credential.body.authentication_body_len});
+  if (credential.flavor != AUTH_SYS || !system) return std::nullopt;
+  const std::span groups(system->groups.groups_val, system->groups.groups_len);
+  return Caller{system->uid, system->gid, {groups.begin(), groups.end()}, 0, address};
+}
+
+// A resent call has the same id on every gateway. A client numbers its calls consecutively from a random start, so the
+// low bits of the XID reuse a slot as late as possible, and the high bits separate the clients that share an address.
+RequestId derive_request_id(const Caller& caller, const call_header& header, std::string_view arguments) {
+  constexpr int kXidStreamShift = 24;
+  const std::string& address = caller.export_address;
+  const std::uint64_t client = XXH3_64bits_withSeed(address.data(), address.size(), header.xid >> kXidStreamShift);
+  const std::array<std::uint32_t, 3> fields{header.xid, header.procedure, caller.uid};
+  const std::uint64_t seed = XXH3_64bits(fields.data(), sizeof fields);
+  return {ClientId{client | 1}, header.xid % kMaxSlotCount,
+          XXH3_64bits_withSeed(arguments.data(), arguments.size(), seed), false};
+}
+
+ByteChain make_rejection(unsigned xid, std::initializer_list<unsigned> words) {
+  std::string reply;
+  append_words(reply, {xid, REPLY, MSG_DENIED});
+  append_words(reply, words);
+  return {Bytes::copy_from(reply)};
+}
+
+// `words` starts with the accept status.
+ByteChain make_reply(unsigned xid, std::initializer_list<unsigned> words, std::string_view result = {}) {
+  std::string reply;
+  append_words(reply, {xid, REPLY, MSG_ACCEPTED, AUTH_NONE, 0});
+  append_words(reply, words);
+  return {Bytes::copy_from(reply.append(result))};
+}
+
+Task<Result<ByteChain>> run_procedure(const Procedure& procedure, NfsCall& call, unsigned xid) {
+  static Metric& jukebox_count =
+      get_metric(MetricType::counter, "fhv_nfs_jukebox_total", "NFS calls answered with NFS3ERR_JUKEBOX.");
+  const FileResult<void> outcome = co_await procedure.run(call);
+  if (outcome) {
+    ByteChain reply = make_reply(xid, {SUCCESS, NFS3_OK}, call.result);
+    if (!call.result_data.empty()) reply.push_back(call.result_data);
+    if (const std::size_t padding = -call.result_data.size() % kXdrUnitSize; padding > 0) {
+      reply.push_back(Bytes::allocate_zeroed(padding));
+    }
+    co_return reply;
+  }
+  if (outcome.error() == kGarbageArguments) co_return make_reply(xid, {GARBAGE_ARGS});
+  if (outcome.error() == kOutcomeUnknown) co_return make_error(ErrorCode::unknown, "call {} has no known outcome", xid);
+  if (outcome.error() == kRefused) ++jukebox_count;
+  co_return make_reply(xid, {SUCCESS, convert_error_number(outcome.error())},
+                       std::string(procedure.absent_attribute_count * kXdrUnitSize, '\0'));
+}
+
+}  // namespace
+
+FileResult<InodeNumber> NfsCall::resolve_handle(const nfs_fh3& handle) {
+  const std::optional<FileAddress> file = service.handles.decode_handle(view_opaque(handle));
+  if (!file) return std::unexpected(kBadHandle);
+  if (volume && volume != file->volume) return std::unexpected(EXDEV);
+  volume = file->volume;
+  return file->inode;
+}
+
+FileResult<EntryName> NfsCall::resolve_entry(const diropargs3& entry) {
+  const FileResult<InodeNumber> directory = resolve_handle(entry.dir);
+  if (!directory) return std::unexpected(directory.error());
+  return EntryName{*directory, std::string(view_opaque(entry.name))};
+}
+
+Task<FileResult<FileClient>> NfsCall::open_tree() const {
+  Result<std::shared_ptr<VolumeClient>> tree = co_await service.client.open_volume_by_id(volume);
+  if (tree) co_return FileClient(std::move(*tree));
+  co_return std::unexpected(tree.error().code == ErrorCode::not_found ? ESTALE
+                            : is_retryable(tree.error())              ? kRefused
+                                                                      : EIO);
+}
+
+Task<Result<ByteChain>> execute_rpc_call(const NfsService& service, NfsPeer& peer, Bytes record) {
+  static Metric& call_count = get_metric(MetricType::counter, "fhv_nfs_calls_total", "NFS and MOUNT calls received.");
+  ++call_count;
+  const XdrValue header(xdr_call_header, record.view());
+  if (!header || header->message_type != CALL) {
+    co_return make_error(ErrorCode::invalid_argument, "a record of {} bytes is not an RPC call", record.size());
+  }
+  const unsigned xid = header->xid;
+  if (header->rpc_version != RPC_MSG_VERSION) {
+    co_return make_rejection(xid, {RPC_MISMATCH, RPC_MSG_VERSION, RPC_MSG_VERSION});
+  }
+  std::optional<Caller> caller = authenticate_caller(header->credential, peer.address);
+  if (!caller) co_return make_rejection(xid, {AUTH_ERROR, AUTH_BADCRED});
+  const unsigned program = header->program_number;
+  if (program != kNfsProgram && program != kMountProgram) co_return make_reply(xid, {PROG_UNAVAIL});
+  if (header->program_version != kProgramVersion) {
+    co_return make_reply(xid, {PROG_MISMATCH, kProgramVersion, kProgramVersion});
+  }
+  const std::span<const Procedure> procedures = program == kNfsProgram ? get_nfs_procedures() : get_mount_procedures();
+  if (header->procedure >= procedures.size()) co_return make_reply(xid, {PROC_UNAVAIL});
+  const Procedure& procedure = procedures[header->procedure];
+  if (procedure.run == nullptr) co_return make_reply(xid, {SUCCESS});
+
+  const Bytes arguments = record.slice(header.get_size());
+  const RequestId request_id = derive_request_id(*caller, *header, arguments.view());
+  // A duplicate could be refused while the original goes on to succeed.
+  if (!peer.pending_calls.insert(request_id.number).second) co_return ByteChain{};
+  NfsCall call(service, peer, std::move(*caller), request_id, arguments);
+  Result<ByteChain> reply = co_await run_procedure(procedure, call, xid);
+  peer.pending_calls.erase(request_id.number);
+  co_return reply;
+}
+
+}  // namespace fhv::file

@@ -1,0 +1,33 @@
+#pragma once
+
+// The NFS version 3 and MOUNT version 3 programs, independent of the socket.
+
+#include <set>
+
+#include "client/client.h"
+#include "gateway/nfs/file_handle.h"
+
+namespace fhv::file {
+
+inline constexpr std::uint32_t kMaxNfsTransferSize = kMiB;
+
+// The state of one TCP connection.
+struct NfsPeer {
+  std::string address;  // In the form of ExportRule::address.
+  // A client resends its unanswered calls right after it reconnects. One that arrives before this time may therefore
+  // have run already, on this gateway or another.
+  Instant resend_deadline;
+  std::set<std::uint64_t> pending_calls;
+};
+
+struct NfsService {
+  Client& client;
+  FileHandleCodec handles;
+};
+
+// Yields the reply to one RPC record, without the record mark, or nothing for a duplicate of a call in progress. Fails
+// if the connection must be closed: for a record that is not a call, and to make the client resend a call whose outcome
+// is unknown.
+Task<Result<ByteChain>> execute_rpc_call(const NfsService& service, NfsPeer& peer, Bytes record);
+
+}  // namespace fhv::file
