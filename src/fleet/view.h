@@ -89,6 +89,7 @@ std::string_view get_state_name(VolumeState state);
 
 // Derives a volume's state from what the nodes reported about it (R15, F26, F27). `latest` is the configuration with
 // the highest known generation. A node that answered according to `nodes` but is not in `reports` has no record.
-VolumeView resolve_volume(const Configuration& latest, const std::vector<VolumeStatus>& reports, const NodeTable& nodes);
+VolumeView resolve_volume(const Configuration& latest, const std::vector<VolumeStatus>& reports,
+                          const NodeTable& nodes);
 
 }  // namespace fhv

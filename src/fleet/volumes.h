@@ -13,6 +13,8 @@ struct VolumeSpec {
   std::string mirror_name;
 };
 
+Status validate_spec(const VolumeSpec& spec);
+
 // Creates the volumes under unique names (R16), and yields one result per element of `specs`. Success means that the
 // volume serves. Fails with `exists` if the name is in use, and with `unreachable` if silent nodes may hide the name.
 Task<std::vector<Status>> create_volumes(Transport& transport, std::vector<VolumeSpec> specs, std::string initiator);
@@ -50,6 +52,23 @@ Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name,
 
 // Compares the two copies in full. The result's `difference` is empty if they are equal.
 Task<Result<VerifyReply>> verify_volume(Transport& transport, Configuration configuration);
+
+// Decides whether to resend a request that was refused without effect because the generation was changing.
+class GenerationRetry {
+ public:
+  // If `error` is such a refusal and less than 10 s have passed, waits briefly, refreshes `located` and yields true.
+  Task<bool> prepare_retry(Transport& transport, LocatedVolume& located, const Error& error);
+
+ private:
+  Instant deadline_ = get_time() + 10s;
+  Duration backoff_ = 2ms;
+};
+
+// Locates the volume again, starting from its known members. Fails with `not_found` if it has been deleted.
+Task<Status> refresh_volume(Transport& transport, LocatedVolume& located);
+
+// Returns a refusal that carries the generation and the state of `volume`, as a node's does (R5).
+std::unexpected<Error> make_refusal(ErrorCode code, const VolumeView& volume, std::string message);
 
 // Returns the target that names the owner of `configuration`.
 Target get_owner_target(const Configuration& configuration);

@@ -1,0 +1,275 @@
+// Creates volumes in batches: place, claim on all three members, ask the fleet for the names, then activate (R16).
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <span>
+#include <unordered_set>
+
+#include "fleet/placement.h"
+#include "fleet/scan.h"
+#include "fleet/volumes.h"
+
+namespace fhv {
+namespace {
+
+// A batch must finish well before its claims expire, and each batch reads all records of the fleet twice.
+constexpr std::size_t kBatchSizePerNode = 500;
+constexpr std::size_t kMaxBatchSize = 25'000;
+constexpr std::size_t kMaxItemsPerRequest = 1000;
+constexpr CallOptions kBatchCall{.timeout = 40s};
+constexpr int kMaxAttemptCount = 10;
+// From this attempt on, another creator's claim counts as abandoned, and is cancelled if its owner still can.
+constexpr int kCancelRivalAttempt = 7;
+
+struct Item {
+  const VolumeSpec* spec = nullptr;
+  Status* result = nullptr;
+  Configuration claim;
+};
+
+using Items = std::vector<Item*>;
+
+bool is_retryable_failure(const Item& item) {
+  if (*item.result) return false;
+  const ErrorCode code = item.result->error().code;
+  return code == ErrorCode::busy || code == ErrorCode::wrong_node || code == ErrorCode::stale_generation;
+}
+
+Items select_items(const Items& items, bool is_successful) {
+  Items selected;
+  std::ranges::copy_if(items, std::back_inserter(selected),
+                       [&](const Item* item) { return item->result->has_value() == is_successful; });
+  return selected;
+}
+
+Result<Candidate*> find_requested_node(const NodeTable& nodes, Placement& placement, const std::string& name) {
+  if (const Result<NodeStatus> status = nodes.get_status(name); !status) return std::unexpected(status.error());
+  if (Candidate* candidate = placement.find_candidate(name)) return candidate;
+  return make_error(ErrorCode::wrong_state, "node '{}' is cordoned or in maintenance, and accepts no new volume", name);
+}
+
+Result<Configuration> place_volume(const VolumeSpec& spec, const NodeTable& nodes, Placement& placement) {
+  const auto id = draw_id<VolumeId>();
+  const std::array<const std::string*, 2> requested_names = {&spec.owner_name, &spec.mirror_name};
+  std::array<Candidate*, 2> copies{};
+  std::vector<Separation> separations;
+  for (std::size_t index = 0; index < copies.size(); ++index) {
+    if (requested_names[index]->empty()) continue;
+    const Result<Candidate*> candidate = find_requested_node(nodes, placement, *requested_names[index]);
+    if (!candidate) return std::unexpected(candidate.error());
+    copies[index] = *candidate;
+    separations.push_back({copies[index]->get_name()});
+  }
+  const bool chooses_roles = separations.empty();
+  for (Candidate*& copy : copies) {
+    if (copy != nullptr) continue;
+    copy = placement.choose_copy(id, separations);
+    if (copy != nullptr) separations.push_back({copy->get_name()});
+  }
+  auto [owner, mirror] = copies;
+  Candidate* witness = owner && mirror ? placement.choose_witness(id, owner->get_name(), mirror->get_name()) : nullptr;
+  if (witness == nullptr) {
+    const std::size_t candidate_count = placement.get_candidates().size();
+    return make_error(candidate_count < 3 ? ErrorCode::unreachable : ErrorCode::no_space,
+                      "volume '{}' needs 3 reachable, uncordoned nodes, 2 of them with free space; {} of {} nodes are "
+                      "reachable and uncordoned",
+                      spec.properties.name, candidate_count, nodes.size());
+  }
+  if (chooses_roles && mirror->owner_count < owner->owner_count) std::swap(owner, mirror);
+  Placement::assign_copy(*owner, 0);
+  Placement::assign_copy(*mirror, 0);
+  ++owner->owner_count;
+  ++witness->witness_count;
+  Configuration claim{.volume = id,
+                      .properties = spec.properties,
+                      .owner = owner->node->status->node,
+                      .mirror = mirror->node->status->node,
+                      .witness = witness->node->status->node};
+  claim.properties.created_unix_ms = get_unix_milliseconds();
+  return claim;
+}
+
+class BatchCreator {
+ public:
+  BatchCreator(Transport& transport, std::string initiator) : transport_(transport), initiator_(std::move(initiator)) {}
+
+  Task<> create_batch(Items items) {
+    for (int attempt = 0; attempt < kMaxAttemptCount && !items.empty(); ++attempt) {
+      // Two racing creators that see each other's claims both cancel, so the retry is jittered.
+      if (attempt > 0) co_await sleep_for(Duration(draw_random() % Duration(10ms * (1 << attempt)).count()));
+      cancels_rivals_ = attempt >= kCancelRivalAttempt;
+      for (Item* item : items) *item->result = {};
+      co_await run_attempt(items);
+      std::erase_if(items, [](const Item* item) { return !is_retryable_failure(*item); });
+    }
+  }
+
+ private:
+  Task<> run_attempt(Items items) {
+    place_items(items, co_await check_names(items));
+    items = select_items(items, true);
+    co_await send_claims(items);
+    co_await check_names(select_items(items, true));
+    const Items failed_items = select_items(items, false);
+    co_await resolve_claims(select_items(items, true), true);
+    co_await resolve_claims(failed_items, false);
+  }
+
+  void place_items(const Items& items, const NodeTable& nodes) {
+    Placement placement(nodes);
+    for (Item* item : select_items(items, true)) {
+      Result<Configuration> claim = place_volume(*item->spec, nodes, placement);
+      if (claim) {
+        item->claim = std::move(*claim);
+        own_claims_.insert(item->claim.volume);
+      } else {
+        *item->result = std::unexpected(std::move(claim.error()));
+      }
+    }
+  }
+
+  // Fails each item whose name is, or may be, used by another volume or claim.
+  Task<NodeTable> check_names(Items items) {
+    if (items.empty()) co_return NodeTable();
+    ScanOptions options;
+    std::unordered_map<std::string_view, Item*> items_by_name;
+    for (Item* item : items) {
+      options.names.push_back(item->spec->properties.name);
+      options.required_nodes.insert({item->spec->owner_name, item->spec->mirror_name});
+      items_by_name.emplace(item->spec->properties.name, item);
+    }
+    FleetView view = co_await scan_fleet(transport_, std::move(options));
+    for (const auto& [id, volume] : view.volumes) {
+      const auto found = items_by_name.find(volume.configuration.properties.name);
+      if (found == items_by_name.end() || volume.configuration.is_deleted) continue;
+      if (volume.configuration.generation == 0 && own_claims_.contains(id)) continue;
+      Status& result = *found->second->result;
+      if (result || result.error().code != ErrorCode::exists) result = report_conflict(volume);
+    }
+    if (view.nodes.can_hide_volume()) {
+      const std::vector<std::string> silent_nodes = view.nodes.list_unreachable();
+      for (Item* item : select_items(items, true)) {
+        *item->result = make_error(ErrorCode::unreachable, "name '{}' may be in use on the unreachable nodes {}",
+                                   item->spec->properties.name, fmt::join(silent_nodes, ", "));
+      }
+    }
+    co_return std::move(view.nodes);
+  }
+
+  Status report_conflict(const VolumeView& volume) {
+    const Configuration& rival = volume.configuration;
+    if (rival.generation == 0) {
+      if (cancels_rivals_) {
+        static_cast<void>(transport_.call(rival.owner.name, ResolveClaimsRequest{{rival.volume}, false, initiator_}));
+      }
+      return make_error(ErrorCode::busy, "name '{}' is claimed by another creator; the claim expires within a minute",
+                        rival.properties.name);
+    }
+    if (volume.state == VolumeState::unknown) {
+      return make_error(ErrorCode::unreachable, "name '{}' may be in use on the unreachable nodes {}",
+                        rival.properties.name, fmt::join(volume.needed_nodes, ", "));
+    }
+    return make_refusal(ErrorCode::exists, volume, fmt::format("volume '{}' already exists", rival.properties.name));
+  }
+
+  Task<> send_claims(const Items& items) {
+    std::map<std::string, Items> items_by_node;
+    for (Item* item : items) {
+      for (const Member* member : {&item->claim.owner, &item->claim.mirror, &item->claim.witness}) {
+        items_by_node[member->name].push_back(item);
+      }
+    }
+    co_await send_batches(items_by_node, ClaimRequest{});
+    // No claim has been activated, so a failure here is safe to retry with other nodes.
+    for (Item* item : select_items(items, false)) {
+      Error& error = item->result->error();
+      if (error.code <= ErrorCode::wrong_state) error.code = ErrorCode::busy;
+    }
+  }
+
+  Task<> resolve_claims(Items items, bool activates) {
+    std::map<std::string, Items> items_by_node;
+    for (Item* item : items) items_by_node[item->claim.owner.name].push_back(item);
+    co_await send_batches(items_by_node, ResolveClaimsRequest{.activates = activates, .initiator = initiator_});
+  }
+
+  static void add_item(ClaimRequest& request, const Item& item) { request.claims.push_back(item.claim); }
+  static void add_item(ResolveClaimsRequest& request, const Item& item) {
+    request.volumes.push_back(item.claim.volume);
+  }
+
+  template <typename Request>
+  Task<> send_batches(const std::map<std::string, Items>& items_by_node, Request empty_request) {
+    TaskScope senders;
+    for (const auto& [name, items] : items_by_node) senders.spawn(send_to_node(name, items, empty_request));
+    co_await senders.join();
+  }
+
+  // Keeps each item's first error.
+  template <typename Request>
+  Task<> send_to_node(const std::string& node_name, std::span<Item* const> items, const Request& empty_request) {
+    while (!items.empty()) {
+      const std::span<Item* const> part = items.first(std::min(items.size(), kMaxItemsPerRequest));
+      items = items.subspan(part.size());
+      Request request = empty_request;
+      for (const Item* item : part) add_item(request, *item);
+      Result<BatchReply> reply = co_await transport_.call(node_name, request, kBatchCall);
+      if (reply && reply->errors.size() != part.size()) {
+        reply = make_error(ErrorCode::unknown, "node '{}' returned {} results for {} claims", node_name,
+                           reply->errors.size(), part.size());
+      }
+      for (std::size_t index = 0; index < part.size(); ++index) {
+        const std::optional<Error> error = reply ? reply->errors[index] : reply.error();
+        if (error && *part[index]->result) *part[index]->result = std::unexpected(*error);
+      }
+    }
+  }
+
+  Transport& transport_;
+  std::string initiator_;
+  std::unordered_set<VolumeId> own_claims_;
+  bool cancels_rivals_ = false;
+};
+
+}  // namespace
+
+Status validate_spec(const VolumeSpec& spec) {
+  if (!spec.owner_name.empty() && spec.owner_name == spec.mirror_name) {
+    return make_error(ErrorCode::invalid_argument, "owner and mirror of volume {:?} are both node {:?}",
+                      spec.properties.name, spec.owner_name);
+  }
+  return validate_properties(spec.properties);
+}
+
+Task<std::vector<Status>> create_volumes(Transport& transport, std::vector<VolumeSpec> specs, std::string initiator) {
+  std::vector<Status> results(specs.size());
+  std::vector<Item> items;
+  std::unordered_set<std::string_view> names;
+  for (std::size_t index = 0; index < specs.size(); ++index) {
+    const std::string& name = specs[index].properties.name;
+    results[index] = validate_spec(specs[index]);
+    if (results[index] && !names.insert(name).second) {
+      results[index] = make_error(ErrorCode::exists, "volume name '{}' is requested twice", name);
+    }
+    if (results[index]) items.push_back({&specs[index], &results[index]});
+  }
+  const std::size_t batch_size =
+      std::clamp(transport.list_nodes().size() * kBatchSizePerNode, kBatchSizePerNode, kMaxBatchSize);
+  BatchCreator creator(transport, std::move(initiator));
+  for (std::size_t start = 0; start < items.size(); start += batch_size) {
+    Items batch;
+    for (std::size_t index = start; index < std::min(items.size(), start + batch_size); ++index) {
+      batch.push_back(&items[index]);
+    }
+    co_await creator.create_batch(std::move(batch));
+  }
+  co_return results;
+}
+
+Task<Status> create_volume(Transport& transport, VolumeSpec spec, std::string initiator) {
+  std::vector<VolumeSpec> specs = {std::move(spec)};
+  co_return (co_await create_volumes(transport, std::move(specs), std::move(initiator))).front();
+}
+
+}  // namespace fhv

@@ -1,0 +1,154 @@
+#include "fleet/intent.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "fleet/scan.h"
+
+namespace fhv {
+namespace {
+
+// Returns the silent members of live volumes that have one of `names`.
+std::set<NodeId> find_silent_ids(const FleetView& view, const std::set<std::string>& names) {
+  std::set<NodeId> ids;
+  for (const auto& [id, volume] : view.volumes) {
+    const Configuration& configuration = volume.configuration;
+    if (!is_live(volume)) continue;
+    std::vector<Member> members = configuration.backfill_sources;
+    members.insert(members.end(), {configuration.owner, configuration.mirror, configuration.witness});
+    for (const Member& member : members) {
+      if (names.contains(member.name) && view.nodes.find_status(member) == nullptr) ids.insert(member.id);
+    }
+  }
+  return ids;
+}
+
+std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const std::set<NodeId>& retired_ids) {
+  std::vector<AffectedVolume> volumes;
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    const Configuration& configuration = volume->configuration;
+    AffectedVolume affected{configuration.properties.name, configuration.generation};
+    int survivor_count = 0;
+    for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
+      const Member& member = get_member(configuration, role);
+      if (retired_ids.contains(member.id)) continue;
+      ++survivor_count;
+      if (is_copy(role)) affected.surviving_copies.push_back(member.name);
+    }
+    affected.is_cross_checked = survivor_count >= 2;
+    if (survivor_count < 3) volumes.push_back(std::move(affected));
+  }
+  std::ranges::stable_partition(volumes, [](const AffectedVolume& volume) { return !volume.is_cross_checked; });
+  return volumes;
+}
+
+Result<std::vector<NodeEntry>> list_survivors(const NodeTable& nodes, const std::set<std::string>& retired_names) {
+  std::vector<NodeEntry> survivors;
+  for (const NodeView& node : nodes) {
+    if (node.status) {
+      survivors.push_back(node.entry);
+    } else if (!retired_names.contains(node.entry.name)) {
+      return make_error(ErrorCode::unreachable,
+                        "node '{}' is unreachable and may hold a later generation: start it, or retire it too",
+                        node.entry.name);
+    }
+  }
+  return survivors;
+}
+
+}  // namespace
+
+Result<std::vector<NodeEntry>> select_nodes(Transport& transport, const std::string& rack,
+                                            const std::vector<std::string>& node_names) {
+  std::vector<NodeEntry> entries = transport.list_nodes();
+  if (!rack.empty() && std::ranges::count(entries, rack, &NodeEntry::rack) == 0) {
+    return make_error(ErrorCode::not_found, "rack {:?} is not in the inventory", rack);
+  }
+  for (const std::string& name : node_names) {
+    if (std::ranges::count(entries, name, &NodeEntry::name) == 0) {
+      return make_error(ErrorCode::not_found, "node {:?} is not in the inventory", name);
+    }
+  }
+  std::erase_if(entries, [&](const NodeEntry& entry) {
+    return (rack.empty() || entry.rack != rack) && std::ranges::count(node_names, entry.name) == 0;
+  });
+  return entries;
+}
+
+Task<NodeTable> set_intent(Transport& transport, std::vector<NodeEntry> entries, SetIntentRequest request) {
+  co_return co_await broadcast_request(transport, std::move(entries), Method::set_intent, encode_chain(request), 3s);
+}
+
+Status require_answers(const NodeTable& nodes) {
+  const std::vector<std::string> names = nodes.list_unreachable();
+  if (names.empty()) return {};
+  return make_error(ErrorCode::unreachable, "the change is not confirmed on {}: {}", fmt::join(names, ", "),
+                    nodes.find_node(names.front())->error);
+}
+
+Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<std::string> node_names,
+                                            bool is_dry_run) {
+  const std::set<std::string> names(node_names.begin(), node_names.end());
+  FleetView view = co_await scan_fleet(transport);
+  for (const std::string& name : names) {
+    if (!find_silent_ids(view, {name}).empty()) continue;
+    const Result<NodeStatus> status = view.nodes.get_status(name);
+    if (status) co_return make_error(ErrorCode::wrong_state, "node '{}' is running: drain it instead", name);
+    if (status.error().code == ErrorCode::not_found) co_return std::unexpected(status.error());
+  }
+  // The scan after a ban can reveal a later generation that lists another id under one of the names.
+  std::set<NodeId> banned_ids;
+  while (true) {
+    Result<std::vector<NodeEntry>> survivors = list_survivors(view.nodes, names);
+    if (!survivors) co_return std::unexpected(std::move(survivors.error()));
+    const std::size_t previous_count = banned_ids.size();
+    banned_ids.merge(find_silent_ids(view, names));
+    const std::vector<NodeId> ids(banned_ids.begin(), banned_ids.end());
+    if (is_dry_run || ids.size() == previous_count) {
+      co_return Retirement{ids, list_affected_volumes(view, banned_ids), std::move(*survivors)};
+    }
+    const Status status = require_answers(co_await set_intent(transport, *survivors, {.banned_nodes = ids}));
+    if (!status) co_return std::unexpected(status.error());
+    view = co_await scan_fleet(transport);
+  }
+}
+
+Task<Status> commit_retirement(Transport& transport, const Retirement& retirement) {
+  // A survivor that learns of a later generation only after it stops waiting for the retired nodes would fork.
+  const FleetView view = co_await scan_fleet(transport);
+  std::vector<Task<Result<VolumeStatus>>> calls;
+  for (const auto& [id, volume] : view.volumes) {
+    for (const auto& [name, request] : list_inform_requests(volume, view.nodes)) {
+      calls.push_back(transport.call(name, request, {.timeout = 30s}));
+    }
+  }
+  for (const Result<VolumeStatus>& reply : co_await await_all(std::move(calls))) {
+    if (!reply && reply.error().code <= ErrorCode::unreachable) co_return std::unexpected(reply.error());
+  }
+  co_return require_answers(
+      co_await set_intent(transport, retirement.survivors, {.retired_nodes = retirement.node_ids}));
+}
+
+std::vector<std::pair<std::string, InformRequest>> list_inform_requests(const VolumeView& volume,
+                                                                        const NodeTable& nodes) {
+  const Configuration& configuration = volume.configuration;
+  const auto source = std::ranges::find(volume.records, configuration.generation, &RecordSummary::generation);
+  if (source == volume.records.end() || configuration.generation == 0) return {};
+  std::vector<std::pair<std::string, InformRequest>> requests;
+  for (const RecordSummary& record : volume.records) {
+    const bool is_seed = volume.move && volume.move->plan.destination_name == record.node.name;
+    const bool is_tombstone =
+        record.state == LocalState::deleted || (record.state == LocalState::superseded && !record.has_data &&
+                                                find_role(configuration, record.node.id) == Role::none);
+    if (record.generation < configuration.generation && !is_seed && !is_tombstone) {
+      requests.emplace_back(record.node.name, InformRequest{configuration.volume, source->node});
+    }
+  }
+  if (is_live(volume) && nodes.find_status(configuration.witness) && !find_record(volume, configuration.witness.id)) {
+    requests.emplace_back(configuration.witness.name, InformRequest{configuration.volume, source->node});
+  }
+  return requests;
+}
+
+}  // namespace fhv

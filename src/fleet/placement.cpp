@@ -1,0 +1,125 @@
+#include "fleet/placement.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace fhv {
+namespace {
+
+// Returns a pseudo-random number in [0, 1) that depends only on the volume and the node.
+double hash_pair(VolumeId volume, const Candidate& candidate) {
+  std::uint64_t hash = (volume.value * 0x9e3779b97f4a7c15) ^ candidate.node->status->node.id.value;
+  for (int round = 0; round < 2; ++round) hash = (hash ^ hash >> 32) * 0xd6e8feb86659fd93;
+  return static_cast<double>(hash >> 11) * 0x1p-53;
+}
+
+}  // namespace
+
+Placement::Placement(const NodeTable& nodes, const std::set<std::string>& excluded_nodes) {
+  std::unordered_map<std::string_view, std::size_t> rack_indexes;
+  std::uint64_t total_bytes = 0;
+  std::uint64_t total_copy_count = 0;
+  for (const NodeView& node : nodes) {
+    const std::size_t rack_index = rack_indexes.try_emplace(node.entry.rack, rack_indexes.size()).first->second;
+    rack_by_node_name_.emplace(node.entry.name, rack_index);
+    if (!is_schedulable(node) || excluded_nodes.contains(node.entry.name)) continue;
+    const NodeStatus& status = *node.status;
+    index_by_name_.emplace(node.entry.name, candidates_.size());
+    candidates_.push_back({.node = &node,
+                           .rack_index = rack_index,
+                           .allocated_bytes = status.allocated_bytes,
+                           .free_bytes = status.free_bytes,
+                           .copy_count = status.owner_count + status.mirror_count + status.incoming_move_count,
+                           .owner_count = status.owner_count,
+                           .witness_count = status.witness_count});
+    total_bytes += status.allocated_bytes;
+    total_copy_count += candidates_.back().copy_count;
+  }
+  copy_overhead_ = std::max(kMiB, total_bytes / std::max<std::uint64_t>(total_copy_count, 1) / 4);
+}
+
+template <typename ScoreFunction>
+Candidate* Placement::choose_candidate(std::span<const Separation> separations, ScoreFunction get_score) {
+  struct Constraint {
+    const Candidate* candidate;
+    std::optional<std::size_t> rack_index;
+    int rack_cost;
+  };
+  std::vector<Constraint> constraints;
+  for (const auto& [name, cost] : separations) constraints.push_back({find_candidate(name), find_rack(name), cost});
+
+  Candidate* best = nullptr;
+  std::pair<int, typename std::invoke_result_t<ScoreFunction, Candidate&>::value_type> best_rank;
+  for (Candidate& candidate : candidates_) {
+    int rack_cost = 0;
+    bool is_excluded = false;
+    for (const Constraint& constraint : constraints) {
+      is_excluded |= constraint.candidate == &candidate;
+      if (constraint.rack_index == candidate.rack_index) rack_cost += constraint.rack_cost;
+    }
+    const auto score = is_excluded ? std::nullopt : get_score(candidate);
+    if (!score || (best != nullptr && std::pair(rack_cost, *score) >= best_rank)) continue;
+    best = &candidate;
+    best_rank = {rack_cost, *score};
+  }
+  return best;
+}
+
+Candidate* Placement::choose_copy(VolumeId volume, std::span<const Separation> separations) {
+  return choose_candidate(separations, [&](const Candidate& candidate) -> std::optional<std::pair<bool, double>> {
+    if (candidate.free_bytes == 0) return std::nullopt;
+    const double jitter_bytes = hash_pair(volume, candidate) * static_cast<double>(copy_overhead_);
+    return std::pair(!has_headroom(candidate, 0), get_fill(candidate, jitter_bytes));
+  });
+}
+
+Candidate* Placement::choose_destination(VolumeId volume, std::uint64_t byte_count,
+                                         std::span<const Separation> separations) {
+  using Score = std::tuple<bool, std::uint64_t, std::uint32_t, double>;
+  return choose_candidate(separations, [&](const Candidate& candidate) -> std::optional<Score> {
+    if (candidate.free_bytes <= byte_count) return std::nullopt;
+    // Allocated bytes change with every write, so they would make two planners choose differently.
+    return Score(!has_headroom(candidate, byte_count), candidate.incoming_bytes, candidate.copy_count,
+                 hash_pair(volume, candidate));
+  });
+}
+
+Candidate* Placement::choose_witness(VolumeId volume, std::string_view owner_name, std::string_view mirror_name) {
+  const Separation separations[] = {{owner_name}, {mirror_name}};
+  return choose_candidate(separations, [&](const Candidate& candidate) {
+    return std::optional(candidate.witness_count + hash_pair(volume, candidate));
+  });
+}
+
+void Placement::assign_copy(Candidate& candidate, std::uint64_t byte_count) {
+  ++candidate.copy_count;
+  candidate.allocated_bytes += byte_count;
+  candidate.incoming_bytes += byte_count;
+  candidate.free_bytes -= std::min(candidate.free_bytes, byte_count);
+}
+
+Candidate* Placement::find_candidate(std::string_view name) {
+  const auto found = index_by_name_.find(name);
+  return found == index_by_name_.end() ? nullptr : &candidates_[found->second];
+}
+
+std::optional<std::size_t> Placement::find_rack(std::string_view node_name) const {
+  const auto found = rack_by_node_name_.find(node_name);
+  return found == rack_by_node_name_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool Placement::is_same_rack(std::string_view first_name, std::string_view second_name) const {
+  const std::optional<std::size_t> rack = find_rack(first_name);
+  return rack && rack == find_rack(second_name);
+}
+
+double Placement::get_fill(const Candidate& candidate, double extra_bytes) const {
+  const auto load_bytes = static_cast<double>(candidate.allocated_bytes + candidate.copy_count * copy_overhead_);
+  return (load_bytes + extra_bytes) / static_cast<double>(std::max(candidate.node->status->capacity_bytes, kMiB));
+}
+
+bool Placement::has_headroom(const Candidate& candidate, std::uint64_t byte_count) {
+  return candidate.free_bytes >= byte_count + candidate.node->status->capacity_bytes / 20;
+}
+
+}  // namespace fhv

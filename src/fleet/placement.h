@@ -1,0 +1,71 @@
+#pragma once
+
+// Chooses nodes for copies and witnesses. Pure: the same view and the same calls give the same choices.
+
+#include <initializer_list>
+#include <set>
+#include <span>
+
+#include "fleet/view.h"
+
+namespace fhv {
+
+// A node that accepts new roles, including what has been assigned to it so far.
+struct Candidate {
+  const NodeView* node = nullptr;
+  std::size_t rack_index = 0;
+  std::uint64_t allocated_bytes = 0;
+  std::uint64_t free_bytes = 0;
+  std::uint64_t incoming_bytes = 0;  // Still to be received for moves.
+  std::uint32_t copy_count = 0;
+  std::uint32_t owner_count = 0;
+  std::uint32_t witness_count = 0;
+
+  const std::string& get_name() const { return node->entry.name; }
+};
+
+// A node to choose another node apart from. The choice is never that node, and shares its rack only if every candidate
+// shares a rack that is as costly.
+struct Separation {
+  std::string_view node_name;
+  int rack_cost = 1;
+};
+inline constexpr int kCopyRackCost = 4;  // Two copies in one rack are worse than a copy and the witness.
+
+class Placement {
+ public:
+  // The candidates are the schedulable nodes that are not in `excluded_nodes`. `nodes` must outlive this object.
+  explicit Placement(const NodeTable& nodes, const std::set<std::string>& excluded_nodes = {});
+
+  // The choose methods return nullptr if no candidate qualifies, and do not record the choice.
+  // For a new copy: the lowest fill. Equal nodes are chosen by a hash of `volume`, which spreads the node pairs.
+  Candidate* choose_copy(VolumeId volume, std::span<const Separation> separations);
+  // For a move of `byte_count` bytes: the fewest incoming bytes, so that all links finish together.
+  Candidate* choose_destination(VolumeId volume, std::uint64_t byte_count, std::span<const Separation> separations);
+  Candidate* choose_witness(VolumeId volume, std::string_view owner_name, std::string_view mirror_name);
+
+  static void assign_copy(Candidate& candidate, std::uint64_t byte_count);
+  Candidate* find_candidate(std::string_view name);
+  std::span<Candidate> get_candidates() { return candidates_; }
+  bool is_same_rack(std::string_view first_name, std::string_view second_name) const;
+
+  // What a copy counts for beyond its allocated bytes, since thin volumes grow.
+  std::uint64_t get_copy_overhead() const { return copy_overhead_; }
+  // The candidate's allocated bytes and copy overheads, as a fraction of its capacity.
+  double get_fill(const Candidate& candidate, double extra_bytes = 0) const;
+  // True if the candidate keeps a twentieth of its capacity free after it receives `byte_count` bytes.
+  static bool has_headroom(const Candidate& candidate, std::uint64_t byte_count);
+
+ private:
+  // `get_score(candidate)` returns nullopt for a candidate that does not qualify. The lowest score wins.
+  template <typename ScoreFunction>
+  Candidate* choose_candidate(std::span<const Separation> separations, ScoreFunction get_score);
+  std::optional<std::size_t> find_rack(std::string_view node_name) const;
+
+  std::vector<Candidate> candidates_;
+  std::unordered_map<std::string_view, std::size_t> index_by_name_;
+  std::unordered_map<std::string_view, std::size_t> rack_by_node_name_;
+  std::uint64_t copy_overhead_ = kMiB;
+};
+
+}  // namespace fhv

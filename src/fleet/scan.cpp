@@ -1,0 +1,233 @@
+#include "fleet/scan.h"
+
+#include <algorithm>
+
+#include "protocol/admin_messages.h"
+
+namespace fhv {
+namespace {
+
+// Above this many names, reading every record costs less than sending each name to each node.
+constexpr std::size_t kMaxQueryNameCount = 256;
+// A query continues past its timeout, and a query by name ends before it, once no reply has arrived for this long.
+constexpr Duration kReplyGap = 500ms;
+constexpr Duration kCallTimeout = 60s;
+constexpr int kMaxRepeatCount = 4;
+constexpr Duration kRepeatBudget = 700ms;  // No repeated query starts later than this after the first.
+constexpr Duration kRepeatTimeout = 1500ms;
+
+void record_failure(NodeView& node, std::string error) {
+  node.status.reset();
+  node.error = std::move(error);
+}
+
+// Returns false if `status` is from another node that listens on the address of `node`.
+bool record_status(NodeView& node, NodeStatus status) {
+  if (status.node.name != node.entry.name) {
+    record_failure(node, fmt::format("address {} belongs to node {:?}", node.entry.address, status.node.name));
+    return false;
+  }
+  node.status = std::move(status);
+  node.error.clear();
+  return true;
+}
+
+class RecordQuery {
+ public:
+  RecordQuery(Transport& transport, FleetView& view, ScanOptions options)
+      : transport_(transport), view_(view), options_(std::move(options)) {}
+
+  Task<> query_fleet() {
+    const bool uses_names = !options_.names.empty() && options_.names.size() <= kMaxQueryNameCount;
+    for (const NodeView& node : view_.nodes) {
+      const std::string& name = node.entry.name;
+      if (options_.skipped_nodes.contains(name)) continue;
+      if (uses_names) {
+        send_request(name, FindNamesRequest{options_.names});
+      } else {
+        send_request(name, ScanRequest{.confirms_authority = options_.confirms_authority,
+                                       .includes_tombstones = options_.includes_tombstones});
+      }
+    }
+    co_await wait_for_replies(options_.timeout, !options_.names.empty());
+    std::vector<VolumeId> volumes;
+    for (const auto& [id, reports] : reports_) volumes.push_back(id);
+    std::ranges::sort(volumes);
+    co_await resolve_and_repeat(std::move(volumes));
+  }
+
+  Task<> query_volumes(std::vector<VolumeId> volumes) {
+    co_await ask_involved_nodes(volumes, options_.timeout);
+    co_await resolve_and_repeat(std::move(volumes));
+  }
+
+ private:
+  template <typename Request>
+  void send_request(const std::string& name, const Request& request) {
+    pending_nodes_.insert(name);
+    calls_.spawn(receive_reply(name, transport_.call(name, request, {.timeout = kCallTimeout})));
+  }
+
+  Task<> receive_reply(std::string name, Task<Result<ScanReply>> call) {
+    Result<ScanReply> reply = co_await call;
+    NodeView& node = *view_.nodes.find_node(name);
+    if (!reply) {
+      record_failure(node, std::move(reply.error().message));
+    } else if (record_status(node, std::move(reply->node))) {
+      for (VolumeStatus& report : reply->volumes) {
+        std::vector<VolumeStatus>& reports = reports_[report.configuration.volume];
+        if (reports.empty()) reports.reserve(3);
+        reports.push_back(std::move(report));
+      }
+    }
+    pending_nodes_.erase(name);
+    last_reply_time_ = get_time();
+    replied_.notify_all();
+  }
+
+  Task<> wait_for_replies(Duration timeout, bool may_end_early) {
+    last_reply_time_ = get_time();
+    const Instant deadline = get_time() + timeout;
+    while (!pending_nodes_.empty() && !(may_end_early && has_required_replies() && is_volume_found(true))) {
+      if (co_await replied_.wait_until(last_reply_time_ + kReplyGap)) continue;
+      // This process may have been too busy to poll, so replies may be waiting in its sockets.
+      if (co_await replied_.wait_for(10ms) || get_time() < last_reply_time_ + kReplyGap) continue;
+      if (may_end_early && has_required_replies() && (is_volume_found(false) || is_absence_proven())) break;
+      if (!co_await replied_.wait_until(deadline)) break;
+    }
+    calls_.cancel();
+    for (const std::string& name : std::exchange(pending_nodes_, {})) {
+      record_failure(*view_.nodes.find_node(name), "no reply");
+    }
+  }
+
+  bool has_required_replies() const {
+    return std::ranges::none_of(options_.required_nodes,
+                                [&](const std::string& name) { return pending_nodes_.contains(name); });
+  }
+
+  // True if the query is for one name, and the current generation of a volume with that name is known.
+  bool is_volume_found(bool needs_all_members) {
+    if (options_.names.size() != 1) return false;
+    return std::ranges::any_of(reports_, [&](const auto& entry) {
+      const VolumeView& volume = resolve(entry.first);
+      const Configuration& configuration = volume.configuration;
+      const bool has_all_members =
+          std::ranges::none_of(std::array{&configuration.owner, &configuration.mirror, &configuration.witness},
+                               [&](const Member* member) { return pending_nodes_.contains(member->name); });
+      return is_live(volume) && volume.state != VolumeState::unknown && (has_all_members || !needs_all_members);
+    });
+  }
+
+  bool is_absence_proven() {
+    return !view_.nodes.can_hide_volume() && std::ranges::none_of(reports_, [&](const auto& entry) {
+      const VolumeView& volume = resolve(entry.first);
+      return is_live(volume) && volume.state == VolumeState::unknown;
+    });
+  }
+
+  VolumeView& resolve(VolumeId id) {
+    const auto [entry, is_new] = view_.volumes.try_emplace(id);
+    const std::vector<VolumeStatus>& reports = reports_[id];
+    const Configuration* latest = is_new ? &reports.front().configuration : &entry->second.configuration;
+    for (const VolumeStatus& report : reports) {
+      if (report.configuration.generation > latest->generation) latest = &report.configuration;
+    }
+    entry->second = resolve_volume(*latest, reports, view_.nodes);
+    return entry->second;
+  }
+
+  // Returns the volumes whose reports disagree.
+  std::vector<VolumeId> resolve_all(const std::vector<VolumeId>& volumes) {
+    std::vector<VolumeId> disputed;
+    for (const VolumeId id : volumes) {
+      VolumeView& volume = resolve(id);
+      if (options_.confirms_authority && volume.state == VolumeState::attached && volume.authoritative.empty()) {
+        volume.state = VolumeState::degraded;
+        volume.has_disagreement = true;
+      }
+      if (volume.has_disagreement) disputed.push_back(id);
+    }
+    return disputed;
+  }
+
+  Task<> resolve_and_repeat(std::vector<VolumeId> volumes) {
+    volumes = resolve_all(volumes);
+    const Instant end_time = get_time() + kRepeatBudget;
+    for (int round = 0; round < kMaxRepeatCount && !volumes.empty() && get_time() < end_time; ++round) {
+      co_await sleep_for(round * round * 5ms);
+      co_await ask_involved_nodes(volumes, std::min(options_.timeout, kRepeatTimeout));
+      volumes = resolve_all(volumes);
+    }
+  }
+
+  // Replaces the reports of `volumes`.
+  Task<> ask_involved_nodes(const std::vector<VolumeId>& volumes, Duration timeout) {
+    std::map<std::string, std::vector<VolumeId>> volumes_by_node;
+    for (const VolumeId id : volumes) {
+      const VolumeView& volume = view_.volumes.at(id);
+      const Configuration& configuration = volume.configuration;
+      std::set<std::string> names = {configuration.owner.name, configuration.mirror.name, configuration.witness.name};
+      for (const RecordSummary& record : volume.records) names.insert(record.node.name);
+      if (volume.move) names.insert(volume.move->plan.destination_name);
+      for (const std::string& name : names) volumes_by_node[name].push_back(id);
+      reports_[id].clear();
+    }
+    for (auto& [name, ids] : volumes_by_node) {
+      const NodeView* node = view_.nodes.find_node(name);
+      if (node == nullptr || !node->status) continue;
+      send_request(name, ScanRequest{.volumes = std::move(ids), .confirms_authority = options_.confirms_authority});
+    }
+    co_await wait_for_replies(timeout, false);
+  }
+
+  Transport& transport_;
+  FleetView& view_;
+  ScanOptions options_;
+  std::unordered_map<VolumeId, std::vector<VolumeStatus>> reports_;
+  std::set<std::string> pending_nodes_;
+  Instant last_reply_time_;
+  Signal replied_;
+  TaskScope calls_;
+};
+
+}  // namespace
+
+Task<FleetView> scan_fleet(Transport& transport, ScanOptions options) {
+  FleetView view{.nodes = NodeTable(transport.list_nodes())};
+  co_await RecordQuery(transport, view, std::move(options)).query_fleet();
+  co_return view;
+}
+
+Task<> refresh_volumes(Transport& transport, FleetView& view, std::vector<VolumeId> volumes, ScanOptions options) {
+  co_await RecordQuery(transport, view, std::move(options)).query_volumes(std::move(volumes));
+}
+
+Task<NodeTable> query_nodes(Transport& transport, std::vector<NodeEntry> entries, Duration timeout) {
+  return broadcast_request(transport, std::move(entries), Method::get_node, encode_chain(GetNodeRequest{}), timeout);
+}
+
+Task<NodeTable> broadcast_request(Transport& transport, std::vector<NodeEntry> entries, Method method, ByteChain body,
+                                  Duration timeout) {
+  // A connection's handshake takes about a millisecond of this process's time.
+  timeout += static_cast<std::int64_t>(entries.size()) * 2ms;
+  std::vector<Task<Result<NodeStatus>>> calls;
+  calls.reserve(entries.size());
+  for (const NodeEntry& entry : entries) {
+    calls.push_back(Transport::decode_reply<NodeStatus>(
+        transport.start_call(entry.name, std::to_underlying(method), body, {.timeout = timeout})));
+  }
+  NodeTable nodes(entries);
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    Result<NodeStatus> status = co_await calls[index];
+    NodeView& node = *nodes.find_node(entries[index].name);
+    if (status) {
+      record_status(node, std::move(*status));
+    } else {
+      record_failure(node, std::move(status.error().message));
+    }
+  }
+  co_return nodes;
+}
+
+}  // namespace fhv

@@ -1,0 +1,37 @@
+#pragma once
+
+// Queries that build a FleetView from the nodes' records. They change nothing on any node.
+
+#include <set>
+
+#include "fleet/view.h"
+#include "protocol/methods.h"
+
+namespace fhv {
+
+struct ScanOptions {
+  // If not empty, the result is complete only for volumes with these names, and the scan ends as soon as the nodes that
+  // have not answered cannot change it.
+  std::vector<std::string> names;
+  std::set<std::string> required_nodes;  // With `names`: nodes to wait for regardless.
+  std::set<std::string> skipped_nodes;   // Known to be silent, and not asked.
+  bool confirms_authority = false;       // Fills in VolumeView::authoritative, at the cost of one round trip per owner.
+  bool includes_tombstones = true;       // Without them, a volume whose members are all silent may be missed.
+  // How long a node may take to answer. It is extended while other nodes' replies still arrive.
+  Duration timeout = 2500ms;
+};
+
+// Asks every node in parallel, and asks again about the volumes on which the answers disagree (F26).
+Task<FleetView> scan_fleet(Transport& transport, ScanOptions options = {});
+
+// Asks the nodes involved with `volumes` again, except those that `view` has as unreachable. Generations only advance.
+// Precondition: `view` contains each of `volumes`, and has no other writer until the task ends.
+Task<> refresh_volumes(Transport& transport, FleetView& view, std::vector<VolumeId> volumes, ScanOptions options = {});
+
+// Sends a request whose reply is a NodeStatus to the nodes in `entries`.
+Task<NodeTable> broadcast_request(Transport& transport, std::vector<NodeEntry> entries, Method method, ByteChain body,
+                                  Duration timeout);
+// Asks the nodes in `entries` for their status only.
+Task<NodeTable> query_nodes(Transport& transport, std::vector<NodeEntry> entries, Duration timeout = 2500ms);
+
+}  // namespace fhv

@@ -1,0 +1,94 @@
+#include "fleet/view.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+namespace fhv {
+
+NodeTable::NodeTable(std::vector<NodeEntry> entries) {
+  for (NodeEntry& entry : entries) {
+    index_by_name_.emplace(entry.name, nodes_.size());
+    nodes_.push_back({.entry = std::move(entry), .error = "no reply"});
+  }
+}
+
+const NodeView* NodeTable::find_node(const std::string& name) const {
+  const auto found = index_by_name_.find(name);
+  return found == index_by_name_.end() ? nullptr : &nodes_[found->second];
+}
+
+NodeView* NodeTable::find_node(const std::string& name) {
+  return const_cast<NodeView*>(std::as_const(*this).find_node(name));
+}
+
+const NodeStatus* NodeTable::find_status(const Member& member) const {
+  const NodeView* node = find_node(member.name);
+  return node != nullptr && node->status && node->status->node.id == member.id ? &*node->status : nullptr;
+}
+
+Result<NodeStatus> NodeTable::get_status(const std::string& name) const {
+  const NodeView* node = find_node(name);
+  if (node == nullptr) return make_error(ErrorCode::not_found, "node {:?} is not in the inventory", name);
+  if (!node->status) return make_error(ErrorCode::unreachable, "node '{}' is unreachable: {}", name, node->error);
+  return *node->status;
+}
+
+std::vector<std::string> NodeTable::list_unreachable() const {
+  std::vector<std::string> names;
+  for (const NodeView& node : nodes_) {
+    if (!node.status) names.push_back(node.entry.name);
+  }
+  return names;
+}
+
+bool NodeTable::can_hide_volume() const {
+  std::size_t silent_count = 0;
+  std::set<std::string_view> silent_racks;
+  for (const NodeView& node : nodes_) {
+    if (node.status) continue;
+    ++silent_count;
+    silent_racks.insert(node.entry.rack);
+    if (silent_racks.size() >= 3) return true;
+  }
+  // Placement spans as many racks as it can, up to three, so it uses a schedulable rack beyond two silent ones.
+  return silent_count >= 3 && std::ranges::none_of(nodes_, [&](const NodeView& node) {
+           return is_schedulable(node) && !silent_racks.contains(node.entry.rack);
+         });
+}
+
+bool is_live(const VolumeView& volume) {
+  return !volume.configuration.is_deleted &&
+         (volume.configuration.generation > 0 || volume.state == VolumeState::unknown);
+}
+
+std::vector<const VolumeView*> list_live_volumes(const FleetView& view) {
+  std::vector<const VolumeView*> volumes;
+  for (const auto& [id, volume] : view.volumes) {
+    if (is_live(volume)) volumes.push_back(&volume);
+  }
+  std::ranges::sort(volumes, {}, [](const VolumeView* volume) {
+    return std::tie(volume->configuration.properties.name, volume->configuration.volume);
+  });
+  return volumes;
+}
+
+const RecordSummary* find_record(const VolumeView& volume, NodeId node) {
+  const auto found =
+      std::ranges::find(volume.records, node, [](const RecordSummary& record) { return record.node.id; });
+  return found == volume.records.end() ? nullptr : &*found;
+}
+
+bool is_schedulable(const NodeView& node) {
+  if (!node.status) return false;
+  const NodeIntent& intent = node.status->intent;
+  return !intent.is_cordoned && !intent.is_draining && !intent.is_in_maintenance;
+}
+
+std::string_view get_state_name(VolumeState state) {
+  static constexpr auto kNames =
+      std::to_array<std::string_view>({"attached", "detached", "moving", "degraded", "unknown"});
+  return kNames.at(std::to_underlying(state));
+}
+
+}  // namespace fhv

@@ -1,0 +1,171 @@
+#include "fleet/volumes.h"
+
+#include <fmt/ranges.h>
+
+#include "fleet/scan.h"
+#include "protocol/client_messages.h"
+
+namespace fhv {
+namespace {
+
+constexpr CallOptions kVerbCall{.timeout = 30s};
+constexpr CallOptions kVerifyCall{.channel = Channel::bulk, .timeout = 120s};
+
+// True if `error` has no effect and ends with the generation change that is in progress.
+bool is_caused_by_generation_change(const Error& error, Generation requested_generation) {
+  if (error.code == ErrorCode::stale_generation || error.code == ErrorCode::unreachable) return true;
+  const std::optional<VolumeStatus> status = get_refusal_status(error);
+  if (!status || (error.code != ErrorCode::wrong_state && error.code != ErrorCode::busy)) return false;
+  return status->configuration.generation != requested_generation || status->state == LocalState::moving ||
+         status->state == LocalState::recovering || status->state == LocalState::catching_up;
+}
+
+// Sends the verb that `fill_request(request)` completes. The request starts with the current target and properties.
+template <typename FillFunction>
+Task<Result<VolumeStatus>> send_owner_verb(Transport& transport, std::string name, FillFunction fill_request) {
+  Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
+  if (!located) co_return std::unexpected(std::move(located.error()));
+  GenerationRetry retry;
+  while (true) {
+    const Configuration& configuration = located->get_configuration();
+    VerbRequest request{.target = get_owner_target(configuration), .properties = configuration.properties};
+    fill_request(request);
+    Result<VolumeStatus> reply = co_await transport.call(configuration.owner.name, request, kVerbCall);
+    if (reply || !co_await retry.prepare_retry(transport, *located, reply.error())) co_return reply;
+  }
+}
+
+}  // namespace
+
+Target get_owner_target(const Configuration& configuration) {
+  return {configuration.volume, configuration.owner.id, configuration.generation};
+}
+
+std::unexpected<Error> make_refusal(ErrorCode code, const VolumeView& volume, std::string message) {
+  const RecordSummary* owner = find_record(volume, volume.configuration.owner.id);
+  const VolumeStatus status{.configuration = volume.configuration,
+                            .state = owner != nullptr ? owner->state : LocalState::recovering};
+  return std::unexpected(Error{code, std::move(message), encode(status)});
+}
+
+Task<Result<std::vector<Configuration>>> list_volumes(Transport& transport) {
+  const FleetView view = co_await scan_fleet(transport);
+  if (view.nodes.can_hide_volume()) {
+    co_return make_error(ErrorCode::unreachable, "volumes may exist on the unreachable nodes {}",
+                         fmt::join(view.nodes.list_unreachable(), ", "));
+  }
+  std::vector<Configuration> configurations;
+  for (const VolumeView* volume : list_live_volumes(view)) configurations.push_back(volume->configuration);
+  co_return configurations;
+}
+
+Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, std::string required_node) {
+  LocatedVolume located{co_await scan_fleet(transport, {.names = {name}, .required_nodes = {required_node}})};
+  for (const VolumeView* volume : list_live_volumes(located.view)) {
+    // An outdated record of a deleted volume can share the name, and is then `unknown`.
+    if (!located.id || volume->state != VolumeState::unknown) located.id = volume->configuration.volume;
+  }
+  if (located.id) co_return located;
+  if (!located.view.nodes.can_hide_volume())
+    co_return make_error(ErrorCode::not_found, "no volume is named {:?}", name);
+  co_return make_error(ErrorCode::unreachable, "volume {:?} was not found, but may exist on the unreachable nodes {}",
+                       name, fmt::join(located.view.nodes.list_unreachable(), ", "));
+}
+
+Task<Status> refresh_volume(Transport& transport, LocatedVolume& located) {
+  const std::string name = located.get_configuration().properties.name;
+  co_await refresh_volumes(transport, located.view, {located.id});
+  const VolumeView& volume = located.get_volume();
+  const Configuration& configuration = volume.configuration;
+  const bool lacks_node = !located.view.nodes.find_status(configuration.owner) ||
+                          !located.view.nodes.find_status(configuration.mirror) ||
+                          (volume.move && !located.view.nodes.get_status(volume.move->plan.destination_name));
+  if (lacks_node && !configuration.is_deleted) {
+    // The first query ended early or the node was down, and refresh_volumes does not ask such a node.
+    const std::string destination_name = volume.move ? volume.move->plan.destination_name : "";
+    FleetView view = co_await scan_fleet(transport, {.names = {name}, .required_nodes = {destination_name}});
+    const auto found = view.volumes.find(located.id);
+    if (found != view.volumes.end() && found->second.configuration.generation >= configuration.generation) {
+      located.view = std::move(view);
+    }
+  }
+  if (located.get_configuration().is_deleted)
+    co_return make_error(ErrorCode::not_found, "volume '{}' is deleted", name);
+  co_return Status();
+}
+
+Task<bool> GenerationRetry::prepare_retry(Transport& transport, LocatedVolume& located, const Error& error) {
+  const Configuration& configuration = located.get_configuration();
+  if (get_time() >= deadline_ || !is_caused_by_generation_change(error, configuration.generation)) co_return false;
+  if (error.code == ErrorCode::unreachable) {
+    // An idle volume does not notice a silent owner by itself.
+    const Target mirror{configuration.volume, configuration.mirror.id, configuration.generation};
+    static_cast<void>(transport.call(configuration.mirror.name, ReportSilentRequest{mirror}));
+  }
+  co_await sleep_for(draw_jitter(backoff_));
+  backoff_ = std::min<Duration>(backoff_ * 2, 500ms);
+  co_return (co_await refresh_volume(transport, located)).has_value();
+}
+
+Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView& volume) {
+  const Configuration configuration = volume.configuration;
+  std::vector<std::string> holder_names;
+  for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
+    const RecordSummary* record = find_record(volume, get_member(configuration, role).id);
+    if (record != nullptr && record->generation == configuration.generation) holder_names.push_back(record->node.name);
+  }
+  for (const std::string& name : holder_names) {
+    Result<VolumeStatus> status =
+        co_await transport.call(name, LocateRequest{.volume = configuration.volume, .includes_history = true});
+    if (status) co_return std::move(status->configuration);
+  }
+  co_return make_error(ErrorCode::unreachable, "no member of generation {} of volume '{}' is reachable",
+                       configuration.generation, configuration.properties.name);
+}
+
+Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator) {
+  const Result<VolumeStatus> reply = co_await send_owner_verb(transport, std::move(name), [&](VerbRequest& request) {
+    request.verb = Verb::erase;
+    request.initiator = initiator;
+  });
+  if (!reply) co_return std::unexpected(reply.error());
+  co_return Status();
+}
+
+Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name, PropertyChange change,
+                                         std::string initiator) {
+  co_return co_await send_owner_verb(transport, std::move(name), [&](VerbRequest& request) {
+    VolumeProperties& properties = request.properties;
+    properties.size_bytes = change.size_bytes.value_or(properties.size_bytes);
+    properties.iops_limit = change.iops_limit.value_or(properties.iops_limit);
+    properties.bandwidth_limit = change.bandwidth_limit.value_or(properties.bandwidth_limit);
+    request.verb = Verb::update;
+    request.initiator = initiator;
+  });
+}
+
+Task<Result<VerifyReply>> verify_volume(Transport& transport, Configuration configuration) {
+  const VolumeId id = configuration.volume;
+  LocatedVolume located{.view = {.nodes = NodeTable(transport.list_nodes())}, .id = id};
+  located.view.volumes[id].configuration = std::move(configuration);
+  VerifyReply total;
+  GenerationRetry retry;
+  while (true) {
+    const Configuration& current = located.get_configuration();
+    Result<VerifyReply> part = co_await transport.call(
+        current.owner.name, VerifyRequest{get_owner_target(current), total.next_cursor}, kVerifyCall);
+    if (!part) {
+      // A comparison changes nothing, so it can be repeated after an unknown outcome too.
+      Error error = part.error();
+      if (error.code == ErrorCode::unknown) error.code = ErrorCode::stale_generation;
+      if (co_await retry.prepare_retry(transport, located, error)) continue;
+      co_return part;
+    }
+    retry = {};
+    part->compared_bytes += total.compared_bytes;
+    total = std::move(*part);
+    if (!total.difference.empty() || total.next_cursor.empty()) co_return total;
+  }
+}
+
+}  // namespace fhv
