@@ -39,7 +39,8 @@ std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const s
     affected.is_cross_checked = survivor_count >= 2;
     if (survivor_count < 3) volumes.push_back(std::move(affected));
   }
-  std::ranges::stable_partition(volumes, [](const AffectedVolume& volume) { return !volume.is_cross_checked; });
+  std::ranges::sort(volumes, {},
+                    [](const AffectedVolume& volume) { return std::tie(volume.is_cross_checked, volume.name); });
   return volumes;
 }
 
@@ -78,6 +79,10 @@ Result<std::vector<NodeEntry>> select_nodes(Transport& transport, const std::str
 
 Task<NodeTable> set_intent(Transport& transport, std::vector<NodeEntry> entries, SetIntentRequest request) {
   co_return co_await broadcast_request(transport, std::move(entries), Method::set_intent, encode_chain(request), 3s);
+}
+
+SetIntentRequest make_drain_cancellation() {
+  return {.is_cordoned = false, .is_draining = false, .is_drain_paused = false, .drain_rate_limit = 0};
 }
 
 Status require_answers(const NodeTable& nodes) {

@@ -14,6 +14,8 @@ Result<std::vector<NodeEntry>> select_nodes(Transport& transport, const std::str
 
 // Sends `request` to `entries` in parallel. A node of the result has no status if it may not have stored the change.
 Task<NodeTable> set_intent(Transport& transport, std::vector<NodeEntry> entries, SetIntentRequest request);
+// Returns the request that uncordons a node and clears every setting of a drain.
+SetIntentRequest make_drain_cancellation();
 // Fails with `unreachable` if a node of `nodes` did not answer.
 Status require_answers(const NodeTable& nodes);
 

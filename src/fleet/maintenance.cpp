@@ -1,0 +1,91 @@
+#include "fleet/maintenance.h"
+
+#include <algorithm>
+
+#include "fleet/intent.h"
+#include "fleet/scan.h"
+#include "fleet/volumes.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+
+// Fails if a volume of `node` would lose its majority, or its only complete copy, while the node is stopped.
+Status check_other_members(const FleetView& view, const Member& node) {
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    const Configuration& configuration = volume->configuration;
+    if (find_role(configuration, node.id) == Role::none) continue;
+    for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
+      const Member& member = get_member(configuration, role);
+      if (member.id == node.id) continue;
+      const NodeStatus* status = view.nodes.find_status(member);
+      const bool is_incomplete = is_copy(role) && volume->state != VolumeState::moving &&
+                                 std::ranges::count(volume->complete_copies, member.name) == 0;
+      if (status != nullptr && !status->intent.is_in_maintenance && !is_incomplete) continue;
+      const char* condition =
+          status == nullptr ? "unreachable" : (status->intent.is_in_maintenance ? "in maintenance" : "incomplete");
+      return make_refusal(
+          ErrorCode::busy, *volume,
+          fmt::format("volume '{}' needs node '{}' while its {} {} is {}", configuration.properties.name, node.name,
+                      get_role_name(role), member.name, condition));
+    }
+  }
+  return {};
+}
+
+bool is_pending(const VolumeView& volume, NodeId node, bool is_enabled) {
+  const Configuration& configuration = volume.configuration;
+  if (!is_live(volume)) return false;
+  const Role role = find_role(configuration, node);
+  if (is_enabled) {
+    const RecordSummary* owner = find_record(volume, configuration.owner.id);
+    const bool is_changing =
+        owner != nullptr && owner->state != LocalState::attached && owner->state != LocalState::detached;
+    return is_copy(role) || (role == Role::witness && is_changing);
+  }
+  const bool is_displaced = configuration.displacement && configuration.displacement->node == node;
+  const bool is_redundant = volume.complete_copies.size() == 2 && volume.is_witness_confirmed &&
+                            (volume.state == VolumeState::attached || volume.state == VolumeState::detached);
+  return role != Role::none && (!is_redundant || (is_displaced && role == Role::witness));
+}
+
+}  // namespace
+
+Task<Status> set_maintenance(Transport& transport, NodeEntry node, bool is_enabled, MaintenanceObserver observer) {
+  FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
+  const Result<NodeStatus> initial = view.nodes.get_status(node.name);
+  if (!initial) co_return std::unexpected(initial.error());
+  if (is_enabled && !initial->intent.is_in_maintenance) {
+    if (Status status = check_other_members(view, initial->node); !status) co_return status;
+  }
+  if (Status status = require_answers(co_await set_intent(transport, {node}, {.is_in_maintenance = is_enabled}));
+      !status) {
+    co_return status;
+  }
+  // A cordoned node does not take its roles back.
+  if (!is_enabled && initial->intent.is_cordoned) co_return Status();
+  while (true) {
+    const std::vector<std::string> silent_names = view.nodes.list_unreachable();
+    view = co_await scan_fleet(transport,
+                               {.includes_tombstones = false, .timeout = silent_names.empty() ? 2500ms : 500ms});
+    std::vector<VolumeId> pending_ids;
+    for (const auto& [id, volume] : view.volumes) {
+      if (is_pending(volume, initial->node.id, is_enabled)) pending_ids.push_back(id);
+    }
+    if (pending_ids.empty() && view.nodes.find_status(initial->node)) co_return Status();
+    // Between full scans, only the pending volumes are polled.
+    const Instant rescan_time = get_time() + 5s;
+    do {
+      std::vector<std::string> names;
+      for (const VolumeId id : pending_ids) names.push_back(view.volumes.at(id).configuration.properties.name);
+      if (observer) observer(names);
+      co_await sleep_for(kPollInterval);
+      co_await refresh_volumes(transport, view, pending_ids);
+      std::erase_if(pending_ids,
+                    [&](VolumeId id) { return !is_pending(view.volumes.at(id), initial->node.id, is_enabled); });
+    } while (!pending_ids.empty() && get_time() < rescan_time);
+  }
+}
+
+}  // namespace fhv

@@ -1,0 +1,131 @@
+#include "orchestrator/json.h"
+
+#include <nlohmann/json.hpp>
+
+#include "fleet/move.h"
+
+namespace fhv {
+namespace {
+
+Json format_configuration(const Configuration& configuration, std::string_view state) {
+  const VolumeProperties& properties = configuration.properties;
+  Json document = Json::object();
+  document.get_ref<Json::object_t&>().reserve(20);  // Growing an ordered object copies its values.
+  document["name"] = properties.name;
+  document["kind"] = get_kind_name(properties.kind);
+  document["generation"] = configuration.generation;
+  document["state"] = state;
+  document["owner"] = configuration.owner.name;
+  document["mirror"] = configuration.mirror.name;
+  document["witness"] = configuration.witness.name;
+  document["id"] = format_id(configuration.volume.value);
+  document["size"] = properties.size_bytes;
+  document["tenant"] = properties.tenant;
+  document["iops_limit"] = properties.iops_limit;
+  document["bandwidth_limit"] = properties.bandwidth_limit;
+  return document;
+}
+
+Json format_node(const NodeView& node) {
+  const NodeStatus status = node.status.value_or(NodeStatus());
+  Json document = {{"name", node.entry.name},
+                   {"rack", node.entry.rack},
+                   {"address", node.entry.address},
+                   {"state", get_node_state_name(node)},
+                   {"reachable", node.status.has_value()},
+                   {"error", node.status ? Json() : Json(node.error)}};
+  const Json figures = {{"id", format_id(status.node.id.value)},
+                        {"cordoned", status.intent.is_cordoned},
+                        {"draining", status.intent.is_draining},
+                        {"maintenance", status.intent.is_in_maintenance},
+                        {"drain_rate_limit", status.intent.drain_rate_limit},
+                        {"capacity_bytes", status.capacity_bytes},
+                        {"allocated_bytes", status.allocated_bytes},
+                        {"free_bytes", status.free_bytes},
+                        {"transfer_bytes_sent", status.transfer_bytes_sent},
+                        {"transfer_bytes_received", status.transfer_bytes_received},
+                        {"owner_count", status.owner_count},
+                        {"mirror_count", status.mirror_count},
+                        {"witness_count", status.witness_count},
+                        {"incoming_move_count", status.incoming_move_count},
+                        {"failover_count", status.failover_count}};
+  for (const auto& [key, value] : figures.items()) document[key] = node.status ? value : Json();
+  return document;
+}
+
+}  // namespace
+
+Json format_move(const MoveStatus& move) {
+  return {
+      {"id", format_id(move.plan.id.value)}, {"from", move.plan.source_name},     {"to", move.plan.destination_name},
+      {"phase", get_phase_name(move.phase)}, {"copied_bytes", move.copied_bytes}, {"total_bytes", move.total_bytes},
+      {"initiator", move.plan.initiator},    {"idle_ms", move.idle_ms},           {"last_error", move.last_error}};
+}
+
+Json format_volume(const VolumeView& volume) {
+  Json document = format_configuration(volume.configuration, get_state_name(volume.state));
+  // The members of a generation that may be superseded are not presented as current (F27).
+  if (volume.state == VolumeState::unknown) document["owner"] = document["mirror"] = document["witness"] = nullptr;
+  document["allocated_bytes"] = volume.allocated_bytes;
+  document["authoritative"] = volume.authoritative;
+  document["complete_copies"] = volume.state == VolumeState::unknown ? Json::array() : Json(volume.complete_copies);
+  document["witness_confirmed"] = volume.is_witness_confirmed;
+  document["needed_nodes"] = volume.needed_nodes;
+  document["move"] = volume.move ? format_move(*volume.move) : Json();
+  return document;
+}
+
+Json format_scan(const FleetView& view) {
+  Json document = {{"volumes", Json::array()}, {"unreachable", view.nodes.list_unreachable()}};
+  Json& volumes = document["volumes"];
+  for (const VolumeView* volume : list_live_volumes(view)) volumes.push_back(format_volume(*volume));
+  return document;
+}
+
+Json format_moves(const FleetView& view) {
+  Json moves = Json::array();
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    if (!volume->move) continue;
+    moves.push_back({{"volume", volume->configuration.properties.name}});
+    moves.back().update(format_move(*volume->move));
+  }
+  return {{"moves", std::move(moves)}};
+}
+
+Json format_nodes(const NodeTable& nodes) {
+  Json elements = Json::array();
+  for (const NodeView& node : nodes) elements.push_back(format_node(node));
+  return {{"nodes", std::move(elements)}};
+}
+
+Json format_history(const Configuration& configuration) {
+  Json entries = Json::array();
+  for (const HistoryEntry& entry : configuration.history) {
+    entries.push_back({{"generation", entry.generation},
+                       {"unix_ms", entry.unix_ms},
+                       {"cause", get_cause_name(entry.cause)},
+                       {"initiator", entry.initiator},
+                       {"owner", entry.owner},
+                       {"mirror", entry.mirror},
+                       {"witness", entry.witness},
+                       {"move_id", entry.move ? Json(format_id(entry.move.value)) : Json()}});
+  }
+  return {{"name", configuration.properties.name}, {"history", std::move(entries)}};
+}
+
+Json format_record(const VolumeStatus& status) {
+  Json document = format_configuration(status.configuration, get_state_name(status.state));
+  document["node"] = status.node.name;
+  document["move"] = status.move ? format_move(*status.move) : Json();
+  return document;
+}
+
+std::string_view get_node_state_name(const NodeView& node) {
+  if (!node.status) return "unreachable";
+  const NodeIntent& intent = node.status->intent;
+  if (intent.is_in_maintenance) return "maintenance";
+  if (intent.is_draining) return intent.is_drain_paused ? "drain_paused" : "draining";
+  return intent.is_cordoned ? "cordoned" : "active";
+}
+
+}  // namespace fhv

@@ -1,0 +1,29 @@
+#pragma once
+
+// The JSON documents that the command line and the HTTP API share. Scripts rely on their keys: only add to them.
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "fleet/view.h"
+
+namespace fhv {
+
+using Json = nlohmann::ordered_json;
+
+Json format_move(const MoveStatus& move);
+Json format_volume(const VolumeView& volume);
+// {"volumes", "unreachable"}
+Json format_scan(const FleetView& view);
+// {"moves"}, each with the name of its volume.
+Json format_moves(const FleetView& view);
+// {"nodes"}. The figures of an unreachable node are null.
+Json format_nodes(const NodeTable& nodes);
+// {"name", "history"}, oldest first.
+Json format_history(const Configuration& configuration);
+// One node's record of a volume, as the reply to a verb.
+Json format_record(const VolumeStatus& status);
+
+// "active", "cordoned", "draining", "drain_paused", "maintenance" or "unreachable".
+std::string_view get_node_state_name(const NodeView& node);
+
+}  // namespace fhv
