@@ -8,7 +8,7 @@
 #include <set>
 
 #include "cli/command.h"
-#include "cli/local/text_file.h"
+#include "io/file.h"
 #include "io/socket_address.h"
 #include "io/stream.h"
 #include "protocol/admin_messages.h"
@@ -101,9 +101,11 @@ Result<LocalCluster> LocalCluster::load(const std::filesystem::path& directory) 
     return make_error(ErrorCode::io_error, "{} was not created by 'fhv cluster up': it has no {}", directory.string(),
                       kSettingsFileName);
   }
+  const Result<std::string> text = read_small_file(path, kMiB);
+  if (!text) return make_failure(text.error());
   LocalCluster cluster{.directory = directory};
   try {
-    const nlohmann::json document = nlohmann::json::parse(read_text_file(path));
+    const nlohmann::json document = nlohmann::json::parse(*text);
     if (document.at("version") != kSettingsVersion) {
       return make_error(ErrorCode::unsupported, "{} has version {}, expected {}", path.string(),
                         document.at("version").dump(), kSettingsVersion);
@@ -140,7 +142,7 @@ Status LocalCluster::save() const {
   nlohmann::json document = settings;
   document["version"] = kSettingsVersion;
   if (Status saved = save_inventory(directory, inventory); !saved) return saved;
-  return replace_text_file(directory / kSettingsFileName, document.dump(2) + "\n");
+  return write_file_atomically(directory / kSettingsFileName, document.dump(2) + "\n", 0644);
 }
 
 Status LocalCluster::add_nodes(std::size_t node_count) {

@@ -16,8 +16,8 @@
 #include <sstream>
 #include <thread>
 
-#include "cli/local/text_file.h"
 #include "io/descriptor.h"
+#include "io/file.h"
 #include "io/scheduler.h"
 
 namespace fhv {
@@ -25,6 +25,9 @@ namespace {
 
 constexpr std::size_t kMaxConcurrentPrograms = 16;
 constexpr int kExecFailedStatus = 127;
+
+// Returns an empty string if the file cannot be read.
+std::string read_text_file(const std::filesystem::path& path) { return read_small_file(path, kMiB).value_or(""); }
 
 [[noreturn]] void fail_child(const std::string& operation) {
   std::perror(operation.c_str());
@@ -159,9 +162,11 @@ Status start_daemon(const Daemon& daemon, const ProgramCall& call) {
     execute_program(call, input.get(), log.get());
   }
   const std::optional<ProcessStatus> status = read_process_status(pid);
-  Status written = replace_text_file(daemon.pid_file, status ? status->identity : "");
-  if (!written) kill(pid, SIGKILL);
-  return written;
+  // Not synced, since the process does not survive a power loss either.
+  if (std::ofstream(daemon.pid_file) << (status ? status->identity : "") << std::flush) return {};
+  const int error_number = errno;
+  kill(pid, SIGKILL);
+  return make_system_error(error_number, "write " + daemon.pid_file.string());
 }
 
 std::optional<pid_t> find_pid(const Daemon& daemon) {

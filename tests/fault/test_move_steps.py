@@ -1,0 +1,111 @@
+"""Kills each party of a move at each durable step, while a tenant writes and checks its data (P1, P3, P4)."""
+
+import re
+
+import pytest
+
+from harness import REPOSITORY, wait_until
+from harness.block_writer import BlockWriter
+
+# In protocol order, with the party that performs each step.
+STEPS = {
+    "admit": "destination",
+    "seed": "destination",
+    "detach": "owner",
+    "prepare": "destination",
+    "release": "owner",
+    "fence": "mirror",
+    "commit": "owner",
+    "mirror_activate": "new_mirror",
+    "activate": "new_owner",
+    "cleanup": "source",
+}
+COMMITTED_STEPS = list(STEPS)[list(STEPS).index("fence"):]
+INITIAL_PARTIES = {"owner": "n0", "mirror": "n1", "witness": "n2", "destination": "n3"}
+PARTIES = {
+    "owner": {**INITIAL_PARTIES, "source": "n0", "other_copy": "n1", "new_owner": "n3", "new_mirror": "n1"},
+    "mirror": {**INITIAL_PARTIES, "source": "n1", "other_copy": "n0", "new_owner": "n0", "new_mirror": "n3"},
+}
+
+
+def test_every_step_of_the_node_is_listed():
+    sources = "".join(path.read_text() for path in (REPOSITORY / "src/node").glob("*.cpp"))
+    assert set(re.findall(r'observe_step\("(\w+)"\)', sources)) == set(STEPS)
+
+
+def create_writer(cluster):
+    cluster.run("node", "cordon", "n3")
+    assert cluster.create_volume("disk", owner="n0", mirror="n1")["witness"] == "n2"
+    cluster.run("node", "uncordon", "n3")
+    return BlockWriter(cluster.start_gateway("nbd", "--retry-timeout", "120s"), "disk")
+
+
+def wait_for_copies(cluster, *expected_sets):
+    """Waits until the copies are on one of `expected_sets`. Every scan must show at most one authoritative copy."""
+    volume = None
+
+    def check_copies():
+        nonlocal volume
+        volume = cluster.get_volume("disk")
+        assert len(volume["authoritative"]) <= 1, volume
+        copies = {volume["owner"], volume["mirror"]}
+        return (volume["state"] == "attached" and volume["move"] is None and copies in expected_sets
+                and volume["authoritative"] == [volume["owner"]] and set(volume["complete_copies"]) == copies)
+
+    try:
+        wait_until(check_copies, f"copies on one of {expected_sets}")
+    finally:
+        print(volume, cluster.run("volume", "history", "disk", expected_status=None).stdout)
+    return volume
+
+
+def has_completed_move(cluster):
+    history = cluster.run_json("volume", "history", "disk")["history"]
+    return any(entry["cause"] == "move" and "n3" in (entry["owner"], entry["mirror"]) for entry in history)
+
+
+@pytest.mark.parametrize("restart", ["at_once", "after_failover"])
+@pytest.mark.parametrize("victim", ["source", "destination", "other_copy"])
+@pytest.mark.parametrize("step", STEPS)
+@pytest.mark.parametrize("moved_role", PARTIES)
+def test_node_is_killed(cluster, moved_role, step, victim, restart):
+    parties = PARTIES[moved_role]
+    stopped_node, killed_node = parties[STEPS[step]], parties[victim]
+    with create_writer(cluster) as writer:
+        cluster.set_breakpoint(stopped_node, step)
+        move = cluster.spawn("move", "disk", "--from", parties["source"], "--to", "n3")
+        cluster.wait_for_breakpoint(stopped_node)
+        cluster.kill(killed_node)
+        if stopped_node != killed_node:
+            cluster.resume(stopped_node)
+        if restart == "after_failover":
+            writer.wait_for_progress()
+        cluster.start(killed_node)
+
+        _, move_errors = move.communicate(timeout=120)
+        wait_for_copies(cluster, {"n0", "n1"}, {parties["other_copy"], "n3"})
+        is_done = has_completed_move(cluster)
+        assert is_done or step not in COMMITTED_STEPS
+        assert is_done or move.returncode != 0
+        assert move.returncode in (0, 1), move_errors
+    cluster.run("verify")
+
+
+@pytest.mark.parametrize("step", STEPS)
+@pytest.mark.parametrize("moved_role", PARTIES)
+def test_orchestrator_is_killed(cluster, moved_role, step):
+    parties = PARTIES[moved_role]
+    stopped_node = parties[STEPS[step]]
+    with create_writer(cluster) as writer:
+        cluster.start("orchestrator")
+        cluster.set_breakpoint(stopped_node, step)
+        drain = cluster.spawn("drain", "--node", parties["source"])
+        cluster.wait_for_breakpoint(stopped_node)
+        drain.kill()
+        cluster.kill("orchestrator")
+        cluster.resume(stopped_node)
+        writer.wait_for_progress()
+        cluster.start("orchestrator")
+        volume = wait_for_copies(cluster, {parties["other_copy"], "n3"})
+        assert volume["witness"] == "n2"
+    cluster.run("verify")

@@ -1,0 +1,128 @@
+"""The Debian package, and a cluster set up as on real hosts."""
+
+import os
+import shlex
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from harness import BINARY, REPOSITORY, reserve_port, wait_until
+from harness.block_writer import BlockWriter
+from harness.gateway import Server
+
+# Runs in a private mount namespace, on overlays, so the machine's own package database and users stay unchanged.
+INSTALL_SCRIPT = """
+mount -t tmpfs tmpfs "$1"
+for name in etc usr var; do
+  mkdir "$1/$name" "$1/$name-work"
+  mount -t overlay overlay -o "lowerdir=/$name,upperdir=$1/$name,workdir=$1/$name-work" "/$name"
+done
+mount -t tmpfs tmpfs /run
+dpkg --no-triggers --install "$2"
+runuser -u fhv -- /usr/bin/fhv cluster init --cluster /etc/fhv
+runuser -u fhv -- touch /var/lib/fhv/data
+dpkg --no-triggers --install "$2"
+dpkg --no-triggers --purge fhv
+test ! -e /usr/bin/fhv -a -e /etc/fhv/cluster.toml -a -e /var/lib/fhv/data
+"""
+
+
+class HostNode(Server):
+    """A node started by the ExecStart line of the package's systemd unit."""
+
+    def __init__(self, cluster, package_root, name):
+        unit = (package_root / "lib/systemd/system/fhv-node@.service").read_text()
+        command = next(line for line in unit.splitlines() if line.startswith("ExecStart=/usr/bin/fhv "))
+        command = command.replace("%i", name).replace("$NODE_OPTIONS", "").replace("/var/lib/fhv", str(cluster.root))
+        super().__init__(cluster, name, shlex.split(command)[1:])
+        self.name = name
+
+    def is_ready(self):
+        return self.name not in self.cluster.scan()["unreachable"]
+
+
+@pytest.fixture(scope="module")
+def package_file(tmp_path_factory):
+    output_directory = tmp_path_factory.mktemp("package")
+    yield subprocess.check_output([REPOSITORY / "packaging/build-package", BINARY, output_directory], text=True).strip()
+    shutil.rmtree(output_directory)
+
+
+def check_drain_on_hosts(create_cluster, package_file):
+    """Adds a host, changes another's address and drains a third under load, with no process running as root."""
+    cluster = create_cluster(None, user="nobody" if os.geteuid() == 0 else None)
+    package_root = cluster.root / "package"
+    subprocess.run(["dpkg-deb", "--extract", package_file, package_root], check=True)
+    cluster.binary = package_root / "usr/bin/fhv"
+
+    def add_host(name):
+        cluster.run("cluster", "add-node", name, "--address", f"127.0.0.1:{reserve_port()}", "--rack", f"rack-{name}")
+        return HostNode(cluster, package_root, name).start()
+
+    cluster.run("cluster", "init", "--orchestrator-address", f"127.0.0.1:{reserve_port()}")
+    hosts = {name: add_host(name) for name in ("a", "b", "c")}
+    assert os.stat(f"/proc/{hosts['a'].process.pid}").st_uid != 0
+    with (cluster.log_directory / "orchestrator.log").open("w") as log:
+        cluster.spawn("orchestrator", "run", stdout=log, stderr=log)
+    cluster.create_volume("disk", owner="a", mirror="b")
+    with BlockWriter(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk") as writer:
+        add_host("d")
+        assert hosts["b"].stop() == 0
+        cluster.run("cluster", "update-node", "b", "--address", f"127.0.0.1:{reserve_port()}")
+        hosts["b"].start()
+        writer.wait_for_progress()
+        cluster.run("drain", "--node", "a")
+        assert hosts["a"].stop() == 0
+        shutil.rmtree(cluster.root / "a")
+        cluster.run("cluster", "remove-node", "a")
+        wait_until(lambda: cluster.scan()["unreachable"] == [])
+        volume = cluster.wait_until_healthy("disk")
+        assert {volume["owner"], volume["mirror"], volume["witness"]} == {"b", "c", "d"}
+    cluster.run("verify")
+
+
+def test_unpacked_package_drains_a_host(create_cluster, package_file):
+    check_drain_on_hosts(create_cluster, package_file)
+
+
+@pytest.mark.root
+def test_package_installs_upgrades_and_keeps_data_on_purge(package_file, tmp_path):
+    subprocess.run(["unshare", "--mount", "sh", "-euxc", INSTALL_SCRIPT, "install", tmp_path, package_file], check=True)
+
+
+def test_package_has_manual_page_and_completion(package_file):
+    listing = subprocess.check_output(["dpkg-deb", "--contents", package_file], text=True)
+    for path in ("man/man1/fhv.1.gz", "bash-completion/completions/fhv", "doc/fhv/docs/install.md"):
+        assert f"./usr/share/{path}\n" in listing
+
+
+def test_inventory_edits_refuse_bad_input_and_change_nothing(create_cluster):
+    cluster = create_cluster(None)
+    address = f"127.0.0.1:{reserve_port()}"
+    cluster.run("cluster", "init")
+    cluster.run("cluster", "add-node", "a", "--address", address, "--rack", "r")
+    inventory = (cluster.directory / "cluster.toml").read_text()
+    for words, expected_status, expected_text in [
+        ("init", 1, "already exists"),
+        ("up --nodes 3", 1, "did not create"),
+        ("add-node a --address 127.0.0.1:1 --rack r", 2, "'a' is already"),
+        (f"add-node b --address {address} --rack r", 2, address),
+        ("add-node b --address no-port --rack r", 2, "no-port"),
+        ("update-node a", 2, "--address"),
+        ("update-node b --rack r", 2, "'b'"),
+        ("remove-node b", 2, "'b'"),
+    ]:
+        assert expected_text in cluster.run("cluster", *words.split(), expected_status=expected_status).stderr
+    assert (cluster.directory / "cluster.toml").read_text() == inventory
+
+
+@pytest.mark.large
+def test_package_built_from_a_git_url_drains_a_host(create_cluster, tmp_path):
+    checkout = tmp_path / "checkout"
+    subprocess.run(["git", "clone", REPOSITORY.as_uri(), checkout], check=True)
+    subprocess.run(["make", "-C", checkout, "package"], check=True, stdout=sys.stderr)
+    package_file = shutil.move(next(checkout.glob("dist/*.deb")), tmp_path)
+    shutil.rmtree(checkout)
+    check_drain_on_hosts(create_cluster, package_file)
