@@ -212,6 +212,12 @@ Task<Result<std::unique_ptr<Stream>>> connect_stream(std::string address) {
   co_return make_error(ErrorCode::unreachable, "{}", make_system_error(error, "connect to " + address).error().message);
 }
 
+std::unique_ptr<Stream> adopt_socket(UniqueDescriptor socket) {
+  SocketAddress peer;
+  ::getpeername(socket.get(), peer.get_pointer(), &peer.length);
+  return std::make_unique<SocketStream>(std::move(socket), peer);
+}
+
 bool is_peer_local(const Stream& stream) {
   SocketAddress peer;
   return ::getpeername(stream.get_descriptor(), peer.get_pointer(), &peer.length) == 0 && peer.is_local();

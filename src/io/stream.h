@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/error.h"
+#include "io/descriptor.h"
 #include "io/task.h"
 
 namespace fhv {
@@ -44,6 +45,8 @@ class Listener {
 Result<std::unique_ptr<Listener>> open_listener(const std::string& address, bool is_shared = false);
 // Fails with `unreachable`. The caller applies the timeout.
 Task<Result<std::unique_ptr<Stream>>> connect_stream(std::string address);
+// Wraps a connected non-blocking socket, such as a duplicate of one that another thread accepted.
+std::unique_ptr<Stream> adopt_socket(UniqueDescriptor socket);
 // True if the peer is on this machine: a loopback address or a Unix socket.
 bool is_peer_local(const Stream& stream);
 
