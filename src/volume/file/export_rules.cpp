@@ -17,13 +17,6 @@ constexpr unsigned kAddressBitCount = 128;
 constexpr unsigned kIpv4PrefixLength = 96;
 constexpr std::string_view kIpv4Prefix("\0\0\0\0\0\0\0\0\0\0\xff\xff", kIpv4PrefixLength / 8);
 
-bool matches_address(const ExportRule& rule, const std::string& address) {
-  const std::size_t byte_count = rule.prefix_length / 8;
-  const unsigned last_mask = 0xff00 >> rule.prefix_length % 8 & 0xff;
-  return address.size() == kAddressSize && address.compare(0, byte_count, rule.address, 0, byte_count) == 0 &&
-         (last_mask == 0 || ((address[byte_count] ^ rule.address[byte_count]) & last_mask) == 0);
-}
-
 std::vector<ExportRule> load_export_rules(Tree& tree) {
   static const std::vector<ExportRule> kLoopbackRules{*parse_export_rule("127.0.0.0/8"), *parse_export_rule("::1")};
   return tree.load_record<std::vector<ExportRule>>(make_key(KeyType::export_rules)).value_or(kLoopbackRules);
@@ -33,6 +26,15 @@ void squash_root(Caller& caller) {
   if (caller.uid == 0) caller.uid = kAnonymousId;
   if (caller.gid == 0) caller.gid = kAnonymousId;
   std::erase(caller.groups, 0);
+}
+
+}  // namespace
+
+bool matches_address(const ExportRule& rule, const std::string& address) {
+  const std::size_t byte_count = rule.prefix_length / 8;
+  const unsigned last_mask = 0xff00 >> rule.prefix_length % 8 & 0xff;
+  return address.size() == kAddressSize && address.compare(0, byte_count, rule.address, 0, byte_count) == 0 &&
+         (last_mask == 0 || ((address[byte_count] ^ rule.address[byte_count]) & last_mask) == 0);
 }
 
 Result<ExportRule> parse_network(const std::string& text) {
@@ -51,8 +53,6 @@ Result<ExportRule> parse_network(const std::string& text) {
   }
   return ExportRule{*address, static_cast<std::uint8_t>(kAddressBitCount - max_length + length)};
 }
-
-}  // namespace
 
 Result<std::string> parse_export_address(const std::string& text) {
   std::string address(kIpv4Prefix);
