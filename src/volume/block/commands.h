@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/error.h"
 
 namespace fhv::block {
 
@@ -24,6 +24,9 @@ struct Attachment {
   std::string holder;              // The only writer admitted; empty if the volume is shared.
   std::uint64_t holder_epoch = 0;  // The epoch at which `holder` last changed.
 };
+
+// A holder name has 1 to kMaxHolderLength bytes.
+Status validate_holder(std::string_view holder);
 
 struct DiskDescription {
   std::uint64_t size_bytes = 0;

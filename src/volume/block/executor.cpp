@@ -37,9 +37,8 @@ class Executor {
 
   Result<Bytes> operator()(const Attach& command) {
     if (Status status = check_request_type(true); !status) return std::unexpected(status.error());
-    if (command.holder.size() > kMaxHolderLength) {
-      return make_error(ErrorCode::invalid_argument, "holder name of {} bytes exceeds the limit of {}",
-                        command.holder.size(), kMaxHolderLength);
+    if (Status status = validate_holder(command.holder); !status && !command.holder.empty()) {
+      return std::unexpected(status.error());
     }
     Result<Attachment> attachment = load_attachment();
     if (!attachment) return std::unexpected(attachment.error());
@@ -165,6 +164,13 @@ class Executor {
 };
 
 }  // namespace
+
+Status validate_holder(std::string_view holder) {
+  if (!holder.empty() && holder.size() <= kMaxHolderLength) return {};
+  return make_error(ErrorCode::invalid_argument, "holder name has {} bytes, expected 1 to {}", holder.size(),
+                    kMaxHolderLength);
+}
+
 }  // namespace fhv::block
 
 fhv::Result<fhv::Bytes> fhv::execute_block_command(Transaction& transaction, const Bytes& command, const Bytes& data) {

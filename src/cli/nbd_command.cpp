@@ -1,0 +1,74 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "gateway/nbd/server.h"
+#include "io/threads.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kDefaultThreadCount = 4, kMaxThreadCount = 256;
+
+Status run_nbd_gateway(const Arguments& arguments) {
+  std::vector<file::ExportRule> allowed_networks;
+  for (const std::string& text : arguments.get_list("--allow")) {
+    const Result<file::ExportRule> network = file::parse_network(text);
+    if (!network) return std::unexpected(network.error());
+    allowed_networks.push_back(*network);
+  }
+  const Duration retry_timeout = arguments.get_duration("--retry-timeout");
+  const nbd::ServerOptions options{
+      .cluster_directory = arguments.cluster_directory,
+      .address = arguments.get_text("--listen"),
+      .metrics_address = arguments.get_text("--metrics-listen"),
+      .allowed_networks = std::move(allowed_networks),
+      .exports = {.volume_names = arguments.get_list("--export"),
+                  .holder = arguments.get_text("--exclusive"),
+                  .is_read_only = arguments.has_value("--read-only"),
+                  .attach_timeout = std::max(nbd::ExportOptions{}.attach_timeout, retry_timeout)},
+      .client = {.retry_timeout = retry_timeout},
+      .thread_count =
+          arguments.find_number("--threads").value_or(std::min(kDefaultThreadCount, count_available_cpus())),
+      .max_connection_count = arguments.get_number("--max-connections")};
+  if (options.thread_count == 0 || options.thread_count > kMaxThreadCount) {
+    return make_error(ErrorCode::invalid_argument, "--threads {} is not between 1 and {}", options.thread_count,
+                      kMaxThreadCount);
+  }
+  if (arguments.has_value("--exclusive")) {
+    if (Status status = block::validate_holder(options.exports.holder); !status) return status;
+  }
+
+  block_termination_signals();
+  const Status status = nbd::run_server(options, [&](const std::string& address) {
+    print_result(arguments.is_json, {{"address", address}}, "Serving NBD on " + address);
+  });
+  return status || status.error().code == ErrorCode::invalid_argument ? status : make_failure(status.error());
+}
+
+const CommandRegistration kNbdGateway({
+    .name = "gateway nbd",
+    .summary = "Serve block volumes over NBD; the export name is the volume name",
+    .parameters =
+        {{.name = "--listen", .help = "HOST:PORT or unix:PATH", .is_required = true},
+         {.name = "--retry-timeout",
+          .help = "Retry refused requests for this long before closing the connection",
+          .type = ValueType::duration,
+          .default_value = "0"},
+         {.name = "--allow",
+          .help = "An address or network, such as 10.1.0.0/16, that may connect; required beyond loopback",
+          .is_repeated = true},
+         {.name = "--export", .help = "Serve only this volume (default: all)", .is_repeated = true},
+         {.name = "--exclusive", .help = "Attach volumes exclusively under this holder name, such as the host name"},
+         {.name = "--read-only", .help = "Refuse all modifications", .type = ValueType::flag},
+         {.name = "--threads", .help = "Serving threads (default: one per CPU, up to 4)", .type = ValueType::integer},
+         {.name = "--max-connections",
+          .help = "Close connections beyond this number",
+          .type = ValueType::integer,
+          .default_value = "4096"},
+         {.name = "--metrics-listen", .help = "Serve Prometheus metrics on HOST:PORT"}},
+    .run = run_nbd_gateway,
+});
+
+}  // namespace
+}  // namespace fhv

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+
+#include "gateway/nbd/session.h"
+#include "volume/file/export_rules.h"
+
+namespace fhv::nbd {
+
+struct ServerOptions {
+  std::filesystem::path cluster_directory;
+  std::string address;
+  std::string metrics_address;                     // Empty serves no metrics.
+  std::vector<file::ExportRule> allowed_networks;  // Local peers are always admitted.
+  ExportOptions exports;
+  ClientOptions client;
+  std::size_t thread_count = 1;
+  std::size_t max_connection_count = 0;  // Further connections are closed at once.
+};
+
+// Serves NBD until SIGINT or SIGTERM, and calls `report_address` once it listens. Each connection is served by the
+// thread that has the fewest. Precondition: block_termination_signals has run.
+Status run_server(const ServerOptions& options, const std::function<void(const std::string&)>& report_address);
+
+}  // namespace fhv::nbd

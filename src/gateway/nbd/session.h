@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+
+#include "client/block_client.h"
+#include "io/stream.h"
+
+namespace fhv::nbd {
+
+struct ExportOptions {
+  std::vector<std::string> volume_names;  // The volumes to serve; empty serves all.
+  std::string holder;                     // If not empty, writers attach exclusively under this name.
+  bool is_read_only = false;
+  Duration attach_timeout = 1s;  // How long a handshake waits for a volume that is not attached.
+};
+
+// What the connections of one thread share.
+struct SessionContext {
+  const ExportOptions& options;
+  Client& client;
+  std::function<Task<Result<std::vector<std::string>>>()> list_block_volumes;
+  std::size_t buffered_bytes = 0;  // The payload of the requests in progress.
+  Signal buffer_released;
+};
+
+// The outcome of a handshake.
+struct Negotiation {
+  std::unique_ptr<block::DiskClient> disk;
+  bool is_read_only = false;
+  bool uses_structured_replies = false;
+  bool has_allocation_context = false;
+};
+
+// Runs the fixed newstyle handshake. The result has no disk if the client left without selecting an export.
+Task<Result<Negotiation>> run_handshake(SessionContext& context, Stream& stream, BufferedReader& reader);
+// Serves requests until the client disconnects, violates the protocol, or has a request refused.
+Task<Status> run_transmission(SessionContext& context, Stream& stream, BufferedReader& reader, Negotiation negotiation);
+// Runs both phases.
+Task<> serve_connection(SessionContext& context, Stream& stream);
+
+}  // namespace fhv::nbd

@@ -1,0 +1,306 @@
+#include <poll.h>
+
+#include <array>
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "gateway/nbd/session.h"
+#include "gateway/nbd/wire.h"
+
+namespace fhv::nbd {
+namespace {
+
+// A connection may always buffer kGuaranteedBytes. More comes from its thread's budget, and must not stall.
+constexpr std::size_t kGuaranteedBytes = 256 * kKiB;
+constexpr std::size_t kConnectionBudget = 64 * kMiB;
+constexpr std::size_t kThreadBudget = 256 * kMiB;
+constexpr std::size_t kRequestOverhead = kKiB;  // Charged per request, which bounds their number.
+constexpr std::size_t kMaxRequestCount = 512;
+constexpr Duration kStallTimeout = 60s;
+
+struct Request {
+  std::uint16_t flags = 0;
+  CommandType type = CommandType::read;
+  std::uint64_t cookie = 0;
+  std::uint64_t offset = 0;
+  std::uint32_t length = 0;
+  Bytes payload;
+};
+
+struct CommandTraits {
+  std::string_view name;
+  bool is_supported = true;
+  bool is_modification = false;
+  bool has_data = false;  // The request or the reply carries `length` bytes.
+  std::uint16_t valid_flags = kFua;
+};
+
+// Indexed by CommandType.
+constexpr auto kCommandTraits = std::to_array<CommandTraits>({
+    {.name = "read", .has_data = true, .valid_flags = kFua | kDontFragment},
+    {.name = "write", .is_modification = true, .has_data = true},
+    {.name = "disconnect"},
+    {.name = "flush"},
+    {.name = "trim", .is_modification = true},
+    {.name = "unsupported", .is_supported = false},
+    {.name = "write_zeroes", .is_modification = true, .valid_flags = kFua | kNoHole | kFastZero},
+    {.name = "block_status", .valid_flags = kFua | kRequestOne},
+});
+
+std::size_t get_command_index(CommandType type) {
+  return std::to_underlying(type > CommandType::block_status ? CommandType::cache : type);
+}
+
+void count_request(const Request& request) {
+  static const auto kCounters = [] {
+    std::array<std::pair<Metric*, Metric*>, kCommandTraits.size()> counters{};
+    for (std::size_t index = 0; index < counters.size(); ++index) {
+      const std::string label = format_metric_label("command", kCommandTraits[index].name);
+      counters[index] = {&get_metric(MetricType::counter, "fhv_nbd_requests_total", "NBD requests received.", label),
+                         &get_metric(MetricType::counter, "fhv_nbd_bytes_total", "Bytes that they address.", label)};
+    }
+    return counters;
+  }();
+  const auto [request_count, byte_count] = kCounters[get_command_index(request.type)];
+  ++*request_count;
+  *byte_count += request.length;
+}
+
+ErrorValue get_error_value(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::fenced:
+    case ErrorCode::permission_denied:
+      return ErrorValue::not_permitted;
+    case ErrorCode::invalid_argument:
+      return ErrorValue::invalid;
+    case ErrorCode::no_space:
+      return ErrorValue::no_space;
+    default:
+      return ErrorValue::io;
+  }
+}
+
+class Transmission {
+ public:
+  Transmission(SessionContext& context, Stream& stream, BufferedReader& reader, Negotiation negotiation)
+      : context_(context), stream_(stream), reader_(reader), negotiation_(std::move(negotiation)), writer_(stream) {
+    negotiation_.disk->set_abandonment_check([this] { return has_client_left(); });
+  }
+  Transmission(const Transmission&) = delete;
+  Transmission& operator=(const Transmission&) = delete;
+  ~Transmission() { release_buffer(buffered_bytes_); }
+
+  // Returning cancels the requests in progress, which fences those that may still be in the network (R11).
+  Task<Status> serve_requests() {
+    scope_.spawn(run_receiver());
+    co_return co_await outcome_;
+  }
+
+ private:
+  Task<> run_receiver() {
+    const Status status = co_await receive_requests();
+    if (status) {
+      while (request_count_ > 0) co_await request_finished_.wait();
+      co_await await_backlog(0);
+    }
+    outcome_.set_value(status);
+  }
+
+  // Succeeds at NBD_CMD_DISC.
+  Task<Status> receive_requests() {
+    while (!outcome_.is_ready()) {
+      Result<Bytes> header = co_await reader_.read_exactly(kRequestHeaderSize);
+      if (!header) co_return std::unexpected(std::move(header.error()));
+      FieldReader fields(header->view());
+      if (const auto magic = fields.read_integer<std::uint32_t>(); magic != kRequestMagic) {
+        co_return make_error(ErrorCode::invalid_argument, "wrong request magic {:#x}", magic);
+      }
+      Request request{.flags = fields.read_integer<std::uint16_t>(),
+                      .type = static_cast<CommandType>(fields.read_integer<std::uint16_t>()),
+                      .cookie = fields.read_integer<std::uint64_t>(),
+                      .offset = fields.read_integer<std::uint64_t>(),
+                      .length = fields.read_integer<std::uint32_t>()};
+      count_request(request);
+      is_disconnecting_ = request.type == CommandType::disconnect;
+      if (is_disconnecting_) break;
+      if (request.type == CommandType::write && request.length > kMaxIoSize) {
+        co_return make_error(ErrorCode::invalid_argument, "write length {} exceeds {}", request.length, kMaxIoSize);
+      }
+
+      const std::size_t buffer_size = get_buffer_size(request);
+      while (!can_buffer(buffer_size)) co_await context_.buffer_released.wait();
+      ++request_count_;
+      buffered_bytes_ += buffer_size;
+      context_.buffered_bytes += buffer_size;
+      if (request.type == CommandType::write) {
+        Result<Bytes> payload = co_await read_payload(request.length);
+        if (!payload) co_return std::unexpected(std::move(payload.error()));
+        request.payload = std::move(*payload);
+      }
+      scope_.spawn(serve_request(std::move(request), buffer_size));
+    }
+    co_return Status{};
+  }
+
+  static std::size_t get_buffer_size(const Request& request) {
+    if (request.type == CommandType::block_status)
+      return kRequestOverhead + block::kMaxExtentCount * sizeof(block::Extent);
+    const bool has_data = kCommandTraits[get_command_index(request.type)].has_data && request.length <= kMaxIoSize;
+    return kRequestOverhead + (has_data ? request.length : 0);
+  }
+
+  bool can_buffer(std::size_t size) const {
+    return request_count_ < kMaxRequestCount &&
+           (buffered_bytes_ + size <= kGuaranteedBytes ||
+            (buffered_bytes_ + size <= kConnectionBudget && context_.buffered_bytes + size <= kThreadBudget));
+  }
+
+  void release_buffer(std::size_t size) {
+    buffered_bytes_ -= size;
+    context_.buffered_bytes -= size;
+    context_.buffer_released.notify_all();
+  }
+
+  Task<Result<Bytes>> read_payload(std::size_t length) {
+    if (length <= kGuaranteedBytes) return reader_.read_exactly(length);
+    return [](Task<Result<Bytes>> read, std::size_t expected_length) -> Task<Result<Bytes>> {
+      co_return (co_await await_with_timeout(std::move(read), kStallTimeout))
+          .value_or(make_error(ErrorCode::timeout, "a write payload of {} bytes stalled", expected_length));
+    }(reader_.read_exactly(length), length);
+  }
+
+  // Ends the connection if the client does not take its replies.
+  Task<> await_backlog(std::size_t byte_count) {
+    TaskScope waiter;
+    waiter.spawn([](Future<Status> outcome) -> Task<> {
+      co_await sleep_for(kStallTimeout);
+      outcome.set_value(make_error(ErrorCode::timeout, "the client took no reply for {} s", kStallTimeout / 1s));
+    }(outcome_));
+    co_await writer_.wait_for_backlog(byte_count);
+  }
+
+  Task<> serve_request(Request request, std::size_t buffer_size) {
+    Status status = validate_request(request);
+    if (status) status = co_await execute_request(request);
+    if (!status) handle_failure(request, status.error());
+    if (writer_.get_backlog_size() > kGuaranteedBytes) co_await await_backlog(kGuaranteedBytes);
+    --request_count_;
+    request_finished_.notify_all();
+    release_buffer(buffer_size);
+  }
+
+  Status validate_request(const Request& request) const {
+    const CommandTraits& traits = kCommandTraits[get_command_index(request.type)];
+    if (!traits.is_supported || (request.flags & ~traits.valid_flags) != 0) {
+      return make_error(ErrorCode::invalid_argument, "unsupported command {} with flags {:#x}",
+                        std::to_underlying(request.type), request.flags);
+    }
+    if (request.type == CommandType::block_status && !negotiation_.has_allocation_context) {
+      return make_error(ErrorCode::invalid_argument, "block status requires the context {}", kAllocationContext);
+    }
+    if (traits.is_modification && negotiation_.is_read_only) {
+      return make_error(ErrorCode::permission_denied, "the export is read-only");
+    }
+    const std::uint64_t size = negotiation_.disk->get_description().size_bytes;
+    if (request.offset > size || request.length > size - request.offset) {
+      const bool is_write = request.type == CommandType::write || request.type == CommandType::write_zeroes;
+      return make_error(is_write ? ErrorCode::no_space : ErrorCode::invalid_argument,
+                        "offset {} and length {} exceed the export size {}", request.offset, request.length, size);
+    }
+    return {};
+  }
+
+  Task<Status> execute_request(Request& request) {
+    block::DiskClient& disk = *negotiation_.disk;
+    if (request.type == CommandType::read) {
+      Result<Bytes> data = co_await disk.read_range(request.offset, request.length);
+      if (data) send_data(request, std::move(*data));
+      co_return data ? Status{} : std::unexpected(std::move(data.error()));
+    }
+    if (request.type == CommandType::block_status) {
+      const std::uint32_t max_count = (request.flags & kRequestOne) != 0 ? 1 : block::kMaxExtentCount;
+      auto extents = co_await disk.map_extents({request.offset, request.length, max_count});
+      if (extents) send_extents(request, *extents);
+      co_return extents ? Status{} : std::unexpected(std::move(extents.error()));
+    }
+    // A flush has nothing to do, since every answered write is already durable on both copies (F33).
+    Status status;
+    if (request.type == CommandType::write) {
+      status = co_await disk.write_range(request.offset, std::move(request.payload));
+    } else if (request.type != CommandType::flush) {
+      status = co_await disk.zero_range(request.offset, request.length);
+    }
+    if (status) writer_.enqueue({format_simple_reply(request, ErrorValue::none)});
+    co_return status;
+  }
+
+  // QEMU passes any error reply to the guest, but resends after a lost connection. A refusal therefore closes it (F35).
+  void handle_failure(const Request& request, const Error& error) {
+    ++get_metric(MetricType::counter, "fhv_nbd_failed_requests_total", "NBD requests that failed or were refused.",
+                 format_metric_label("code", get_error_name(error.code)));
+    if (is_retryable(error)) return outcome_.set_value(std::unexpected(error));
+    if (!std::exchange(has_logged_failure_, true))
+      log_message(LogLevel::warning, "NBD request failed: {}", error.message);
+    const ErrorValue value = get_error_value(error.code);
+    if (!negotiation_.uses_structured_replies) return writer_.enqueue({format_simple_reply(request, value)});
+    const std::string message = error.message.substr(0, kMaxStringLength);
+    writer_.enqueue({format_chunk(request, ChunkType::error,
+                                  pack_fields(value, static_cast<std::uint16_t>(message.size()), message))});
+  }
+
+  void send_data(const Request& request, Bytes data) {
+    Bytes header = negotiation_.uses_structured_replies
+                       ? format_chunk(request, ChunkType::offset_data, pack_fields(request.offset), data.size())
+                       : format_simple_reply(request, ErrorValue::none);
+    writer_.enqueue({std::move(header), std::move(data)});
+  }
+
+  void send_extents(const Request& request, const std::vector<block::Extent>& extents) {
+    std::string fields = pack_fields(kAllocationContextId);
+    for (const block::Extent& extent : extents) {
+      append_fields(fields, static_cast<std::uint32_t>(extent.length),
+                    extent.is_allocated ? 0 : kStateHole | kStateZero);
+    }
+    writer_.enqueue({format_chunk(request, ChunkType::block_status, fields)});
+  }
+
+  static Bytes format_simple_reply(const Request& request, ErrorValue value) {
+    return Bytes::copy_from(pack_fields(kSimpleReplyMagic, value, request.cookie));
+  }
+
+  // Formats the only chunk of a reply. The caller sends `data_size` more bytes after it.
+  static Bytes format_chunk(const Request& request, ChunkType type, std::string_view fields,
+                            std::size_t data_size = 0) {
+    const auto length = static_cast<std::uint32_t>(fields.size() + data_size);
+    return Bytes::copy_from(pack_fields(kStructuredReplyMagic, kChunkDone, type, request.cookie, length, fields));
+  }
+
+  // Asks the kernel, since the receiver may not have reached the end of the stream yet.
+  bool has_client_left() const {
+    pollfd entry{.fd = stream_.get_descriptor(), .events = POLLRDHUP};
+    return !is_disconnecting_ && ::poll(&entry, 1, 0) > 0;
+  }
+
+  SessionContext& context_;
+  Stream& stream_;
+  BufferedReader& reader_;
+  const Negotiation negotiation_;
+  BatchWriter writer_;
+  std::size_t request_count_ = 0;
+  std::size_t buffered_bytes_ = 0;
+  bool is_disconnecting_ = false;
+  bool has_logged_failure_ = false;
+  Signal request_finished_;
+  Future<Status> outcome_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Task<Status> run_transmission(SessionContext& context, Stream& stream, BufferedReader& reader,
+                              Negotiation negotiation) {
+  Transmission transmission(context, stream, reader, std::move(negotiation));
+  co_return co_await transmission.serve_requests();
+}
+
+}  // namespace fhv::nbd
