@@ -1,0 +1,139 @@
+"""A QEMU guest under software emulation: Debian's kernel and a BusyBox initramfs that runs one shell script.
+
+The guest's network is QEMU's user mode, in which HOST_ADDRESS is the host's loopback address.
+"""
+
+import fcntl
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+from harness.environment import wait_until
+
+HOST_ADDRESS = "10.0.2.2"
+KERNEL_PACKAGE = "linux-image-cloud-amd64"
+CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "fhv"
+BASE_MODULES = ("virtio_pci", "virtio_blk", "virtio_net", "crc32c_generic")
+EXIT_PATTERN = re.compile(r"^guest script exited with (\d+)", re.MULTILINE)
+
+INIT_SCRIPT = """#!/bin/busybox sh
+/bin/busybox --install -s /bin
+mkdir -p /dev /proc /sys /mnt /tmp
+mount -t devtmpfs dev /dev
+mount -t proc proc /proc
+mount -t sysfs sys /sys
+for module in /modules/*; do insmod "$module"; done
+ip link set lo up
+ip link set eth0 up 2>/dev/null && ip address add 10.0.2.15/24 dev eth0
+sh -e /script
+echo "
+guest script exited with $?"
+poweroff -f
+"""
+
+
+def fetch_kernel():
+    """Returns the directory of the unpacked kernel package. It is downloaded once, and not installed on the host."""
+    CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    kernel_directory = CACHE_DIRECTORY / KERNEL_PACKAGE
+    with (CACHE_DIRECTORY / "kernel.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not kernel_directory.exists():
+            dependencies = subprocess.check_output(["apt-cache", "depends", KERNEL_PACKAGE], text=True)
+            with tempfile.TemporaryDirectory(dir=CACHE_DIRECTORY) as directory:
+                package = re.search(r"linux-image-\d\S+", dependencies)[0]
+                subprocess.run(["apt-get", "download", package], cwd=directory, check=True)
+                subprocess.run(["dpkg-deb", "-x", *Path(directory).glob("*.deb"), "root"], cwd=directory, check=True)
+                Path(directory, "root").rename(kernel_directory)
+    return kernel_directory
+
+
+def resolve_modules(kernel_directory, names):
+    """Returns the files of `names` and of their dependencies in load order. Built-in modules have no file."""
+    files = {path.stem.replace("-", "_"): path for path in kernel_directory.rglob("*.ko")}
+    ordered = []
+
+    def add_module(name):
+        path = files.get(name.replace("-", "_"))
+        if path and path not in ordered:
+            for dependency in re.search(rb"\0depends=([^\0]*)", path.read_bytes())[1].decode().split(","):
+                add_module(dependency)
+            ordered.append(path)
+
+    for name in names:
+        add_module(name)
+    return ordered
+
+
+def build_initramfs(directory, kernel_directory, script, modules, files):
+    root = directory / "root"
+    contents = {"init": INIT_SCRIPT.encode(), "script": script.encode(),
+                "bin/busybox": Path(shutil.which("busybox")).read_bytes(),
+                **{name.lstrip("/"): Path(source).read_bytes() for name, source in files.items()},
+                **{f"modules/{index:02}-{path.name}": path.read_bytes()
+                   for index, path in enumerate(resolve_modules(kernel_directory, [*BASE_MODULES, *modules]))}}
+    for name, content in contents.items():
+        (root / name).parent.mkdir(parents=True, exist_ok=True)
+        (root / name).write_bytes(content)
+        (root / name).chmod(0o755)
+    subprocess.run("find . | cpio --quiet --create --format=newc --owner=0:0 > ../initramfs", shell=True, cwd=root,
+                   check=True)
+    return directory / "initramfs"
+
+
+class Guest:
+    """Boots at construction, runs `script` with `sh -e`, and powers off. Use it as a context manager.
+
+    `directory` holds its files. `drives` are values of QEMU's -drive option, and become /dev/vda, /dev/vdb and so on.
+    `modules` are further kernel modules, such as "nfsv3". `files` maps guest paths to host files, such as static
+    programs. The script's standard input and output are the console: see send_line and wait_for_output.
+    """
+
+    def __init__(self, directory, script, *, drives=(), modules=(), files=None, has_network=False):
+        kernel_directory = fetch_kernel()
+        directory = Path(tempfile.mkdtemp(prefix="guest-", dir=directory))
+        self.console_file = directory / "console.log"
+        command = ["qemu-system-x86_64", "-accel", "tcg", "-m", "512", "-nodefaults", "-no-reboot", "-display", "none",
+                   "-serial", "stdio", "-kernel", next(kernel_directory.glob("boot/vmlinuz-*")),
+                   "-initrd", build_initramfs(directory, kernel_directory, script, modules, files or {}),
+                   "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
+                   "-nic", "user,model=virtio-net-pci,ipv6=off" if has_network else "none"]
+        for drive in drives:
+            command += ["-drive", f"{drive},if=virtio"]
+        with self.console_file.open("wb") as console:
+            self.process = subprocess.Popen(["setpriv", "--pdeathsig", "KILL", *command], stdin=subprocess.PIPE,
+                                            stdout=console, stderr=console, bufsize=0)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+        print(self.read_output()[-4000:])
+
+    def read_output(self):
+        return self.console_file.read_text(errors="replace")
+
+    def send_line(self, line):
+        self.process.stdin.write(f"{line}\n".encode())
+
+    def wait_for_output(self, text, timeout=300):
+        def has_output():
+            is_running = self.process.poll() is None
+            is_found = text in self.read_output()
+            assert is_found or is_running, f"the guest exited before it printed {text!r}"
+            return is_found
+
+        wait_until(has_output, f"the guest to print {text!r}", timeout)
+
+    def wait_for_success(self, timeout=300):
+        """Returns the console output once the script has exited with status 0."""
+        self.process.wait(timeout)
+        output = self.read_output()
+        match = EXIT_PATTERN.search(output)
+        assert match and match[1] == "0", f"the guest script failed:\n{output[-4000:]}"
+        return output
