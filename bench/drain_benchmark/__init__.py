@@ -1,0 +1,1 @@
+"""The implementation of bench/drain and bench/demo."""

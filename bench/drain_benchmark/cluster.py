@@ -1,0 +1,144 @@
+"""A temporary local cluster, driven through the command line."""
+
+import concurrent.futures
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from drain_benchmark.options import Options
+
+Document = dict[str, Any]
+
+PARALLEL_COMMAND_COUNT = 8
+START_TIME = time.monotonic()
+
+
+class BenchmarkError(SystemExit):
+    """Ends the run with exit status 1 and a message, after the cleanup."""
+
+
+def log_progress(message: str) -> None:
+    print(f"[{time.monotonic() - START_TIME:6.1f} s] {message}", file=sys.stderr, flush=True)
+
+
+def wait_until(predicate: Callable[[], bool], timeout: float, interval: float) -> bool:
+    deadline = time.monotonic() + timeout
+    while not predicate():
+        if time.monotonic() >= deadline:
+            return False
+        time.sleep(interval)
+    return True
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class Cluster:
+    def __init__(self, options: Options, root: Path) -> None:
+        self.options = options
+        self.root = root
+        self.log_directory = root / "cluster" / "logs"
+        self.log_directory.mkdir(parents=True)
+        self.environment = {**os.environ, "FHV_CLUSTER": str(root / "cluster")}
+        self.processes: list[subprocess.Popen[bytes]] = []
+
+    def run_command(self, *arguments: object) -> Any:
+        """Returns the JSON output of `fhv *arguments`."""
+        words = [str(argument) for argument in arguments]
+        result = subprocess.run([self.options.fhv, *words, "--json"], env=self.environment, text=True,
+                                capture_output=True, timeout=self.options.timeout)
+        if result.returncode != 0:
+            raise BenchmarkError(f"fhv {' '.join(words)} exited with {result.returncode}: {result.stderr[-2000:]}")
+        return json.loads(result.stdout)
+
+    def run_commands(self, commands: list[list[object]]) -> list[Any]:
+        with concurrent.futures.ThreadPoolExecutor(PARALLEL_COMMAND_COUNT) as executor:
+            futures = [executor.submit(self.run_command, *command) for command in commands]
+            return [future.result() for future in futures]
+
+    def spawn_command(self, log_name: str, *arguments: str) -> subprocess.Popen[bytes]:
+        with (self.log_directory / f"{log_name}.log").open("ab") as log:
+            self.processes.append(subprocess.Popen([self.options.fhv, *arguments], env=self.environment,
+                                                   stdin=subprocess.DEVNULL, stdout=log, stderr=log))
+        return self.processes[-1]
+
+    def read_log_tail(self, log_name: str) -> str:
+        return (self.log_directory / f"{log_name}.log").read_text(errors="replace")[-1000:]
+
+    def start_gateway(self, protocol: str, port: int) -> subprocess.Popen[bytes]:
+        log_name = f"{protocol}-{port}"
+        process = self.spawn_command(log_name, "gateway", protocol, "--listen", f"127.0.0.1:{port}",
+                                     "--retry-timeout", "60s")
+
+        def has_started() -> bool:
+            with socket.socket() as probe:
+                return process.poll() is not None or probe.connect_ex(("127.0.0.1", port)) == 0
+
+        if not wait_until(has_started, self.options.timeout, 0.02) or process.poll() is not None:
+            raise BenchmarkError(f"the {protocol} gateway did not start: {self.read_log_tail(log_name)}")
+        return process
+
+    def list_processes(self) -> dict[str, Document]:
+        document = self.run_command("cluster", "ps")
+        return {"orchestrator": document["orchestrator"], **{node["name"]: node for node in document["nodes"]}}
+
+    def list_nodes(self) -> dict[str, Document]:
+        return {node["name"]: node for node in self.run_command("node", "list")["nodes"]}
+
+    def scan_volumes(self) -> dict[str, Document]:
+        return {volume["name"]: volume for volume in self.run_command("scan")["volumes"]}
+
+    def set_link_rates(self, node_names: list[str], bits_per_second: int) -> None:
+        self.run_commands([["cluster", "throttle", name, f"{bits_per_second // 1000}kbit"] for name in node_names])
+
+    def kill_processes(self, names: list[str]) -> None:
+        processes = self.list_processes()
+        pids = [pid for name in names if (pid := processes[name]["pid"]) is not None]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        if not wait_until(lambda: not any(map(is_running, pids)), self.options.timeout, 0.01):
+            raise BenchmarkError(f"the processes of {names} did not exit")
+
+    def erase_nodes(self, names: list[str]) -> None:
+        self.kill_processes(names)
+        processes = self.list_processes()
+        for name in names:
+            shutil.rmtree(processes[name]["data_directory"])
+
+    def stop_processes(self) -> None:
+        for process in self.processes:
+            process.kill()
+            process.wait()
+        subprocess.run([self.options.fhv, "cluster", "down"], env=self.environment, capture_output=True, check=False)
+
+
+@contextlib.contextmanager
+def open_cluster(options: Options, link_rate: int | None) -> Iterator[Cluster]:
+    """Starts the cluster, and afterwards stops it and removes its data, also after SIGINT, SIGTERM or SIGHUP."""
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
+    with tempfile.TemporaryDirectory(prefix="fhv-drain-", dir=options.directory) as root:
+        cluster = Cluster(options, Path(root).resolve())
+        try:
+            rate_arguments = [] if link_rate is None else ["--link-rate", f"{link_rate // 1000}kbit"]
+            cluster.run_command("cluster", "up", "--nodes", options.nodes, "--racks", options.racks, *rate_arguments,
+                                *options.cluster_arguments)
+            yield cluster
+        finally:
+            cluster.stop_processes()
+            if options.log_directory:
+                shutil.copytree(cluster.log_directory, options.log_directory, dirs_exist_ok=True)

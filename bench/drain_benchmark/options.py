@@ -1,0 +1,118 @@
+"""The command line."""
+
+import argparse
+import dataclasses
+import os
+import re
+import shlex
+import tempfile
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+KINDS = ("block", "file", "bucket")
+FAULTS = ("kill-node", "replace-orchestrator", "duplicate-drain", "slow-host")
+SIZE_UNITS = {"": 1, "k": 1 << 10, "m": 1 << 20, "g": 1 << 30, "t": 1 << 40}
+RATE_UNITS = {"kbit": 1e3, "mbit": 1e6, "gbit": 1e9}
+DURATION_UNITS = {"ms": 1e-3, "s": 1.0, "m": 60.0}
+MIN_RACK_COUNT = 4  # Three racks must remain for the members of each volume.
+
+
+@dataclasses.dataclass(frozen=True)
+class Options:
+    """Sizes are in bytes, durations in seconds and `link_rate` in bits per second. parse_options describes each."""
+
+    fhv: Path
+    load_generator: Path | None
+    directory: Path
+    log_directory: Path | None
+    seed: int
+    nodes: int
+    racks: int
+    link_rate: int | None
+    copies: int
+    data_size: int
+    shape: str
+    kinds: list[str]
+    faults: list[str]
+    before: float
+    tenant_iops: float | None
+    probe_count: int | None
+    probe_interval: float
+    generators: int
+    timeout: float
+    cluster_arguments: list[str]
+
+
+def parse_quantity(text: str, units: dict[str, float] | dict[str, int]) -> float:
+    match = re.fullmatch(r"(\d+(?:\.\d+)?)([a-z]*)", text.strip().lower())
+    if not match or match[2] not in units or float(match[1]) == 0:
+        raise argparse.ArgumentTypeError(f"'{text}' is not a positive number with one of the units {list(units)}")
+    return float(match[1]) * units[match[2]]
+
+
+def parse_size(text: str) -> int:
+    return int(parse_quantity(text, SIZE_UNITS))
+
+
+def parse_link_rate(text: str) -> int | None:
+    return None if text == "none" else int(parse_quantity(text, RATE_UNITS))
+
+
+def parse_duration(text: str) -> float:
+    return 0.0 if text == "0" else parse_quantity(text, DURATION_UNITS)
+
+
+def parse_count(text: str) -> int:
+    if not text.isdigit() or int(text) == 0:
+        raise argparse.ArgumentTypeError(f"'{text}' is not a positive integer")
+    return int(text)
+
+
+def parse_kinds(text: str) -> list[str]:
+    kinds = text.split(",")
+    if not set(kinds) <= set(KINDS):
+        raise argparse.ArgumentTypeError(f"'{text}' is not a comma-separated subset of {','.join(KINDS)}")
+    return kinds
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description="Empties rack r0 of a local cluster under tenant load.",
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add = parser.add_argument
+    add("--fhv", type=Path, default=REPOSITORY / "build" / "fhv", help="the binary to measure")
+    add("--load-generator", type=Path, help="a built fhv-load; without it, this checkout's is built")
+    add("--directory", type=Path, default=tempfile.gettempdir(), help="where to create the temporary cluster")
+    add("--log-directory", type=Path, help="where to keep the logs and the latency samples")
+    add("--seed", type=int, default=1, help="selects the sizes, the rates, the data and the probed volumes")
+    add("--nodes", type=parse_count, default=100, help="the number of nodes")
+    add("--racks", type=parse_count, default=10, help=f"the number of racks, at least {MIN_RACK_COUNT}")
+    add("--link-rate", type=parse_link_rate, default="100mbit", help="per node and direction, or 'none'")
+    add("--copies", type=parse_count, default=800, help="the minimum number of owners and mirrors in the rack")
+    add("--data-size", type=parse_size, default="8G", help="the data in the rack; three times this must fit on disk")
+    add("--shape", choices=("fleet-bound", "largest-volume-bound"), default="fleet-bound",
+        help="which term sets the roofline")
+    add("--kinds", type=parse_kinds, default=",".join(KINDS), help="the kinds of volume")
+    add("--fault", dest="faults", choices=FAULTS, action="append", default=[], help="may be repeated")
+    add("--before", type=parse_duration, default="10s", help="how long to measure the tenants before the drain")
+    add("--tenant-iops", type=parse_count, help="of all tenants; without it, 2%% of the fleet's link rate")
+    add("--probe-count", type=parse_count, help="concurrent 4 KiB writers; without it, 2%% of the fleet's link rate")
+    add("--probe-interval", type=parse_duration, default="2ms", help="the least time between a probe's writes, or 0")
+    add("--generators", type=parse_count, default=max(1, min(4, len(os.sched_getaffinity(0)) // 4)),
+        help="load generator processes, each with its own gateways")
+    add("--timeout", type=parse_duration, default="30m", help="for the drain, and for each other phase")
+    add("--cluster-arguments", type=shlex.split, default="", help="further arguments for 'fhv cluster up'")
+    return parser
+
+
+def parse_options(arguments: list[str]) -> Options:
+    parser = create_parser()
+    options = Options(**vars(parser.parse_args(arguments)))
+    if not MIN_RACK_COUNT <= options.racks <= options.nodes:
+        parser.error(f"--racks {options.racks} is not between {MIN_RACK_COUNT} and --nodes {options.nodes}")
+    if options.link_rate is None and "slow-host" in options.faults:
+        parser.error("--fault slow-host needs a --link-rate")
+    if options.link_rate is not None and os.geteuid() != 0:
+        parser.error("throttled links need root; pass --link-rate none to run without them")
+    if not os.access(options.fhv, os.X_OK):
+        parser.error(f"--fhv {options.fhv} is not an executable; run 'make build'")
+    return options

@@ -1,0 +1,109 @@
+"""The volumes: their placement by the product, their sizes and their tenants' rates."""
+
+import dataclasses
+import json
+import math
+import random
+import statistics
+
+from drain_benchmark.cluster import Cluster, Document
+from drain_benchmark.options import Options
+
+KIND_WEIGHTS = {"block": 6, "file": 1, "bucket": 1}
+DISK_SIZE = 40 << 30  # The median disk of the published traces.
+MIN_DATA_BYTES = 256 << 10  # Also the data of each volume that has no copy in the rack.
+SIZE_SIGMA = 1.5
+RATE_SIGMA = 2.16  # A log-normal in which a tenth of the volumes get 81% of the requests.
+MEAN_REQUEST_BYTES = 32 << 10
+LOAD_FRACTION = 0.02  # 40,000 disks with 12 requests of 32 KB a second, over 600 links of 10 Gbit/s.
+UNTHROTTLED_IOPS_PER_NODE = 100
+BURSTING_FRACTION = 0.2
+BURST_FACTOR = 100
+MAX_TENANT_LINK_FRACTION = 0.2  # Beyond this, a tenant would measure its own queue.
+LARGEST_VOLUME_FACTORS = {"fleet-bound": 0.8, "largest-volume-bound": 2.0}  # Of the data per destination node.
+
+
+@dataclasses.dataclass
+class Volume:
+    name: str
+    kind: str
+    is_moved: bool  # It has a copy in the rack.
+    data_bytes: int = MIN_DATA_BYTES
+    seed: int = 0
+    mean_iops: float = 0
+    burst_iops: float = 0
+    access_key: str = ""
+    secret_key: str = ""
+
+
+def count_copies(entry: Document, rack_nodes: list[str]) -> int:
+    return sum(entry[role] in rack_nodes for role in ("owner", "mirror"))
+
+
+def create_volumes(cluster: Cluster, rack_nodes: list[str], generator: random.Random) -> list[Volume]:
+    """Creates volumes wherever `volume create` places them, until the rack holds the requested number of copies."""
+    options = cluster.options
+    kinds = [kind for kind in options.kinds for _ in range(KIND_WEIGHTS[kind])]
+    # The size is fixed before the data is assigned, so every disk must be able to hold all of it.
+    sizes = {"block": max(DISK_SIZE, 4 * options.data_size >> 20 << 20)}
+    entries: dict[str, Document] = {}
+    while (missing_count := options.copies - sum(count_copies(entry, rack_nodes) for entry in entries.values())) > 0:
+        batch_size = math.ceil(missing_count * options.nodes / len(rack_nodes) / 2)
+        batch_kinds = [kinds[index % len(kinds)] for index in range(len(entries), len(entries) + batch_size)]
+        generator.shuffle(batch_kinds)
+        lines = [{"name": f"volume-{index:06}", "kind": kind, "size": sizes.get(kind, 0)}
+                 for index, kind in enumerate(batch_kinds, len(entries))]
+        list_file = cluster.root / "volumes.jsonl"
+        list_file.write_text("".join(json.dumps(line) + "\n" for line in lines))
+        cluster.run_command("volume", "create", "--from", list_file)
+        entries = cluster.scan_volumes()
+
+    volumes = [Volume(name, entry["kind"], count_copies(entry, rack_nodes) > 0, seed=generator.getrandbits(63))
+               for name, entry in sorted(entries.items())]
+    buckets = [volume for volume in volumes if volume.kind == "bucket"]
+    keys = cluster.run_commands([["key", "create", "--volume", bucket.name] for bucket in buckets])
+    for bucket, key in zip(buckets, keys):
+        bucket.access_key, bucket.secret_key = key["access_key"], key["secret_key"]
+    return volumes
+
+
+def draw_shares(count: int, sigma: float, total: float, limit: float, generator: random.Random) -> list[float]:
+    """Returns log-normal values in random order, scaled to add up to `total`, none above `limit` if that is possible.
+
+    Each value comes from its own quantile interval, so that the tail is equally heavy for every seed.
+    """
+    normal = statistics.NormalDist(sigma=sigma)
+    weights = [math.exp(normal.inv_cdf((index + generator.uniform(0.1, 0.9)) / count)) for index in range(count)]
+    remaining_weight = sum(weights)
+    shares = []
+    for remaining_count in range(count, 0, -1):
+        weight = weights[remaining_count - 1]
+        shares.append(min(max(limit, total / remaining_count), total * weight / remaining_weight))
+        total -= shares[-1]
+        remaining_weight -= weight
+    generator.shuffle(shares)
+    return shares
+
+
+def assign_sizes(volumes: list[Volume], options: Options, destination_count: int, generator: random.Random) -> None:
+    moved = [volume for volume in volumes if volume.is_moved]
+    generator.shuffle(moved)
+    total = max(0, options.data_size - MIN_DATA_BYTES * len(moved))
+    largest = min(total, LARGEST_VOLUME_FACTORS[options.shape] * total / destination_count)
+    shares = [largest, *draw_shares(len(moved) - 1, SIZE_SIGMA, total - largest, largest, generator)]
+    for volume, share in zip(moved, shares):
+        volume.data_bytes = MIN_DATA_BYTES + int(share)
+
+
+def assign_rates(volumes: list[Volume], options: Options, generator: random.Random) -> float:
+    """Returns the total request rate. Moved and unmoved volumes get the same mean."""
+    link_iops = options.link_rate / 8 / MEAN_REQUEST_BYTES if options.link_rate else math.inf
+    total_iops = options.tenant_iops or options.nodes * min(UNTHROTTLED_IOPS_PER_NODE, LOAD_FRACTION * link_iops)
+    limit = min(total_iops, MAX_TENANT_LINK_FRACTION * link_iops)
+    for is_moved in (True, False):
+        group = [volume for volume in volumes if volume.is_moved == is_moved]
+        rates = draw_shares(len(group), RATE_SIGMA, total_iops * len(group) / len(volumes), limit, generator)
+        for volume, rate in zip(group, rates):
+            volume.mean_iops = rate
+            volume.burst_iops = min(limit, BURST_FACTOR * rate) if generator.random() < BURSTING_FRACTION else 0
+    return total_iops

@@ -1,0 +1,241 @@
+"""The phases of one run."""
+
+import concurrent.futures
+import dataclasses
+import json
+import os
+import random
+import resource
+import shutil
+import subprocess
+import time
+
+from drain_benchmark.cluster import BenchmarkError, Cluster, Document, log_progress, open_cluster, wait_until
+from drain_benchmark.options import Options
+from drain_benchmark.population import assign_rates, assign_sizes, count_copies, create_volumes
+from drain_benchmark.report import Interval, compute_ratio, summarize_latencies, summarize_values
+from drain_benchmark.tenants import ProbeRotation, Tenants, build_load_generator
+
+RACK = "r0"
+BULK_LINK_RATE = 10_000_000_000  # While the data is written and read back.
+SLOW_HOST_FACTOR = 10
+WARM_UP_SECONDS = 2.0
+SCAN_INTERVAL_SECONDS = 1.0
+FAULT_ROOFLINE_FRACTION = 0.3  # When the faults are injected.
+DISK_SPACE_FACTOR = 3  # Two copies, and the new one before the old one is deleted.
+MAX_VIOLATION_COUNT = 20
+
+
+def record_exit_time(process: subprocess.Popen[bytes]) -> int:
+    process.wait()
+    return time.monotonic_ns()
+
+
+class DrainRun:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.options = options = cluster.options
+        self.random = random.Random(options.seed)
+        self.violations: list[str] = []
+        self.killed_nodes: list[str] = []
+        racks = {name: node["rack"] for name, node in cluster.list_processes().items() if "rack" in node}
+        self.rack_nodes = [name for name, rack in racks.items() if rack == RACK]
+        self.other_nodes = [name for name, rack in racks.items() if rack != RACK]
+        load_generator = build_load_generator(options)
+        self.volumes = create_volumes(cluster, self.rack_nodes, self.random)
+        assign_sizes(self.volumes, options, len(self.other_nodes), self.random)
+        self.tenant_iops = assign_rates(self.volumes, options, self.random)
+        self.tenants = Tenants(cluster, load_generator, self.volumes)
+        self.probes = ProbeRotation(self.tenants, self.volumes, self.random)
+
+    def add_violation(self, message: str) -> None:
+        if len(self.violations) < MAX_VIOLATION_COUNT:
+            log_progress(f"FAILED: {message}")
+            self.violations.append(message)
+
+    def scan_volumes(self) -> dict[str, Document]:
+        entries = self.cluster.scan_volumes()
+        for name, entry in entries.items():
+            if len(entry["authoritative"]) > 1:
+                self.add_violation(f"{name} has the authoritative copies {entry['authoritative']}")
+        return entries
+
+    def list_remaining(self) -> set[str]:
+        return {name for name, entry in self.scan_volumes().items() if count_copies(entry, self.rack_nodes) > 0}
+
+    def list_unhealthy(self) -> list[str]:
+        """Lists the volumes that lack two complete copies and a witness on running nodes outside the rack."""
+        entries = self.scan_volumes()
+        usable_nodes = set(self.other_nodes) - set(self.killed_nodes)
+
+        def is_healthy(entry: Document) -> bool:
+            copies = {entry["owner"], entry["mirror"]}
+            members = copies | {entry["witness"]}
+            return (entry["state"] == "attached" and entry["authoritative"] == [entry["owner"]]
+                    and copies <= set(entry["complete_copies"]) and len(members & usable_nodes) == 3)
+
+        return [volume.name for volume in self.volumes
+                if volume.name not in entries or not is_healthy(entries[volume.name])]
+
+    def measure_population(self) -> Document:
+        entries = self.scan_volumes().values()
+        sizes = [entry["allocated_bytes"] for entry in entries for _ in range(count_copies(entry, self.rack_nodes))]
+        return {"volumes": len(entries), "nodes_in_rack": len(self.rack_nodes), "copies_in_rack": len(sizes),
+                "witnesses_in_rack": sum(entry["witness"] in self.rack_nodes for entry in entries),
+                "bytes_in_rack": sum(sizes), "largest_volume_bytes": max(sizes),
+                "tenant_iops": round(self.tenant_iops, 1)}
+
+    def compute_limits(self, population: Document) -> tuple[float | None, float | None]:
+        """Returns the roofline and the source limit in seconds."""
+        if self.options.link_rate is None:
+            return None, None
+        link_seconds = population["bytes_in_rack"] * 8 / self.options.link_rate
+        slow_link_loss = 1 - 1 / SLOW_HOST_FACTOR if "slow-host" in self.options.faults else 0
+        largest_volume_seconds = population["largest_volume_bytes"] * 8 / self.options.link_rate
+        roofline = max(link_seconds / len(self.other_nodes), largest_volume_seconds)
+        return round(roofline, 3), round(link_seconds / (len(self.rack_nodes) - slow_link_loss), 3)
+
+    def measure_before(self) -> tuple[Interval, list[float]]:
+        """Throttles the links and starts the tenants. Returns the measured interval and the probes' longest gaps."""
+        if self.options.link_rate is not None:
+            self.cluster.set_link_rates(self.rack_nodes + self.other_nodes, self.options.link_rate)
+            if "slow-host" in self.options.faults:
+                self.cluster.set_link_rates(self.rack_nodes[:1], self.options.link_rate // SLOW_HOST_FACTOR)
+        self.tenants.broadcast_command("start")
+        self.probes.rotate_probes(self.list_remaining())
+        time.sleep(WARM_UP_SECONDS)
+        self.probes.measure_running()
+        start_time = time.monotonic_ns()
+        # The scans run in both phases, so that their cost is not attributed to the drain.
+        while True:
+            time.sleep(SCAN_INTERVAL_SECONDS)
+            self.probes.rotate_probes(self.list_remaining())
+            if time.monotonic_ns() - start_time >= self.options.before * 1e9:
+                return (start_time, time.monotonic_ns()), self.probes.measure_running()
+
+    def start_drain(self) -> subprocess.Popen[bytes]:
+        return self.cluster.spawn_command("drain", "drain", "--rack", RACK)
+
+    def inject_faults(self) -> list[subprocess.Popen[bytes]]:
+        """Returns the further drain commands."""
+        faults = self.options.faults
+        drains = [self.start_drain(), self.start_drain()] if "duplicate-drain" in faults else []
+        if "kill-node" in faults:
+            self.killed_nodes = [self.random.choice(self.other_nodes)]
+            log_progress(f"Killing {self.killed_nodes[0]}")
+            self.cluster.kill_processes(self.killed_nodes)
+        if "replace-orchestrator" in faults:
+            log_progress("Replacing the orchestrator")
+            self.cluster.kill_processes(["orchestrator"])
+            self.cluster.run_command("cluster", "start", "orchestrator")
+        return drains
+
+    def drain_rack(self, roofline: float | None) -> Interval:
+        """The drain lasts from the start of the first `fhv drain` to its exit."""
+        start_time = time.monotonic_ns()
+        drain = self.start_drain()
+        exit_time = concurrent.futures.ThreadPoolExecutor(1).submit(record_exit_time, drain)
+        concurrent.futures.wait([exit_time], FAULT_ROOFLINE_FRACTION * (roofline or 0))
+        further_drains = self.inject_faults()
+        while not concurrent.futures.wait([exit_time], SCAN_INTERVAL_SECONDS).done:
+            remaining = self.list_remaining()
+            self.probes.rotate_probes(remaining)
+            log_progress(f"{len(remaining)} volumes have a copy in the rack")
+            if time.monotonic_ns() - start_time > self.options.timeout * 1e9:
+                raise BenchmarkError(f"the drain exceeded --timeout: {self.cluster.read_log_tail('drain')}")
+        self.probes.rotate_probes(set())
+        for process in (drain, *further_drains):
+            if process.wait(self.options.timeout) != 0:
+                raise BenchmarkError(f"drain exited with {process.returncode}: {self.cluster.read_log_tail('drain')}")
+        return start_time, exit_time.result()
+
+    def check_rack_empty(self, end_time: int) -> float | None:
+        """After a node was killed, also waits for the repair, and returns how long after `end_time` that finished."""
+        for name, entry in self.scan_volumes().items():
+            if {entry["owner"], entry["mirror"], entry["witness"]} & set(self.rack_nodes):
+                self.add_violation(f"the drain ended while {name} had a member in the rack: {entry}")
+        if self.killed_nodes:
+            wait_until(lambda: not self.list_unhealthy(), self.options.timeout, SCAN_INTERVAL_SECONDS)
+            return round((time.monotonic_ns() - end_time) / 1e9, 3)
+        return None
+
+    def erase_and_verify(self) -> None:
+        """Reads everything back through new gateways, which have no cached routes, and compares the two copies."""
+        self.cluster.erase_nodes(self.rack_nodes)
+        if unhealthy := self.list_unhealthy():
+            self.add_violation(f"{len(unhealthy)} volumes, such as {unhealthy[0]}, are not healthy without the rack")
+        if self.options.link_rate is not None:
+            self.cluster.set_link_rates(self.other_nodes, BULK_LINK_RATE)
+        self.tenants.restart_gateways()
+        self.tenants.broadcast_command("verify")
+        for message in self.tenants.list_messages():
+            self.add_violation(message)
+        expected_bytes = sum(volume.data_bytes >> 12 << 12 for volume in self.volumes)
+        if (verified_bytes := self.tenants.get_total("verified_bytes")) != expected_bytes:
+            self.add_violation(f"{verified_bytes} of {expected_bytes} bytes were read back as written")
+        try:
+            self.cluster.run_command("verify")
+        except BenchmarkError as error:
+            self.add_violation(str(error))
+
+    def run_phases(self) -> Document:
+        log_progress(f"Writing {sum(volume.data_bytes for volume in self.volumes) >> 20} MiB to "
+                     f"{len(self.volumes)} volumes ({', '.join(self.options.kinds)})")
+        self.tenants.fill_volumes()
+        population = self.measure_population()
+        roofline, source_limit = self.compute_limits(population)
+        log_progress(f"Running the tenants for {self.options.before:g} s")
+        before, gaps_before = self.measure_before()
+        nodes_before = self.cluster.list_nodes()
+        log_progress(f"Draining rack {RACK}: {population['copies_in_rack']} copies")
+        during = self.drain_rack(roofline)
+        repair_seconds = self.check_rack_empty(during[1])
+        samples = self.tenants.stop_load()
+        (self.cluster.log_directory / "samples.json").write_text(json.dumps({"drain": during, "samples": samples}))
+        nodes_after = self.cluster.list_nodes()
+        log_progress("Erasing the rack and reading every byte back")
+        self.erase_and_verify()
+
+        def sum_increase(field: str) -> int:
+            return sum(node[field] - nodes_before[name][field] for name, node in nodes_after.items()
+                       if node.get(field) is not None and nodes_before[name].get(field) is not None)
+
+        drain_seconds = round((during[1] - during[0]) / 1e9, 3)
+        failover_count = sum_increase("failover_count")
+        sent_bytes = sum_increase("transfer_bytes_sent")
+        return {
+            "parameters": json.loads(json.dumps(dataclasses.asdict(self.options), default=str)),
+            "population": population,
+            "tenant_latency_ms": summarize_latencies(self.volumes, samples, before, during),
+            "interruption_ms": {
+                "method": f"longest gap between the acknowledgements of a 4 KiB writer that sends at most once per "
+                          f"{self.options.probe_interval * 1e3:g} ms, on a seeded sample of the moved volumes, "
+                          f"{self.probes.probe_count} at a time",
+                **summarize_values(list(self.probes.gaps_ms.values())), "before": summarize_values(gaps_before)},
+            "tenant_errors": self.tenants.get_total("error_count"),
+            "wrong_blocks": self.tenants.get_total("wrong_block_count"),
+            "verified_bytes": self.tenants.get_total("verified_bytes"),
+            "failovers": failover_count,
+            "false_failovers": None if self.killed_nodes else failover_count,
+            "repair_seconds_after_drain": repair_seconds,
+            "bytes_sent_per_allocated_byte": compute_ratio(sent_bytes, population["bytes_in_rack"]),
+            "load_average": round(os.getloadavg()[0], 1),
+            "violations": self.violations,
+            "source_limit_seconds": source_limit,
+            "roofline_seconds": roofline,
+            "drain_seconds": drain_seconds,
+            "drain_ratio": compute_ratio(drain_seconds, roofline),
+        }
+
+
+def run_benchmark(options: Options) -> Document:
+    free_bytes = shutil.disk_usage(options.directory).free
+    if free_bytes < DISK_SPACE_FACTOR * options.data_size:
+        raise BenchmarkError(f"--data-size {options.data_size} needs {DISK_SPACE_FACTOR} times as many bytes, "
+                             f"but {options.directory} has {free_bytes} free")
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    log_progress(f"Starting {options.nodes} nodes in {options.racks} racks")
+    with open_cluster(options, None if options.link_rate is None else BULK_LINK_RATE) as cluster:
+        log_progress("Creating the volumes")
+        return DrainRun(cluster).run_phases()

@@ -1,0 +1,154 @@
+"""The load generator processes, their gateways, and the probes that measure interruptions."""
+
+import concurrent.futures
+import dataclasses
+import json
+import random
+import socket
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from drain_benchmark.cluster import BenchmarkError, Cluster, Document
+from drain_benchmark.options import REPOSITORY, Options
+from drain_benchmark.population import LOAD_FRACTION, Volume
+
+PROTOCOLS = {"block": "nbd", "file": "nfs", "bucket": "s3"}
+MAX_VOLUMES_PER_GENERATOR = 2000
+PROBE_BYTES = 4096
+MIN_PROBE_COUNT = 4
+
+
+def build_load_generator(options: Options) -> Path:
+    if options.load_generator:
+        return options.load_generator
+    command = ["cmake", "--build", str(REPOSITORY / "build"), "--target", "fhv-load"]
+    result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
+    if result.returncode != 0:
+        raise BenchmarkError(f"{' '.join(command)} failed:\n{result.stdout}")
+    return REPOSITORY / "build" / "fhv-load"
+
+
+def reserve_port() -> socket.socket:
+    """Returns a bound socket. While it is open, the port is not given to another socket, but a server can bind it."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return reservation
+
+
+class Generator:
+    """One fhv-load process, with one gateway for each kind of its volumes."""
+
+    def __init__(self, cluster: Cluster, binary: Path, volumes: list[Volume]) -> None:
+        self.cluster = cluster
+        self.volumes = {volume.name: volume for volume in volumes}
+        self.reservations = {kind: reserve_port() for kind in sorted({volume.kind for volume in volumes})}
+        self.gateways: list[subprocess.Popen[bytes]] = []
+        self.process = subprocess.Popen([binary], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=sys.stderr)
+        cluster.processes.append(self.process)
+        self.totals: Document = {}
+
+    def get_port(self, kind: str) -> int:
+        return int(self.reservations[kind].getsockname()[1])
+
+    def restart_gateways(self) -> None:
+        for gateway in self.gateways:
+            gateway.kill()
+            gateway.wait()
+        self.gateways = [self.cluster.start_gateway(PROTOCOLS[kind], self.get_port(kind)) for kind in self.reservations]
+
+    def select_names(self, names: list[str]) -> list[str]:
+        return [name for name in names if name in self.volumes]
+
+    def exchange_command(self, command: Document) -> Document:
+        assert self.process.stdin and self.process.stdout
+        self.process.stdin.write(json.dumps(command).encode() + b"\n")
+        self.process.stdin.flush()
+        line = self.process.stdout.readline()
+        if not line:
+            raise BenchmarkError(f"fhv-load exited with {self.process.wait()} during '{command['command']}'")
+        reply: Document = json.loads(line)
+        self.totals = reply["totals"]
+        return reply
+
+
+class Tenants:
+    def __init__(self, cluster: Cluster, binary: Path, volumes: list[Volume]) -> None:
+        self.options = cluster.options
+        count = max(self.options.generators, len(volumes) // MAX_VOLUMES_PER_GENERATOR + 1)
+        by_size = sorted(volumes, key=lambda volume: volume.data_bytes)
+        self.generators = [Generator(cluster, binary, by_size[index::count]) for index in range(count)]
+        self.executor = concurrent.futures.ThreadPoolExecutor(count)
+
+    def broadcast_command(self, name: str,
+                          get_fields: Callable[[Generator], Document] = lambda _: {}) -> list[Document]:
+        commands = [{"command": name, **get_fields(generator)} for generator in self.generators]
+        try:
+            return list(self.executor.map(Generator.exchange_command, self.generators, commands,
+                                          timeout=self.options.timeout))
+        except TimeoutError:
+            raise BenchmarkError(f"the tenants did not finish '{name}' within {self.options.timeout} s") from None
+
+    def restart_gateways(self) -> None:
+        for generator in self.generators:
+            generator.restart_gateways()
+
+    def fill_volumes(self) -> None:
+        self.restart_gateways()
+        self.broadcast_command("fill", lambda generator: {"volumes": [
+            {**dataclasses.asdict(volume), "address": f"127.0.0.1:{generator.get_port(volume.kind)}"}
+            for volume in generator.volumes.values()]})
+        if self.get_total("error_count") > 0:
+            raise BenchmarkError(f"writing the initial data failed: {self.list_messages()}")
+
+    def update_probes(self, measure: list[str], stop: list[str], start: list[str]) -> dict[str, float]:
+        """Returns, for each volume in `measure`, the longest gap in milliseconds since it was last measured."""
+        replies = self.broadcast_command("probe", lambda generator: {
+            "measure": generator.select_names(measure), "stop": generator.select_names(stop),
+            "start": generator.select_names(start), "interval": int(self.options.probe_interval * 1e9)})
+        return {name: gap / 1e6 for reply in replies for name, gap in reply["longest_gaps"].items()}
+
+    def stop_load(self) -> dict[str, list[list[int]]]:
+        """Returns each volume's requests as [intended time, send delay, latency], in nanoseconds."""
+        return {name: samples for reply in self.broadcast_command("stop") for name, samples in reply["samples"].items()}
+
+    def get_total(self, field: str) -> int:
+        return sum(int(generator.totals[field]) for generator in self.generators)
+
+    def list_messages(self) -> list[str]:
+        return [message for generator in self.generators for message in generator.totals["messages"]]
+
+
+class ProbeRotation:
+    """Keeps a fixed number of continuous 4 KiB writers on volumes that have yet to move, in a seeded order.
+
+    A writer on every volume would fill the links. A probe counts only if a scan that began after it still showed its
+    volume in the rack, so that it spans the handoff. It ends once a scan shows that the volume has left.
+    """
+
+    def __init__(self, tenants: Tenants, volumes: list[Volume], generator: random.Random) -> None:
+        options = tenants.options
+        self.tenants = tenants
+        self.candidates = [volume.name for volume in volumes if volume.is_moved]
+        generator.shuffle(self.candidates)
+        fleet_bytes_per_interval = options.nodes * (options.link_rate or 0) / 8 * options.probe_interval
+        self.probe_count = options.probe_count or max(
+            MIN_PROBE_COUNT, int(LOAD_FRACTION * fleet_bytes_per_interval / PROBE_BYTES))
+        self.spans_handoff: dict[str, bool] = {}  # The running probes.
+        self.gaps_ms: dict[str, float] = {}
+
+    def measure_running(self) -> list[float]:
+        return list(self.tenants.update_probes(list(self.spans_handoff), [], []).values())
+
+    def rotate_probes(self, remaining_names: set[str]) -> None:
+        """`remaining_names` are the volumes with a copy in the rack, in a scan that began after the previous call."""
+        finished = [name for name in self.spans_handoff if name not in remaining_names]
+        measured = [name for name in finished if self.spans_handoff[name]]
+        self.spans_handoff = {name: True for name in self.spans_handoff if name in remaining_names}
+        self.candidates = [name for name in self.candidates if name in remaining_names]
+        free_count = self.probe_count - len(self.spans_handoff)
+        started, self.candidates = self.candidates[:free_count], self.candidates[free_count:]
+        self.spans_handoff |= dict.fromkeys(started, False)
+        self.gaps_ms |= self.tenants.update_probes(measured, finished, started)

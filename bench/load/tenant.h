@@ -1,0 +1,92 @@
+#pragma once
+
+#include <random>
+
+#include "endpoint.h"
+
+namespace fhv::load {
+
+struct Sample {
+  Instant intended_time;
+  Duration send_delay;  // How late the generator was.
+  Duration latency;     // From intended_time.
+};
+
+// What the tenants of one process have seen.
+struct Totals {
+  std::uint64_t error_count = 0;
+  std::uint64_t wrong_block_count = 0;
+  std::uint64_t verified_bytes = 0;
+  std::vector<std::string> messages;  // The first few errors and wrong blocks.
+};
+
+// Generates one volume's I/O and knows its expected content: each 4 KiB block is a pseudorandom function of the
+// volume's seed, the block's index and the number of writes to it. Transfers in progress never overlap, so every read
+// has exactly one correct result.
+class Tenant {
+ public:
+  Tenant(VolumeSpecification volume, Totals& totals);
+
+  const std::string& get_name() const { return volume_.name; }
+  std::size_t get_segment_count() const { return segments_.size(); }
+  const std::vector<Sample>& get_samples() const { return samples_; }
+
+  // Replaces the connection, and yields whether that succeeded. Precondition: no transfer is in progress.
+  Task<bool> connect_volume();
+  Task<> fill_segment(std::size_t segment) { return write_range(get_whole_segment(segment)); }
+  Task<> verify_segment(std::size_t segment) { return verify_range(get_whole_segment(segment)); }
+
+  // Starts open-loop Poisson arrivals.
+  void start_load() { arrivals_.spawn(generate_arrivals()); }
+  // Starts a 4 KiB writer of depth 1 that sends at most once per `interval`.
+  void start_probe(Duration interval);
+  // Returns the longest time between two of the probe's acknowledgements since the previous call.
+  Duration take_longest_gap();
+  void stop_probe() { is_probing_ = false; }
+  void stop_load() { arrivals_.cancel(); }
+  Task<> join_transfers() { return transfers_.join(); }
+
+ private:
+  struct Range {
+    std::size_t segment = 0;
+    std::size_t first_block = 0;  // Within the volume.
+    std::size_t block_count = 0;
+  };
+  struct Block {
+    std::uint32_t version = 0;
+    bool is_busy = false;
+    bool is_uncertain = false;  // Its last write failed.
+  };
+
+  Range get_whole_segment(std::size_t segment) const { return segments_[segment]; }
+  std::size_t get_segment_offset(const Range& range) const;
+  std::span<Block> get_blocks(const Range& range) {
+    return std::span(blocks_).subspan(range.first_block, range.block_count);
+  }
+  std::size_t draw_request_blocks();
+  Range draw_range();
+  Task<> generate_arrivals();
+  Task<> run_request(Instant intended_time);
+  Task<> run_probe(Duration interval);
+  Task<> write_range(Range range);
+  Task<> verify_range(Range range);
+  Bytes generate_content(const Range& range) const;
+  void record_problem(std::uint64_t& counter, std::string_view message);
+
+  const VolumeSpecification volume_;
+  Totals& totals_;
+  std::mt19937_64 random_;
+  std::vector<Range> segments_;  // Segment 0 is the probe's block.
+  std::vector<std::size_t> request_segments_;
+  std::vector<Block> blocks_;
+  std::vector<Sample> samples_;
+  std::unique_ptr<Endpoint> endpoint_;
+  bool is_probing_ = false;
+  Instant last_probe_time_;
+  Duration longest_gap_{};
+  Signal range_released_;
+  TaskScope transfers_;
+  TaskScope arrivals_;
+};
+
+}  // namespace fhv::load
