@@ -1,6 +1,7 @@
 #include "gateway/nbd/server.h"
 
 #include <fcntl.h>
+#include <sys/socket.h>
 
 #include <deque>
 #include <mutex>
