@@ -22,9 +22,11 @@ bool is_caused_by_generation_change(const Error& error, Generation requested_gen
 
 // Sends the verb that `fill_request(request)` completes. The request starts with the current target and properties.
 template <typename FillFunction>
-Task<Result<VolumeStatus>> send_owner_verb(Transport& transport, std::string name, FillFunction fill_request) {
+Task<Result<VolumeStatus>> send_owner_verb(Transport& transport, std::string name, FillFunction fill_request,
+                                           VolumeId expected_id = {}) {
   Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
   if (!located) co_return std::unexpected(std::move(located.error()));
+  if (expected_id && located->id != expected_id) co_return make_error(ErrorCode::not_found, "the volume was replaced");
   GenerationRetry retry;
   while (true) {
     const Configuration& configuration = located->get_configuration();
@@ -123,11 +125,12 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
                        configuration.generation, configuration.properties.name);
 }
 
-Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator) {
-  const Result<VolumeStatus> reply = co_await send_owner_verb(transport, std::move(name), [&](VerbRequest& request) {
+Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id) {
+  const auto fill_request = [&](VerbRequest& request) {
     request.verb = Verb::erase;
     request.initiator = initiator;
-  });
+  };
+  const Result<VolumeStatus> reply = co_await send_owner_verb(transport, std::move(name), fill_request, expected_id);
   if (!reply) co_return std::unexpected(reply.error());
   co_return Status();
 }

@@ -40,7 +40,8 @@ Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, 
 Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView& volume);
 
 // The following operations are sent to the owner, and retried for up to 10 s while the generation changes.
-Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator);
+// With `expected_id`, deletion fails with `not_found` if the name now belongs to another volume.
+Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id = {});
 
 struct PropertyChange {
   std::optional<std::uint64_t> size_bytes;
