@@ -1,0 +1,106 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "gateway/s3/key_management.h"
+#include "gateway/s3/s3_error.h"
+#include "gateway/s3/text.h"
+
+namespace fhv {
+namespace {
+
+using s3::AccessKey;
+
+constexpr ClientOptions kClientOptions{.retry_timeout = 10s};
+
+// Returns a key without an id. Its name is empty if neither --volume nor --tenant is given.
+Result<AccessKey> parse_scope(const Arguments& arguments) {
+  const bool is_tenant = arguments.has_value("--tenant");
+  if (is_tenant && arguments.has_value("--volume")) {
+    return make_error(ErrorCode::invalid_argument, "--volume and --tenant exclude each other");
+  }
+  return AccessKey{.scope = is_tenant ? AccessKey::Scope::tenant : AccessKey::Scope::bucket,
+                   .name = arguments.get_text(is_tenant ? "--tenant" : "--volume")};
+}
+
+const char* get_scope_name(const AccessKey& key) { return key.scope == AccessKey::Scope::tenant ? "tenant" : "volume"; }
+
+Task<Status> create_key(const Arguments& arguments, Transport& transport) {
+  FHV_TRY_VALUE(co_return, scope, parse_scope(arguments));
+  if (scope.name.empty()) co_return make_error(ErrorCode::invalid_argument, "--volume or --tenant is required");
+  const Result<std::string> cluster_secret = load_cluster_secret(arguments.cluster_directory);
+  if (!cluster_secret) co_return make_failure(cluster_secret.error());
+  const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
+  FHV_TRY_VALUE(co_return, key, co_await s3::create_access_key(transport, *client, scope));
+  const std::string access_key = s3::format_access_key(key);
+  const std::string secret_key = s3::derive_secret_key(*cluster_secret, access_key);
+  if (arguments.is_json) {
+    print_json({{"access_key", access_key}, {"secret_key", secret_key}});
+  } else {
+    print_table({"ACCESS KEY", "SECRET KEY"}, {{access_key, secret_key}});
+  }
+  co_return Status();
+}
+
+Task<Status> list_keys(const Arguments& arguments, Transport& transport) {
+  FHV_TRY_VALUE(co_return, scope, parse_scope(arguments));
+  const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
+  FHV_TRY_VALUE(co_return, entries, co_await s3::list_access_keys(transport, *client, s3::get_home_volume(scope)));
+  Json keys = Json::array();
+  std::vector<TableRow> rows;
+  for (const bucket::KeyEntry& entry : entries) {
+    const AccessKey key = s3::parse_access_key(entry.access_key).value_or(AccessKey());
+    const char* state = entry.state == bucket::KeyState::active ? "active" : "revoking";
+    const std::string created = s3::format_iso_date(entry.created_unix_ms);
+    keys.push_back({{"access_key", entry.access_key},
+                    {"volume", nullptr},
+                    {"tenant", nullptr},
+                    {"state", state},
+                    {"created", created}});
+    keys.back()[get_scope_name(key)] = key.name;
+    rows.push_back({entry.access_key, fmt::format("{} {}", get_scope_name(key), key.name), state, created});
+  }
+  if (arguments.is_json) {
+    print_json({{"keys", keys}});
+  } else {
+    print_table({"ACCESS KEY", "SCOPE", "STATE", "CREATED"}, rows);
+  }
+  co_return Status();
+}
+
+Task<Status> revoke_key(const Arguments& arguments, Transport& transport) {
+  const std::string access_key = arguments.get_text("ACCESS_KEY");
+  const std::optional<AccessKey> key = s3::parse_access_key(access_key);
+  if (!key)
+    co_return make_error(ErrorCode::invalid_argument, "'{}' is not an access key; see fhv key list", access_key);
+  const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
+  FHV_TRY(co_return, co_await s3::revoke_access_key(transport, *client, *key));
+  print_result(arguments.is_json, {{"access_key", access_key}, {"state", "revoked"}}, "Revoked " + access_key);
+  co_return Status();
+}
+
+const CommandRegistration kKeyCreate({
+    .name = "key create",
+    .summary = "Create an S3 access key",
+    .parameters = {{.name = "--volume", .help = "The one bucket that the key opens"},
+                   {.name = "--tenant", .help = "The tenant whose buckets the key opens and may create"}},
+    .run = run_with_transport<create_key>,
+});
+
+const CommandRegistration kKeyList({
+    .name = "key list",
+    .summary = "List S3 access keys, without their secrets",
+    .parameters = {{.name = "--volume", .help = "Only the keys that this bucket has recorded"},
+                   {.name = "--tenant", .help = "Only this tenant's keys"}},
+    .run = run_with_transport<list_keys>,
+});
+
+const CommandRegistration kKeyRevoke({
+    .name = "key revoke",
+    .summary = "Revoke an S3 access key on all gateways at once",
+    .parameters = {{.name = "ACCESS_KEY", .help = "The access key", .is_required = true}},
+    .run = run_with_transport<revoke_key>,
+});
+
+}  // namespace
+}  // namespace fhv

@@ -1,0 +1,112 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "gateway/s3/gateway.h"
+#include "gateway/s3/text.h"
+#include "io/stream.h"
+#include "io/threads.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kMaxDefaultThreadCount = 8;
+constexpr std::size_t kMaxThreadCount = 256;
+constexpr std::size_t kMaxConnectionCount = 8192;
+
+struct GatewayPlan {
+  const Arguments& arguments;
+  s3::GatewayOptions gateway;
+  HttpServerOptions http;
+  std::size_t thread_count = 1;
+};
+
+// Threads share the port through SO_REUSEPORT, which would also join another gateway's port. An exclusive bind first
+// reports that conflict, and chooses the port if 0 was requested.
+Status reserve_address(HttpServerOptions& http) {
+  if (!http.is_shared) return {};
+  FHV_TRY_VALUE(return, listener, open_listener(http.address));
+  http.address = listener->get_address();
+  return {};
+}
+
+Task<Status> serve_s3(GatewayPlan& plan, std::size_t thread_index) {
+  const Arguments& arguments = plan.arguments;
+  std::unique_ptr<HttpServer> metrics_server;
+  if (thread_index == 0) {
+    FHV_TRY(co_return, reserve_address(plan.http));
+  }
+  if (thread_index == 0 && arguments.has_value("--metrics-listen")) {
+    FHV_TRY_VALUE(co_return, server, start_metrics_server(arguments.get_text("--metrics-listen")));
+    metrics_server = std::move(server);
+  }
+  FHV_TRY_VALUE(co_return, transport, open_transport(arguments.cluster_directory));
+  const std::unique_ptr<Client> client = create_client(*transport, {arguments.get_duration("--retry-timeout")});
+  s3::Gateway gateway(*transport, *client, plan.gateway);
+  FHV_TRY_VALUE(co_return, server,
+                start_http_server(plan.http, [&](HttpExchange& exchange) { return serve_request(gateway, exchange); }));
+  if (thread_index + 1 == plan.thread_count) {
+    const std::string url = (plan.http.key_file.empty() ? "http://" : "https://") + server->get_address();
+    print_result(arguments.is_json, {{"address", server->get_address()}, {"url", url}}, "Serving S3 on " + url);
+  }
+  co_await sleep_until(Instant::max());
+  co_return Status();
+}
+
+Status run_s3_gateway(const Arguments& arguments) {
+  GatewayPlan plan{arguments};
+  plan.http = {.address = arguments.get_text("--listen"),
+               .certificate_file = arguments.get_text("--tls-certificate"),
+               .key_file = arguments.get_text("--tls-key")};
+  if (plan.http.certificate_file.empty() != plan.http.key_file.empty()) {
+    return make_error(ErrorCode::invalid_argument, "--tls-certificate and --tls-key must be given together");
+  }
+  plan.thread_count =
+      arguments.find_number("--threads").value_or(std::min(count_available_cpus(), kMaxDefaultThreadCount));
+  if (plan.thread_count == 0 || plan.thread_count > kMaxThreadCount) {
+    return make_error(ErrorCode::invalid_argument, "--threads is {}; expected 1 to {}", plan.thread_count,
+                      kMaxThreadCount);
+  }
+  if (plan.http.address.starts_with("unix:")) plan.thread_count = 1;
+  plan.http.is_shared = plan.thread_count > 1;
+  plan.http.max_connection_count = kMaxConnectionCount / plan.thread_count;
+
+  Result<std::string> secret = load_cluster_secret(arguments.cluster_directory);
+  if (!secret) return make_failure(secret.error());
+  plan.gateway = {std::move(*secret), {}, arguments.get_number("--default-quota")};
+  for (const std::string& domain : arguments.get_list("--domain")) {
+    plan.gateway.domains.push_back(s3::convert_to_lower_case(domain));
+  }
+  block_termination_signals();
+  Status status = run_on_threads(plan.thread_count, [&](std::size_t index) { return serve_s3(plan, index); });
+  return status || status.error().code == ErrorCode::invalid_argument ? status : make_failure(status.error());
+}
+
+const CommandRegistration kGatewayS3({
+    .name = "gateway s3",
+    .summary = "Serve buckets over the S3 protocol",
+    .parameters = {{.name = "--listen", .help = "HOST:PORT to listen on", .is_required = true},
+                   {.name = "--retry-timeout",
+                    .help = "How long to retry a request that is refused during a move, before answering 503 SlowDown",
+                    .type = ValueType::duration,
+                    .default_value = "0"},
+                   {.name = "--tls-certificate",
+                    .help = "A PEM certificate chain; serve HTTPS instead of HTTP",
+                    .type = ValueType::path},
+                   {.name = "--tls-key", .help = "The PEM private key of --tls-certificate", .type = ValueType::path},
+                   {.name = "--domain",
+                    .help = "A host name of this gateway; the Host BUCKET.DOMAIN names a bucket",
+                    .is_repeated = true,
+                    .default_value = "localhost"},
+                   {.name = "--default-quota",
+                    .help = "The quota of buckets that tenants create (default: none)",
+                    .type = ValueType::size},
+                   {.name = "--threads",
+                    .help = "The number of threads (default: one per CPU, at most 8)",
+                    .type = ValueType::integer},
+                   {.name = "--metrics-listen", .help = "HOST:PORT on which to serve Prometheus metrics"}},
+    .run = run_s3_gateway,
+});
+
+}  // namespace
+}  // namespace fhv

@@ -1,0 +1,31 @@
+#include "gateway/s3/access_key.h"
+
+#include <fmt/format.h>
+
+#include "gateway/s3/digest.h"
+#include "gateway/s3/text.h"
+#include "ownership/configuration.h"
+
+namespace fhv::s3 {
+
+std::string format_access_key(const AccessKey& key) {
+  return fmt::format("FHV{}{:016X}-{}", std::to_underlying(key.scope), key.id.value, key.name);
+}
+
+std::optional<AccessKey> parse_access_key(std::string_view text) {
+  constexpr std::size_t kNameOffset = 21;
+  if (text.size() <= kNameOffset || (text[3] != 'B' && text[3] != 'T')) return std::nullopt;
+  AccessKey key{static_cast<AccessKey::Scope>(text[3]),
+                {parse_unsigned(text.substr(4, 16), 16).value_or(0)},
+                std::string(text.substr(kNameOffset))};
+  const bool is_valid = key.id && format_access_key(key) == text &&
+                        validate_properties({.name = get_home_volume(key), .kind = VolumeKind::bucket});
+  return is_valid ? std::optional(std::move(key)) : std::nullopt;
+}
+
+std::string derive_secret_key(std::string_view cluster_secret, std::string_view access_key) {
+  constexpr std::size_t kSecretLength = 40;  // As in S3; 160 bits.
+  return encode_hex(Hmac(cluster_secret).sign(fmt::format("s3 secret key 1\n{}", access_key))).substr(0, kSecretLength);
+}
+
+}  // namespace fhv::s3

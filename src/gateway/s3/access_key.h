@@ -1,0 +1,32 @@
+#pragma once
+
+// An access key names its own scope, and its secret is derived from the cluster secret, so a gateway verifies a
+// signature without a lookup. Whether the key is still valid is recorded in each bucket that it opens, and checked in
+// the transaction of the request.
+
+#include "volume/bucket/commands.h"
+
+namespace fhv::s3 {
+
+struct AccessKey {
+  enum class Scope : char { bucket = 'B', tenant = 'T' };
+  Scope scope = Scope::bucket;
+  bucket::KeyId id;
+  std::string name;  // Of the bucket or the tenant.
+};
+
+// "FHV", the scope's letter, 16 hexadecimal digits of the id, "-" and the name.
+std::string format_access_key(const AccessKey& key);
+std::optional<AccessKey> parse_access_key(std::string_view text);
+std::string derive_secret_key(std::string_view cluster_secret, std::string_view access_key);
+
+// A tenant's keys are listed in its key volume, an ordinary bucket volume whose name S3 cannot create or open. A bucket
+// of the tenant learns a key from there on the key's first use.
+inline constexpr std::string_view kKeyVolumePrefix = "tenant_keys.";
+
+// The volume that lists `key`: its bucket, or its tenant's key volume.
+inline std::string get_home_volume(const AccessKey& key) {
+  return key.scope == AccessKey::Scope::tenant ? std::string(kKeyVolumePrefix) + key.name : key.name;
+}
+
+}  // namespace fhv::s3

@@ -1,0 +1,82 @@
+#include "gateway/s3/bucket_handle.h"
+
+namespace fhv::s3 {
+namespace {
+
+using bucket::Outcome;
+
+constexpr Duration kContinuationTimeout = 15s;
+constexpr Duration kRetryDelay = 2ms;
+
+bool is_bucket(const VolumeClient& volume) { return volume.get_configuration().properties.kind == VolumeKind::bucket; }
+
+// The result may be a volume of another kind, which would misread a bucket command.
+Task<Result<std::shared_ptr<VolumeClient>>> open_current_volume(Client& client, const std::string& name) {
+  auto volume = co_await client.open_volume(name);
+  if (!volume || is_bucket(**volume)) co_return volume;
+  // The cached handle may be that of a deleted volume, which asking its owner reveals.
+  static_cast<void>(co_await (*volume)->wait_until_attached(1s));
+  co_return co_await client.open_volume(name);
+}
+
+}  // namespace
+
+Task<S3Status> check_tenant_key(Gateway& gateway, const AccessKey& key) {
+  const AccessKey home_key{AccessKey::Scope::bucket, key.id, get_home_volume(key)};
+  BucketHandle key_volume(gateway, home_key, home_key.name);
+  auto result = co_await key_volume.execute(bucket::GetBucket{});
+  if (result) co_return S3Status();
+  if (!result.error().has_kind(kNoSuchBucket) && !result.error().has_kind(kAccessDenied)) {
+    co_return std::unexpected(std::move(result.error()));
+  }
+  co_return make_s3_error(kInvalidAccessKeyId, "The tenant '{}' has no such access key.", key.name);
+}
+
+Task<S3Status> BucketHandle::open_volume() {
+  if (key_.scope == AccessKey::Scope::bucket ? key_.name != name_ : name_.starts_with(kKeyVolumePrefix)) {
+    co_return translate_outcome(Outcome::key_unknown, name_);
+  }
+  if (const Status valid = validate_properties({.name = name_, .kind = VolumeKind::bucket}); !valid) {
+    co_return make_s3_error(kInvalidBucketName, "{}", valid.error().message);
+  }
+  auto volume = co_await open_current_volume(gateway_.client, name_);
+  if (volume && is_bucket(**volume)) {
+    volume_ = std::move(*volume);
+    co_return S3Status();
+  }
+  if (key_.scope == AccessKey::Scope::tenant) {
+    FHV_TRY(co_return, co_await check_tenant_key(gateway_, key_));
+  }
+  co_return volume ? translate_outcome(Outcome::key_unknown, name_) : translate_error(volume.error(), name_, false);
+}
+
+Task<S3Status> BucketHandle::recover_from_outcome(Outcome outcome, Attempts& attempts) {
+  if (outcome == Outcome::bucket_closed) is_closed_ = is_confirmed_ = true;
+  if (outcome != Outcome::key_unknown || key_.scope != AccessKey::Scope::tenant ||
+      std::exchange(attempts.has_added_key, true)) {
+    co_return translate_outcome(outcome, name_);
+  }
+  // The bucket existed before this check, so a revocation that starts after it finds the bucket. Its record then wins,
+  // whether it arrives before or after the PutKey below.
+  FHV_TRY(co_return, co_await check_tenant_key(gateway_, key_));
+  if (volume_->get_configuration().properties.tenant != key_.name) co_return translate_outcome(outcome, name_);
+  const auto added = co_await bucket::execute_operation(*volume_, bucket::PutKey{key_.id, format_access_key(key_)});
+  if (!added) co_return translate_error(added.error(), name_, false);
+  co_return S3Status();
+}
+
+Task<S3Status> BucketHandle::recover_from_error(const Error& error, Attempts& attempts) {
+  if (error.code == ErrorCode::not_found && !is_confirmed_ && !std::exchange(attempts.has_reopened, true)) {
+    volume_.reset();
+    co_return S3Status();
+  }
+  if (attempts.step == Step::boundary) co_return translate_error(error, name_, attempts.is_mutation);
+  if (!attempts.deadline) attempts.deadline = get_time() + kContinuationTimeout;
+  // Continuations are idempotent and publish nothing, so their unknown outcomes are retried and never reported.
+  if (!is_retryable(error) || get_time() >= *attempts.deadline) co_return translate_error(error, name_, false);
+  co_await sleep_for(draw_jitter(kRetryDelay));
+  static_cast<void>(co_await volume_->wait_until_attached(*attempts.deadline - get_time()));
+  co_return S3Status();
+}
+
+}  // namespace fhv::s3

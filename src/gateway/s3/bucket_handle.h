@@ -1,0 +1,71 @@
+#pragma once
+
+#include "gateway/s3/gateway.h"
+
+namespace fhv::s3 {
+
+// A refusal of a request's first or final command goes to the S3 client (P5). One in the middle of a body is retried
+// for a while, because a response that has started cannot become a 503, and a long upload could never finish between
+// moves.
+enum class Step : std::uint8_t { boundary, continuation };
+
+// One request's access to one bucket, with the rights of `key`. Both references must outlive it.
+class BucketHandle {
+ public:
+  BucketHandle(Gateway& gateway, const AccessKey& key, std::string name)
+      : gateway_(gateway), key_(key), name_(std::move(name)) {}
+
+  // Checks the key's scope and locates the volume. execute does that itself when needed.
+  Task<S3Status> open_volume();
+
+  // An outcome other than `ok` becomes an error. After the first success, all commands go to the same volume, even if
+  // the bucket is deleted and created again.
+  template <typename Operation>
+  Task<S3Result<bucket::ClientResult<typename Operation::Reply>>> execute(Operation operation, Bytes data = {},
+                                                                          Step step = Step::boundary) {
+    for (Attempts attempts{.step = step, .is_mutation = Operation::kIsMutation};;) {
+      if (!volume_) {
+        FHV_TRY(co_return, co_await open_volume());
+      }
+      auto result = co_await bucket::execute_operation(*volume_, operation, data, key_.id);
+      if (result && result->outcome == bucket::Outcome::ok) {
+        is_confirmed_ = true;
+        gateway_.reclaimer.schedule_check(volume_, result->reclaim_delay_ms);
+        co_return std::move(*result);
+      }
+      FHV_TRY(co_return, co_await (result ? recover_from_outcome(result->outcome, attempts)
+                                          : recover_from_error(result.error(), attempts)));
+    }
+  }
+
+  Gateway& get_gateway() const { return gateway_; }
+  // True if the volume exists, and answered that the bucket is being deleted.
+  bool is_closed() const { return is_closed_; }
+  // Precondition: execute has succeeded.
+  const std::shared_ptr<VolumeClient>& get_volume() const { return volume_; }
+
+ private:
+  struct Attempts {
+    Step step = Step::boundary;
+    bool is_mutation = false;
+    bool has_added_key = false;
+    bool has_reopened = false;
+    std::optional<Instant> deadline;
+  };
+
+  // Each yields success if the command should be sent again.
+  Task<S3Status> recover_from_outcome(bucket::Outcome outcome, Attempts& attempts);
+  Task<S3Status> recover_from_error(const Error& error, Attempts& attempts);
+
+  Gateway& gateway_;
+  const AccessKey& key_;
+  std::string name_;
+  std::shared_ptr<VolumeClient> volume_;
+  bool is_confirmed_ = false;  // The volume has answered for this key, so the handle is never reopened.
+  bool is_closed_ = false;
+};
+
+// Succeeds if the key volume of `key`'s tenant lists it as active.
+Task<S3Status> check_tenant_key(Gateway& gateway, const AccessKey& key);
+
+}  // namespace fhv::s3

@@ -1,0 +1,183 @@
+#include "fleet/volumes.h"
+#include "gateway/s3/operations.h"
+#include "gateway/s3/text.h"
+
+namespace fhv::s3 {
+namespace {
+
+constexpr std::size_t kMaxBucketPageSize = 10'000;
+
+bool is_tenant_key(const Context& context) { return context.authentication.key.scope == AccessKey::Scope::tenant; }
+std::string get_initiator(const Context& context) { return "s3 " + format_access_key(context.authentication.key); }
+
+// S3's rules for a new name. A bucket that `fhv volume create` made is reachable under any volume name.
+S3Status validate_bucket_name(std::string_view name) {
+  const bool is_ip_address =
+      std::ranges::count(name, '.') == 3 && name.find_first_not_of("0123456789.") == std::string_view::npos;
+  if (name.size() >= 3 && name.size() <= 63 && !name.contains("..") && !is_ip_address &&
+      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") == std::string_view::npos &&
+      std::isalnum(name.front()) != 0 && std::isalnum(name.back()) != 0) {
+    return {};
+  }
+  return make_s3_error(
+      kInvalidBucketName,
+      "The bucket name '{}' must be 3 to 63 lower-case letters, digits, hyphens and single dots, start "
+      "and end with a letter or digit, and not be an IP address.",
+      name);
+}
+
+// There is one location, whatever the request calls it, so only other settings are refused.
+Task<S3Status> check_bucket_configuration(Context& context) {
+  FHV_TRY_VALUE(co_return, text, co_await context.read_document());
+  if (text.empty()) co_return S3Status();
+  FHV_TRY_VALUE(co_return, document, parse_xml(text, "CreateBucketConfiguration"));
+  for (const pugi::xml_node& setting : document.first_child().children()) {
+    if (setting.type() == pugi::node_element && setting.name() != std::string_view("LocationConstraint")) {
+      co_return make_s3_error(kNotImplemented, "The bucket setting '{}' is not supported.", setting.name());
+    }
+  }
+  co_return S3Status();
+}
+
+// Erases the volume of a bucket if it is empty or already closed.
+Task<S3Status> close_and_erase(Context& context) {
+  FHV_TRY(co_return, co_await context.bucket.execute(bucket::CloseBucket{}));
+  const Status erased =
+      co_await delete_volume(context.gateway.transport, context.request.bucket, get_initiator(context),
+                             context.bucket.get_volume()->get_configuration().volume);
+  if (erased || erased.error().code == ErrorCode::not_found) co_return S3Status();
+  co_return make_s3_error(kInternalError, "The bucket is closed, but its volume is not yet erased: {}",
+                          erased.error().message);
+}
+
+// Fails unless the name is free, after finishing a deletion that was interrupted.
+Task<S3Status> check_name_free(Context& context) {
+  const std::string& name = context.request.bucket;
+  auto existing = co_await context.bucket.execute(bucket::GetBucket{});
+  if (existing) co_return make_s3_error(kBucketAlreadyOwnedByYou, "You already own the bucket '{}'.", name);
+  const S3Error& error = existing.error();
+  if (!is_tenant_key(context)) {
+    co_return error.has_kind(kNoSuchBucket) ? make_s3_error(kAccessDenied, "Only a tenant's key can create a bucket.")
+                                            : std::unexpected(error);
+  }
+  if (error.has_kind(kAccessDenied)) co_return make_s3_error(kBucketAlreadyExists, "The name '{}' is in use.", name);
+  if (!error.has_kind(kNoSuchBucket)) co_return std::unexpected(error);
+  if (!context.bucket.is_closed()) co_return S3Status();
+  S3Status erased = co_await close_and_erase(context);
+  co_return erased || erased.error().has_kind(kNoSuchBucket) ? S3Status() : std::move(erased);
+}
+
+Task<S3Result<std::vector<VolumeProperties>>> find_own_buckets(Context& context) {
+  const AccessKey& key = context.authentication.key;
+  std::vector<VolumeProperties> buckets;
+  if (!is_tenant_key(context)) {
+    BucketHandle bucket(context.gateway, key, key.name);
+    FHV_TRY(co_return, co_await bucket.execute(bucket::GetBucket{}));
+    buckets.push_back(bucket.get_volume()->get_configuration().properties);
+    co_return buckets;
+  }
+  FHV_TRY(co_return, co_await check_tenant_key(context.gateway, key));
+  auto volumes = co_await list_volumes(context.gateway.transport);
+  if (!volumes) co_return translate_error(volumes.error(), "", false);
+  for (Configuration& volume : *volumes) {
+    VolumeProperties& properties = volume.properties;
+    if (properties.kind == VolumeKind::bucket && properties.tenant == key.name)
+      buckets.push_back(std::move(properties));
+  }
+  co_return buckets;
+}
+
+// Checks that the bucket, and the object if the request names one, exist and are accessible.
+Task<S3Status> check_resource(Context& context) {
+  if (context.request.key.empty()) {
+    FHV_TRY(co_return, co_await context.bucket.execute(bucket::GetBucket{}));
+  } else {
+    FHV_TRY(co_return, co_await context.bucket.execute(bucket::GetObject{context.request.key, false}));
+  }
+  co_return S3Status();
+}
+
+// The answer for a setting that is at its default, and that no supported request can change.
+Task<S3Status> send_default_setting(Context& context, XmlWriter writer) {
+  FHV_TRY(co_return, co_await check_resource(context));
+  co_return co_await context.send_xml(writer);
+}
+
+}  // namespace
+
+Task<S3Status> list_buckets(Context& context) {
+  const std::string_view prefix = context.request.find_parameter("prefix").value_or("");
+  const std::string_view after = context.request.find_parameter("continuation-token").value_or("");
+  FHV_TRY_VALUE(co_return, requested_count, context.request.find_number("max-buckets"));
+  FHV_TRY_VALUE(co_return, buckets, co_await find_own_buckets(context));
+  std::erase_if(buckets, [&](const auto& bucket) { return bucket.name <= after || !bucket.name.starts_with(prefix); });
+  const std::size_t max_count =
+      requested_count ? std::clamp<std::size_t>(*requested_count, 1, kMaxBucketPageSize) : buckets.size();
+
+  XmlWriter writer("ListAllMyBucketsResult");
+  context.add_owner(writer, "Owner");
+  writer.open_element("Buckets");
+  for (const VolumeProperties& bucket : std::span(buckets).first(std::min(max_count, buckets.size()))) {
+    writer.open_element("Bucket").add_text("Name", bucket.name);
+    writer.add_text("CreationDate", format_iso_date(bucket.created_unix_ms)).close_element();
+  }
+  writer.close_element();
+  if (buckets.size() > max_count) writer.add_text("ContinuationToken", buckets[max_count - 1].name);
+  co_return co_await context.send_xml(writer);
+}
+
+Task<S3Status> create_bucket(Context& context) {
+  const std::string& name = context.request.bucket;
+  FHV_TRY(co_return, co_await check_bucket_configuration(context));
+  FHV_TRY(co_return, co_await check_name_free(context));
+  FHV_TRY(co_return, validate_bucket_name(name));
+  FHV_TRY(co_return, co_await check_tenant_key(context.gateway, context.authentication.key));
+  const VolumeSpec spec{
+      {name, VolumeKind::bucket, context.gateway.options.default_quota, context.authentication.key.name}};
+  const Status created = co_await create_volume(context.gateway.transport, spec, get_initiator(context));
+  if (!created && created.error().code == ErrorCode::exists) {
+    co_return make_s3_error(kSlowDown, "Another request is creating the bucket '{}'.", name);
+  }
+  if (!created) co_return translate_error(created.error(), name, true);
+  HttpResponse response = context.create_response();
+  response.headers.push_back({"Location", "/" + name});
+  co_return co_await context.send_response(std::move(response));
+}
+
+Task<S3Status> head_bucket(Context& context) {
+  FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(bucket::GetBucket{}));
+  HttpResponse response = context.create_response();
+  response.headers.push_back({"x-amz-bucket-region", std::string(context.authentication.signer.get_region())});
+  response.headers.push_back({"x-fhv-object-count", std::to_string(result.reply.object_count)});
+  response.headers.push_back({"x-fhv-used-bytes", std::to_string(result.reply.used_bytes)});
+  co_return co_await context.send_response(std::move(response));
+}
+
+Task<S3Status> delete_bucket(Context& context) {
+  FHV_TRY(co_return, co_await close_and_erase(context));
+  co_return co_await context.send_response(context.create_response(204));
+}
+
+Task<S3Status> get_bucket_location(Context& context) {
+  return send_default_setting(context, XmlWriter("LocationConstraint"));
+}
+
+Task<S3Status> get_bucket_versioning(Context& context) {
+  return send_default_setting(context, XmlWriter("VersioningConfiguration"));
+}
+
+Task<S3Status> get_object_tagging(Context& context) {
+  return send_default_setting(context, XmlWriter("Tagging").open_element("TagSet"));
+}
+
+Task<S3Status> get_acl(Context& context) {
+  XmlWriter writer("AccessControlPolicy");
+  context.add_owner(writer, "Owner");
+  writer.open_element("AccessControlList").open_element("Grant");
+  context.add_owner(writer, "Grantee",
+                    R"( xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser")");
+  writer.add_text("Permission", "FULL_CONTROL");
+  return send_default_setting(context, std::move(writer));
+}
+
+}  // namespace fhv::s3

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "gateway/s3/digest.h"
+#include "gateway/s3/s3_error.h"
+
+namespace fhv::s3 {
+
+// A sequence of bytes to store: a request body, or the source of a copy.
+class ContentSource {
+ public:
+  virtual ~ContentSource() = default;
+  // Yields the next 1 to bucket::kChunkSize bytes. Yields none at the end, and only if the content is complete and
+  // intact.
+  virtual Task<S3Result<Bytes>> read_chunk() = 0;
+};
+
+struct ContentDigests {
+  std::string md5;
+  Checksum checksum;
+};
+
+// Computes the ETag's MD5 and one optional checksum.
+class ContentHasher {
+ public:
+  explicit ContentHasher(ChecksumAlgorithm algorithm) : algorithm_(algorithm), checksum_(algorithm) {}
+  void update(std::string_view data) {
+    md5_.update(data);
+    checksum_.update(data);
+  }
+  ContentDigests finish() { return {md5_.finish(), {algorithm_, checksum_.finish()}}; }
+
+ private:
+  ChecksumAlgorithm algorithm_;
+  Hasher md5_ = Hasher::create_md5();
+  Hasher checksum_;
+};
+
+}  // namespace fhv::s3

@@ -1,0 +1,45 @@
+#include "gateway/s3/operations.h"
+
+namespace fhv::s3 {
+
+HttpResponse Context::create_response(int status) const {
+  HttpResponse response{.status = status};
+  response.headers.reserve(8);
+  response.headers.push_back({"x-amz-request-id", std::string(request_id)});
+  return response;
+}
+
+Task<S3Status> Context::send_response(HttpResponse response, Bytes body) const {
+  static_cast<void>(co_await exchange.send_response(response, body.empty() ? ByteChain() : ByteChain{std::move(body)}));
+  co_return S3Status();
+}
+
+Task<S3Status> Context::send_xml(XmlWriter& writer, HttpResponse response) const {
+  response.headers.push_back({"Content-Type", "application/xml"});
+  return send_response(std::move(response), writer.finish());
+}
+
+Task<S3Result<std::string>> Context::read_document(bool has_object_checksum) const {
+  constexpr std::size_t kMaxDocumentSize = 8 * kMiB;  // 1,000 keys of the greatest length, with every byte escaped.
+  FHV_TRY_VALUE(co_return, format, parse_body_format(request, authentication.payload_hash));
+  if (has_object_checksum && !format.has_checksum_trailer) format.checksum = {};
+  ContentHasher hasher(format.checksum.algorithm);
+  BodyReader body(exchange, format, authentication.signer);
+  std::string text;
+  while (std::max(text.size(), format.size.value_or(0)) <= kMaxDocumentSize) {
+    FHV_TRY_VALUE(co_return, chunk, co_await body.read_chunk());
+    text += chunk.view();
+    hasher.update(chunk.view());
+    if (!chunk.empty()) continue;
+    FHV_TRY(co_return, body.verify_digests(hasher.finish()));
+    co_return text;
+  }
+  co_return make_s3_error(kMaxMessageLengthExceeded, "The XML body exceeds {} bytes.", kMaxDocumentSize);
+}
+
+void Context::add_owner(XmlWriter& writer, std::string_view name, std::string_view attributes) const {
+  const std::string& owner = authentication.key.name;
+  writer.open_element(name, attributes).add_text("ID", owner).add_text("DisplayName", owner).close_element();
+}
+
+}  // namespace fhv::s3

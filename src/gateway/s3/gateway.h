@@ -1,0 +1,31 @@
+#pragma once
+
+#include "gateway/s3/reclaimer.h"
+#include "gateway/s3/signature.h"
+
+namespace fhv::s3 {
+
+struct GatewayOptions {
+  std::string cluster_secret;
+  std::vector<std::string> domains;  // In lower case. A Host of BUCKET.DOMAIN names a bucket.
+  std::uint64_t default_quota = 0;   // For buckets that tenants create; 0 is unlimited.
+};
+
+// One thread's S3 gateway. It has no durable state. `transport` and `client` must outlive it, and it must outlive the
+// HTTP server that calls serve_request.
+struct Gateway {
+  Gateway(Transport& cluster_transport, Client& cluster_client, GatewayOptions gateway_options)
+      : transport(cluster_transport), client(cluster_client), options(std::move(gateway_options)) {}
+
+  Transport& transport;
+  Client& client;
+  const GatewayOptions options;
+  Authenticator authenticator{options.cluster_secret};
+  // Every transfer may have one chunk in progress. Those beyond that come from this pool, which bounds memory.
+  std::size_t spare_chunk_count = 96;
+  Reclaimer reclaimer;
+};
+
+Task<> serve_request(Gateway& gateway, HttpExchange& exchange);
+
+}  // namespace fhv::s3

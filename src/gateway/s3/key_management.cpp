@@ -1,0 +1,142 @@
+#include "gateway/s3/key_management.h"
+
+#include "client/bucket_client.h"
+#include "fleet/volumes.h"
+#include "gateway/s3/s3_error.h"
+
+namespace fhv::s3 {
+namespace {
+
+using bucket::KeyEntry;
+using bucket::KeyState;
+
+constexpr std::size_t kConcurrentBucketCount = 64;
+
+template <typename Operation>
+Task<Result<typename Operation::Reply>> execute_on_bucket(Client& client, std::string name, Operation operation) {
+  FHV_TRY_VALUE(co_return, volume, co_await client.open_volume(name));
+  if (const VolumeKind kind = volume->get_configuration().properties.kind; kind != VolumeKind::bucket) {
+    co_return make_error(ErrorCode::invalid_argument, "volume '{}' has kind {}, but access keys are for buckets", name,
+                         get_kind_name(kind));
+  }
+  FHV_TRY_VALUE(co_return, result, co_await bucket::execute_operation(*volume, std::move(operation)));
+  co_return std::move(result.reply);
+}
+
+Task<Result<bucket::NoReply>> set_key_state(Client& client, std::string volume_name, const AccessKey& key,
+                                            KeyState state) {
+  return execute_on_bucket(client, std::move(volume_name), bucket::PutKey{key.id, format_access_key(key), state});
+}
+
+Task<Result<std::vector<KeyEntry>>> read_keys(Client& client, std::string volume_name) {
+  std::vector<KeyEntry> keys;
+  while (true) {
+    const bucket::ListKeys command{keys.empty() ? bucket::KeyId() : keys.back().id};
+    FHV_TRY_VALUE(co_return, page, co_await execute_on_bucket(client, volume_name, command));
+    std::ranges::move(page.keys, std::back_inserter(keys));
+    if (page.keys.size() < bucket::kMaxPageSize) co_return keys;
+  }
+}
+
+// Yields the results of `create_task(name)` for each bucket of `tenant`, or of the cluster if that is empty. A bucket
+// that is deleted meanwhile is skipped.
+template <typename T, typename Factory>
+Task<Result<std::vector<T>>> visit_buckets(Transport& transport, std::string tenant, Factory create_task) {
+  FHV_TRY_VALUE(co_return, volumes, co_await list_volumes(transport));
+  std::erase_if(volumes, [&](const Configuration& volume) {
+    return volume.properties.kind != VolumeKind::bucket || (!tenant.empty() && volume.properties.tenant != tenant);
+  });
+  std::vector<T> values;
+  std::optional<Error> error;
+  while (!volumes.empty()) {
+    std::vector<Task<Result<T>>> tasks;
+    for (; !volumes.empty() && tasks.size() < kConcurrentBucketCount; volumes.pop_back()) {
+      tasks.push_back(create_task(volumes.back().properties.name));
+    }
+    // An unavailable bucket must not keep a revocation from reaching the others.
+    for (Result<T>& result : co_await await_all(std::move(tasks))) {
+      if (result) values.push_back(std::move(*result));
+      if (!result && result.error().code != ErrorCode::not_found) error = std::move(result.error());
+    }
+  }
+  if (error) co_return std::unexpected(std::move(*error));
+  co_return values;
+}
+
+// Leaves out the tenant keys that a bucket has learned, which their key volume lists.
+Task<Result<std::vector<KeyEntry>>> read_home_keys(Client& client, std::string volume_name) {
+  FHV_TRY_VALUE(co_return, keys, co_await read_keys(client, volume_name));
+  std::erase_if(keys, [&](const KeyEntry& entry) {
+    const auto key = parse_access_key(entry.access_key);
+    return !key || get_home_volume(*key) != volume_name;
+  });
+  co_return std::move(keys);
+}
+
+Task<Status> revoke_in_tenant_buckets(Transport& transport, Client& client, const AccessKey& key) {
+  auto revoked = co_await visit_buckets<bucket::NoReply>(transport, key.name, [&](const std::string& name) {
+    return set_key_state(client, name, key, KeyState::revoked);
+  });
+  if (revoked) co_return Status();
+  co_return make_error(ErrorCode::unknown, "key {} may still open some buckets, so repeat the command: {}",
+                       format_access_key(key), revoked.error().message);
+}
+
+}  // namespace
+
+Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, AccessKey key) {
+  const VolumeSpec home{{.name = get_home_volume(key), .kind = VolumeKind::bucket}};
+  FHV_TRY(co_return, validate_properties({.name = key.name, .kind = VolumeKind::bucket}));
+  if (key.name.starts_with(kKeyVolumePrefix)) {
+    co_return make_error(ErrorCode::invalid_argument, "name '{}' starts with the reserved prefix '{}'", key.name,
+                         kKeyVolumePrefix);
+  }
+  key.id = draw_id<bucket::KeyId>();
+  auto added = co_await set_key_state(client, home.properties.name, key, KeyState::active);
+  if (!added && added.error().code == ErrorCode::not_found && key.scope == AccessKey::Scope::tenant) {
+    const Status created = co_await create_volume(transport, home, "key create");
+    if (!created && created.error().code != ErrorCode::exists) co_return std::unexpected(created.error());
+    added = co_await set_key_state(client, home.properties.name, key, KeyState::active);
+  }
+  if (!added) co_return std::unexpected(std::move(added.error()));
+  co_return key;
+}
+
+Task<Result<std::vector<KeyEntry>>> list_access_keys(Transport& transport, Client& client, std::string volume_name) {
+  std::vector<KeyEntry> keys;
+  if (volume_name.empty()) {
+    FHV_TRY_VALUE(co_return, lists,
+                  co_await visit_buckets<std::vector<KeyEntry>>(
+                      transport, "", [&](const std::string& name) { return read_home_keys(client, name); }));
+    for (std::vector<KeyEntry>& list : lists) std::ranges::move(list, std::back_inserter(keys));
+  } else {
+    FHV_TRY_VALUE(co_return, list, co_await read_keys(client, volume_name));
+    keys = std::move(list);
+  }
+  std::erase_if(keys, [](const KeyEntry& entry) { return entry.state == KeyState::revoked; });
+  std::ranges::sort(keys, {}, &KeyEntry::created_unix_ms);
+  co_return keys;
+}
+
+Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey key) {
+  const std::string home = get_home_volume(key);
+  const bool is_tenant_key = key.scope == AccessKey::Scope::tenant;
+  const auto keys = co_await read_keys(client, home);
+  if (!keys && keys.error().code != ErrorCode::not_found) co_return std::unexpected(keys.error());
+  if (!keys || std::ranges::count(*keys, key.id, &KeyEntry::id) == 0) {
+    // If the key volume was deleted, buckets that learned the key still accept it.
+    if (is_tenant_key) {
+      FHV_TRY(co_return, co_await revoke_in_tenant_buckets(transport, client, key));
+    }
+    co_return make_error(ErrorCode::not_found, "volume '{}' lists no access key {}", home, format_access_key(key));
+  }
+  if (is_tenant_key) {
+    // From here on no bucket learns the key, except through a check that has already passed (see BucketHandle).
+    FHV_TRY(co_return, co_await set_key_state(client, home, key, KeyState::revoking));
+    FHV_TRY(co_return, co_await revoke_in_tenant_buckets(transport, client, key));
+  }
+  FHV_TRY(co_return, co_await set_key_state(client, home, key, KeyState::revoked));
+  co_return Status();
+}
+
+}  // namespace fhv::s3

@@ -1,0 +1,21 @@
+#pragma once
+
+// Creates, lists and revokes access keys, with an administrator's credential.
+
+#include "client/client.h"
+#include "gateway/s3/access_key.h"
+
+namespace fhv::s3 {
+
+// `key` gives the scope and the name; the result also has a new id. A tenant's first key creates its key volume.
+Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, AccessKey key);
+
+// Lists the keys in `volume_name`, or with an empty name those of every bucket and tenant, each once. Revoked keys are
+// left out. A bucket also lists the tenant keys that have been used on it.
+Task<Result<std::vector<bucket::KeyEntry>>> list_access_keys(Transport& transport, Client& client,
+                                                             std::string volume_name);
+
+// After success, no request with `key` succeeds on any gateway. After a failure, call it again.
+Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey key);
+
+}  // namespace fhv::s3

@@ -1,0 +1,78 @@
+#pragma once
+
+// The handlers of the S3 operations. A handler that succeeds has sent its response.
+
+#include "gateway/s3/body_reader.h"
+#include "gateway/s3/bucket_handle.h"
+#include "gateway/s3/xml.h"
+
+namespace fhv::s3 {
+
+// An authenticated request.
+struct Context {
+  Gateway& gateway;
+  HttpExchange& exchange;
+  const S3Request& request;
+  const Authentication& authentication;
+  std::string_view request_id;
+  BucketHandle bucket{gateway, authentication.key, request.bucket};
+
+  // Returns a response with the headers that every response has.
+  HttpResponse create_response(int status = 200) const;
+  // A client that has disconnected is not an error.
+  Task<S3Status> send_response(HttpResponse response, Bytes body = {}) const;
+  Task<S3Status> send_xml(XmlWriter& writer) const { return send_xml(writer, create_response()); }
+  Task<S3Status> send_xml(XmlWriter& writer, HttpResponse response) const;
+  // Reads and verifies a body of at most 8 MiB. With `has_object_checksum`, x-amz-checksum-* is not about the body.
+  Task<S3Result<std::string>> read_document(bool has_object_checksum = false) const;
+  // Adds an element with the ID and DisplayName of the access key's tenant or bucket.
+  void add_owner(XmlWriter& writer, std::string_view name, std::string_view attributes = {}) const;
+};
+
+using Handler = Task<S3Status> (*)(Context&);
+
+// bucket_operations.cpp
+Task<S3Status> list_buckets(Context& context);
+Task<S3Status> create_bucket(Context& context);
+Task<S3Status> head_bucket(Context& context);
+Task<S3Status> delete_bucket(Context& context);
+Task<S3Status> get_bucket_location(Context& context);
+Task<S3Status> get_bucket_versioning(Context& context);
+Task<S3Status> get_acl(Context& context);
+Task<S3Status> get_object_tagging(Context& context);
+
+// list_operations.cpp
+Task<S3Status> list_objects(Context& context);
+Task<S3Status> list_objects_v2(Context& context);
+Task<S3Status> list_object_versions(Context& context);
+Task<S3Status> list_uploads(Context& context);
+
+// object_operations.cpp
+Task<S3Status> get_object(Context& context);
+Task<S3Status> delete_object(Context& context);
+Task<S3Status> delete_objects(Context& context);
+
+// put_operations.cpp
+Task<S3Status> put_object(Context& context);
+Task<S3Status> copy_object(Context& context);
+Task<S3Status> upload_part(Context& context);
+Task<S3Status> copy_part(Context& context);
+
+// upload_operations.cpp
+Task<S3Status> create_upload(Context& context);
+Task<S3Status> list_parts(Context& context);
+Task<S3Status> complete_upload(Context& context);
+Task<S3Status> abort_upload(Context& context);
+
+// An upload id holds the volume id too, so that it means nothing in a later bucket of the same name.
+std::string format_upload_id(const BucketHandle& bucket, bucket::BlobId upload);
+// Returns 0 for a malformed id.
+bucket::BlobId parse_upload_id(std::string_view upload_id);
+// Lists a page of the upload that the request's uploadId names.
+Task<S3Result<bucket::PartsReply>> fetch_parts(Context& context, std::uint32_t after, std::uint32_t max_count);
+inline bucket::BlobId get_request_upload(const Context& context) {
+  return parse_upload_id(context.request.find_parameter("uploadId").value_or(""));
+}
+void add_checksum_element(XmlWriter& writer, const Checksum& checksum, std::uint32_t part_count = 0);
+
+}  // namespace fhv::s3

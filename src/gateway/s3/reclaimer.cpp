@@ -1,0 +1,52 @@
+#include "gateway/s3/reclaimer.h"
+
+namespace fhv::s3 {
+namespace {
+
+constexpr std::uint64_t kRetryDelayMs = 2000;
+
+// Yields the delay until the next check, if one is needed. It reads first, since another gateway may have done the
+// work.
+Task<std::optional<std::uint64_t>> reclaim_space(VolumeClient& volume) {
+  const auto state = co_await bucket::execute_operation(volume, bucket::GetBucket{});
+  if (!state) co_return is_retryable(state.error()) ? std::optional(kRetryDelayMs) : std::nullopt;
+  if (state->reclaim_delay_ms != 0) co_return state->reclaim_delay_ms;
+  const auto result = co_await bucket::execute_operation(volume, bucket::ReclaimSpace{});
+  co_return result ? result->reclaim_delay_ms : kRetryDelayMs;
+}
+
+}  // namespace
+
+void Reclaimer::schedule_check(const std::shared_ptr<VolumeClient>& volume, std::optional<std::uint64_t> delay_ms) {
+  const auto [entry, is_new] = schedules_.try_emplace(volume->get_configuration().volume);
+  if (!delay_ms && !is_new) return;
+  Schedule& schedule = entry->second;
+  const Instant deadline = get_time() + std::chrono::milliseconds(delay_ms.value_or(0));
+  if (deadline >= schedule.deadline) return;
+  schedule.deadline = deadline;
+  schedule.changed.notify_all();
+  if (!std::exchange(schedule.is_running, true)) scope_.spawn(run_checks(volume, schedule));
+}
+
+Task<> Reclaimer::run_checks(std::shared_ptr<VolumeClient> volume, Schedule& schedule) {
+  while (schedule.deadline != Instant::max()) {
+    if (co_await schedule.changed.wait_until(schedule.deadline)) continue;
+    schedule.deadline = Instant::max();
+    schedule_check(volume, co_await reclaim_space(*volume));
+  }
+  schedule.is_running = false;
+}
+
+void Reclaimer::discard_blob(std::shared_ptr<VolumeClient> volume, bucket::BlobId blob) {
+  scope_.spawn(send_discard(std::move(volume), blob));
+}
+
+Task<> Reclaimer::send_discard(std::shared_ptr<VolumeClient> volume, bucket::BlobId blob) {
+  auto result = co_await bucket::execute_operation(*volume, bucket::DiscardBlob{blob});
+  if (!result && co_await volume->wait_until_attached(10s)) {
+    result = co_await bucket::execute_operation(*volume, bucket::DiscardBlob{blob});
+  }
+  if (result) schedule_check(volume, result->reclaim_delay_ms);
+}
+
+}  // namespace fhv::s3

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <span>
+
+#include "gateway/s3/s3_error.h"
+
+namespace fhv::s3 {
+
+struct QueryParameter {
+  std::string name;
+  std::string value;
+};
+
+// The decoded target of an HTTP request, which must outlive it.
+struct S3Request {
+  const HttpRequest* http = nullptr;
+  std::string path;  // Percent-decoded. Never normalized, because "//" and ".." are ordinary parts of a key.
+  std::string bucket;
+  std::string key;
+  std::vector<QueryParameter> query;
+  // The query's x-amz-* parameters other than those of the signature. Presigners move such headers there.
+  std::vector<HttpHeader> query_headers;
+
+  std::optional<std::string_view> find_parameter(std::string_view name) const;
+  std::optional<std::string_view> find_header(std::string_view lower_case_name) const;
+  // Fails unless the parameter is absent or a decimal number.
+  S3Result<std::optional<std::uint64_t>> find_number(std::string_view name) const;
+
+  // Calls `visit(const HttpHeader&)` for the headers and the query_headers.
+  template <typename Visitor>
+  void visit_headers(Visitor visit) const {
+    for (const HttpHeader& header : http->headers) visit(header);
+    for (const HttpHeader& header : query_headers) visit(header);
+  }
+};
+
+// A Host of the form BUCKET.DOMAIN, for one of the lower-case `domains`, names the bucket. Otherwise the path does.
+S3Result<S3Request> parse_request(const HttpRequest& http, std::span<const std::string> domains);
+
+// An object key is 1 to 1,024 bytes of UTF-8 without NUL.
+S3Status validate_object_key(std::string_view key);
+
+struct ObjectAddress {
+  std::string bucket;
+  std::string key;
+};
+
+// Parses x-amz-copy-source: [/]BUCKET/KEY[?versionId=null], percent-encoded.
+S3Result<ObjectAddress> parse_copy_source(std::string_view text);
+// Buckets are not versioned, so the only version id is "null".
+S3Status check_version_id(std::string_view version_id);
+
+}  // namespace fhv::s3

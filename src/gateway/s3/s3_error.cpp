@@ -1,0 +1,50 @@
+#include "gateway/s3/s3_error.h"
+
+#include "client/client.h"
+
+namespace fhv::s3 {
+
+std::unexpected<S3Error> translate_error(const Error& error, std::string_view bucket_name, bool is_mutation) {
+  if (error.code == ErrorCode::not_found) return translate_outcome(bucket::Outcome::bucket_closed, bucket_name);
+  if (is_mutation && is_outcome_unknown(error.code)) {
+    return make_s3_error(kInternalError, "The request may or may not have taken effect: {}", error.message);
+  }
+  const ErrorKind kind = error.code == ErrorCode::no_space           ? kInsufficientStorage
+                         : error.code == ErrorCode::invalid_argument ? kInvalidArgument
+                         : is_retryable(error)                       ? kSlowDown
+                                                                     : kInternalError;
+  return make_s3_error(kind, "{}", error.message);
+}
+
+std::unexpected<S3Error> translate_outcome(bucket::Outcome outcome, std::string_view bucket_name) {
+  using enum bucket::Outcome;
+  switch (outcome) {
+    case bucket_closed:
+      return make_s3_error(kNoSuchBucket, "The bucket '{}' does not exist.", bucket_name);
+    case bucket_not_empty:
+      return make_s3_error(kBucketNotEmpty, "The bucket '{}' still holds objects.", bucket_name);
+    case key_unknown:
+      return make_s3_error(kAccessDenied, "The access key does not cover the bucket '{}'.", bucket_name);
+    case key_revoked:
+      return make_s3_error(kInvalidAccessKeyId, "The access key has been revoked.");
+    case no_such_object:
+      return make_s3_error(kNoSuchKey, "The key does not exist in the bucket '{}'.", bucket_name);
+    case no_such_upload:
+      return make_s3_error(kNoSuchUpload, "The upload does not exist, or was completed, aborted or abandoned.");
+    case no_such_part:
+      return make_s3_error(kInvalidPartNumber, "The object has fewer parts than partNumber.");
+    case precondition_failed:
+      return make_s3_error(kPreconditionFailed, "The object does not meet a precondition of the request.");
+    case quota_exceeded:
+      return make_s3_error(kQuotaExceeded, "The request would exceed the quota of the bucket '{}'.", bucket_name);
+    case blob_expired:
+      return make_s3_error(kSlowDown, "The transfer was interrupted for longer than its lease.");
+    case upload_changed:
+      return make_s3_error(kSlowDown, "A part was uploaded while the upload was being completed.");
+    case ok:
+      break;
+  }
+  return make_s3_error(kInternalError, "Unexpected bucket outcome {}.", std::to_underlying(outcome));
+}
+
+}  // namespace fhv::s3

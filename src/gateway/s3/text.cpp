@@ -1,0 +1,182 @@
+#include "gateway/s3/text.h"
+
+#include <fmt/compile.h>
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/locale/utf.hpp>
+#include <charconv>
+#include <chrono>
+#include <ctime>
+
+namespace fhv::s3 {
+namespace {
+
+// gmtime_r and timegm take a process-wide lock, so the paths that every request runs use <chrono>.
+struct CivilTime {
+  explicit CivilTime(std::uint64_t unix_ms)
+      : days(std::chrono::days(unix_ms / 86'400'000)),
+        date(days),
+        time(std::chrono::seconds(unix_ms / 1000 % 86'400)) {}
+
+  std::chrono::sys_days days;
+  std::chrono::year_month_day date;
+  std::chrono::hh_mm_ss<std::chrono::seconds> time;
+};
+
+bool is_unreserved(char character) {
+  return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
+         (character >= '0' && character <= '9') || character == '-' || character == '.' || character == '_' ||
+         character == '~';
+}
+
+void append_hex(std::string& output, char byte, std::string_view digits) {
+  output += digits[static_cast<std::uint8_t>(byte) >> 4];
+  output += digits[byte & 0xf];
+}
+
+}  // namespace
+
+std::string_view trim_spaces(std::string_view text) {
+  const std::size_t start = text.find_first_not_of(" \t");
+  if (start == std::string_view::npos) return {};
+  return text.substr(start, text.find_last_not_of(" \t") - start + 1);
+}
+
+std::string_view strip_quotes(std::string_view text) {
+  return text.size() >= 2 && text.starts_with('"') && text.ends_with('"') ? text.substr(1, text.size() - 2) : text;
+}
+
+std::string convert_to_lower_case(std::string_view text) {
+  std::string result(text);
+  for (char& character : result) character = static_cast<char>(std::tolower(static_cast<std::uint8_t>(character)));
+  return result;
+}
+
+std::string_view take_token(std::string_view& text, char separator) {
+  const std::string_view token = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(token.size() + 1, text.size()));
+  return token;
+}
+
+bool is_valid_utf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (const char* position = text.begin(); position != text.end();) {
+    const utf::code_point code_point = utf::utf_traits<char>::decode(position, text.end());
+    if (code_point == utf::illegal || code_point == utf::incomplete) return false;
+  }
+  return true;
+}
+
+std::optional<std::uint64_t> parse_unsigned(std::string_view text, int base) {
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number, base);
+  return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+std::string encode_percent(std::string_view text, bool keeps_slashes) {
+  std::string result;
+  result.reserve(text.size());
+  for (const char character : text) {
+    if (is_unreserved(character) || (keeps_slashes && character == '/')) {
+      result += character;
+    } else {
+      append_hex(result += '%', character, "0123456789ABCDEF");
+    }
+  }
+  return result;
+}
+
+std::optional<std::string> decode_percent(std::string_view text, bool is_plus_a_space) {
+  std::string result;
+  result.reserve(text.size());
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    if (text[index] != '%') {
+      result += is_plus_a_space && text[index] == '+' ? ' ' : text[index];
+      continue;
+    }
+    const auto byte = index + 2 < text.size() ? parse_unsigned(text.substr(index + 1, 2), 16) : std::nullopt;
+    if (!byte) return std::nullopt;
+    result += static_cast<char>(*byte);
+    index += 2;
+  }
+  return result;
+}
+
+std::string encode_hex(std::string_view bytes) {
+  std::string result;
+  result.reserve(bytes.size() * 2);
+  for (const char byte : bytes) append_hex(result, byte, "0123456789abcdef");
+  return result;
+}
+
+std::optional<std::string> decode_hex(std::string_view text) {
+  if (text.size() % 2 != 0) return std::nullopt;
+  std::string result;
+  for (std::size_t index = 0; index < text.size(); index += 2) {
+    const auto byte = parse_unsigned(text.substr(index, 2), 16);
+    if (!byte) return std::nullopt;
+    result += static_cast<char>(*byte);
+  }
+  return result;
+}
+
+std::string encode_base64(std::string_view bytes) {
+  std::string result(bytes.size() / 3 * 4 + 5, '\0');
+  result.resize(EVP_EncodeBlock(reinterpret_cast<std::uint8_t*>(result.data()),
+                                reinterpret_cast<const std::uint8_t*>(bytes.data()), static_cast<int>(bytes.size())));
+  return result;
+}
+
+std::optional<std::string> decode_base64(std::string_view text) {
+  if (text.empty()) return std::nullopt;
+  std::string result(text.size(), '\0');
+  const int size = EVP_DecodeBlock(reinterpret_cast<std::uint8_t*>(result.data()),
+                                   reinterpret_cast<const std::uint8_t*>(text.data()), static_cast<int>(text.size()));
+  // EVP_DecodeBlock counts padding as data, and accepts it anywhere.
+  const auto padding_size = std::ranges::count(text, '=');
+  if (size < padding_size) return std::nullopt;
+  result.resize(size - padding_size);
+  return encode_base64(result) == text ? std::optional(result) : std::nullopt;
+}
+
+std::string format_http_date(std::uint64_t unix_ms) {
+  constexpr std::string_view kWeekdays = "SunMonTueWedThuFriSat";
+  constexpr std::string_view kMonths = "JanFebMarAprMayJunJulAugSepOctNovDec";
+  const auto [days, date, time] = CivilTime(unix_ms);
+  return fmt::format(FMT_COMPILE("{}, {:02} {} {} {:02}:{:02}:{:02} GMT"),
+                     kWeekdays.substr(std::chrono::weekday(days).c_encoding() * 3, 3), unsigned{date.day()},
+                     kMonths.substr((unsigned{date.month()} - 1) * 3, 3), int{date.year()}, time.hours().count(),
+                     time.minutes().count(), time.seconds().count());
+}
+
+std::string format_iso_date(std::uint64_t unix_ms) {
+  const auto [days, date, time] = CivilTime(unix_ms);
+  return fmt::format(FMT_COMPILE("{}-{:02}-{:02}T{:02}:{:02}:{:02}.000Z"), int{date.year()}, unsigned{date.month()},
+                     unsigned{date.day()}, time.hours().count(), time.minutes().count(), time.seconds().count());
+}
+
+std::optional<std::int64_t> parse_http_date(std::string_view text) {
+  const std::string terminated(text);
+  // The three forms of RFC 9110, section 5.6.7, and the numeric zone that some S3 clients send.
+  for (const char* format : {"%a, %d %b %Y %T GMT", "%a, %d-%b-%y %T GMT", "%a %b %e %T %Y", "%a, %d %b %Y %T +0000"}) {
+    std::tm time{};
+    if (strptime(terminated.c_str(), format, &time) == terminated.c_str() + terminated.size()) return timegm(&time);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::int64_t> parse_signature_date(std::string_view text) {
+  if (text.size() != 16 || text[8] != 'T' || text[15] != 'Z') return std::nullopt;
+  const auto day = parse_unsigned(text.substr(0, 8));
+  const auto time = parse_unsigned(text.substr(9, 6));
+  if (!day || !time) return std::nullopt;
+  const auto date =
+      std::chrono::year(*day / 10'000) / std::chrono::month(*day / 100 % 100) / std::chrono::day(*day % 100);
+  const std::int64_t hours = *time / 10'000, minutes = *time / 100 % 100, seconds = *time % 100;
+  if (!date.ok() || hours > 23 || minutes > 59 || seconds > 60) return std::nullopt;
+  return std::chrono::sys_days(date).time_since_epoch().count() * 86'400 + hours * 3600 + minutes * 60 + seconds;
+}
+
+}  // namespace fhv::s3

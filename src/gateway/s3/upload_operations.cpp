@@ -1,0 +1,235 @@
+#include "gateway/s3/headers.h"
+#include "gateway/s3/operations.h"
+#include "gateway/s3/text.h"
+
+namespace fhv::s3 {
+namespace {
+
+constexpr std::uint64_t kMinimumPartSize = 5 * kMiB;  // Except for the last part.
+constexpr std::uint64_t kMaxUploadSize = 5 * kTiB;
+
+// Returns the parts that the request names, with their numbers, ETags and optional checksums.
+S3Result<std::vector<bucket::Part>> parse_part_list(std::string_view text) {
+  FHV_TRY_VALUE(return, document, parse_xml(text, "CompleteMultipartUpload"));
+  std::vector<bucket::Part> parts;
+  for (const pugi::xml_node& element : document.first_child().children("Part")) {
+    const std::string number_text = get_element_text(element.child("PartNumber"));
+    const std::uint64_t number = parse_unsigned(trim_spaces(number_text)).value_or(0);
+    if (number == 0 || number > bucket::kMaxPartCount) {
+      return make_s3_error(kInvalidPart, "PartNumber '{}' is not between 1 and {}.", number_text,
+                           bucket::kMaxPartCount);
+    }
+    if (!parts.empty() && number <= parts.back().number) {
+      return make_s3_error(kInvalidPartOrder, "Part {} is listed after part {}.", number, parts.back().number);
+    }
+    bucket::Part& part = parts.emplace_back(bucket::Part{.number = static_cast<std::uint32_t>(number)});
+    part.etag = strip_quotes(trim_spaces(get_element_text(element.child("ETag"))));
+    for (const ChecksumNames& names : kChecksums) {
+      const std::string value = get_element_text(element.child(std::string(names.element).c_str()));
+      if (value.empty()) continue;
+      FHV_TRY_VALUE(return, checksum, parse_checksum(names, value));
+      part.checksum = std::move(checksum);
+    }
+  }
+  if (parts.empty()) return make_s3_error(kMalformedXml, "CompleteMultipartUpload lists no parts.");
+  return parts;
+}
+
+std::string compute_upload_etag(std::span<const bucket::Part> parts) {
+  Hasher md5 = Hasher::create_md5();
+  for (const bucket::Part& part : parts) md5.update(decode_hex(part.etag).value_or(""));
+  return fmt::format("{}-{}", encode_hex(md5.finish()), parts.size());
+}
+
+// The revision is that of the first page, so CompleteUpload fails if any page was read after a change.
+Task<S3Result<bucket::PartsReply>> fetch_all_parts(Context& context) {
+  FHV_TRY_VALUE(co_return, upload, co_await fetch_parts(context, 0, bucket::kMaxPageSize));
+  while (upload.is_truncated) {
+    FHV_TRY_VALUE(co_return, page, co_await fetch_parts(context, upload.parts.back().number, bucket::kMaxPageSize));
+    std::ranges::move(page.parts, std::back_inserter(upload.parts));
+    upload.is_truncated = page.is_truncated;
+  }
+  co_return std::move(upload);
+}
+
+// Replaces each of the requested `parts` with the stored one that it matches, and returns their total size.
+S3Result<std::uint64_t> resolve_parts(std::vector<bucket::Part>& parts, const std::vector<bucket::Part>& stored_parts) {
+  std::uint64_t size = 0;
+  for (bucket::Part& part : parts) {
+    const auto stored = std::ranges::lower_bound(stored_parts, part.number, {}, &bucket::Part::number);
+    if (stored == stored_parts.end() || stored->number != part.number || stored->etag != part.etag ||
+        (!part.checksum.digest.empty() && part.checksum.digest != stored->checksum.digest)) {
+      return make_s3_error(kInvalidPart, "No part {} with the ETag '{}' and the stated checksum was uploaded.",
+                           part.number, part.etag);
+    }
+    if (&part != &parts.back() && stored->segment.length < kMinimumPartSize) {
+      return make_s3_error(kEntityTooSmall, "Part {} has {} bytes; every part but the last needs {}.", part.number,
+                           stored->segment.length, kMinimumPartSize);
+    }
+    part = *stored;
+    size += part.segment.length;
+  }
+  if (size > kMaxUploadSize)
+    return make_s3_error(kEntityTooLarge, "The object has {} bytes; the limit is {}.", size, kMaxUploadSize);
+  return size;
+}
+
+// `declared` is what CreateMultipartUpload chose. The result is checked against the request's own checksum header.
+S3Result<Checksum> compute_upload_checksum(const S3Request& request, Checksum declared,
+                                           std::span<const bucket::Part> parts) {
+  FHV_TRY_VALUE(return, stated, parse_checksum_header(request));
+  if (declared.algorithm == ChecksumAlgorithm::none) declared = {stated.algorithm, {}, !is_crc(stated.algorithm)};
+  if (declared.algorithm == ChecksumAlgorithm::none) return Checksum();
+  const std::string_view name = get_checksum_names(declared.algorithm).name;
+  const std::string type = convert_to_lower_case(get_checksum_type(declared));
+  if (convert_to_lower_case(request.find_header("x-amz-checksum-type").value_or(type)) != type) {
+    return make_s3_error(kInvalidRequest, "The upload's checksum type is {}.", get_checksum_type(declared));
+  }
+  for (const bucket::Part& part : parts) {
+    if (part.checksum.algorithm != declared.algorithm) {
+      return make_s3_error(kInvalidRequest, "Part {} was uploaded without a {} checksum.", part.number, name);
+    }
+  }
+  Checksum checksum = combine_checksums(declared.algorithm, declared.is_composite, parts);
+  if (!stated.digest.empty() && (stated.algorithm != checksum.algorithm || stated.digest != checksum.digest)) {
+    return make_s3_error(kBadDigest, "The object's {} is {}, but the request states {}.", name,
+                         encode_base64(checksum.digest), encode_base64(stated.digest));
+  }
+  return checksum;
+}
+
+Task<S3Result<bucket::Attributes>> publish_upload(Context& context, std::vector<bucket::Part> parts) {
+  const S3Request& request = context.request;
+  FHV_TRY_VALUE(co_return, condition, parse_write_condition(request));
+  FHV_TRY_VALUE(co_return, upload, co_await fetch_all_parts(context));
+  FHV_TRY_VALUE(co_return, size, resolve_parts(parts, upload.parts));
+  if (const auto stated_size = request.find_header("x-amz-mp-object-size");
+      stated_size && parse_unsigned(*stated_size) != size) {
+    co_return make_s3_error(kInvalidRequest, "The object has {} bytes, but x-amz-mp-object-size is '{}'.", size,
+                            *stated_size);
+  }
+  FHV_TRY_VALUE(co_return, checksum, compute_upload_checksum(request, upload.attributes.checksum, parts));
+  const bucket::Attributes attributes{compute_upload_etag(parts), std::move(upload.attributes.headers), checksum};
+  bucket::CompleteUpload command{request.key, get_request_upload(context), upload.revision, {}, attributes, condition};
+  for (const bucket::Part& part : parts) command.segments.push_back(part.segment);
+  FHV_TRY(co_return, co_await context.bucket.execute(std::move(command)));
+  co_return attributes;
+}
+
+// A client that lost the response repeats the request, which succeeds while the upload's object is the current one.
+Task<S3Result<bucket::Attributes>> find_completed_upload(Context& context, std::string etag) {
+  auto object = co_await context.bucket.execute(bucket::GetObject{context.request.key, false});
+  if (!object && !object.error().has_kind(kNoSuchKey)) co_return std::unexpected(std::move(object.error()));
+  if (object && object->reply.info.attributes.etag == etag &&
+      context.request.find_parameter("uploadId") == format_upload_id(context.bucket, object->reply.info.blob)) {
+    co_return std::move(object->reply.info.attributes);
+  }
+  co_return translate_outcome(bucket::Outcome::no_such_upload, context.request.bucket);
+}
+
+XmlWriter start_document(const Context& context, std::string_view root_name) {
+  XmlWriter writer(root_name);
+  writer.add_text("Bucket", context.request.bucket).add_text("Key", context.request.key);
+  return writer;
+}
+
+}  // namespace
+
+std::string format_upload_id(const BucketHandle& bucket, bucket::BlobId upload) {
+  return fmt::format("{:016x}{:016x}", bucket.get_volume()->get_configuration().volume.value, upload);
+}
+
+bucket::BlobId parse_upload_id(std::string_view upload_id) {
+  return upload_id.size() == 32 ? parse_unsigned(upload_id.substr(16), 16).value_or(0) : 0;
+}
+
+Task<S3Result<bucket::PartsReply>> fetch_parts(Context& context, std::uint32_t after, std::uint32_t max_count) {
+  const bucket::BlobId upload = get_request_upload(context);
+  FHV_TRY_VALUE(co_return, result,
+                co_await context.bucket.execute(bucket::ListParts{context.request.key, upload, after, max_count}));
+  if (context.request.find_parameter("uploadId") != format_upload_id(context.bucket, upload)) {
+    co_return translate_outcome(bucket::Outcome::no_such_upload, context.request.bucket);
+  }
+  co_return std::move(result.reply);
+}
+
+void add_checksum_element(XmlWriter& writer, const Checksum& checksum, std::uint32_t part_count) {
+  if (checksum.algorithm == ChecksumAlgorithm::none) return;
+  writer.add_text(get_checksum_names(checksum.algorithm).element, format_checksum(checksum, part_count));
+}
+
+Task<S3Status> create_upload(Context& context) {
+  FHV_TRY_VALUE(co_return, headers, parse_object_headers(context.request));
+  FHV_TRY_VALUE(co_return, algorithm, parse_checksum_algorithm(context.request, "x-amz-checksum-algorithm"));
+  const bool can_be_composite = algorithm != ChecksumAlgorithm::none && algorithm != ChecksumAlgorithm::crc64nvme;
+  const auto type = context.request.find_header("x-amz-checksum-type");
+  const Checksum checksum{algorithm, {}, type ? convert_to_lower_case(*type) == "composite" : can_be_composite};
+  if (type && !(checksum.is_composite ? can_be_composite : is_crc(algorithm))) {
+    co_return make_s3_error(kInvalidRequest, "The checksum type {} cannot be used with the algorithm '{}'.", *type,
+                            context.request.find_header("x-amz-checksum-algorithm").value_or(""));
+  }
+  FHV_TRY_VALUE(
+      co_return, result,
+      co_await context.bucket.execute(bucket::CreateUpload{context.request.key, {{}, std::move(headers), checksum}}));
+  HttpResponse response = context.create_response();
+  if (algorithm != ChecksumAlgorithm::none) {
+    response.headers.push_back({"x-amz-checksum-algorithm", std::string(get_checksum_names(algorithm).name)});
+    response.headers.push_back({"x-amz-checksum-type", std::string(get_checksum_type(checksum))});
+  }
+  XmlWriter writer = start_document(context, "InitiateMultipartUploadResult");
+  writer.add_text("UploadId", format_upload_id(context.bucket, result.reply.blob));
+  co_return co_await context.send_xml(writer, std::move(response));
+}
+
+Task<S3Status> list_parts(Context& context) {
+  FHV_TRY_VALUE(co_return, marker, context.request.find_number("part-number-marker"));
+  FHV_TRY_VALUE(co_return, requested_count, context.request.find_number("max-parts"));
+  const auto after = std::min<std::uint64_t>(marker.value_or(0), bucket::kMaxPartCount);
+  const auto max_count = std::min<std::uint64_t>(requested_count.value_or(bucket::kMaxPageSize), bucket::kMaxPageSize);
+  FHV_TRY_VALUE(co_return, upload, co_await fetch_parts(context, after, max_count));
+  XmlWriter writer = start_document(context, "ListPartsResult");
+  writer.add_text("UploadId", *context.request.find_parameter("uploadId")).add_text("StorageClass", "STANDARD");
+  context.add_owner(writer, "Initiator");
+  context.add_owner(writer, "Owner");
+  if (const Checksum& checksum = upload.attributes.checksum; checksum.algorithm != ChecksumAlgorithm::none) {
+    writer.add_text("ChecksumAlgorithm", get_checksum_names(checksum.algorithm).name);
+    writer.add_text("ChecksumType", get_checksum_type(checksum));
+  }
+  writer.add_number("PartNumberMarker", after).add_number("MaxParts", max_count);
+  writer.add_number("NextPartNumberMarker", upload.parts.empty() ? after : upload.parts.back().number);
+  writer.add_boolean("IsTruncated", upload.is_truncated);
+  for (const bucket::Part& part : upload.parts) {
+    writer.open_element("Part").add_number("PartNumber", part.number);
+    writer.add_text("LastModified", format_iso_date(part.modified_unix_ms)).add_text("ETag", format_etag(part.etag));
+    add_checksum_element(writer.add_number("Size", part.segment.length), part.checksum);
+    writer.close_element();
+  }
+  co_return co_await context.send_xml(writer);
+}
+
+Task<S3Status> complete_upload(Context& context) {
+  FHV_TRY(co_return, co_await context.bucket.open_volume());
+  FHV_TRY_VALUE(co_return, text, co_await context.read_document(true));
+  FHV_TRY_VALUE(co_return, parts, parse_part_list(text));
+  auto attributes = co_await publish_upload(context, parts);
+  if (!attributes && attributes.error().has_kind(kNoSuchUpload)) {
+    attributes = co_await find_completed_upload(context, compute_upload_etag(parts));
+  }
+  if (!attributes) co_return std::unexpected(std::move(attributes.error()));
+  const HttpRequest& http = *context.request.http;
+  XmlWriter writer = start_document(context, "CompleteMultipartUploadResult");
+  writer.add_text("Location", fmt::format("{}://{}{}", http.is_secure ? "https" : "http",
+                                          http.find_header("host").value_or(""), http.get_path()));
+  add_checksum_element(writer.add_text("ETag", format_etag(attributes->etag)), attributes->checksum, parts.size());
+  if (!attributes->checksum.digest.empty()) writer.add_text("ChecksumType", get_checksum_type(attributes->checksum));
+  co_return co_await context.send_xml(writer);
+}
+
+Task<S3Status> abort_upload(Context& context) {
+  FHV_TRY(co_return, co_await fetch_parts(context, 0, 0));
+  FHV_TRY(co_return,
+          co_await context.bucket.execute(bucket::AbortUpload{context.request.key, get_request_upload(context)}));
+  co_return co_await context.send_response(context.create_response(204));
+}
+
+}  // namespace fhv::s3
