@@ -29,7 +29,8 @@ TomlFile::TomlFile(std::filesystem::path path, std::int64_t format_version) : pa
                  .error();
   }
   if (const toml::node* version = root_.get("version"); version && version->value<std::int64_t>() != format_version) {
-    add_error(*version, fmt::format("'version' must be {}, the only format that this build reads", format_version));
+    add_error(*version,
+              fmt::format("'version' must be the number {}, the only format that this build reads", format_version));
   }
 }
 

@@ -40,7 +40,7 @@ TEST_F(InventoryTest, NamesTheLineAndTheCause) {
       {node + "encrypt = false", ":5: unknown key 'encrypt'"},
       {"encrypt = 'false'", ":1: 'encrypt' must be true or false"},
       {"orchestrator = 'http://a:1'", ":1: address 'http://a:1' is not"},
-      {"version = 2", ":1: 'version' must be 1"},
+      {"version = 2", ":1: 'version' must be the number 1"},
       {"\n\nname = n0", ":3: "},
   };
   for (const auto& [text, expected] : test_cases) {

@@ -1,0 +1,104 @@
+// Measures the RPC layer on loopback, with and without TLS, and prints one JSON line for each. The client and the
+// server each have a thread, and CPU figures are their sum.
+
+#include <malloc.h>
+
+#include <future>
+#include <thread>
+
+#include "io/event_loop.h"
+#include "rpc/cluster.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kJobDuration = 2s;
+constexpr std::size_t kIdleConnectionCount = 1000;
+
+struct SinkReply {};
+
+struct SinkRequest {
+  static constexpr std::uint16_t kMethod = 1;
+  using Reply = SinkReply;
+  Bytes data;
+};
+
+struct Job {
+  std::string_view name;
+  std::size_t request_size = 0;
+  int depth = 1;
+  bool reconnects = false;
+};
+
+constexpr Job kJobs[] = {{"connect_and_call", 0, 1, true},
+                         {"call_4k_depth_1", 4 * kKiB, 1},
+                         {"call_4k_depth_32", 4 * kKiB, 32},
+                         {"call_1m_depth_8", kMiB, 8}};
+
+Task<> call_until(Transport& transport, const Job& job, Instant deadline, std::uint64_t& call_count) {
+  const SinkRequest request{Bytes::allocate_zeroed(job.request_size)};
+  for (; get_time() < deadline; ++call_count) {
+    (co_await transport.call("n0", request)).value();
+    if (job.reconnects) transport.disconnect("n0");
+  }
+}
+
+Task<std::string> run_job(Transport& transport, const Job& job) {
+  const std::clock_t start_cpu_time = std::clock();
+  std::uint64_t call_count = 0;
+  TaskScope scope;
+  for (int index = 0; index < job.depth; ++index) {
+    scope.spawn(call_until(transport, job, get_time() + kJobDuration, call_count));
+  }
+  co_await scope.join();
+  const double cpu_us = 1e6 * static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC;
+  co_return fmt::format(R"("{}": {{"calls_per_second": {}, "cpu_us_per_call": {:.1f}}})", job.name,
+                        call_count / (kJobDuration / 1s), cpu_us / static_cast<double>(call_count));
+}
+
+// Yields the heap bytes of both ends.
+Task<std::size_t> measure_idle_connection_size(const std::filesystem::path& directory) {
+  const std::size_t initial_size = ::mallinfo2().uordblks;
+  std::vector<std::unique_ptr<Transport>> transports;
+  while (transports.size() < kIdleConnectionCount) {
+    (co_await transports.emplace_back(open_transport(directory).value())->call("n0", SinkRequest{})).value();
+  }
+  co_return (::mallinfo2().uordblks - initial_size) / kIdleConnectionCount;
+}
+
+void run_server(const std::filesystem::path& directory, std::promise<std::string>& address, std::stop_token stop) {
+  EventLoop loop;
+  Dispatcher dispatcher;
+  dispatcher.add_handler<SinkRequest>(
+      Identity::Role::tenant, [](SinkRequest, const Identity&) -> Task<Result<SinkReply>> { co_return SinkReply{}; });
+  const auto server = start_rpc_server(directory, "127.0.0.1:0", dispatcher).value();
+  address.set_value(server->get_address());
+  const Future<Done> stopped;
+  const std::stop_callback callback(stop, [&] { loop.post([&] { stopped.set_value({}); }); });
+  loop.run(stopped.wait_until(Instant::max()));
+}
+
+void run_benchmark(const std::filesystem::path& directory) {
+  create_credentials(directory).value();
+  save_inventory(directory, {}).value();
+  std::promise<std::string> address;
+  const std::jthread server([&](std::stop_token stop) { run_server(directory, address, std::move(stop)); });
+  const NodeEntry node{"n0", address.get_future().get(), "r0"};
+  EventLoop loop;
+  for (const bool is_encrypted : {false, true}) {
+    save_inventory(directory, {.nodes = {node}, .encrypt_loopback = is_encrypted}).value();
+    const auto transport = open_transport(directory).value();
+    fmt::print(R"({{"tls": {})", is_encrypted);
+    for (const Job& job : kJobs) fmt::print(", {}", loop.run(run_job(*transport, job)));
+    fmt::print(", \"idle_connection_bytes\": {}}}\n", loop.run(measure_idle_connection_size(directory)));
+  }
+}
+
+}  // namespace
+}  // namespace fhv
+
+int main() {
+  const auto directory = std::filesystem::temp_directory_path() / fmt::format("fhv-rpc-benchmark-{}", ::getpid());
+  fhv::run_benchmark(directory);
+  std::filesystem::remove_all(directory);
+}
