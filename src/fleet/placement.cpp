@@ -32,6 +32,7 @@ Placement::Placement(const NodeTable& nodes, const std::set<std::string>& exclud
                            .copy_count = status.owner_count + status.mirror_count + status.incoming_move_count,
                            .owner_count = status.owner_count,
                            .witness_count = status.witness_count});
+    candidate_racks_.insert(rack_index);
     total_bytes += status.allocated_bytes;
     total_copy_count += candidates_.back().copy_count;
   }
@@ -84,8 +85,9 @@ Candidate* Placement::choose_destination(VolumeId volume, std::uint64_t byte_cou
   });
 }
 
-Candidate* Placement::choose_witness(VolumeId volume, std::string_view owner_name, std::string_view mirror_name) {
-  const Separation separations[] = {{owner_name}, {mirror_name}};
+Candidate* Placement::choose_witness(VolumeId volume, std::string_view owner_name, std::string_view mirror_name,
+                                     std::string_view excluded_name) {
+  const Separation separations[] = {{owner_name}, {mirror_name}, {excluded_name, 0}};
   return choose_candidate(separations, [&](const Candidate& candidate) {
     return std::optional(candidate.witness_count + hash_pair(volume, candidate));
   });

@@ -2,7 +2,6 @@
 
 // Chooses nodes for copies and witnesses. Pure: the same view and the same calls give the same choices.
 
-#include <initializer_list>
 #include <set>
 #include <span>
 
@@ -30,8 +29,6 @@ struct Separation {
   std::string_view node_name;
   int rack_cost = 1;
 };
-inline constexpr int kCopyRackCost = 4;  // Two copies in one rack are worse than a copy and the witness.
-
 class Placement {
  public:
   // The candidates are the schedulable nodes that are not in `excluded_nodes`. `nodes` must outlive this object.
@@ -42,17 +39,16 @@ class Placement {
   Candidate* choose_copy(VolumeId volume, std::span<const Separation> separations);
   // For a move of `byte_count` bytes: the fewest incoming bytes, so that all links finish together.
   Candidate* choose_destination(VolumeId volume, std::uint64_t byte_count, std::span<const Separation> separations);
-  Candidate* choose_witness(VolumeId volume, std::string_view owner_name, std::string_view mirror_name);
+  Candidate* choose_witness(VolumeId volume, std::string_view owner_name, std::string_view mirror_name,
+                            std::string_view excluded_name = {});
 
   static void assign_copy(Candidate& candidate, std::uint64_t byte_count);
   Candidate* find_candidate(std::string_view name);
   std::span<Candidate> get_candidates() { return candidates_; }
+  // The number of racks that have a candidate.
+  std::size_t get_rack_count() const { return candidate_racks_.size(); }
   bool is_same_rack(std::string_view first_name, std::string_view second_name) const;
 
-  // What a copy counts for beyond its allocated bytes, since thin volumes grow.
-  std::uint64_t get_copy_overhead() const { return copy_overhead_; }
-  // The candidate's allocated bytes and copy overheads, as a fraction of its capacity.
-  double get_fill(const Candidate& candidate, double extra_bytes = 0) const;
   // True if the candidate keeps a twentieth of its capacity free after it receives `byte_count` bytes.
   static bool has_headroom(const Candidate& candidate, std::uint64_t byte_count);
 
@@ -60,12 +56,15 @@ class Placement {
   // `get_score(candidate)` returns nullopt for a candidate that does not qualify. The lowest score wins.
   template <typename ScoreFunction>
   Candidate* choose_candidate(std::span<const Separation> separations, ScoreFunction get_score);
+  // The candidate's allocated bytes and copy overheads, as a fraction of its capacity.
+  double get_fill(const Candidate& candidate, double extra_bytes) const;
   std::optional<std::size_t> find_rack(std::string_view node_name) const;
 
   std::vector<Candidate> candidates_;
   std::unordered_map<std::string_view, std::size_t> index_by_name_;
   std::unordered_map<std::string_view, std::size_t> rack_by_node_name_;
-  std::uint64_t copy_overhead_ = kMiB;
+  std::set<std::size_t> candidate_racks_;
+  std::uint64_t copy_overhead_ = kMiB;  // What a copy counts for beyond its allocated bytes, since thin volumes grow.
 };
 
 }  // namespace fhv

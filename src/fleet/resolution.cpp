@@ -98,7 +98,8 @@ VolumeView resolve_volume(const Configuration& latest, const std::vector<VolumeS
   VolumeView volume{.configuration = latest, .state = derive_state(answers)};
   volume.records.reserve(reports.size());
   for (const VolumeStatus& report : reports) {
-    volume.records.push_back({report.node, report.configuration.generation, report.state, report.has_data});
+    volume.records.push_back(
+        {report.node, report.configuration.generation, report.state, report.has_data, report.allocated_bytes});
     if (!report.is_authoritative) continue;
     volume.authoritative.push_back(report.node.name);
     volume.has_disagreement |= &report != owner.report;

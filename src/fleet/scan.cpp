@@ -203,6 +203,36 @@ Task<> refresh_volumes(Transport& transport, FleetView& view, std::vector<Volume
   co_await RecordQuery(transport, view, std::move(options)).query_volumes(std::move(volumes));
 }
 
+Task<std::vector<VolumeId>> poll_moves(Transport& transport, FleetView& view, std::vector<VolumeId> volumes) {
+  std::map<std::string, std::vector<VolumeId>> volumes_by_destination;
+  for (const VolumeId id : volumes)
+    volumes_by_destination[view.volumes.at(id).move->plan.destination_name].push_back(id);
+  std::vector<std::pair<NodeView*, Task<Result<ScanReply>>>> calls;
+  for (auto& [name, ids] : volumes_by_destination) {
+    NodeView* node = view.nodes.find_node(name);
+    if (node == nullptr || !node->status) continue;
+    const ScanRequest request{.volumes = std::move(ids), .confirms_authority = false};
+    calls.emplace_back(node, transport.call(name, request, {.timeout = kRepeatTimeout}));
+  }
+  std::set<VolumeId> outdated(volumes.begin(), volumes.end());
+  for (auto& [node, call] : calls) {
+    Result<ScanReply> reply = co_await call;
+    if (!reply) record_failure(*node, std::move(reply.error().message));
+    if (!reply || !record_status(*node, std::move(reply->node))) continue;
+    for (VolumeStatus& report : reply->volumes) {
+      const auto found = view.volumes.find(report.configuration.volume);
+      if (found == view.volumes.end() || !found->second.move || !report.move) continue;
+      VolumeView& volume = found->second;
+      if (report.move->plan.id != volume.move->plan.id ||
+          report.configuration.generation > volume.configuration.generation)
+        continue;
+      volume.move = std::move(report.move);
+      outdated.erase(found->first);
+    }
+  }
+  co_return std::vector(outdated.begin(), outdated.end());
+}
+
 Task<NodeTable> query_nodes(Transport& transport, std::vector<NodeEntry> entries, Duration timeout) {
   return broadcast_request(transport, std::move(entries), Method::get_node, encode_chain(GetNodeRequest{}), timeout);
 }

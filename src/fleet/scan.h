@@ -28,6 +28,10 @@ Task<FleetView> scan_fleet(Transport& transport, ScanOptions options = {});
 // Precondition: `view` contains each of `volumes`, and has no other writer until the task ends.
 Task<> refresh_volumes(Transport& transport, FleetView& view, std::vector<VolumeId> volumes, ScanOptions options = {});
 
+// Updates the progress of the moves of `volumes` from their destinations alone, which costs a quarter of a refresh.
+// Yields the volumes that need a refresh, because their moves have ended or their destinations did not answer.
+Task<std::vector<VolumeId>> poll_moves(Transport& transport, FleetView& view, std::vector<VolumeId> volumes);
+
 // Sends a request whose reply is a NodeStatus to the nodes in `entries`.
 Task<NodeTable> broadcast_request(Transport& transport, std::vector<NodeEntry> entries, Method method, ByteChain body,
                                   Duration timeout);

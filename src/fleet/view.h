@@ -33,6 +33,7 @@ struct RecordSummary {
   Generation generation = 0;
   LocalState state = LocalState::superseded;
   bool has_data = false;
+  std::uint64_t allocated_bytes = 0;
 };
 
 struct VolumeView {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "fleet/move.h"
+#include "orchestrator/summary.h"
 
 namespace fhv {
 namespace {
@@ -53,7 +54,52 @@ Json format_node(const NodeView& node) {
   return document;
 }
 
+Json format_problems(const std::vector<VolumeProblem>& problems) {
+  Json elements = Json::array();
+  for (const VolumeProblem& problem : std::span(problems).first(std::min<std::size_t>(problems.size(), 100))) {
+    elements.push_back({{"name", problem.volume->configuration.properties.name}, {"cause", problem.cause}});
+  }
+  return elements;
+}
+
 }  // namespace
+
+Json format_status(const FleetView& view) {
+  const FleetSummary summary = summarize_fleet(view);
+  Json document = {{"node_count", view.nodes.size()},
+                   {"node_counts", Json::object()},
+                   {"volume_counts", Json::object()},
+                   {"capacity_bytes", summary.capacity_bytes},
+                   {"allocated_bytes", summary.allocated_bytes},
+                   {"move_count", summary.move_count},
+                   {"remaining_move_bytes", summary.remaining_move_bytes},
+                   {"at_risk_count", summary.volumes_at_risk.size()},
+                   {"at_risk", format_problems(summary.volumes_at_risk)},
+                   {"stalled_move_count", summary.stalled_moves.size()},
+                   {"stalled_moves", format_problems(summary.stalled_moves)},
+                   {"unreachable", view.nodes.list_unreachable()},
+                   {"fullest_nodes", Json::array()},
+                   {"racks", Json::array()}};
+  for (const auto& [state, names] : summary.nodes_by_state) document["node_counts"][std::string(state)] = names.size();
+  for (std::size_t index = 0; index < summary.volume_counts.size(); ++index) {
+    document["volume_counts"][std::string(get_state_name(static_cast<VolumeState>(index)))] =
+        summary.volume_counts[index];
+  }
+  for (const NodeView* node :
+       std::span(summary.fullest_nodes).first(std::min<std::size_t>(summary.fullest_nodes.size(), 10))) {
+    document["fullest_nodes"].push_back(format_node(*node));
+  }
+  for (const auto& [name, rack] : summary.racks) {
+    document["racks"].push_back({{"name", name},
+                                 {"node_count", rack.node_count},
+                                 {"unreachable_count", rack.unreachable_count},
+                                 {"draining_count", rack.draining_count},
+                                 {"capacity_bytes", rack.capacity_bytes},
+                                 {"allocated_bytes", rack.allocated_bytes},
+                                 {"role_count", rack.role_count}});
+  }
+  return document;
+}
 
 Json format_move(const MoveStatus& move) {
   return {

@@ -18,6 +18,8 @@ Json format_scan(const FleetView& view);
 Json format_moves(const FleetView& view);
 // {"nodes"}. The figures of an unreachable node are null.
 Json format_nodes(const NodeTable& nodes);
+// The figures of summarize_fleet, with at most 100 elements in each list of volumes and 10 of the fullest nodes.
+Json format_status(const FleetView& view);
 // {"name", "history"}, oldest first.
 Json format_history(const Configuration& configuration);
 // One node's record of a volume, as the reply to a verb.

@@ -1,0 +1,194 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/fleet_output.h"
+#include "cli/units.h"
+#include "fleet/intent.h"
+#include "fleet/scan.h"
+#include "orchestrator/json.h"
+#include "orchestrator/operations.h"
+
+namespace fhv {
+namespace {
+
+// A cause is printed once it has lasted this long, since most end with the next generation change.
+constexpr Duration kCauseDelay = 2s;
+
+class ProgressPrinter {
+ public:
+  ProgressObserver make_observer() {
+    return [this](const Progress& progress) { show_progress(progress); };
+  }
+
+  // `summary` is a past participle and its object.
+  Status print_outcome(const Arguments& arguments, const Status& status, const std::string& summary) {
+    line_.clear();
+    const Duration elapsed = get_time() - start_time_;
+    Json document = status ? Json::object() : format_error(status.error());
+    document.update({{"volume_count", last_.volume_count},
+                     {"moved_bytes", last_.total_bytes - last_.remaining_bytes},
+                     {"seconds", std::chrono::duration<double>(elapsed).count()},
+                     {"blocked", Json::array()}});
+    for (const auto& [name, cause] : last_.blocked) document["blocked"].push_back({{"name", name}, {"cause", cause}});
+    if (status || arguments.is_json) {
+      print_result(arguments.is_json, document,
+                   fmt::format("{}: {} volumes, {} in {}", summary, last_.volume_count, format_size(last_.total_bytes),
+                               format_duration(elapsed)));
+    }
+    return status;
+  }
+
+ private:
+  struct Cause {
+    std::string text;
+    Instant print_time;
+  };
+
+  void show_progress(const Progress& progress) {
+    if (last_.volume_count == 0) rate_base_bytes_ = progress.total_bytes - progress.remaining_bytes;
+    last_ = progress;
+    std::map<std::string, Cause> previous = std::exchange(causes_, {});
+    for (const auto& [name, text] : progress.blocked) {
+      Cause& cause = causes_[name] =
+          previous[name].text == text ? previous[name] : Cause{text, get_time() + kCauseDelay};
+      if (get_time() < cause.print_time) continue;
+      line_.print_note(fmt::format("{} is blocked: {}", name, text));
+      cause.print_time = Instant::max();
+    }
+    if (!line_.is_due()) return;
+    const std::uint64_t copied_bytes = progress.total_bytes - progress.remaining_bytes;
+    const double rate = static_cast<double>(copied_bytes - std::min(copied_bytes, rate_base_bytes_)) /
+                        std::chrono::duration<double>(get_time() - start_time_).count();
+    const std::string time_left =
+        rate < 1 ? ""
+                 : fmt::format(", {} left", format_duration(std::chrono::seconds(static_cast<std::int64_t>(
+                                                std::min(1e9, static_cast<double>(progress.remaining_bytes) / rate)))));
+    line_.show(fmt::format("{}/{} volumes, {} of {}, {}/s{}, {} blocked",
+                           progress.volume_count - progress.pending_count, progress.volume_count,
+                           format_size(copied_bytes), format_size(progress.total_bytes),
+                           format_size(static_cast<std::uint64_t>(rate)), time_left, progress.blocked.size()));
+  }
+
+  ProgressLine line_;
+  Instant start_time_ = get_time();
+  Progress last_;
+  std::uint64_t rate_base_bytes_ = 0;  // Copied before this command joined.
+  std::map<std::string, Cause> causes_;
+};
+
+void print_dry_run(const DryRun& dry_run, bool is_json) {
+  Json document = {{"actions", Json::array()}, {"blocked", Json::array()}};
+  std::vector<TableRow> rows;
+  std::uint64_t total_bytes = 0;
+  for (const Action& action : dry_run.plan.actions) {
+    const VolumeView& volume = dry_run.view.volumes.at(action.volume);
+    const std::string& name = volume.configuration.properties.name;
+    const auto* seed = std::get_if<SeedRequest>(&action.request);
+    const std::uint64_t byte_count = seed != nullptr ? volume.allocated_bytes : 0;
+    total_bytes += byte_count;
+    document["actions"].push_back({{"name", name},
+                                   {"action", action.description},
+                                   {"from", seed != nullptr ? Json(seed->plan.source_name) : Json()},
+                                   {"to", seed != nullptr ? Json(seed->plan.destination_name) : Json()},
+                                   {"bytes", byte_count}});
+    rows.push_back({name, format_size(byte_count), action.description});
+  }
+  for (const PendingVolume& pending : dry_run.plan.pending) {
+    if (pending.cause.empty()) continue;
+    const std::string& name = dry_run.view.volumes.at(pending.volume).configuration.properties.name;
+    document["blocked"].push_back({{"name", name}, {"cause", pending.cause}});
+    rows.push_back({name, "-", "blocked: " + pending.cause});
+  }
+  document["total_bytes"] = total_bytes;
+  if (!is_json && !rows.empty()) print_table({"VOLUME", "BYTES", "ACTION"}, rows);
+  print_result(is_json, document,
+               fmt::format("Dry run: {} actions, {} to copy, {} volumes blocked", document["actions"].size(),
+                           format_size(total_bytes), document["blocked"].size()));
+}
+
+// Changes the settings of a drain in progress, without waiting for it.
+Task<Status> adjust_drain(const Arguments& arguments, Transport& transport, std::vector<NodeEntry> nodes,
+                          std::string label) {
+  const NodeTable current = co_await query_nodes(transport, nodes);
+  std::erase_if(nodes, [&](const NodeEntry& node) {
+    const Result<NodeStatus> status = current.get_status(node.name);
+    return !status || !status->intent.is_draining;
+  });
+  if (nodes.empty()) co_return make_error(ErrorCode::wrong_state, "no reachable node of {} is draining", label);
+  const bool is_paused = arguments.has_value("--pause");
+  const NodeTable changed = co_await set_intent(
+      transport, nodes, {.is_drain_paused = is_paused, .drain_rate_limit = arguments.find_number("--rate-limit")});
+  if (Status status = require_answers(changed); !status) co_return status;
+  print_result(arguments.is_json, format_nodes(changed),
+               fmt::format("{} the drain of {}", is_paused ? "Paused" : "Resumed", label));
+  co_return Status();
+}
+
+Task<Status> run_drain(const Arguments& arguments, Transport& transport) {
+  const std::string rack = arguments.get_text("--rack");
+  if (rack.empty() != arguments.has_value("--node"))
+    co_return make_error(ErrorCode::invalid_argument, "give either --rack or --node");
+  const auto modes = {"--dry-run", "--pause", "--resume", "--cancel"};
+  if (std::ranges::count_if(modes, [&](const char* mode) { return arguments.has_value(mode); }) > 1) {
+    co_return make_error(ErrorCode::invalid_argument, "give at most one of --dry-run, --pause, --resume and --cancel");
+  }
+  const Result<std::vector<NodeEntry>> nodes = select_nodes(transport, rack, arguments.get_list("--node"));
+  if (!nodes) co_return std::unexpected(nodes.error());
+  const std::string label = rack.empty() ? join_names(arguments.get_list("--node")) : "rack " + rack;
+  if (arguments.has_value("--dry-run")) {
+    print_dry_run(co_await preview_drain(transport, *nodes), arguments.is_json);
+    co_return Status();
+  }
+  if (arguments.has_value("--pause") || arguments.has_value("--resume"))
+    co_return co_await adjust_drain(arguments, transport, *nodes, label);
+  if (arguments.has_value("--cancel")) {
+    const Result<std::size_t> move_count = co_await cancel_drain(transport, *nodes);
+    if (!move_count) co_return std::unexpected(move_count.error());
+    print_result(arguments.is_json, {{"aborted_move_count", *move_count}},
+                 fmt::format("Cancelled the drain of {}, and aborted {} moves", label, *move_count));
+    co_return Status();
+  }
+  ProgressPrinter printer;
+  const Status status =
+      co_await drain_nodes(transport, *nodes, arguments.find_number("--rate-limit"), printer.make_observer());
+  co_return printer.print_outcome(arguments, status, "Drained " + label);
+}
+
+Task<Status> run_rebalance(const Arguments& arguments, Transport& transport) {
+  if (arguments.has_value("--dry-run")) {
+    print_dry_run(co_await preview_rebalance(transport), arguments.is_json);
+    co_return Status();
+  }
+  ProgressPrinter printer;
+  const Status status = co_await rebalance_fleet(transport, printer.make_observer());
+  co_return printer.print_outcome(arguments, status, "Rebalanced");
+}
+
+const Parameter kDryRunParameter{
+    .name = "--dry-run", .help = "Print the plan and change nothing", .type = ValueType::flag};
+
+const CommandRegistration kDrain({
+    .name = "drain",
+    .summary = "Cordon a rack or nodes, move every owner, mirror and witness off them, and wait",
+    .parameters = {{.name = "--rack", .help = "The rack to empty"},
+                   {.name = "--node", .help = "A node to empty", .is_repeated = true},
+                   kDryRunParameter,
+                   {.name = "--rate-limit",
+                    .help = "Bytes per second moved off each node; 0 is unlimited. Also changes a drain in progress",
+                    .type = ValueType::size},
+                   {.name = "--pause", .help = "Pause the drain and return", .type = ValueType::flag},
+                   {.name = "--resume", .help = "Resume the drain and return", .type = ValueType::flag},
+                   {.name = "--cancel",
+                    .help = "Abort the drain's moves and uncordon the nodes",
+                    .type = ValueType::flag}},
+    .run = run_with_transport<run_drain>,
+});
+
+const CommandRegistration kRebalance({
+    .name = "rebalance",
+    .summary = "Move copies from the fullest nodes to the emptiest, and wait",
+    .parameters = {kDryRunParameter},
+    .run = run_with_transport<run_rebalance>,
+});
+
+}  // namespace
+}  // namespace fhv

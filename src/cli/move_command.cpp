@@ -1,0 +1,109 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/fleet_output.h"
+#include "cli/units.h"
+#include "fleet/move.h"
+#include "fleet/scan.h"
+#include "orchestrator/json.h"
+
+namespace fhv {
+namespace {
+
+Task<Status> list_moves(const Arguments& arguments, Transport& transport) {
+  const FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
+  if (arguments.is_json) {
+    print_json(format_moves(view));
+    co_return Status();
+  }
+  std::vector<TableRow> rows;
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    if (!volume->move) continue;
+    const MoveStatus& move = *volume->move;
+    rows.push_back({volume->configuration.properties.name, format_id(move.plan.id.value), move.plan.source_name,
+                    move.plan.destination_name, std::string(get_phase_name(move.phase)), format_size(move.copied_bytes),
+                    format_size(move.total_bytes), move.plan.initiator, move.last_error});
+  }
+  print_table({"VOLUME", "ID", "FROM", "TO", "PHASE", "COPIED", "TOTAL", "INITIATOR", "LAST ERROR"}, rows);
+  co_return Status();
+}
+
+Task<Status> run_move(const Arguments& arguments, Transport& transport) {
+  const std::string name = arguments.get_text("NAME");
+  if (!arguments.has_value("--to")) {
+    // `list` is not a subcommand, since it is also a valid volume name.
+    if (name == "list") co_return co_await list_moves(arguments, transport);
+    co_return make_error(ErrorCode::invalid_argument, "--to is required to move volume {:?}", name);
+  }
+  ProgressLine progress;
+  const auto show_progress = [&](const LocatedVolume& located) {
+    const std::optional<MoveStatus>& move = located.get_volume().move;
+    if (!move) return;
+    const Result<NodeStatus> destination = located.view.nodes.get_status(move->plan.destination_name);
+    progress.show(fmt::format("{}: {} {}", name, describe_move(*move),
+                              destination ? move->last_error : destination.error().message));
+  };
+  const Result<VolumeView> volume = co_await move_volume(transport,
+                                                         {.volume_name = name,
+                                                          .destination_name = arguments.get_text("--to"),
+                                                          .source_name = arguments.get_text("--from"),
+                                                          .generation = arguments.find_number("--generation"),
+                                                          .is_offline = arguments.has_value("--offline"),
+                                                          .initiator = get_initiator()},
+                                                         show_progress);
+  progress.clear();
+  if (!volume) co_return std::unexpected(volume.error());
+  print_result(arguments.is_json, format_volume(*volume), "Moved " + describe_configuration(volume->configuration));
+  co_return Status();
+}
+
+Task<Status> run_verb(const Arguments& arguments, Transport& transport) {
+  const Result<VolumeStatus> status =
+      co_await send_raw_verb(transport, {.verb = arguments.get_text("VERB"),
+                                         .volume_name = arguments.get_text("NAME"),
+                                         .node_name = arguments.get_text("--node"),
+                                         .generation = arguments.get_number("--generation"),
+                                         .destination_name = arguments.get_text("--to"),
+                                         .source_name = arguments.get_text("--from"),
+                                         .move_id = arguments.get_text("--move-id"),
+                                         .initiator = get_initiator()});
+  if (!status) co_return std::unexpected(status.error());
+  std::string line = fmt::format("{}; {} on {}", describe_configuration(status->configuration),
+                                 get_state_name(status->state), status->node.name);
+  if (status->move)
+    line += fmt::format("; move {}: {}", format_id(status->move->plan.id.value), describe_move(*status->move));
+  print_result(arguments.is_json, format_record(*status), line);
+  co_return Status();
+}
+
+const CommandRegistration kMove({
+    .name = "move",
+    .summary = "Move one copy of a volume and wait, or list the moves in progress",
+    .parameters = {{.name = "NAME", .help = "The volume; `list` without --to lists the moves", .is_required = true},
+                   {.name = "--to", .help = "The destination node; the other copy swaps the roles"},
+                   {.name = "--from", .help = "The node whose copy moves; the owner by default"},
+                   {.name = "--generation",
+                    .help = "Refuse the move under any other generation",
+                    .type = ValueType::integer},
+                   {.name = "--offline", .help = "Refuse I/O for the whole copy", .type = ValueType::flag}},
+    .run = run_with_transport<run_move>,
+});
+
+const CommandRegistration kVerb({
+    .name = "verb",
+    .summary = "Send one raw verb to one node, once",
+    .parameters =
+        {{.name = "VERB",
+          .help = "seed, detach, attach, handoff, abort or failover",
+          .is_required = true,
+          .choices = {kRawVerbNames.begin(), kRawVerbNames.end()}},
+         kVolumeParameter,
+         {.name = "--node", .help = "The receiver", .is_required = true},
+         {.name = "--generation", .help = "The expected generation", .type = ValueType::integer, .is_required = true},
+         {.name = "--to", .help = "seed: the destination, if not the receiver; handoff: the mirror swaps the roles"},
+         {.name = "--from", .help = "seed: the node whose copy is replaced"},
+         {.name = "--move-id", .help = "Any text, or an id from scan; by default a new or the current move"}},
+    .run = run_with_transport<run_verb>,
+});
+
+}  // namespace
+}  // namespace fhv

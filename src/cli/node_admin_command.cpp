@@ -1,0 +1,144 @@
+// The `node` commands that act on running nodes through the cluster.
+
+#include <nlohmann/json.hpp>
+
+#include "cli/fleet_output.h"
+#include "cli/units.h"
+#include "fleet/intent.h"
+#include "fleet/maintenance.h"
+#include "fleet/move.h"
+#include "fleet/scan.h"
+#include "orchestrator/json.h"
+
+namespace fhv {
+namespace {
+
+void print_nodes(const NodeTable& nodes, bool is_json) {
+  if (is_json) {
+    print_json(format_nodes(nodes));
+    return;
+  }
+  std::vector<TableRow> rows;
+  for (const NodeView& node : nodes) {
+    TableRow& row =
+        rows.emplace_back(TableRow{node.entry.name, node.entry.rack, std::string(get_node_state_name(node))});
+    if (!node.status) continue;
+    const NodeStatus& status = *node.status;
+    row.insert(row.end(), {std::to_string(status.owner_count), std::to_string(status.mirror_count),
+                           std::to_string(status.witness_count), format_size(status.allocated_bytes),
+                           format_size(status.free_bytes), format_size(status.transfer_bytes_sent)});
+  }
+  print_table({"NAME", "RACK", "STATE", "OWNERS", "MIRRORS", "WITNESSES", "ALLOCATED", "FREE", "TRANSFER SENT"}, rows);
+}
+
+Task<Status> run_list(const Arguments& arguments, Transport& transport) {
+  print_nodes(co_await query_nodes(transport, transport.list_nodes()), arguments.is_json);
+  co_return Status();
+}
+
+Task<Result<NodeTable>> change_intent(const Arguments& arguments, Transport& transport, SetIntentRequest request) {
+  if (!arguments.has_value("NODE") && !arguments.has_value("--rack")) {
+    co_return make_error(ErrorCode::invalid_argument, "give at least one NODE, or --rack RACK");
+  }
+  Result<std::vector<NodeEntry>> entries =
+      select_nodes(transport, arguments.get_text("--rack"), arguments.get_list("NODE"));
+  if (!entries) co_return std::unexpected(std::move(entries.error()));
+  NodeTable nodes = co_await set_intent(transport, std::move(*entries), std::move(request));
+  if (Status status = require_answers(nodes); !status) co_return std::unexpected(std::move(status.error()));
+  co_return nodes;
+}
+
+template <bool kIsCordoned>
+Task<Status> run_cordon(const Arguments& arguments, Transport& transport) {
+  SetIntentRequest request{.is_cordoned = true};
+  if (!kIsCordoned) request = make_drain_cancellation();
+  const Result<NodeTable> nodes = co_await change_intent(arguments, transport, request);
+  if (!nodes) co_return std::unexpected(nodes.error());
+  print_nodes(*nodes, arguments.is_json);
+  co_return Status();
+}
+
+Task<Status> run_maintenance(const Arguments& arguments, Transport& transport) {
+  const std::string name = arguments.get_text("NODE");
+  const Result<std::vector<NodeEntry>> entries = select_nodes(transport, "", {name});
+  if (!entries) co_return std::unexpected(entries.error());
+  ProgressLine progress;
+  const Status status = co_await set_maintenance(
+      transport, entries->front(), !arguments.has_value("--end"), [&](const std::vector<std::string>& pending_names) {
+        progress.show(
+            fmt::format("{}: waiting for {} volumes: {}", name, pending_names.size(), join_names(pending_names, 3)));
+      });
+  progress.clear();
+  if (status) print_nodes(co_await query_nodes(transport, *entries), arguments.is_json);
+  co_return status;
+}
+
+Task<Status> run_retire(const Arguments& arguments, Transport& transport) {
+  const bool is_dry_run = arguments.has_value("--dry-run");
+  const Result<Retirement> retirement = co_await prepare_retirement(transport, arguments.get_list("NODE"), is_dry_run);
+  if (!retirement) co_return std::unexpected(retirement.error());
+  Json document = {{"retired_ids", Json::array()}, {"volumes", Json::array()}, {"dry_run", is_dry_run}};
+  for (const NodeId id : retirement->node_ids) document["retired_ids"].push_back(format_id(id.value));
+  std::vector<TableRow> rows;
+  for (const AffectedVolume& volume : retirement->volumes) {
+    document["volumes"].push_back({{"name", volume.name},
+                                   {"generation", volume.generation},
+                                   {"surviving_copies", volume.surviving_copies},
+                                   {"cross_checked", volume.is_cross_checked}});
+    const char* unchecked =
+        volume.surviving_copies.empty() ? "NO: no copy survives" : "NO: the survivor may be outdated";
+    rows.push_back({volume.name, std::to_string(volume.generation), join_names(volume.surviving_copies),
+                    volume.is_cross_checked ? "yes" : unchecked});
+  }
+  if (!arguments.is_json) print_table({"VOLUME", "GENERATION", "SURVIVING COPIES", "CROSS-CHECKED"}, rows);
+  if (!is_dry_run) {
+    if (Status status = co_await commit_retirement(transport, *retirement); !status) co_return status;
+  }
+  print_result(arguments.is_json, document,
+               fmt::format("{} {}", is_dry_run ? "Would retire" : "Retired", join_names(arguments.get_list("NODE"))));
+  co_return Status();
+}
+
+const std::vector<Parameter> kNodeSelection = {{.name = "NODE", .help = "The nodes", .is_repeated = true},
+                                               {.name = "--rack", .help = "Every node of this rack"}};
+
+const CommandRegistration kList({
+    .name = "node list",
+    .summary = "List the nodes with their roles and space",
+    .run = run_with_transport<run_list>,
+});
+
+const CommandRegistration kCordon({
+    .name = "node cordon",
+    .summary = "Stop giving nodes new copies and witness roles",
+    .parameters = kNodeSelection,
+    .run = run_with_transport<run_cordon<true>>,
+});
+
+const CommandRegistration kUncordon({
+    .name = "node uncordon",
+    .summary = "Return cordoned or drained nodes to service",
+    .parameters = kNodeSelection,
+    .run = run_with_transport<run_cordon<false>>,
+});
+
+const CommandRegistration kMaintenance({
+    .name = "node maintenance",
+    .summary = "Rotate a node out of its copies for a restart, or back in, and wait",
+    .parameters = {{.name = "NODE", .help = "The node", .is_required = true},
+                   {.name = "--end",
+                    .help = "End the maintenance, and wait until the node has its roles back",
+                    .type = ValueType::flag}},
+    .run = run_with_transport<run_maintenance>,
+});
+
+const CommandRegistration kRetire({
+    .name = "node retire",
+    .summary = "Ban nodes that will never return, so that their volumes continue without them; irreversible",
+    .parameters = {{.name = "NODE", .help = "The nodes", .is_required = true, .is_repeated = true},
+                   {.name = "--dry-run", .help = "Only list the affected volumes", .type = ValueType::flag}},
+    .run = run_with_transport<run_retire>,
+});
+
+}  // namespace
+}  // namespace fhv

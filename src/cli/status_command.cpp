@@ -1,0 +1,73 @@
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "cli/fleet_output.h"
+#include "cli/units.h"
+#include "fleet/scan.h"
+#include "orchestrator/json.h"
+#include "orchestrator/summary.h"
+
+namespace fhv {
+namespace {
+
+// With at most three rows per list, the output fits a terminal of 24 lines at any fleet size.
+constexpr std::size_t kMaxRowCount = 3;
+constexpr std::size_t kMaxNameCount = 6;
+
+void add_problems(std::vector<TableRow>& rows, std::string title, const std::vector<VolumeProblem>& problems) {
+  rows.push_back({std::move(title), problems.empty() ? "none" : std::to_string(problems.size())});
+  for (const VolumeProblem& problem : std::span(problems).first(std::min(problems.size(), kMaxRowCount))) {
+    rows.push_back({"", fmt::format("{}: {}", problem.volume->configuration.properties.name, problem.cause)});
+  }
+}
+
+void print_summary(const FleetView& view) {
+  const FleetSummary summary = summarize_fleet(view);
+  std::vector<TableRow> rows = {{"Nodes", fmt::format("{} in {} racks", view.nodes.size(), summary.racks.size())}};
+  for (const auto& [state, names] : summary.nodes_by_state) {
+    if (state != "active")
+      rows.push_back({"", fmt::format("{} {}: {}", names.size(), state, join_names(names, kMaxNameCount))});
+  }
+  std::vector<std::string> volume_counts;
+  for (std::size_t index = 0; index < summary.volume_counts.size(); ++index) {
+    if (index > 0 && summary.volume_counts[index] == 0) continue;
+    volume_counts.push_back(
+        fmt::format("{} {}", summary.volume_counts[index], get_state_name(static_cast<VolumeState>(index))));
+  }
+  rows.push_back({"Volumes", fmt::format("{}", fmt::join(volume_counts, ", "))});
+  rows.push_back({"Space", fmt::format("{} allocated of {}", format_size(summary.allocated_bytes),
+                                       format_size(summary.capacity_bytes))});
+  rows.push_back(
+      {"Moves", fmt::format("{}, {} to copy", summary.move_count, format_size(summary.remaining_move_bytes))});
+  add_problems(rows, "At risk", summary.volumes_at_risk);
+  add_problems(rows, "Stalled", summary.stalled_moves);
+  for (std::size_t index = 0; index < std::min(summary.fullest_nodes.size(), kMaxRowCount); ++index) {
+    const NodeView& node = *summary.fullest_nodes[index];
+    rows.push_back({index == 0 ? "Fullest" : "",
+                    fmt::format("{} in {}: {:.0f}% used, {} allocated, {} free", node.entry.name, node.entry.rack,
+                                100 * get_used_fraction(*node.status), format_size(node.status->allocated_bytes),
+                                format_size(node.status->free_bytes))});
+  }
+  print_table({}, rows);
+}
+
+Task<Status> run_status(const Arguments& arguments, Transport& transport) {
+  const FleetView view = co_await scan_fleet(transport);
+  if (arguments.is_json) {
+    print_json(format_status(view));
+  } else {
+    print_summary(view);
+  }
+  co_return Status();
+}
+
+const CommandRegistration kStatus({
+    .name = "status",
+    .summary = "Summarize the fleet on one screen: volumes at risk, stalled moves and the fullest nodes",
+    .run = run_with_transport<run_status>,
+});
+
+}  // namespace
+}  // namespace fhv

@@ -1,0 +1,143 @@
+#include <fmt/chrono.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/fleet_output.h"
+#include "cli/units.h"
+#include "fleet/scan.h"
+#include "fleet/volumes.h"
+#include "orchestrator/json.h"
+
+namespace fhv {
+namespace {
+
+std::string describe_limit(std::uint64_t limit, std::string text) { return limit == 0 ? "none" : std::move(text); }
+
+Task<Status> run_show(const Arguments& arguments, Transport& transport) {
+  Result<LocatedVolume> located = co_await find_volume(transport, arguments.get_text("NAME"));
+  if (!located) co_return std::unexpected(located.error());
+  if (Status status = co_await refresh_volume(transport, *located); !status) co_return status;
+  if (located->get_volume().state == VolumeState::attached) {
+    co_await refresh_volumes(transport, located->view, {located->id}, {.confirms_authority = true});
+  }
+  const VolumeView& volume = located->get_volume();
+  if (arguments.is_json) {
+    print_json(format_volume(volume));
+    co_return Status();
+  }
+  const Configuration& configuration = volume.configuration;
+  const VolumeProperties& properties = configuration.properties;
+  std::vector<TableRow> rows = {
+      {"name", properties.name},
+      {"kind", std::string(get_kind_name(properties.kind))},
+      {"size", describe_limit(properties.size_bytes, format_size(properties.size_bytes))},
+      {"allocated", format_size(volume.allocated_bytes)},
+      {"IOPS limit", describe_limit(properties.iops_limit, std::to_string(properties.iops_limit))},
+      {"bandwidth limit", describe_limit(properties.bandwidth_limit, format_size(properties.bandwidth_limit) + "/s")},
+      {"state", std::string(get_state_name(volume.state))},
+      {"generation", std::to_string(configuration.generation)}};
+  if (volume.state == VolumeState::unknown) {
+    rows.push_back({"needed nodes", join_names(volume.needed_nodes)});
+  } else {
+    rows.insert(rows.end(),
+                {{"owner", configuration.owner.name},
+                 {"mirror", configuration.mirror.name},
+                 {"witness", configuration.witness.name + (volume.is_witness_confirmed ? "" : " (unconfirmed)")},
+                 {"complete copies", join_names(volume.complete_copies)}});
+  }
+  if (!properties.tenant.empty()) rows.push_back({"tenant", properties.tenant});
+  if (volume.move) rows.push_back({"move", describe_move(*volume.move)});
+  print_table({}, rows);
+  co_return Status();
+}
+
+Task<Status> run_history(const Arguments& arguments, Transport& transport) {
+  const Result<LocatedVolume> located = co_await find_volume(transport, arguments.get_text("NAME"));
+  if (!located) co_return std::unexpected(located.error());
+  const Result<Configuration> configuration = co_await fetch_history(transport, located->get_volume());
+  if (!configuration) co_return std::unexpected(configuration.error());
+  if (arguments.is_json) {
+    print_json(format_history(*configuration));
+    co_return Status();
+  }
+  std::vector<TableRow> rows;
+  for (const HistoryEntry& entry : configuration->history) {
+    rows.push_back({std::to_string(entry.generation),
+                    fmt::format("{:%FT%T}Z", fmt::gmtime(static_cast<std::time_t>(entry.unix_ms / 1000))),
+                    std::string(get_cause_name(entry.cause)), entry.initiator, entry.owner, entry.mirror,
+                    entry.witness});
+  }
+  print_table({"GENERATION", "TIME", "CAUSE", "INITIATOR", "OWNER", "MIRROR", "WITNESS"}, rows);
+  co_return Status();
+}
+
+Task<Status> apply_change(const Arguments& arguments, Transport& transport, PropertyChange change) {
+  const Result<VolumeStatus> status =
+      co_await update_volume(transport, arguments.get_text("NAME"), change, get_initiator());
+  if (!status) co_return std::unexpected(status.error());
+  print_result(arguments.is_json, format_record(*status), "Updated " + describe_configuration(status->configuration));
+  co_return Status();
+}
+
+Task<Status> run_resize(const Arguments& arguments, Transport& transport) {
+  return apply_change(arguments, transport, {.size_bytes = arguments.get_number("--size")});
+}
+
+Task<Status> run_limit(const Arguments& arguments, Transport& transport) {
+  const PropertyChange change{.iops_limit = arguments.find_number("--iops"),
+                              .bandwidth_limit = arguments.find_number("--bandwidth")};
+  if (!change.iops_limit && !change.bandwidth_limit) {
+    co_return make_error(ErrorCode::invalid_argument, "give --iops, --bandwidth or both");
+  }
+  co_return co_await apply_change(arguments, transport, change);
+}
+
+Task<Status> run_delete(const Arguments& arguments, Transport& transport) {
+  for (const std::string& name : arguments.get_list("NAME")) {
+    if (Status status = co_await delete_volume(transport, name, get_initiator()); !status) co_return status;
+    if (!arguments.is_json) print_line("Deleted " + name);
+  }
+  if (arguments.is_json) print_json({{"deleted", arguments.get_list("NAME")}});
+  co_return Status();
+}
+
+const CommandRegistration kShow({
+    .name = "volume show",
+    .summary = "Show a volume's state, members and move",
+    .parameters = {kVolumeParameter},
+    .run = run_with_transport<run_show>,
+});
+
+const CommandRegistration kHistory({
+    .name = "volume history",
+    .summary = "Show the time, cause and initiator of a volume's last 32 generations",
+    .parameters = {kVolumeParameter},
+    .run = run_with_transport<run_history>,
+});
+
+const CommandRegistration kResize({
+    .name = "volume resize",
+    .summary = "Grow a block volume, or change the quota of a file tree or bucket, online",
+    .parameters = {kVolumeParameter,
+                   {.name = "--size", .help = "The new size", .type = ValueType::size, .is_required = true}},
+    .run = run_with_transport<run_resize>,
+});
+
+const CommandRegistration kLimit({
+    .name = "volume limit",
+    .summary = "Limit a volume's requests or bytes per second",
+    .parameters = {kVolumeParameter,
+                   {.name = "--iops", .help = "Requests per second; 0 is unlimited", .type = ValueType::integer},
+                   {.name = "--bandwidth", .help = "Bytes per second; 0 is unlimited", .type = ValueType::size}},
+    .run = run_with_transport<run_limit>,
+});
+
+const CommandRegistration kDelete({
+    .name = "volume delete",
+    .summary = "Delete volumes and their data, stopping at the first failure",
+    .parameters = {{.name = "NAME", .help = "The volumes", .is_required = true, .is_repeated = true}},
+    .run = run_with_transport<run_delete>,
+});
+
+}  // namespace
+}  // namespace fhv

@@ -1,0 +1,141 @@
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "cli/fleet_output.h"
+#include "cli/units.h"
+#include "fleet/volumes.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kMaxPrintedFailureCount = 20;
+
+Result<VolumeKind> parse_kind(std::string_view text) {
+  for (const VolumeKind kind : {VolumeKind::block, VolumeKind::file, VolumeKind::bucket}) {
+    if (get_kind_name(kind) == text) return kind;
+  }
+  if (text.empty()) return make_error(ErrorCode::invalid_argument, "the kind is required: block, file or bucket");
+  return make_error(ErrorCode::invalid_argument, "kind {:?} is not block, file or bucket", text);
+}
+
+// The keys of a line of --from, with the values of the options as defaults.
+using Fields = std::map<std::string, std::string>;
+
+Result<VolumeSpec> make_spec(const Fields& fields) {
+  const Result<VolumeKind> kind = parse_kind(fields.at("kind"));
+  if (!kind) return std::unexpected(kind.error());
+  if (*kind == VolumeKind::block && fields.at("size").empty()) {
+    return make_error(ErrorCode::invalid_argument, "block volume {:?} needs a size", fields.at("name"));
+  }
+  const Result<std::uint64_t> size = fields.at("size").empty() ? 0 : parse_size(fields.at("size"));
+  if (!size) return std::unexpected(size.error());
+  const VolumeSpec spec{
+      {fields.at("name"), *kind, *size, fields.at("tenant")}, fields.at("owner"), fields.at("mirror")};
+  if (const Status status = validate_spec(spec); !status) return std::unexpected(status.error());
+  return spec;
+}
+
+Result<VolumeSpec> parse_line(const std::string& line, Fields fields) {
+  const Json object = Json::parse(line, nullptr, false);
+  if (!object.is_object())
+    return make_error(ErrorCode::invalid_argument, "{:?} is not a JSON object", line.substr(0, 80));
+  for (const auto& [key, value] : object.items()) {
+    if (!fields.contains(key)) {
+      return make_error(ErrorCode::invalid_argument, "key {:?} is not name, kind, size, owner, mirror or tenant", key);
+    }
+    if (value.is_string()) {
+      fields[key] = value.get<std::string>();
+    } else if (key == "size" && value.is_number()) {
+      fields[key] = value.dump();
+    } else if (!value.is_null()) {
+      return make_error(ErrorCode::invalid_argument, "key '{}' has a value of type {}", key, value.type_name());
+    }
+  }
+  return make_spec(fields);
+}
+
+Status read_specs(const std::string& path, const Fields& defaults, std::vector<VolumeSpec>& specs) {
+  std::ifstream file(path == "-" ? "/dev/stdin" : path);
+  if (!file) return make_system_error(errno, fmt::format("open {}", path));
+  std::string line;
+  for (std::size_t line_number = 1; std::getline(file, line); ++line_number) {
+    if (line.starts_with("\xef\xbb\xbf")) line.erase(0, 3);  // A byte order mark, which may precede a blank line.
+    if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
+    Result<VolumeSpec> spec = parse_line(line, defaults);
+    if (!spec) return make_error(spec.error().code, "{}, line {}: {}", path, line_number, spec.error().message);
+    specs.push_back(std::move(*spec));
+  }
+  if (file.bad()) return make_system_error(errno, fmt::format("read {}", path));
+  return {};
+}
+
+// Validates all input before anything is created.
+Result<std::vector<VolumeSpec>> collect_specs(const Arguments& arguments) {
+  if (!arguments.has_value("NAME") && !arguments.has_value("--from")) {
+    return make_error(ErrorCode::invalid_argument, "give at least one NAME, or --from FILE");
+  }
+  Fields fields = {{"name", ""}};
+  for (const std::string key : {"kind", "size", "owner", "mirror", "tenant"})
+    fields[key] = arguments.get_text("--" + key);
+  std::vector<VolumeSpec> specs;
+  if (arguments.has_value("--from")) {
+    if (Status status = read_specs(arguments.get_text("--from"), fields, specs); !status) {
+      return std::unexpected(std::move(status.error()));
+    }
+  }
+  for (const std::string& name : arguments.get_list("NAME")) {
+    fields["name"] = name;
+    Result<VolumeSpec> spec = make_spec(fields);
+    if (!spec) return std::unexpected(std::move(spec.error()));
+    specs.push_back(std::move(*spec));
+  }
+  return specs;
+}
+
+Task<Status> run_create(const Arguments& arguments, Transport& transport) {
+  const Result<std::vector<VolumeSpec>> specs = collect_specs(arguments);
+  if (!specs) co_return std::unexpected(specs.error());
+  const std::vector<Status> results = co_await create_volumes(transport, *specs, get_initiator());
+  Json created = Json::array();
+  Json failed = Json::array();
+  Status first_failure;
+  ProgressLine notes;
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    const std::string& name = (*specs)[index].properties.name;
+    if (results[index]) {
+      created.push_back(name);
+      continue;
+    }
+    failed.push_back(format_error(results[index].error()));
+    failed.back()["name"] = name;
+    if (first_failure) {
+      first_failure = results[index];
+    } else if (failed.size() <= kMaxPrintedFailureCount) {
+      notes.print_note(fmt::format("fhv: {}: {}", name, results[index].error().message));
+    }
+  }
+  Json document = first_failure ? Json::object() : format_error(first_failure.error());
+  document.update({{"created", created}, {"failed", failed}});
+  print_result(arguments.is_json, document, fmt::format("Created {} of {} volumes", created.size(), results.size()));
+  co_return first_failure;
+}
+
+const CommandRegistration kCreate({
+    .name = "volume create",
+    .summary = "Create thin volumes",
+    .parameters = {{.name = "NAME", .help = "The names", .is_repeated = true},
+                   {.name = "--kind", .help = "What the volumes hold", .choices = {"block", "file", "bucket"}},
+                   {.name = "--size",
+                    .help = "The size of a block volume, or the quota of a file tree or bucket",
+                    .type = ValueType::size},
+                   {.name = "--owner", .help = "The owner's node, instead of the emptiest"},
+                   {.name = "--mirror", .help = "The mirror's node, instead of the emptiest in another rack"},
+                   {.name = "--tenant", .help = "The tenant whose keys open a bucket"},
+                   {.name = "--from",
+                    .help = "JSON Lines with the keys name, kind, size, owner, mirror and tenant; - is standard input",
+                    .type = ValueType::path}},
+    .run = run_with_transport<run_create>,
+});
+
+}  // namespace
+}  // namespace fhv

@@ -1,0 +1,130 @@
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "orchestrator/planners.h"
+
+namespace fhv {
+namespace {
+
+// A drain does not give a silent witness of its volumes the grace period, since it cannot end without one.
+constexpr Duration kWitnessTimeout = 4s;
+
+bool holds_role(const Planner& planner, const VolumeView& volume) {
+  const Configuration& configuration = volume.configuration;
+  return planner.is_draining(configuration.owner.name) || planner.is_draining(configuration.mirror.name) ||
+         planner.is_draining(configuration.witness.name) ||
+         (volume.move && planner.is_draining(volume.move->plan.destination_name));
+}
+
+// True if a draining node may hold something that the volume needs until it is redundant.
+bool has_recent_role(const Planner& planner, const VolumeView& volume) {
+  const auto is_recent = [&](const RecordSummary& record) {
+    const bool is_old_tombstone = record.state == LocalState::superseded && !record.has_data &&
+                                  record.generation < volume.configuration.generation;
+    return planner.is_draining(record.node.name) && !is_old_tombstone;
+  };
+  return std::ranges::any_of(volume.records, is_recent) ||
+         std::ranges::any_of(volume.configuration.backfill_sources,
+                             [&](const Member& member) { return planner.is_draining(member.name); });
+}
+
+// Returns the first member on a node whose drain is paused, or nullptr.
+const Member* find_paused_member(const Planner& planner, const Configuration& configuration) {
+  for (const Member* member : {&configuration.owner, &configuration.mirror, &configuration.witness}) {
+    const NodeStatus* status = planner.get_input().view.nodes.find_status(*member);
+    if (status != nullptr && status->intent.is_drain_paused && planner.is_draining(member->name)) return member;
+  }
+  return nullptr;
+}
+
+void plan_witness(Planner& planner, const VolumeView& volume) {
+  if (planner.add_witness_change(volume, kDrainInitiator)) return planner.add_pending(volume);
+  planner.add_pending(volume, "no reachable, uncordoned node is left to be its witness", true);
+}
+
+void plan_copy(Planner& planner, const VolumeView& volume, Role role) {
+  if (volume.state == VolumeState::detached) {
+    return planner.add_pending(volume, "it is detached, and a handoff would attach it: attach it or move it by hand");
+  }
+  if (role == Role::owner && volume.complete_copies.size() < 2) {
+    return planner.add_pending(volume,
+                               fmt::format("its mirror {} is not complete yet", volume.configuration.mirror.name));
+  }
+  Candidate* destination = planner.choose_destination(volume, role);
+  if (planner.add_move(volume, role, destination, kDrainInitiator)) return planner.add_pending(volume);
+  planner.add_pending(
+      volume,
+      destination == nullptr
+          ? fmt::format("no reachable, uncordoned node without a copy has {} bytes free", get_planned_bytes(volume))
+          : "it needs three reachable, uncordoned nodes",
+      true);
+}
+
+// The volume has no role left on a draining node.
+void plan_confirmation(Planner& planner, const VolumeView& volume) {
+  const Configuration& configuration = volume.configuration;
+  if (volume.complete_copies.size() < 2) {
+    return planner.add_pending(volume,
+                               fmt::format("only {} of its copies are complete", volume.complete_copies.size()));
+  }
+  if (planner.is_silent(configuration.witness)) {
+    return planner.add_pending(volume, fmt::format("its witness {} is unreachable", configuration.witness.name));
+  }
+  planner.add_informs(volume);
+  planner.add_pending(volume);
+}
+
+void plan_volume(Planner& planner, const VolumeView& volume) {
+  const Configuration& configuration = volume.configuration;
+  const Member& witness = configuration.witness;
+  if (const AttemptHistory& attempts = planner.get_attempts(volume); attempts.is_waiting) {
+    // A first refusal is routine: another planner was faster, or the generation changed.
+    return planner.add_pending(volume, attempts.count > 2 ? attempts.last_error : "");
+  }
+  if (volume.state == VolumeState::unknown) {
+    return planner.add_pending(volume,
+                               fmt::format("its state is unknown without {}", fmt::join(volume.needed_nodes, ", ")));
+  }
+  if (volume.state == VolumeState::moving || planner.add_silence_report(volume)) return planner.add_pending(volume);
+  if (planner.get_silence(witness) >= kWitnessTimeout && !planner.is_in_maintenance(witness)) {
+    return plan_witness(planner, volume);
+  }
+  if (const Member* member = find_paused_member(planner, configuration)) {
+    return planner.add_pending(volume, fmt::format("the drain of {} is paused", member->name));
+  }
+  if (volume.move) return planner.add_pending(volume, planner.supervise_move(volume));
+  // An incomplete mirror waits for the displaced node while that is the witness.
+  const bool is_witness_first = planner.is_draining(witness.name) && is_witness_displaced(configuration);
+  if (!is_witness_first && planner.is_draining(configuration.mirror.name))
+    return plan_copy(planner, volume, Role::mirror);
+  if (!is_witness_first && planner.is_draining(configuration.owner.name))
+    return plan_copy(planner, volume, Role::owner);
+  if (planner.is_draining(witness.name)) return plan_witness(planner, volume);
+  plan_confirmation(planner, volume);
+}
+
+}  // namespace
+
+void plan_drain(Planner& planner, std::set<VolumeId>& tracked) {
+  const std::set<VolumeId> previous = std::exchange(tracked, {});
+  if (planner.get_input().draining_nodes.empty()) return;
+  std::vector<const VolumeView*> volumes;
+  for (const auto& [id, volume] : planner.get_input().view.volumes) {
+    // A claim that lists a draining node may still be activated.
+    const bool is_pending = !volume.configuration.is_deleted &&
+                            (holds_role(planner, volume) ||
+                             (!is_redundant(volume) && (previous.contains(id) || has_recent_role(planner, volume))));
+    if (!is_pending) continue;
+    tracked.insert(id);
+    if (volume.configuration.generation > 0) {
+      volumes.push_back(&volume);
+    } else {
+      planner.add_pending(volume, "it is being created");
+    }
+  }
+  sort_largest_first(volumes);
+  for (const VolumeView* volume : volumes) plan_volume(planner, *volume);
+}
+
+}  // namespace fhv

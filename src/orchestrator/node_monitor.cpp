@@ -1,0 +1,49 @@
+#include "orchestrator/node_monitor.h"
+
+#include <set>
+
+#include "protocol/admin_messages.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kProbeTimeout = 2500ms;
+constexpr Duration kHandshakeTime = 2ms;  // This process's share of each new connection.
+
+}  // namespace
+
+NodeMonitor::NodeMonitor(Transport& transport) : transport_(transport) { tasks_.spawn(run_probes()); }
+
+Task<> NodeMonitor::run_probes() {
+  while (true) {
+    const std::vector<NodeEntry> entries = transport_.list_nodes();
+    const Duration timeout = kProbeTimeout + static_cast<std::int64_t>(entries.size()) * kHandshakeTime;
+    std::set<std::string_view> names;
+    for (const NodeEntry& entry : entries) {
+      names.insert(entry.name);
+      if (!std::exchange(nodes_[entry.name].is_probing, true)) tasks_.spawn(probe_node(entry.name, timeout));
+    }
+    std::erase_if(nodes_, [&](const auto& node) { return !names.contains(node.first) && !node.second.is_probing; });
+    co_await sleep_for(kProbeInterval);
+  }
+}
+
+Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
+  const Instant start_time = get_time();
+  Result<NodeStatus> status = co_await transport_.call(name, GetNodeRequest{}, {.timeout = timeout});
+  NodeHealth& health = nodes_.at(name);
+  health.is_probing = false;
+  if (status && status->node.name == name) {
+    health.last_status = std::move(*status);
+    health.silent_since.reset();
+    co_return;
+  }
+  // A probe that ends long after its timeout shows that this process was frozen, and nothing about the node.
+  if (get_time() > start_time + timeout + kProbeInterval) co_return;
+  // After a power loss the old connection never answers again.
+  if (health.silent_since) transport_.disconnect(name);
+  health.silent_since = health.silent_since.value_or(start_time);
+}
+
+}  // namespace fhv

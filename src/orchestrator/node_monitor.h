@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "fleet/view.h"
+
+namespace fhv {
+
+struct NodeHealth {
+  std::optional<NodeStatus> last_status;  // Kept while the node is silent.
+  std::optional<Instant> silent_since;
+  bool is_probing = false;
+};
+
+// Asks each node for its status once a second, independently, so that a silent node delays nothing else (F32).
+class NodeMonitor {
+ public:
+  // `transport` must outlive the monitor.
+  explicit NodeMonitor(Transport& transport);
+  const std::map<std::string, NodeHealth>& get_nodes() const { return nodes_; }
+
+ private:
+  Task<> run_probes();
+  Task<> probe_node(std::string name, Duration timeout);
+
+  Transport& transport_;
+  std::map<std::string, NodeHealth> nodes_;
+  TaskScope tasks_;
+};
+
+}  // namespace fhv

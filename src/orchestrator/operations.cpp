@@ -1,0 +1,250 @@
+#include "orchestrator/operations.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "fleet/intent.h"
+#include "fleet/scan.h"
+#include "fleet/volumes.h"
+#include "orchestrator/planners.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kBlockedTimeout = 5s;
+// The command that stores a drain's intent plans it at once. A plan from a scan in the middle of that would collide.
+constexpr Duration kAdoptionDelay = 500ms;
+constexpr int kMaxCancelRoundCount = 20;
+
+std::set<std::string> get_names(const std::vector<NodeEntry>& nodes) {
+  std::set<std::string> names;
+  for (const NodeEntry& node : nodes) names.insert(node.name);
+  return names;
+}
+
+class ProgressTracker {
+ public:
+  explicit ProgressTracker(ProgressObserver observer) : observer_(std::move(observer)) {}
+
+  Progress report_progress(const FleetView& view, const Plan& plan) {
+    Progress progress{.pending_count = plan.pending.size()};
+    for (const PendingVolume& pending : plan.pending) {
+      const VolumeView& volume = view.volumes.at(pending.volume);
+      std::uint64_t& moved_bytes = moved_bytes_[pending.volume];
+      if (volume.move) {
+        moved_bytes = volume.allocated_bytes;
+        progress.remaining_bytes += moved_bytes - std::min(moved_bytes, volume.move->copied_bytes);
+      }
+      if (!pending.cause.empty()) progress.blocked.push_back({volume.configuration.properties.name, pending.cause});
+    }
+    progress.volume_count = moved_bytes_.size();
+    for (const auto& [id, byte_count] : moved_bytes_) progress.total_bytes += byte_count;
+    if (observer_) observer_(progress);
+    return progress;
+  }
+
+ private:
+  ProgressObserver observer_;
+  std::map<VolumeId, std::uint64_t> moved_bytes_;
+};
+
+// Keeps a drain's intent on its nodes, and notices its cancellation.
+class DrainIntent {
+ public:
+  DrainIntent(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit)
+      : transport_(transport),
+        nodes_(std::move(nodes)),
+        request_{.is_cordoned = true, .is_draining = true, .drain_rate_limit = rate_limit} {}
+
+  Task<> store_intent(std::vector<NodeEntry> nodes) {
+    for (const NodeView& node : co_await set_intent(transport_, std::move(nodes), request_)) {
+      if (node.status) confirmed_ids_.insert(node.status->node.id);
+    }
+  }
+
+  // Also stores the intent on nodes that were silent at first, and then requests a scan.
+  Task<Status> check_intent(Reconciler& reconciler) {
+    std::vector<NodeEntry> returned_nodes;
+    for (const NodeEntry& entry : nodes_) {
+      const Result<NodeStatus> status = reconciler.get_view().nodes.get_status(entry.name);
+      if (!status || status->intent.is_draining) continue;
+      if (confirmed_ids_.contains(status->node.id)) {
+        co_return make_error(ErrorCode::io_error, "the drain of node '{}' was cancelled", entry.name);
+      }
+      returned_nodes.push_back(entry);
+    }
+    if (returned_nodes.empty()) co_return Status();
+    co_await store_intent(std::move(returned_nodes));
+    reconciler.request_scan();
+    co_return Status();
+  }
+
+ private:
+  Transport& transport_;
+  std::vector<NodeEntry> nodes_;
+  SetIntentRequest request_;
+  std::set<NodeId> confirmed_ids_;
+};
+
+// A node that answers lists its own roles. Those of a silent one are known only from the other members.
+Status check_hidden_volumes(const NodeTable& table, const std::vector<NodeEntry>& nodes) {
+  const bool has_silent_node =
+      std::ranges::any_of(nodes, [&](const NodeEntry& node) { return !table.get_status(node.name); });
+  if (!has_silent_node || !table.can_hide_volume()) return {};
+  return make_error(ErrorCode::unreachable,
+                    "every visible volume is drained, but others may exist on the unreachable nodes {}",
+                    fmt::join(table.list_unreachable(), ", "));
+}
+
+Task<DryRun> preview_plan(Transport& transport, std::set<std::string> draining_nodes,
+                          Reconciler::PlanFunction plan_function) {
+  DryRun result{co_await scan_fleet(transport)};
+  const PlanInput input{.view = result.view, .draining_nodes = std::move(draining_nodes)};
+  Planner planner(input);
+  plan_function(planner);
+  result.plan = std::move(planner).finish();
+  co_return result;
+}
+
+std::set<std::string> list_draining_nodes(const NodeTable& nodes) {
+  std::set<std::string> names;
+  for (const NodeView& node : nodes) {
+    if (node.status && node.status->intent.is_draining) names.insert(node.entry.name);
+  }
+  return names;
+}
+
+}  // namespace
+
+Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
+                         ProgressObserver observer) {
+  Reconciler reconciler(transport, {.draining_nodes = get_names(nodes)});
+  DrainIntent intent(transport, nodes, rate_limit);
+  co_await intent.store_intent(nodes);
+  ProgressTracker tracker(std::move(observer));
+  std::set<VolumeId> tracked;
+  Instant progress_time = get_time();
+  while (true) {
+    const bool is_full_scan = co_await reconciler.update_view();
+    if (Status status = co_await intent.check_intent(reconciler); !status) co_return status;
+    const Plan& plan = reconciler.update_plan([&](Planner& planner) { plan_drain(planner, tracked); });
+    reconciler.send_actions();
+    const Progress progress = tracker.report_progress(reconciler.get_view(), plan);
+    if (plan.pending.empty()) {
+      if (is_full_scan) co_return check_hidden_volumes(reconciler.get_view().nodes, nodes);
+      reconciler.request_scan();
+    }
+    if (plan.pending.empty() || !std::ranges::all_of(plan.pending, &PendingVolume::is_permanent)) {
+      progress_time = get_time();
+    } else if (get_time() > progress_time + kBlockedTimeout) {
+      if (is_full_scan) {
+        co_return make_error(ErrorCode::io_error,
+                             "the drain is blocked for {} volumes, and stays in effect; volume '{}': {}",
+                             progress.blocked.size(), progress.blocked.front().name, progress.blocked.front().cause);
+      }
+      reconciler.request_scan();
+    }
+    co_await reconciler.wait_for_pass();
+  }
+}
+
+Task<Result<std::size_t>> cancel_drain(Transport& transport, std::vector<NodeEntry> nodes) {
+  const Status intent_status = require_answers(co_await set_intent(transport, nodes, make_drain_cancellation()));
+  const std::set<std::string> names = get_names(nodes);
+  std::set<MoveId> aborted_moves;
+  // A planner may still send seeds from a view that it took before the cancellation, so one clean scan is not enough.
+  for (int round = 0, clean_count = 0; clean_count < 2; ++round) {
+    if (round == kMaxCancelRoundCount)
+      co_return make_error(ErrorCode::timeout, "some moves of the drain could not be aborted");
+    if (round > 0) co_await sleep_for(500ms);
+    const FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
+    std::vector<std::pair<MoveId, Task<Result<VolumeStatus>>>> calls;
+    for (const auto& [id, volume] : view.volumes) {
+      if (!volume.move || volume.move->plan.initiator != kDrainInitiator ||
+          !names.contains(volume.move->plan.source_name))
+        continue;
+      const VerbRequest request{
+          .target = get_owner_target(volume.configuration), .verb = Verb::abort, .move = volume.move->plan.id};
+      calls.emplace_back(request.move, transport.call(volume.configuration.owner.name, request));
+    }
+    clean_count = calls.empty() ? clean_count + 1 : 0;
+    for (auto& [move, call] : calls) {
+      if (co_await call) aborted_moves.insert(move);
+    }
+  }
+  if (!intent_status) co_return std::unexpected(intent_status.error());
+  co_return aborted_moves.size();
+}
+
+Task<Status> rebalance_fleet(Transport& transport, ProgressObserver observer) {
+  Reconciler reconciler(transport, {});
+  ProgressTracker tracker(std::move(observer));
+  std::set<VolumeId> moved;
+  std::map<VolumeId, std::string> destinations;
+  while (true) {
+    const bool is_full_scan = co_await reconciler.update_view();
+    const Plan& plan = reconciler.update_plan([&](Planner& planner) { plan_rebalance(planner, moved); });
+    reconciler.send_actions();
+    for (const PendingVolume& pending : plan.pending) moved.insert(pending.volume);
+    for (const Action& action : plan.actions) {
+      if (std::holds_alternative<SeedRequest>(action.request)) destinations[action.volume] = action.node_name;
+    }
+    tracker.report_progress(reconciler.get_view(), plan);
+    if (plan.pending.empty() && is_full_scan) break;
+    if (plan.pending.empty()) reconciler.request_scan();
+    co_await reconciler.wait_for_pass();
+  }
+  const std::size_t planned_count = destinations.size();
+  std::erase_if(destinations, [&](const auto& entry) {
+    const auto volume = reconciler.get_view().volumes.find(entry.first);
+    if (volume == reconciler.get_view().volumes.end() || !is_live(volume->second)) return true;
+    return volume->second.configuration.owner.name == entry.second ||
+           volume->second.configuration.mirror.name == entry.second;
+  });
+  if (destinations.empty()) co_return Status();
+  co_return make_error(ErrorCode::io_error, "{} of {} moves were refused or aborted; run rebalance again",
+                       destinations.size(), planned_count);
+}
+
+Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes) {
+  return preview_plan(transport, get_names(nodes), [](Planner& planner) {
+    std::set<VolumeId> tracked;
+    plan_drain(planner, tracked);
+  });
+}
+
+Task<DryRun> preview_rebalance(Transport& transport) {
+  return preview_plan(transport, {}, [](Planner& planner) { plan_rebalance(planner, {}); });
+}
+
+Task<> run_orchestrator(Reconciler& reconciler) {
+  std::set<VolumeId> drained_volumes;
+  std::set<std::string> draining_nodes;
+  std::map<VolumeId, Instant> shared_rack_times;
+  while (true) {
+    co_await reconciler.update_view();
+    const std::set<std::string> previous =
+        std::exchange(draining_nodes, list_draining_nodes(reconciler.get_view().nodes));
+    if (!std::ranges::includes(previous, draining_nodes)) {
+      co_await sleep_for(kAdoptionDelay);
+      reconciler.request_scan();
+      continue;
+    }
+    reconciler.update_plan([&](Planner& planner) {
+      plan_drain(planner, drained_volumes);
+      // An operator who puts both copies in one rack may be about to move the other one.
+      std::set<VolumeId> overdue;
+      for (const auto& [id, start_time] : shared_rack_times) {
+        if (get_time() >= start_time + planner.get_input().grace) overdue.insert(id);
+      }
+      const std::set<VolumeId> shared_rack_volumes = plan_repair(planner, drained_volumes, overdue);
+      std::erase_if(shared_rack_times, [&](const auto& entry) { return !shared_rack_volumes.contains(entry.first); });
+      for (const VolumeId id : shared_rack_volumes) shared_rack_times.try_emplace(id, get_time());
+    });
+    reconciler.send_actions();
+    co_await reconciler.wait_for_pass();
+  }
+}
+
+}  // namespace fhv

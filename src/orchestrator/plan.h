@@ -1,0 +1,109 @@
+#pragma once
+
+// Planning turns a view of the fleet into requests. It is pure: no I/O, no clock and no randomness, so that two
+// orchestrators with one view send the same requests, and the nodes refuse the second of each (F28).
+
+#include <set>
+#include <variant>
+
+#include "fleet/placement.h"
+#include "protocol/admin_messages.h"
+#include "protocol/client_messages.h"
+
+namespace fhv {
+
+// The initiators of the moves that planners start, by which any later planner recognizes them.
+inline constexpr std::string_view kDrainInitiator = "drain";
+inline constexpr std::string_view kRepairInitiator = "repair";
+inline constexpr std::string_view kRebalanceInitiator = "rebalance";
+
+struct Action {
+  VolumeId volume;
+  std::string node_name;                                                               // The receiver.
+  std::variant<SeedRequest, VerbRequest, ReportSilentRequest, InformRequest> request;  // A seed has no move id yet.
+  std::string description;
+};
+
+// A volume that has not reached the planner's goal.
+struct PendingVolume {
+  VolumeId volume;
+  std::string cause;          // Why it makes no progress; empty if it does.
+  bool is_permanent = false;  // Only a change of the inventory, of a cordon or of free space removes the cause.
+};
+
+struct Plan {
+  std::vector<Action> actions;
+  std::vector<PendingVolume> pending;
+};
+
+// What has happened to the recent actions on one volume.
+struct AttemptHistory {
+  std::uint32_t count = 0;  // Under the current generation.
+  bool is_waiting = false;  // An action is in progress or backing off, so no other is planned.
+  std::string last_error;
+};
+
+struct PlanInput {
+  const FleetView& view;
+  std::set<std::string> draining_nodes;
+  std::set<std::string> maintenance_nodes;   // Includes nodes that were in maintenance when they last answered.
+  std::map<std::string, Duration> silences;  // How long each unreachable node has been silent.
+  std::map<VolumeId, AttemptHistory> attempts;
+  Duration grace = 60s;  // How long a silent node may take to return before it loses its roles.
+};
+
+// Collects the actions of one pass, and accounts for each in the placement of the next. Each add method returns false,
+// and adds nothing, if no node qualifies. `input` must outlive it.
+class Planner {
+ public:
+  explicit Planner(const PlanInput& input);
+  // Balances the senders of the new moves, and returns the plan.
+  Plan finish() &&;
+
+  const PlanInput& get_input() const { return input_; }
+  Placement& get_placement() { return placement_; }
+  // Zero if the member answers. A node that was replaced by an empty disk is silent forever.
+  Duration get_silence(const Member& member) const;
+  bool is_silent(const Member& member) const { return input_.view.nodes.find_status(member) == nullptr; }
+  bool is_in_maintenance(const Member& member) const { return maintenance_nodes_.contains(member.name); }
+  bool is_draining(const std::string& node_name) const { return input_.draining_nodes.contains(node_name); }
+  const AttemptHistory& get_attempts(const VolumeView& volume) const;
+  // The number of the two copies that share a rack with `witness_name`.
+  int count_shared_racks(std::string_view witness_name, std::string_view first_name,
+                         std::string_view second_name) const;
+
+  // Returns the node with the fewest incoming bytes, in another rack than the copy that stays if there is one.
+  Candidate* choose_destination(const VolumeView& volume, Role source_role);
+  // The handoff also replaces a witness that is the destination, is draining, or shares a rack needlessly.
+  bool add_move(const VolumeView& volume, Role source_role, Candidate* destination, std::string_view initiator);
+  // With `needs_better_rack`, only if the new witness shares fewer racks with the copies than the current one.
+  bool add_witness_change(const VolumeView& volume, std::string_view initiator, bool needs_better_rack = false);
+  // Adds nothing unless exactly one copy is silent.
+  bool add_silence_report(const VolumeView& volume);
+  bool add_informs(const VolumeView& volume);
+  // Aborts the move of `volume` if its destination is dead or draining, and commits a planner's move that stays ready.
+  // A move is never aborted for being slow (R4, F30). Returns why the move makes no progress, or an empty string.
+  std::string supervise_move(const VolumeView& volume);
+
+  void add_pending(const VolumeView& volume, std::string cause = {}, bool is_permanent = false);
+
+ private:
+  void add_verb(const VolumeView& volume, VerbRequest request, std::string description);
+
+  const PlanInput& input_;
+  Placement placement_;
+  std::set<std::string> maintenance_nodes_;
+  Plan plan_;
+};
+
+// The size by which moves are ordered and balanced. It is rounded up, so that live writes seldom change a plan and an
+// empty volume still counts.
+std::uint64_t get_planned_bytes(const VolumeView& volume);
+void sort_largest_first(std::vector<const VolumeView*>& volumes);
+// True if both copies are complete and the witness has confirmed the generation.
+bool is_redundant(const VolumeView& volume);
+// True if a failover or maintenance rotated the witness out of a copy, and the nodes wait for it to return.
+bool is_witness_displaced(const Configuration& configuration);
+bool is_planned_move(const MovePlan& plan);
+
+}  // namespace fhv

@@ -1,0 +1,22 @@
+#pragma once
+
+// The goals that a Planner can be given. Each is a pure function of its arguments.
+
+#include "orchestrator/plan.h"
+
+namespace fhv {
+
+// Moves every role off PlanInput::draining_nodes, all at once and largest first. A volume stays pending until it has
+// two complete copies and a confirmed witness elsewhere. `tracked` holds the pending volumes of the previous pass,
+// which may no longer show any trace of those nodes; it is replaced with those of this pass.
+void plan_drain(Planner& planner, std::set<VolumeId>& tracked);
+
+// Restores redundancy and rack separation for the volumes that are not in `skipped`. A mirror that shares a rack with
+// its owner is moved only if the volume is in `overdue`. Returns the volumes with such a mirror.
+std::set<VolumeId> plan_repair(Planner& planner, const std::set<VolumeId>& skipped, const std::set<VolumeId>& overdue);
+
+// Moves copies from the fullest nodes to the emptiest, until each is within a twentieth of the mean or no move helps.
+// Volumes in `moved` stay where they are. Plans nothing new while a rebalancing move is in progress.
+void plan_rebalance(Planner& planner, const std::set<VolumeId>& moved);
+
+}  // namespace fhv

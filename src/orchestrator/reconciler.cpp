@@ -1,0 +1,205 @@
+#include "orchestrator/reconciler.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "fleet/scan.h"
+
+namespace fhv {
+namespace {
+
+// The least time between full scans: after a change of health or intent, while roles change or a volume is not
+// redundant, and otherwise. A scan reads about 200 bytes per record, which is 5 ms of a 100 Mbit/s link for 300
+// records.
+constexpr Duration kUrgentScanInterval = 1s;
+constexpr Duration kActiveScanInterval = 5s;
+constexpr Duration kIdleScanInterval = 30s;
+constexpr Duration kBlockedRefreshInterval = 1s;
+constexpr Duration kBackgroundPassInterval = 500ms;
+constexpr Duration kMinPassInterval = 20ms;
+constexpr Duration kMaxPassInterval = 200ms;
+constexpr Duration kMaxBackoff = 10s;
+constexpr CallOptions kActionCall{.timeout = 15s};
+
+bool has_same_boot_and_intent(const NodeStatus& first, const NodeStatus& second) {
+  return first.node == second.node && encode(first.intent) == encode(second.intent);
+}
+
+bool has_same_roles(const NodeStatus& first, const NodeStatus& second) {
+  const auto get_counts = [](const NodeStatus& status) {
+    return std::tie(status.owner_count, status.mirror_count, status.witness_count, status.incoming_move_count);
+  };
+  return get_counts(first) == get_counts(second);
+}
+
+void count_action(const Action& action, bool is_accepted) {
+  static constexpr std::string_view kNames[] = {"seed", "verb", "report_silent", "inform"};
+  ++get_metric(MetricType::counter, "fhv_orchestrator_actions_total", "Requests that the orchestrator sent to nodes",
+               format_metric_label("action", kNames[action.request.index()]) + "," +
+                   format_metric_label("result", is_accepted ? "accepted" : "failed"));
+}
+
+}  // namespace
+
+Task<bool> Reconciler::update_view() {
+  const bool is_full_scan = is_scan_due();
+  if (is_full_scan) {
+    co_await run_scan();
+  } else {
+    co_await refresh_pending();
+  }
+  co_return is_full_scan;
+}
+
+bool Reconciler::is_scan_due() const {
+  if (is_scan_requested_) return true;
+  const Duration age = get_time() - *scan_time_;
+  if (age < std::max(kUrgentScanInterval, 2 * scan_duration_)) return false;
+  if (age >= kIdleScanInterval || monitor_.get_nodes().size() != view_.nodes.size()) return true;
+  const bool is_active_scan_due = options_.is_background && age >= kActiveScanInterval;
+  for (const auto& [name, health] : monitor_.get_nodes()) {
+    const NodeView* node = view_.nodes.find_node(name);
+    const auto scanned = scanned_statuses_.find(name);
+    if (health.silent_since || !health.last_status) {
+      if (health.silent_since && scanned != scanned_statuses_.end()) return true;
+    } else if (node == nullptr || !node->status || scanned == scanned_statuses_.end() ||
+               !has_same_boot_and_intent(scanned->second, *health.last_status) ||
+               (is_active_scan_due && !has_same_roles(scanned->second, *health.last_status))) {
+      return true;
+    }
+  }
+  return is_active_scan_due && std::ranges::any_of(view_.volumes, [](const auto& entry) {
+           return is_live(entry.second) && !is_redundant(entry.second);
+         });
+}
+
+Task<> Reconciler::run_scan() {
+  is_scan_requested_ = false;
+  outdated_volumes_.clear();
+  ScanOptions scan_options;
+  for (const auto& [name, health] : monitor_.get_nodes()) {
+    if (health.silent_since) scan_options.skipped_nodes.insert(name);
+  }
+  const Instant start_time = get_time();
+  is_scanning_ = true;
+  view_ = co_await scan_fleet(transport_, std::move(scan_options));
+  is_scanning_ = false;
+  plan_ = {};
+  scan_time_ = get_time();
+  scan_duration_ = *scan_time_ - start_time;
+  scanned_statuses_.clear();
+  for (const NodeView& node : view_.nodes) {
+    if (node.status) scanned_statuses_.emplace(node.entry.name, *node.status);
+  }
+}
+
+Task<> Reconciler::refresh_pending() {
+  const bool includes_blocked = get_time() >= blocked_refresh_time_;
+  if (includes_blocked) blocked_refresh_time_ = get_time() + kBlockedRefreshInterval;
+  std::set<VolumeId> outdated = std::exchange(outdated_volumes_, {});
+  std::vector<VolumeId> moving;
+  for (const PendingVolume& pending : plan_.pending) {
+    const auto attempts = attempts_.find(pending.volume);
+    if ((attempts != attempts_.end() && attempts->second.running_count > 0) || outdated.contains(pending.volume) ||
+        (!pending.cause.empty() && !includes_blocked)) {
+      continue;
+    }
+    const VolumeView& volume = view_.volumes.at(pending.volume);
+    if (volume.move && volume.state == VolumeState::attached) {
+      moving.push_back(pending.volume);
+    } else {
+      outdated.insert(pending.volume);
+    }
+  }
+  for (const VolumeId id : co_await poll_moves(transport_, view_, std::move(moving))) outdated.insert(id);
+  std::erase_if(outdated, [&](VolumeId id) { return !view_.volumes.contains(id); });
+  co_await refresh_volumes(transport_, view_, {outdated.begin(), outdated.end()}, {.timeout = 1500ms});
+}
+
+PlanInput Reconciler::make_input() {
+  PlanInput input{.view = view_, .draining_nodes = options_.draining_nodes, .grace = options_.grace};
+  for (const auto& [name, health] : monitor_.get_nodes()) {
+    const NodeView* node = view_.nodes.find_node(name);
+    const std::optional<NodeStatus>& status = node != nullptr && node->status ? node->status : health.last_status;
+    if (status && status->intent.is_in_maintenance) input.maintenance_nodes.insert(name);
+    if (status && status->intent.is_draining && options_.draining_nodes.empty()) input.draining_nodes.insert(name);
+    if (health.silent_since) input.silences[name] = get_time() - *health.silent_since;
+  }
+  for (auto entry = attempts_.begin(); entry != attempts_.end();) {
+    const auto& [id, attempts] = *entry;
+    const auto volume = view_.volumes.find(id);
+    const bool is_obsolete = volume == view_.volumes.end() ||
+                             volume->second.configuration.generation != attempts.generation ||
+                             get_time() > attempts.retry_time + 2 * kIdleScanInterval;
+    if (is_obsolete && attempts.running_count == 0) {
+      entry = attempts_.erase(entry);
+      continue;
+    }
+    if (!is_obsolete && attempts.unconfirmed_move && !volume->second.move) {
+      volume->second.move = MoveStatus{*attempts.unconfirmed_move};
+    }
+    const bool is_waiting =
+        attempts.running_count > 0 || get_time() < attempts.retry_time || outdated_volumes_.contains(id);
+    input.attempts[id] = {attempts.count, is_waiting, attempts.last_error};
+    ++entry;
+  }
+  return input;
+}
+
+const Plan& Reconciler::update_plan(const PlanFunction& plan_function) {
+  const PlanInput input = make_input();
+  Planner planner(input);
+  plan_function(planner);
+  plan_ = std::move(planner).finish();
+  return plan_;
+}
+
+void Reconciler::send_actions() {
+  for (const Action& action : plan_.actions) actions_.spawn(run_action(action));
+}
+
+Task<> Reconciler::run_action(Action action) {
+  VolumeView& volume = view_.volumes.at(action.volume);  // Valid until the first suspension.
+  const std::string description =
+      fmt::format("volume {}: {}", volume.configuration.properties.name, action.description);
+  Attempts& attempts = attempts_[action.volume];
+  attempts.generation = volume.configuration.generation;
+  attempts.retry_time = get_time();
+  ++attempts.count;
+  ++attempts.running_count;
+  auto* seed = std::get_if<SeedRequest>(&action.request);
+  if (seed != nullptr) {
+    seed->plan.id = draw_id<MoveId>();
+    attempts.unconfirmed_move = seed->plan;
+    volume.move = MoveStatus{seed->plan};
+  }
+  const Result<VolumeStatus> reply = co_await std::visit(
+      [&](const auto& request) { return transport_.call(action.node_name, request, kActionCall); }, action.request);
+  --attempts.running_count;
+  attempts.unconfirmed_move.reset();
+  attempts.last_error = reply ? "" : fmt::format("cannot {}: {}", action.description, reply.error().message);
+  const Duration backoff = std::min<Duration>(kMaxBackoff, kMinPassInterval * (1 << std::min(attempts.count - 1, 10U)));
+  attempts.retry_time = get_time() + backoff;
+  // A poll of the destination follows an accepted seed, unless a scan has replaced the view since.
+  const auto current = view_.volumes.find(action.volume);
+  if (seed == nullptr || !reply || current == view_.volumes.end() || !current->second.move || is_scanning_) {
+    outdated_volumes_.insert(action.volume);
+  }
+  count_action(action, reply.has_value());
+  log_message(options_.is_background ? LogLevel::info : LogLevel::debug, "{}: {}", description,
+              reply ? "accepted" : reply.error().message);
+}
+
+Task<> Reconciler::wait_for_pass() {
+  if (is_scan_requested_) co_return;
+  // The control traffic is about constant: the fewer volumes are left, the sooner their completion is noticed.
+  const auto active_count =
+      std::ranges::count_if(plan_.pending, [](const PendingVolume& pending) { return pending.cause.empty(); });
+  const Duration interval = active_count == 0
+                                ? kMaxPassInterval
+                                : std::clamp<Duration>(active_count * 500us, kMinPassInterval, kMaxPassInterval);
+  co_await sleep_for(options_.is_background ? kBackgroundPassInterval : interval);
+}
+
+}  // namespace fhv

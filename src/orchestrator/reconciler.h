@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+
+#include "orchestrator/node_monitor.h"
+#include "orchestrator/plan.h"
+
+namespace fhv {
+
+struct ReconcilerOptions {
+  Duration grace = 60s;                  // See PlanInput.
+  std::set<std::string> draining_nodes;  // If empty, the nodes whose intent says so.
+  // A background reconciler polls less often, notices the changes that others make, and logs its actions.
+  bool is_background = false;
+};
+
+// Keeps a view of the fleet current, and sends what a planning function derives from it. All its state is a cache, so
+// any number may run, and a new one adopts the moves in progress by finding them in its first scan.
+//
+// A full scan happens at the start, on request, when a node's health or intent changes, and periodically. Between scans
+// only the plan's pending volumes are queried, so that a drain's links carry almost no control traffic.
+class Reconciler {
+ public:
+  using PlanFunction = std::function<void(Planner&)>;
+  // `transport` must outlive the reconciler.
+  Reconciler(Transport& transport, ReconcilerOptions options)
+      : transport_(transport), options_(std::move(options)), monitor_(transport) {}
+
+  // Yields true if it ran a full scan.
+  Task<bool> update_view();
+  const Plan& update_plan(const PlanFunction& plan_function);
+  // Starts the actions of the plan, and does not wait for their replies.
+  void send_actions();
+  // Yields when the next pass is due.
+  Task<> wait_for_pass();
+  void request_scan() { is_scan_requested_ = true; }
+
+  const FleetView& get_view() const { return view_; }
+  const Plan& get_plan() const { return plan_; }
+  // Absent until the first scan has ended.
+  std::optional<Instant> get_scan_time() const { return scan_time_; }
+  Duration get_scan_duration() const { return scan_duration_; }
+
+ private:
+  struct Attempts {
+    Generation generation = 0;
+    std::uint32_t count = 0;
+    std::uint32_t running_count = 0;
+    Instant retry_time;
+    std::string last_error;
+    std::optional<MovePlan> unconfirmed_move;  // A seed that a scan may not show yet.
+  };
+
+  bool is_scan_due() const;
+  Task<> run_scan();
+  Task<> refresh_pending();
+  PlanInput make_input();
+  Task<> run_action(Action action);
+
+  Transport& transport_;
+  ReconcilerOptions options_;
+  NodeMonitor monitor_;
+  FleetView view_;
+  Plan plan_;
+  std::map<VolumeId, Attempts> attempts_;
+  std::set<VolumeId> outdated_volumes_;
+  bool is_scan_requested_ = true;
+  bool is_scanning_ = false;
+  std::optional<Instant> scan_time_;
+  Duration scan_duration_{};
+  Instant blocked_refresh_time_;
+  std::map<std::string, NodeStatus> scanned_statuses_;  // Of the nodes that answered the last full scan.
+  TaskScope actions_;
+};
+
+}  // namespace fhv

@@ -1,0 +1,168 @@
+#include "orchestrator/summary.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "orchestrator/json.h"
+
+namespace fhv {
+namespace {
+
+// Returns why one more failure could lose the volume's data or its I/O, or an empty string.
+std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
+  const Configuration& configuration = volume.configuration;
+  if (volume.state == VolumeState::moving) return {};
+  if (volume.state == VolumeState::unknown)
+    return fmt::format("unknown without {}", fmt::join(volume.needed_nodes, ", "));
+  for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
+    const Member& member = get_member(configuration, role);
+    const RecordSummary* record = find_record(volume, member.id);
+    std::string_view condition;
+    if (nodes.find_status(member) == nullptr) {
+      condition = "unreachable";
+    } else if (record == nullptr || record->generation != configuration.generation) {
+      condition = "outdated";
+    } else if (record->state == LocalState::recovering || record->state == LocalState::catching_up) {
+      condition = get_state_name(record->state);
+    } else if (is_copy(role) && std::ranges::count(volume.complete_copies, member.name) == 0) {
+      condition = "incomplete";
+    }
+    if (!condition.empty()) return fmt::format("{} {} is {}", get_role_name(role), member.name, condition);
+  }
+  return {};
+}
+
+// Returns why the move makes no progress, or an empty string. A queued move waits its turn and is not stalled.
+std::string describe_stall(const MoveStatus& move, const NodeTable& nodes) {
+  if (!nodes.get_status(move.plan.destination_name))
+    return fmt::format("destination {} is unreachable", move.plan.destination_name);
+  const Result<NodeStatus> source = nodes.get_status(move.plan.source_name);
+  if (source && source->intent.is_drain_paused) return {};
+  if (move.idle_ms < kStallThresholdMs || (move.phase == MovePhase::queued && move.last_error.empty())) return {};
+  if (move.phase == MovePhase::ready && !move.plan.hands_off_when_ready) {
+    return fmt::format("waits for a handoff by {}", move.plan.initiator);
+  }
+  return fmt::format("no progress for {} s{}{}", move.idle_ms / 1000, move.last_error.empty() ? "" : ": ",
+                     move.last_error);
+}
+
+void add_node(FleetSummary& summary, const NodeView& node) {
+  RackSummary& rack = summary.racks[node.entry.rack];
+  summary.nodes_by_state[get_node_state_name(node)].push_back(node.entry.name);
+  ++rack.node_count;
+  if (!node.status) {
+    ++rack.unreachable_count;
+    return;
+  }
+  const NodeStatus& status = *node.status;
+  rack.draining_count += status.intent.is_draining ? 1 : 0;
+  rack.capacity_bytes += status.capacity_bytes;
+  rack.allocated_bytes += status.allocated_bytes;
+  rack.role_count += status.owner_count + status.mirror_count + status.witness_count;
+  summary.capacity_bytes += status.capacity_bytes;
+  summary.allocated_bytes += status.allocated_bytes;
+  summary.fullest_nodes.push_back(&node);
+}
+
+void add_volume(FleetSummary& summary, const VolumeView& volume, const NodeTable& nodes) {
+  ++summary.volume_counts.at(std::to_underlying(volume.state));
+  if (std::string cause = describe_risk(volume, nodes); !cause.empty())
+    summary.volumes_at_risk.push_back({&volume, std::move(cause)});
+  if (!volume.move) return;
+  ++summary.move_count;
+  summary.remaining_move_bytes +=
+      volume.move->total_bytes - std::min(volume.move->total_bytes, volume.move->copied_bytes);
+  if (std::string cause = describe_stall(*volume.move, nodes); !cause.empty())
+    summary.stalled_moves.push_back({&volume, std::move(cause)});
+}
+
+// Unlike the series of base/metrics.h, these disappear with the node that they describe.
+class GaugeWriter {
+ public:
+  void start_family(std::string_view name, std::string_view help) {
+    name_ = name;
+    text += fmt::format("# HELP {0} {1}\n# TYPE {0} gauge\n", name, help);
+  }
+  void add_series(const std::string& labels, std::uint64_t value) {
+    text += labels.empty() ? fmt::format("{} {}\n", name_, value) : fmt::format("{}{{{}}} {}\n", name_, labels, value);
+  }
+  void add_gauge(std::string_view name, std::string_view help, std::uint64_t value) {
+    start_family(name, help);
+    add_series("", value);
+  }
+  template <typename ValueFunction>
+  void add_node_gauge(const NodeTable& nodes, std::string_view name, std::string_view help, ValueFunction get_value) {
+    start_family(name, help);
+    for (const NodeView& node : nodes) {
+      if (node.status) add_series(format_node_labels(node), get_value(*node.status));
+    }
+  }
+  static std::string format_node_labels(const NodeView& node) {
+    return format_metric_label("node", node.entry.name) + "," + format_metric_label("rack", node.entry.rack);
+  }
+
+  std::string text;
+
+ private:
+  std::string_view name_;
+};
+
+}  // namespace
+
+FleetSummary summarize_fleet(const FleetView& view) {
+  FleetSummary summary;
+  for (const NodeView& node : view.nodes) add_node(summary, node);
+  for (const auto& [id, volume] : view.volumes) {
+    if (is_live(volume)) add_volume(summary, volume, view.nodes);
+  }
+  const auto get_severity = [](const VolumeProblem& problem) {
+    const VolumeView& volume = *problem.volume;
+    return std::tuple(volume.state != VolumeState::unknown, volume.complete_copies.size(),
+                      std::string_view(volume.configuration.properties.name));
+  };
+  std::ranges::sort(summary.volumes_at_risk, {}, get_severity);
+  std::ranges::sort(summary.stalled_moves, {}, get_severity);
+  std::ranges::sort(summary.fullest_nodes, std::greater(), [](const NodeView* node) {
+    return std::pair(static_cast<int>(100 * get_used_fraction(*node->status)), node->status->allocated_bytes);
+  });
+  return summary;
+}
+
+double get_used_fraction(const NodeStatus& status) {
+  return 1 - static_cast<double>(status.free_bytes) /
+                 static_cast<double>(std::max<std::uint64_t>(status.capacity_bytes, 1));
+}
+
+std::string format_fleet_metrics(const FleetView& view) {
+  const FleetSummary summary = summarize_fleet(view);
+  GaugeWriter writer;
+  writer.start_family("fhv_fleet_volumes", "Volumes by state");
+  for (std::size_t index = 0; index < summary.volume_counts.size(); ++index) {
+    writer.add_series(format_metric_label("state", get_state_name(static_cast<VolumeState>(index))),
+                      summary.volume_counts[index]);
+  }
+  writer.add_gauge("fhv_fleet_volumes_at_risk", "Volumes with a member that is unreachable, outdated or incomplete",
+                   summary.volumes_at_risk.size());
+  writer.add_gauge("fhv_fleet_moves", "Moves in progress", summary.move_count);
+  writer.add_gauge("fhv_fleet_stalled_moves", "Moves that make no progress", summary.stalled_moves.size());
+  writer.add_gauge("fhv_fleet_move_remaining_bytes", "Bytes that the moves in progress have yet to copy",
+                   summary.remaining_move_bytes);
+  writer.start_family("fhv_fleet_node_up", "Whether the node answers the orchestrator");
+  for (const NodeView& node : view.nodes) writer.add_series(GaugeWriter::format_node_labels(node), node.status ? 1 : 0);
+  writer.add_node_gauge(view.nodes, "fhv_fleet_node_capacity_bytes", "The node's capacity",
+                        std::mem_fn(&NodeStatus::capacity_bytes));
+  writer.add_node_gauge(view.nodes, "fhv_fleet_node_free_bytes", "Space that new content may use",
+                        std::mem_fn(&NodeStatus::free_bytes));
+  writer.add_node_gauge(view.nodes, "fhv_fleet_node_allocated_bytes", "Bytes in the node's copies",
+                        std::mem_fn(&NodeStatus::allocated_bytes));
+  writer.add_node_gauge(
+      view.nodes, "fhv_fleet_node_roles", "Volumes of which the node is owner, mirror or witness",
+      [](const NodeStatus& status) { return status.owner_count + status.mirror_count + status.witness_count; });
+  writer.add_node_gauge(view.nodes, "fhv_fleet_node_draining", "Whether the node is being drained",
+                        [](const NodeStatus& status) { return status.intent.is_draining ? 1 : 0; });
+  return writer.text;
+}
+
+}  // namespace fhv

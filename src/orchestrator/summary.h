@@ -1,0 +1,47 @@
+#pragma once
+
+// The state of the fleet in a size that does not grow with it, for `fhv status`, the dashboard and the metrics.
+
+#include <array>
+
+#include "fleet/view.h"
+
+namespace fhv {
+
+inline constexpr std::uint64_t kStallThresholdMs = 30'000;
+
+struct RackSummary {
+  std::size_t node_count = 0;
+  std::size_t unreachable_count = 0;
+  std::size_t draining_count = 0;
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t allocated_bytes = 0;
+  std::uint64_t role_count = 0;
+};
+
+struct VolumeProblem {
+  const VolumeView* volume = nullptr;
+  std::string cause;
+};
+
+// Points into the view that it was made from.
+struct FleetSummary {
+  std::map<std::string, RackSummary> racks;
+  std::map<std::string_view, std::vector<std::string>> nodes_by_state;  // By get_node_state_name.
+  std::array<std::size_t, 5> volume_counts{};                           // By VolumeState.
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t allocated_bytes = 0;
+  std::size_t move_count = 0;
+  std::uint64_t remaining_move_bytes = 0;
+  std::vector<VolumeProblem> volumes_at_risk;  // The most severe first.
+  std::vector<VolumeProblem> stalled_moves;
+  std::vector<const NodeView*> fullest_nodes;  // Every reachable node, the fullest first.
+};
+
+FleetSummary summarize_fleet(const FleetView& view);
+// The fraction of the node's capacity that new content cannot use.
+double get_used_fraction(const NodeStatus& status);
+// Returns the fleet's gauges in the Prometheus text exposition format.
+std::string format_fleet_metrics(const FleetView& view);
+
+}  // namespace fhv
