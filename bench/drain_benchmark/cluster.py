@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from drain_benchmark.options import Options
+from drain_benchmark.options import ClusterOptions
 
 Document = dict[str, Any]
 
@@ -48,7 +48,7 @@ def is_running(pid: int) -> bool:
 
 
 class Cluster:
-    def __init__(self, options: Options, root: Path) -> None:
+    def __init__(self, options: ClusterOptions, root: Path) -> None:
         self.options = options
         self.root = root
         self.log_directory = root / "cluster" / "logs"
@@ -127,11 +127,11 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def open_cluster(options: Options, link_rate: int | None) -> Iterator[Cluster]:
+def open_cluster(options: ClusterOptions, link_rate: int | None) -> Iterator[Cluster]:
     """Starts the cluster, and afterwards stops it and removes its data, also after SIGINT, SIGTERM or SIGHUP."""
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
-    with tempfile.TemporaryDirectory(prefix="fhv-drain-", dir=options.directory) as root:
+    with tempfile.TemporaryDirectory(prefix="fhv-bench-", dir=options.directory) as root:
         cluster = Cluster(options, Path(root).resolve())
         try:
             rate_arguments = [] if link_rate is None else ["--link-rate", f"{link_rate // 1000}kbit"]

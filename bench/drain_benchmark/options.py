@@ -18,16 +18,24 @@ MIN_RACK_COUNT = 4  # Three racks must remain for the members of each volume.
 
 
 @dataclasses.dataclass(frozen=True)
-class Options:
-    """Sizes are in bytes, durations in seconds and `link_rate` in bits per second. parse_options describes each."""
+class ClusterOptions:
+    """What open_cluster needs. `timeout` is in seconds."""
 
     fhv: Path
-    load_generator: Path | None
     directory: Path
     log_directory: Path | None
-    seed: int
     nodes: int
     racks: int
+    timeout: float
+    cluster_arguments: list[str]
+
+
+@dataclasses.dataclass(frozen=True)
+class Options(ClusterOptions):
+    """Sizes are in bytes, durations in seconds and `link_rate` in bits per second. parse_options describes each."""
+
+    load_generator: Path | None
+    seed: int
     link_rate: int | None
     copies: int
     data_size: int
@@ -39,8 +47,6 @@ class Options:
     probe_count: int | None
     probe_interval: float
     generators: int
-    timeout: float
-    cluster_arguments: list[str]
 
 
 def parse_quantity(text: str, units: dict[str, float] | dict[str, int]) -> float:

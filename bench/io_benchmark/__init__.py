@@ -1,0 +1,1 @@
+"""The implementation of bench/io. Each <name>_suite.py is found by its file name and defines SUITE."""

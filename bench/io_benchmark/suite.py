@@ -1,0 +1,66 @@
+"""What a suite of jobs implements, and the measurements that all suites share."""
+
+import dataclasses
+import os
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from drain_benchmark.cluster import Cluster
+
+Figures = dict[str, float]
+
+
+@dataclasses.dataclass(frozen=True)
+class Context:
+    """A fresh cluster for one run of one suite."""
+
+    cluster: Cluster
+    job_names: list[str]  # The suite's selected jobs, in its own order.
+    duration: float  # Seconds per job.
+    data_size: int  # Bytes of the working set.
+    uses_tcp: bool  # For a gateway that can also listen on a Unix socket.
+
+
+@dataclasses.dataclass(frozen=True)
+class Suite:
+    job_names: list[str]
+    # Yields each selected job's name and figures. Raises BenchmarkError if an answer is wrong.
+    run_jobs: Callable[[Context], Iterator[tuple[str, Figures]]]
+
+
+@dataclasses.dataclass(frozen=True)
+class Load:
+    """What a load generator reports. `figures` holds its rates and latencies."""
+
+    operation_count: int
+    written_bytes: int
+    figures: Figures
+
+
+def read_cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_counter(pid: int, file_name: str, key: str) -> int:
+    lines = Path(f"/proc/{pid}/{file_name}").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith(key + ":"))
+
+
+def measure_servers(cluster: Cluster, run_load: Callable[[], Load]) -> Figures:
+    """Adds what the nodes and the gateways consume during `run_load` to its figures."""
+    pids = [process["pid"] for process in cluster.list_processes().values() if process["pid"] is not None]
+    pids += [process.pid for process in cluster.processes if process.poll() is None]
+
+    def read_totals() -> tuple[float, int]:
+        return sum(map(read_cpu_seconds, pids)), sum(read_counter(pid, "io", "write_bytes") for pid in pids)
+
+    start_cpu_seconds, start_disk_bytes = read_totals()
+    load = run_load()
+    cpu_seconds, disk_bytes = read_totals()
+    figures = {**load.figures,
+               "cpu_seconds_per_million": (cpu_seconds - start_cpu_seconds) * 1e6 / max(load.operation_count, 1),
+               "largest_rss_mib": max(read_counter(pid, "status", "VmRSS") for pid in pids) / 1024}
+    if load.written_bytes > 0:
+        figures["disk_bytes_per_client_byte"] = (disk_bytes - start_disk_bytes) / load.written_bytes
+    return figures
