@@ -13,11 +13,12 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, Generic, TypeVar
 
-from drain_benchmark.options import ClusterOptions
+from drain_benchmark.options import ClusterOptions, Options
 
 Document = dict[str, Any]
+OptionsType = TypeVar("OptionsType", bound=ClusterOptions)
 
 PARALLEL_COMMAND_COUNT = 8
 START_TIME = time.monotonic()
@@ -47,8 +48,8 @@ def is_running(pid: int) -> bool:
         return False
 
 
-class Cluster:
-    def __init__(self, options: ClusterOptions, root: Path) -> None:
+class LocalCluster(Generic[OptionsType]):
+    def __init__(self, options: OptionsType, root: Path) -> None:
         self.options = options
         self.root = root
         self.log_directory = root / "cluster" / "logs"
@@ -126,13 +127,16 @@ class Cluster:
         subprocess.run([self.options.fhv, "cluster", "down"], env=self.environment, capture_output=True, check=False)
 
 
+Cluster = LocalCluster[Options]
+
+
 @contextlib.contextmanager
-def open_cluster(options: ClusterOptions, link_rate: int | None) -> Iterator[Cluster]:
+def open_cluster(options: OptionsType, link_rate: int | None) -> Iterator[LocalCluster[OptionsType]]:
     """Starts the cluster, and afterwards stops it and removes its data, also after SIGINT, SIGTERM or SIGHUP."""
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
     with tempfile.TemporaryDirectory(prefix="fhv-bench-", dir=options.directory) as root:
-        cluster = Cluster(options, Path(root).resolve())
+        cluster = LocalCluster(options, Path(root).resolve())
         try:
             rate_arguments = [] if link_rate is None else ["--link-rate", f"{link_rate // 1000}kbit"]
             cluster.run_command("cluster", "up", "--nodes", options.nodes, "--racks", options.racks, *rate_arguments,

@@ -61,7 +61,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
 
 def summarize_runs(runs: list[Figures]) -> dict[str, list[float]]:
     columns = {name: [figures[name] for figures in runs] for name in runs[0]}
-    return {name: [round(select(values), 2) for select in (statistics.median, min, max)]
+    return {name: [round(value, 2) for value in (statistics.median(values), min(values), max(values))]
             for name, values in columns.items()}
 
 

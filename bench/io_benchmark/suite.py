@@ -5,7 +5,8 @@ import os
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from drain_benchmark.cluster import Cluster
+from drain_benchmark.cluster import LocalCluster
+from drain_benchmark.options import ClusterOptions
 
 Figures = dict[str, float]
 
@@ -14,7 +15,7 @@ Figures = dict[str, float]
 class Context:
     """A fresh cluster for one run of one suite."""
 
-    cluster: Cluster
+    cluster: LocalCluster[ClusterOptions]
     job_names: list[str]  # The suite's selected jobs, in its own order.
     duration: float  # Seconds per job.
     data_size: int  # Bytes of the working set.
@@ -47,7 +48,7 @@ def read_counter(pid: int, file_name: str, key: str) -> int:
     return next(int(line.split()[1]) for line in lines if line.startswith(key + ":"))
 
 
-def measure_servers(cluster: Cluster, run_load: Callable[[], Load]) -> Figures:
+def measure_servers(cluster: LocalCluster[ClusterOptions], run_load: Callable[[], Load]) -> Figures:
     """Adds what the nodes and the gateways consume during `run_load` to its figures."""
     pids = [process["pid"] for process in cluster.list_processes().values() if process["pid"] is not None]
     pids += [process.pid for process in cluster.processes if process.poll() is None]
