@@ -83,14 +83,6 @@ void print_result(bool is_json, const Json& document, std::string_view line) {
   }
 }
 
-Json format_error(const Error& error) {
-  const std::optional<VolumeStatus> status = get_refusal_status(error);
-  return {{"error", get_error_name(error.code)},
-          {"message", error.message},
-          {"generation", status ? Json(status->configuration.generation) : Json()},
-          {"state", status ? Json(get_state_name(status->state)) : Json()}};
-}
-
 ExitStatus report_error(const Error& error, bool is_json) {
   const ExitStatus exit_status = get_exit_status(error);
   const std::string prefix =

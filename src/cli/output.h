@@ -3,15 +3,14 @@
 // Standard output carries a command's result; progress and errors go to standard error. To build a Json value, include
 // <nlohmann/json.hpp> in the source file.
 
-#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
+#include "orchestrator/json.h"
 
 namespace fhv {
 
-using Json = nlohmann::ordered_json;
 using TableRow = std::vector<std::string>;
 
 enum class ExitStatus : std::uint8_t { done, failed, usage, refused };
@@ -24,9 +23,6 @@ void print_table(const TableRow& header, const std::vector<TableRow>& rows);
 void print_line(std::string_view line);
 // Prints `document` if `is_json`, and `line` otherwise.
 void print_result(bool is_json, const Json& document, std::string_view line);
-
-// Returns {"error", "message", "generation", "state"}. The last two are null unless a node attached its status.
-Json format_error(const Error& error);
 
 // Prints `error` to standard error and, if `is_json` and no document has been printed, format_error(error). Returns:
 //   refused  for an error with a node's status, and for wrong_node, stale_generation, wrong_state, busy, exists,

@@ -4,7 +4,6 @@
 
 #include "cli/fleet_output.h"
 #include "cli/units.h"
-#include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "orchestrator/json.h"
 
@@ -14,13 +13,9 @@ namespace {
 std::string describe_limit(std::uint64_t limit, std::string text) { return limit == 0 ? "none" : std::move(text); }
 
 Task<Status> run_show(const Arguments& arguments, Transport& transport) {
-  Result<LocatedVolume> located = co_await find_volume(transport, arguments.get_text("NAME"));
-  if (!located) co_return std::unexpected(located.error());
-  if (Status status = co_await refresh_volume(transport, *located); !status) co_return status;
-  if (located->get_volume().state == VolumeState::attached) {
-    co_await refresh_volumes(transport, located->view, {located->id}, {.confirms_authority = true});
-  }
-  const VolumeView& volume = located->get_volume();
+  const Result<VolumeView> inspected = co_await inspect_volume(transport, arguments.get_text("NAME"));
+  if (!inspected) co_return std::unexpected(inspected.error());
+  const VolumeView& volume = *inspected;
   if (arguments.is_json) {
     print_json(format_volume(volume));
     co_return Status();

@@ -74,6 +74,19 @@ Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, 
                        name, fmt::join(located.view.nodes.list_unreachable(), ", "));
 }
 
+Task<Result<VolumeView>> inspect_volume(Transport& transport, std::string name) {
+  Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
+  if (!located) co_return std::unexpected(located.error());
+  if (located->get_volume().move) {
+    if (Status status = co_await refresh_volume(transport, *located); !status)
+      co_return std::unexpected(status.error());
+  }
+  if (located->get_volume().state == VolumeState::attached) {
+    co_await refresh_volumes(transport, located->view, {located->id}, {.confirms_authority = true});
+  }
+  co_return located->get_volume();
+}
+
 Task<Status> refresh_volume(Transport& transport, LocatedVolume& located) {
   const std::string name = located.get_configuration().properties.name;
   co_await refresh_volumes(transport, located.view, {located.id});

@@ -36,6 +36,9 @@ struct LocatedVolume {
 // `unknown`. Fails with `not_found` only if the silent nodes cannot hide the volume, and otherwise with `unreachable`.
 Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, std::string required_node = {});
 
+// Like find_volume, and also asks for the progress of its move and for its authority.
+Task<Result<VolumeView>> inspect_volume(Transport& transport, std::string name);
+
 // Yields the current configuration with its history, from any member that holds it.
 Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView& volume);
 

@@ -64,6 +64,14 @@ Json format_problems(const std::vector<VolumeProblem>& problems) {
 
 }  // namespace
 
+Json format_error(const Error& error) {
+  const std::optional<VolumeStatus> status = get_refusal_status(error);
+  return {{"error", get_error_name(error.code)},
+          {"message", error.message},
+          {"generation", status ? Json(status->configuration.generation) : Json()},
+          {"state", status ? Json(get_state_name(status->state)) : Json()}};
+}
+
 Json format_status(const FleetView& view) {
   const FleetSummary summary = summarize_fleet(view);
   Json document = {{"node_count", view.nodes.size()},
@@ -128,10 +136,17 @@ Json format_scan(const FleetView& view) {
   return document;
 }
 
-Json format_moves(const FleetView& view) {
+Json format_moves(const FleetView& view, std::size_t max_count) {
+  std::vector<const VolumeView*> volumes;
+  for (const auto& [id, volume] : view.volumes) {
+    if (is_live(volume) && volume.move) volumes.push_back(&volume);
+  }
+  std::ranges::sort(volumes, std::greater(), [](const VolumeView* volume) {
+    return std::pair(get_remaining_bytes(*volume->move), volume->move->plan.id);
+  });
+  volumes.resize(std::min(volumes.size(), max_count));
   Json moves = Json::array();
-  for (const VolumeView* volume : list_live_volumes(view)) {
-    if (!volume->move) continue;
+  for (const VolumeView* volume : volumes) {
     moves.push_back({{"volume", volume->configuration.properties.name}});
     moves.back().update(format_move(*volume->move));
   }

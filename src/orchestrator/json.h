@@ -10,12 +10,15 @@ namespace fhv {
 
 using Json = nlohmann::ordered_json;
 
+// Returns {"error", "message", "generation", "state"}. The last two are null unless a node attached its status.
+Json format_error(const Error& error);
+
 Json format_move(const MoveStatus& move);
 Json format_volume(const VolumeView& volume);
 // {"volumes", "unreachable"}
 Json format_scan(const FleetView& view);
-// {"moves"}, each with the name of its volume.
-Json format_moves(const FleetView& view);
+// {"moves"}, each with the name of its volume. The move with most bytes left is first.
+Json format_moves(const FleetView& view, std::size_t max_count = SIZE_MAX);
 // {"nodes"}. The figures of an unreachable node are null.
 Json format_nodes(const NodeTable& nodes);
 // The figures of summarize_fleet, with at most 100 elements in each list of volumes and 10 of the fullest nodes.

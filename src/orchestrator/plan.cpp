@@ -19,7 +19,7 @@ const Member& get_other_copy(const Configuration& configuration, Role role) {
   return role == Role::owner ? configuration.mirror : configuration.owner;
 }
 
-std::uint64_t get_remaining_bytes(const VolumeView& volume) {
+std::uint64_t get_uncopied_bytes(const VolumeView& volume) {
   const std::uint64_t planned_bytes = get_planned_bytes(volume);
   return planned_bytes - std::min(planned_bytes, volume.move ? volume.move->copied_bytes : 0);
 }
@@ -28,7 +28,7 @@ Transfer make_transfer(const VolumeView& volume, const MovePlan& plan) {
   const Configuration& configuration = volume.configuration;
   return {.source_name = plan.source_name,
           .other_name = get_other_copy(configuration, find_role(configuration, plan.source)).name,
-          .byte_count = get_remaining_bytes(volume),
+          .byte_count = get_uncopied_bytes(volume),
           .source_share_permille = plan.source_share_permille.value_or(500),
           .is_fixed = static_cast<bool>(plan.id) || volume.complete_copies.size() < 2};
 }
@@ -46,7 +46,7 @@ Planner::Planner(const PlanInput& input)
     }
     if (!volume.move) continue;
     if (Candidate* destination = placement_.find_candidate(volume.move->plan.destination_name)) {
-      destination->incoming_bytes += get_remaining_bytes(volume);
+      destination->incoming_bytes += get_uncopied_bytes(volume);
     }
   }
 }

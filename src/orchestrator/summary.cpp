@@ -72,8 +72,7 @@ void add_volume(FleetSummary& summary, const VolumeView& volume, const NodeTable
     summary.volumes_at_risk.push_back({&volume, std::move(cause)});
   if (!volume.move) return;
   ++summary.move_count;
-  summary.remaining_move_bytes +=
-      volume.move->total_bytes - std::min(volume.move->total_bytes, volume.move->copied_bytes);
+  summary.remaining_move_bytes += get_remaining_bytes(*volume.move);
   if (std::string cause = describe_stall(*volume.move, nodes); !cause.empty())
     summary.stalled_moves.push_back({&volume, std::move(cause)});
 }
@@ -128,6 +127,10 @@ FleetSummary summarize_fleet(const FleetView& view) {
     return std::pair(static_cast<int>(100 * get_used_fraction(*node->status)), node->status->allocated_bytes);
   });
   return summary;
+}
+
+std::uint64_t get_remaining_bytes(const MoveStatus& move) {
+  return move.total_bytes - std::min(move.total_bytes, move.copied_bytes);
 }
 
 double get_used_fraction(const NodeStatus& status) {

@@ -39,6 +39,7 @@ struct FleetSummary {
 };
 
 FleetSummary summarize_fleet(const FleetView& view);
+std::uint64_t get_remaining_bytes(const MoveStatus& move);
 // The fraction of the node's capacity that new content cannot use.
 double get_used_fraction(const NodeStatus& status);
 // Returns the fleet's gauges in the Prometheus text exposition format.

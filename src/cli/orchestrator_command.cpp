@@ -1,0 +1,108 @@
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "cli/command.h"
+#include "cli/output.h"
+#include "io/socket_address.h"
+#include "orchestrator/api.h"
+#include "orchestrator/operations.h"
+
+namespace fhv {
+namespace {
+
+// Returns the options of the HTTP server, whose address is empty if there is to be none.
+Result<HttpServerOptions> make_server_options(const Arguments& arguments, const Inventory& inventory) {
+  HttpServerOptions options{
+      .address = arguments.has_value("--listen") ? arguments.get_text("--listen") : inventory.orchestrator_address,
+      .certificate_file = arguments.get_text("--tls-certificate"),
+      .key_file = arguments.get_text("--tls-key"),
+      .max_connection_count = 256};
+  if (options.certificate_file.empty() != options.key_file.empty()) {
+    return make_error(ErrorCode::invalid_argument, "--tls-certificate and --tls-key must be given together");
+  }
+  if (options.address == "none") options.address.clear();
+  return options;
+}
+
+Result<bool> is_local_address(const std::string& address) {
+  const Result<std::vector<SocketAddress>> addresses = resolve_address(address, true);
+  if (!addresses) return std::unexpected(addresses.error());
+  return std::ranges::all_of(*addresses, &SocketAddress::is_local);
+}
+
+struct ApiServer {
+  std::unique_ptr<ApiHandler> handler;
+  std::unique_ptr<HttpServer> server;
+};
+
+Result<ApiServer> start_api_server(const Arguments& arguments, Transport& transport, const Reconciler& reconciler) {
+  const Result<Inventory> inventory = load_inventory(arguments.cluster_directory);
+  if (!inventory) return make_failure(inventory.error());
+  const Result<HttpServerOptions> options = make_server_options(arguments, *inventory);
+  if (!options) return std::unexpected(options.error());
+  if (options->address.empty()) return {};
+  const Result<bool> is_local = is_local_address(options->address);
+  if (!is_local) return std::unexpected(is_local.error());
+  if (!*is_local && options->key_file.empty() && inventory->encrypt) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "address {} is not loopback, so tokens would cross the network in clear text: give --tls-certificate "
+        "and --tls-key, or set encrypt = false in cluster.toml",
+        options->address);
+  }
+  Result<std::string> secret = load_cluster_secret(arguments.cluster_directory);
+  if (!secret) return make_failure(secret.error());
+  auto handler = std::make_unique<ApiHandler>(transport, reconciler, std::move(*secret), *is_local);
+  auto server = start_http_server(*options, std::bind_front(&ApiHandler::handle_request, handler.get()));
+  if (server) {
+    log_message(LogLevel::info, "API, metrics and dashboard on {}", (*server)->get_address());
+    return ApiServer{std::move(handler), std::move(*server)};
+  }
+  if (arguments.has_value("--listen") || !options->key_file.empty()) return make_failure(server.error());
+  // Any number of orchestrators may run, but only one can have the inventory's address.
+  log_message(LogLevel::warning, "running without the HTTP server: {}", server.error().message);
+  return {};
+}
+
+Task<Status> run_process(const Arguments& arguments, Transport& transport) {
+  Reconciler reconciler(transport, {.grace = arguments.get_duration("--grace"), .is_background = true});
+  const Result<ApiServer> server = start_api_server(arguments, transport, reconciler);
+  if (!server) co_return std::unexpected(server.error());
+  TaskScope scope;
+  scope.spawn(run_orchestrator(reconciler));
+  co_await EventLoop::get_current().wait_for_termination();
+  co_return Status();
+}
+
+Status print_token(const Arguments& arguments) {
+  const Result<std::string> secret = load_cluster_secret(arguments.cluster_directory);
+  if (!secret) return make_failure(secret.error());
+  const std::string token =
+      derive_api_token(*secret, arguments.has_value("--read-only") ? Access::read : Access::write);
+  print_result(arguments.is_json, {{"token", token}}, token);
+  return {};
+}
+
+const CommandRegistration kRun({
+    .name = "orchestrator run",
+    .summary = "Finish drains, restore redundancy, and serve the API, the metrics and the dashboard",
+    .parameters =
+        {{.name = "--listen", .help = "HOST:PORT of the HTTP server, or none; by default the one in cluster.toml"},
+         {.name = "--grace",
+          .help = "How long a silent node may take to return before it loses its witness roles",
+          .type = ValueType::duration,
+          .default_value = "60s"},
+         {.name = "--tls-certificate", .help = "A PEM certificate chain, to serve HTTPS", .type = ValueType::path},
+         {.name = "--tls-key", .help = "The PEM private key of --tls-certificate", .type = ValueType::path}},
+    .run = run_server<run_process>,
+});
+
+const CommandRegistration kToken({
+    .name = "orchestrator token",
+    .summary = "Print the bearer token of the HTTP API",
+    .parameters = {{.name = "--read-only", .help = "The token that can send no verb", .type = ValueType::flag}},
+    .run = print_token,
+});
+
+}  // namespace
+}  // namespace fhv
