@@ -17,6 +17,20 @@ std::string_view get_name(const std::string_view (&names)[Count], std::size_t in
 
 }  // namespace
 
+Configuration copy_without_history(const Configuration& configuration) {
+  return {.volume = configuration.volume,
+          .generation = configuration.generation,
+          .properties = configuration.properties,
+          .owner = configuration.owner,
+          .mirror = configuration.mirror,
+          .witness = configuration.witness,
+          .start_sequence = configuration.start_sequence,
+          .is_detached = configuration.is_detached,
+          .is_deleted = configuration.is_deleted,
+          .backfill_sources = configuration.backfill_sources,
+          .displacement = configuration.displacement};
+}
+
 Role find_role(const Configuration& configuration, NodeId node) {
   if (node == configuration.owner.id) return Role::owner;
   if (node == configuration.mirror.id) return Role::mirror;

@@ -89,6 +89,9 @@ struct Configuration {
   bool operator==(const Configuration&) const = default;
 };
 
+// Omits `history` and `ended_moves`, which make up most of the size.
+Configuration copy_without_history(const Configuration& configuration);
+
 Role find_role(const Configuration& configuration, NodeId node);
 // Precondition: role != Role::none.
 const Member& get_member(const Configuration& configuration, Role role);

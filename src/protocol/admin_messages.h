@@ -99,6 +99,7 @@ struct VerbRequest {
   std::string node_name;
   VolumeProperties properties;
   std::string initiator;
+  bool is_planned = false;  // For failover: the other copy is in maintenance and takes its role back afterwards.
 };
 
 struct VerifyReply {

@@ -54,12 +54,16 @@ class Transport {
   // The current inventory, in file order.
   virtual std::vector<NodeEntry> list_nodes() = 0;
 
+  template <typename Request>
+  Future<Result<Bytes>> start_request(const std::string& node_name, const Request& request, CallOptions options = {}) {
+    return start_call(node_name, static_cast<std::uint16_t>(Request::kMethod), encode_chain(request), options);
+  }
+
   // Sends `request` before returning, whether or not the result is awaited.
   template <typename Request>
   Task<Result<typename Request::Reply>> call(const std::string& node_name, const Request& request,
                                              CallOptions options = {}) {
-    return decode_reply<typename Request::Reply>(
-        start_call(node_name, static_cast<std::uint16_t>(Request::kMethod), encode_chain(request), options));
+    return decode_reply<typename Request::Reply>(start_request(node_name, request, options));
   }
 
   template <typename Reply>

@@ -1,0 +1,202 @@
+// Requests that read a node's records, change its intent, or create volumes.
+
+#include "base/metrics.h"
+#include "node/destination.h"
+#include "node/evacuation.h"
+#include "node/handlers.h"
+#include "node/metadata.h"
+#include "node/owner_role.h"
+#include "node/proposer.h"
+#include "replication/verify.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kAuthorityTimeout = 1s;
+constexpr Duration kClaimResolutionTimeout = 20s;
+
+Task<Result<NodeStatus>> handle_get_node(HandlerContext& context, GetNodeRequest) {
+  co_return context.volumes.get_node_status();
+}
+
+void add_nodes(std::vector<NodeId>& list, const std::vector<NodeId>& additions) {
+  for (const NodeId node : additions) {
+    if (std::ranges::count(list, node) == 0) list.push_back(node);
+  }
+}
+
+Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentRequest request) {
+  NodeContext& node = context.node;
+  NodeIntent& intent = node.intent;
+  const bool was_cordoned = node.is_cordoned();
+  const bool was_in_maintenance = intent.is_in_maintenance;
+  intent.is_cordoned = request.is_cordoned.value_or(intent.is_cordoned);
+  intent.is_draining = request.is_draining.value_or(intent.is_draining);
+  intent.is_in_maintenance = request.is_in_maintenance.value_or(intent.is_in_maintenance);
+  intent.is_drain_paused = request.is_drain_paused.value_or(intent.is_drain_paused);
+  intent.drain_rate_limit = request.drain_rate_limit.value_or(intent.drain_rate_limit);
+  add_nodes(intent.banned_nodes, request.banned_nodes);
+  add_nodes(intent.banned_nodes, request.retired_nodes);
+  add_nodes(intent.retired_nodes, request.retired_nodes);
+  save_node_metadata(node.store, {.id = node.self.id, .name = node.self.name, .intent = intent});
+
+  for (const auto& [id, volume] : context.volumes.get_volumes()) {
+    if (volume->get_configuration().is_deleted) continue;
+    if (is_copy(volume->get_role())) {
+      if (node.is_banned(volume->get_other_copy().id)) volume->get_proposer()->handle_silent_copy();
+      if (!was_in_maintenance) volume->spawn(run_maintenance(*volume));
+    } else if (was_cordoned && !node.is_cordoned() && !volume->get_record().incoming_move) {
+      volume->get_destination().start();
+    }
+    volume->get_change_signal().notify_all();
+  }
+  co_await node.store.sync();
+  co_return context.volumes.get_node_status();
+}
+
+bool is_tombstone(const Volume& volume) {
+  return volume.get_role() == Role::none && volume.get_copy().get_last_sequence() == 0 &&
+         !volume.get_record().incoming_move;
+}
+
+Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request) {
+  struct Entry {
+    Volume* volume;
+    std::shared_ptr<Primary> primary;
+    Future<bool> confirmation;
+  };
+  std::vector<Entry> entries;
+  TaskScope checks;
+  const auto add_entry = [&](Volume* volume) {
+    if (volume == nullptr || (!request.includes_tombstones && is_tombstone(*volume))) return;
+    const bool confirms = request.confirms_authority && volume->get_owner() != nullptr;
+    const std::shared_ptr<Primary> primary = confirms ? volume->get_owner()->get_primary() : nullptr;
+    entries.push_back(
+        {volume, primary,
+         primary ? start_task(checks, primary->check_authority(kAuthorityTimeout)) : Future<bool>::make_ready(false)});
+  };
+  for (const VolumeId id : request.volumes) add_entry(context.volumes.find_volume(id));
+  if (request.volumes.empty()) {
+    for (const auto& [id, volume] : context.volumes.get_volumes()) add_entry(volume.get());
+  }
+  co_await checks.join();
+
+  ScanReply reply{context.volumes.get_node_status()};
+  reply.volumes.reserve(entries.size());
+  for (const Entry& entry : entries) {
+    reply.volumes.push_back(entry.volume->get_status());
+    reply.volumes.back().is_authoritative = entry.confirmation.get_value() && entry.primary->is_active();
+  }
+  co_return reply;
+}
+
+Task<Result<ScanReply>> handle_find_names(HandlerContext& context, FindNamesRequest request) {
+  ScanReply reply{context.volumes.get_node_status()};
+  for (const std::string& name : request.names) {
+    for (const Volume* volume : context.volumes.find_by_name(name)) reply.volumes.push_back(volume->get_status());
+  }
+  co_return reply;
+}
+
+Status record_claim(HandlerContext& context, const Configuration& claim) {
+  const Member& self = context.node.self;
+  if (Status valid = validate_properties(claim.properties); !valid) return valid;
+  const bool has_distinct_members =
+      claim.owner.id != claim.mirror.id && claim.owner.id != claim.witness.id && claim.mirror.id != claim.witness.id;
+  if (!claim.volume || claim.generation != 0 || claim.start_sequence != 0 || !has_distinct_members) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the claim of '{}' needs an id, generation 0 and three distinct members", claim.properties.name);
+  }
+  const Role role = find_role(claim, self.id);
+  if (role == Role::none || get_member(claim, role) != self) {
+    return make_error(ErrorCode::wrong_node, "the claim of '{}' does not list node {} in its current boot",
+                      claim.properties.name, self.name);
+  }
+  if (const Volume* volume = context.volumes.find_volume(claim.volume)) return volume->refuse_in_state("claim");
+  if (context.node.is_cordoned()) return make_error(ErrorCode::wrong_state, "node {} is cordoned", self.name);
+  context.volumes.install(claim);
+  return {};
+}
+
+std::optional<Error> get_error(const Status& status) { return status ? std::nullopt : std::optional(status.error()); }
+
+Task<Result<BatchReply>> handle_claim(HandlerContext& context, ClaimRequest request) {
+  BatchReply reply;
+  for (const Configuration& claim : request.claims) reply.errors.push_back(get_error(record_claim(context, claim)));
+  co_await context.node.store.sync();
+  co_return reply;
+}
+
+Task<Status> resolve_claim(HandlerContext& context, VolumeId id, const ResolveClaimsRequest& request) {
+  const Result<Volume*> found = find_current_volume(context, {id, context.node.self.id, 0});
+  if (!found) co_return std::unexpected(found.error());
+  Volume& volume = **found;
+  if (volume.get_owner() == nullptr) co_return volume.refuse_in_state("resolve the claim of");
+  if (Status started = volume.get_owner()->resolve_claim(request.activates, request.initiator); !started)
+    co_return started;
+  const Instant deadline = get_time() + kClaimResolutionTimeout;
+  while (volume.get_configuration().generation == 0 ||
+         (volume.get_owner() != nullptr && !volume.get_owner()->is_active())) {
+    if (!co_await volume.get_change_signal().wait_until(deadline)) {
+      co_return volume.refuse(ErrorCode::timeout, "the members of volume '{}' did not answer", volume.get_name());
+    }
+  }
+  const bool is_cancelled = volume.get_configuration().is_deleted && volume.get_configuration().generation == 1;
+  if (is_cancelled == request.activates) co_return volume.refuse_in_state("resolve the claim of");
+  co_return Status{};
+}
+
+Task<Result<BatchReply>> handle_resolve_claims(HandlerContext& context, ResolveClaimsRequest request) {
+  std::vector<Task<Status>> resolutions;
+  resolutions.reserve(request.volumes.size());
+  for (const VolumeId id : request.volumes) resolutions.push_back(resolve_claim(context, id, request));
+  BatchReply reply;
+  for (const Status& status : co_await await_all(std::move(resolutions))) reply.errors.push_back(get_error(status));
+  co_return reply;
+}
+
+Task<Result<VerifyReply>> handle_verify(HandlerContext& context, VerifyRequest request) {
+  const Result<Volume*> found = find_current_volume(context, request.target);
+  if (!found) co_return std::unexpected(found.error());
+  Volume& volume = **found;
+  if (volume.get_owner() == nullptr || !volume.get_owner()->is_active()) co_return volume.refuse_in_state("verify");
+  const std::shared_ptr<Primary> primary = volume.get_owner()->get_primary();
+  if (!primary->is_mirror_complete()) {
+    co_return volume.refuse(ErrorCode::wrong_state, "mirror {} of volume '{}' is incomplete",
+                            volume.get_other_copy().name, volume.get_name());
+  }
+  Result<VerifyReply> reply = co_await verify_chunk(context.node.store, context.node.transport,
+                                                    volume.get_configuration(), std::move(request.cursor));
+  if (!primary->is_active()) co_return volume.refuse_in_state("verify");
+  if (!reply) co_return volume.attach_status(std::move(reply.error()));
+  co_return reply;
+}
+
+Task<Result<VolumeStatus>> handle_inform(HandlerContext& context, InformRequest request) {
+  const Result<VolumeStatus> known = co_await context.node.transport.call(
+      request.source.name, LocateRequest{.volume = request.volume, .includes_history = true});
+  if (!known) co_return std::unexpected(known.error());
+  const Volume& volume = context.volumes.install(known->configuration);
+  co_await context.node.store.sync();
+  co_return volume.get_status();
+}
+
+Task<Result<MetricsReply>> handle_get_metrics(HandlerContext&, GetMetricsRequest) {
+  co_return MetricsReply{format_metrics()};
+}
+
+}  // namespace
+
+void add_admin_handlers(Dispatcher& dispatcher, HandlerContext& context) {
+  add_administrator_handler<GetNodeRequest>(dispatcher, context, handle_get_node);
+  add_administrator_handler<SetIntentRequest>(dispatcher, context, handle_set_intent);
+  add_administrator_handler<ScanRequest>(dispatcher, context, handle_scan);
+  add_administrator_handler<FindNamesRequest>(dispatcher, context, handle_find_names);
+  add_administrator_handler<ClaimRequest>(dispatcher, context, handle_claim);
+  add_administrator_handler<ResolveClaimsRequest>(dispatcher, context, handle_resolve_claims);
+  add_administrator_handler<VerifyRequest>(dispatcher, context, handle_verify);
+  add_administrator_handler<InformRequest>(dispatcher, context, handle_inform);
+  add_administrator_handler<GetMetricsRequest>(dispatcher, context, handle_get_metrics);
+}
+
+}  // namespace fhv

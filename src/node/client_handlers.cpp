@@ -1,0 +1,102 @@
+// Requests from gateways.
+
+#include "base/metrics.h"
+#include "node/handlers.h"
+#include "node/owner_role.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::uint32_t kMaxLocateWaitMs = 60'000;
+
+std::unexpected<Error> deny_access(const Identity& identity) {
+  return make_error(ErrorCode::permission_denied, "credential '{}' does not cover this volume", identity.name);
+}
+
+Result<Volume*> find_accessible_volume(HandlerContext& context, const Target& target, const Identity& identity) {
+  Result<Volume*> volume = context.volumes.find_target(target);
+  if (volume && !identity.may_access((*volume)->get_name())) return deny_access(identity);
+  return volume;
+}
+
+Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, const Identity& identity) {
+  static Metric& request_count = get_metric(MetricType::counter, "fhv_io_requests_total", "I/O requests received.");
+  static Metric& failure_count =
+      get_metric(MetricType::counter, "fhv_io_failures_total", "I/O requests refused or left with an unknown outcome.");
+  request_count.fetch_add(1, std::memory_order_relaxed);
+  const Result<Volume*> found = find_accessible_volume(context, request.target, identity);
+  if (!found) co_return std::unexpected(found.error());
+  Volume& volume = **found;
+  Result<IoReply> reply;
+  if (Status checked = volume.check_generation(request.target.generation); !checked) {
+    reply = std::unexpected(std::move(checked.error()));
+  } else if (volume.get_owner() == nullptr || !volume.get_owner()->is_serving()) {
+    reply = volume.refuse_in_state("serve");
+  } else {
+    const std::shared_ptr<Primary> primary = volume.get_owner()->get_primary();
+    reply = co_await primary->execute(std::move(request));
+    if (!reply) reply = volume.attach_status(std::move(reply.error()));
+  }
+  if (!reply) ++failure_count;
+  co_return reply;
+}
+
+// Among records with one name, a live one is preferred, then one of which this node is a member, then the newest.
+Volume* find_best_record(HandlerContext& context, const std::string& name) {
+  const std::vector<Volume*> matches = context.volumes.find_by_name(name);
+  const auto best = std::ranges::max_element(matches, {}, [](const Volume* volume) {
+    const Configuration& configuration = volume->get_configuration();
+    return std::tuple(!configuration.is_deleted, configuration.generation > 0, volume->get_role() != Role::none,
+                      configuration.properties.created_unix_ms);
+  });
+  return best == matches.end() ? nullptr : *best;
+}
+
+Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest request, const Identity& identity) {
+  if (!request.volume && !identity.may_access(request.name)) co_return deny_access(identity);
+  Volume* volume =
+      request.volume ? context.volumes.find_volume(request.volume) : find_best_record(context, request.name);
+  if (volume == nullptr) {
+    co_return make_error(ErrorCode::not_found, "node {} has no record of volume {:?}", context.node.self.name,
+                         request.name.substr(0, kMaxVolumeNameLength));
+  }
+  if (!identity.may_access(volume->get_name())) co_return deny_access(identity);
+  const auto has_answer = [&] {
+    if (volume->get_configuration().is_deleted) return true;
+    return volume->get_configuration().generation >= request.generation &&
+           (volume->get_role() != Role::owner || volume->get_state() == LocalState::attached);
+  };
+  const Instant deadline = get_time() + std::min(request.wait_ms, kMaxLocateWaitMs) * 1ms;
+  while (request.wait_ms > 0 && !has_answer() && co_await volume->get_change_signal().wait_until(deadline)) {
+  }
+  co_return volume->get_status(request.includes_history);
+}
+
+Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportSilentRequest request,
+                                         const Identity& identity) {
+  const Result<Volume*> volume = find_accessible_volume(context, request.target, identity);
+  if (!volume) co_return std::unexpected(volume.error());
+  if (is_copy((*volume)->get_role()) && (*volume)->get_configuration().generation == request.target.generation) {
+    context.node.monitor.suspect_peer((*volume)->get_other_copy());
+  }
+  co_return (*volume)->get_status();
+}
+
+template <typename Request>
+void add_tenant_handler(Dispatcher& dispatcher, HandlerContext& context,
+                        Task<Result<typename Request::Reply>> (*handler)(HandlerContext&, Request, const Identity&)) {
+  dispatcher.add_handler<Request>(Identity::Role::tenant,
+                                  [&context, handler](Request request, const Identity& identity) {
+                                    return handler(context, std::move(request), identity);
+                                  });
+}
+
+}  // namespace
+
+void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
+  add_tenant_handler(dispatcher, context, handle_io);
+  add_tenant_handler(dispatcher, context, handle_locate);
+  add_tenant_handler(dispatcher, context, handle_report);
+}
+
+}  // namespace fhv

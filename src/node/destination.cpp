@@ -1,0 +1,244 @@
+// The destination's part in a move.
+
+#include "node/destination.h"
+
+#include "base/log.h"
+#include "replication/copy.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kSubscribeInterval = 2s;
+constexpr Duration kSubscribeTimeout = 3s;
+constexpr Duration kHandoffTimeout = 30s;
+constexpr Duration kLimitUpdateInterval = 1s;
+constexpr Duration kLimitTimeout = 300ms;
+// Forwarded mutations are synced at this interval, which bounds both their memory and the work of the prepare step.
+constexpr std::size_t kForwardSyncBytes = 256 * kKiB;
+
+bool is_final_refusal(const Error& error) {
+  return !error.detail.empty() && (error.code == ErrorCode::not_found || error.code == ErrorCode::busy);
+}
+
+}  // namespace
+
+void Destination::start() {
+  scope_.cancel();
+  scope_.spawn(run_tasks());
+}
+
+void Destination::stop() {
+  scope_.cancel();
+  transfer_scope_.cancel();
+  has_stream_ = false;
+}
+
+Task<> Destination::run_tasks() {
+  if (!volume_.get_record().incoming_move) co_await reclaim_role();
+  if (volume_.get_record().incoming_move) co_await run_move();
+  co_await delete_superseded_copy();
+}
+
+void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
+  job_ = {.total_bytes = total_bytes, .last_progress = get_time()};
+  last_error_.clear();
+  volume_.update_record([&](Record& record) { record.incoming_move = plan; });
+}
+
+void Destination::clear_move() {
+  transfer_scope_.cancel();
+  has_stream_ = false;
+  volume_.update_record([](Record& record) { record.incoming_move.reset(); });
+  static_cast<void>(node_.store.sync());
+}
+
+void Destination::end_move(MoveId move) {
+  const std::optional<MovePlan>& plan = volume_.get_record().incoming_move;
+  if (!plan || plan->id != move) return;
+  clear_move();
+  start();
+}
+
+Task<Status> Destination::admit_move(MovePlan plan, std::uint64_t total_bytes) {
+  stop();
+  begin_move(plan, total_bytes);
+  const Generation generation = volume_.get_configuration().generation;
+  const Result<SubscribeReply> reply = co_await node_.transport.call(
+      volume_.get_configuration().owner.name, make_subscription(), {.timeout = kSubscribeTimeout});
+  const std::optional<MovePlan>& current = volume_.get_record().incoming_move;
+  // A generation change has already restarted the tasks, which may have subscribed.
+  const bool is_unchanged = volume_.get_configuration().generation == generation && current && current->id == plan.id;
+  if (!reply && is_unchanged && !is_outcome_unknown(reply.error().code)) {
+    end_move(plan.id);
+    co_return std::unexpected(reply.error());
+  }
+  if (is_unchanged) start();
+  co_await node_.store.sync();
+  if (reply) co_return Status{};
+  co_return make_error(ErrorCode::unknown, "the owner did not confirm the move, which continues: {}",
+                       reply.error().message);
+}
+
+SubscribeRequest Destination::make_subscription() const {
+  const Configuration& configuration = volume_.get_configuration();
+  return {{configuration.volume, configuration.owner.id, configuration.generation}, node_.self, *get_move_status()};
+}
+
+bool Destination::is_ready() const { return has_stream_ && volume_.get_copy().gaps.empty(); }
+
+std::optional<MoveStatus> Destination::get_move_status() const {
+  const std::optional<MovePlan>& plan = volume_.get_record().incoming_move;
+  if (!plan) return std::nullopt;
+  const MovePhase waiting_phase = job_.is_running ? MovePhase::seeding : MovePhase::queued;
+  // The stored bytes include those of an earlier boot and of live writes.
+  const std::uint64_t stored_bytes = std::min(volume_.get_copy().allocated_bytes, job_.total_bytes);
+  return MoveStatus{.plan = *plan,
+                    .phase = is_ready() ? MovePhase::ready : waiting_phase,
+                    .copied_bytes = is_ready() ? job_.total_bytes : stored_bytes,
+                    .total_bytes = job_.total_bytes,
+                    .idle_ms = static_cast<std::uint64_t>((get_time() - job_.last_progress) / 1ms),
+                    .last_error = last_error_};
+}
+
+std::uint64_t Destination::get_reserved_bytes() const {
+  if (!volume_.get_record().incoming_move) return 0;
+  return job_.total_bytes - std::min(job_.total_bytes, volume_.get_copy().allocated_bytes);
+}
+
+Result<bool> Destination::handle_forward(ForwardRequest request) {
+  const std::optional<MovePlan>& plan = volume_.get_record().incoming_move;
+  if (!plan || plan->id != request.move) {
+    return volume_.refuse(ErrorCode::not_found, "node {} has no move {:016x}", node_.self.name, request.move.value);
+  }
+  if (request.boot != node_.self.boot || (!has_stream_ && !request.start)) return volume_.refuse_in_state("forward to");
+  const VolumeId volume = request.target.volume;
+  if (request.start) {
+    if (join_stream(node_.store, volume, *request.start)) transfer_scope_.cancel();
+    has_stream_ = true;
+    if (transfer_scope_.is_empty()) transfer_scope_.spawn(run_transfer());
+  }
+  for (const Mutation& mutation : request.mutations) unsynced_bytes_ += get_payload_size(mutation.operations);
+  if (unsynced_bytes_ > node_.store.get_usage().free_bytes && !request.mutations.empty()) {
+    unsynced_bytes_ = 0;
+    return volume_.refuse(ErrorCode::no_space, "destination {} is full", node_.self.name);
+  }
+  if (Status appended = append_mutations(node_.store, volume, std::move(request.mutations)); !appended) {
+    return volume_.attach_status(std::move(appended.error()));
+  }
+  apply_committed(node_.store, volume, volume_.get_copy().get_last_sequence());
+  if (request.final_sequence && (!is_ready() || volume_.get_copy().applied != *request.final_sequence)) {
+    return volume_.refuse(ErrorCode::wrong_state, "destination {} lacks data up to final sequence {}", node_.self.name,
+                          *request.final_sequence);
+  }
+  const bool needs_sync = request.final_sequence || unsynced_bytes_ >= kForwardSyncBytes;
+  if (needs_sync) unsynced_bytes_ = 0;
+  return needs_sync;
+}
+
+// A destination gives up only on the word of a serving owner, never on a timeout (R4).
+Task<> Destination::run_move() {
+  if (job_.last_progress == Instant()) job_.last_progress = get_time();
+  const Member& owner = volume_.get_configuration().owner;
+  for (Backoff backoff(5ms, kSubscribeInterval);;) {
+    const SubscribeRequest request = make_subscription();
+    const Result<SubscribeReply> reply =
+        co_await node_.transport.call(owner.name, request, {.timeout = kSubscribeTimeout});
+    if (!reply && is_final_refusal(reply.error())) co_return clear_move();
+    if (!reply) {
+      last_error_ = reply.error().message;
+      co_await find_later_generation();
+      co_await sleep_for(backoff.draw_delay());
+      continue;
+    }
+    job_.total_bytes = reply->allocated_bytes;
+    if (request.move.phase == MovePhase::ready && request.move.plan.hands_off_when_ready) {
+      co_await request_handoff();
+      co_await sleep_for(backoff.draw_delay());
+    } else if (is_ready() == (request.move.phase == MovePhase::ready)) {
+      co_await changed_.wait_for(draw_jitter(kSubscribeInterval));
+    }
+  }
+}
+
+Task<> Destination::request_handoff() {
+  const Configuration& configuration = volume_.get_configuration();
+  const MovePlan& plan = *volume_.get_record().incoming_move;
+  // Opens the connections that the handoff and the first writes need, while I/O is still served.
+  std::vector<Task<Result<ProbeReply>>> probes;
+  const Member& staying = plan.source == configuration.owner.id ? configuration.mirror : configuration.owner;
+  for (const Channel channel : {Channel::control, Channel::data}) {
+    probes.push_back(node_.transport.call(staying.name, ProbeRequest{}, {channel, kLimitTimeout}));
+  }
+  const VerbRequest request{.target = {configuration.volume, configuration.owner.id, configuration.generation},
+                            .verb = Verb::handoff,
+                            .move = plan.id,
+                            .initiator = plan.initiator};
+  co_await await_all(std::move(probes));
+  const Result<VolumeStatus> reply =
+      co_await node_.transport.call(configuration.owner.name, request, {.timeout = kHandoffTimeout});
+  if (!reply) last_error_ = reply.error().message;
+  co_await volume_.notify_peer(configuration.owner);
+}
+
+Task<> Destination::find_later_generation() {
+  const Configuration& configuration = volume_.get_configuration();
+  TaskScope queries;
+  for (const Member& member : {configuration.owner, configuration.mirror, configuration.witness}) {
+    if (member.id != node_.self.id) static_cast<void>(start_task(queries, volume_.notify_peer(member)));
+  }
+  co_await queries.join();
+}
+
+Task<> Destination::run_transfer() {
+  const Configuration& configuration = volume_.get_configuration();
+  const MovePlan plan = *volume_.get_record().incoming_move;
+  job_.volume = configuration.volume;
+  job_.generation = configuration.generation;
+  job_.is_repair = plan.is_repair;
+  job_.weight = plan.weight;
+  job_.sources.clear();
+  for (const Member& copy : {configuration.owner, configuration.mirror}) {
+    TransferSource source{.member = copy, .share_permille = plan.source_share_permille};
+    if (copy.id != plan.source && source.share_permille)
+      source.share_permille = 1000 - std::min(*source.share_permille, 1000U);
+    // The copy that stays comes first, because the one that leaves may be on a failing host.
+    job_.sources.insert(copy.id == plan.source ? job_.sources.end() : job_.sources.begin(), std::move(source));
+  }
+  if (!volume_.get_copy().gaps.empty()) {
+    TaskScope limit_updates;
+    if (!plan.is_repair) {
+      co_await fetch_limits();
+      limit_updates.spawn(run_limit_updates());
+    }
+    for (Backoff backoff(20ms, 2s);; co_await sleep_for(backoff.draw_delay())) {
+      const Status filled = co_await node_.transfers.fill_gaps(job_);
+      if (filled) break;
+      last_error_ = filled.error().message;
+    }
+  }
+  last_error_.clear();
+  // A stream that restarts during the sync can add a gap.
+  co_await node_.store.sync();
+  if (!is_ready()) co_return co_await run_transfer();
+  node_.observe_step("seed");
+  changed_.notify_all();
+}
+
+// The operator's pause and rate limit are stored on the source. If it is silent, the last known ones apply.
+Task<> Destination::fetch_limits() {
+  const MovePlan& plan = *volume_.get_record().incoming_move;
+  const Result<ProbeReply> reply = co_await node_.transport.call(
+      plan.source_name, ProbeRequest{job_.is_running ? plan.id : MoveId{}}, {.timeout = kLimitTimeout});
+  if (!reply) co_return;
+  job_.is_paused = reply->is_drain_paused;
+  job_.rate_limit = reply->move_rate_limit;
+}
+
+Task<> Destination::run_limit_updates() {
+  while (true) {
+    co_await sleep_for(draw_jitter(kLimitUpdateInterval));
+    co_await fetch_limits();
+  }
+}
+
+}  // namespace fhv

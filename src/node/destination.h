@@ -1,0 +1,54 @@
+#pragma once
+
+#include "node/volume.h"
+
+namespace fhv {
+
+// What a node does with a volume of which it is not a copy: it builds a seed for a move, takes back a role that it lost
+// to a failover, and deletes data that is no longer needed. It outlives generations; its tasks do not.
+class Destination {
+ public:
+  explicit Destination(Volume& volume) : volume_(volume), node_(volume.get_node()) {}
+
+  // Restarts the tasks for the record as it is now. Neither is callable from those tasks.
+  void start();
+  void stop();
+
+  // Precondition: the node is not a copy and has no move. Yields the owner's answer to the first subscription.
+  Task<Status> admit_move(MovePlan plan, std::uint64_t total_bytes);
+  // Has no effect unless `move` is the current one.
+  void end_move(MoveId move);
+  // The caller has checked the request's target, and syncs the store before it replies if this returns true.
+  Result<bool> handle_forward(ForwardRequest request);
+
+  std::optional<MoveStatus> get_move_status() const;
+  std::uint64_t get_reserved_bytes() const;
+
+ private:
+  void begin_move(const MovePlan& plan, std::uint64_t total_bytes);
+  void clear_move();
+  SubscribeRequest make_subscription() const;
+  bool is_ready() const;
+
+  Task<> run_tasks();
+  Task<> run_move();
+  Task<> run_transfer();
+  Task<> run_limit_updates();
+  Task<> fetch_limits();
+  Task<> request_handoff();
+  Task<> find_later_generation();
+  Task<> reclaim_role();
+  Task<> delete_superseded_copy();
+
+  Volume& volume_;
+  NodeContext& node_;
+  TransferJob job_;
+  std::string last_error_;
+  bool has_stream_ = false;
+  std::size_t unsynced_bytes_ = 0;
+  Signal changed_;
+  TaskScope transfer_scope_;
+  TaskScope scope_;
+};
+
+}  // namespace fhv

@@ -1,0 +1,38 @@
+#include "node/metadata.h"
+
+#include "base/codec.h"
+
+namespace fhv {
+namespace {
+
+constexpr const char* kNodeKey = "node";
+
+}  // namespace
+
+Result<LoadedMetadata> load_node_metadata(Store& store) {
+  std::map<std::string, Bytes> values = store.load_metadata();
+  LoadedMetadata loaded;
+  if (values.empty()) return loaded;
+  Result<NodeMetadata> node = decode<NodeMetadata>(values[kNodeKey]);
+  if (!node) return make_error(ErrorCode::corrupt, "the node identity is unreadable: {}", node.error().message);
+  if (node->version != kMetadataVersion) {
+    return make_error(ErrorCode::unsupported, "metadata version {} differs from supported version {}", node->version,
+                      kMetadataVersion);
+  }
+  loaded.node = std::move(*node);
+  values.erase(kNodeKey);
+  for (const auto& [key, value] : values) {
+    Result<Record> record = decode<Record>(value);
+    if (!record) return make_error(ErrorCode::corrupt, "record {:?} is unreadable: {}", key, record.error().message);
+    loaded.records.push_back(std::move(*record));
+  }
+  return loaded;
+}
+
+void save_node_metadata(Store& store, const NodeMetadata& metadata) { store.put_metadata(kNodeKey, encode(metadata)); }
+
+void save_record(Store& store, const Record& record) {
+  store.put_metadata(fmt::format("volume/{:016x}", record.configuration.volume.value), encode(record));
+}
+
+}  // namespace fhv

@@ -1,0 +1,30 @@
+#pragma once
+
+// The node's values in the store's metadata.
+
+#include "protocol/status.h"
+#include "store/store.h"
+
+namespace fhv {
+
+inline constexpr std::uint32_t kMetadataVersion = 1;
+
+// Stored under the key "node".
+struct NodeMetadata {
+  std::uint32_t version = kMetadataVersion;
+  NodeId id;
+  std::string name;
+  NodeIntent intent;
+};
+
+struct LoadedMetadata {
+  std::optional<NodeMetadata> node;  // Absent in an empty store.
+  std::vector<Record> records;       // Each stored under "volume/" and its id in hexadecimal.
+};
+
+// An unreadable value is an error, never an absent record (F23).
+Result<LoadedMetadata> load_node_metadata(Store& store);
+void save_node_metadata(Store& store, const NodeMetadata& metadata);
+void save_record(Store& store, const Record& record);
+
+}  // namespace fhv

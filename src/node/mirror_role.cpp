@@ -1,0 +1,60 @@
+#include "node/mirror_role.h"
+
+#include "base/log.h"
+#include "replication/copy.h"
+
+namespace fhv {
+
+void MirrorRole::start() {
+  if (volume_.get_configuration().generation > 0) volume_.spawn(run_owner_watch());
+}
+
+Result<ReplicateReply> MirrorRole::handle_start(const StreamStart& start) {
+  if (std::exchange(is_started_, true)) return make_reply();
+  static_cast<void>(join_stream(node_.store, volume_.get_configuration().volume, start));
+  if (!volume_.get_copy().gaps.empty()) volume_.spawn(run_backfill());
+  volume_.get_change_signal().notify_all();
+  return make_reply();
+}
+
+Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
+  if (!is_started_) return volume_.refuse_in_state("replicate");
+  const VolumeId volume = request.target.volume;
+  if (Status appended = append_mutations(node_.store, volume, std::move(request.mutations)); !appended) {
+    return volume_.attach_status(std::move(appended.error()));
+  }
+  apply_committed(node_.store, volume, request.committed);
+  if (request.tombstone_horizon > volume_.get_copy().tombstone_horizon) {
+    node_.store.raise_tombstone_horizon(volume, request.tombstone_horizon);
+  }
+  return make_reply();
+}
+
+ReplicateReply MirrorRole::make_reply() const { return {volume_.is_complete(), node_.store.get_usage().free_bytes}; }
+
+// The node that declared this generation can have failed before it told the owner, or the owner can be gone.
+Task<> MirrorRole::run_owner_watch() {
+  for (Backoff backoff(500ms, 5s);;) {
+    co_await sleep_for(backoff.draw_delay());
+    if (is_started_ || !volume_.is_active_copy()) co_return;
+    node_.monitor.suspect_peer(volume_.get_other_copy());
+    co_await volume_.notify_peer(volume_.get_other_copy());
+  }
+}
+
+Task<> MirrorRole::run_backfill() {
+  // A gap that does not start at 0 is a resynchronization, which is cheap enough to start at once.
+  while (volume_.get_copy().gaps.front().after == 0 && get_time() < volume_.get_backfill_start()) {
+    co_await volume_.get_change_signal().wait_until(volume_.get_backfill_start());
+  }
+  co_await volume_.backfill_copy();
+  log_message(LogLevel::info, "volume '{}': the mirror is complete", volume_.get_name());
+  const Member& owner = volume_.get_other_copy();
+  ExchangeRequest request = volume_.make_exchange(owner, Action::notify);
+  request.is_sender_complete = true;
+  for (Backoff backoff(100ms, 30s); !co_await volume_.exchange(owner, request, 2s);) {
+    co_await sleep_for(backoff.draw_delay());
+  }
+}
+
+}  // namespace fhv

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "node/volume.h"
+
+namespace fhv {
+
+// The mirror of one generation. The caller of each handler has checked that the copy is still unsealed, and syncs the
+// store before it sends the reply (R7).
+class MirrorRole {
+ public:
+  explicit MirrorRole(Volume& volume) : volume_(volume), node_(volume.get_node()) {}
+
+  void start();
+  bool is_started() const { return is_started_; }
+
+  Result<ReplicateReply> handle_start(const StreamStart& start);
+  Result<ReplicateReply> handle_replicate(ReplicateRequest request);
+
+ private:
+  ReplicateReply make_reply() const;
+  Task<> run_owner_watch();
+  Task<> run_backfill();
+
+  Volume& volume_;
+  NodeContext& node_;
+  bool is_started_ = false;
+};
+
+}  // namespace fhv

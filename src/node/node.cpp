@@ -1,0 +1,72 @@
+#include "node/node.h"
+
+#include "base/log.h"
+#include "node/handlers.h"
+#include "node/metadata.h"
+#include "node/proposer.h"
+#include "node/scrubber.h"
+
+namespace fhv {
+namespace {
+
+class StorageNode final : public Node {
+ public:
+  StorageNode(NodeOptions options, Store& store, Transport& transport, LoadedMetadata metadata)
+      : context_{.options = std::move(options),
+                 .store = store,
+                 .transport = transport,
+                 .self = {metadata.node->id, draw_id<BootId>(), metadata.node->name},
+                 .intent = metadata.node->intent,
+                 .monitor = {store, transport,
+                             [this](NodeId peer, std::optional<BootId> boot) { handle_verdict(peer, boot); }},
+                 .transfers = {store, transport}} {
+    add_client_handlers(dispatcher_, handlers_);
+    add_peer_handlers(dispatcher_, handlers_);
+    add_admin_handlers(dispatcher_, handlers_);
+    add_verb_handlers(dispatcher_, handlers_);
+    for (Record& record : metadata.records) volumes_.load_record(std::move(record));
+    if (context_.options.scrub_period > 0s) scope_.spawn(run_scrubber(context_, volumes_));
+  }
+
+  const Dispatcher& get_dispatcher() const override { return dispatcher_; }
+
+ private:
+  // One verdict covers every volume whose other copy is on `peer`.
+  void handle_verdict(NodeId peer, std::optional<BootId> boot) {
+    for (const auto& [id, volume] : volumes_.get_volumes()) {
+      if (!is_copy(volume->get_role()) || volume->get_other_copy().id != peer) continue;
+      if (!boot) {
+        volume->get_proposer()->handle_silent_copy();
+      } else if (*boot != volume->get_other_copy().boot) {
+        volume->get_proposer()->start_recovery();
+      }
+    }
+  }
+
+  NodeContext context_;
+  VolumeTable volumes_{context_};
+  HandlerContext handlers_{context_, volumes_};
+  Dispatcher dispatcher_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Node>>> start_node(NodeOptions options, Store& store, Transport& transport) {
+  Result<LoadedMetadata> metadata = load_node_metadata(store);
+  if (!metadata) co_return std::unexpected(std::move(metadata.error()));
+  if (!metadata->node) {
+    metadata->node = {.id = draw_id<NodeId>(), .name = options.name};
+    save_node_metadata(store, *metadata->node);
+    co_await store.sync();
+  }
+  if (metadata->node->name != options.name) {
+    co_return make_error(ErrorCode::invalid_argument, "the data directory belongs to node '{}', not to '{}'",
+                         metadata->node->name, options.name);
+  }
+  log_message(LogLevel::info, "node {} ({:016x}) starts with {} records", options.name, metadata->node->id.value,
+              metadata->records.size());
+  co_return std::make_unique<StorageNode>(std::move(options), store, transport, std::move(*metadata));
+}
+
+}  // namespace fhv

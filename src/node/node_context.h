@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+
+#include "node/node.h"
+#include "node/peer_monitor.h"
+#include "replication/transfer.h"
+
+namespace fhv {
+
+// What all volumes of a node share.
+struct NodeContext {
+  NodeOptions options;
+  Store& store;
+  Transport& transport;
+  Member self;
+  NodeIntent intent;
+  PeerMonitor monitor;
+  TransferEngine transfers;
+  std::uint64_t failover_count = 0;
+
+  bool is_banned(NodeId node) const { return std::ranges::count(intent.banned_nodes, node) > 0; }
+  bool is_retired(NodeId node) const { return std::ranges::count(intent.retired_nodes, node) > 0; }
+  bool is_cordoned() const { return intent.is_cordoned || intent.is_draining || intent.is_in_maintenance; }
+  bool can_host_copy() const {
+    const StoreUsage usage = store.get_usage();
+    return !is_cordoned() && usage.free_bytes > std::min(usage.capacity_bytes / 50, kGiB);
+  }
+  void observe_step(std::string_view step) const {
+    if (options.step_observer) options.step_observer(step);
+  }
+};
+
+// Delays that double from `initial` to `limit`, with jitter.
+class Backoff {
+ public:
+  Backoff(Duration initial, Duration limit) : next_(initial), limit_(limit) {}
+  Duration draw_delay() { return draw_jitter(std::exchange(next_, std::min(next_ * 2, limit_))); }
+
+ private:
+  Duration next_;
+  Duration limit_;
+};
+
+}  // namespace fhv

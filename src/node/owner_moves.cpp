@@ -1,0 +1,133 @@
+// The owner's part in a move: it admits one destination, streams mutations to it, and commits or aborts.
+
+#include "base/log.h"
+#include "node/owner_role.h"
+
+namespace fhv {
+namespace {
+
+// A rival move replaces one whose destination has been silent for this long.
+constexpr Duration kAbandonedMoveAge = 60s;
+constexpr Duration kReadyTimeout = 2s;
+constexpr Duration kAbortNoticeTimeout = 300ms;
+// I/O is refused meanwhile, so this keeps a rollback within the one-second limit on an interruption.
+constexpr Duration kPrepareTimeout = 600ms;
+
+}  // namespace
+
+void OwnerRole::inherit_move(const OutgoingMove& move) {
+  if (has_move_ended(volume_.get_record(), move.status.plan.id)) return;
+  if (is_copy(find_role(volume_.get_configuration(), move.destination.id))) return;
+  outgoing_move_ = move;
+  outgoing_move_->status.phase = std::min(move.status.phase, MovePhase::seeding);
+}
+
+Result<SubscribeReply> OwnerRole::handle_subscribe(const SubscribeRequest& request) {
+  const MovePlan& plan = request.move.plan;
+  if (!is_active() || is_copy(find_role(volume_.get_configuration(), request.destination.id))) {
+    return volume_.refuse_in_state("seed");
+  }
+  if (has_move_ended(volume_.get_record(), plan.id)) {
+    return volume_.refuse(ErrorCode::not_found, "move {:016x} of volume '{}' has ended", plan.id.value,
+                          volume_.get_name());
+  }
+  const SeedStream* stream = primary_->get_seed_stream();
+  const bool is_current = outgoing_move_ && outgoing_move_->status.plan.id == plan.id &&
+                          outgoing_move_->destination.id == request.destination.id;
+  if (outgoing_move_ && !is_current) {
+    const bool is_abandoned =
+        get_time() - outgoing_move_->last_contact > kAbandonedMoveAge || (stream && stream->is_rejected());
+    if (!is_abandoned || is_operation_running_) {
+      return volume_.refuse(ErrorCode::busy, "volume '{}' is being moved to {}", volume_.get_name(),
+                            outgoing_move_->destination.name);
+    }
+    end_move();
+  }
+  const SubscribeReply reply{volume_.get_copy().allocated_bytes};
+  // A handoff relies on the destination's boot and stream as they were when it began.
+  if (is_current && outgoing_move_->status.phase == MovePhase::handing_off) return reply;
+  const bool must_detach = plan.is_offline && !volume_.get_record().is_detached;
+  if (must_detach && is_operation_running_) return volume_.refuse_in_state("seed");
+
+  const bool has_stream =
+      is_current && stream && !stream->is_broken() && outgoing_move_->destination == request.destination;
+  outgoing_move_ = {request.move, request.destination, get_time()};
+  if (!has_stream) {
+    outgoing_move_->status.phase = std::min(request.move.phase, MovePhase::seeding);
+    primary_->start_seed_stream(request.destination, plan.id);
+  }
+  if (must_detach) spawn_operation(run_detach(), {});
+  move_changed_.notify_all();
+  return reply;
+}
+
+Status OwnerRole::check_current_move(MoveId move) const {
+  if (outgoing_move_ && (!move || move == outgoing_move_->status.plan.id)) return {};
+  if (!move) return volume_.refuse(ErrorCode::wrong_state, "volume '{}' has no move", volume_.get_name());
+  return volume_.refuse(ErrorCode::wrong_state, "move {:016x} is not the current move of volume '{}'", move.value,
+                        volume_.get_name());
+}
+
+void OwnerRole::end_move() {
+  volume_.update_record([&](Record& record) {
+    if (record.aborted_moves.size() == kHistoryLimit) record.aborted_moves.erase(record.aborted_moves.begin());
+    record.aborted_moves.push_back(outgoing_move_->status.plan.id);
+  });
+  outgoing_move_.reset();
+  primary_->stop_seed_stream();
+}
+
+Task<Status> OwnerRole::run_abort(MoveId move, Provenance provenance) {
+  if (Status current = check_current_move(move); !current) co_return current;
+  const OutgoingMove aborted = *outgoing_move_;
+  end_move();
+  co_await node_.store.sync();
+  // Lets the destination forget the move before the caller learns the result. Otherwise its next subscription does.
+  ExchangeRequest notice = volume_.make_exchange(aborted.destination, Action::notify);
+  notice.aborted_move = aborted.status.plan.id;
+  co_await volume_.exchange(aborted.destination, std::move(notice), kAbortNoticeTimeout);
+  if (!aborted.status.plan.is_offline || !volume_.get_record().is_detached) co_return Status{};
+  co_return co_await change_generation(std::move(provenance), [](Configuration& next) { next.is_detached = false; });
+}
+
+Task<Status> OwnerRole::run_handoff(VerbRequest request, Provenance provenance) {
+  if (Status current = check_current_move(request.move); !current) co_return current;
+  const MovePlan plan = outgoing_move_->status.plan;
+  if (!request.node_name.empty() && request.node_name != plan.destination_name) {
+    co_return volume_.refuse(ErrorCode::wrong_state, "the move of volume '{}' is to {}, not to {}", volume_.get_name(),
+                             plan.destination_name, request.node_name);
+  }
+  // A witness that cannot be resolved is left for the orchestrator to replace later.
+  Result<Member> witness = make_error(ErrorCode::not_found, "no new witness");
+  if (!plan.new_witness_name.empty()) witness = co_await resolve_witness(plan.new_witness_name);
+  const Instant ready_deadline = get_time() + kReadyTimeout;
+  while (outgoing_move_->status.phase != MovePhase::ready && co_await move_changed_.wait_until(ready_deadline)) {
+  }
+  const bool has_converged =
+      outgoing_move_->status.phase == MovePhase::ready && co_await primary_->converge_seed_stream();
+  if (!has_converged || outgoing_move_->status.phase != MovePhase::ready) {
+    co_return volume_.refuse(ErrorCode::wrong_state, "destination {} of volume '{}' has not finished seeding",
+                             plan.destination_name, volume_.get_name());
+  }
+
+  outgoing_move_->status.phase = MovePhase::handing_off;
+  const Member destination = outgoing_move_->destination;
+  if (!co_await detach_primary()) co_return volume_.refuse_in_state("hand off");
+  node_.observe_step("detach");
+  const Sequence final_sequence = volume_.get_copy().get_last_sequence();
+  const Result<EmptyReply> prepared =
+      co_await primary_->get_seed_stream()->prepare_destination(final_sequence, kPrepareTimeout);
+  if (!prepared) {
+    log_message(LogLevel::info, "volume '{}': destination {} did not prepare: {}", volume_.get_name(), destination.name,
+                prepared.error().message);
+    provenance.cause = Cause::rollback;
+    co_return co_await propose_successor(provenance, nullptr);
+  }
+  provenance.move = plan.id;
+  co_return co_await propose_successor(provenance, [&](Configuration& next) {
+    apply_move(next, plan, destination, primary_->is_mirror_complete());
+    if (witness && !is_copy(find_role(next, witness->id))) next.witness = *witness;
+  });
+}
+
+}  // namespace fhv

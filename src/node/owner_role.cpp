@@ -1,0 +1,133 @@
+// The owner's activation, and the generation change that all its verbs share.
+
+#include "node/owner_role.h"
+
+#include "base/log.h"
+#include "node/evacuation.h"
+#include "node/proposer.h"
+
+namespace fhv {
+
+OwnerRole::OwnerRole(Volume& volume)
+    : volume_(volume), node_(volume.get_node()), witness_(volume.get_configuration().witness) {
+  PrimaryEvents events{.on_active = [this] { handle_activation(); },
+                       .on_mirror_slow = [this] { node_.monitor.suspect_peer(volume_.get_other_copy()); },
+                       .on_failure = [this](const Error& error) { handle_primary_failure(error); },
+                       .on_unrepairable_corruption = [this] { volume_.spawn(run_evacuation()); }};
+  primary_ = std::make_shared<Primary>(node_.store, node_.transport, volume.get_configuration(), std::move(events));
+}
+
+OwnerRole::~OwnerRole() { primary_->stop(); }
+
+void OwnerRole::start() {
+  if (volume_.get_configuration().generation > 0) volume_.spawn(run_activation());
+}
+
+void OwnerRole::describe(VolumeStatus& status) const {
+  status.is_mirror_complete = primary_->is_mirror_complete();
+  status.written_bytes = primary_->get_written_bytes();
+  if (outgoing_move_) status.move = outgoing_move_->status;
+}
+
+Task<> OwnerRole::run_activation() {
+  // An owner serves only once its copy covers the previous generation's final sequence (R3).
+  if (!volume_.is_complete()) co_await volume_.backfill_copy();
+  if (!volume_.is_active_copy()) co_return;
+  if (volume_.get_record().is_detached) primary_->pause();
+  primary_->start();
+}
+
+void OwnerRole::handle_activation() {
+  if (volume_.get_configuration().history.back().move) node_.observe_step("activate");
+  volume_.get_change_signal().notify_all();
+  update_witness_boot();
+}
+
+void OwnerRole::handle_primary_failure(const Error& error) {
+  log_message(LogLevel::info, "volume '{}': mirror {} failed at generation {}: {}", volume_.get_name(),
+              volume_.get_other_copy().name, volume_.get_configuration().generation, error.message);
+  const bool was_active = is_active();
+  stop();
+  // After a refusal, another member is usually recovering or has finished. Phase 1 then learns its successor, so a
+  // stale generation never starts a repair (F04). The delay keeps a fault that survives recovery from spinning
+  // generations.
+  if (!was_active && volume_.get_configuration().history.back().cause == Cause::recovery) {
+    volume_.get_proposer()->await_outcome();
+  } else {
+    volume_.get_proposer()->start_recovery();
+  }
+}
+
+Task<> OwnerRole::run_evacuation() {
+  if (std::exchange(is_evacuating_, true)) co_return;
+  co_await evacuate_copy(volume_, false);
+  is_evacuating_ = false;
+}
+
+void OwnerRole::observe_witness(const Member& witness) {
+  witness_ = witness;
+  update_witness_boot();
+}
+
+void OwnerRole::confirm_witness(const Member& witness) {
+  is_witness_confirmed_ = true;
+  volume_.get_change_signal().notify_all();
+  observe_witness(witness);
+}
+
+void OwnerRole::update_witness_boot() {
+  if (witness_ == volume_.get_configuration().witness || !is_active() || is_operation_running_) return;
+  spawn_operation(change_generation(make_provenance(Cause::restart, witness_.name), nullptr), {});
+}
+
+Status OwnerRole::resolve_claim(bool activates, const std::string& initiator) {
+  if (volume_.get_configuration().generation != 0 || !volume_.is_active_copy() || is_operation_running_) {
+    return volume_.refuse_in_state("resolve the claim of");
+  }
+  const Provenance provenance = make_provenance(activates ? Cause::create : Cause::deletion, initiator);
+  spawn_operation(change_generation(provenance, [activates](Configuration& next) { next.is_deleted = !activates; }),
+                  {});
+  return {};
+}
+
+void OwnerRole::spawn_operation(Task<Status> operation, const Future<Status>& result) {
+  volume_.spawn(run_operation(std::move(operation), result));
+}
+
+Task<> OwnerRole::run_operation(Task<Status> operation, Future<Status> result) {
+  is_operation_running_ = true;
+  result.set_value(co_await operation);
+  is_operation_running_ = false;
+  volume_.get_change_signal().notify_all();
+  update_witness_boot();
+}
+
+Task<Status> OwnerRole::change_generation(Provenance provenance, SuccessorEdit edit) {
+  if (!co_await detach_primary()) co_return volume_.refuse_in_state("change");
+  co_return co_await propose_successor(provenance, edit);
+}
+
+// Stops admission, and yields true once the final sequence is fixed (F10).
+Task<bool> OwnerRole::detach_primary() {
+  primary_->pause();
+  volume_.get_change_signal().notify_all();
+  co_return co_await primary_->wait_until_drained() && volume_.is_active_copy();
+}
+
+Task<Status> OwnerRole::propose_successor(const Provenance& provenance, const SuccessorEdit& edit) {
+  if (!volume_.is_active_copy()) co_return volume_.refuse_in_state("change");
+  Configuration successor = draft_successor(volume_.get_record(), volume_.get_copy().get_last_sequence());
+  successor.witness = witness_;
+  if (primary_->is_mirror_complete()) successor.backfill_sources.clear();
+  if (edit) edit(successor);
+  finish_successor(successor, provenance);
+  co_await volume_.get_proposer()->propose_handoff(std::move(successor));
+  co_return volume_.refuse(ErrorCode::unknown, "no majority of volume '{}' answered the vote; recovery decides it",
+                           volume_.get_name());
+}
+
+Provenance OwnerRole::make_provenance(Cause cause, std::string initiator) const {
+  return {cause, initiator.empty() ? node_.self.name : std::move(initiator), get_unix_milliseconds()};
+}
+
+}  // namespace fhv

@@ -1,0 +1,154 @@
+// Requests from the other members of a volume, and between an owner and a destination.
+
+#include "node/destination.h"
+#include "node/handlers.h"
+#include "node/mirror_role.h"
+#include "node/owner_role.h"
+#include "replication/copy.h"
+#include "replication/verify.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kActiveMoveLifetime = 3s;
+
+Status check_peers(HandlerContext& context, NodeId receiver, const Member& sender) {
+  if (!context.node.is_banned(sender.id)) return context.volumes.check_receiver(receiver);
+  return make_error(ErrorCode::permission_denied, "node {} is retired", sender.name);
+}
+
+// The check and the logging of a write happen in one step, with no suspension between them (F01).
+Result<Volume*> find_mirror(HandlerContext& context, const Target& target) {
+  Result<Volume*> volume = find_current_volume(context, target);
+  if (volume && ((*volume)->get_mirror() == nullptr || !(*volume)->is_active_copy())) {
+    return (*volume)->refuse_in_state("mirror");
+  }
+  return volume;
+}
+
+Task<Result<ProbeReply>> handle_probe(HandlerContext& context, ProbeRequest request) {
+  const NodeContext& node = context.node;
+  ProbeReply reply{.node = node.self,
+                   .sync_stall_ms = static_cast<std::uint64_t>(node.store.get_usage().sync_stall / 1ms),
+                   .can_host_copy = node.can_host_copy(),
+                   .is_cordoned = node.is_cordoned(),
+                   .is_drain_paused = node.intent.is_drain_paused};
+  if (node.intent.drain_rate_limit > 0) {
+    std::erase_if(context.active_moves,
+                  [](const auto& entry) { return get_time() - entry.second > kActiveMoveLifetime; });
+    if (request.active_move) context.active_moves[request.active_move] = get_time();
+    const std::size_t share_count = context.active_moves.size() + (request.active_move ? 0 : 1);
+    reply.move_rate_limit = std::max<std::uint64_t>(node.intent.drain_rate_limit / share_count, 1);
+  }
+  co_return reply;
+}
+
+Task<Result<ExchangeReply>> handle_exchange(HandlerContext& context, ExchangeRequest request) {
+  if (Status checked = check_peers(context, request.receiver, request.sender); !checked) {
+    co_return std::unexpected(std::move(checked.error()));
+  }
+  Volume& volume = context.volumes.install(request.configuration);
+  co_return co_await volume.handle_exchange(std::move(request));
+}
+
+Task<Result<ReplicateReply>> handle_start_generation(HandlerContext& context, StartGenerationRequest request) {
+  const Configuration& configuration = request.configuration;
+  if (Status checked = check_peers(context, request.receiver, configuration.owner); !checked) {
+    co_return std::unexpected(std::move(checked.error()));
+  }
+  context.volumes.install(configuration);
+  const Result<Volume*> volume =
+      find_mirror(context, {configuration.volume, request.receiver, configuration.generation});
+  if (!volume) co_return std::unexpected(volume.error());
+  const Result<ReplicateReply> reply = (*volume)->get_mirror()->handle_start(request.start);
+  const bool completes_move = static_cast<bool>(configuration.history.back().move);
+  co_await context.node.store.sync();
+  if (completes_move) context.node.observe_step("mirror_activate");
+  co_return reply;
+}
+
+Task<Result<ReplicateReply>> handle_replicate(HandlerContext& context, ReplicateRequest request) {
+  const Result<Volume*> volume = find_mirror(context, request.target);
+  if (!volume) co_return std::unexpected(volume.error());
+  const Result<ReplicateReply> reply = (*volume)->get_mirror()->handle_replicate(std::move(request));
+  if (reply) co_await context.node.store.sync();
+  co_return reply;
+}
+
+Task<Result<EmptyReply>> handle_confirm(HandlerContext& context, ConfirmRequest request) {
+  const Result<Volume*> volume = find_mirror(context, request.target);
+  if (!volume) co_return std::unexpected(volume.error());
+  co_return EmptyReply{};
+}
+
+Task<Result<DigestReply>> handle_digest(HandlerContext& context, DigestRequest request) {
+  const Result<Volume*> volume = find_mirror(context, request.target);
+  if (!volume) co_return std::unexpected(volume.error());
+  apply_committed(context.node.store, request.target.volume, request.range.through);
+  co_return co_await compute_digest(context.node.store, request.target.volume, std::move(request.range));
+}
+
+Task<Result<SubscribeReply>> handle_subscribe(HandlerContext& context, SubscribeRequest request) {
+  if (Status checked = check_peers(context, request.target.node, request.destination); !checked) {
+    co_return std::unexpected(std::move(checked.error()));
+  }
+  const Result<Volume*> volume = find_current_volume(context, request.target);
+  if (!volume) co_return std::unexpected(volume.error());
+  if ((*volume)->get_owner() == nullptr) co_return (*volume)->refuse_in_state("seed");
+  const Result<SubscribeReply> reply = (*volume)->get_owner()->handle_subscribe(request);
+  if (!reply) co_await context.node.store.sync();  // A destination acts only on a durable abort (R4).
+  co_return reply;
+}
+
+Task<Result<EmptyReply>> handle_forward(HandlerContext& context, ForwardRequest request) {
+  const Result<Volume*> volume = find_current_volume(context, request.target);
+  if (!volume) co_return std::unexpected(volume.error());
+  const bool is_prepare = request.final_sequence.has_value();
+  const Result<bool> needs_sync = (*volume)->get_destination().handle_forward(std::move(request));
+  if (!needs_sync) co_return std::unexpected(needs_sync.error());
+  if (*needs_sync) co_await context.node.store.sync();
+  if (is_prepare) context.node.observe_step("prepare");
+  co_return EmptyReply{};
+}
+
+// A transfer's range ends at a committed sequence. A node that knows the requester's generation has cut its tail to the
+// true history, so it may apply that far (R17). An owner applies only through its primary.
+Status prepare_source(HandlerContext& context, const Target& target, Sequence through) {
+  const Result<Volume*> volume = context.volumes.find_target(target);
+  if (!volume) return std::unexpected(volume.error());
+  if ((*volume)->get_configuration().generation < target.generation)
+    return (*volume)->check_generation(target.generation);
+  if ((*volume)->get_owner() == nullptr) apply_committed(context.node.store, target.volume, through);
+  return {};
+}
+
+Task<Result<SplitChangesReply>> handle_split(HandlerContext& context, SplitChangesRequest request) {
+  if (Status prepared = prepare_source(context, request.target, request.range.through); !prepared) {
+    co_return std::unexpected(std::move(prepared.error()));
+  }
+  co_return context.node.transfers.serve_split(request);
+}
+
+Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesRequest request) {
+  if (Status prepared = prepare_source(context, request.target, request.range.through); !prepared) {
+    co_return std::unexpected(std::move(prepared.error()));
+  }
+  co_return co_await context.node.transfers.serve_pull(std::move(request));
+}
+
+}  // namespace
+
+void add_peer_handlers(Dispatcher& dispatcher, HandlerContext& context) {
+  add_administrator_handler<ProbeRequest>(dispatcher, context, handle_probe);
+  add_administrator_handler<ExchangeRequest>(dispatcher, context, handle_exchange);
+  add_administrator_handler<StartGenerationRequest>(dispatcher, context, handle_start_generation);
+  add_administrator_handler<ReplicateRequest>(dispatcher, context, handle_replicate);
+  add_administrator_handler<ConfirmRequest>(dispatcher, context, handle_confirm);
+  add_administrator_handler<DigestRequest>(dispatcher, context, handle_digest);
+  add_administrator_handler<SubscribeRequest>(dispatcher, context, handle_subscribe);
+  add_administrator_handler<ForwardRequest>(dispatcher, context, handle_forward);
+  add_administrator_handler<SplitChangesRequest>(dispatcher, context, handle_split);
+  add_administrator_handler<PullChangesRequest>(dispatcher, context, handle_pull);
+}
+
+}  // namespace fhv

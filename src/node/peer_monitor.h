@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "protocol/peer_messages.h"
+#include "rpc/transport.h"
+
+namespace fhv {
+
+// Decides whether a peer is silent. There are no heartbeats: a peer is probed only on suspicion, once for all volumes.
+class PeerMonitor {
+ public:
+  // `on_verdict(peer, boot)` gets the peer's current boot, or nullopt if it is silent or its log has stopped.
+  using VerdictHandler = std::function<void(NodeId, std::optional<BootId>)>;
+  PeerMonitor(Store& store, Transport& transport, VerdictHandler on_verdict)
+      : store_(store), transport_(transport), on_verdict_(std::move(on_verdict)) {}
+
+  // Starts a probe unless one is in progress. The handler is never called before this returns.
+  void suspect_peer(const Member& peer);
+
+ private:
+  Task<> run_check(Member peer);
+  Task<std::optional<BootId>> probe_peer(const Member& peer);
+
+  Store& store_;
+  Transport& transport_;
+  VerdictHandler on_verdict_;
+  std::set<NodeId> checks_in_progress_;
+  TaskScope scope_;
+};
+
+}  // namespace fhv

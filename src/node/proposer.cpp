@@ -1,0 +1,118 @@
+// When a member catches up and starts recovery.
+
+#include "node/proposer.h"
+
+#include "node/owner_role.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kCatchUpTimeout = 2s;
+constexpr Duration kOutcomeTimeout = 1s;
+constexpr Duration kClaimLifetime = 60s;
+
+}  // namespace
+
+void Proposer::start() {
+  if (!volume_.is_in_listed_boot()) {
+    volume_.spawn(run_catch_up());
+  } else if (volume_.get_configuration().generation == 0) {
+    volume_.spawn(run_claim_expiry());
+  }
+}
+
+void Proposer::start_recovery() {
+  if (!is_copy(volume_.get_role()) || !can_vote()) return;
+  if (!std::exchange(is_recovering_, true)) volume_.spawn(run_recovery());
+}
+
+void Proposer::handle_silent_copy() {
+  if (!std::exchange(is_other_copy_silent_, true)) retry_.notify_all();
+  start_recovery();
+}
+
+void Proposer::force_failover(std::string initiator, bool is_planned) {
+  forced_failover_ = {std::move(initiator), is_planned};
+  start_recovery();
+}
+
+void Proposer::await_outcome() {
+  if (!is_copy(volume_.get_role()) || std::exchange(is_awaiting_outcome_, true)) return;
+  volume_.spawn(run_delayed_recovery(draw_jitter(kOutcomeTimeout)));
+}
+
+void Proposer::handle_contact(const Member& sender) {
+  if (const auto contact = contacts_.find(sender.id); contact != contacts_.end()) contact->second.notify_all();
+  if (is_copy(find_role(volume_.get_configuration(), sender.id))) is_other_copy_silent_ = false;
+}
+
+std::vector<Member> Proposer::list_other_members() const {
+  const Configuration& configuration = volume_.get_configuration();
+  std::vector<Member> members{configuration.owner, configuration.mirror, configuration.witness};
+  std::erase_if(members, [&](const Member& member) { return member.id == node_.self.id; });
+  return members;
+}
+
+Task<> Proposer::run_catch_up() {
+  TaskScope queries;
+  for (const Member& peer : list_other_members()) queries.spawn(catch_up_from(peer));
+  co_await queries.join();
+  has_caught_up_ = true;
+  volume_.get_change_signal().notify_all();
+  if (volume_.get_role() == Role::witness) {
+    if (volume_.get_configuration().generation == 0) co_await run_claim_expiry();
+    co_return;
+  }
+  // If both copies restarted, the owner goes first.
+  co_await run_delayed_recovery(volume_.get_role() == Role::mirror ? draw_jitter(20ms) : 0ms);
+}
+
+Task<> Proposer::catch_up_from(Member peer) {
+  for (Backoff backoff(50ms, 3s); !node_.is_retired(peer.id);) {
+    const Result<ExchangeReply> reply =
+        co_await volume_.exchange(peer, volume_.make_exchange(peer, Action::catch_up), kCatchUpTimeout);
+    if (reply) {
+      volume_.update_record([&](Record& record) { adopt_votes(record, reply->promise, reply->vote); });
+      adopt_reply(*reply);
+      if (is_copy(find_role(volume_.get_configuration(), peer.id))) adopted_sequence_ = reply->copy.last_sequence;
+      co_return;
+    }
+    co_await contacts_[peer.id].wait_for(backoff.draw_delay());
+  }
+}
+
+// Takes over the state that a successor inherits.
+void Proposer::adopt_reply(const ExchangeReply& reply) {
+  highest_ballot_ = std::max(highest_ballot_, reply.promise);
+  if (!reply.is_detached && reply.aborted_moves.empty()) return;
+  volume_.update_record([&](Record& record) {
+    record.is_detached |= reply.is_detached;
+    for (const MoveId move : reply.aborted_moves) {
+      if (!has_move_ended(record, move)) record.aborted_moves.push_back(move);
+    }
+  });
+}
+
+Task<> Proposer::run_claim_expiry() {
+  co_await sleep_for(kClaimLifetime);
+  start_recovery();
+  // A creator that died can have reached the witness alone, which cannot propose.
+  while (volume_.get_role() == Role::witness) {
+    for (const Member& peer : list_other_members()) co_await volume_.notify_peer(peer);
+    co_await sleep_for(kClaimLifetime);
+  }
+}
+
+Task<> Proposer::run_delayed_recovery(Duration delay) {
+  if (delay > 0ms) co_await sleep_for(delay);
+  start_recovery();
+}
+
+Task<> Proposer::run_recovery() {
+  for (Backoff backoff(20ms, 1s);;) {
+    co_await run_recovery_ballot();
+    co_await retry_.wait_for(backoff.draw_delay());
+  }
+}
+
+}  // namespace fhv

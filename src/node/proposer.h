@@ -1,0 +1,67 @@
+#pragma once
+
+#include "node/volume.h"
+
+namespace fhv {
+
+// Gets the successor of one generation chosen, on behalf of one member: the catch-up after a restart (R13), the owner's
+// handoff ballot, and recovery ballots (R1). A witness only catches up.
+class Proposer {
+ public:
+  explicit Proposer(Volume& volume) : volume_(volume), node_(volume.get_node()) {}
+
+  void start();
+  bool can_vote() const { return has_caught_up_ || volume_.is_in_listed_boot(); }
+
+  // Seals the copy, and runs ballots until a successor is known.
+  void start_recovery();
+  // As start_recovery, but does not wait for the other copy to answer.
+  void handle_silent_copy();
+  // As start_recovery, but rotates the other copy out even if it answers.
+  void force_failover(std::string initiator, bool is_planned);
+  // Called after another member sealed this one. Starts recovery unless that member finishes soon.
+  void await_outcome();
+  // A message from another member shows that it is reachable, so pending retries run at once.
+  void handle_contact(const Member& sender);
+
+  // Casts the owner's vote for `successor`. Resumes only if no majority answered, in which case recovery takes over.
+  // Precondition: the owner is an active copy and has committed every mutation.
+  Task<> propose_handoff(Configuration successor);
+
+ private:
+  struct Round;
+  struct ForcedFailover {
+    std::string initiator;
+    bool is_planned = false;
+  };
+
+  std::vector<Member> list_other_members() const;
+  Task<> run_catch_up();
+  Task<> catch_up_from(Member peer);
+  Task<> run_claim_expiry();
+  Task<> run_delayed_recovery(Duration delay);
+  Task<> run_recovery();
+  Task<> run_recovery_ballot();
+  Task<> collect_reply(Round& round, Member peer, ExchangeRequest request);
+  void start_round(Round& round, Action action, const Ballot& ballot, const std::optional<Configuration>& successor);
+  bool has_majority(const Round& round) const;
+  Task<std::optional<Configuration>> choose_successor(const Round& round);
+  Task<std::optional<Member>> find_spare();
+  Task<std::optional<RecoveryCandidate>> find_base_holder();
+  Task<> run_accept_phase(Vote vote);
+  void adopt_reply(const ExchangeReply& reply);
+
+  Volume& volume_;
+  NodeContext& node_;
+  bool has_caught_up_ = false;
+  bool is_recovering_ = false;
+  bool is_awaiting_outcome_ = false;
+  bool is_other_copy_silent_ = false;
+  std::optional<ForcedFailover> forced_failover_;
+  Sequence adopted_sequence_ = 0;
+  Ballot highest_ballot_;
+  std::map<NodeId, Signal> contacts_;
+  Signal retry_;
+};
+
+}  // namespace fhv

@@ -1,0 +1,189 @@
+// The two phases of a ballot, and the choice of a recovery successor.
+
+#include "base/log.h"
+#include "node/proposer.h"
+#include "replication/copy.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kBallotTimeout = 2s;
+constexpr Duration kSpareProbeTimeout = 500ms;
+constexpr std::size_t kSpareCandidateCount = 8;
+
+}  // namespace
+
+// One phase's requests to the other two members.
+struct Proposer::Round {
+  std::optional<ExchangeReply> copy_reply;
+  std::optional<ExchangeReply> witness_reply;
+  bool is_copy_pending = true;
+  bool is_witness_pending = true;
+  TaskScope scope;
+};
+
+Task<> Proposer::propose_handoff(Configuration successor) {
+  FHV_CHECK(volume_.is_active_copy() && volume_.get_role() == Role::owner);
+  co_await run_accept_phase({kHandoffBallot, std::move(successor)});
+  start_recovery();
+}
+
+void Proposer::start_round(Round& round, Action action, const Ballot& ballot,
+                           const std::optional<Configuration>& successor) {
+  for (const Member& peer : list_other_members()) {
+    ExchangeRequest request = volume_.make_exchange(peer, action);
+    request.ballot = ballot;
+    request.successor = successor;
+    round.scope.spawn(collect_reply(round, peer, std::move(request)));
+  }
+}
+
+Task<> Proposer::collect_reply(Round& round, Member peer, ExchangeRequest request) {
+  Result<ExchangeReply> reply = co_await volume_.exchange(peer, request, kBallotTimeout);
+  // A lost connection alone is no reason to rotate a copy out.
+  if (!reply && reply.error().code == ErrorCode::unknown)
+    reply = co_await volume_.exchange(peer, request, kBallotTimeout);
+  const bool is_witness = peer.id == volume_.get_configuration().witness.id;
+  (is_witness ? round.is_witness_pending : round.is_copy_pending) = false;
+  if (reply) {
+    adopt_reply(*reply);
+    (is_witness ? round.witness_reply : round.copy_reply) = std::move(*reply);
+  }
+  retry_.notify_all();
+}
+
+// This node's own promise or vote is the other half of the majority.
+bool Proposer::has_majority(const Round& round) const {
+  const bool is_last_member =
+      std::ranges::all_of(list_other_members(), [&](const Member& peer) { return node_.is_retired(peer.id); });
+  return (round.copy_reply && round.copy_reply->is_granted) ||
+         (round.witness_reply && round.witness_reply->is_granted) || is_last_member;
+}
+
+Task<> Proposer::run_recovery_ballot() {
+  const Ballot ballot = make_recovery_ballot(volume_.get_record(), highest_ballot_, node_.self);
+  volume_.update_record([&](Record& record) { FHV_CHECK(promise_ballot(record, ballot)); });
+  co_await node_.store.sync();
+
+  Round round;
+  start_round(round, Action::prepare, ballot, std::nullopt);
+  const auto must_wait = [&] {
+    const bool is_copy_excluded = is_other_copy_silent_ || forced_failover_;
+    if (round.is_copy_pending && (!is_copy_excluded || !has_majority(round))) return true;
+    return round.is_witness_pending && (!has_majority(round) || forced_failover_);
+  };
+  while (must_wait()) co_await retry_.wait();
+  round.scope.cancel();
+  if (!has_majority(round) || highest_ballot_ > ballot) co_return;
+
+  std::optional<Vote> highest_vote = volume_.get_record().vote;
+  for (const std::optional<ExchangeReply>* reply : {&round.copy_reply, &round.witness_reply}) {
+    if (!*reply || !(*reply)->is_granted || !(*reply)->vote) continue;
+    if (!highest_vote || highest_vote->ballot < (*reply)->vote->ballot) highest_vote = (*reply)->vote;
+  }
+  std::optional<Configuration> successor;
+  if (highest_vote) {
+    successor = std::move(highest_vote->successor);
+  } else {
+    successor = co_await choose_successor(round);
+  }
+  if (successor) co_await run_accept_phase({ballot, std::move(*successor)});
+}
+
+Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round) {
+  const Configuration& current = volume_.get_configuration();
+  RecoveryInput input{.proposer = {node_.self, get_copy_report(volume_.get_copy())},
+                      .adopted_sequence = adopted_sequence_};
+  if (round.witness_reply) input.witness = round.witness_reply->node;
+  // A forced failover without the witness would leave no second copy.
+  const bool is_forced = forced_failover_ && input.witness;
+  if (round.copy_reply && !is_forced) {
+    input.other_copy = {round.copy_reply->node, round.copy_reply->copy};
+  } else if (input.proposer.copy.complete_through < get_final_sequence(current, input)) {
+    input.base_holder = co_await find_base_holder();
+  } else if (current.generation > 0 && !(round.witness_reply && round.witness_reply->can_host_copy)) {
+    input.spare = co_await find_spare();
+  }
+  std::optional<Configuration> successor = draft_recovery_successor(volume_.get_record(), input);
+  if (!successor) co_return std::nullopt;
+
+  Provenance provenance{Cause::failover, node_.self.name, get_unix_milliseconds()};
+  if (successor->is_deleted) {
+    provenance.cause = Cause::deletion;
+  } else if (input.other_copy) {
+    const bool has_same_boots = volume_.is_in_listed_boot() && input.other_copy->member == volume_.get_other_copy();
+    provenance.cause = has_same_boots ? Cause::recovery : Cause::restart;
+  } else if (is_forced) {
+    provenance.initiator = forced_failover_->initiator;
+    if (forced_failover_->is_planned) provenance.cause = Cause::maintenance;
+    if (!forced_failover_->is_planned) successor->displacement.reset();
+    if (successor->displacement && !current.displacement) successor->displacement->is_planned = true;
+  }
+  finish_successor(*successor, provenance);
+  co_return successor;
+}
+
+// Probes a few random nodes, preferring other racks than this node's.
+Task<std::optional<Member>> Proposer::find_spare() {
+  const Configuration& current = volume_.get_configuration();
+  std::vector<NodeEntry> nodes = node_.transport.list_nodes();
+  const auto self = std::ranges::find(nodes, node_.self.name, &NodeEntry::name);
+  const std::string own_rack = self == nodes.end() ? "" : self->rack;
+  std::vector<std::tuple<bool, std::uint64_t, std::string>> candidates;
+  for (NodeEntry& entry : nodes) {
+    if (entry.name != node_.self.name)
+      candidates.emplace_back(entry.rack == own_rack, draw_random(), std::move(entry.name));
+  }
+  std::ranges::sort(candidates);
+  candidates.resize(std::min(candidates.size(), kSpareCandidateCount));
+  std::vector<Task<Result<ProbeReply>>> probes;
+  probes.reserve(candidates.size());
+  for (const auto& candidate : candidates) {
+    probes.push_back(
+        node_.transport.call(std::get<std::string>(candidate), ProbeRequest{}, {.timeout = kSpareProbeTimeout}));
+  }
+  for (Task<Result<ProbeReply>>& probe : probes) {
+    const Result<ProbeReply> reply = co_await probe;
+    if (!reply || !reply->can_host_copy || node_.is_banned(reply->node.id)) continue;
+    if (find_role(current, reply->node.id) == Role::none) co_return reply->node;
+  }
+  co_return std::nullopt;
+}
+
+Task<std::optional<RecoveryCandidate>> Proposer::find_base_holder() {
+  std::vector<Task<Result<ExchangeReply>>> queries;
+  for (const Member& source : volume_.get_configuration().backfill_sources)
+    queries.push_back(volume_.notify_peer(source));
+  std::optional<RecoveryCandidate> best;
+  for (const Result<ExchangeReply>& reply : co_await await_all(std::move(queries))) {
+    if (reply && reply->copy.complete_through > (best ? best->copy.complete_through : 0))
+      best = {reply->node, reply->copy};
+  }
+  co_return best;
+}
+
+Task<> Proposer::run_accept_phase(Vote vote) {
+  bool has_voted = false;
+  volume_.update_record([&](Record& record) { has_voted = accept_vote(record, vote); });
+  if (!has_voted) co_return;
+  co_await node_.store.sync();
+  const HistoryEntry& entry = vote.successor.history.back();
+  const bool is_move = vote.ballot == kHandoffBallot && entry.move;
+  if (is_move) node_.observe_step("release");
+
+  Round round;
+  start_round(round, Action::accept, vote.ballot, vote.successor);
+  while (!has_majority(round) && (round.is_copy_pending || round.is_witness_pending)) co_await retry_.wait();
+  if (!has_majority(round)) co_return;
+  if (is_move) node_.observe_step("commit");
+  if (entry.cause == Cause::failover && entry.initiator == node_.self.name) ++node_.failover_count;
+
+  const Configuration& next = vote.successor;
+  std::vector<Member> recipients{next.owner, next.mirror, next.witness};
+  std::ranges::copy(list_other_members(), std::back_inserter(recipients));
+  std::ranges::copy(next.backfill_sources, std::back_inserter(recipients));
+  volume_.announce_after_install(std::move(recipients));
+  co_await volume_.learn(next);
+}
+
+}  // namespace fhv

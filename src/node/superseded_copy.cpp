@@ -1,0 +1,68 @@
+// What becomes of the data on a node that is no longer a copy.
+
+#include "base/log.h"
+#include "node/destination.h"
+
+namespace fhv {
+namespace {
+
+// A returning node stays in contact for this long, doubled for each recent failover, before it takes its role back.
+constexpr Duration kInitialHoldDown = 500ms;
+constexpr int kMaxHoldDownDoublings = 9;
+constexpr std::uint64_t kFailoverMemoryMs = 3600 * 1000;
+
+}  // namespace
+
+Task<> Destination::reclaim_role() {
+  const Configuration& configuration = volume_.get_configuration();
+  if (!configuration.displacement || configuration.displacement->node != node_.self.id) co_return;
+  const Displacement& displacement = *configuration.displacement;
+  const std::uint64_t now_ms = get_unix_milliseconds();
+  const int failover_count =
+      count_failovers(configuration, node_.self.name, now_ms - std::min(now_ms, kFailoverMemoryMs));
+  const Duration hold_down = displacement.is_planned
+                                 ? 0ms
+                                 : kInitialHoldDown * (1 << std::clamp(failover_count - 1, 0, kMaxHoldDownDoublings));
+
+  Backoff backoff(100ms, 5s);
+  for (Instant contact_start = get_time();;) {
+    // Leaving maintenance restarts this task.
+    if (!node_.can_host_copy()) co_return;
+    if (!co_await volume_.notify_peer(configuration.owner)) {
+      co_await sleep_for(backoff.draw_delay());
+      contact_start = get_time();
+    } else if (get_time() < contact_start + hold_down) {
+      co_await sleep_for(kInitialHoldDown);
+    } else {
+      break;
+    }
+  }
+  if (!node_.can_host_copy()) co_return;
+  begin_move({.id = draw_id<MoveId>(),
+              .source = configuration.mirror.id,
+              .source_name = configuration.mirror.name,
+              .destination_name = node_.self.name,
+              .hands_off_when_ready = true,
+              .makes_owner = displacement.role == Role::owner,
+              .is_repair = true,
+              .initiator = node_.self.name},
+             volume_.get_copy().allocated_bytes);
+}
+
+// Both copies must report, just now, that they are complete under a generation that excludes this node (R6). An install
+// or a new move cancels this task, so the decision cannot be outdated when it runs (F07).
+Task<> Destination::delete_superseded_copy() {
+  const Configuration& configuration = volume_.get_configuration();
+  for (Backoff backoff(50ms, 10s); volume_.get_copy().get_last_sequence() > 0;) {
+    co_await sleep_for(backoff.draw_delay());
+    const Result<ExchangeReply> owner = co_await volume_.notify_peer(configuration.owner);
+    const Result<ExchangeReply> mirror = co_await volume_.notify_peer(configuration.mirror);
+    if (!owner || !mirror || !owner->is_complete || !mirror->is_complete) continue;
+    log_message(LogLevel::debug, "volume '{}': deleting the superseded copy", volume_.get_name());
+    node_.store.drop(configuration.volume);
+    co_await node_.store.sync();
+    node_.observe_step("cleanup");
+  }
+}
+
+}  // namespace fhv

@@ -1,0 +1,105 @@
+#pragma once
+
+#include "node/node_context.h"
+#include "ownership/acceptor.h"
+#include "protocol/admin_messages.h"
+
+namespace fhv {
+
+class Destination;
+class MirrorRole;
+class OwnerRole;
+class Proposer;
+
+// One node's state for one volume. It holds the record, and the objects that act on it under the current generation.
+//
+// Installing a later generation destroys those objects and cancels every task started with spawn, so such a task never
+// sees the configuration change. A request handler is not such a task: after each suspension it must look again.
+class Volume {
+ public:
+  Volume(NodeContext& node, Record record);
+  ~Volume();
+
+  // Starts whatever the record calls for. Call it once.
+  void start();
+  // Has no effect unless `next` is later than the current configuration. Not callable from a spawned task.
+  void install(const Configuration& next);
+  // For spawned tasks: installs `next`, and so never resumes.
+  Task<> learn(Configuration next);
+  void spawn(Task<> task) { generation_scope_.spawn(std::move(task)); }
+  // The next generation to be installed is sent to `recipients`.
+  void announce_after_install(std::vector<Member> recipients) { pending_announcements_ = std::move(recipients); }
+
+  NodeContext& get_node() const { return node_; }
+  const Record& get_record() const { return record_; }
+  const Configuration& get_configuration() const { return record_.configuration; }
+  const std::string& get_name() const { return get_configuration().properties.name; }
+  const CopyState& get_copy() const { return node_.store.get_copy(get_configuration().volume); }
+  // Role::none once the volume is deleted.
+  Role get_role() const;
+  // Precondition: this node is a copy.
+  const Member& get_other_copy() const;
+  bool is_in_listed_boot() const;
+  // An unsealed copy in its listed boot, which is the only kind that takes part in I/O.
+  bool is_active_copy() const { return is_copy(get_role()) && is_in_listed_boot() && !is_sealed(record_); }
+  bool is_complete() const;
+
+  // Changes the record in memory and logs it. It is durable after the next sync of the store.
+  template <typename Function>
+  void update_record(Function change) {
+    change(record_);
+    handle_record_change();
+  }
+
+  Proposer* get_proposer() const { return proposer_.get(); }  // Null unless this node is a member.
+  OwnerRole* get_owner() const { return owner_.get(); }       // Null unless it is an active copy with that role.
+  MirrorRole* get_mirror() const { return mirror_.get(); }
+  Destination& get_destination() const { return *destination_; }
+
+  LocalState get_state() const;
+  VolumeStatus get_status(bool includes_history = false) const;
+  // Notified when the generation or the state changes.
+  Signal& get_change_signal() { return changed_; }
+
+  // Returns an error that carries the current status (R5).
+  template <typename... Arguments>
+  std::unexpected<Error> refuse(ErrorCode code, fmt::format_string<Arguments...> format,
+                                Arguments&&... arguments) const {
+    return attach_status(make_error(code, format, std::forward<Arguments>(arguments)...).error());
+  }
+  std::unexpected<Error> refuse_in_state(std::string_view action) const;
+  std::unexpected<Error> attach_status(Error error) const;
+  Status check_generation(Generation generation) const;
+
+  ExchangeRequest make_exchange(const Member& peer, Action action) const;
+  // For spawned tasks. Never resumes if the peer knows a later generation.
+  Task<Result<ExchangeReply>> exchange(Member peer, ExchangeRequest request, Duration timeout);
+  Task<Result<ExchangeReply>> notify_peer(const Member& peer);
+  Task<Result<ExchangeReply>> handle_exchange(ExchangeRequest request);
+
+  // For spawned tasks: fills the gaps of a copy, from the other copy or a backfill source.
+  Task<> backfill_copy();
+  // The end of the wait for a displaced copy, during which its replacement does not backfill.
+  Instant get_backfill_start() const;
+
+ private:
+  void start_generation();
+  void handle_record_change();
+  bool perform_action(const ExchangeRequest& request);
+  Task<> run_install(Configuration next);
+  Task<> announce_to(Member peer, bool is_persistent);
+
+  NodeContext& node_;
+  Record record_;
+  Instant displacement_time_;
+  std::vector<Member> pending_announcements_;
+  Signal changed_;
+  std::unique_ptr<Destination> destination_;
+  std::unique_ptr<Proposer> proposer_;
+  std::unique_ptr<OwnerRole> owner_;
+  std::unique_ptr<MirrorRole> mirror_;
+  TaskScope generation_scope_;
+  TaskScope install_scope_;
+};
+
+}  // namespace fhv

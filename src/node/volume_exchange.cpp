@@ -1,0 +1,111 @@
+// The exchange of configurations and votes between a volume's members.
+
+#include "node/destination.h"
+#include "node/owner_role.h"
+#include "node/proposer.h"
+#include "node/volume.h"
+#include "replication/copy.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kNotifyTimeout = 2s;
+// About four minutes of attempts. A node that misses all of them learns from its own catch-up or an orchestrator.
+constexpr int kAnnouncementAttemptCount = 16;
+
+}  // namespace
+
+ExchangeRequest Volume::make_exchange(const Member& peer, Action action) const {
+  return {.receiver = peer.id, .sender = node_.self, .configuration = get_configuration(), .action = action};
+}
+
+Task<Result<ExchangeReply>> Volume::exchange(Member peer, ExchangeRequest request, Duration timeout) {
+  Result<ExchangeReply> reply = make_error(ErrorCode::unreachable, "node {} is banned", peer.name);
+  if (node_.is_banned(peer.id)) co_return reply;
+  Result<ExchangeReply> received = co_await node_.transport.call(peer.name, request, {.timeout = timeout});
+  if (node_.is_banned(peer.id)) co_return reply;
+  if (received && received->later_configuration) co_await learn(std::move(*received->later_configuration));
+  co_return received;
+}
+
+Task<Result<ExchangeReply>> Volume::notify_peer(const Member& peer) {
+  return exchange(peer, make_exchange(peer, Action::notify), kNotifyTimeout);
+}
+
+Task<> Volume::announce_to(Member peer, bool is_persistent) {
+  Backoff backoff(50ms, 30s);
+  for (int attempt = 0; (is_persistent || attempt < kAnnouncementAttemptCount) && !node_.is_banned(peer.id);
+       ++attempt) {
+    const Result<ExchangeReply> reply = co_await notify_peer(peer);
+    if (reply && owner_ && peer.id == get_configuration().witness.id) owner_->confirm_witness(reply->node);
+    if (reply || reply.error().code == ErrorCode::wrong_node) co_return;
+    co_await sleep_for(backoff.draw_delay());
+  }
+}
+
+Task<Result<ExchangeReply>> Volume::handle_exchange(ExchangeRequest request) {
+  install(request.configuration);
+  ExchangeReply reply{.node = node_.self};
+  if (request.configuration.generation < get_configuration().generation) {
+    reply.later_configuration = get_configuration();
+  } else {
+    if (request.aborted_move) destination_->end_move(request.aborted_move);
+    reply.is_granted = perform_action(request);
+    reply.promise = record_.promise;
+    if (request.action == Action::catch_up || request.action == Action::prepare) reply.vote = record_.vote;
+    reply.copy = get_copy_report(get_copy());
+    reply.is_complete = is_active_copy() && is_complete();
+    reply.is_detached = record_.is_detached;
+    reply.can_host_copy = node_.can_host_copy();
+    reply.aborted_moves = record_.aborted_moves;
+  }
+  const bool is_move_vote = reply.is_granted && request.action == Action::accept && request.ballot == kHandoffBallot &&
+                            is_copy(get_role()) && request.successor->history.back().move;
+  co_await node_.store.sync();
+  if (is_move_vote) node_.observe_step("fence");
+  co_return reply;
+}
+
+bool Volume::perform_action(const ExchangeRequest& request) {
+  const Role sender_role = find_role(get_configuration(), request.sender.id);
+  if (!proposer_ || sender_role == Role::none) return false;
+  proposer_->handle_contact(request.sender);
+  if (owner_ && sender_role == Role::witness) owner_->observe_witness(request.sender);
+  bool is_granted = true;
+  switch (request.action) {
+    case Action::notify:
+      if (owner_ && request.is_sender_complete && request.sender == get_configuration().mirror) {
+        owner_->mark_mirror_complete();
+      }
+      return true;
+    case Action::detach:
+      if (!mirror_ || !is_active_copy() || sender_role != Role::owner) return false;
+      update_record([](Record& record) { record.is_detached = true; });
+      return true;
+    case Action::catch_up:
+      // Otherwise a delayed reply from the sender's earlier boot could complete a write that this answer omits.
+      if (!is_copy(sender_role) || !is_copy(get_role())) return true;
+      if (!is_sealed(record_)) update_record(seal_record);
+      break;
+    case Action::prepare:
+      if (!proposer_->can_vote() || !is_copy(sender_role)) return false;
+      update_record([&](Record& record) { is_granted = promise_ballot(record, request.ballot); });
+      break;
+    case Action::accept:
+      if (!proposer_->can_vote() || !is_copy(sender_role) || !request.successor || request.successor->history.empty()) {
+        return false;
+      }
+      update_record([&](Record& record) { is_granted = accept_vote(record, {request.ballot, *request.successor}); });
+      // The owner commits every mutation before a handoff, so a swap need not send the tail back.
+      if (mirror_ && request.ballot == kHandoffBallot) {
+        apply_committed(node_.store, get_configuration().volume, request.successor->start_sequence);
+      }
+      break;
+    default:
+      return false;
+  }
+  proposer_->await_outcome();
+  return is_granted;
+}
+
+}  // namespace fhv

@@ -1,0 +1,79 @@
+#include "node/volume_table.h"
+
+#include "node/destination.h"
+#include "node/metadata.h"
+
+namespace fhv {
+
+void VolumeTable::load_record(Record record) { add_volume(std::move(record)).start(); }
+
+Volume& VolumeTable::install(const Configuration& configuration) {
+  Volume* volume = find_volume(configuration.volume);
+  if (volume == nullptr) {
+    // A node without a record is treated as having missed everything since the claim.
+    const bool is_claim = configuration.generation == 0;
+    volume =
+        &add_volume({is_claim ? configuration
+                              : Configuration{.volume = configuration.volume, .properties = configuration.properties}});
+    if (is_claim) {
+      save_record(node_.store, volume->get_record());
+      volume->start();
+    }
+  }
+  volume->install(configuration);
+  return *volume;
+}
+
+Volume& VolumeTable::add_volume(Record record) {
+  const VolumeId id = record.configuration.volume;
+  Volume& volume = *(volumes_[id] = std::make_unique<Volume>(node_, std::move(record)));
+  names_.emplace(volume.get_name(), &volume);
+  return volume;
+}
+
+Volume* VolumeTable::find_volume(VolumeId id) const {
+  const auto entry = volumes_.find(id);
+  return entry == volumes_.end() ? nullptr : entry->second.get();
+}
+
+std::vector<Volume*> VolumeTable::find_by_name(const std::string& name) const {
+  std::vector<Volume*> matches;
+  for (auto [entry, end] = names_.equal_range(name); entry != end; ++entry) matches.push_back(entry->second);
+  return matches;
+}
+
+Status VolumeTable::check_receiver(NodeId receiver) const {
+  if (receiver == node_.self.id) return {};
+  return make_error(ErrorCode::wrong_node, "node {} has id {:016x}, not {:016x}", node_.self.name, node_.self.id.value,
+                    receiver.value);
+}
+
+Result<Volume*> VolumeTable::find_target(const Target& target) const {
+  if (Status checked = check_receiver(target.node); !checked) return std::unexpected(std::move(checked.error()));
+  if (Volume* volume = find_volume(target.volume)) return volume;
+  return make_error(ErrorCode::not_found, "node {} has no record of volume {:016x}", node_.self.name,
+                    target.volume.value);
+}
+
+NodeStatus VolumeTable::get_node_status() const {
+  const StoreUsage usage = node_.store.get_usage();
+  NodeStatus status{.node = node_.self,
+                    .intent = node_.intent,
+                    .capacity_bytes = usage.capacity_bytes,
+                    .free_bytes = usage.free_bytes,
+                    .transfer_bytes_sent = node_.transfers.get_sent_bytes(),
+                    .transfer_bytes_received = node_.transfers.get_received_bytes(),
+                    .failover_count = node_.failover_count};
+  for (const auto& [id, volume] : volumes_) {
+    status.allocated_bytes += volume->get_copy().allocated_bytes;
+    status.free_bytes -= std::min(status.free_bytes, volume->get_destination().get_reserved_bytes());
+    const Role role = volume->get_role();
+    status.owner_count += role == Role::owner ? 1 : 0;
+    status.mirror_count += role == Role::mirror ? 1 : 0;
+    status.witness_count += role == Role::witness ? 1 : 0;
+    status.incoming_move_count += volume->get_record().incoming_move ? 1 : 0;
+  }
+  return status;
+}
+
+}  // namespace fhv

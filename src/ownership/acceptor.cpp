@@ -1,0 +1,51 @@
+#include "ownership/acceptor.h"
+
+#include <algorithm>
+
+namespace fhv {
+
+bool promise_ballot(Record& record, const Ballot& ballot) {
+  if (ballot < record.promise) return false;
+  record.promise = ballot;
+  return true;
+}
+
+bool accept_vote(Record& record, const Vote& vote) {
+  if (!promise_ballot(record, vote.ballot)) return false;
+  record.vote = vote;
+  return true;
+}
+
+void seal_record(Record& record) { record.promise = std::max(record.promise, kHandoffBallot); }
+
+void adopt_votes(Record& record, const Ballot& promise, const std::optional<Vote>& vote) {
+  record.promise = std::max(record.promise, promise);
+  if (vote && (!record.vote || record.vote->ballot < vote->ballot)) record.vote = vote;
+}
+
+Ballot make_recovery_ballot(const Record& record, const Ballot& highest_seen, const Member& proposer) {
+  return {std::max({record.promise.round, highest_seen.round, kHandoffBallot.round}) + 1, proposer.id, proposer.boot};
+}
+
+Record make_installed_record(const Record& previous, Configuration next, NodeId node) {
+  Record record{.configuration = std::move(next)};
+  record.is_detached = record.configuration.is_detached;
+  // Becoming a copy ends a node's move, so that a late abort cannot delete that copy (R6).
+  const bool can_continue_move = previous.incoming_move && !record.configuration.is_deleted &&
+                                 !is_copy(find_role(record.configuration, node)) &&
+                                 !has_move_ended(record, previous.incoming_move->id);
+  if (can_continue_move) record.incoming_move = previous.incoming_move;
+  return record;
+}
+
+Sequence find_decided_sequence(const Configuration& previous, const Configuration& next) {
+  const auto successor = std::ranges::find(next.history, previous.generation + 1, &HistoryEntry::generation);
+  return successor != next.history.end() ? successor->start_sequence : previous.start_sequence;
+}
+
+bool has_move_ended(const Record& record, MoveId move) {
+  return std::ranges::count(record.configuration.ended_moves, move) + std::ranges::count(record.aborted_moves, move) >
+         0;
+}
+
+}  // namespace fhv

@@ -1,0 +1,31 @@
+#pragma once
+
+// One member's part in choosing a successor: single-decree Paxos on a Record. These functions perform no I/O. The
+// caller applies the result in memory at once, persists it, and only then sends anything that depends on it (R1).
+
+#include "ownership/record.h"
+
+namespace fhv {
+
+// Each returns false, and changes nothing, if `record` has promised a higher ballot.
+[[nodiscard]] bool promise_ballot(Record& record, const Ballot& ballot);
+[[nodiscard]] bool accept_vote(Record& record, const Vote& vote);
+
+// Ends I/O under the record's generation without excluding any ballot (R13).
+void seal_record(Record& record);
+
+// Takes over what another member of the same generation reports, in case this disk is old (R13).
+void adopt_votes(Record& record, const Ballot& promise, const std::optional<Vote>& vote);
+
+// Returns a recovery ballot for `proposer` above both the record's promise and `highest_seen`.
+Ballot make_recovery_ballot(const Record& record, const Ballot& highest_seen, const Member& proposer);
+
+// Returns the record that `node` keeps after it learns the later configuration `next`.
+Record make_installed_record(const Record& previous, Configuration next, NodeId node);
+
+// Returns the sequence up to which mutations logged under `previous` belong to the history that `next` continues.
+Sequence find_decided_sequence(const Configuration& previous, const Configuration& next);
+
+bool has_move_ended(const Record& record, MoveId move);
+
+}  // namespace fhv

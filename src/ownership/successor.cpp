@@ -1,0 +1,121 @@
+#include "ownership/successor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fhv {
+namespace {
+
+template <typename T>
+void keep_last(std::vector<T>& elements, std::size_t count) {
+  if (elements.size() > count) elements.erase(elements.begin(), elements.end() - static_cast<std::ptrdiff_t>(count));
+}
+
+void add_backfill_source(Configuration& successor, const Member& source) {
+  if (std::ranges::count(successor.backfill_sources, source.id, &Member::id) == 0) {
+    successor.backfill_sources.push_back(source);
+  }
+}
+
+// Both copies answered. The owner keeps its role unless the mirror holds more.
+void keep_both_copies(Configuration& successor, RecoveryCandidate owner, RecoveryCandidate mirror) {
+  if (owner.member.id != successor.owner.id) std::swap(owner, mirror);
+  if (mirror.copy.complete_through > owner.copy.complete_through) std::swap(owner, mirror);
+  successor.owner = owner.member;
+  successor.mirror = mirror.member;
+  if (mirror.copy.complete_through >= successor.start_sequence) successor.backfill_sources.clear();
+}
+
+// Replaces the silent copy with `newcomer`. If that was the witness, the silent node becomes witness.
+void rotate_out(Configuration& successor, const Member& survivor, const Member& newcomer, Role newcomer_role) {
+  const Role silent_role = survivor.id == successor.owner.id ? Role::mirror : Role::owner;
+  const Member silent = get_member(successor, silent_role);
+  if (newcomer.id == successor.witness.id) successor.witness = silent;
+  successor.owner = newcomer_role == Role::owner ? newcomer : survivor;
+  successor.mirror = newcomer_role == Role::owner ? survivor : newcomer;
+  add_backfill_source(successor, silent);
+  if (!successor.displacement) successor.displacement = Displacement{silent.id, silent_role};
+}
+
+}  // namespace
+
+Configuration draft_successor(const Record& record, Sequence final_sequence) {
+  Configuration successor = record.configuration;
+  ++successor.generation;
+  successor.start_sequence = final_sequence;
+  successor.is_detached = record.is_detached;
+  std::ranges::copy(record.aborted_moves, std::back_inserter(successor.ended_moves));
+  return successor;
+}
+
+void finish_successor(Configuration& successor, const Provenance& provenance) {
+  const auto is_current_copy = [&](NodeId node) { return is_copy(find_role(successor, node)); };
+  std::erase_if(successor.backfill_sources, [&](const Member& source) { return is_current_copy(source.id); });
+  if (successor.displacement && is_current_copy(successor.displacement->node)) successor.displacement.reset();
+  if (provenance.move) successor.ended_moves.push_back(provenance.move);
+  successor.history.push_back({.generation = successor.generation,
+                               .start_sequence = successor.start_sequence,
+                               .unix_ms = provenance.unix_ms,
+                               .cause = provenance.cause,
+                               .initiator = provenance.initiator,
+                               .owner = successor.owner.name,
+                               .mirror = successor.mirror.name,
+                               .witness = successor.witness.name,
+                               .move = provenance.move});
+  keep_last(successor.history, kHistoryLimit);
+  keep_last(successor.ended_moves, kHistoryLimit);
+}
+
+void apply_move(Configuration& successor, const MovePlan& plan, const Member& destination, bool is_mirror_complete) {
+  const bool replaces_owner = plan.source == successor.owner.id;
+  const Member replaced = std::exchange(replaces_owner ? successor.owner : successor.mirror, destination);
+  if (successor.witness.id == destination.id) successor.witness = replaced;
+  if (plan.makes_owner && !replaces_owner) std::swap(successor.owner, successor.mirror);
+  if (replaces_owner && !is_mirror_complete) {
+    add_backfill_source(successor, replaced);
+  } else {
+    successor.backfill_sources.clear();
+  }
+  successor.displacement.reset();
+  successor.is_detached = false;
+}
+
+Sequence get_final_sequence(const Configuration& current, const RecoveryInput& input) {
+  return std::max({current.start_sequence, input.proposer.copy.last_sequence, input.adopted_sequence,
+                   input.other_copy ? input.other_copy->copy.last_sequence : 0});
+}
+
+std::optional<Configuration> draft_recovery_successor(const Record& record, const RecoveryInput& input) {
+  const Sequence final_sequence = get_final_sequence(record.configuration, input);
+  Configuration successor = draft_successor(record, final_sequence);
+  if (input.witness) successor.witness = *input.witness;
+  if (record.configuration.generation == 0) {
+    successor.is_deleted = true;  // Only the handoff ballot activates a claim (R16).
+    return successor;
+  }
+  const std::optional<Member>& new_mirror = input.spare ? input.spare : input.witness;
+  if (input.other_copy) {
+    keep_both_copies(successor, input.proposer, *input.other_copy);
+  } else if (input.proposer.copy.complete_through >= final_sequence && new_mirror) {
+    rotate_out(successor, input.proposer.member, *new_mirror, Role::mirror);
+  } else if (input.proposer.copy.last_sequence >= final_sequence && input.base_holder) {
+    // The base holder serves after it has merged the proposer's newer writes (R12).
+    rotate_out(successor, input.proposer.member, input.base_holder->member, Role::owner);
+  } else {
+    return std::nullopt;
+  }
+  return successor;
+}
+
+int count_failovers(const Configuration& configuration, const std::string& node_name, std::uint64_t since_unix_ms) {
+  int count = 0;
+  bool was_copy = false;
+  for (const HistoryEntry& entry : configuration.history) {
+    const bool has_copy = entry.owner == node_name || entry.mirror == node_name;
+    if (was_copy && !has_copy && entry.cause == Cause::failover && entry.unix_ms >= since_unix_ms) ++count;
+    was_copy = has_copy;
+  }
+  return count;
+}
+
+}  // namespace fhv

@@ -1,0 +1,54 @@
+#pragma once
+
+// Computes the configurations that a copy proposes. These functions perform no I/O and read no clock.
+
+#include "ownership/record.h"
+
+namespace fhv {
+
+// What a node holds of a volume.
+struct CopyReport {
+  Sequence last_sequence = 0;
+  Sequence complete_through = 0;  // It holds every mutation up to this one.
+};
+
+struct Provenance {
+  Cause cause = Cause::recovery;
+  std::string initiator;
+  std::uint64_t unix_ms = 0;
+  MoveId move;
+};
+
+// Returns the next generation with unchanged members. Change it as needed, then call finish_successor.
+Configuration draft_successor(const Record& record, Sequence final_sequence);
+// Appends the history entry, and removes what no longer applies to the chosen members.
+void finish_successor(Configuration& successor, const Provenance& provenance);
+
+// Replaces the source of `plan` with `destination`, which holds the final sequence. If the source is no longer a copy,
+// the mirror is replaced (R4).
+void apply_move(Configuration& successor, const MovePlan& plan, const Member& destination, bool is_mirror_complete);
+
+struct RecoveryCandidate {
+  Member member;  // In its current boot.
+  CopyReport copy;
+};
+
+// What a proposer knows after phase 1 reported no vote.
+struct RecoveryInput {
+  RecoveryCandidate proposer;
+  Sequence adopted_sequence = 0;                 // The other copy's last sequence at catch-up (R13).
+  std::optional<RecoveryCandidate> other_copy;   // Absent if it is silent or being rotated out.
+  std::optional<Member> witness;                 // Present if it answered.
+  std::optional<Member> spare;                   // Becomes mirror instead of the witness.
+  std::optional<RecoveryCandidate> base_holder;  // The most complete backfill source that answered.
+};
+
+Sequence get_final_sequence(const Configuration& current, const RecoveryInput& input);
+
+// Returns an unfinished successor, or nullopt if the nodes that answered do not hold every acknowledged write (R3).
+std::optional<Configuration> draft_recovery_successor(const Record& record, const RecoveryInput& input);
+
+// Counts the failovers since `since_unix_ms` that removed the copy of the node `node_name`.
+int count_failovers(const Configuration& configuration, const std::string& node_name, std::uint64_t since_unix_ms);
+
+}  // namespace fhv

@@ -1,0 +1,170 @@
+#pragma once
+
+// Requests between nodes.
+
+#include "ownership/successor.h"
+#include "protocol/methods.h"
+#include "protocol/status.h"
+#include "store/store.h"
+
+namespace fhv {
+
+struct ProbeReply {
+  Member node;
+  std::uint64_t sync_stall_ms = 0;
+  bool can_host_copy = false;  // It has free space, and is neither cordoned nor in maintenance.
+  bool is_cordoned = false;
+  bool is_drain_paused = false;
+  std::uint64_t move_rate_limit = 0;  // Bytes per second for `active_move`; 0 is unlimited.
+};
+
+// Answered without disk I/O.
+struct ProbeRequest {
+  static constexpr Method kMethod = Method::probe;
+  using Reply = ProbeReply;
+  MoveId active_move;  // A move off the receiver that is transferring data and shares its drain rate limit.
+};
+
+enum class Action : std::uint8_t {
+  notify,    // Only exchanges configurations.
+  catch_up,  // From a restarted member. A copy seals before it answers the other copy (R13).
+  prepare,
+  accept,
+  detach,
+};
+
+struct ExchangeReply {
+  Member node;
+  std::optional<Configuration> later_configuration;  // If present, the action was not performed.
+  bool is_granted = false;
+  Ballot promise;
+  std::optional<Vote> vote;  // For catch_up and prepare.
+  CopyReport copy;
+  bool is_complete = false;  // An unsealed copy in its listed boot that holds all data.
+  bool is_detached = false;
+  bool can_host_copy = false;
+  std::vector<MoveId> aborted_moves;
+};
+
+// Every step of the ownership protocol. Whichever side has the earlier generation learns the other's. Everything that
+// the reply reports is on stable storage.
+struct ExchangeRequest {
+  static constexpr Method kMethod = Method::exchange;
+  using Reply = ExchangeReply;
+  NodeId receiver;
+  Member sender;
+  Configuration configuration;
+  Action action = Action::notify;
+  Ballot ballot;
+  std::optional<Configuration> successor;  // For accept.
+  bool is_sender_complete = false;         // For notify, from the mirror.
+  MoveId aborted_move;                     // For notify, from the owner to a destination.
+};
+
+// Where a stream of mutations begins. A receiver that is behind records a gap up to `base`.
+struct StreamStart {
+  Sequence base = 0;
+  Sequence tombstone_horizon = 0;
+};
+
+struct ReplicateReply {
+  bool is_complete = false;
+  std::uint64_t free_bytes = 0;
+};
+
+// The owner's first request to the mirror in a generation, on Channel::data.
+struct StartGenerationRequest {
+  static constexpr Method kMethod = Method::start_generation;
+  using Reply = ReplicateReply;
+  NodeId receiver;
+  Configuration configuration;
+  StreamStart start;
+};
+
+// Replies once `mutations` and all earlier ones are on the mirror's stable storage (R7).
+struct ReplicateRequest {
+  static constexpr Method kMethod = Method::replicate;
+  using Reply = ReplicateReply;
+  Target target;
+  Sequence committed = 0;
+  Sequence tombstone_horizon = 0;
+  std::vector<Mutation> mutations;
+};
+
+// Succeeds if the receiver is the unsealed mirror of the generation, in its listed boot (R8).
+struct ConfirmRequest {
+  static constexpr Method kMethod = Method::confirm;
+  using Reply = EmptyReply;
+  Target target;
+};
+
+struct SubscribeReply {
+  std::uint64_t allocated_bytes = 0;
+};
+
+// From a destination to the owner, repeated until the move ends. It registers the move and keeps its stream of live
+// mutations running. `not_found` means that the move has ended, and `busy` that the volume has another move.
+struct SubscribeRequest {
+  static constexpr Method kMethod = Method::subscribe;
+  using Reply = SubscribeReply;
+  Target target;
+  Member destination;
+  MoveStatus move;
+};
+
+// Committed mutations from the owner to a destination, on Channel::data.
+struct ForwardRequest {
+  static constexpr Method kMethod = Method::forward;
+  using Reply = EmptyReply;
+  Target target;
+  BootId boot;
+  MoveId move;
+  std::optional<StreamStart> start;
+  std::vector<Mutation> mutations;
+  // The prepare step: succeeds once the destination holds everything up to this sequence on stable storage.
+  std::optional<Sequence> final_sequence;
+};
+
+struct SplitChangesReply {
+  Sequence covered_through = 0;     // The source holds all changes in (range.after, covered_through].
+  std::vector<ChangeChunk> chunks;  // Empty unless covered_through == range.through.
+};
+
+// This and PullChangesRequest go to any node that has data and knows target.generation or a later one.
+struct SplitChangesRequest {
+  static constexpr Method kMethod = Method::split_changes;
+  using Reply = SplitChangesReply;
+  Target target;
+  ChangeRange range;
+  std::uint64_t chunk_bytes = 0;
+  std::uint32_t max_count = 0;
+};
+
+struct PullChangesReply {
+  ChangeBatch batch;
+  Sequence tombstone_horizon = 0;
+};
+
+struct PullChangesRequest {
+  static constexpr Method kMethod = Method::pull_changes;
+  using Reply = PullChangesReply;
+  Target target;
+  ChangeRange range;
+  std::uint64_t max_bytes = 0;
+};
+
+struct DigestReply {
+  Address next;  // The digest covers the range up to here.
+  std::uint64_t digest = 0;
+  std::uint64_t byte_count = 0;
+};
+
+// From the owner to the mirror on Channel::data: hashes the live content of `range` as of range.through.
+struct DigestRequest {
+  static constexpr Method kMethod = Method::digest;
+  using Reply = DigestReply;
+  Target target;
+  ChangeRange range;
+};
+
+}  // namespace fhv

@@ -1,0 +1,73 @@
+#include "replication/command.h"
+
+#include "base/codec.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::uint64_t kSlotLifetimeSeconds = 24 * 3600;
+// Each new slot examines this many others, so expired slots are removed faster than new ones appear.
+constexpr std::size_t kExpiryScanCount = 4;
+
+// The stored value of a slot.
+struct SlotValue {
+  std::uint64_t number = 0;
+  std::uint64_t unix_seconds = 0;
+  Bytes result;
+};
+
+// Short enough for the small-string optimization.
+std::string make_slot_key(ClientId client, std::uint32_t slot) {
+  std::string key{kReservedKeyPrefix, 'r'};
+  key.append(reinterpret_cast<const char*>(&client.value), sizeof client.value);
+  return key + static_cast<char>(slot >> 8) + static_cast<char>(slot);
+}
+
+void expire_slots(Transaction& transaction, std::uint64_t unix_seconds) {
+  const std::string end{kReservedKeyPrefix, 's'};
+  for (KeyValue& row : transaction.scan_keys(make_slot_key({draw_random()}, 0), end, kExpiryScanCount)) {
+    const Result<SlotValue> slot = decode<SlotValue>(row.value);
+    if (slot && slot->unix_seconds + kSlotLifetimeSeconds < unix_seconds) transaction.delete_key(std::move(row.key));
+  }
+}
+
+CommandExecutor get_executor(VolumeKind kind) {
+  if (kind == VolumeKind::block) return execute_block_command;
+  return kind == VolumeKind::file ? execute_file_command : execute_bucket_command;
+}
+
+Result<Bytes> run_mutation(Transaction& transaction, const IoRequest& request, CommandExecutor execute) {
+  const RequestId& id = *request.request_id;
+  if (id.slot >= kMaxSlotCount) {
+    return make_error(ErrorCode::invalid_argument, "slot {} must be below {}", id.slot, kMaxSlotCount);
+  }
+  std::string key = make_slot_key(id.client, id.slot);
+  const std::optional<Bytes> stored = transaction.get_value(key);
+  if (stored) {
+    Result<SlotValue> slot = decode<SlotValue>(*stored);
+    if (!slot) return std::unexpected(std::move(slot.error()));
+    if (slot->number == id.number) return std::move(slot->result);
+    if (id.is_ordered && id.number < slot->number) {
+      return make_error(ErrorCode::fenced, "request {} in slot {} was superseded by request {}", id.number, id.slot,
+                        slot->number);
+    }
+  }
+  Result<Bytes> result = execute(transaction, request.command, request.data);
+  if (!result) return result;
+  const std::uint64_t unix_seconds = transaction.get_unix_nanoseconds() / 1'000'000'000;
+  if (!stored) expire_slots(transaction, unix_seconds);
+  transaction.put_value(std::move(key), encode(SlotValue{id.number, unix_seconds, *result}));
+  return result;
+}
+
+}  // namespace
+
+Result<Bytes> run_command(OwnerTransaction& transaction, const IoRequest& request) {
+  const CommandExecutor execute = get_executor(transaction.get_properties().kind);
+  Result<Bytes> result = request.request_id ? run_mutation(transaction, request, execute)
+                                            : execute(transaction, request.command, request.data);
+  if (transaction.get_error()) return std::unexpected(*transaction.get_error());
+  return result;
+}
+
+}  // namespace fhv

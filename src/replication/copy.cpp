@@ -1,0 +1,70 @@
+#include "replication/copy.h"
+
+#include <algorithm>
+
+namespace fhv {
+
+CopyReport get_copy_report(const CopyState& copy) {
+  return {copy.get_last_sequence(), copy.gaps.empty() ? copy.get_last_sequence() : copy.gaps.front().after};
+}
+
+Sequence get_covered_sequence(const CopyState& copy, Sequence after, Sequence through) {
+  // A receiver with no earlier data needs no earlier tombstone.
+  if (after != 0 && after < copy.tombstone_horizon) return after;
+  Sequence covered = std::min(through, copy.applied);
+  for (const Gap& gap : copy.gaps) {
+    if (gap.through > after) covered = std::min(covered, gap.after);
+  }
+  return std::max(covered, after);
+}
+
+void settle_copy(Store& store, const Configuration& next, Role role, Sequence decided) {
+  const VolumeId volume = next.volume;
+  const CopyState& copy = store.get_copy(volume);
+  // A copy is ahead of the history only after a retirement discarded acknowledged writes.
+  if (next.is_deleted || copy.applied > next.start_sequence) {
+    if (copy.get_last_sequence() > 0) store.drop(volume);
+  } else if (const Sequence last_kept = std::max(copy.applied, decided); last_kept < copy.get_last_sequence()) {
+    store.truncate(volume, last_kept);
+  }
+  if (next.is_deleted) return;
+  const Sequence last_sequence = store.get_copy(volume).get_last_sequence();
+  const bool is_behind = last_sequence < next.start_sequence;
+  if (role != Role::owner || is_behind) apply_committed(store, volume, last_sequence);
+  if (role == Role::owner && is_behind) store.skip_to(volume, next.start_sequence);
+}
+
+bool join_stream(Store& store, VolumeId volume, const StreamStart& start) {
+  const CopyState& copy = store.get_copy(volume);
+  const auto needs_removed_tombstones = [&](Sequence after) { return after != 0 && after < start.tombstone_horizon; };
+  const bool is_unusable = needs_removed_tombstones(copy.get_last_sequence()) ||
+                           std::ranges::any_of(copy.gaps, needs_removed_tombstones, &Gap::after);
+  if (is_unusable) store.drop(volume);
+  if (store.get_copy(volume).get_last_sequence() < start.base) {
+    apply_committed(store, volume, start.base);
+    store.skip_to(volume, start.base);
+  }
+  return is_unusable;
+}
+
+Status append_mutations(Store& store, VolumeId volume, std::vector<Mutation> mutations) {
+  Sequence last_sequence = store.get_copy(volume).get_last_sequence();
+  for (Mutation& mutation : mutations) {
+    if (mutation.sequence <= last_sequence) continue;
+    if (mutation.sequence != last_sequence + 1) {
+      return make_error(ErrorCode::wrong_state, "mutation {} does not follow last sequence {}", mutation.sequence,
+                        last_sequence);
+    }
+    store.append(volume, std::move(mutation));
+    ++last_sequence;
+  }
+  return {};
+}
+
+void apply_committed(Store& store, VolumeId volume, Sequence committed) {
+  const CopyState& copy = store.get_copy(volume);
+  const Sequence through = std::min(committed, copy.get_last_sequence());
+  if (through > copy.applied) store.apply(volume, through);
+}
+
+}  // namespace fhv

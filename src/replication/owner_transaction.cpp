@@ -1,0 +1,154 @@
+#include "replication/owner_transaction.h"
+
+#include <algorithm>
+
+#include "protocol/client_messages.h"
+
+namespace fhv {
+namespace {
+
+// An upper bound on the encoded size of an operation's fixed fields.
+constexpr std::size_t kOperationOverhead = 48;
+
+bool is_key_operation(const Operation& operation) {
+  return operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key;
+}
+
+void index_operation(PendingKeys::Map& entries, const Operation& operation, Sequence sequence) {
+  if (!is_key_operation(operation)) return;
+  const bool is_put = operation.type == Operation::Type::put_key;
+  entries.insert_or_assign(operation.key,
+                           PendingKeys::Entry{sequence, is_put ? std::optional(operation.data) : std::nullopt});
+}
+
+}  // namespace
+
+void PendingKeys::add_mutation(const Mutation& mutation) {
+  for (const Operation& operation : mutation.operations) index_operation(entries_, operation, mutation.sequence);
+}
+
+void PendingKeys::remove_mutation(const Mutation& mutation) {
+  for (const Operation& operation : mutation.operations) {
+    if (!is_key_operation(operation)) continue;
+    const auto entry = entries_.find(operation.key);
+    if (entry != entries_.end() && entry->second.sequence == mutation.sequence) entries_.erase(entry);
+  }
+}
+
+std::uint64_t OwnerTransaction::get_unix_nanoseconds() const {
+  return Scheduler::get_current().get_wall_time().time_since_epoch() / 1ns;
+}
+
+template <typename T>
+T OwnerTransaction::unwrap_result(Result<T> result) {
+  if (result) return std::move(*result);
+  reject(std::unexpected(std::move(result.error())));
+  return {};
+}
+
+std::optional<Bytes> OwnerTransaction::get_value(std::string_view key) {
+  if (pending_ != nullptr) {
+    index_own_keys();
+    for (const PendingKeys::Map* entries : {&std::as_const(own_keys_), &pending_->get_entries()}) {
+      if (const auto entry = entries->find(key); entry != entries->end()) return entry->second.value;
+    }
+  }
+  return unwrap_result(store_.get_value(get_volume_id(), key));
+}
+
+std::vector<KeyValue> OwnerTransaction::scan_keys(std::string_view start, std::string_view end, std::size_t max_count) {
+  if (start >= end || max_count == 0) return {};
+  std::map<std::string_view, const std::optional<Bytes>*> overrides;
+  if (pending_ != nullptr) {
+    index_own_keys();
+    for (const PendingKeys::Map* entries : {&std::as_const(own_keys_), &pending_->get_entries()}) {
+      for (auto entry = entries->lower_bound(start); entry != entries->end() && entry->first < end; ++entry) {
+        overrides.try_emplace(entry->first, &entry->second.value);
+      }
+    }
+  }
+  const std::size_t deleted_count = std::ranges::count_if(overrides, [](const auto& entry) { return !*entry.second; });
+  const std::size_t scan_count = std::max(max_count, max_count + deleted_count);  // The sum can overflow.
+  std::vector<KeyValue> rows = unwrap_result(store_.scan_keys(get_volume_id(), start, end, scan_count));
+  if (overrides.empty()) return rows;
+  std::erase_if(rows, [&](const KeyValue& row) { return overrides.contains(row.key); });
+  for (const auto& [key, value] : overrides) {
+    if (*value) rows.push_back({std::string(key), **value});
+  }
+  std::ranges::sort(rows, {}, &KeyValue::key);
+  if (rows.size() > max_count) rows.resize(max_count);
+  return rows;
+}
+
+std::vector<ExtentRange> OwnerTransaction::list_extents(ExtentRange range, std::size_t max_count) {
+  if (!check_range(range)) return {};
+  return unwrap_result(store_.list_extents(get_volume_id(), range, max_count));
+}
+
+void OwnerTransaction::attach_extent(ExtentRange range) {
+  if (!check_range(range)) return;
+  attached_bytes_ += range.length;
+  if (!is_read_only()) reject(make_error(ErrorCode::invalid_argument, "a read command was sent with a request id"));
+  if (attached_bytes_ > kMaxIoSize) {
+    reject(make_error(ErrorCode::invalid_argument, "a read of {} bytes exceeds the limit of {}", attached_bytes_,
+                      kMaxIoSize));
+  }
+  attached_extents_.push_back(range);
+}
+
+void OwnerTransaction::put_value(std::string key, Bytes value) {
+  if (value.size() > kMaxValueSize) {
+    reject(make_error(ErrorCode::invalid_argument, "a value of {} bytes exceeds the limit of {}", value.size(),
+                      kMaxValueSize));
+  }
+  add_operation({.type = Operation::Type::put_key, .key = std::move(key), .data = std::move(value)});
+}
+
+void OwnerTransaction::delete_key(std::string key) {
+  add_operation({.type = Operation::Type::delete_key, .key = std::move(key)});
+}
+
+void OwnerTransaction::write_extent(std::uint64_t object, std::uint64_t offset, Bytes data) {
+  if (!check_range({object, offset, data.size()}) || data.empty()) return;
+  add_operation({.type = Operation::Type::write_extent, .object = object, .offset = offset, .data = std::move(data)});
+}
+
+void OwnerTransaction::punch_extent(ExtentRange range) {
+  if (!check_range(range) || range.length == 0) return;
+  add_operation(
+      {.type = Operation::Type::punch_extent, .object = range.object, .offset = range.offset, .length = range.length});
+}
+
+void OwnerTransaction::reject(std::unexpected<Error> error) {
+  if (!error_) error_ = std::move(error.error());
+}
+
+bool OwnerTransaction::check_range(const ExtentRange& range) {
+  if (range.offset <= kMaxObjectSize && range.length <= kMaxObjectSize - range.offset) return true;
+  reject(make_error(ErrorCode::invalid_argument, "offset {} plus length {} exceeds the limit of {}", range.offset,
+                    range.length, kMaxObjectSize));
+  return false;
+}
+
+void OwnerTransaction::add_operation(Operation operation) {
+  mutation_bytes_ += get_payload_size(operation) + kOperationOverhead;
+  if (is_read_only()) reject(make_error(ErrorCode::invalid_argument, "a mutating command lacks a request id"));
+  if (operation.key.size() > kMaxKeySize) {
+    reject(make_error(ErrorCode::invalid_argument, "a key of {} bytes exceeds the limit of {}", operation.key.size(),
+                      kMaxKeySize));
+  }
+  if (mutation_bytes_ > kMaxMutationSize) {
+    reject(make_error(ErrorCode::invalid_argument, "a mutation of {} bytes exceeds the limit of {}", mutation_bytes_,
+                      kMaxMutationSize));
+  }
+  if (operations_.empty()) operations_.reserve(2);
+  if (!error_) operations_.push_back(std::move(operation));
+}
+
+void OwnerTransaction::index_own_keys() {
+  for (; indexed_count_ < operations_.size(); ++indexed_count_) {
+    index_operation(own_keys_, operations_[indexed_count_], 0);
+  }
+}
+
+}  // namespace fhv

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+
+#include "volume/transaction.h"
+
+namespace fhv {
+
+// The keys that logged but unapplied mutations change, so that a later mutation can build on them without waiting.
+class PendingKeys {
+ public:
+  struct Entry {
+    Sequence sequence = 0;
+    std::optional<Bytes> value;  // nullopt is a deletion.
+  };
+  using Map = std::map<std::string, Entry, std::less<>>;
+
+  void add_mutation(const Mutation& mutation);
+  void remove_mutation(const Mutation& mutation);
+  const Map& get_entries() const { return entries_; }
+
+ private:
+  Map entries_;
+};
+
+class OwnerTransaction final : public Transaction {
+ public:
+  // `pending` is null for a read-only request.
+  OwnerTransaction(Store& store, const Configuration& configuration, const PendingKeys* pending,
+                   std::uint64_t free_bytes)
+      : store_(store), configuration_(configuration), pending_(pending), free_bytes_(free_bytes) {}
+
+  const VolumeProperties& get_properties() const override { return configuration_.properties; }
+  VolumeId get_volume_id() const override { return configuration_.volume; }
+  bool is_read_only() const override { return pending_ == nullptr; }
+  Sequence get_sequence() const override { return store_.get_copy(get_volume_id()).get_last_sequence() + 1; }
+  std::uint64_t get_unix_nanoseconds() const override;
+  std::uint64_t get_allocated_bytes() const override { return store_.get_copy(get_volume_id()).allocated_bytes; }
+  std::uint64_t get_free_bytes() const override { return free_bytes_; }
+
+  std::optional<Bytes> get_value(std::string_view key) override;
+  std::vector<KeyValue> scan_keys(std::string_view start, std::string_view end, std::size_t max_count) override;
+  std::vector<ExtentRange> list_extents(ExtentRange range, std::size_t max_count) override;
+  void attach_extent(ExtentRange range) override;
+
+  void put_value(std::string key, Bytes value) override;
+  void delete_key(std::string key) override;
+  void write_extent(std::uint64_t object, std::uint64_t offset, Bytes data) override;
+  void punch_extent(ExtentRange range) override;
+
+  // The first store error or violated limit. If it is set, the transaction must be discarded.
+  const std::optional<Error>& get_error() const { return error_; }
+  const std::vector<ExtentRange>& get_attached_extents() const { return attached_extents_; }
+  std::vector<Operation> take_operations() { return std::move(operations_); }
+
+ private:
+  template <typename T>
+  T unwrap_result(Result<T> result);
+  void reject(std::unexpected<Error> error);
+  bool check_range(const ExtentRange& range);
+  void add_operation(Operation operation);
+  // Brings own_keys_ up to date. It is built lazily, because most requests never read after they write.
+  void index_own_keys();
+
+  Store& store_;
+  const Configuration& configuration_;
+  const PendingKeys* pending_;
+  std::uint64_t free_bytes_;
+  std::vector<Operation> operations_;
+  std::size_t mutation_bytes_ = 0;
+  PendingKeys::Map own_keys_;
+  std::size_t indexed_count_ = 0;
+  std::vector<ExtentRange> attached_extents_;
+  std::uint64_t attached_bytes_ = 0;
+  std::optional<Error> error_;
+};
+
+}  // namespace fhv

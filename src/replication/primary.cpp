@@ -1,0 +1,193 @@
+// The primary's lifecycle, and its replication to the mirror.
+
+#include "replication/primary.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kBatchBytes = kMiB;
+// After this long without a reply, the mirror is probed. Only a failed probe starts a failover (F30).
+constexpr Duration kMirrorSlowInterval = 400ms;
+// Ends a generation whose connection makes no progress although the mirror answers probes.
+constexpr Duration kMirrorStallLimit = 30s;
+// An idle mirror learns the last commit after this delay, and can then release its tail's memory.
+constexpr Duration kCommitNoticeDelay = 250ms;
+// A copy that was away for less than this is resynchronized by what changed.
+constexpr Duration kTombstoneRetention = 10min;
+constexpr CallOptions kReplicateOptions{Channel::data, Duration::max()};
+
+}  // namespace
+
+Primary::Primary(Store& store, Transport& transport, Configuration configuration, PrimaryEvents events)
+    : store_(store), transport_(transport), configuration_(std::move(configuration)), events_(std::move(events)) {}
+
+void Primary::start() {
+  committed_ = sent_ = announced_commit_ = next_tombstone_horizon_ = get_copy().applied;
+  next_tombstone_horizon_time_ = get_time() + kTombstoneRetention;
+  for (const Mutation& mutation : get_copy().tail) uncommitted_bytes_ += get_payload_size(mutation.operations);
+  const StartGenerationRequest request{
+      configuration_.mirror.id, configuration_, {committed_, get_copy().tombstone_horizon}};
+  const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
+  scope_.spawn(track_replication(reply, committed_, true));
+  if (!is_stopped_ && !get_copy().tail.empty()) send_mutations();
+}
+
+void Primary::stop() {
+  is_stopped_ = true;
+  for (const auto& [sequence, waiter] : commit_waiters_) waiter.set_value(false);
+  commit_waiters_.clear();
+  for (const Future<bool>& confirmation : confirmations_) confirmation.set_value(false);
+  progress_.notify_all();
+}
+
+void Primary::pause() {
+  is_paused_ = true;
+  progress_.notify_all();
+}
+
+Task<bool> Primary::wait_until_drained() {
+  co_return co_await wait_for_commit(get_copy().get_last_sequence()) && !is_stopped_;
+}
+
+void Primary::start_seed_stream(const Member& destination, MoveId move) {
+  const Target target{configuration_.volume, destination.id, configuration_.generation};
+  seed_stream_ = std::make_unique<SeedStream>(transport_, target, destination, move,
+                                              StreamStart{committed_, get_copy().tombstone_horizon}, progress_);
+  progress_.notify_all();
+}
+
+void Primary::stop_seed_stream() {
+  seed_stream_.reset();
+  progress_.notify_all();
+}
+
+Task<bool> Primary::converge_seed_stream() {
+  while (!is_stopped_ && seed_stream_ && !seed_stream_->is_broken()) {
+    seed_stream_->set_converging(true);
+    if (!seed_stream_->is_congested()) co_return true;
+    co_await progress_.wait();
+  }
+  co_return false;
+}
+
+Future<bool> Primary::confirm_generation() {
+  if (!is_active()) return Future<bool>::make_ready(false);
+  // A confirmation that was already sent predates this read and cannot cover it.
+  if (is_last_confirmation_unsent_) return confirmations_.back();
+  is_last_confirmation_unsent_ = true;
+  Future<bool> confirmation = confirmations_.emplace_back();
+  scope_.spawn(run_confirmation());
+  return confirmation;
+}
+
+Task<bool> Primary::check_authority(Duration timeout) {
+  if (!is_active()) co_return false;
+  const auto reply =
+      co_await transport_.call(configuration_.mirror.name, ConfirmRequest{get_mirror_target()}, {.timeout = timeout});
+  co_return reply.has_value();
+}
+
+Task<> Primary::run_confirmation() {
+  const auto confirmation = std::prev(confirmations_.end());
+  co_await defer_until_idle();
+  is_last_confirmation_unsent_ = false;
+  const auto reply = transport_.start_request(configuration_.mirror.name, ConfirmRequest{get_mirror_target()},
+                                              {Channel::control, Duration::max()});
+  confirmation->set_value(co_await wait_for_mirror(reply));
+  confirmations_.erase(confirmation);
+}
+
+Future<bool> Primary::wait_for_commit(Sequence sequence) {
+  if (sequence <= committed_ || is_stopped_) return Future<bool>::make_ready(sequence <= committed_);
+  return commit_waiters_.emplace_back(sequence, Future<bool>()).second;
+}
+
+void Primary::schedule_flush() {
+  if (!std::exchange(is_flush_scheduled_, true)) scope_.spawn(run_flush());
+}
+
+Task<> Primary::run_flush() {
+  co_await defer_until_idle();
+  is_flush_scheduled_ = false;
+  if (!is_stopped_) send_mutations();
+}
+
+Task<> Primary::run_commit_notice() {
+  for (Sequence observed = 0; observed != committed_;) {
+    observed = committed_;
+    co_await sleep_for(kCommitNoticeDelay);
+  }
+  is_commit_notice_scheduled_ = false;
+  if (!is_stopped_ && announced_commit_ < committed_) send_mutations();
+}
+
+// Sends at least one request, which also carries the committed sequence.
+void Primary::send_mutations() {
+  do {
+    const CopyState& copy = get_copy();
+    ReplicateRequest request{get_mirror_target(), committed_, copy.tombstone_horizon};
+    for (std::size_t byte_count = 0; sent_ < copy.get_last_sequence() && byte_count < kBatchBytes; ++sent_) {
+      byte_count += get_payload_size(request.mutations.emplace_back(copy.tail[sent_ - copy.applied]).operations);
+    }
+    announced_commit_ = committed_;
+    const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
+    scope_.spawn(track_replication(reply, request.mutations.empty() ? committed_ : sent_,
+                                   !request.mutations.empty() || !is_active_));
+  } while (!is_stopped_ && sent_ < get_copy().get_last_sequence());
+}
+
+Task<> Primary::track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync) {
+  const Future<Done> synced = needs_sync ? store_.sync() : Future<Done>::make_ready({});
+  if (!co_await wait_for_mirror(reply)) co_return;
+  co_await synced;
+  if (is_stopped_) co_return;
+  const Result<ReplicateReply> mirror = decode<ReplicateReply>(*reply.get_value());
+  if (!mirror) co_return events_.on_failure(mirror.error());
+  is_mirror_complete_ |= mirror->is_complete;
+  mirror_free_bytes_ = mirror->free_bytes;
+  commit(through);
+  if (committed_ >= configuration_.start_sequence && !std::exchange(is_active_, true)) events_.on_active();
+}
+
+Task<bool> Primary::wait_for_mirror(Future<Result<Bytes>> reply) {
+  const Instant start = get_time();
+  while (!is_stopped_ && !co_await reply.wait_for(kMirrorSlowInterval)) {
+    if (is_stopped_) break;
+    if (get_time() - std::max(start, last_mirror_reply_) < kMirrorStallLimit) {
+      events_.on_mirror_slow();
+    } else {
+      transport_.disconnect(configuration_.mirror.name);
+    }
+  }
+  if (is_stopped_) co_return false;
+  last_mirror_reply_ = get_time();
+  if (!reply.get_value()) events_.on_failure(reply.get_value().error());
+  co_return reply.get_value().has_value();
+}
+
+void Primary::commit(Sequence through) {
+  if (through <= committed_) return;
+  for (const Mutation& mutation : get_copy().tail) {
+    if (mutation.sequence > through) break;
+    pending_keys_.remove_mutation(mutation);
+    uncommitted_bytes_ -= get_payload_size(mutation.operations);
+    if (seed_stream_) seed_stream_->forward_mutation(mutation);
+  }
+  store_.apply(configuration_.volume, through);
+  committed_ = through;
+  for (; !commit_waiters_.empty() && commit_waiters_.front().first <= through; commit_waiters_.pop_front()) {
+    commit_waiters_.front().second.set_value(true);
+  }
+  progress_.notify_all();
+  advance_tombstone_horizon();
+  if (!std::exchange(is_commit_notice_scheduled_, true)) scope_.spawn(run_commit_notice());
+}
+
+void Primary::advance_tombstone_horizon() {
+  // An incomplete mirror or a seed can still need any tombstone.
+  if (!is_mirror_complete_ || seed_stream_ || last_mirror_reply_ < next_tombstone_horizon_time_) return;
+  store_.raise_tombstone_horizon(configuration_.volume, std::exchange(next_tombstone_horizon_, committed_));
+  next_tombstone_horizon_time_ = last_mirror_reply_ + kTombstoneRetention;
+}
+
+}  // namespace fhv

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <unordered_map>
+
+#include "protocol/client_messages.h"
+#include "replication/owner_transaction.h"
+#include "replication/rate_limiter.h"
+#include "replication/seed_stream.h"
+
+namespace fhv {
+
+// Called from the primary's own tasks, and never after stop. A callback may call stop but must not destroy the primary.
+struct PrimaryEvents {
+  std::function<void()> on_active;
+  std::function<void()> on_mirror_slow;
+  std::function<void(const Error&)> on_failure;  // The mirror refused or is unreachable, so the generation must end.
+  std::function<void()> on_unrepairable_corruption;
+};
+
+// The owner's read and write path for one generation (R7 to R11). Precondition: the local copy has no gaps.
+class Primary {
+ public:
+  Primary(Store& store, Transport& transport, Configuration configuration, PrimaryEvents events);
+
+  // Starts the generation on the mirror and sends it the unapplied tail (R12).
+  void start();
+  // Permanently ends I/O. Mutations that are not committed get the outcome `unknown`.
+  void stop();
+  // While paused, new and waiting requests are refused (P5); those already logged finish.
+  void pause();
+  // Yields true once every logged mutation is committed, or false after stop.
+  Task<bool> wait_until_drained();
+
+  // True once both copies hold the generation and its start sequence.
+  bool is_active() const { return is_active_ && !is_stopped_; }
+  bool is_serving() const { return is_active() && !is_paused_; }
+  bool is_mirror_complete() const { return is_mirror_complete_; }
+  void mark_mirror_complete() { is_mirror_complete_ = true; }
+  std::uint64_t get_written_bytes() const { return written_bytes_; }
+
+  // The caller keeps the primary alive until the task finishes.
+  Task<Result<IoReply>> execute(IoRequest request);
+  // Yields true if the mirror confirmed, after this call, that the generation is unsealed (R8).
+  Future<bool> confirm_generation();
+  // The same question for a scan, which must change nothing (F26): a failure does not end the generation.
+  Task<bool> check_authority(Duration timeout);
+
+  // Replaces the seed stream with one that starts at the committed sequence.
+  void start_seed_stream(const Member& destination, MoveId move);
+  void stop_seed_stream();
+  SeedStream* get_seed_stream() { return seed_stream_.get(); }
+  // Throttles writers until the seed stream's backlog is short. Yields false if that stream or this primary ends.
+  Task<bool> converge_seed_stream();
+
+ private:
+  bool must_wait(bool is_mutation) const;
+  Status check_admission(const IoRequest& request);
+  Task<Result<IoReply>> execute_mutation(const IoRequest& request);
+  Task<Result<IoReply>> execute_read(const IoRequest& request);
+  Task<bool> repair_extents(std::vector<ExtentRange> ranges);
+  std::uint64_t get_free_bytes();
+  void charge_limits(std::size_t byte_count);
+
+  Future<bool> wait_for_commit(Sequence sequence);
+  void schedule_flush();
+  Task<> run_flush();
+  Task<> run_commit_notice();
+  Task<> run_confirmation();
+  void send_mutations();
+  Task<> track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync);
+  Task<bool> wait_for_mirror(Future<Result<Bytes>> reply);
+  void commit(Sequence through);
+  void advance_tombstone_horizon();
+
+  const CopyState& get_copy() const { return store_.get_copy(configuration_.volume); }
+  Target get_mirror_target() const {
+    return {configuration_.volume, configuration_.mirror.id, configuration_.generation};
+  }
+
+  Store& store_;
+  Transport& transport_;
+  const Configuration configuration_;
+  PrimaryEvents events_;
+  bool is_active_ = false;
+  bool is_paused_ = false;
+  bool is_stopped_ = false;
+  bool is_mirror_complete_ = false;
+  std::uint64_t mirror_free_bytes_ = 0;
+  Instant last_mirror_reply_;
+
+  // committed_ <= sent_ <= the copy's last sequence, and committed_ equals its applied sequence.
+  Sequence committed_ = 0;
+  Sequence sent_ = 0;
+  Sequence announced_commit_ = 0;
+  std::size_t uncommitted_bytes_ = 0;
+  std::uint64_t written_bytes_ = 0;
+  bool is_flush_scheduled_ = false;
+  bool is_commit_notice_scheduled_ = false;
+  PendingKeys pending_keys_;
+  std::deque<std::pair<Sequence, Future<bool>>> commit_waiters_;
+  std::list<Future<bool>> confirmations_;
+  bool is_last_confirmation_unsent_ = false;
+
+  // Requests of earlier generations are refused anyway, so epochs need not outlive this one.
+  std::unordered_map<ClientId, std::uint64_t> client_epochs_;
+  RateLimiter iops_limiter_;
+  RateLimiter bandwidth_limiter_;
+  Sequence next_tombstone_horizon_ = 0;
+  Instant next_tombstone_horizon_time_;
+
+  Signal progress_;
+  std::unique_ptr<SeedStream> seed_stream_;
+  TaskScope scope_;
+};
+
+}  // namespace fhv

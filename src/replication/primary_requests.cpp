@@ -1,0 +1,165 @@
+// The primary's handling of client requests: admission, execution and replies.
+
+#include <algorithm>
+
+#include "replication/command.h"
+#include "replication/primary.h"
+#include "replication/repair.h"
+
+namespace fhv {
+namespace {
+
+// Bounds the memory of a volume's uncommitted mutations, and the time that a detach waits for them.
+constexpr std::size_t kMaxUncommittedBytes = 16 * kMiB;
+constexpr Sequence kMaxUncommittedCount = 4096;
+// Checksums cover up to this many bytes, so damage can extend this far beyond a read.
+constexpr std::uint64_t kRepairMargin = 4 * kKiB;
+
+std::unexpected<Error> make_detached_error(const Configuration& configuration) {
+  return make_error(ErrorCode::wrong_state, "volume '{}' is not attached at generation {}",
+                    configuration.properties.name, configuration.generation);
+}
+
+// On a full disk, a request that removes content may use the store's reserve for its small updates.
+bool fits_in(const std::vector<Operation>& operations, std::size_t payload_bytes, std::uint64_t free_bytes) {
+  constexpr std::size_t kMaxReserveUse = 2 * kKiB;
+  if (payload_bytes <= free_bytes) return true;
+  std::size_t added_bytes = 0;
+  bool removes_content = false;
+  for (const Operation& operation : operations) {
+    added_bytes += operation.data.size();
+    removes_content |= operation.type == Operation::Type::delete_key || operation.type == Operation::Type::punch_extent;
+  }
+  return added_bytes <= (removes_content ? kMaxReserveUse * operations.size() : kMaxReserveUse / 8);
+}
+
+bool is_corrupt(const Result<IoReply>& reply) { return !reply && reply.error().code == ErrorCode::corrupt; }
+
+}  // namespace
+
+Task<Result<IoReply>> Primary::execute(IoRequest request) {
+  const bool is_mutation = request.request_id.has_value();
+  while (is_serving()) {
+    const Instant start = std::max(iops_limiter_.get_next_start(), bandwidth_limiter_.get_next_start());
+    if (start != Instant::min() && start > get_time()) {
+      co_await progress_.wait_until(start);
+    } else if (must_wait(is_mutation)) {
+      co_await progress_.wait();
+    } else {
+      break;
+    }
+  }
+  if (Status admitted = check_admission(request); !admitted) co_return std::unexpected(std::move(admitted.error()));
+  co_return co_await (is_mutation ? execute_mutation(request) : execute_read(request));
+}
+
+bool Primary::must_wait(bool is_mutation) const {
+  return is_mutation && (uncommitted_bytes_ >= kMaxUncommittedBytes || get_copy().tail.size() >= kMaxUncommittedCount ||
+                         (seed_stream_ && seed_stream_->is_congested()));
+}
+
+Status Primary::check_admission(const IoRequest& request) {
+  if (!is_serving()) return make_detached_error(configuration_);
+  std::uint64_t& epoch = client_epochs_[request.client];
+  if (request.client_epoch < epoch) {
+    return make_error(ErrorCode::fenced, "client epoch {} was superseded by epoch {}", request.client_epoch, epoch);
+  }
+  epoch = request.client_epoch;
+  return {};
+}
+
+Task<Result<IoReply>> Primary::execute_mutation(const IoRequest& request) {
+  const std::uint64_t free_bytes = get_free_bytes();
+  OwnerTransaction transaction(store_, configuration_, &pending_keys_, free_bytes);
+  Result<Bytes> result = run_command(transaction, request);
+  Mutation mutation{transaction.get_sequence(), transaction.take_operations()};
+  const std::size_t payload_bytes = get_payload_size(mutation.operations);
+  if (result && !fits_in(mutation.operations, payload_bytes, free_bytes)) {
+    schedule_flush();  // Refreshes the mirror's free space.
+    result =
+        make_error(ErrorCode::no_space, "a write of {} bytes to volume '{}' exceeds the {} bytes free on its copies",
+                   payload_bytes, configuration_.properties.name, free_bytes);
+  }
+  if (!result) {
+    if (transaction.get_error() && result.error().code == ErrorCode::corrupt) events_.on_unrepairable_corruption();
+    // The refusal can depend on the volume's state, so it is confirmed like a read.
+    const Future<bool> committed = wait_for_commit(mutation.sequence - 1);
+    if (!co_await confirm_generation() || !co_await committed) co_return make_detached_error(configuration_);
+    co_return std::unexpected(std::move(result.error()));
+  }
+  if (!mutation.operations.empty()) {
+    charge_limits(request.data.size());
+    uncommitted_bytes_ += payload_bytes;
+    written_bytes_ += payload_bytes;
+    pending_keys_.add_mutation(mutation);
+    store_.append(configuration_.volume, std::move(mutation));
+    schedule_flush();
+  }
+  if (!co_await wait_for_commit(get_copy().get_last_sequence())) {
+    co_return make_error(ErrorCode::unknown, "generation {} of volume '{}' ended before the write was on both copies",
+                         configuration_.generation, configuration_.properties.name);
+  }
+  co_return IoReply{.result = std::move(*result)};
+}
+
+Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
+  const Future<bool> confirmation = confirm_generation();
+  Result<IoReply> reply;
+  for (bool may_repair = true; is_active(); may_repair = false) {
+    OwnerTransaction transaction(store_, configuration_, nullptr, get_free_bytes());
+    Result<Bytes> result = run_command(transaction, request);
+    if (!result) {
+      if (transaction.get_error() && result.error().code == ErrorCode::corrupt) events_.on_unrepairable_corruption();
+      reply = std::unexpected(std::move(result.error()));
+      break;
+    }
+    std::vector<Future<Result<Bytes>>> reads;
+    std::size_t byte_count = result->size();
+    for (const ExtentRange& range : transaction.get_attached_extents()) {
+      reads.push_back(store_.read_extent(configuration_.volume, range));
+      byte_count += range.length;
+    }
+    charge_limits(byte_count);
+    reply = IoReply{.result = std::move(*result)};
+    for (const Future<Result<Bytes>>& read : reads) {
+      Result<Bytes> data = co_await read;
+      if (!data) {
+        reply = make_error(ErrorCode::corrupt, "{}", data.error().message);
+        break;
+      }
+      reply->data.push_back(std::move(*data));
+    }
+    if (!is_corrupt(reply)) break;
+    if (may_repair && co_await repair_extents(transaction.get_attached_extents())) continue;
+    if (is_active()) events_.on_unrepairable_corruption();
+    break;
+  }
+  if (!co_await confirmation || (is_corrupt(reply) && !is_active())) co_return make_detached_error(configuration_);
+  co_return reply;
+}
+
+Task<bool> Primary::repair_extents(std::vector<ExtentRange> ranges) {
+  for (const ExtentRange& range : ranges) {
+    const std::uint64_t start = range.offset - std::min(range.offset, kRepairMargin);
+    const std::uint64_t end = std::min(range.offset + range.length + kRepairMargin, kMaxObjectSize);
+    const Address start_address{Address::Space::extents, {}, range.object, start};
+    const Address end_address{Address::Space::extents, {}, range.object, end};
+    if (!is_active()) co_return false;
+    const Future<Status> repaired = start_task(
+        scope_, repair_range(store_, transport_, configuration_, configuration_.mirror, start_address, end_address));
+    if (!co_await repaired.wait_for(kRepairTimeout) || !repaired.get_value()) co_return false;
+  }
+  co_return true;
+}
+
+std::uint64_t Primary::get_free_bytes() {
+  const std::uint64_t free_bytes = std::min(store_.get_usage().free_bytes, mirror_free_bytes_);
+  return free_bytes - std::min<std::uint64_t>(free_bytes, uncommitted_bytes_);
+}
+
+void Primary::charge_limits(std::size_t byte_count) {
+  iops_limiter_.charge(1, configuration_.properties.iops_limit);
+  bandwidth_limiter_.charge(byte_count, configuration_.properties.bandwidth_limit);
+}
+
+}  // namespace fhv

@@ -1,0 +1,85 @@
+#include "replication/seed_stream.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kBatchBytes = 256 * kKiB;
+constexpr std::size_t kBacklogLimit = 8 * kMiB;
+constexpr std::size_t kConvergingBacklogLimit = 128 * kKiB;
+constexpr Duration kStallCheckInterval = 250ms;
+// Writers wait during a congested stall, so it is cut short.
+constexpr Duration kCongestedStallLimit = 750ms;
+constexpr Duration kStallLimit = 15s;
+constexpr CallOptions kForwardOptions{Channel::data, Duration::max()};
+
+}  // namespace
+
+SeedStream::SeedStream(Transport& transport, Target target, Member destination, MoveId move, StreamStart start,
+                       Signal& progress)
+    : transport_(transport),
+      target_(target),
+      destination_(std::move(destination)),
+      move_(move),
+      progress_(progress),
+      last_progress_(get_time()) {
+  ForwardRequest request = make_request();
+  request.start = start;
+  scope_.spawn(track_request(transport_.start_request(destination_.name, request, kForwardOptions), 0));
+}
+
+void SeedStream::forward_mutation(const Mutation& mutation) {
+  if (is_broken()) return;
+  if (backlog_bytes_ == 0) last_progress_ = get_time();
+  backlog_bytes_ += get_payload_size(mutation.operations);
+  queued_.push_back(mutation);
+  if (!std::exchange(is_flush_scheduled_, true)) scope_.spawn(run_flush());
+}
+
+bool SeedStream::is_congested() const {
+  return !is_broken() && backlog_bytes_ > (is_converging_ ? kConvergingBacklogLimit : kBacklogLimit);
+}
+
+Task<Result<EmptyReply>> SeedStream::prepare_destination(Sequence final_sequence, Duration timeout) {
+  send_queued();
+  ForwardRequest request = make_request();
+  request.final_sequence = final_sequence;
+  return transport_.call(destination_.name, request, {Channel::data, timeout});
+}
+
+ForwardRequest SeedStream::make_request() const {
+  return {.target = target_, .boot = destination_.boot, .move = move_};
+}
+
+void SeedStream::send_queued() {
+  while (!queued_.empty()) {
+    ForwardRequest request = make_request();
+    std::size_t byte_count = 0;
+    for (; !queued_.empty() && byte_count < kBatchBytes; queued_.pop_front()) {
+      byte_count += get_payload_size(queued_.front().operations);
+      request.mutations.push_back(std::move(queued_.front()));
+    }
+    scope_.spawn(track_request(transport_.start_request(destination_.name, request, kForwardOptions), byte_count));
+  }
+}
+
+Task<> SeedStream::run_flush() {
+  co_await defer_until_idle();
+  is_flush_scheduled_ = false;
+  send_queued();
+}
+
+Task<> SeedStream::track_request(Future<Result<Bytes>> reply, std::size_t byte_count) {
+  // One large mutation takes long on a slow link even while the destination is healthy.
+  const Duration transmission_allowance = 1s * (byte_count / kMiB);
+  while (!is_broken() && !co_await reply.wait_for(kStallCheckInterval)) {
+    const Duration stall_limit = (is_congested() ? kCongestedStallLimit : kStallLimit) + transmission_allowance;
+    if (get_time() - last_progress_ > stall_limit) error_ = Error{ErrorCode::timeout};
+  }
+  if (!is_broken() && !reply.get_value()) error_ = reply.get_value().error();
+  if (is_broken()) queued_.clear();
+  backlog_bytes_ -= byte_count;
+  last_progress_ = get_time();
+  progress_.notify_all();
+}
+
+}  // namespace fhv

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/peer_messages.h"
+#include "rpc/transport.h"
+
+namespace fhv {
+
+// Forwards an owner's committed mutations to the destination of a move. The destination is off the acknowledgement
+// path: a backlog only slows writers down, and a silent destination breaks the stream. It then resubscribes and
+// transfers what it missed as a gap.
+class SeedStream {
+ public:
+  // Notifies `progress` whenever the backlog shrinks or the stream breaks.
+  SeedStream(Transport& transport, Target target, Member destination, MoveId move, StreamStart start, Signal& progress);
+
+  void forward_mutation(const Mutation& mutation);
+  // Lowers the backlog limit, so that the tail left at the detach is short (F31).
+  void set_converging(bool is_converging) { is_converging_ = is_converging; }
+  // True while writers must wait.
+  bool is_congested() const;
+  bool is_broken() const { return error_.has_value(); }
+  // True if the destination answered that it has no such move.
+  bool is_rejected() const { return error_ && error_->code == ErrorCode::not_found; }
+
+  // Sends the remaining mutations, and yields once the destination holds `final_sequence` on stable storage.
+  Task<Result<EmptyReply>> prepare_destination(Sequence final_sequence, Duration timeout);
+
+ private:
+  ForwardRequest make_request() const;
+  void send_queued();
+  Task<> run_flush();
+  Task<> track_request(Future<Result<Bytes>> reply, std::size_t byte_count);
+
+  Transport& transport_;
+  Target target_;
+  Member destination_;
+  MoveId move_;
+  Signal& progress_;
+  std::deque<Mutation> queued_;
+  std::size_t backlog_bytes_ = 0;
+  Instant last_progress_;
+  bool is_flush_scheduled_ = false;
+  bool is_converging_ = false;
+  std::optional<Error> error_;
+  TaskScope scope_;
+};
+
+}  // namespace fhv
