@@ -179,7 +179,7 @@ def test_links_are_capped_in_both_directions_and_removed(create_cluster):
     assert namespace.split("-")[1] not in list_network_objects()
     cluster.start_all(4)
     assert cluster.scan()["unreachable"] == []
-    assert os.stat(f"/proc/{cluster.get_pid(volume['owner'])}/ns/net").st_ino == Path("/run/netns", namespace).stat().st_ino
+    assert Path("/run/netns", namespace).samefile(f"/proc/{cluster.get_pid(volume['owner'])}/ns/net")
     assert "rate 8Mbit" in subprocess.check_output(["tc", "-n", namespace, "qdisc"], text=True)
 
 

@@ -177,7 +177,8 @@ def test_wrong_state_still_seeding(isolated_volume):
     ("handoff", "destination")])
 def test_wrong_receiver(volume, verb, receiver):
     volume.prepare_for(verb)
-    volume.check_refusal("not_found" if receiver == "bystander" else "wrong_state", verb, node=getattr(volume, receiver))
+    expected_error = "not_found" if receiver == "bystander" else "wrong_state"
+    volume.check_refusal(expected_error, verb, node=getattr(volume, receiver))
 
 
 def test_superseded_owner_refuses_every_verb(volume):
