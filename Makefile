@@ -41,7 +41,8 @@ fuzz: dependencies-build dependencies-test
 lint: dependencies-lint dependencies-test build
 	scripts/lint $(JOBS)
 
-demo: dependencies-test build
+demo: dependencies-build
+	$(call compile,build,,fhv fhv-load)
 	$(PYTHON) bench/demo
 
 package: dependencies-package build
