@@ -180,31 +180,30 @@ Task<Result<std::size_t>> cancel_drain(Transport& transport, std::vector<NodeEnt
 Task<Status> rebalance_fleet(Transport& transport, ProgressObserver observer) {
   Reconciler reconciler(transport, {});
   ProgressTracker tracker(std::move(observer));
-  std::set<VolumeId> moved;
-  std::map<VolumeId, std::string> destinations;
+  MoveLog moves;
   while (true) {
     const bool is_full_scan = co_await reconciler.update_view();
-    const Plan& plan = reconciler.update_plan([&](Planner& planner) { plan_rebalance(planner, moved); });
+    const Plan& plan = reconciler.update_plan([&](Planner& planner) { plan_rebalance(planner, moves); });
     reconciler.send_actions();
-    for (const PendingVolume& pending : plan.pending) moved.insert(pending.volume);
+
     for (const Action& action : plan.actions) {
-      if (std::holds_alternative<SeedRequest>(action.request)) destinations[action.volume] = action.node_name;
+      if (const auto* seed = std::get_if<SeedRequest>(&action.request)) moves.emplace(action.volume, seed->plan);
     }
     tracker.report_progress(reconciler.get_view(), plan);
     if (plan.pending.empty() && is_full_scan) break;
     if (plan.pending.empty()) reconciler.request_scan();
     co_await reconciler.wait_for_pass();
   }
-  const std::size_t planned_count = destinations.size();
-  std::erase_if(destinations, [&](const auto& entry) {
+  const auto failure_count = std::ranges::count_if(moves, [&](const auto& entry) {
     const auto volume = reconciler.get_view().volumes.find(entry.first);
-    if (volume == reconciler.get_view().volumes.end() || !is_live(volume->second)) return true;
-    return volume->second.configuration.owner.name == entry.second ||
-           volume->second.configuration.mirror.name == entry.second;
+    if (volume == reconciler.get_view().volumes.end() || !is_live(volume->second)) return false;
+    const Configuration& configuration = volume->second.configuration;
+    return configuration.owner.name != entry.second.destination_name &&
+           configuration.mirror.name != entry.second.destination_name;
   });
-  if (destinations.empty()) co_return Status();
+  if (failure_count == 0) co_return Status();
   co_return make_error(ErrorCode::io_error, "{} of {} moves were refused or aborted; run rebalance again",
-                       destinations.size(), planned_count);
+                       failure_count, moves.size());
 }
 
 Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes) {

@@ -29,7 +29,7 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
                          ProgressObserver observer);
 // Clears the intent and the cordon, and aborts the drain's moves off `nodes`. Yields the number of aborted moves.
 Task<Result<std::size_t>> cancel_drain(Transport& transport, std::vector<NodeEntry> nodes);
-// Moves each volume at most once.
+// Moves each copy at most once.
 Task<Status> rebalance_fleet(Transport& transport, ProgressObserver observer);
 
 struct DryRun {

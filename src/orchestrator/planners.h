@@ -16,7 +16,9 @@ void plan_drain(Planner& planner, std::set<VolumeId>& tracked);
 std::set<VolumeId> plan_repair(Planner& planner, const std::set<VolumeId>& skipped, const std::set<VolumeId>& overdue);
 
 // Moves copies from the fullest nodes to the emptiest, until each is within a twentieth of the mean or no move helps.
-// Volumes in `moved` stay where they are. Plans nothing new while a rebalancing move is in progress.
-void plan_rebalance(Planner& planner, const std::set<VolumeId>& moved);
+// Plans one move per volume, and nothing new while a rebalancing move is in progress. `moves` holds the earlier moves
+// of this run. A copy on the source or the destination of one of them stays, so that a run ends whatever tenants write.
+using MoveLog = std::multimap<VolumeId, MovePlan>;
+void plan_rebalance(Planner& planner, const MoveLog& moves);
 
 }  // namespace fhv

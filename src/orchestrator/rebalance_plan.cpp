@@ -22,22 +22,28 @@ struct NodeLoad {
   double get_fill() const { return bytes / get_capacity(); }
 };
 
+bool was_moved(const MoveLog& moves, VolumeId volume, std::string_view node_name) {
+  const auto [first, last] = moves.equal_range(volume);
+  return std::any_of(first, last, [&](const auto& entry) {
+    return entry.second.source_name == node_name || entry.second.destination_name == node_name;
+  });
+}
+
 class RebalancePlanner {
  public:
   // Loads are summed from the volumes, since a node's own figure includes superseded copies until they are deleted.
-  RebalancePlanner(Planner& planner, const std::set<VolumeId>& moved) : planner_(planner) {
+  RebalancePlanner(Planner& planner, const MoveLog& moves) : planner_(planner) {
     std::map<std::string_view, NodeLoad> loads;
     for (Candidate& candidate : planner.get_placement().get_candidates())
       loads[candidate.get_name()].candidate = &candidate;
     for (const auto& [id, volume] : planner.get_input().view.volumes) {
       if (!is_live(volume)) continue;
-      const bool is_movable =
-          volume.state == VolumeState::attached && is_redundant(volume) && !volume.move && !moved.contains(id);
+      const bool is_movable = volume.state == VolumeState::attached && is_redundant(volume) && !volume.move;
       for (const Role role : {Role::mirror, Role::owner}) {
         const auto found = loads.find(get_member(volume.configuration, role).name);
         if (found == loads.end()) continue;
         found->second.bytes += static_cast<double>(get_planned_bytes(volume));
-        if (is_movable) found->second.movable_copies.push_back({&volume, role});
+        if (is_movable && !was_moved(moves, id, found->first)) found->second.movable_copies.push_back({&volume, role});
       }
     }
     double total_bytes = 0;
@@ -106,17 +112,17 @@ class RebalancePlanner {
 
 }  // namespace
 
-void plan_rebalance(Planner& planner, const std::set<VolumeId>& moved) {
+void plan_rebalance(Planner& planner, const MoveLog& moves) {
   bool is_in_progress = false;
   for (const auto& [id, volume] : planner.get_input().view.volumes) {
     const bool is_busy =
-        planner.get_attempts(volume).is_waiting || (moved.contains(id) && volume.state == VolumeState::moving);
+        planner.get_attempts(volume).is_waiting || (moves.contains(id) && volume.state == VolumeState::moving);
     if (!is_busy && (!volume.move || volume.move->plan.initiator != kRebalanceInitiator)) continue;
     planner.add_pending(volume, is_busy ? "" : planner.supervise_move(volume));
     is_in_progress = true;
   }
   if (is_in_progress) return;
-  RebalancePlanner rebalance(planner, moved);
+  RebalancePlanner rebalance(planner, moves);
   for (std::size_t count = 0; count < kMaxMoveCount && rebalance.add_next_move(); ++count) {
   }
 }

@@ -1,0 +1,65 @@
+#include "fleet/placement.h"
+
+#include <gtest/gtest.h>
+
+#include "support/fake_fleet.h"
+
+namespace fhv {
+namespace {
+
+std::array<Candidate*, 3> place_volume(Placement& placement, VolumeId volume) {
+  Candidate* owner = placement.choose_copy(volume, {});
+  const Separation separation{owner->get_name()};
+  Candidate* mirror = placement.choose_copy(volume, {&separation, 1});
+  Candidate* witness = placement.choose_witness(volume, owner->get_name(), mirror->get_name());
+  Placement::assign_copy(*owner, 0);
+  Placement::assign_copy(*mirror, 0);
+  ++witness->witness_count;
+  return {owner, mirror, witness};
+}
+
+TEST(Placement, UsesThreeNodesInAsManyRacksAsExist) {
+  for (const auto& [node_count, rack_count] : {std::pair(3UL, 1UL), {3, 3}, {4, 2}, {6, 3}, {20, 5}}) {
+    const FleetView view = FakeFleet(node_count, rack_count).scan();
+    Placement placement(view.nodes);
+    for (std::uint64_t id = 1; id <= 100; ++id) {
+      const auto [owner, mirror, witness] = place_volume(placement, VolumeId{id});
+      EXPECT_EQ(std::set({owner, mirror, witness}).size(), 3);
+      EXPECT_EQ(std::set({owner->rack_index, mirror->rack_index}).size(), std::min(rack_count, 2UL));
+      EXPECT_EQ(std::set({owner->rack_index, mirror->rack_index, witness->rack_index}).size(),
+                std::min(rack_count, 3UL));
+    }
+  }
+}
+
+TEST(Placement, SpreadsEmptyVolumesOverNodesAndNodePairs) {
+  const FleetView view = FakeFleet(20, 5).scan();
+  Placement placement(view.nodes);
+  std::set<std::set<Candidate*>> pairs;
+  for (std::uint64_t id = 1; id <= 2000; ++id) {
+    const auto [owner, mirror, witness] = place_volume(placement, VolumeId{id});
+    pairs.insert({owner, mirror});
+  }
+  EXPECT_EQ(pairs.size(), 20 * 16 / 2);
+  for (const Candidate& candidate : placement.get_candidates()) {
+    EXPECT_NEAR(candidate.copy_count, 200, 2);
+    EXPECT_NEAR(candidate.witness_count, 100, 3);
+  }
+}
+
+TEST(Placement, AvoidsFullerCordonedAndSilentNodes) {
+  FakeFleet fleet(7, 7);
+  fleet.add_volume(0, 1, 2, kGiB);
+  fleet.nodes[2].status.intent.is_cordoned = true;
+  fleet.nodes[3].is_silent = true;
+  fleet.nodes[4].status.free_bytes = 0;
+  const FleetView view = fleet.scan();
+  Placement placement(view.nodes);
+  const auto [owner, mirror, witness] = place_volume(placement, VolumeId{9});
+  EXPECT_EQ(std::set({owner->get_name(), mirror->get_name()}), (std::set<std::string>{"n5", "n6"}));
+  EXPECT_EQ(placement.find_candidate("n2"), nullptr);
+  EXPECT_EQ(placement.find_candidate("n3"), nullptr);
+}
+
+}  // namespace
+}  // namespace fhv

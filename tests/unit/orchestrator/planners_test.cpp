@@ -1,0 +1,272 @@
+#include "orchestrator/planners.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "orchestrator/sender_balance.h"
+#include "support/fake_fleet.h"
+
+namespace fhv {
+namespace {
+
+class PlannerTest : public testing::Test {
+ protected:
+  template <typename PlanFunction>
+  Plan make_plan(FakeFleet& fleet, PlanFunction plan_function) {
+    view = fleet.scan();
+    Planner planner(input);
+    plan_function(planner);
+    return std::move(planner).finish();
+  }
+  Plan make_drain_plan(FakeFleet& fleet) {
+    return make_plan(fleet, [&](Planner& planner) { plan_drain(planner, tracked); });
+  }
+  Plan make_repair_plan(FakeFleet& fleet, const std::set<VolumeId>& overdue = {}) {
+    return make_plan(fleet, [&](Planner& planner) { plan_repair(planner, {}, overdue); });
+  }
+  void set_silent(FakeFleet& fleet, std::size_t index, Duration silence) {
+    fleet.nodes[index].is_silent = true;
+    input.silences[fleet.nodes[index].entry.name] = silence;
+  }
+
+  FleetView view;
+  PlanInput input{view};
+  std::set<VolumeId> tracked;
+};
+
+std::vector<std::string> list_descriptions(const Plan& plan) {
+  std::vector<std::string> descriptions;
+  descriptions.reserve(plan.actions.size());
+  for (const Action& action : plan.actions) descriptions.push_back(action.description);
+  return descriptions;
+}
+
+using Descriptions = std::vector<std::string>;
+
+// Adds a drain's move from the owner, as the owner reports it.
+MoveStatus& add_move(FakeFleet& fleet, const Configuration& configuration, const std::string& destination_name) {
+  const MovePlan plan{.id = MoveId{1},
+                      .source = configuration.owner.id,
+                      .source_name = configuration.owner.name,
+                      .destination_name = destination_name,
+                      .hands_off_when_ready = true,
+                      .initiator = "drain"};
+  return fleet.get_record(configuration.owner.id.value - 1, configuration)
+      .move.emplace(MoveStatus{plan, MovePhase::seeding});
+}
+
+// 100 nodes in 10 racks, with 4,000 volumes of log-normal size.
+FakeFleet make_large_fleet() {
+  FakeFleet fleet(100, 10);
+  std::mt19937_64 random(1);
+  std::lognormal_distribution<double> size_distribution(18, 1);
+  for (int count = 0; count < 4000;) {
+    const std::size_t owner = random() % 100, mirror = random() % 100, witness = random() % 100;
+    if (std::set({owner % 10, mirror % 10, witness % 10}).size() < 3) continue;
+    fleet.add_volume(owner, mirror, witness,
+                     std::min(static_cast<std::uint64_t>(size_distribution(random)), 800 * kMiB));
+    ++count;
+  }
+  return fleet;
+}
+
+TEST_F(PlannerTest, DrainStartsEverythingAtOnceAndBalancesBothEndsOfTheLinks) {
+  FakeFleet fleet = make_large_fleet();
+  std::size_t role_count = 0;
+  for (std::size_t index = 0; index < 100; index += 10) {
+    input.draining_nodes.insert(fleet.nodes[index].entry.name);
+    role_count += fleet.nodes[index].records.size();
+  }
+  const Plan plan = make_drain_plan(fleet);
+  ASSERT_EQ(plan.actions.size(), role_count);
+  std::map<std::string, double> received_bytes;
+  std::map<std::string, double> sent_bytes;
+  double total_bytes = 0;
+  std::uint64_t previous_weight = UINT64_MAX;
+  const auto get_rack = [&](const std::string& name) { return view.nodes.find_node(name)->entry.rack; };
+  for (const Action& action : plan.actions) {
+    const auto* seed = std::get_if<SeedRequest>(&action.request);
+    if (seed == nullptr) continue;
+    const MovePlan& move = seed->plan;
+    const VolumeView& volume = view.volumes.at(action.volume);
+    const Configuration& old = volume.configuration;
+    const std::string& staying_name = move.source == old.owner.id ? old.mirror.name : old.owner.name;
+    const std::string& witness_name = move.new_witness_name.empty() ? old.witness.name : move.new_witness_name;
+    EXPECT_EQ(
+        std::set<std::string>({"r0", get_rack(staying_name), get_rack(move.destination_name), get_rack(witness_name)})
+            .size(),
+        4);
+    EXPECT_LE(move.weight, std::exchange(previous_weight, move.weight));
+    const auto bytes = static_cast<double>(volume.allocated_bytes);
+    total_bytes += bytes;
+    received_bytes[move.destination_name] += bytes;
+    sent_bytes[move.source_name] += bytes * move.source_share_permille.value() / 1000;
+    sent_bytes[staying_name] += bytes * (1000 - move.source_share_permille.value()) / 1000;
+  }
+  for (const auto& [name, bytes] : received_bytes) EXPECT_LT(bytes, 1.03 * total_bytes / 90) << name;
+  for (const auto& [name, bytes] : sent_bytes) EXPECT_LT(bytes, 1.3 * total_bytes / 90) << name;
+
+  // A second planner, whose scan differs by live writes.
+  for (FakeFleet::FakeNode& node : fleet.nodes) node.status.allocated_bytes += node.status.node.id.value * 4096;
+  EXPECT_EQ(list_descriptions(make_drain_plan(fleet)), list_descriptions(plan));
+}
+
+TEST_F(PlannerTest, DrainReplacesWitnessInTheHandoffToIt) {
+  FakeFleet fleet(4, 4);
+  fleet.add_volume(0, 1, 2);
+  fleet.nodes[3].status.free_bytes = 0;
+  input.draining_nodes = {"n0"};
+  EXPECT_EQ(list_descriptions(make_drain_plan(fleet)),
+            Descriptions{"move the owner from n0 to n2 and the witness to n3"});
+}
+
+TEST_F(PlannerTest, DrainNamesCauseOfEachBlockedVolume) {
+  FakeFleet fleet(3, 3);
+  fleet.add_volume(0, 1, 2);
+  fleet.add_volume(1, 2, 0);
+  fleet.get_record(0, fleet.add_volume(0, 1, 2)).state = LocalState::detached;
+  input.draining_nodes = {"n0"};
+  const Plan plan = make_drain_plan(fleet);
+  EXPECT_TRUE(plan.actions.empty());
+  std::map<std::uint64_t, std::string> causes;
+  for (const PendingVolume& pending : plan.pending) causes[pending.volume.value] = pending.cause;
+  EXPECT_TRUE(causes[1].contains("three reachable, uncordoned nodes")) << causes[1];
+  EXPECT_TRUE(causes[2].contains("witness")) << causes[2];
+  EXPECT_TRUE(causes[3].contains("detached")) << causes[3];
+}
+
+TEST_F(PlannerTest, DrainWaitsForNewWitnessAndCompleteCopies) {
+  FakeFleet fleet(4, 4);
+  const Configuration first = fleet.add_volume(1, 2, 0);
+  input.draining_nodes = {"n0"};
+  ASSERT_EQ(make_drain_plan(fleet).pending.size(), 1);
+  const Configuration second = fleet.make_successor(first, 1, 2, 3);
+  fleet.nodes[0].records.clear();
+  fleet.store_records(second);
+  fleet.nodes[3].records.clear();
+  EXPECT_EQ(list_descriptions(make_drain_plan(fleet)), Descriptions{"inform n3 of generation 2"});
+  fleet.store_records(second);
+  fleet.get_record(2, second).is_complete = false;
+  EXPECT_EQ(make_drain_plan(fleet).pending.size(), 1);
+  fleet.store_records(second);
+  EXPECT_TRUE(make_drain_plan(fleet).pending.empty());
+}
+
+TEST_F(PlannerTest, F30AbortsMoveToDeadDestinationButNeverSlowMove) {
+  FakeFleet fleet(5, 5);
+  add_move(fleet, fleet.add_volume(0, 1, 2), "n3").idle_ms = 24 * 3'600'000;
+  input.draining_nodes = {"n0"};
+  EXPECT_TRUE(make_drain_plan(fleet).actions.empty());
+  set_silent(fleet, 3, 1s);
+  EXPECT_TRUE(make_drain_plan(fleet).actions.empty());
+  set_silent(fleet, 3, 10s);
+  EXPECT_EQ(list_descriptions(make_drain_plan(fleet)),
+            Descriptions{"abort move 0000000000000001 to n3, which is unreachable"});
+}
+
+TEST_F(PlannerTest, CommitsReadyMoveOnlyIfPlannerStartedIt) {
+  FakeFleet fleet(4, 4);
+  MoveStatus& move = add_move(fleet, fleet.add_volume(0, 1, 2), "n3");
+  move.phase = MovePhase::ready;
+  move.idle_ms = 60'000;
+  EXPECT_EQ(list_descriptions(make_repair_plan(fleet)), Descriptions{"commit move 0000000000000001 to n3"});
+  move.plan.hands_off_when_ready = false;
+  EXPECT_TRUE(make_repair_plan(fleet).actions.empty());
+}
+
+TEST_F(PlannerTest, RepairReplacesWitnessAfterGraceUnlessInMaintenance) {
+  FakeFleet fleet(4, 4);
+  fleet.add_volume(0, 1, 2);
+  set_silent(fleet, 2, 59s);
+  EXPECT_TRUE(make_repair_plan(fleet).actions.empty());
+  set_silent(fleet, 2, 60s);
+  EXPECT_EQ(list_descriptions(make_repair_plan(fleet)), Descriptions{"move the witness from n2 to n3"});
+  // A new orchestrator learns of the maintenance only from another volume.
+  Configuration rotated = fleet.add_volume(0, 1, 2);
+  rotated.displacement = {rotated.witness.id, Role::owner, true};
+  fleet.store_records(rotated);
+  EXPECT_TRUE(make_repair_plan(fleet).actions.empty());
+}
+
+TEST_F(PlannerTest, RepairGivesRoleOfErasedDiskToItsReplacementAtOnce) {
+  FakeFleet fleet(3, 3);
+  fleet.add_volume(0, 1, 2);
+  fleet.nodes[2].status.node.id = NodeId{99};
+  fleet.nodes[2].records.clear();
+  EXPECT_EQ(list_descriptions(make_repair_plan(fleet)), Descriptions{"move the witness from n2 to n2"});
+}
+
+TEST_F(PlannerTest, F29RepairWaitsAndLimitsTransfersWhenRackIsSilent) {
+  FakeFleet fleet = make_large_fleet();
+  set_silent(fleet, 0, 10s);
+  const NodeStatus& status = fleet.nodes[0].status;
+  EXPECT_EQ(make_repair_plan(fleet).actions.size(), status.owner_count + status.mirror_count);
+  for (std::size_t index = 0; index < 100; index += 10) set_silent(fleet, index, 120s);
+  EXPECT_TRUE(make_repair_plan(fleet).actions.empty());
+  for (std::size_t index = 0; index < 100; index += 10) set_silent(fleet, index, 180s);
+  std::map<std::string, int> backfill_counts;
+  for (const Action& action : make_repair_plan(fleet).actions) {
+    if (std::holds_alternative<ReportSilentRequest>(action.request))
+      ++backfill_counts[view.volumes.at(action.volume).configuration.witness.name];
+  }
+  EXPECT_GT(backfill_counts.size(), 80);
+  for (const auto& [name, count] : backfill_counts) EXPECT_LE(count, 2) << name;
+}
+
+TEST_F(PlannerTest, RepairMovesMirrorThatLacksSpaceOrSharesRack) {
+  FakeFleet fleet(4, 3);
+  const Configuration configuration = fleet.add_volume(0, 3, 1, kGiB);
+  EXPECT_TRUE(make_repair_plan(fleet).actions.empty());
+  const Descriptions expected = list_descriptions(make_repair_plan(fleet, {configuration.volume}));
+  ASSERT_EQ(expected.size(), 1);
+  EXPECT_TRUE(expected[0].starts_with("move the mirror from n3")) << expected[0];
+  fleet.nodes[3].status.free_bytes = 0;
+  EXPECT_EQ(list_descriptions(make_repair_plan(fleet)), expected);
+}
+
+TEST_F(PlannerTest, RepairSeparatesWitnessAndInformsOutdatedNode) {
+  FakeFleet fleet(4, 3);
+  const Configuration first = fleet.add_volume(0, 1, 3);
+  EXPECT_EQ(list_descriptions(make_repair_plan(fleet)), Descriptions{"move the witness from n3 to n2"});
+  fleet.store_records(fleet.make_successor(first, 0, 1, 2));
+  EXPECT_EQ(list_descriptions(make_repair_plan(fleet)), Descriptions{"inform n3 of generation 2"});
+}
+
+TEST_F(PlannerTest, RebalanceFillsNewNodesInRoundsAndThenEnds) {
+  FakeFleet fleet(6, 3);
+  for (std::size_t index = 0; index < 60; ++index) fleet.add_volume(index % 3, (index + 1) % 3, (index + 2) % 3, kGiB);
+  const auto get_index = [](const std::string& name) { return std::stoul(name.substr(1)); };
+  std::map<std::string, int> changes;
+  MoveLog moves;
+  for (int round = 0;; ++round) {
+    const Plan plan = make_plan(fleet, [&](Planner& planner) { plan_rebalance(planner, moves); });
+    if (plan.actions.empty()) break;
+    ASSERT_LT(round, 3);
+    for (const Action& action : plan.actions) {
+      const MovePlan& move = moves.emplace(action.volume, std::get<SeedRequest>(action.request).plan)->second;
+      const Configuration& old = view.volumes.at(action.volume).configuration;
+      const std::size_t staying_index = get_index(move.source == old.owner.id ? old.mirror.name : old.owner.name);
+      const std::size_t destination_index = get_index(move.destination_name);
+      ASSERT_NE(staying_index % 3, destination_index % 3);
+      for (FakeFleet::FakeNode& node : fleet.nodes) node.records.erase(action.volume);
+      fleet.store_records(
+          fleet.make_successor(old, staying_index, destination_index, 3 - staying_index % 3 - destination_index % 3),
+          kGiB);
+      --changes[move.source_name];
+      ++changes[move.destination_name];
+    }
+  }
+  ASSERT_EQ(changes.size(), 6);
+  for (const auto& [name, change] : changes) EXPECT_NEAR(change, name < "n3" ? -20 : 20, 1) << name;
+}
+
+TEST(BalanceSenders, GivesSharedSourceToTheBusiestOtherCopy) {
+  std::vector<Transfer> transfers = {{"source", "busy", 1000}, {"source", "busy", 1000}, {"source", "idle", 500}};
+  balance_senders(transfers);
+  EXPECT_NEAR(transfers[0].source_share_permille + transfers[1].source_share_permille, 1000, 2);
+  EXPECT_EQ(transfers[2].source_share_permille, 0);
+}
+
+}  // namespace
+}  // namespace fhv
