@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "gateway/fuse/request.h"
+#include "volume/file/permissions.h"
 
 namespace fhv::file {
 namespace {
@@ -14,10 +15,21 @@ void reply_entry(FuseRequest& request, const FileResult<EntryReply>& reply) {
   fuse_reply_entry(request.release(), &entry);
 }
 
+// The kernel opens a FIFO or a socket without a request, and without default_permissions it checks nothing. The lookup
+// is then the only point at which to refuse. The directory's owner could replace the file anyway.
+bool may_reach_file(const MountState& mount, const Caller& caller, const EntryReply& entry) {
+  const Attributes& file = entry.attributes;
+  if (mount.options.cache_timeout > 0s || (!S_ISFIFO(file.mode) && !S_ISSOCK(file.mode))) return true;
+  return caller.uid == file.uid || caller.uid == entry.directory.uid ||
+         has_access(caller, file, S_ISFIFO(file.mode) ? R_OK | W_OK : W_OK);
+}
+
 Task<> look_up_entry(FuseRequest request, InodeNumber directory, std::string name) {
   MountSession& session = request.mount.session;
   const std::uint64_t epoch = session.get_lookup_epoch();
-  const auto reply = co_await session.execute(request.get_caller(), Lookup{{directory, std::move(name)}});
+  const Caller caller = request.get_caller();
+  auto reply = co_await session.execute(caller, Lookup{{directory, std::move(name)}});
+  if (reply && !may_reach_file(request.mount, caller, *reply)) reply = std::unexpected(EACCES);
   if (reply) session.record_lookup(fuse_req_ctx(request.get())->pid, epoch, reply->attributes);
   reply_entry(request, reply);
 }

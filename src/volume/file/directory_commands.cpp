@@ -248,7 +248,9 @@ FileResult<EntryReply> run_command(Tree& tree, const Create& command) {
   FHV_RETURN_IF_ERROR(check_changes(tree.caller, file.attributes, command.changes, DataAccess::opened));
   FHV_RETURN_IF_ERROR(tree.check_quota(kEntryOverhead + 2 * command.entry.name.size() + file.attributes.size));
 
-  apply_changes(tree, file, command.changes);
+  AttributeChanges changes = command.changes;
+  if (changes.size == 0) changes.size.reset();  // O_TRUNC does not clear the set-user-ID bit of a new file.
+  apply_changes(tree, file, changes);
   if (S_ISLNK(command.mode)) {
     tree.transaction.put_value(make_key(KeyType::content, file.attributes.inode),
                                Bytes::copy_from(command.link_target));
@@ -261,6 +263,8 @@ FileResult<EntryReply> run_command(Tree& tree, const Link& command) {
   FHV_RETURN_IF_ERROR(file);
   FileResult<Slot> slot = resolve_slot(tree, command.entry);
   FHV_RETURN_IF_ERROR(slot);
+  if (slot->file) return std::unexpected(EEXIST);
+  FHV_RETURN_IF_ERROR(check_link_source(tree.caller, file->attributes));
   FHV_RETURN_IF_ERROR(check_insertion(tree, *slot));
   if (is_directory(*file)) return std::unexpected(EPERM);
   if (file->attributes.link_count == 0) return std::unexpected(ENOENT);

@@ -51,6 +51,13 @@ FileResult<void> check_removal(const Caller& caller, const Attributes& directory
   return {};
 }
 
+FileResult<void> check_link_source(const Caller& caller, const Attributes& file) {
+  const bool is_privileged = (file.mode & S_ISUID) != 0 || (file.mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP);
+  const bool is_shared = S_ISREG(file.mode) && !is_privileged && has_access(caller, file, R_OK | W_OK);
+  if (!is_shared && !is_owner_or_root(caller, file)) return std::unexpected(EPERM);
+  return {};
+}
+
 FileResult<void> check_changes(const Caller& caller, const Attributes& file, const AttributeChanges& changes,
                                DataAccess access) {
   if (changes.size) {

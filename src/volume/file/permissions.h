@@ -22,6 +22,8 @@ inline bool has_access(const Caller& caller, const Attributes& file, std::uint32
 FileResult<void> check_data_access(const Caller& caller, const Attributes& file, DataAccess access, std::uint32_t mask);
 // Checks that `caller` may remove or rename the entry of `file` in `directory`.
 FileResult<void> check_removal(const Caller& caller, const Attributes& directory, const Attributes& file);
+// The rule of fs.protected_hardlinks, which keeps a user from pinning a privileged file.
+FileResult<void> check_link_source(const Caller& caller, const Attributes& file);
 FileResult<void> check_changes(const Caller& caller, const Attributes& file, const AttributeChanges& changes,
                                DataAccess access);
 

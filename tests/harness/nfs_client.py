@@ -1,0 +1,66 @@
+"""A minimal NFSv3 client, for the calls that stock clients cannot be made to send: repeated, altered or malformed."""
+
+import random
+import socket
+import struct
+
+NFS_PROGRAM, MOUNT_PROGRAM = 100003, 100005
+GETATTR, LOOKUP, READ, WRITE, CREATE, MKDIR, REMOVE, RENAME, READDIR, FSINFO = 1, 3, 6, 7, 8, 9, 12, 14, 16, 19
+OK, NOENT, ACCES, EXIST, XDEV, ROFS, STALE, BADHANDLE, JUKEBOX = 0, 2, 13, 17, 18, 30, 70, 10001, 10008
+GUARDED = 1
+NO_ATTRIBUTES = (0,) * 6
+LAST_FRAGMENT = 1 << 31
+
+
+def encode(*fields):
+    """Encodes each int as a 32-bit word, and each bytes value as variable-length opaque data."""
+    return b"".join(struct.pack(">I", field) if isinstance(field, int)
+                    else struct.pack(">I", len(field)) + field + bytes(-len(field) % 4) for field in fields)
+
+
+def decode_opaque(data):
+    return data[4:4 + int.from_bytes(data[:4], "big")]
+
+
+class NfsClient:
+    def __init__(self, gateway, uid=1001, source_host="127.0.0.1"):
+        self.socket = socket.create_connection((gateway.host, gateway.port), 60, (source_host, 0))
+        self.reader = self.socket.makefile("rb")
+        self.uid = uid
+
+    def send_call(self, procedure, *fields, xid=None, program=NFS_PROGRAM, version=3):
+        xid = random.getrandbits(32) if xid is None else xid
+        credential = encode(0, b"client", self.uid, self.uid, 0)
+        record = encode(xid, 0, 2, program, version, procedure, 1, credential, 0, b"", *fields)
+        self.socket.sendall(encode(LAST_FRAGMENT | len(record)) + record)
+
+    def receive_reply(self):
+        """Returns the accept status and the bytes after it."""
+        record = self.reader.read(int.from_bytes(self.reader.read(4), "big") - LAST_FRAGMENT)
+        assert record[4:20] == encode(1, 0, 0, b"")
+        return int.from_bytes(record[20:24], "big"), record[24:]
+
+    def receive_result(self):
+        """Returns the NFS status and the bytes after it."""
+        accept_status, result = self.receive_reply()
+        assert accept_status == 0
+        return int.from_bytes(result[:4], "big"), result[4:]
+
+    def call(self, procedure, *fields, **options):
+        self.send_call(procedure, *fields, **options)
+        return self.receive_result()
+
+    def try_mount(self, path):
+        return self.call(1, path.encode(), program=MOUNT_PROGRAM)
+
+    def mount(self, name):
+        status, result = self.try_mount(f"/{name}")
+        assert status == OK
+        handle = decode_opaque(result)
+        assert self.call(FSINFO, handle)[0] == OK
+        return handle
+
+    def create_file(self, directory, name):
+        status, result = self.call(CREATE, directory, name, GUARDED, *NO_ATTRIBUTES)
+        assert status == OK
+        return decode_opaque(result[4:])

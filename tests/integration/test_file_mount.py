@@ -1,0 +1,273 @@
+"""The guarantees of `fhv mount` across mounts, moves and failures."""
+
+import concurrent.futures
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import struct
+import subprocess
+import sys
+
+import pytest
+
+from harness import wait_until
+from harness.files import RETRY_OPTIONS, Mover, create_tree, move_owner, send_verb, switch_user
+
+pytestmark = pytest.mark.root
+
+MIB = 1 << 20
+
+
+def lock_description(file, operation):
+    """Takes an open file description lock, with the arguments of fcntl.flock."""
+    lock_type = fcntl.F_UNLCK if operation & fcntl.LOCK_UN else fcntl.F_WRLCK
+    command = fcntl.F_OFD_SETLK if operation & fcntl.LOCK_NB else fcntl.F_OFD_SETLKW
+    fcntl.fcntl(file, command, struct.pack("hhqqi", lock_type, os.SEEK_SET, 0, 0, 0))
+
+
+LOCK_FUNCTIONS = pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf, lock_description])
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(create_module_cluster):
+    return create_module_cluster(4)
+
+
+@pytest.fixture
+def tree(shared_cluster):
+    return create_tree(shared_cluster)
+
+
+@pytest.fixture
+def mounts(shared_cluster, tree):
+    return [shared_cluster.mount(tree, *RETRY_OPTIONS) for _ in range(2)]
+
+
+@contextlib.contextmanager
+def expect_errno(expected):
+    with pytest.raises(OSError) as raised:
+        yield
+    assert errno.errorcode[raised.value.errno] == errno.errorcode[expected]
+
+
+def try_lock(lock, file):
+    with contextlib.suppress(BlockingIOError):
+        lock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return True
+    return False
+
+
+def get_used_bytes(path):
+    status = os.statvfs(path)
+    return (status.f_blocks - status.f_bfree) * status.f_frsize
+
+
+def test_new_tree_is_usable_by_an_unprivileged_user(mounts):
+    os.mkfifo(mounts[1] / "private-fifo", 0o644)
+    with switch_user(1001, 1001):
+        (mounts[0] / "file").write_text("text")
+        with expect_errno(errno.EACCES):
+            os.open(mounts[0] / "private-fifo", os.O_RDWR)
+    assert ((mounts[1] / "file").read_text(), (mounts[1] / "file").stat().st_uid) == ("text", 1001)
+
+
+def test_open_file_sees_overwrite_that_keeps_size_and_time(mounts):
+    with (mounts[0] / "file").open("wb", 0) as writer, (mounts[1] / "file").open("rb", 0) as reader:
+        for _ in range(20):
+            data = os.urandom(10_000)
+            os.pwrite(writer.fileno(), data, 0)
+            os.utime(writer.fileno(), ns=(1, 1))
+            assert os.pread(reader.fileno(), 20_000, 0) == data
+
+
+def test_appends_are_atomic_and_run_once_across_moves_and_failover(cluster):
+    name = create_tree(cluster)
+    paths = [cluster.mount(name, *RETRY_OPTIONS) / "log" for _ in range(2)]
+    is_running = True
+
+    def append_records(writer):
+        with paths[writer % 2].open("ab", 0) as file:
+            count = 0
+            while is_running:
+                file.write(f"{writer} {count} {'x' * (count % 300)}\n".encode())
+                count += 1
+        return count
+
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        counts = [executor.submit(append_records, writer) for writer in range(4)]
+        try:
+            for _ in range(4):
+                move_owner(cluster, name)
+            cluster.kill(cluster.get_volume(name)["owner"])
+            cluster.wait_until_healthy(name)
+        finally:
+            is_running = False
+    lines = paths[0].read_text().splitlines()
+    assert len(lines) == sum(count.result() for count in counts)
+    for writer, count in enumerate(counts):
+        expected = [f"{writer} {index} {'x' * (index % 300)}" for index in range(count.result())]
+        assert expected and [line for line in lines if line.startswith(f"{writer} ")] == expected
+
+
+@pytest.mark.parametrize("remover", [0, 1])
+def test_unlinked_file_stays_open_across_a_move_and_is_freed_after_close(shared_cluster, tree, mounts, remover):
+    data = os.urandom(4 * MIB)
+    (mounts[0] / "file").write_bytes(data)
+    with (mounts[0] / "file").open("rb") as file:
+        inode = os.fstat(file.fileno()).st_ino
+        (mounts[remover] / "file").unlink()
+        move_owner(shared_cluster, tree)
+        # Both mounts have reported their open files once this later orphan is freed.
+        (mounts[1] / "marker").write_bytes(data)
+        (mounts[1] / "marker").unlink()
+        wait_until(lambda: get_used_bytes(mounts[1]) < 5 * MIB, "the marker to be freed")
+        assert (os.fstat(file.fileno()).st_ino, os.fstat(file.fileno()).st_nlink) == (inode, 0)
+        assert file.read() == data
+    wait_until(lambda: get_used_bytes(mounts[1]) < MIB, "the file to be freed")
+
+
+def test_sparse_file_reports_its_holes(mounts):
+    with (mounts[0] / "file").open("wb", 0) as file:
+        os.pwrite(file.fileno(), b"x" * 8192, 1 << 40)
+        file.truncate(1 << 41)
+    with (mounts[1] / "file").open("rb", 0) as file:
+        assert os.fstat(file.fileno()).st_blocks == 16
+        assert os.lseek(file.fileno(), 0, os.SEEK_DATA) == 1 << 40
+        assert os.lseek(file.fileno(), 1 << 40, os.SEEK_HOLE) == (1 << 40) + 8192
+        assert os.pread(file.fileno(), 4, (1 << 40) - 2) == b"\0\0xx"
+
+
+def test_quota_refuses_growth_and_can_be_raised(shared_cluster):
+    name = create_tree(shared_cluster, size="4M")
+    path = shared_cluster.mount(name, *RETRY_OPTIONS)
+    assert os.statvfs(path).f_blocks * os.statvfs(path).f_frsize == 4 * MIB
+    with expect_errno(errno.EDQUOT):
+        (path / "file").write_bytes(bytes(5 * MIB))
+    (path / "file").unlink()
+    (path / "other").write_bytes(bytes(3 * MIB))
+    shared_cluster.run("volume", "resize", name, "--size", "16M")
+    (path / "file").write_bytes(bytes(5 * MIB))
+
+
+def test_directory_lists_in_pages(mounts):
+    names = [f"{index}-{'n' * (index % 200)}" for index in range(2500)]
+    for name in names:
+        os.mknod(mounts[0] / name)
+    assert os.listdir(mounts[1]) == names
+
+
+@pytest.mark.skipif(tuple(map(int, os.uname().release.split(".")[:2])) < (6, 6), reason="needs Linux 6.6")
+def test_shared_mapping_is_visible_after_msync(mounts):
+    (mounts[0] / "file").write_bytes(bytes(20_000))
+    with (mounts[0] / "file").open("r+b", 0) as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[9000:9005] = b"first"
+        mapping.flush()
+        assert (mounts[1] / "file").read_bytes() == bytes(9000) + b"first" + bytes(10_995)
+        os.pwrite(file.fileno(), b"later", 9000)
+        assert mapping[9000:9005] == b"later"
+
+
+def test_detached_tree_refuses_with_eagain(shared_cluster, tree):
+    path = shared_cluster.mount(tree) / "file"
+    with path.open("w+b", 0) as file:
+        file.write(b"kept")
+        send_verb(shared_cluster, "detach", tree)
+        for operation in (lambda: os.pwrite(file.fileno(), b"lost", 0), lambda: os.pread(file.fileno(), 4, 0),
+                          path.stat, path.unlink):
+            with expect_errno(errno.EAGAIN):
+                operation()
+        send_verb(shared_cluster, "attach", tree)
+        shared_cluster.wait_until_healthy(tree)
+        assert os.pread(file.fileno(), 10, 0) == b"kept"
+
+
+@LOCK_FUNCTIONS
+def test_lock_excludes_other_mount_across_a_move_until_close(shared_cluster, tree, mounts, lock):
+    with (mounts[1] / "file").open("wb") as second, concurrent.futures.ThreadPoolExecutor(1) as executor:
+        with (mounts[0] / "file").open("wb") as first:
+            assert try_lock(lock, first)
+            waiter = executor.submit(lock, second, fcntl.LOCK_EX)
+            move_owner(shared_cluster, tree)
+            assert not try_lock(lock, second) and not waiter.done()
+        waiter.result(timeout=30)
+        with (mounts[0] / "file").open("wb") as third:
+            assert not try_lock(lock, third)
+            lock(second, fcntl.LOCK_UN)
+            assert try_lock(lock, third)
+
+
+@LOCK_FUNCTIONS
+def test_lock_serializes_increments_while_the_tree_moves(shared_cluster, tree, mounts, lock):
+    def increment_counter(path):
+        count = 0
+        while mover.move_count < 3 and mover.is_alive():
+            with path.open("r+b", 0) as file:
+                lock(file, fcntl.LOCK_EX)
+                os.pwrite(file.fileno(), b"%d" % (int(file.read()) + 1), 0)
+            count += 1
+        return count
+
+    (mounts[0] / "counter").write_text("0")
+    with Mover(shared_cluster, tree, 0.2) as mover, concurrent.futures.ThreadPoolExecutor(2) as executor:
+        counts = list(executor.map(increment_counter, [mount / "counter" for mount in mounts]))
+    assert int((mounts[0] / "counter").read_text()) == sum(counts) > 0
+
+
+def test_waiting_for_a_lock_can_be_interrupted(mounts):
+    with (mounts[0] / "file").open("wb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert subprocess.run(["flock", "--timeout", "0.2", mounts[1] / "file", "true"], timeout=30).returncode == 1
+
+
+def test_frozen_mount_is_fenced_before_its_lock_is_released(shared_cluster, tree):
+    frozen = shared_cluster.start_mount(tree, "--session-timeout", "2s", *RETRY_OPTIONS)
+    other = shared_cluster.mount(tree, *RETRY_OPTIONS)
+    with (frozen.path / "lock").open("wb") as holder, (frozen.path / "data").open("wb", 0) as data:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        frozen.process.send_signal(signal.SIGSTOP)
+        try:
+            with (other / "lock").open("wb") as successor:
+                wait_until(lambda: try_lock(fcntl.flock, successor), "the lock to be released")
+                (other / "data").write_text("successor")
+        finally:
+            frozen.process.send_signal(signal.SIGCONT)
+        with expect_errno(errno.EIO):
+            data.write(b"stale")
+        fcntl.flock(holder, fcntl.LOCK_UN)
+        assert (frozen.path / "data").read_text() == "successor"
+
+
+def test_stopping_a_mount_unmounts_it_and_releases_its_locks(shared_cluster, tree):
+    stopped, other = (shared_cluster.start_mount(tree, *RETRY_OPTIONS) for _ in range(2))
+    script = "import fcntl, sys; fcntl.lockf(f := open(sys.argv[1], 'w'), fcntl.LOCK_EX); print(flush=True); input()"
+    with subprocess.Popen([sys.executable, "-c", script, stopped.path / "file"], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as holder, (other.path / "file").open("wb") as file:
+        holder.stdout.readline()
+        assert not try_lock(fcntl.lockf, file)
+        assert stopped.stop() == 0 and not stopped.is_ready()
+        assert try_lock(fcntl.lockf, file)
+        holder.kill()
+    subprocess.run(["umount", other.path], check=True)
+    assert other.process.wait(timeout=30) == 0
+
+
+def test_cached_mount_enforces_permissions(shared_cluster, tree):
+    path = shared_cluster.mount(tree, "--cache-timeout", "1m")
+    (path / "private").mkdir(0o700)
+    (path / "private/file").write_text("text")
+    with switch_user(1001, 1001), expect_errno(errno.EACCES):
+        (path / "private/file").read_text()
+
+
+def test_mount_names_the_cause_of_bad_arguments(shared_cluster, tree):
+    shared_cluster.create_volume("disk")
+    directory = shared_cluster.root
+    for arguments, expected_status, expected_text in (
+            (["disk", directory], 2, "has kind block"),
+            (["absent", directory], 3, "'absent' does not exist"),
+            ([tree, directory / "absent"], 1, "No such file or directory"),
+            ([tree, directory, "--session-timeout", "1ms"], 2, "--session-timeout 1ms")):
+        assert expected_text in shared_cluster.run("mount", *arguments, expected_status=expected_status).stderr

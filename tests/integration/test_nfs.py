@@ -1,0 +1,215 @@
+"""The NFS gateway, with libnfs, the Linux client and raw calls."""
+
+import os
+import re
+import socket
+import subprocess
+import urllib.request
+
+import pytest
+
+from harness import nfs_client as nfs
+from harness import reserve_port, wait_until
+from harness.files import RETRY_OPTIONS, Mover, create_tree, move_owner, send_verb
+from harness.guest import HOST_ADDRESS, Guest
+from harness.nfs_client import NfsClient
+
+GUEST_SCRIPT = """
+options=vers=3,proto=tcp,port={port},mountport={port},mountproto=tcp,nolock,addr={host}
+mkdir /strict
+mount -t nfs -o $options {host}:/{name} /mnt
+mount -t nfs -o $options,noac,lookupcache=none,nosharecache {host}:/{name} /strict
+cd /mnt
+mkdir -p a/b many && echo text > a/b/file && ln a/b/file hard && ln -s a/b/file soft && mkfifo fifo
+mv a/b a/c && chmod 640 hard && touch -d '2001-02-03 04:05:06' hard && truncate -s 2 hard
+test "$(cat /strict/a/c/file) $(readlink /strict/soft)" = "te a/b/file"
+test "$(stat -c '%a %h %u %Y' /strict/a/c/file)" = "640 2 65534 981173106"
+if rmdir a; then exit 1; fi
+(cd many && touch $(seq -f 'a-long-file-name-%g' 400 2>/dev/null || seq 400))
+test "$(ls -l /strict/many | grep -c '^-')" = 400
+rm -r many && df /mnt
+dd if=/dev/urandom of=/tmp/data bs=1M count=3 && cp /tmp/data data && cmp /tmp/data /strict/data
+
+exec 3>>/strict/log 4<data 5</strict/log
+rm data
+echo "files are open"
+count=0
+while [ ! -e /strict/stop ]; do
+  echo $count >&3
+  read -r line <&5 && test "$line" = $count
+  mkdir next && mv next directory-$count
+  count=$((count + 1))
+done
+cmp /tmp/data - <&4
+echo "wrote $count lines"
+"""
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(create_module_cluster):
+    return create_module_cluster(4)
+
+
+@pytest.fixture(scope="module")
+def gateway(shared_cluster):
+    return shared_cluster.start_gateway("nfs", *RETRY_OPTIONS)
+
+
+@pytest.fixture
+def tree(shared_cluster):
+    return create_tree(shared_cluster)
+
+
+def format_url(gateway, path):
+    return f"nfs://{gateway.host}/{path}?nfsport={gateway.port}&mountport={gateway.port}"
+
+
+def test_libnfs_tools_copy_and_list_while_the_tree_moves(shared_cluster, gateway, tree, tmp_path):
+    data = os.urandom(3_000_001)
+    (tmp_path / "data").write_bytes(data)
+    names = []
+    with Mover(shared_cluster, tree, 0.2) as mover:
+        while mover.move_count < 3 and mover.is_alive():
+            names.append(f"file-{len(names)}")
+            url = format_url(gateway, f"{tree}/{names[-1]}")
+            subprocess.run(["nfs-cp", tmp_path / "data", url], check=True)
+            assert subprocess.check_output(["nfs-cat", url]) == data
+    listing = subprocess.check_output(["nfs-ls", format_url(gateway, tree)], text=True)
+    assert sorted(re.findall(r" 3000001 (\S+)", listing)) == sorted(names)
+
+
+def test_libnfs_reads_one_open_file_across_a_move_and_a_failover(cluster, tmp_path):
+    name = create_tree(cluster)
+    url = format_url(cluster.start_gateway("nfs", *RETRY_OPTIONS), f"{name}/data")
+    data = os.urandom(12 << 20)
+    (tmp_path / "data").write_bytes(data)
+    subprocess.run(["nfs-cp", tmp_path / "data", url], check=True)
+    with subprocess.Popen(["nfs-cat", url], stdout=subprocess.PIPE) as reader:
+        received = reader.stdout.read(4 << 20)
+        move_owner(cluster, name)
+        received += reader.stdout.read(4 << 20)
+        cluster.kill(cluster.get_volume(name)["owner"])
+        received += reader.stdout.read()
+    assert reader.returncode == 0 and received == data
+
+
+@pytest.mark.root
+def test_linux_client_keeps_files_open_across_moves_failover_and_gateway_restart(cluster):
+    name = create_tree(cluster)
+    gateway = cluster.start_gateway("nfs")
+    path = cluster.mount(name, *RETRY_OPTIONS)
+
+    def wait_for_progress():
+        size = (path / "log").stat().st_size
+        wait_until(lambda: (path / "log").stat().st_size > size + 10 or guest.process.poll() is not None,
+                   "the guest to append lines", 120)
+
+    script = GUEST_SCRIPT.format(host=HOST_ADDRESS, port=gateway.port, name=name)
+    with Guest(cluster.root, script, modules=["nfsv3"], has_network=True) as guest:
+        guest.wait_for_output("files are open")
+        for _ in range(3):
+            move_owner(cluster, name)
+            wait_for_progress()
+        cluster.kill(cluster.get_volume(name)["owner"])
+        wait_for_progress()
+        gateway.kill()
+        gateway.start()
+        wait_for_progress()
+        (path / "stop").touch()
+        count = int(re.search(r"wrote (\d+) lines", guest.wait_for_success())[1])
+    assert (path / "log").read_text().split() == [str(index) for index in range(count)]
+    assert len(list(path.glob("directory-*"))) == count
+
+
+def test_resent_calls_run_once_across_a_move_and_another_gateway(shared_cluster, gateway, tree):
+    client = NfsClient(gateway)
+    root = client.mount(tree)
+    calls = [(nfs.CREATE, root, b"a", nfs.GUARDED, *nfs.NO_ATTRIBUTES), (nfs.MKDIR, root, b"d", *nfs.NO_ATTRIBUTES),
+             (nfs.RENAME, root, b"a", root, b"b"), (nfs.REMOVE, root, b"b")]
+    replies = [client.call(*call, xid=xid) for xid, call in enumerate(calls)]
+    assert [status for status, _ in replies] == [nfs.OK] * len(calls)
+
+    move_owner(shared_cluster, tree)
+    client = NfsClient(shared_cluster.start_gateway("nfs"))
+    assert [client.call(*call, xid=xid) for xid, call in enumerate(calls)] == replies
+    assert client.call(nfs.LOOKUP, root, b"a")[0] == nfs.NOENT
+    assert client.call(*calls[1], xid=100)[0] == nfs.EXIST
+    assert client.call(nfs.REMOVE, root, b"another name", xid=3)[0] == nfs.NOENT
+
+
+def test_detached_tree_gives_jukebox_except_to_a_possible_resend(shared_cluster, tree):
+    metrics_address = f"127.0.0.1:{reserve_port()}"
+    gateway = shared_cluster.start_gateway("nfs", "--metrics-listen", metrics_address)
+    client = NfsClient(gateway)
+    root = client.mount(tree)
+    executed_call = (nfs.MKDIR, root, b"executed", *nfs.NO_ATTRIBUTES)
+    reply = client.call(*executed_call, xid=1)
+    send_verb(shared_cluster, "detach", tree)
+    assert client.call(nfs.GETATTR, root)[0] == nfs.JUKEBOX
+    assert client.call(nfs.MKDIR, root, b"refused", *nfs.NO_ATTRIBUTES)[0] == nfs.JUKEBOX
+    reconnected = NfsClient(gateway)
+    reconnected.send_call(*executed_call, xid=1)
+    assert reconnected.call(nfs.GETATTR, root)[0] == nfs.JUKEBOX
+
+    send_verb(shared_cluster, "attach", tree)
+    assert reconnected.receive_result() == reply
+    assert client.call(nfs.LOOKUP, root, b"refused")[0] == nfs.NOENT
+    with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
+        assert b"fhv_nfs_jukebox_total 3\n" in response.read()
+
+
+def test_altered_handles_are_rejected(shared_cluster, gateway, tree):
+    client = NfsClient(gateway)
+    root, other_root = client.mount(tree), client.mount(create_tree(shared_cluster))
+    altered = [root[:index] + bytes([root[index] ^ 1]) + root[index + 1:] for index in range(len(root))]
+    for handle in (*altered, other_root[:-16] + root[-16:], root[:-1], b""):
+        assert client.call(nfs.GETATTR, handle)[0] == nfs.BADHANDLE
+    client.create_file(root, b"file")
+    assert client.call(nfs.RENAME, root, b"file", other_root, b"file")[0] == nfs.XDEV
+    assert nfs.decode_opaque(client.call(nfs.LOOKUP, root, b"..")[1]) == root
+
+
+def test_handles_of_a_deleted_tree_are_stale_after_its_name_is_reused(shared_cluster, gateway, tree):
+    client = NfsClient(gateway)
+    old_root = client.mount(tree)
+    client.create_file(old_root, b"file")
+    shared_cluster.run("volume", "delete", tree)
+    shared_cluster.create_volume(tree, kind="file")
+    assert client.call(nfs.LOOKUP, client.mount(tree), b"file")[0] == nfs.NOENT
+    assert client.call(nfs.GETATTR, old_root)[0] == nfs.STALE
+
+
+def test_export_rules_apply_to_every_call(shared_cluster, gateway, tree):
+    clients = [NfsClient(gateway, 0, f"127.0.0.{index}") for index in (1, 2, 3)]
+    root = clients[0].mount(tree)
+
+    def get_uid_of_new_file(name):
+        return int.from_bytes(clients[0].call(nfs.GETATTR, clients[0].create_file(root, name))[1][12:16], "big")
+
+    assert shared_cluster.run_json("export", "show", tree)["rules"] == ["127.0.0.0/8,rw,root_squash",
+                                                                        "::1/128,rw,root_squash"]
+    assert get_uid_of_new_file(b"squashed") == 65534
+    shared_cluster.run("export", "set", tree, "127.0.0.1,no_root_squash", "127.0.0.2,ro")
+    move_owner(shared_cluster, tree)
+    assert get_uid_of_new_file(b"root") == 0
+    assert [client.call(nfs.GETATTR, root)[0] for client in clients] == [nfs.OK, nfs.OK, nfs.ACCES]
+    assert clients[1].call(nfs.REMOVE, root, b"squashed")[0] == nfs.ROFS
+    assert clients[2].try_mount(f"/{tree}")[0] == clients[2].try_mount("/absent")[0] == nfs.ACCES
+
+    assert "10.0.0.0/33" in shared_cluster.run("export", "set", tree, "10.0.0.0/33", expected_status=2).stderr
+    shared_cluster.run("export", "set", tree, "--none")
+    assert clients[0].call(nfs.GETATTR, root)[0] == nfs.ACCES
+
+
+def test_malformed_calls_are_rejected(gateway, tree):
+    client = NfsClient(gateway)
+    file = client.create_file(client.mount(tree), b"file")
+    for fields, options, expected_accept_status in (([0], {"program": 100021}, 1), ([0], {"version": 4}, 2),
+                                                    ([22], {}, 3), ([nfs.LOOKUP, file], {}, 4),
+                                                    ([nfs.WRITE, file, 0, 0, 100, 2, 100], {}, 4)):
+        client.send_call(*fields, **options)
+        assert client.receive_reply()[0] == expected_accept_status
+    with socket.create_connection((gateway.host, gateway.port), 30) as connection:
+        connection.sendall(b"\xff\xff\xff\xff")
+        assert connection.recv(1) == b""
+    assert client.call(nfs.GETATTR, file)[0] == nfs.OK
