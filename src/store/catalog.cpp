@@ -1,0 +1,243 @@
+#include "store/catalog.h"
+
+namespace fhv::store {
+namespace {
+
+// Part of the stored format: append only.
+struct StoredMutation {
+  Mutation mutation;  // In the form of a log record.
+  Position data_position = 0;
+};
+struct StoredCopy {
+  ContentSummary content;
+  Sequence applied = 0;
+  Sequence tombstone_horizon = 0;
+  std::vector<Gap> gaps;
+  std::vector<StoredMutation> tail;
+};
+
+Bytes encode_copy(const Copy& copy) {
+  StoredCopy stored{copy.content, copy.state.applied, copy.state.tombstone_horizon, copy.state.gaps, {}};
+  ByteChain data;
+  for (std::size_t index = 0; index < copy.state.tail.size(); ++index) {
+    stored.tail.push_back({copy.state.tail[index], copy.tail_data[index].get_range().position});
+    for (Operation& operation : stored.tail.back().mutation.operations) detach_extent_data(operation, data);
+  }
+  return encode(stored);
+}
+
+bool is_valid_operation(const Operation& operation) {
+  if (operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key) return true;
+  const bool is_punch = operation.type == Operation::Type::punch_extent;
+  const std::uint64_t length = is_punch ? operation.length : get_extent_size(operation);
+  return (is_punch || (operation.type == Operation::Type::write_extent && length <= kMaxMutationSize)) &&
+         operation.offset <= kMaxObjectSize && length <= kMaxObjectSize - operation.offset;
+}
+
+bool has_expired_tombstones(const Copy& copy) {
+  const Sequence lowest = copy.content.lowest_queued_stamp;
+  return copy.state.gaps.empty() && lowest <= copy.state.tombstone_horizon &&
+         lowest != std::numeric_limits<Sequence>::max();
+}
+
+}  // namespace
+
+Result<CheckpointRecord> Catalog::load() {
+  const auto value = table_.find_value(IndexKey(KeyKind::checkpoint, {}));
+  Result<CheckpointRecord> checkpoint = make_error(ErrorCode::corrupt, "the store index has no checkpoint");
+  if (value) checkpoint = decode<CheckpointRecord>(*value);
+  if (const Status status = table_.take_status(); !status) return std::unexpected(status.error());
+  if (!checkpoint) return checkpoint;
+  checkpoint_ = *checkpoint;
+  index_.get_segment_usage().load(checkpoint_.number);
+  for (Table::Cursor cursor(table_, get_key_range(KeyKind::metadata)); cursor.is_valid(); cursor.advance()) {
+    metadata_.emplace(get_key_text(cursor.get_key(), 0), Bytes::copy_from(cursor.get_value()));
+  }
+  for (Table::Cursor cursor(table_, get_key_range(KeyKind::dropped_copy)); cursor.is_valid(); cursor.advance()) {
+    dropped_copies_.emplace(get_key_number(cursor.get_key(), 0), checkpoint_.number);
+  }
+  const Status status = load_copies();
+  return make_result(status ? table_.take_status() : status, checkpoint_);
+}
+
+Status Catalog::load_copies() {
+  for (Table::Cursor cursor(table_, get_key_range(KeyKind::copy)); cursor.is_valid(); cursor.advance()) {
+    Result<StoredCopy> stored = decode<StoredCopy>(cursor.get_value());
+    if (!stored) return std::unexpected(stored.error());
+    Copy& copy = copies_[VolumeId{get_key_number(cursor.get_key(), 0)}];
+    copy.content = stored->content;
+    copy.state = {
+        stored->applied, {}, std::move(stored->gaps), stored->tombstone_horizon, copy.content.allocated_bytes};
+    for (StoredMutation& entry : stored->tail) push_mutation(copy, std::move(entry.mutation), entry.data_position);
+    live_copies_.insert(copy.content.id);
+  }
+  return {};
+}
+
+std::uint64_t Catalog::save(Position replay_start, SegmentId next_bulk_segment) {
+  for (auto& [volume, copy] : copies_) {
+    if (!std::exchange(copy.is_dirty, false)) continue;
+    table_.put_value(IndexKey(KeyKind::copy, {volume.value}), encode_copy(copy).view());
+  }
+  checkpoint_ = {checkpoint_.number + 1, replay_start, checkpoint_.next_copy_id, next_bulk_segment};
+  index_.get_segment_usage().save(checkpoint_.number);
+  table_.put_value(IndexKey(KeyKind::checkpoint, {}), encode(checkpoint_).view());
+  return checkpoint_.number;
+}
+
+const Copy& Catalog::get_copy(VolumeId volume) const {
+  static const Copy empty_copy;
+  const auto found = copies_.find(volume);
+  return found == copies_.end() ? empty_copy : found->second;
+}
+
+Copy& Catalog::modify_copy(VolumeId volume) {
+  Copy& copy = copies_[volume];
+  if (copy.content.id == 0) {
+    copy.content.id = checkpoint_.next_copy_id++;
+    live_copies_.insert(copy.content.id);
+  }
+  copy.is_dirty = true;
+  return copy;
+}
+
+void Catalog::push_mutation(Copy& copy, Mutation mutation, Position data_position) {
+  copy.tail_data.emplace_back(index_.get_segment_usage(), StreamRange{data_position, get_extent_size(mutation)});
+  copy.state.tail.push_back(std::move(mutation));
+}
+
+Status Catalog::execute_record(LogRecord&& record, Position data_position) {
+  const bool is_valid = std::visit(
+      [&]<typename Record>(Record& alternative) {
+        if constexpr (std::is_same_v<Record, AppendRecord>) {
+          return execute(alternative, data_position);
+        } else {
+          return execute(alternative);
+        }
+      },
+      record);
+  if (is_valid) return index_.take_status();
+  return make_error(ErrorCode::invalid_argument, "the log record of type {} before position {} violates a precondition",
+                    record.index(), data_position);
+}
+
+bool Catalog::execute(AppendRecord& record, Position data_position) {
+  Copy& copy = modify_copy(record.volume);
+  if (record.mutation.sequence != copy.state.get_last_sequence() + 1 ||
+      !std::ranges::all_of(record.mutation.operations, is_valid_operation)) {
+    return false;
+  }
+  push_mutation(copy, std::move(record.mutation), data_position);
+  return true;
+}
+
+bool Catalog::execute(const ApplyRecord& record) {
+  Copy& copy = modify_copy(record.volume);
+  CopyState& state = copy.state;
+  if (record.through > state.get_last_sequence()) return false;
+  for (; state.applied < record.through; ++state.applied) {
+    Position position = copy.tail_data.front().get_range().position;
+    for (const Operation& operation : state.tail.front().operations) {
+      index_.store_operation(copy.content, operation, state.applied + 1, position);
+      position += get_extent_size(operation);
+    }
+    state.tail.pop_front();
+    copy.tail_data.pop_front();
+  }
+  state.allocated_bytes = copy.content.allocated_bytes;
+  return true;
+}
+
+bool Catalog::execute(const TruncateRecord& record) {
+  Copy& copy = modify_copy(record.volume);
+  if (record.last_kept < copy.state.applied) return false;
+  while (copy.state.get_last_sequence() > record.last_kept) {
+    copy.state.tail.pop_back();
+    copy.tail_data.pop_back();
+  }
+  return true;
+}
+
+bool Catalog::execute(const SkipRecord& record) {
+  CopyState& state = modify_copy(record.volume).state;
+  if (!state.tail.empty() || record.through <= state.applied) return false;
+  state.gaps.push_back({.after = state.applied, .through = record.through});
+  state.applied = record.through;
+  return true;
+}
+
+bool Catalog::execute(GapsRecord& record) {
+  modify_copy(record.volume).state.gaps = std::move(record.gaps);
+  return true;
+}
+
+bool Catalog::execute(const HorizonRecord& record) {
+  Sequence& horizon = modify_copy(record.volume).state.tombstone_horizon;
+  horizon = std::max(horizon, record.horizon);
+  return true;
+}
+
+bool Catalog::execute(const MergeRecord& record) {
+  if (record.data_position > kMaxObjectSize ||
+      !std::ranges::all_of(record.changes, is_valid_operation, &Change::operation)) {
+    return false;
+  }
+  Copy& copy = modify_copy(record.volume);
+  Position position = record.data_position;
+  for (const Change& change : record.changes) {
+    index_.store_operation(copy.content, change.operation, change.sequence, position);
+    position += get_extent_size(change.operation);
+  }
+  copy.state.allocated_bytes = copy.content.allocated_bytes;
+  return true;
+}
+
+bool Catalog::execute(const DropRecord& record) {
+  const CopyId copy = modify_copy(record.volume).content.id;
+  copies_.erase(record.volume);
+  live_copies_.erase(copy);
+  dropped_copies_.emplace(copy, checkpoint_.number + 1);
+  table_.delete_key(IndexKey(KeyKind::copy, {record.volume.value}));
+  table_.put_value(IndexKey(KeyKind::dropped_copy, {copy}), {});
+  return true;
+}
+
+bool Catalog::execute(const MetadataRecord& record) {
+  // A copy, since the value may be a slice of a large network buffer.
+  metadata_[record.key] = Bytes::copy_from(record.value.view());
+  table_.put_value(IndexKey(KeyKind::metadata, {}, record.key), record.value.view());
+  return true;
+}
+
+std::optional<CopyId> Catalog::find_dropped_copy(std::uint64_t committed_number) const {
+  for (const auto& [copy, number] : dropped_copies_) {
+    if (number <= committed_number) return copy;
+  }
+  return std::nullopt;
+}
+
+bool Catalog::has_uncommitted_drop(std::uint64_t committed_number) const {
+  return std::ranges::any_of(dropped_copies_, [&](const auto& entry) { return entry.second > committed_number; });
+}
+
+void Catalog::forget_dropped_copy(CopyId copy) {
+  dropped_copies_.erase(copy);
+  table_.delete_key(IndexKey(KeyKind::dropped_copy, {copy}));
+}
+
+std::vector<VolumeId> Catalog::find_expired_tombstones() const {
+  std::vector<VolumeId> volumes;
+  for (const auto& [volume, copy] : copies_) {
+    if (has_expired_tombstones(copy)) volumes.push_back(volume);
+  }
+  return volumes;
+}
+
+Result<bool> Catalog::remove_tombstones(VolumeId volume) {
+  if (!has_expired_tombstones(get_copy(volume))) return false;
+  Copy& copy = modify_copy(volume);
+  index_.remove_tombstones(copy.content, copy.state.tombstone_horizon);
+  return make_result(index_.take_status(), true);
+}
+
+}  // namespace fhv::store

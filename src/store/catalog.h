@@ -1,0 +1,81 @@
+#pragma once
+
+#include "store/content_index.h"
+#include "store/log_record.h"
+
+namespace fhv::store {
+
+struct Copy {
+  CopyState state;
+  ContentSummary content;
+  std::deque<SegmentUsage::Pin> tail_data;  // Where the extent data of each mutation of state.tail is.
+  bool is_dirty = false;
+};
+
+// Part of the stored format: append only.
+struct CheckpointRecord {
+  std::uint64_t number = 0;
+  Position replay_start = 0;
+  CopyId next_copy_id = 1;
+  SegmentId next_bulk_segment = kFirstBulkSegment;
+};
+
+// The state that log records change. Both a modification and its replay go through execute_record.
+class Catalog {
+ public:
+  explicit Catalog(ContentIndex& index) : index_(index), table_(index.get_extent_table()) {}
+
+  // Loads the committed checkpoint. Its tails have no extent data yet.
+  Result<CheckpointRecord> load();
+  // Writes the state to the tables as the next checkpoint, and returns its number.
+  std::uint64_t save(Position replay_start, SegmentId next_bulk_segment);
+
+  // `data_position` is where an AppendRecord's extent data is. Fails with `invalid_argument` if `record` violates a
+  // precondition of Store. After any failure, the catalog must not be used.
+  Status execute_record(LogRecord&& record, Position data_position);
+
+  // Returns an empty copy if `volume` has none.
+  const Copy& get_copy(VolumeId volume) const;
+  std::unordered_map<VolumeId, Copy>& get_copies() { return copies_; }
+  const std::map<std::string, Bytes>& get_metadata() const { return metadata_; }
+  bool is_live(CopyId copy) const { return live_copies_.contains(copy); }
+  std::uint64_t get_next_checkpoint_number() const { return checkpoint_.number + 1; }
+
+  // Returns a dropped copy whose entries are all in checkpoint `committed_number`.
+  std::optional<CopyId> find_dropped_copy(std::uint64_t committed_number) const;
+  bool has_uncommitted_drop(std::uint64_t committed_number) const;
+  // Precondition: the live bytes of `copy` were removed from the segments.
+  void forget_dropped_copy(CopyId copy);
+
+  // Returns the volumes that may have removable tombstones.
+  std::vector<VolumeId> find_expired_tombstones() const;
+  // Removes a bounded number of tombstones. Returns false if none was left to remove.
+  Result<bool> remove_tombstones(VolumeId volume);
+
+ private:
+  Copy& modify_copy(VolumeId volume);
+  void push_mutation(Copy& copy, Mutation mutation, Position data_position);
+  Status load_copies();
+
+  // Each returns whether the record's preconditions hold.
+  bool execute(AppendRecord& record, Position data_position);
+  bool execute(const ApplyRecord& record);
+  bool execute(const TruncateRecord& record);
+  bool execute(const SkipRecord& record);
+  bool execute(GapsRecord& record);
+  bool execute(const HorizonRecord& record);
+  bool execute(const MergeRecord& record);
+  bool execute(const DropRecord& record);
+  bool execute(const MetadataRecord& record);
+  static bool execute(const MarkerRecord&) { return true; }
+
+  ContentIndex& index_;
+  Table& table_;
+  CheckpointRecord checkpoint_;
+  std::unordered_map<VolumeId, Copy> copies_;
+  std::set<CopyId> live_copies_;
+  std::map<CopyId, std::uint64_t> dropped_copies_;  // With the first checkpoint that holds the drop.
+  std::map<std::string, Bytes> metadata_;
+};
+
+}  // namespace fhv::store

@@ -1,0 +1,202 @@
+#include "store/change_scan.h"
+
+namespace fhv::store {
+namespace {
+
+// Bounds one call's time on the event loop. A value costs one unit more per KiB.
+constexpr std::int64_t kScanBudget = 4096;
+// An entry that is selected through the filter needs a second lookup.
+constexpr std::int64_t kVerifiedEntryCost = 8;
+
+// Visits a range's changes in address order, within the budget. The consumer has:
+//   std::uint64_t get_remaining_bytes()  0 stops the scan;
+//   void add_key(Sequence, std::string_view key, std::optional<std::string_view> value);
+//   void add_extent(const Extent&)       for tombstones, and data of at most get_remaining_bytes().
+template <typename Consumer>
+class ChangeScan {
+ public:
+  ChangeScan(ContentIndex& index, const ContentSummary& copy, const ChangeRange& range, Consumer& consumer)
+      : index_(index), copy_(copy), range_(range), consumer_(consumer) {
+    if (range.after > 0) filter_ = {copy.id, range.after};
+  }
+
+  // Returns the address at which the scan stopped.
+  Result<Address> run() {
+    std::optional<Address> next;
+    if (range_.start < range_.end && range_.after < std::min(range_.through, copy_.highest_stamp)) {
+      if (range_.start.space == Address::Space::keys) next = scan_keys();
+      if (!next && range_.end.space != Address::Space::keys) next = scan_extents();
+    }
+    return make_result(index_.take_status(), next.value_or(range_.end));
+  }
+
+ private:
+  bool is_selected(Sequence stamp) const { return stamp > range_.after && stamp <= range_.through; }
+  bool is_exhausted() const { return budget_ <= 0 || consumer_.get_remaining_bytes() == 0; }
+
+  void charge_entry(Sequence stamp, std::size_t value_size) {
+    budget_ -=
+        (filter_ && stamp > filter_->after ? kVerifiedEntryCost : 1) + static_cast<std::int64_t>(value_size / kKiB);
+  }
+
+  Table::Cursor open_key_cursor(KeyKind kind) {
+    const bool is_bounded = range_.end.space == Address::Space::keys;
+    return {index_.get_key_table(), IndexKey(kind, {copy_.id}, range_.start.key),
+            is_bounded ? IndexKey(kind, {copy_.id}, range_.end.key) : IndexKey(kind, {copy_.id + 1}), filter_};
+  }
+
+  std::optional<Address> scan_keys() {
+    Table::Cursor live = open_key_cursor(KeyKind::live_key);
+    Table::Cursor deleted = open_key_cursor(KeyKind::deleted_key);
+    std::string last_key;
+    bool has_advanced = false;
+    while (live.is_valid() || deleted.is_valid()) {
+      const bool is_live =
+          !deleted.is_valid() || (live.is_valid() && live.get_key().substr(1) < deleted.get_key().substr(1));
+      Table::Cursor& cursor = is_live ? live : deleted;
+      const std::string_view key = get_key_text(cursor.get_key(), 1);
+      // Through the filter, one key can be in both cursors, and the scan must not stop between the two.
+      if (has_advanced && is_exhausted() && key != last_key) return Address{.key = std::string(key)};
+      const std::string_view value = cursor.get_value();
+      if (is_selected(get_stamp(value))) {
+        consumer_.add_key(get_stamp(value), key, is_live ? std::optional(value.substr(kStampSize)) : std::nullopt);
+      }
+      charge_entry(get_stamp(value), value.size());
+      if (is_exhausted()) last_key = key;
+      has_advanced = true;
+      cursor.advance();
+    }
+    return std::nullopt;
+  }
+
+  std::optional<Address> scan_extents() {
+    const Address first{.space = Address::Space::extents};
+    const Address last{.space = Address::Space::extents, .object = ~0ULL, .offset = kMaxObjectSize};
+    const Address start = std::max(range_.start, first), end = std::min(range_.end, last);
+    Address next = start;
+    {
+      ExtentCursor cursor(index_.get_extent_table(), copy_.id, start.object, start.offset, end.object, filter_);
+      for (; cursor.is_valid() && next < end && !is_exhausted(); cursor.advance()) {
+        const Extent extent = cursor.get_extent();
+        if (auto stop = visit_extent(extent, start, end)) return stop;
+        next = {Address::Space::extents, {}, extent.range.object, extent.get_end()};
+      }
+      if (!cursor.is_valid()) return std::nullopt;
+    }
+    // Through the filter, `next` can be the end of an outdated extent, and lie within one that was not visited.
+    if (filter_ && next > start) {
+      const ExtentCursor cursor(index_.get_extent_table(), copy_.id, next.object, next.offset, next.object);
+      if (cursor.is_valid()) {
+        if (auto stop = visit_extent(cursor.get_extent(), start, std::min(next, end))) return stop;
+      }
+    }
+    return next < end ? std::optional(next) : std::nullopt;
+  }
+
+  // Offers the part of `extent` in [start, end). Returns the first address that the consumer did not accept, if any.
+  std::optional<Address> visit_extent(Extent extent, const Address& start, const Address& end) {
+    charge_entry(extent.stamp, 0);
+    if (!is_selected(extent.stamp)) return std::nullopt;
+    const std::uint64_t object = extent.range.object;
+    extent = extent.clip(object == start.object ? start.offset : 0, object == end.object ? end.offset : kMaxObjectSize);
+    while (extent.range.length > 0) {
+      const std::uint64_t remaining = consumer_.get_remaining_bytes();
+      if (remaining == 0) return Address{Address::Space::extents, {}, object, extent.range.offset};
+      const std::uint64_t length =
+          extent.is_allocated() ? std::min(extent.range.length, remaining) : extent.range.length;
+      consumer_.add_extent(extent.clip(0, extent.range.offset + length));
+      extent = extent.clip(extent.range.offset + length, kMaxObjectSize);
+    }
+    return std::nullopt;
+  }
+
+  ContentIndex& index_;
+  const ContentSummary& copy_;
+  const ChangeRange& range_;
+  Consumer& consumer_;
+  std::optional<StampFilter> filter_;
+  std::int64_t budget_ = kScanBudget;
+};
+
+struct PlanBuilder {
+  std::uint64_t remaining_bytes = 0;
+  ChangePlan plan;
+  Status status;
+
+  std::uint64_t get_remaining_bytes() const { return remaining_bytes; }
+
+  void add_key(Sequence stamp, std::string_view key, std::optional<std::string_view> value) {
+    const auto type = value ? Operation::Type::put_key : Operation::Type::delete_key;
+    const Operation operation{.type = type, .key = std::string(key), .data = Bytes::copy_from(value.value_or(""))};
+    remaining_bytes -= std::min<std::uint64_t>(remaining_bytes, get_payload_size(operation));
+    plan.batch.changes.push_back({stamp, operation});
+  }
+
+  void add_extent(const Extent& extent) {
+    const auto& [object, offset, length] = extent.range;
+    const auto type = extent.is_allocated() ? Operation::Type::write_extent : Operation::Type::punch_extent;
+    plan.batch.changes.push_back({extent.stamp, {.type = type, .object = object, .offset = offset, .length = length}});
+    if (!extent.is_allocated()) return;
+    if (!extent.has_data()) status = make_lost_extent_error(extent.range);
+    plan.pieces.push_back({{extent.position, length}, plan.extent_bytes});
+    plan.extent_bytes += length;
+    remaining_bytes -= length;
+  }
+};
+
+struct ChunkBuilder {
+  std::uint64_t chunk_bytes = 0;
+  std::size_t max_count = 0;
+  std::vector<ChangeChunk> chunks{1};
+
+  std::uint64_t get_remaining_bytes() const {
+    const std::uint64_t used = chunks.back().byte_count;
+    if (used < chunk_bytes) return chunk_bytes - used;
+    return chunks.size() < max_count ? chunk_bytes : 0;
+  }
+
+  void add_key(Sequence, std::string_view key, std::optional<std::string_view> value) {
+    if (chunks.back().byte_count >= chunk_bytes) start_chunk({.key = std::string(key)});
+    chunks.back().byte_count += key.size() + value.value_or("").size();
+  }
+
+  void add_extent(const Extent& extent) {
+    if (chunks.back().byte_count >= chunk_bytes) {
+      start_chunk({Address::Space::extents, {}, extent.range.object, extent.range.offset});
+    }
+    if (extent.is_allocated()) chunks.back().byte_count += extent.range.length;
+  }
+
+  void start_chunk(Address start) {
+    chunks.back().end = std::move(start);
+    chunks.emplace_back();
+  }
+};
+
+}  // namespace
+
+Result<ChangePlan> plan_changes(ContentIndex& index, const ContentSummary& copy, const ChangeRange& range,
+                                std::size_t max_bytes) {
+  PlanBuilder builder{.remaining_bytes = std::clamp<std::size_t>(max_bytes, 1, kMaxMutationSize)};
+  Result<Address> next = ChangeScan(index, copy, range, builder).run();
+  if (!next) return std::unexpected(next.error());
+  builder.plan.batch.next = std::move(*next);
+  return make_result(builder.status, std::move(builder.plan));
+}
+
+Result<std::vector<ChangeChunk>> split_changes(ContentIndex& index, const ContentSummary& copy,
+                                               const ChangeRange& range, std::size_t chunk_bytes,
+                                               std::size_t max_count) {
+  ChunkBuilder builder{.chunk_bytes = std::max<std::size_t>(chunk_bytes, 1), .max_count = max_count};
+  Result<Address> next = ChangeScan(index, copy, range, builder).run();
+  if (!next) return std::unexpected(next.error());
+  builder.chunks.back().end = std::move(*next);
+  return std::move(builder.chunks);
+}
+
+std::unexpected<Error> make_lost_extent_error(const ExtentRange& range) {
+  return make_error(ErrorCode::corrupt, "the {} bytes at offset {} of object {} failed their checksum earlier",
+                    range.length, range.offset, range.object);
+}
+
+}  // namespace fhv::store

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "store/content_index.h"
+#include "store/streams.h"
+
+namespace fhv::store {
+
+// A ChangeBatch whose write_extent operations have `length` instead of `data`, and where that data is stored.
+struct ChangePlan {
+  ChangeBatch batch;
+  std::vector<ReadPiece> pieces;  // One per write_extent, with consecutive output offsets.
+  std::uint64_t extent_bytes = 0;
+};
+
+// These implement Store::read_changes and Store::split_changes on the index.
+Result<ChangePlan> plan_changes(ContentIndex& index, const ContentSummary& copy, const ChangeRange& range,
+                                std::size_t max_bytes);
+Result<std::vector<ChangeChunk>> split_changes(ContentIndex& index, const ContentSummary& copy,
+                                               const ChangeRange& range, std::size_t chunk_bytes,
+                                               std::size_t max_count);
+
+// The error for reading an extent whose position is Extent::kLost.
+std::unexpected<Error> make_lost_extent_error(const ExtentRange& range);
+
+}  // namespace fhv::store

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "store/components.h"
+
+namespace fhv::store {
+
+// Commits the tables, frees the segments that nothing refers to, and releases resources when the store becomes idle.
+// It has a timer only while the store is in use.
+class Checkpointer {
+ public:
+  Checkpointer(Components components, std::uint64_t committed_number, const DiskStoreOptions& options);
+
+  // To be called after each read and each change to the log or the tables.
+  void record_activity();
+  // Makes the next tick take a checkpoint.
+  void request_checkpoint();
+  // Yields once the uncommitted changes are within their memory limit.
+  Task<> wait_for_capacity();
+
+  std::uint64_t get_committed_number() const { return committed_number_; }
+  // Whether the log did not grow during the last tick.
+  bool is_log_idle() const { return is_log_idle_; }
+  // Notified after each checkpoint and each tick.
+  Signal& get_progress_signal() { return progress_; }
+
+ private:
+  // Whether the uncommitted changes exceed `factor` times the amount that starts a checkpoint.
+  bool exceeds_limits(std::uint64_t factor) const;
+  std::vector<SegmentId> find_unreferenced_segments() const;
+  Task<> run();
+  Task<> handle_tick();
+  Task<> take_checkpoint();
+  Task<> commit_buffers(WriteBuffers buffers);
+
+  Components components_;
+  StreamWriter& log_;
+  std::uint64_t committed_number_;
+  std::uint64_t max_log_bytes_;
+  Duration tick_interval_;
+  Position checkpoint_position_;
+  Position tick_position_;
+  Position marker_position_;
+  bool has_committed_metadata_;
+  bool is_active_ = true;
+  bool is_log_idle_ = false;
+  bool is_requested_ = false;
+  bool is_committing_ = false;
+  Signal wake_;
+  Signal progress_;
+  TaskScope scope_;
+};
+
+}  // namespace fhv::store

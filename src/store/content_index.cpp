@@ -1,0 +1,141 @@
+#include "store/content_index.h"
+
+#include "store/log_record.h"
+
+namespace fhv::store {
+namespace {
+
+constexpr std::size_t kTombstonesPerStep = 64;
+
+struct QueuedTombstone {
+  bool is_key = false;
+  std::string key;
+  ExtentRange range;
+};
+
+}  // namespace
+
+Status ContentIndex::take_status() {
+  Status key_status = key_table_.take_status();
+  Status extent_status = extent_table_.take_status();
+  return extent_status ? key_status : extent_status;
+}
+
+void ContentIndex::store_operation(ContentSummary& copy, const Operation& operation, Sequence stamp,
+                                   Position data_position) {
+  copy.highest_stamp = std::max(copy.highest_stamp, stamp);
+  Extent extent{{operation.object, operation.offset, operation.length}, stamp};
+  switch (operation.type) {
+    case Operation::Type::put_key:
+    case Operation::Type::delete_key:
+      return store_key(copy, operation, stamp);
+    case Operation::Type::write_extent:
+      extent.range.length = get_extent_size(operation);
+      extent.position = data_position;
+      break;
+    case Operation::Type::punch_extent:
+      queue_tombstone(copy, operation, stamp);
+      break;
+  }
+  copy.allocated_bytes += extents_.store_extent(copy.id, extent);
+}
+
+void ContentIndex::store_key(ContentSummary& copy, const Operation& operation, Sequence stamp) {
+  const IndexKey live_key(KeyKind::live_key, {copy.id}, operation.key);
+  const IndexKey deleted_key(KeyKind::deleted_key, {copy.id}, operation.key);
+  const bool is_put = operation.type == Operation::Type::put_key;
+  if (const auto value = key_table_.find_value(live_key)) {
+    if (get_stamp(*value) > stamp) return;
+    copy.allocated_bytes -= operation.key.size() + value->size() - kStampSize;
+    if (!is_put) key_table_.delete_key(live_key);
+  } else if (const auto tombstone = copy.deleted_key_count > 0 ? key_table_.find_value(deleted_key) : std::nullopt) {
+    if (get_stamp(*tombstone) > stamp) return;
+    --copy.deleted_key_count;
+    if (is_put) key_table_.delete_key(deleted_key);
+  }
+  if (is_put) {
+    key_table_.put_value(live_key, view_object(stamp), operation.data.view());
+    copy.allocated_bytes += get_payload_size(operation);
+  } else {
+    key_table_.put_value(deleted_key, view_object(stamp));
+    ++copy.deleted_key_count;
+    queue_tombstone(copy, operation, stamp);
+  }
+}
+
+void ContentIndex::queue_tombstone(ContentSummary& copy, const Operation& operation, Sequence stamp) {
+  const QueuedTombstone tombstone{operation.type == Operation::Type::delete_key,
+                                  operation.key,
+                                  {operation.object, operation.offset, operation.length}};
+  key_table_.put_value(IndexKey(KeyKind::tombstone_queue, {copy.id, stamp}, encode(tombstone).view()), {});
+  copy.lowest_queued_stamp = std::min(copy.lowest_queued_stamp, stamp);
+}
+
+void ContentIndex::remove_tombstones(ContentSummary& copy, Sequence horizon) {
+  std::vector<std::string> queue_keys;
+  {
+    Table::Cursor cursor(key_table_, IndexKey(KeyKind::tombstone_queue, {copy.id, copy.lowest_queued_stamp}),
+                         IndexKey(KeyKind::tombstone_queue, {copy.id + 1}));
+    const auto get_next_stamp = [&] {
+      return cursor.is_valid() ? get_key_number(cursor.get_key(), 1) : std::numeric_limits<Sequence>::max();
+    };
+    for (; cursor.is_valid() && get_next_stamp() <= horizon && queue_keys.size() < kTombstonesPerStep;
+         cursor.advance()) {
+      queue_keys.emplace_back(cursor.get_key());
+    }
+    copy.lowest_queued_stamp = get_next_stamp();
+  }
+  for (const std::string& queue_key : queue_keys) {
+    key_table_.delete_key(queue_key);
+    const auto tombstone = decode<QueuedTombstone>(get_key_text(queue_key, 2)).value_or(QueuedTombstone{});
+    if (!tombstone.is_key) {
+      extents_.remove_tombstones(copy.id, tombstone.range, horizon);
+      continue;
+    }
+    const IndexKey key(KeyKind::deleted_key, {copy.id}, tombstone.key);
+    if (const auto value = key_table_.find_value(key); value && get_stamp(*value) <= horizon) {
+      key_table_.delete_key(key);
+      --copy.deleted_key_count;
+    }
+  }
+}
+
+Result<std::optional<Bytes>> ContentIndex::get_value(CopyId copy, std::string_view key) {
+  std::optional<Bytes> result;
+  if (const auto value = key_table_.find_value(IndexKey(KeyKind::live_key, {copy}, key))) {
+    result = Bytes::copy_from(value->substr(kStampSize));
+  }
+  return make_result(take_status(), std::move(result));
+}
+
+Result<std::vector<KeyValue>> ContentIndex::scan_keys(CopyId copy, std::string_view start, std::string_view end,
+                                                      std::size_t max_count) {
+  std::vector<KeyValue> result;
+  if (max_count == 0) return result;
+  for (Table::Cursor cursor(key_table_, IndexKey(KeyKind::live_key, {copy}, start),
+                            IndexKey(KeyKind::live_key, {copy}, end));
+       cursor.is_valid(); cursor.advance()) {
+    result.push_back(
+        {std::string(get_key_text(cursor.get_key(), 1)), Bytes::copy_from(cursor.get_value().substr(kStampSize))});
+    if (result.size() == max_count) break;
+  }
+  return make_result(take_status(), std::move(result));
+}
+
+Result<std::vector<ExtentRange>> ContentIndex::list_extents(CopyId copy, ExtentRange range, std::size_t max_count) {
+  std::vector<ExtentRange> result;
+  visit_extents(extent_table_, copy, range, [&](const Extent& extent) {
+    if (!extent.is_allocated()) return true;
+    const ExtentRange part = extent.clip(range.offset, range.offset + range.length).range;
+    if (!result.empty() && result.back().offset + result.back().length == part.offset) {
+      result.back().length += part.length;
+      return true;
+    }
+    if (result.size() == max_count) return false;
+    result.push_back(part);
+    return true;
+  });
+  return make_result(take_status(), std::move(result));
+}
+
+}  // namespace fhv::store

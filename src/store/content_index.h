@@ -1,0 +1,52 @@
+#pragma once
+
+#include "store/extent_index.h"
+
+namespace fhv::store {
+
+// What the index knows about one copy, apart from its entries. Part of the stored format: append only.
+struct ContentSummary {
+  CopyId id = 0;  // 0 has no entries.
+  std::uint64_t allocated_bytes = 0;
+  std::uint64_t deleted_key_count = 0;
+  Sequence highest_stamp = 0;
+  Sequence lowest_queued_stamp = std::numeric_limits<Sequence>::max();  // A lower bound for the tombstone queue.
+};
+
+// The keys and extents of all copies. Deleted keys are stored apart from live ones, so that scans do not meet them,
+// and every deletion is also queued in stamp order, so that removing tombstones needs no scan of the content.
+//
+// After a database error, modifications leave the index inconsistent, so callers must check take_status.
+class ContentIndex {
+ public:
+  ContentIndex(const Database& database, const Layout& layout)
+      : extent_table_(database, Family::extents), key_table_(database, Family::keys), usage_(layout, extent_table_) {}
+
+  Table& get_extent_table() { return extent_table_; }
+  Table& get_key_table() { return key_table_; }
+  SegmentUsage& get_segment_usage() { return usage_; }
+  ExtentIndex& get_extent_index() { return extents_; }
+  Status take_status();
+
+  // Stores the effect of `operation` wherever the existing stamp is not above `stamp`. `data_position` is that of a
+  // write_extent's data.
+  void store_operation(ContentSummary& copy, const Operation& operation, Sequence stamp, Position data_position);
+  // Removes a bounded number of the tombstones that are stamped at or below `horizon`.
+  void remove_tombstones(ContentSummary& copy, Sequence horizon);
+
+  Result<std::optional<Bytes>> get_value(CopyId copy, std::string_view key);
+  Result<std::vector<KeyValue>> scan_keys(CopyId copy, std::string_view start, std::string_view end,
+                                          std::size_t max_count);
+  Result<std::vector<ExtentRange>> list_extents(CopyId copy, ExtentRange range, std::size_t max_count);
+
+ private:
+  void store_key(ContentSummary& copy, const Operation& operation, Sequence stamp);
+  void queue_tombstone(ContentSummary& copy, const Operation& operation, Sequence stamp);
+
+  Table extent_table_;
+  Table key_table_;
+  SegmentUsage usage_;
+  ExtentIndex extents_{extent_table_, usage_};
+};
+
+}  // namespace fhv::store

@@ -1,0 +1,231 @@
+#include "store/database.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
+
+#include "base/codec.h"
+#include "store/index_schema.h"
+
+namespace fhv::store {
+namespace {
+
+// Each family's block cache grows up to this size.
+constexpr std::size_t kBlockCacheSize = 128 * kMiB;
+constexpr int kMaxOpenFiles = 512;
+// A file in which a window of entries is mostly deletions is compacted at once, since scans must step over them.
+constexpr std::size_t kDeletionWindow = 4096;
+constexpr std::size_t kDeletionTrigger = 3072;
+// A smaller deleted range is left to the regular compactions.
+constexpr std::uint64_t kMinCompactedRangeSize = 256 * kKiB;
+constexpr const char* kStampProperty = "fhv.highest_stamps";
+
+Status convert_status(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  ErrorCode code = status.IsIOError() && !status.IsPathNotFound() ? ErrorCode::io_error : ErrorCode::corrupt;
+  if (status.IsNoSpace()) code = ErrorCode::no_space;
+  return make_error(code, "store index: {}", status.ToString());
+}
+
+// Errors reach the store as return values, so RocksDB's own log file is not needed.
+class DiscardingLogger final : public rocksdb::Logger {
+ public:
+  DiscardingLogger() : Logger(rocksdb::NUM_INFO_LOG_LEVELS) {}
+  using Logger::Logv;
+  void Logv(const char*, va_list) override {}
+};
+
+struct HighestStamp {
+  CopyId copy = 0;
+  Sequence stamp = 0;
+};
+
+// Records the highest stamp of each copy in a file.
+class StampCollector final : public rocksdb::TablePropertiesCollector {
+ public:
+  rocksdb::Status AddUserKey(const rocksdb::Slice& key, const rocksdb::Slice& value, rocksdb::EntryType type,
+                             rocksdb::SequenceNumber, std::uint64_t) override {
+    if (type != rocksdb::kEntryPut || !is_stamped(key.ToStringView())) return {};
+    const CopyId copy = get_key_number(key.ToStringView(), 0);
+    if (stamps_.empty() || stamps_.back().copy != copy) stamps_.push_back({copy, 0});
+    stamps_.back().stamp = std::max(stamps_.back().stamp, get_stamp(value.ToStringView()));
+    return {};
+  }
+  rocksdb::Status Finish(rocksdb::UserCollectedProperties* properties) override {
+    properties->emplace(kStampProperty, encode(stamps_).view());
+    return {};
+  }
+  rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
+  const char* Name() const override { return kStampProperty; }
+
+ private:
+  std::vector<HighestStamp> stamps_;
+};
+
+class StampCollectorFactory final : public rocksdb::TablePropertiesCollectorFactory {
+ public:
+  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context) override { return new StampCollector; }
+  const char* Name() const override { return kStampProperty; }
+};
+
+bool may_hold_selected_entry(const rocksdb::TableProperties& file, StampFilter filter) {
+  const auto property = file.user_collected_properties.find(kStampProperty);
+  if (property == file.user_collected_properties.end()) return true;
+  const auto stamps = decode<std::vector<HighestStamp>>(std::string_view(property->second));
+  return !stamps || std::ranges::any_of(*stamps, [&](const HighestStamp& highest) {
+    return highest.copy == filter.copy && highest.stamp > filter.after;
+  });
+}
+
+class RocksIterator final : public DatabaseIterator {
+ public:
+  RocksIterator(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, std::optional<StampFilter> filter) {
+    rocksdb::ReadOptions options;
+    options.iterate_upper_bound = &upper_bound_;
+    if (filter) options.table_filter = [filter](const auto& file) { return may_hold_selected_entry(file, *filter); };
+    iterator_.reset(database.NewIterator(options, family));
+  }
+  bool seek(std::string_view start, std::string_view end) override {
+    end_ = end;
+    upper_bound_ = end_;
+    iterator_->Seek(start);
+    return iterator_->Valid();
+  }
+  bool advance() override {
+    iterator_->Next();
+    return iterator_->Valid();
+  }
+  std::string_view get_key() const override { return iterator_->key().ToStringView(); }
+  std::string_view get_value() const override { return iterator_->value().ToStringView(); }
+  Status get_status() const override { return convert_status(iterator_->status()); }
+
+ private:
+  std::string end_;
+  rocksdb::Slice upper_bound_;
+  std::unique_ptr<rocksdb::Iterator> iterator_;
+};
+
+rocksdb::DBOptions make_database_options(bool should_create) {
+  rocksdb::DBOptions options;
+  options.create_if_missing = options.create_missing_column_families = should_create;
+  options.atomic_flush = true;
+  options.avoid_flush_during_shutdown = true;
+  options.avoid_unnecessary_blocking_io = true;  // Keeps file deletion off the event loop.
+  options.allow_fallocate = false;
+  options.allow_concurrent_memtable_write = false;
+  options.bytes_per_sync = kMiB;  // Spreads writeback, so that no burst delays the log.
+  options.info_log = std::make_shared<DiscardingLogger>();
+  options.max_background_jobs = 3;
+  options.max_bgerror_resume_count = 0;  // A failed fsync is never retried (R14).
+  options.max_file_opening_threads = 1;
+  options.max_manifest_file_size = 4 * kMiB;
+  options.max_open_files = kMaxOpenFiles;
+  options.table_cache_numshardbits = 2;
+  options.skip_stats_update_on_db_open = true;
+  options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions make_family_options(Family family) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(kBlockCacheSize, /*num_shard_bits=*/2);
+  table.checksum = rocksdb::kXXH3;
+  rocksdb::ColumnFamilyOptions options;
+  if (family == Family::keys) {
+    table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+    table.cache_index_and_filter_blocks = true;
+    table.pin_l0_filter_and_index_blocks_in_cache = true;
+    table.block_size = 8 * kKiB;
+  } else {
+    // Every seek searches every sorted run, and the family is small, so it is compacted eagerly.
+    options.level0_file_num_compaction_trigger = 2;
+    table.block_restart_interval = 8;
+  }
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.compression = rocksdb::kNoCompression;
+  options.write_buffer_size = kGiB;  // Only commit flushes.
+  options.arena_block_size = kMiB;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.target_file_size_base = 32 * kMiB;
+  options.table_properties_collector_factories = {
+      std::make_shared<StampCollectorFactory>(),
+      rocksdb::NewCompactOnDeletionCollectorFactory(kDeletionWindow, kDeletionTrigger)};
+  return options;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& path, bool should_create) {
+  auto database = std::make_unique<Database>();
+  const std::vector<rocksdb::ColumnFamilyDescriptor> families = {
+      {rocksdb::kDefaultColumnFamilyName, make_family_options(Family::extents)},
+      {"keys", make_family_options(Family::keys)}};
+  const rocksdb::Status status = rocksdb::DB::Open(make_database_options(should_create), path, families,
+                                                   &database->handles_, &database->database_);
+  return make_result(convert_status(status), std::move(database));
+}
+
+Database::~Database() {
+  for (rocksdb::ColumnFamilyHandle* handle : handles_) delete handle;
+  delete database_;
+}
+
+Result<bool> Database::read_value(Family family, std::string_view key, std::string& value) const {
+  const rocksdb::Status status = database_->Get({}, get_handle(family), key, &value);
+  if (status.IsNotFound()) return false;
+  return make_result(convert_status(status), true);
+}
+
+std::unique_ptr<DatabaseIterator> Database::create_iterator(Family family, std::optional<StampFilter> filter) const {
+  return std::make_unique<RocksIterator>(*database_, get_handle(family), filter);
+}
+
+std::uint64_t Database::get_file_bytes() const {
+  std::uint64_t size = 0;
+  database_->GetAggregatedIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size);
+  return size;
+}
+
+Status Database::commit(const WriteBuffers& buffers) {
+  rocksdb::WriteBatch batch;
+  for (std::size_t family = 0; family < kFamilyCount; ++family) {
+    for (const auto& [key, entry] : buffers[family]->entries) {
+      entry.is_deleted ? batch.Delete(handles_[family], key) : batch.Put(handles_[family], key, entry.get_value());
+    }
+    for (const KeyRange& range : buffers[family]->deleted_ranges) {
+      batch.DeleteRange(handles_[family], range.start, range.end);
+    }
+  }
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  rocksdb::Status status = needs_resume_ ? database_->Resume() : rocksdb::Status();
+  // RocksDB's own recovery from a full disk is in progress.
+  if (status.IsBusy()) status = rocksdb::Status::NoSpace();
+  if (status.ok()) status = database_->Write(options, &batch);
+  rocksdb::FlushOptions flush_options;
+  flush_options.allow_write_stall = true;
+  if (status.ok()) status = database_->Flush(flush_options, handles_);
+  needs_resume_ = status.IsNoSpace();
+  return convert_status(status);
+}
+
+Status Database::compact_range(Family family, const KeyRange& range) {
+  const rocksdb::Range bounds(range.start, range.end);
+  rocksdb::Status status =
+      rocksdb::DeleteFilesInRange(database_, get_handle(family), &bounds.start, &bounds.limit, /*include_end=*/false);
+  std::uint64_t size = 0;
+  if (status.ok()) status = database_->GetApproximateSizes(get_handle(family), &bounds, 1, &size);
+  if (status.ok() && size >= kMinCompactedRangeSize) {
+    rocksdb::CompactRangeOptions options;
+    options.exclusive_manual_compaction = false;
+    status = database_->CompactRange(options, get_handle(family), &bounds.start, &bounds.limit);
+  }
+  return convert_status(status);
+}
+
+void Database::cancel_compactions() { database_->DisableManualCompaction(); }
+
+}  // namespace fhv::store

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <map>
+#include <memory_resource>
+#include <optional>
+#include <utility>
+
+#include "store/result.h"
+
+namespace rocksdb {
+class ColumnFamilyHandle;
+class DB;
+}  // namespace rocksdb
+
+namespace fhv::store {
+
+// The column families. Large values are kept apart from the extent index, which every write and read searches.
+enum class Family : std::uint8_t { extents, keys };
+inline constexpr std::size_t kFamilyCount = 2;
+
+// The keys from `start` up to, and excluding, `end`.
+struct KeyRange {
+  std::string start;
+  std::string end;
+};
+
+// The changes to one family since a checkpoint.
+struct WriteBuffer {
+  struct Entry {
+    char* data = nullptr;
+    std::uint32_t size = 0;
+    std::uint32_t capacity = 0;
+    bool is_deleted = false;
+    std::string_view get_value() const { return {data, size}; }
+  };
+  using Entries = std::pmr::map<std::string_view, Entry>;
+
+  std::pmr::monotonic_buffer_resource arena;  // Holds the map's nodes, keys and values.
+  Entries entries{&arena};
+  std::vector<KeyRange> deleted_ranges;
+  std::uint64_t byte_count = 0;
+};
+using WriteBuffers = std::array<std::shared_ptr<const WriteBuffer>, kFamilyCount>;
+
+// Selects the index entries of one copy that are stamped above `after`.
+struct StampFilter {
+  std::uint64_t copy = 0;
+  std::uint64_t after = 0;
+};
+
+// Iterates over the checkpoint that was current when it was created.
+class DatabaseIterator {
+ public:
+  virtual ~DatabaseIterator() = default;
+  // Both return false at the end of the range and after an error.
+  virtual bool seek(std::string_view start, std::string_view end) = 0;
+  virtual bool advance() = 0;
+  virtual std::string_view get_key() const = 0;
+  virtual std::string_view get_value() const = 0;
+  virtual Status get_status() const = 0;
+};
+
+// The RocksDB instance that holds the last checkpoint. Its methods block, and are thread-safe.
+class Database {
+ public:
+  static Result<std::unique_ptr<Database>> open(const std::filesystem::path& path, bool should_create);
+  Database() = default;
+  Database(const Database&) = delete;
+  Database& operator=(const Database&) = delete;
+  ~Database();
+
+  // Returns whether `key` exists.
+  Result<bool> read_value(Family family, std::string_view key, std::string& value) const;
+  // With `filter`, files that hold no selected entry are skipped. Such an iterator yields every selected entry, but
+  // also outdated entries that a skipped file overrides.
+  std::unique_ptr<DatabaseIterator> create_iterator(Family family, std::optional<StampFilter> filter = {}) const;
+  std::uint64_t get_file_bytes() const;
+
+  // Stores `buffers` atomically and durably. May be repeated after `no_space`.
+  Status commit(const WriteBuffers& buffers);
+  // Frees the disk space of a range whose deletion was committed.
+  Status compact_range(Family family, const KeyRange& range);
+  // Makes compact_range return early from now on.
+  void cancel_compactions();
+
+ private:
+  rocksdb::ColumnFamilyHandle* get_handle(Family family) const { return handles_[std::to_underlying(family)]; }
+
+  rocksdb::DB* database_ = nullptr;
+  std::vector<rocksdb::ColumnFamilyHandle*> handles_;
+  bool needs_resume_ = false;
+};
+
+}  // namespace fhv::store

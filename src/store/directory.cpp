@@ -1,0 +1,233 @@
+#include "store/directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <array>
+#include <bit>
+#include <charconv>
+
+#include "base/log.h"
+
+namespace fhv::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::array<char, 8> kMagic = {'f', 'h', 'v', 's', 't', 'o', 'r', 'e'};
+constexpr const char* kFormatName = "format";
+constexpr const char* kPendingFormatName = "format.new";
+constexpr const char* kIndexName = "index";
+constexpr const char* kSegmentsName = "segments";
+constexpr const char* kReserveName = "reserve";
+// The reserve and the garbage in the open segments are a few segments each, so a store needs many more than that.
+constexpr std::uint64_t kMinSegmentsPerCapacity = 64;
+// Opening the index writes a few small files.
+constexpr std::uint64_t kStartupSpace = 16 * kMiB;
+
+struct FormatFile {
+  std::array<char, 8> magic = kMagic;
+  std::uint64_t version = kFormatVersion;
+  Layout layout;
+  std::uint64_t checksum = 0;
+
+  std::uint64_t compute_checksum() const { return XXH3_64bits(this, offsetof(FormatFile, checksum)); }
+};
+
+bool is_valid_segment_size(std::uint64_t size) {
+  return std::has_single_bit(size) && size >= kMinSegmentSize && size <= kMaxSegmentSize;
+}
+
+bool is_present(const fs::path& path) { return ::access(path.c_str(), F_OK) == 0 || errno != ENOENT; }
+
+Status check_error_code(const std::error_code& code, std::string_view operation, const fs::path& path) {
+  if (code) return make_system_error(code.value(), fmt::format("{} {}", operation, path.string()));
+  return {};
+}
+
+Status rename_file(const fs::path& source, const fs::path& target) {
+  std::error_code code;
+  fs::rename(source, target, code);
+  return check_error_code(code, "rename", source);
+}
+
+// Creates `path` and its missing ancestors, and syncs the parent of each.
+Status create_directory_durably(const fs::path& path) {
+  if (is_present(path)) return {};
+  if (auto status = create_directory_durably(path.parent_path()); !status) return status;
+  std::error_code code;
+  fs::create_directory(path, code);
+  if (code) return check_error_code(code, "create directory", path);
+  const auto parent = File::open(path.parent_path(), O_RDONLY);
+  return parent ? (*parent)->sync() : std::unexpected(parent.error());
+}
+
+Status write_format_file(const fs::path& path, const Layout& layout) {
+  FormatFile contents{.layout = layout};
+  contents.checksum = contents.compute_checksum();
+  const auto file = File::open(path, O_WRONLY | O_CREAT | O_TRUNC);
+  if (!file) return std::unexpected(file.error());
+  const ssize_t written = ::write((*file)->get_descriptor(), &contents, sizeof contents);
+  if (written != sizeof contents) return (*file)->describe_failure(written < 0 ? errno : ENOSPC, "write");
+  return (*file)->sync();
+}
+
+}  // namespace
+
+Result<Directory> Directory::open(const DiskStoreOptions& options, const IndexFormatter& format_index) {
+  Directory directory;
+  std::error_code code;
+  directory.path_ = fs::absolute(options.directory, code);
+  Status status = check_error_code(code, "resolve data directory", options.directory);
+  if (status) status = directory.lock();
+  if (status && !is_present(directory.path_ / kFormatName)) status = directory.format(options, format_index);
+  if (status) status = directory.read_format_file();
+  if (status && directory.get_available_bytes() < kStartupSpace) status = directory.resize_reserve_file(0);
+  if (status) status = directory.root_->sync();
+  if (!status) return std::unexpected(status.error());
+  directory.probe_direct_io();
+
+  auto segments = File::open(directory.path_ / kSegmentsName, O_RDONLY | O_DIRECTORY);
+  if (!segments) return make_error(ErrorCode::corrupt, "the store is incomplete: {}", segments.error().message);
+  directory.segments_ = std::move(*segments);
+  return directory;
+}
+
+Status Directory::lock() {
+  if (Status status = create_directory_durably(path_); !status) return status;
+  auto root = File::open(path_, O_RDONLY | O_DIRECTORY);
+  if (!root) return std::unexpected(root.error());
+  root_ = std::move(*root);
+  if (::flock(root_->get_descriptor(), LOCK_EX | LOCK_NB) == 0) return {};
+  if (errno != EWOULDBLOCK) return root_->describe_failure(errno, "lock");
+  return make_error(ErrorCode::busy, "data directory {} is in use by another process", path_.string());
+}
+
+// The pending format file exists from before the first other file until the commit, which distinguishes an interrupted
+// format from a store that has lost its format file.
+Status Directory::format(const DiskStoreOptions& options, const IndexFormatter& format_index) const {
+  const fs::path pending_path = path_ / kPendingFormatName;
+  if (!is_present(pending_path) && (is_present(get_index_path()) || is_present(path_ / kSegmentsName))) {
+    return make_error(ErrorCode::corrupt, "{} holds store files but no file named {}", path_.string(), kFormatName);
+  }
+  const std::uint64_t capacity = options.capacity_bytes != 0 ? options.capacity_bytes : get_available_bytes();
+  Layout layout{.segment_size = options.segment_bytes, .salt = draw_random()};
+  if (layout.segment_size == 0) {
+    layout.segment_size =
+        std::clamp(std::bit_floor(capacity / kMinSegmentsPerCapacity), kMinSegmentSize, kMaxSegmentSize);
+  }
+  if (!is_valid_segment_size(layout.segment_size)) {
+    return make_error(ErrorCode::invalid_argument, "segment_bytes {} is not a power of two from {} to {}",
+                      layout.segment_size, kMinSegmentSize, kMaxSegmentSize);
+  }
+  std::error_code code;
+  fs::remove_all(get_index_path(), code);
+  Status status = check_error_code(code, "remove", get_index_path());
+  if (status) status = write_format_file(pending_path, layout);
+  if (status) status = root_->sync();
+  if (status) status = format_index(get_index_path());
+  if (status) status = create_directory_durably(path_ / kSegmentsName);
+  if (status) status = rename_file(pending_path, path_ / kFormatName);
+  return status;
+}
+
+Status Directory::read_format_file() {
+  const fs::path path = path_ / kFormatName;
+  const auto file = File::open(path, O_RDONLY);
+  if (!file) return std::unexpected(file.error());
+  FormatFile contents;
+  const ssize_t size = ::read((*file)->get_descriptor(), &contents, sizeof contents);
+  if (size < 0) return (*file)->describe_failure(errno, "read");
+  if (contents.magic == kMagic && contents.version != kFormatVersion) {
+    return make_error(ErrorCode::unsupported, "{} has store format version {}, but this program reads only version {}",
+                      path.string(), contents.version, kFormatVersion);
+  }
+  if (size != sizeof contents || contents.checksum != contents.compute_checksum() ||
+      !is_valid_segment_size(contents.layout.segment_size)) {
+    return make_error(ErrorCode::corrupt, "{} is truncated or has a checksum mismatch", path.string());
+  }
+  layout_ = contents.layout;
+  return {};
+}
+
+void Directory::probe_direct_io() {
+  const auto file = File::open(path_ / kFormatName, O_RDONLY | O_DIRECT);
+  const Bytes buffer = Bytes::allocate(kBlockSize, kBlockSize);
+  for (const std::uint64_t alignment : {kFrameSize, kBlockSize}) {
+    if (!file || ::pread((*file)->get_descriptor(), buffer.mutable_data(), alignment, 0) < 0) continue;
+    segment_flags_ = O_DIRECT;
+    read_alignment_ = alignment;
+    return;
+  }
+  log_message(LogLevel::info, "the file system of {} refuses O_DIRECT; using buffered I/O", path_.string());
+}
+
+fs::path Directory::get_index_path() const { return path_ / kIndexName; }
+
+fs::path Directory::get_segment_path(SegmentId segment) const {
+  return path_ / kSegmentsName / fmt::format("{:09x}", segment);
+}
+
+std::uint64_t Directory::get_available_bytes() const {
+  struct statvfs usage{};
+  return ::fstatvfs(root_->get_descriptor(), &usage) == 0 ? usage.f_bavail * usage.f_frsize : 0;
+}
+
+Result<std::vector<SegmentId>> Directory::list_segments() const {
+  std::vector<SegmentId> segments;
+  std::error_code code;
+  for (fs::directory_iterator entry(path_ / kSegmentsName, code), end; !code && entry != end; entry.increment(code)) {
+    const std::string name = entry->path().filename();
+    SegmentId segment = 0;
+    std::from_chars(name.data(), name.data() + name.size(), segment, 16);
+    if (get_segment_path(segment) == entry->path()) segments.push_back(segment);
+  }
+  std::ranges::sort(segments);
+  return make_result(check_error_code(code, "list", path_ / kSegmentsName), std::move(segments));
+}
+
+Result<std::shared_ptr<File>> Directory::open_segment(SegmentId segment) const {
+  return File::open(get_segment_path(segment), O_RDWR | segment_flags_);
+}
+
+Result<SegmentFile> Directory::create_segment(SegmentId segment, std::optional<SegmentId> recycled,
+                                              bool should_allocate) const {
+  // If the rename fails, a new file serves as well, and the next start deletes the old one.
+  if (recycled) std::ignore = rename_file(get_segment_path(*recycled), get_segment_path(segment));
+  const auto file = File::open(get_segment_path(segment), O_RDWR | O_CREAT | segment_flags_);
+  if (!file) return std::unexpected(file.error());
+  const int descriptor = (*file)->get_descriptor();
+  const auto size = static_cast<off_t>(layout_.segment_size);
+  const bool is_prewritten = ::lseek(descriptor, 0, SEEK_HOLE) >= size;
+  if (!is_prewritten) {
+    // A failed allocation leaves holes, which are slower to write but correct.
+    if (should_allocate) ::fallocate(descriptor, 0, 0, size);
+    if (::ftruncate(descriptor, size) != 0) return (*file)->describe_failure(errno, "resize");
+  }
+  Status status = (*file)->sync();
+  if (status) status = segments_->sync();
+  return make_result(status, SegmentFile{*file, is_prewritten});
+}
+
+Status Directory::delete_segment(SegmentId segment) const {
+  std::error_code code;
+  fs::remove(get_segment_path(segment), code);
+  return check_error_code(code, "remove", get_segment_path(segment));
+}
+
+Status Directory::resize_reserve_file(std::uint64_t size) const {
+  const auto file = File::open(path_ / kReserveName, size == 0 ? O_WRONLY : O_WRONLY | O_CREAT);
+  if (!file) return file.error().code == ErrorCode::not_found ? Status() : std::unexpected(file.error());
+  const int descriptor = (*file)->get_descriptor();
+  if (::ftruncate(descriptor, static_cast<off_t>(size)) != 0) return (*file)->describe_failure(errno, "resize");
+  // A journaling file system reuses freed blocks only after a commit.
+  if (size == 0) return (*file)->sync();
+  if (::fallocate(descriptor, 0, 0, static_cast<off_t>(size)) != 0) return (*file)->describe_failure(errno, "allocate");
+  return {};
+}
+
+}  // namespace fhv::store

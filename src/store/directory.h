@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "store/disk_store.h"
+#include "store/file.h"
+#include "store/frame.h"
+
+namespace fhv::store {
+
+struct SegmentFile {
+  std::shared_ptr<File> file;
+  bool is_prewritten = false;  // Every block was written before, so a write changes no file system metadata.
+};
+
+// The locked data directory. Its methods block, and are thread-safe.
+class Directory {
+ public:
+  // Creates the initial index in the given directory.
+  using IndexFormatter = std::function<Status(const std::filesystem::path&)>;
+  static Result<Directory> open(const DiskStoreOptions& options, const IndexFormatter& format_index);
+
+  const Layout& get_layout() const { return layout_; }
+  // The alignment of a read's file offset and length.
+  std::uint64_t get_read_alignment() const { return read_alignment_; }
+  std::filesystem::path get_index_path() const;
+  std::filesystem::path get_segment_path(SegmentId segment) const;
+  // Returns 0 if the file system does not answer.
+  std::uint64_t get_available_bytes() const;
+
+  // Returns the ids in ascending order.
+  Result<std::vector<SegmentId>> list_segments() const;
+  Result<std::shared_ptr<File>> open_segment(SegmentId segment) const;
+  // Durably creates the file of `segment`, by renaming that of `recycled` if it is given.
+  Result<SegmentFile> create_segment(SegmentId segment, std::optional<SegmentId> recycled, bool should_allocate) const;
+  Status delete_segment(SegmentId segment) const;
+
+  // Sets the size of the file that holds space for the time when another program has filled the file system.
+  Status resize_reserve_file(std::uint64_t size) const;
+
+ private:
+  Status lock();
+  Status format(const DiskStoreOptions& options, const IndexFormatter& format_index) const;
+  Status read_format_file();
+  void probe_direct_io();
+
+  std::filesystem::path path_;
+  std::shared_ptr<File> root_;
+  std::shared_ptr<File> segments_;
+  Layout layout_;
+  int segment_flags_ = 0;
+  std::uint64_t read_alignment_ = kFrameSize;
+};
+
+}  // namespace fhv::store

@@ -1,0 +1,239 @@
+#include "store/disk_store.h"
+
+#include "base/log.h"
+#include "store/change_scan.h"
+#include "store/reclaimer.h"
+#include "store/recovery.h"
+
+namespace fhv::store {
+namespace {
+
+// A merge is logged and applied in steps of this size, which bounds the delay of other requests and their syncs.
+constexpr std::size_t kMergeStepChanges = 128;
+constexpr std::size_t kMergeStepBytes = 128 * kKiB;
+
+// Removes the changes of one step from `changes`, and advances `data_position` past their extent data.
+MergeRecord take_merge_step(VolumeId volume, std::span<Change>& changes, Position& data_position) {
+  MergeRecord record{volume, {}, data_position};
+  for (std::size_t size = 0; !changes.empty() && record.changes.size() < kMergeStepChanges && size < kMergeStepBytes;
+       changes = changes.subspan(1)) {
+    size += get_payload_size(changes.front().operation);
+    data_position += get_extent_size(changes.front().operation);
+    record.changes.push_back(std::move(changes.front()));
+  }
+  return record;
+}
+
+ExtentRange clamp_range(ExtentRange range) {
+  range.offset = std::min(range.offset, kMaxObjectSize);
+  range.length = std::min(range.length, kMaxObjectSize - range.offset);
+  return range;
+}
+
+class DiskStore final : public Store {
+ public:
+  DiskStore(Directory directory, std::unique_ptr<Database> database, std::uint64_t capacity_bytes)
+      : directory_(std::move(directory)),
+        database_(std::move(database)),
+        files_(directory_, index_.get_segment_usage(), worker_, capacity_bytes) {}
+
+  ~DiskStore() override {
+    scope_.cancel();
+    reclaimer_.reset();
+    checkpointer_.reset();
+    streams_.reset();
+    database_->cancel_compactions();
+    worker_.close();
+  }
+
+  Status start(const DiskStoreOptions& options) {
+    const Result<RecoveryResult> recovered = recover_store(directory_, *database_, index_, catalog_);
+    if (!recovered) return std::unexpected(recovered.error());
+    streams_.emplace(
+        files_, index_.get_segment_usage(),
+        StreamWriter::Options{
+            .first_segment = recovered->log_segment, .first_file = recovered->log_file, .should_prewrite = true},
+        StreamWriter::Options{.first_segment = recovered->bulk_segment,
+                              .write_interval = options.merge_write_interval});
+    const Components components{*database_, index_, catalog_, files_, *streams_, worker_};
+    checkpointer_.emplace(components, recovered->checkpoint_number, options);
+    reclaimer_.emplace(components, *checkpointer_);
+    return {};
+  }
+
+  Future<Done> sync() override { return streams_->get_log().sync(); }
+  StoreUsage get_usage() override { return streams_->get_usage(); }
+  std::map<std::string, Bytes> load_metadata() override { return catalog_.get_metadata(); }
+  void put_metadata(const std::string& key, Bytes value) override { modify(MetadataRecord{key, std::move(value)}); }
+  const CopyState& get_copy(VolumeId volume) override { return catalog_.get_copy(volume).state; }
+
+  void append(VolumeId volume, Mutation mutation) override {
+    FHV_CHECK(mutation.sequence == get_copy(volume).get_last_sequence() + 1);
+    LogRecord record = AppendRecord{volume, std::move(mutation)};
+    Mutation& logged = std::get<AppendRecord>(record).mutation;
+    for (Operation& operation : logged.operations) detach_extent_data(operation, extent_data_);
+    const Position data_position = write_record(streams_->get_log(), record, extent_data_);
+    attach_extent_data(logged, [data = extent_data_.begin()](std::size_t) mutable { return std::move(*data++); });
+    extent_data_.clear();
+    execute(std::move(record), data_position);
+  }
+
+  void apply(VolumeId volume, Sequence through) override {
+    FHV_CHECK(through <= get_copy(volume).get_last_sequence());
+    if (through > get_copy(volume).applied) modify(ApplyRecord{volume, through});
+  }
+
+  void truncate(VolumeId volume, Sequence last_kept) override {
+    FHV_CHECK(last_kept >= get_copy(volume).applied);
+    if (last_kept < get_copy(volume).get_last_sequence()) modify(TruncateRecord{volume, last_kept});
+  }
+
+  void skip_to(VolumeId volume, Sequence through) override {
+    FHV_CHECK(get_copy(volume).tail.empty() && through > get_copy(volume).applied);
+    modify(SkipRecord{volume, through});
+  }
+
+  void set_gaps(VolumeId volume, std::vector<Gap> gaps) override {
+    if (!gaps.empty() || !get_copy(volume).gaps.empty()) modify(GapsRecord{volume, std::move(gaps)});
+  }
+
+  void raise_tombstone_horizon(VolumeId volume, Sequence horizon) override {
+    if (horizon > get_copy(volume).tombstone_horizon) modify(HorizonRecord{volume, horizon});
+  }
+
+  Future<Done> merge(VolumeId volume, std::vector<Change> changes) override {
+    return start_task(scope_, run_merge(volume, std::move(changes)));
+  }
+
+  void drop(VolumeId volume) override {
+    merge_tokens_.erase(volume);
+    if (get_content(volume).id != 0) modify(DropRecord{volume});
+  }
+
+  Result<std::optional<Bytes>> get_value(VolumeId volume, std::string_view key) override {
+    return index_.get_value(get_content(volume).id, key);
+  }
+
+  Result<std::vector<KeyValue>> scan_keys(VolumeId volume, std::string_view start, std::string_view end,
+                                          std::size_t max_count) override {
+    return index_.scan_keys(get_content(volume).id, start, end, max_count);
+  }
+
+  Future<Result<Bytes>> read_extent(VolumeId volume, ExtentRange range) override {
+    return start_task(scope_, run_extent_read(volume, range));
+  }
+
+  Result<std::vector<ExtentRange>> list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) override {
+    return index_.list_extents(get_content(volume).id, clamp_range(range), max_count);
+  }
+
+  Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
+    return start_task(scope_, read_planned_changes(plan_changes(index_, get_content(volume), range, max_bytes)));
+  }
+
+  Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range, std::size_t chunk_bytes,
+                                                 std::size_t max_count) override {
+    return store::split_changes(index_, get_content(volume), range, chunk_bytes, max_count);
+  }
+
+ private:
+  const ContentSummary& get_content(VolumeId volume) {
+    checkpointer_->record_activity();
+    return catalog_.get_copy(volume).content;
+  }
+
+  void modify(LogRecord record) {
+    const Position position = write_record(streams_->get_log(), record);
+    execute(std::move(record), position);
+  }
+
+  void execute(LogRecord&& record, Position data_position) {
+    require_success(catalog_.execute_record(std::move(record), data_position));
+    checkpointer_->record_activity();
+  }
+
+  // The extent data is durable in the bulk stream before the log refers to it, so no sync of the log waits for it.
+  Task<Done> run_merge(VolumeId volume, std::vector<Change> changes) {
+    std::shared_ptr<Done>& stored_token = merge_tokens_[volume];
+    if (!stored_token) stored_token = std::make_shared<Done>();
+    const std::weak_ptr<Done> token = stored_token;
+    ByteChain data;
+    for (Change& change : changes) detach_extent_data(change.operation, data);
+    const SegmentUsage::Pin pin = streams_->append_bulk(std::exchange(data, {}));
+    if (pin.get_range().length > 0) co_await streams_->get_bulk().sync();
+    Position data_position = pin.get_range().position;
+    for (std::span<Change> remaining = changes; !remaining.empty();) {
+      co_await checkpointer_->wait_for_capacity();
+      if (token.expired()) break;
+      modify(take_merge_step(volume, remaining, data_position));
+      if (!remaining.empty()) co_await sleep_for(0s);
+    }
+    checkpointer_->record_activity();
+    co_return Done{};
+  }
+
+  Task<Result<Bytes>> run_extent_read(VolumeId volume, ExtentRange range) {
+    Bytes output = Bytes::allocate(range.length);
+    std::vector<ReadPiece> pieces;
+    std::uint64_t filled_size = 0;
+    Status status;
+    const ExtentRange clamped = clamp_range(range);
+    visit_extents(index_.get_extent_table(), get_content(volume).id, clamped, [&](const Extent& whole) {
+      const Extent extent = whole.clip(clamped.offset, clamped.offset + clamped.length);
+      if (!extent.is_allocated()) return true;
+      if (!extent.has_data()) status = make_lost_extent_error(extent.range);
+      const std::uint64_t offset = extent.range.offset - range.offset;
+      std::fill(output.mutable_data() + filled_size, output.mutable_data() + offset, 0);
+      filled_size = offset + extent.range.length;
+      pieces.push_back({{extent.position, extent.range.length}, offset});
+      return status.has_value();
+    });
+    if (Status index_status = index_.take_status(); !index_status) status = std::move(index_status);
+    if (!status) co_return std::unexpected(status.error());
+    std::fill(output.mutable_data() + filled_size, output.mutable_data() + output.size(), 0);
+    co_return co_await streams_->read_pieces(std::move(pieces), std::move(output));
+  }
+
+  Task<Result<ChangeBatch>> read_planned_changes(Result<ChangePlan> plan) {
+    if (!plan) co_return std::unexpected(plan.error());
+    const Result<Bytes> data = co_await streams_->read_pieces(plan->pieces, Bytes::allocate(plan->extent_bytes));
+    if (!data) co_return std::unexpected(data.error());
+    auto piece = plan->pieces.begin();
+    for (auto& [sequence, operation] : plan->batch.changes) {
+      if (operation.type != Operation::Type::write_extent) continue;
+      operation.data = data->slice(piece++->output_offset, std::exchange(operation.length, 0));
+    }
+    co_return std::move(plan->batch);
+  }
+
+  Directory directory_;
+  std::unique_ptr<Database> database_;
+  ContentIndex index_{*database_, directory_.get_layout()};
+  Catalog catalog_{index_};
+  Worker worker_;
+  SegmentFiles files_;
+  std::optional<Streams> streams_;
+  std::optional<Checkpointer> checkpointer_;
+  std::optional<Reclaimer> reclaimer_;
+  // A merge in progress is discarded when its volume's token is destroyed.
+  std::unordered_map<VolumeId, std::shared_ptr<Done>> merge_tokens_;
+  ByteChain extent_data_;  // Reused by append.
+  TaskScope scope_;
+};
+
+}  // namespace
+}  // namespace fhv::store
+
+namespace fhv {
+
+Result<std::unique_ptr<Store>> open_disk_store(const DiskStoreOptions& options) {
+  auto directory = store::Directory::open(options, store::format_index);
+  if (!directory) return std::unexpected(directory.error());
+  auto database = store::Database::open(directory->get_index_path(), /*should_create=*/false);
+  if (!database) return std::unexpected(database.error());
+  auto result = std::make_unique<store::DiskStore>(std::move(*directory), std::move(*database), options.capacity_bytes);
+  if (const Status status = result->start(options); !status) return std::unexpected(status.error());
+  return result;
+}
+
+}  // namespace fhv

@@ -1,0 +1,217 @@
+#include "store/reclaimer.h"
+
+#include "base/log.h"
+#include "base/metrics.h"
+
+namespace fhv::store {
+namespace {
+
+// A segment is collected once at most this fraction of it is live. Collecting at fraction f rewrites f / (1 - f) bytes
+// per freed byte, so the limit is low unless the disk is idle or short of space.
+constexpr double kBusyLiveFraction = 0.25;
+constexpr double kIdleLiveFraction = 0.45;
+constexpr double kFullLiveFraction = 0.9;
+// The limit rises linearly as the free space falls from this fraction of the capacity to zero.
+constexpr double kLowSpaceFraction = 0.25;
+constexpr int kCollectorCount = 2;
+constexpr std::uint64_t kRelocationBatchSize = kMiB;
+// Bounds the time on the event loop between two polls.
+constexpr std::size_t kRelocationsPerStep = 32;
+
+constexpr std::array<std::pair<Family, KeyKind>, 4> kCopyKeyKinds = {{{Family::extents, KeyKind::extent},
+                                                                      {Family::keys, KeyKind::live_key},
+                                                                      {Family::keys, KeyKind::tombstone_queue},
+                                                                      {Family::keys, KeyKind::deleted_key}}};
+
+// Returns the live bytes that the committed extents of `copy` have in each segment.
+Result<std::map<SegmentId, std::uint64_t>> sum_live_bytes(const Database& database, const Layout& layout, CopyId copy) {
+  Table table(database, Family::extents);
+  std::map<SegmentId, std::uint64_t> sums;
+  for (ExtentCursor cursor(table, copy, 0, 0, ~0ULL); cursor.is_valid(); cursor.advance()) {
+    const Extent extent = cursor.get_extent();
+    if (!extent.has_data()) continue;
+    split_range({extent.position, extent.range.length}, layout.get_segment_payload_size(),
+                [&](StreamRange part) { sums[layout.get_segment(part.position)] += part.length; });
+  }
+  return make_result(table.take_status(), std::move(sums));
+}
+
+// Calls `visit` with the parts of `extent`, split where its data crosses a multiple of `unit`.
+template <typename Visitor>
+void split_extent(const Extent& extent, std::uint64_t unit, Visitor visit) {
+  split_range({extent.position, extent.range.length}, unit, [&](StreamRange part) {
+    const std::uint64_t start = extent.range.offset + (part.position - extent.position);
+    visit(extent.clip(start, start + part.length));
+  });
+}
+
+}  // namespace
+
+Reclaimer::Reclaimer(Components components, Checkpointer& checkpointer)
+    : components_(components), checkpointer_(checkpointer) {
+  for (int count = 0; count < kCollectorCount; ++count) scope_.spawn(run_collector());
+  scope_.spawn(run_copy_deletion());
+  scope_.spawn(run_tombstone_removal());
+}
+
+// Searches the committed index, in which the result is a superset of what is live now. Runs on a worker thread.
+Result<std::vector<Reclaimer::LiveExtent>> Reclaimer::find_live_extents(const Database& database, const Layout& layout,
+                                                                        SegmentId segment) {
+  Table table(database, Family::extents);
+  const auto summary = SegmentUsage::read_summary(table, segment);
+  if (!summary) return std::unexpected(summary.error());
+  std::map<Position, LiveExtent> found;  // Several entries of the summary can lead to one extent.
+  for (const SummaryEntry& entry : *summary) {
+    visit_extents(table, entry.copy, entry.range, [&](const Extent& extent) {
+      if (!extent.has_data()) return true;
+      split_extent(extent, layout.get_segment_payload_size(), [&](const Extent& part) {
+        if (layout.get_segment(part.position) == segment) found[part.position] = {entry.copy, part};
+      });
+      return true;
+    });
+  }
+  std::vector<LiveExtent> extents;
+  for (const auto& [position, live] : found) {
+    split_extent(live.extent, kRelocationBatchSize, [&](const Extent& part) { extents.push_back({live.copy, part}); });
+  }
+  return make_result(table.take_status(), std::move(extents));
+}
+
+double Reclaimer::get_max_live_fraction() const {
+  const StoreUsage usage = components_.streams.get_usage();
+  const double shortage = 1 - usage.free_bytes / (kLowSpaceFraction * usage.capacity_bytes + 1);
+  return std::max(checkpointer_.is_log_idle() ? kIdleLiveFraction : kBusyLiveFraction,
+                  kBusyLiveFraction + shortage * (kFullLiveFraction - kBusyLiveFraction));
+}
+
+Task<> Reclaimer::run_collector() {
+  SegmentUsage& usage = components_.index.get_segment_usage();
+  for (;;) {
+    co_await checkpointer_.get_progress_signal().wait();
+    const auto is_sealed = [this](SegmentId segment) { return components_.streams.is_sealed(segment); };
+    // Relocation takes space before it frees any, so it must leave the reserve to the log and the next checkpoint.
+    while (components_.files.can_relocate()) {
+      const auto victim = usage.take_victim(get_max_live_fraction(), checkpointer_.get_committed_number(), is_sealed);
+      if (!victim) break;
+      const SegmentUsage::Pin pin(usage, {components_.files.get_layout().get_segment_start(*victim), 1});
+      if (const Status status = co_await collect_segment(*victim); !status) {
+        log_message(LogLevel::warning, "cannot collect segment {:x}: {}", *victim, status.error().message);
+        usage.return_victim(*victim);
+        break;
+      }
+      checkpointer_.record_activity();
+    }
+  }
+}
+
+Task<Status> Reclaimer::collect_segment(SegmentId segment) {
+  auto extents =
+      co_await components_.worker.run([&database = components_.database, &layout = components_.files.get_layout(),
+                                       segment] { return find_live_extents(database, layout, segment); });
+  if (!extents) co_return std::unexpected(extents.error());
+  std::erase_if(*extents, [this](const LiveExtent& live) { return !components_.catalog.is_live(live.copy); });
+  for (std::span<const LiveExtent> remaining = *extents; !remaining.empty();) {
+    std::size_t count = 0;
+    for (std::uint64_t size = 0; count < remaining.size() && size < kRelocationBatchSize; ++count) {
+      size += remaining[count].extent.range.length;
+    }
+    co_await checkpointer_.wait_for_capacity();
+    if (Status status = co_await relocate_extents(remaining.first(count)); !status) co_return status;
+    remaining = remaining.subspan(count);
+  }
+  co_return Status();
+}
+
+Task<Status> Reclaimer::relocate_extents(std::span<const LiveExtent> extents) {
+  std::vector<ReadPiece> pieces;
+  std::uint64_t size = 0;
+  for (const LiveExtent& live : extents) {
+    pieces.push_back({{live.extent.position, live.extent.range.length}, size});
+    size += live.extent.range.length;
+  }
+  const Result<Bytes> data = co_await components_.streams.read_pieces(pieces, Bytes::allocate(size));
+  if (!data && data.error().code == ErrorCode::corrupt) co_return co_await relocate_damaged_extents(extents);
+  if (!data) co_return std::unexpected(data.error());
+  const SegmentUsage::Pin target = components_.streams.append_bulk({&*data, 1});
+  co_await components_.streams.get_bulk().sync();
+  get_metric(MetricType::counter, "fhv_store_relocated_bytes_total", "Bytes moved by garbage collection.") += size;
+  for (std::size_t index = 0; index < extents.size(); ++index) {
+    if (index % kRelocationsPerStep == 0) co_await sleep_for(0s);
+    if (!components_.catalog.is_live(extents[index].copy)) continue;
+    components_.index.get_extent_index().relocate_extent(extents[index].copy, extents[index].extent,
+                                                         target.get_range().position + pieces[index].output_offset);
+    require_success(components_.index.take_status());
+  }
+  checkpointer_.record_activity();
+  co_return Status();
+}
+
+// Bisects `extents` down to the damaged frames, and marks their bytes as lost, so that reads keep failing until a merge
+// repairs them.
+Task<Status> Reclaimer::relocate_damaged_extents(std::span<const LiveExtent> extents) {
+  std::vector<LiveExtent> parts(extents.begin(), extents.end());
+  if (extents.size() == 1) {
+    parts.clear();
+    split_extent(extents[0].extent, kFramePayloadSize,
+                 [&](const Extent& part) { parts.push_back({extents[0].copy, part}); });
+  }
+  if (parts.size() > 1) {
+    const std::span<const LiveExtent> all = parts;
+    if (Status status = co_await relocate_extents(all.first(all.size() / 2)); !status) co_return status;
+    co_return co_await relocate_extents(all.subspan(all.size() / 2));
+  }
+  if (components_.catalog.is_live(parts[0].copy)) {
+    const ExtentRange& range = parts[0].extent.range;
+    log_message(LogLevel::error, "garbage collection found {} damaged bytes at offset {} of object {}", range.length,
+                range.offset, range.object);
+    components_.index.get_extent_index().relocate_extent(parts[0].copy, parts[0].extent, Extent::kLost);
+    require_success(components_.index.take_status());
+  }
+  co_return Status();
+}
+
+Task<> Reclaimer::run_copy_deletion() {
+  auto& [database, index, catalog, files, streams, worker] = components_;
+  const Layout& layout = files.get_layout();
+  for (;;) {
+    std::vector<std::pair<Family, KeyRange>> ranges;
+    while (const auto copy = catalog.find_dropped_copy(checkpointer_.get_committed_number())) {
+      const auto sums = require_success(
+          co_await worker.run([&database, &layout, copy] { return sum_live_bytes(database, layout, *copy); }));
+      for (const auto& [segment, size] : sums) {
+        index.get_segment_usage().remove_live_data({layout.get_segment_start(segment), size});
+      }
+      catalog.forget_dropped_copy(*copy);
+      for (const auto& [family, kind] : kCopyKeyKinds) {
+        ranges.emplace_back(family, get_key_range(kind, *copy));
+        (family == Family::keys ? index.get_key_table() : index.get_extent_table()).discard_range(ranges.back().second);
+      }
+      checkpointer_.request_checkpoint();
+    }
+    const std::uint64_t deleting_number = catalog.get_next_checkpoint_number();
+    do {
+      co_await checkpointer_.get_progress_signal().wait();
+    } while (!ranges.empty() && checkpointer_.get_committed_number() < deleting_number);
+    for (const auto& range : ranges) {
+      const Status status =
+          co_await worker.run([&database, range] { return database.compact_range(range.first, range.second); });
+      if (!status) log_message(LogLevel::warning, "cannot compact a dropped copy: {}", status.error().message);
+      checkpointer_.record_activity();
+    }
+  }
+}
+
+Task<> Reclaimer::run_tombstone_removal() {
+  for (;;) {
+    co_await checkpointer_.get_progress_signal().wait();
+    for (const VolumeId volume : components_.catalog.find_expired_tombstones()) {
+      while (require_success(components_.catalog.remove_tombstones(volume))) {
+        checkpointer_.record_activity();
+        co_await checkpointer_.wait_for_capacity();
+        co_await sleep_for(0s);
+      }
+    }
+  }
+}
+
+}  // namespace fhv::store

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "store/checkpointer.h"
+
+namespace fhv::store {
+
+// Frees space in the background: moves the live data out of sparse segments, deletes dropped copies, and removes
+// tombstones. None of this is logged. It changes no content, and is redone if its checkpoint is lost.
+class Reclaimer {
+ public:
+  Reclaimer(Components components, Checkpointer& checkpointer);
+
+ private:
+  struct LiveExtent {
+    CopyId copy = 0;
+    Extent extent;
+  };
+  static Result<std::vector<LiveExtent>> find_live_extents(const Database& database, const Layout& layout,
+                                                           SegmentId segment);
+
+  double get_max_live_fraction() const;
+  Task<> run_collector();
+  Task<Status> collect_segment(SegmentId segment);
+  Task<Status> relocate_extents(std::span<const LiveExtent> extents);
+  Task<Status> relocate_damaged_extents(std::span<const LiveExtent> extents);
+  Task<> run_copy_deletion();
+  Task<> run_tombstone_removal();
+
+  Components components_;
+  Checkpointer& checkpointer_;
+  TaskScope scope_;
+};
+
+}  // namespace fhv::store

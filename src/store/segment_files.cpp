@@ -1,0 +1,117 @@
+#include "store/segment_files.h"
+
+#include "base/log.h"
+
+namespace fhv::store {
+namespace {
+
+constexpr std::size_t kMaxOpenFiles = 1024;
+constexpr std::size_t kMaxRecycledSegments = 16;
+// Covers the next segment of each stream, and the log and relocations that lead to a deletion.
+constexpr std::uint64_t kReservedSegments = 4;
+constexpr std::uint64_t kReservedIndexBytes = 4 * kMiB;
+// A store that holds almost nothing keeps a small reserve file.
+constexpr std::uint64_t kMinReserveFileSize = 4 * kMiB;
+constexpr Duration kSampleInterval = 100ms;
+constexpr Duration kSpaceRecoveryInterval = 1s;
+
+std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) { return left - std::min(left, right); }
+
+}  // namespace
+
+Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
+  if (const auto found = open_files_.find(segment); found != open_files_.end()) return found->second;
+  auto file = directory_.open_segment(segment);
+  if (!file && !open_files_.empty() && file.error().code == ErrorCode::io_error) {
+    open_files_.clear();  // The cause may be the process's descriptor limit.
+    file = directory_.open_segment(segment);
+  }
+  if (!file) return file;
+  if (open_files_.size() >= kMaxOpenFiles) open_files_.erase(open_files_.begin());
+  return open_files_[segment] = std::move(*file);
+}
+
+Task<SegmentFile> SegmentFiles::create_segment(SegmentId segment) {
+  usage_.add_segment(segment);
+  for (;;) {
+    std::optional<SegmentId> recycled;
+    if (!recycled_.empty()) {
+      recycled = recycled_.back();
+      recycled_.pop_back();
+    }
+    auto file = co_await worker_.run([this, segment, recycled, should_allocate = has_spare_space()] {
+      return directory_.create_segment(segment, recycled, should_allocate);
+    });
+    if (file || file.error().code != ErrorCode::no_space) co_return require_success(std::move(file));
+    co_await recover_space(file.error());
+  }
+}
+
+Task<> SegmentFiles::retire_segments(std::vector<SegmentId> segments) {
+  for (const SegmentId segment : segments) open_files_.erase(segment);
+  while (!segments.empty() && recycled_.size() < kMaxRecycledSegments && has_spare_space()) {
+    recycled_.push_back(segments.back());
+    segments.pop_back();
+  }
+  co_await delete_segments(std::move(segments));
+}
+
+Task<> SegmentFiles::delete_recycled_segments() { return delete_segments(std::exchange(recycled_, {})); }
+
+Task<> SegmentFiles::delete_segments(std::vector<SegmentId> segments) {
+  for (const SegmentId segment : segments) {
+    const Status status = co_await worker_.run([this, segment] { return directory_.delete_segment(segment); });
+    if (!status) log_message(LogLevel::warning, "cannot free a segment: {}", status.error().message);
+    next_sample_time_ = {};
+  }
+}
+
+StoreUsage SegmentFiles::get_usage(std::uint64_t unused_bytes) {
+  const std::uint64_t segment_size = get_layout().segment_size;
+  const std::uint64_t used =
+      subtract_saturating(usage_.get_segment_count() * segment_size, unused_bytes) + index_bytes_;
+  std::uint64_t capacity = used + recycled_.size() * segment_size + get_available_bytes();
+  if (capacity_bytes_ != 0) capacity = std::min(capacity, capacity_bytes_);
+  return {.capacity_bytes = capacity, .free_bytes = subtract_saturating(capacity, used + get_reserved_bytes())};
+}
+
+bool SegmentFiles::has_spare_space() { return get_available_bytes() > 2 * get_reserved_bytes(); }
+
+bool SegmentFiles::can_relocate() {
+  return get_available_bytes() > 2 * get_layout().segment_size + kReservedIndexBytes / 2;
+}
+
+Task<> SegmentFiles::recover_space(const Error& error) {
+  if (get_time() < next_recovery_time_) co_await sleep_until(next_recovery_time_);
+  next_recovery_time_ = get_time() + kSpaceRecoveryInterval;
+  log_message(LogLevel::error, "the file system is full; releasing the reserve and retrying: {}", error.message);
+  reserve_file_bytes_ = 0;
+  next_sample_time_ = {};
+  co_await delete_recycled_segments();
+  std::ignore = co_await worker_.run([this] { return directory_.resize_reserve_file(0); });
+}
+
+Task<> SegmentFiles::restore_reserve_file() {
+  const bool holds_data = usage_.get_segment_count() > 2;
+  const std::uint64_t size = kMinReserveFileSize + (holds_data ? get_layout().segment_size : 0);
+  if (size == reserve_file_bytes_ || !has_spare_space()) co_return;
+  reserve_file_bytes_ = size;
+  const Status status = co_await worker_.run([this, size] { return directory_.resize_reserve_file(size); });
+  if (!status) log_message(LogLevel::warning, "cannot reserve disk space: {}", status.error().message);
+}
+
+std::uint64_t SegmentFiles::get_available_bytes() {
+  if (const Instant now = get_time(); now >= next_sample_time_) {
+    next_sample_time_ = now + kSampleInterval;
+    sampled_available_bytes_ = directory_.get_available_bytes();
+    written_since_sample_ = 0;
+  }
+  return subtract_saturating(sampled_available_bytes_, written_since_sample_);
+}
+
+// A compaction writes its output before it deletes its input, which is at most a few hundred MiB.
+std::uint64_t SegmentFiles::get_reserved_bytes() const {
+  return kReservedSegments * get_layout().segment_size + kReservedIndexBytes + std::min(index_bytes_, kGiB);
+}
+
+}  // namespace fhv::store

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <set>
+#include <unordered_map>
+
+#include "base/codec.h"
+#include "store/frame.h"
+#include "store/index_schema.h"
+#include "store/store.h"
+#include "store/table.h"
+
+namespace fhv::store {
+
+// An address range whose data was stored in a segment. Parts of it may have been overwritten since.
+struct SummaryEntry {
+  CopyId copy = 0;
+  ExtentRange range;
+};
+
+// Tracks what refers to each segment. Live bytes are those that the extent index refers to. A pin is a reference from
+// memory: a tail, a read or a write in progress.
+class SegmentUsage {
+ public:
+  // Pins a range for its lifetime.
+  class Pin {
+   public:
+    Pin(SegmentUsage& usage, StreamRange range) : usage_(&usage), range_(range) { usage.change_pins(range, 1); }
+    Pin(Pin&& other) noexcept : usage_(other.usage_), range_(std::exchange(other.range_, {})) {}
+    ~Pin() { usage_->change_pins(range_, -1); }
+    StreamRange get_range() const { return range_; }
+
+   private:
+    SegmentUsage* usage_;
+    StreamRange range_;
+  };
+  // Tells whether nothing more will be appended to a segment.
+  using SealedPredicate = std::function<bool(SegmentId)>;
+
+  SegmentUsage(const Layout& layout, Table& table) : layout_(layout), table_(table) {}
+
+  void load(std::uint64_t checkpoint_number);
+  // Writes the changes since the last call to the table, as part of checkpoint `checkpoint_number`.
+  void save(std::uint64_t checkpoint_number);
+
+  void add_segment(SegmentId segment) { get_entry(segment); }
+  void remove_segment(SegmentId segment);
+  std::uint64_t get_segment_count() const { return entries_.size(); }
+  // Returns the lowest id from `first` on that is above every known segment below `limit`.
+  SegmentId find_unused_id(SegmentId first, SegmentId limit) const;
+
+  // The data of `owner` is stored from `position` on.
+  void add_live_data(Position position, SummaryEntry owner);
+  void remove_live_data(StreamRange range);
+
+  std::vector<SegmentId> find_unreferenced(const SealedPredicate& is_sealed) const;
+  // Returns the sealed segment with the fewest live bytes, if they are at most `max_live_fraction` of it and checkpoint
+  // `committed_number` holds its whole summary. It is not returned again unless it gains live data.
+  std::optional<SegmentId> take_victim(double max_live_fraction, std::uint64_t committed_number,
+                                       const SealedPredicate& is_sealed);
+  // Makes a segment that take_victim returned eligible again.
+  void return_victim(SegmentId segment) { get_entry(segment).is_collected = false; }
+
+  static Result<std::vector<SummaryEntry>> read_summary(Table& table, SegmentId segment);
+
+ private:
+  struct Entry {
+    std::uint64_t live_bytes = 0;
+    std::int64_t pin_count = 0;
+    std::uint64_t summary_checkpoint = 0;  // The first checkpoint that holds the whole summary.
+    bool is_dirty = false;
+    bool is_collected = false;
+  };
+
+  Entry& get_entry(SegmentId segment);
+  void change_pins(StreamRange range, int difference);
+  void set_live_bytes(SegmentId segment, Entry& entry, std::uint64_t live_bytes);
+  std::uint64_t get_rank(std::uint64_t live_bytes) const;
+
+  const Layout& layout_;
+  Table& table_;
+  std::unordered_map<SegmentId, Entry> entries_;
+  std::set<std::pair<std::uint64_t, SegmentId>> ranking_;  // By get_rank.
+  std::vector<SegmentId> dirty_segments_;
+  std::map<SegmentId, Encoder> unsaved_summaries_;
+  std::uint64_t next_checkpoint_ = 0;
+};
+
+}  // namespace fhv::store

@@ -1,0 +1,216 @@
+#include "store/stream_writer.h"
+
+#include "base/metrics.h"
+
+namespace fhv::store {
+namespace {
+
+constexpr std::uint64_t kBufferFrames = kMinSegmentSize / kFrameSize;
+constexpr std::size_t kMaxFreeBuffers = 64;
+// A batch of this size is written without waiting for a sync or for a small write to complete.
+constexpr std::uint64_t kLargeBatchSize = kMiB;
+constexpr std::uint64_t kMaxWriteFrames = 4 * kMiB / kFrameSize;
+constexpr std::size_t kMaxSmallWritesInFlight = 2;
+constexpr std::size_t kMaxLargeWritesInFlight = 8;
+
+// Prewriting doubles the bytes written. It pays while a write's cost is dominated by the file system's metadata update.
+constexpr std::uint64_t kMaxPrewrittenWriteSize = 96 * kKiB;
+constexpr std::uint64_t kWritesBeforePrewrite = 32;
+constexpr std::uint64_t kPrewriteFrames = 4 * kBufferFrames;
+constexpr std::uint64_t kMaxPrewriteWindowFrames = 4 * kPrewriteFrames;
+
+Bytes allocate_buffer() { return Bytes::allocate(kBufferFrames * kFrameSize, kBlockSize); }
+
+Bytes allocate_zero_buffer() {
+  Bytes buffer = allocate_buffer();
+  std::fill_n(buffer.mutable_data(), buffer.size(), 0);
+  return buffer;
+}
+
+}  // namespace
+
+StreamWriter::StreamWriter(SegmentFiles& files, Options options)
+    : files_(files),
+      layout_(files.get_layout()),
+      options_(std::move(options)),
+      end_(layout_.get_segment_start(options_.first_segment)),
+      submitted_end_(end_ / kFramePayloadSize),
+      durable_end_(submitted_end_) {
+  if (options_.first_file) {
+    segments_[options_.first_segment] =
+        std::make_shared<OpenSegment>(OpenSegment{{std::move(options_.first_file)}, Future<Done>::make_ready({})});
+  }
+  scope_.spawn(run_flusher());
+}
+
+std::uint64_t StreamWriter::get_unused_bytes() const {
+  if (segments_.empty()) return 0;
+  const Position limit = layout_.get_segment_start(segments_.rbegin()->first + 1);
+  return (limit - std::min(limit, end_)) / kFramePayloadSize * kFrameSize;
+}
+
+char* StreamWriter::get_frame(FrameIndex frame) {
+  const std::size_t index = frame / kBufferFrames - durable_end_ / kBufferFrames;
+  if (index == buffers_.size()) {
+    if (free_buffers_.empty()) free_buffers_.push_back(allocate_buffer());
+    buffers_.push_back(std::move(free_buffers_.back()));
+    free_buffers_.pop_back();
+  }
+  return buffers_[index].mutable_data() + frame % kBufferFrames * kFrameSize;
+}
+
+void StreamWriter::append(std::string_view data) {
+  split_range({end_, data.size()}, kFramePayloadSize, [&](StreamRange part) {
+    const FrameIndex index = part.position / kFramePayloadSize;
+    const std::uint64_t offset = part.position % kFramePayloadSize;
+    char* frame = get_frame(index);
+    std::memcpy(frame + offset, data.data() + (part.position - end_), part.length);
+    if (offset + part.length == kFramePayloadSize) layout_.seal_frame(frame, index, durable_end_);
+  });
+  end_ += data.size();
+  files_.add_written_bytes(data.size());
+  if (get_unsubmitted_size() >= kLargeBatchSize) state_changed_.notify_all();
+}
+
+Future<Done> StreamWriter::sync() {
+  if (end_ == get_durable_end()) return Future<Done>::make_ready({});
+  // Callers share a future if the same write completes their syncs.
+  const bool can_share =
+      !syncs_.empty() && (syncs_.back().end == end_ || syncs_.back().end > submitted_end_ * kFramePayloadSize);
+  if (!can_share) syncs_.push_back({.start_time = get_time()});
+  syncs_.back().end = end_;
+  state_changed_.notify_all();
+  return syncs_.back().completed;
+}
+
+void StreamWriter::set_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) && !is_paused) state_changed_.notify_all();
+}
+
+bool StreamWriter::can_start_write() const {
+  if (is_paused_) return false;
+  if (get_unsubmitted_size() >= kLargeBatchSize) return writes_.size() < kMaxLargeWritesInFlight;
+  const bool is_awaited = !syncs_.empty() && syncs_.back().end > submitted_end_ * kFramePayloadSize;
+  return is_awaited && writes_.size() < kMaxSmallWritesInFlight;
+}
+
+Task<> StreamWriter::run_flusher() {
+  for (;;) {
+    if (!can_start_write()) {
+      co_await state_changed_.wait();
+    } else if (get_unsubmitted_size() < kLargeBatchSize && get_time() < next_small_write_time_) {
+      co_await state_changed_.wait_until(next_small_write_time_);
+    } else {
+      co_await defer_until_idle();
+      submit_writes();
+    }
+  }
+}
+
+void StreamWriter::submit_writes() {
+  static constexpr std::array<char, kBlockPayloadSize> kPadding{};
+  append({kPadding.data(), round_up(end_, kBlockPayloadSize) - end_});
+  const StreamRange batch{submitted_end_, end_ / kFramePayloadSize - submitted_end_};
+  submitted_end_ += batch.length;
+  split_range(batch, std::min(kMaxWriteFrames, layout_.get_segment_frame_count()), [&](StreamRange frames) {
+    ByteChain chain;
+    split_range(frames, kBufferFrames, [&](StreamRange part) {
+      const Bytes& buffer = buffers_[part.position / kBufferFrames - durable_end_ / kBufferFrames];
+      chain.push_back(buffer.slice(part.position % kBufferFrames * kFrameSize, part.length * kFrameSize));
+    });
+    scope_.spawn(
+        write_batch(frames, std::move(chain), writes_.emplace_back(PendingWrite{frames.position + frames.length})));
+  });
+  next_small_write_time_ = get_time() + options_.write_interval;
+  ++write_count_;
+  mean_write_size_ = (15 * mean_write_size_ + batch.length * kFrameSize) / 16;
+  if (layout_.get_file_offset(submitted_end_) >= layout_.segment_size / 4)
+    prepare_segment(layout_.get_segment(end_) + 1);
+  start_prewrite();
+}
+
+Task<> StreamWriter::write_batch(StreamRange frames, ByteChain chain, PendingWrite& write) {
+  while (prewrite_start_ && write.end > *prewrite_start_) co_await prewrite_completed_.wait();
+  co_await write_frames(frames.position, std::move(chain));
+  write.is_complete = true;
+  complete_writes();
+}
+
+Task<> StreamWriter::write_frames(FrameIndex first, ByteChain chain) {
+  static Metric& written_bytes =
+      get_metric(MetricType::counter, "fhv_store_written_bytes_total", "Bytes written to segment files.");
+  const auto segment = prepare_segment(first / layout_.get_segment_frame_count());
+  co_await segment->created;
+  const File& file = *segment->file.file;
+  chain.front() = attach_file(std::move(chain.front()), segment->file.file);
+  const auto size = static_cast<std::int64_t>(get_total_size(chain));
+  written_bytes += size;
+  for (;;) {
+    const std::int64_t result = co_await EventLoop::get_current().write_file(
+        file.get_descriptor(), layout_.get_file_offset(first), chain, /*is_durable=*/true);
+    if (result == size) co_return;
+    // Only a lack of space is retried, and with the whole data, so that no lost page counts as written.
+    const Error error = file.describe_failure(result < 0 ? static_cast<int>(-result) : ENOSPC, "write").error();
+    if (error.code != ErrorCode::no_space) terminate_process(error);
+    co_await files_.recover_space(error);
+  }
+}
+
+void StreamWriter::complete_writes() {
+  for (; !writes_.empty() && writes_.front().is_complete; writes_.pop_front()) {
+    for (auto count = writes_.front().end / kBufferFrames - durable_end_ / kBufferFrames; count > 0; --count) {
+      if (free_buffers_.size() < kMaxFreeBuffers) free_buffers_.push_back(std::move(buffers_.front()));
+      buffers_.pop_front();
+    }
+    durable_end_ = writes_.front().end;
+  }
+  for (; !syncs_.empty() && syncs_.front().end <= get_durable_end(); syncs_.pop_front()) {
+    syncs_.front().completed.set_value({});
+  }
+  segments_.erase(segments_.begin(), segments_.lower_bound(layout_.get_segment(get_durable_end())));
+  state_changed_.notify_all();
+}
+
+std::shared_ptr<StreamWriter::OpenSegment> StreamWriter::prepare_segment(SegmentId segment) {
+  std::shared_ptr<OpenSegment>& entry = segments_[segment];
+  if (!entry) {
+    entry = std::make_shared<OpenSegment>();
+    scope_.spawn(create_segment(segment, entry));
+  }
+  return entry;
+}
+
+Task<> StreamWriter::create_segment(SegmentId segment, std::shared_ptr<OpenSegment> result) {
+  result->file = co_await files_.create_segment(segment);
+  result->created.set_value({});
+}
+
+// Keeps a window of written blocks ahead of the end. The window grows with the use, so an idle node stays small.
+void StreamWriter::start_prewrite() {
+  if (!options_.should_prewrite || prewrite_start_ || write_count_ < kWritesBeforePrewrite ||
+      mean_write_size_ > kMaxPrewrittenWriteSize) {
+    return;
+  }
+  const std::uint64_t window = std::min(write_count_ * (kBlockSize / kFrameSize), kMaxPrewriteWindowFrames);
+  if (prewritten_end_ >= submitted_end_ + window || !files_.has_spare_space()) return;
+  // The distance from the end keeps the next few writes from waiting for the zeros.
+  const FrameIndex start = prewritten_end_ > submitted_end_ + window / 4
+                               ? prewritten_end_
+                               : round_up(std::max(prewritten_end_, submitted_end_ + window / 4), kBufferFrames);
+  const std::uint64_t unit = std::min(kPrewriteFrames, layout_.get_segment_frame_count());
+  prewrite_start_ = start;
+  prewritten_end_ = round_up(start + 1, unit);
+  scope_.spawn(prewrite({start, prewritten_end_ - start}));
+}
+
+Task<> StreamWriter::prewrite(StreamRange frames) {
+  static const Bytes zeros = allocate_zero_buffer();
+  const auto segment = prepare_segment(frames.position / layout_.get_segment_frame_count());
+  co_await segment->created;
+  if (!segment->file.is_prewritten)
+    co_await write_frames(frames.position, ByteChain(frames.length / kBufferFrames, zeros));
+  prewrite_start_.reset();
+  prewrite_completed_.notify_all();
+}
+
+}  // namespace fhv::store

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <optional>
+
+#include "store/database.h"
+
+namespace fhv::store {
+
+// An ordered map: one family of the last checkpoint, overlaid with the changes since. A change costs no I/O, and a key
+// that is rewritten reaches the database once per checkpoint. Not thread-safe; a worker thread uses its own Table.
+//
+// After a database error, reads miss entries, so callers must check take_status before they use the results.
+class Table {
+ public:
+  // Iterates over the entries in [start, end). Any change to the table invalidates it.
+  class Cursor {
+   public:
+    // With `filter`, the entries that it does not select may be skipped or outdated.
+    Cursor(Table& table, std::string_view start, std::string_view end, std::optional<StampFilter> filter = {});
+    Cursor(Table& table, const KeyRange& range) : Cursor(table, range.start, range.end) {}
+    Cursor(const Cursor&) = delete;
+    Cursor& operator=(const Cursor&) = delete;
+    ~Cursor();
+
+    bool is_valid() const { return is_valid_; }
+    std::string_view get_key() const { return key_; }
+    std::string_view get_value() const { return value_; }
+    void advance();
+
+   private:
+    struct BufferPosition {
+      WriteBuffer::Entries::const_iterator next, end;
+    };
+    void select_entry();
+    // Moves every source past key_.
+    void skip_key();
+    // Returns false if the entry, read through the filter, is selected but outdated.
+    bool verify_filtered_entry();
+
+    Table& table_;
+    std::optional<StampFilter> filter_;
+    std::string end_;
+    std::unique_ptr<DatabaseIterator> iterator_;
+    bool has_database_entry_;
+    std::array<BufferPosition, 2> buffers_;  // Oldest first.
+    std::string_view key_, value_;
+    bool is_valid_ = false;
+  };
+
+  Table(const Database& database, Family family) : database_(database), family_(family) {}
+
+  // The result is valid until the next call on the table.
+  std::optional<std::string_view> find_value(std::string_view key);
+  // The value is the concatenation of `value` and `suffix`.
+  void put_value(std::string_view key, std::string_view value, std::string_view suffix = {});
+  void delete_key(std::string_view key);
+  // Takes effect at the next checkpoint. Precondition: `range` is never read or written again.
+  void discard_range(KeyRange range) { active_->deleted_ranges.push_back(std::move(range)); }
+  // Returns the first database error since the last call.
+  Status take_status() { return std::exchange(status_, {}); }
+
+  // The size of the changes since the last call to freeze.
+  std::uint64_t get_buffered_bytes() const { return active_->byte_count; }
+  // How many deletions cursors have stepped over since the last call to freeze.
+  std::uint64_t get_skipped_count() const { return skipped_count_; }
+  // Returns the changes for Database::commit. They overlay the database until release_frozen.
+  std::shared_ptr<const WriteBuffer> freeze();
+  void release_frozen();
+  // Cached iterators keep the database's obsolete files from being deleted.
+  void release_iterators() { idle_iterators_.clear(); }
+
+ private:
+  WriteBuffer::Entry& find_or_add_entry(std::string_view key);
+  char* allocate_bytes(std::size_t size);
+
+  const Database& database_;
+  Family family_;
+  std::shared_ptr<WriteBuffer> active_ = std::make_shared<WriteBuffer>();
+  std::shared_ptr<const WriteBuffer> frozen_ = std::make_shared<WriteBuffer>();
+  std::vector<std::unique_ptr<DatabaseIterator>> idle_iterators_;
+  std::string database_value_;
+  std::uint64_t skipped_count_ = 0;
+  Status status_;
+};
+
+}  // namespace fhv::store

@@ -1,0 +1,94 @@
+#include "base/codec.h"
+#include "random_workload.h"
+
+namespace fhv {
+namespace {
+
+class ReferenceComparisonTest : public RandomWorkloadTest, public testing::WithParamInterface<int> {
+ protected:
+  void compare_keys(VolumeId volume) {
+    const std::string key = draw_key(), end = draw_key();
+    ASSERT_TRUE(store_->get_value(volume, key).value() == reference_.get_value(volume, key).value());
+    const std::size_t max_count = draw_below(40);
+    ASSERT_TRUE(encode(store_->scan_keys(volume, key, end, max_count).value()) ==
+                encode(reference_.scan_keys(volume, key, end, max_count).value()));
+  }
+
+  void compare_extents(VolumeId volume) {
+    const ExtentRange range = draw_range();
+    const std::size_t max_count = draw_below(6);
+    ASSERT_TRUE(encode(store_->list_extents(volume, range, max_count).value()) ==
+                encode(reference_.list_extents(volume, range, max_count).value()));
+    // The read must not see the modifications that are made while it is in progress.
+    const auto actual = store_->read_extent(volume, range);
+    const auto expected = reference_.read_extent(volume, range);
+    modify_stores();
+    ASSERT_TRUE(wait_for_result(actual).value() == wait_for_result(expected).value());
+  }
+
+  void compare_changes(VolumeId volume) {
+    ChangeRange range;
+    const Sequence applied = reference_.get_copy(volume).applied;
+    if (draw_below(4) != 0) range.after = applied - draw_below(applied + 1) / (1 + draw_below(8));
+    if (draw_below(2) == 0) range.through = range.after + draw_below(applied + 1);
+    if (draw_below(2) == 0) range.start = draw_address();
+    if (draw_below(2) == 0) range.end = std::max(range.start, draw_address());
+    const std::size_t max_bytes = 1000 + draw_below(200'000);
+    ASSERT_TRUE(collect_changes(*store_, volume, range, max_bytes) == collect_changes(reference_, volume, range, kMiB));
+    if (range.start < range.end) check_chunks(volume, range, max_bytes);
+  }
+
+  void check_chunks(VolumeId volume, ChangeRange range, std::size_t chunk_bytes) {
+    const auto chunks = store_->split_changes(volume, range, chunk_bytes, 5).value();
+    ASSERT_TRUE(!chunks.empty() && chunks.size() <= 5 && chunks.back().end <= range.end);
+    for (const ChangeChunk& chunk : chunks) {
+      ASSERT_TRUE(chunk.end > range.start);
+      range.end = chunk.end;
+      const ChangeBatch batch = wait_for_result(store_->read_changes(volume, range, kMaxMutationSize)).value();
+      std::uint64_t byte_count = 0;
+      for (const Change& change : batch.changes) byte_count += get_payload_size(change.operation);
+      // Tombstones can be removed between the two calls, and a key's tombstone counts its length.
+      ASSERT_LE(byte_count, chunk.byte_count);
+      ASSERT_LE(chunk.byte_count, std::min(byte_count, chunk_bytes) + 8 * kKiB);
+      range.start = chunk.end;
+    }
+  }
+};
+
+TEST_P(ReferenceComparisonTest, AgreesAcrossCheckpointsCollectionAndRestarts) {
+  random_.seed(GetParam());
+  options_.checkpoint_log_bytes = 128 * kKiB << GetParam() % 5;
+  const std::int64_t relocated_before = get_counter("fhv_store_relocated_bytes_total");
+  open_store();
+  for (int step = 0; step < 4000; ++step) {
+    SCOPED_TRACE(step);
+    modify_stores();
+    const std::uint64_t choice = draw_below(1000);
+    if (choice < 100) compare_keys(draw_volume());
+    if (choice >= 100 && choice < 200) compare_extents(draw_volume());
+    if (choice >= 200 && choice < 220) compare_changes(draw_volume());
+    if (choice >= 900) sync_store();
+    if (choice >= 995) run_for(30ms);
+    if (choice >= 998) open_store();
+    ASSERT_FALSE(HasFailure());
+    ASSERT_EQ(hash_positions(*store_), hash_positions(reference_));
+  }
+  EXPECT_TRUE(wait_until([&] { return get_counter("fhv_store_relocated_bytes_total") > relocated_before; }));
+  EXPECT_EQ(hash_state(*store_), hash_state(reference_));
+
+  // Any error in the accounting of live bytes would now leave a segment behind.
+  for (VolumeId volume{1}; volume.value <= kVolumeCount; ++volume.value) store_->drop(volume);
+  sync_store();
+  open_store();
+  EXPECT_TRUE(wait_until([&] { return get_disk_bytes(get_segment_directory()) < options_.segment_bytes / 2; }));
+}
+
+int get_seed_count() {
+  const char* count = std::getenv("FHV_STORE_SEEDS");
+  return count == nullptr ? 5 : std::stoi(count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReferenceComparisonTest, testing::Range(0, get_seed_count()));
+
+}  // namespace
+}  // namespace fhv
