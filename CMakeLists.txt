@@ -33,8 +33,6 @@ if(cli_sources)
   add_executable(fhv ${cli_sources})
   target_link_libraries(fhv PRIVATE fhv_node fhv_gateway fhv_orchestrator)
   target_compile_definitions(fhv PRIVATE FHV_VERSION="${PROJECT_VERSION}")
-  # Until the node, the store and the transport are implemented.
-  target_link_options(fhv PRIVATE -Wl,--warn-unresolved-symbols)
 endif()
 
 file(GLOB subprojects CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/CMakeLists.txt model/CMakeLists.txt)
