@@ -115,6 +115,7 @@ TEST_F(RoutingTest, WaitsForAnOwnerThatIsSlowButAnswersPolls) {
   ASSERT_TRUE(
       operator_->run_task(update_volume(operator_->get_transport(), "disk", {.iops_limit = kIopsLimit}, "test")));
   std::vector<Task<Status>> writes;
+  writes.reserve(kWriteCount);
   for (std::size_t index = 0; index < kWriteCount; ++index) writes.push_back(disk_->zero_range(index, 1));
   const Instant start_time = cluster_.simulator.get_time();
   for (const Status& status : caller_->run_task(await_all(std::move(writes))))
@@ -160,6 +161,7 @@ TEST_F(RoutingTest, ResentMutationsTakeEffectOnceOverResettingConnections) {
 TEST_F(RoutingTest, MoreConcurrentMutationsThanSlotsAllSucceed) {
   open_disk(10s);
   std::vector<Task<Status>> writes;
+  writes.reserve(kMaxSlotCount + 100);
   for (std::size_t offset = 0; offset < kMaxSlotCount + 100; ++offset) {
     writes.push_back(disk_->write_range(offset, Bytes::copy_from("w")));
   }

@@ -1,0 +1,35 @@
+"""libnbd connections to a gateway."""
+
+import nbd
+
+
+def get_export_uri(gateway, volume_name):
+    return f"nbd://{gateway.address}/{volume_name}"
+
+
+def connect_export(gateway, volume_name, is_structured=True):
+    """Returns a handle that sends invalid requests too, instead of rejecting them itself."""
+    handle = nbd.NBD()
+    handle.set_strict_mode(0)
+    handle.set_request_structured_replies(is_structured)
+    handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
+    handle.connect_uri(get_export_uri(gateway, volume_name))
+    return handle
+
+
+def list_allocated_ranges(handle):
+    """Returns the maximal (offset, length) ranges that block status does not report as holes."""
+    ranges = []
+    position = 0
+
+    def record_extents(_context, _offset, entries, _error):
+        nonlocal position
+        for length, flags in zip(entries[::2], entries[1::2]):
+            if not flags & nbd.STATE_HOLE:
+                start = ranges.pop()[0] if ranges and sum(ranges[-1]) == position else position
+                ranges.append((start, position + length - start))
+            position += length
+
+    while position < handle.get_size():
+        handle.block_status(min(handle.get_size() - position, 1 << 31), position, record_extents)
+    return ranges
