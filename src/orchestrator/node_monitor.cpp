@@ -8,6 +8,7 @@ namespace fhv {
 namespace {
 
 constexpr Duration kProbeInterval = 1s;
+constexpr Duration kOutageSpread = 5s;
 constexpr Duration kProbeTimeout = 2500ms;
 constexpr Duration kHandshakeTime = 2ms;  // This process's share of each new connection.
 
@@ -29,6 +30,15 @@ Task<> NodeMonitor::run_probes() {
   }
 }
 
+// Nodes that went silent together tend to return together. Without this, the end of a rack's outage would leave its
+// last two nodes looking like isolated failures whose grace period is over (F29).
+void NodeMonitor::extend_grace(Instant outage_start) {
+  for (auto& [name, health] : nodes_) {
+    if (health.silent_since && std::chrono::abs(*health.silent_since - outage_start) < kOutageSpread)
+      health.silent_since = get_time();
+  }
+}
+
 Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
   const Instant start_time = get_time();
   Result<NodeStatus> status = co_await transport_.call(name, GetNodeRequest{}, {.timeout = timeout});
@@ -36,7 +46,7 @@ Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
   health.is_probing = false;
   if (status && status->node.name == name) {
     health.last_status = std::move(*status);
-    health.silent_since.reset();
+    if (const std::optional<Instant> silent_since = std::exchange(health.silent_since, {})) extend_grace(*silent_since);
     co_return;
   }
   // A probe that ends long after its timeout shows that this process was frozen, and nothing about the node.

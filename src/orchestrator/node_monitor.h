@@ -21,6 +21,7 @@ class NodeMonitor {
 
  private:
   Task<> run_probes();
+  void extend_grace(Instant outage_start);
   Task<> probe_node(std::string name, Duration timeout);
 
   Transport& transport_;

@@ -37,11 +37,15 @@ Transfer make_transfer(const VolumeView& volume, const MovePlan& plan) {
 
 Planner::Planner(const PlanInput& input)
     : input_(input), placement_(input.view.nodes, input.draining_nodes), maintenance_nodes_(input.maintenance_nodes) {
+  for (const NodeView& node : input.view.nodes) {
+    if (node.status)
+      retired_nodes_.insert(node.status->intent.retired_nodes.begin(), node.status->intent.retired_nodes.end());
+  }
   for (const auto& [id, volume] : input.view.volumes) {
     const Configuration& configuration = volume.configuration;
     // A stopped node cannot report its intent, but the volumes that it was rotated out of do.
     if (is_live(volume) && is_witness_displaced(configuration) && configuration.displacement->is_planned &&
-        is_silent(configuration.witness) && get_silence(configuration.witness) != Duration::max()) {
+        is_silent(configuration.witness)) {
       maintenance_nodes_.insert(configuration.witness.name);
     }
     if (!volume.move) continue;
@@ -74,6 +78,7 @@ Plan Planner::finish() && {
 Duration Planner::get_silence(const Member& member) const {
   const NodeView* node = input_.view.nodes.find_node(member.name);
   if (node == nullptr) return Duration::max();
+  if (retired_nodes_.contains(member.id)) return Duration::max();
   if (node->status) return node->status->node.id == member.id ? Duration() : Duration::max();
   const auto found = input_.silences.find(member.name);
   return found == input_.silences.end() ? Duration() : found->second;
@@ -179,6 +184,10 @@ std::string Planner::supervise_move(const VolumeView& volume) {
   const auto add_move_verb = [&](Verb verb, const std::string& description) {
     add_verb(volume, {.verb = verb, .move = plan.id, .initiator = "orchestrator"}, description);
   };
+  if (is_draining(plan.destination_name)) {
+    add_move_verb(Verb::abort, "abort " + move_name + ", which is draining");
+    return {};
+  }
   const NodeView* destination = input_.view.nodes.find_node(plan.destination_name);
   if (destination == nullptr || !destination->status) {
     const Duration timeout =
@@ -189,10 +198,7 @@ std::string Planner::supervise_move(const VolumeView& volume) {
     }
     return "the destination of " + move_name + " is unreachable";
   }
-  if (is_draining(plan.destination_name)) {
-    add_move_verb(Verb::abort, "abort " + move_name + ", which is draining");
-    return {};
-  }
+
   if (!plan.hands_off_when_ready)
     return fmt::format("{}, seeded by {}, waits for a handoff or an abort", move_name, plan.initiator);
   if (is_planned_move(plan) && move.phase == MovePhase::ready && move.idle_ms >= kReadyTimeoutMs) {

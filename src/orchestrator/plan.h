@@ -62,10 +62,12 @@ class Planner {
 
   const PlanInput& get_input() const { return input_; }
   Placement& get_placement() { return placement_; }
-  // Zero if the member answers. A node that was replaced by an empty disk is silent forever.
+  // Zero if the member answers. A node that was retired, removed or replaced by an empty disk is silent forever.
   Duration get_silence(const Member& member) const;
   bool is_silent(const Member& member) const { return input_.view.nodes.find_status(member) == nullptr; }
-  bool is_in_maintenance(const Member& member) const { return maintenance_nodes_.contains(member.name); }
+  bool is_in_maintenance(const Member& member) const {
+    return maintenance_nodes_.contains(member.name) && get_silence(member) != Duration::max();
+  }
   bool is_draining(const std::string& node_name) const { return input_.draining_nodes.contains(node_name); }
   const AttemptHistory& get_attempts(const VolumeView& volume) const;
   // The number of the two copies that share a rack with `witness_name`.
@@ -93,6 +95,7 @@ class Planner {
   const PlanInput& input_;
   Placement placement_;
   std::set<std::string> maintenance_nodes_;
+  std::set<NodeId> retired_nodes_;
   Plan plan_;
 };
 

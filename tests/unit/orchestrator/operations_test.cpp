@@ -1,0 +1,251 @@
+#include "fleet/maintenance.h"
+#include "fleet/move.h"
+#include "simulated_fleet.h"
+
+namespace fhv {
+namespace {
+
+#define ASSERT_OK(expression)                                \
+  if (const auto result = (expression); !result) {           \
+    FAIL() << #expression << ": " << result.error().message; \
+  }
+
+std::set<MoveId> list_move_ids(const FleetView& view) {
+  std::set<MoveId> ids;
+  for (const auto& [id, volume] : view.volumes) {
+    if (volume.move) ids.insert(volume.move->plan.id);
+  }
+  return ids;
+}
+
+template <typename T>
+Future<T> start_on(SimulatedCaller& process, Task<T> task) {
+  Future<T> future;
+  process.spawn(
+      [](Task<T> started, Future<T> result) -> Task<> { result.set_value(co_await started); }(std::move(task), future));
+  return future;
+}
+
+TEST_F(SimulatedFleet, RacingCreatorsCreateEachNameOnce) {
+  start_cluster(6, 3, 0);
+  for (int index = 0; index < 20; ++index) specs.push_back(make_spec(fmt::format("v{}", index)));
+  std::vector<std::unique_ptr<SimulatedCaller>> creators;
+  std::vector<Future<std::vector<Status>>> results;
+  for (int index = 0; index < 4; ++index) {
+    creators.push_back(cluster->create_caller(fmt::format("creator{}", index)));
+    results.push_back(start_on(*creators.back(), create_volumes(creators.back()->get_transport(), specs, "test")));
+  }
+  cluster->simulator.run_for(30s);
+  for (std::size_t index = 0; index < specs.size(); ++index) {
+    std::multiset<std::string_view> outcomes;
+    for (const auto& result : results) {
+      const Status& status = result.get_value()[index];
+      outcomes.insert(status ? "created" : get_error_name(status.error().code));
+    }
+    EXPECT_EQ(outcomes, (std::multiset<std::string_view>{"created", "exists", "exists", "exists"}));
+  }
+  EXPECT_EQ(list_live_volumes(scan()).size(), specs.size());
+}
+
+TEST_F(SimulatedFleet, CreatesNameWhoseClaimWasAbandonedOrWhoseVolumeWasDeleted) {
+  start_cluster(3, 1, 1);
+  const FleetView view = scan();
+  Configuration claim = view.volumes.begin()->second.configuration;
+  claim.volume = VolumeId{7};
+  claim.generation = 0;
+  claim.properties.name = "abandoned";
+  for (const NodeView& node : view.nodes) ASSERT_OK(caller->call_node(node.entry.name, ClaimRequest{{claim}}));
+  ASSERT_OK(caller->run_task(create_volume(get_transport(), make_spec("abandoned"), "test")));
+  ASSERT_OK(caller->run_task(delete_volume(get_transport(), "v0", "test")));
+  ASSERT_OK(caller->run_task(create_volume(get_transport(), make_spec("v0"), "test")));
+  EXPECT_EQ(list_live_volumes(scan()).size(), 2);
+}
+
+TEST_F(SimulatedFleet, DrainsRackWithoutOrchestrator) {
+  for (const auto& [node_count, rack_count] : {std::pair(4UL, 4UL), {6, 3}, {6, 2}, {20, 5}}) {
+    SCOPED_TRACE(testing::Message() << node_count << " nodes in " << rack_count << " racks");
+    start_cluster(node_count, rack_count, 30);
+    ASSERT_GT(count_roles(get_rack("r0")), 0);
+    ASSERT_OK(caller->run_task(drain_nodes(get_transport(), get_rack("r0"), {}, {})));
+    expect_drained("r0");
+  }
+}
+
+TEST_F(SimulatedFleet, DrainsNodesThatHoldAllThreeRolesOfAVolume) {
+  start_cluster(6, 1, 30);
+  const std::vector<NodeEntry> nodes = select_nodes(get_transport(), "", {"n0", "n1", "n2"}).value();
+  ASSERT_OK(caller->run_task(drain_nodes(get_transport(), nodes, {}, {})));
+  EXPECT_EQ(count_roles(nodes), 0);
+  expect_redundant_data();
+}
+
+TEST_F(SimulatedFleet, DrainsRackWithNodeThatLostPower) {
+  start_cluster(12, 4, 40);
+  cluster->get_host("n4").crash(true);
+  ASSERT_OK(caller->run_task(drain_nodes(get_transport(), get_rack("r0"), {}, {})));
+  expect_drained("r0");
+}
+
+TEST_F(SimulatedFleet, DrainReplansWhenDestinationDies) {
+  start_cluster(12, 4, 40);
+  const auto drainer = cluster->create_caller("drainer");
+  const Future<Status> drain = start_on(*drainer, drain_nodes(drainer->get_transport(), get_rack("r0"), 64 * kKiB, {}));
+  cluster->simulator.run_for(1s);
+  const NodeTable nodes = scan().nodes;
+  ASSERT_GT(nodes.get_status("n1").value().incoming_move_count, 0);
+  cluster->get_host("n1").crash(true);
+  ASSERT_TRUE(cluster->simulator.run_until([&] { return drain.is_ready(); }, 55s));
+  ASSERT_OK(drain.get_value());
+  EXPECT_EQ(count_roles(get_rack("r0")), 0);
+  cluster->get_host("n1").start();
+  cluster->simulator.run_for(30s);
+  expect_drained("r0");
+}
+
+TEST_F(SimulatedFleet, F28TwoOrchestratorsAdoptMovesOfKilledDrainAndCopyNothingTwice) {
+  start_cluster(12, 4, 60);
+  auto drainer = cluster->create_caller("drainer");
+  static_cast<void>(start_on(*drainer, drain_nodes(drainer->get_transport(), get_rack("r0"), 64 * kKiB, {})));
+  cluster->simulator.run_for(100ms);
+  drainer.reset();
+  const std::set<MoveId> started_ids = list_move_ids(scan());
+  ASSERT_GT(started_ids.size(), 20);
+  const auto first = start_orchestrator("first");
+  const auto second = start_orchestrator("second");
+  cluster->simulator.run_for(120s);
+  std::set<MoveId> completed_ids;
+  std::uint64_t sent_bytes = 0;
+  const FleetView view = scan();
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    const Configuration configuration = caller->run_task(fetch_history(get_transport(), *volume)).value();
+    for (const HistoryEntry& entry : configuration.history) {
+      if (entry.move) completed_ids.insert(entry.move);
+    }
+  }
+  for (const NodeView& node : view.nodes) sent_bytes += node.status->transfer_bytes_sent;
+  EXPECT_EQ(completed_ids, started_ids);
+  EXPECT_LT(sent_bytes, started_ids.size() * kDataSize * 11 / 10);
+  expect_drained("r0");
+}
+
+TEST_F(SimulatedFleet, OrchestratorsDrainFromStoredIntentAlone) {
+  start_cluster(12, 4, 40);
+  const auto first = start_orchestrator("first");
+  const auto second = start_orchestrator("second");
+  caller->run_task(set_intent(get_transport(), get_rack("r0"), {.is_cordoned = true, .is_draining = true}));
+  cluster->simulator.run_for(10s);
+  expect_drained("r0");
+}
+
+TEST_F(SimulatedFleet, BlockedDrainFailsWithItsCause) {
+  start_cluster(3, 3, 2);
+  const Status status = caller->run_task(drain_nodes(get_transport(), get_rack("r0"), {}, {}));
+  ASSERT_FALSE(status);
+  EXPECT_TRUE(status.error().message.contains("uncordoned node")) << status.error().message;
+  expect_redundant_data();
+}
+
+TEST_F(SimulatedFleet, OrchestratorRestoresRedundancyOfIdleVolumesAfterNodeDies) {
+  start_cluster(8, 4, 30);
+  const auto orchestrator = start_orchestrator("orchestrator");
+  const std::vector<NodeEntry> nodes = select_nodes(get_transport(), "", {"n1"}).value();
+  const std::size_t role_count = count_roles(nodes);
+  cluster->get_host("n1").crash(true);
+  cluster->simulator.run_for(45s);
+  EXPECT_EQ(count_roles(nodes), role_count);
+  cluster->simulator.run_for(45s);
+  EXPECT_EQ(count_roles(nodes), 0);
+  expect_redundant_data();
+}
+
+TEST_F(SimulatedFleet, F29RackThatIsSilentForAMinuteCausesNoGenerationChange) {
+  start_cluster(12, 4, 40);
+  const auto orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(10s);  // Lets the volumes become idle.
+  for (const NodeEntry& node : get_rack("r0")) cluster->get_host(node.name).get_process().freeze(false);
+  cluster->simulator.run_for(90s);
+  for (const NodeEntry& node : get_rack("r0")) {
+    cluster->get_host(node.name).get_process().resume();
+    cluster->simulator.run_for(2s);
+  }
+  cluster->simulator.run_for(30s);
+  for (const auto& [id, volume] : scan().volumes) EXPECT_EQ(volume.configuration.generation, 1);
+  expect_redundant_data();
+}
+
+TEST_F(SimulatedFleet, OrchestratorRepairsDeadRack) {
+  start_cluster(12, 4, 40);
+  const auto orchestrator = start_orchestrator("orchestrator");
+  for (const NodeEntry& node : get_rack("r0")) cluster->get_host(node.name).crash(true);
+  cluster->simulator.run_for(300s);
+  expect_drained("r0");
+}
+
+TEST_F(SimulatedFleet, MaintenanceKeepsRolesAcrossOrchestratorRestartAndLongOutage) {
+  start_cluster(6, 3, 20);
+  const NodeEntry node = get_rack("r0").front();
+  const NodeStatus before = scan().nodes.get_status(node.name).value();
+  ASSERT_OK(caller->run_task(set_maintenance(get_transport(), node, true)));
+  EXPECT_EQ(caller->run_task(set_maintenance(get_transport(), get_rack("r1").front(), true)).error().code,
+            ErrorCode::busy);
+  cluster->get_host(node.name).crash(true);
+  const auto orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(600s);
+  cluster->get_host(node.name).start();
+  cluster->simulator.run_for(1s);
+  ASSERT_OK(caller->run_task(set_maintenance(get_transport(), node, false)));
+  const NodeStatus after = scan().nodes.get_status(node.name).value();
+  EXPECT_EQ(std::tie(after.owner_count, after.mirror_count, after.witness_count),
+            std::tie(before.owner_count, before.mirror_count, before.witness_count));
+  expect_redundant_data();
+}
+
+TEST_F(SimulatedFleet, RetireListsUncheckedVolumesFirstAndLetsSurvivorsContinue) {
+  start_cluster(5, 5, 20);
+  const auto orchestrator = start_orchestrator("orchestrator");
+  EXPECT_EQ(caller->run_task(prepare_retirement(get_transport(), {"n0"}, false)).error().code, ErrorCode::wrong_state);
+  // Volumes whose two copies are both on these nodes are lost by definition.
+  std::erase_if(specs, [&](const VolumeSpec& spec) {
+    const std::vector<std::string> copies =
+        caller->run_task(inspect_volume(get_transport(), spec.properties.name)).value().complete_copies;
+    return std::ranges::max(copies) == "n1" &&
+           caller->run_task(delete_volume(get_transport(), spec.properties.name, "test"));
+  });
+  cluster->simulator.run_for(1s);
+  for (const char* name : {"n0", "n1"}) cluster->get_host(name).crash(false);
+  EXPECT_EQ(caller->run_task(prepare_retirement(get_transport(), {"n0"}, false)).error().code, ErrorCode::unreachable);
+  const Retirement retirement = caller->run_task(prepare_retirement(get_transport(), {"n0", "n1"}, false)).value();
+  EXPECT_FALSE(retirement.volumes.front().is_cross_checked);
+  EXPECT_TRUE(retirement.volumes.back().is_cross_checked);
+  ASSERT_OK(caller->run_task(commit_retirement(get_transport(), retirement)));
+  cluster->simulator.run_for(30s);
+  expect_redundant_data();
+}
+
+TEST_F(SimulatedFleet, RebalanceRefillsDrainedRack) {
+  start_cluster(8, 4, 64);
+  ASSERT_OK(caller->run_task(drain_nodes(get_transport(), get_rack("r0"), {}, {})));
+  caller->run_task(set_intent(get_transport(), get_rack("r0"), make_drain_cancellation()));
+  ASSERT_OK(caller->run_task(rebalance_fleet(get_transport(), {})));
+  for (const NodeView& node : scan().nodes) EXPECT_NEAR(node.status->owner_count + node.status->mirror_count, 16, 1);
+  expect_redundant_data();
+}
+
+TEST_F(SimulatedFleet, MoveReportsAbortByAnotherCaller) {
+  start_cluster(4, 4, 1);
+  const Configuration configuration = scan().volumes.begin()->second.configuration;
+  const NodeTable nodes = scan().nodes;
+  const auto destination = std::ranges::find_if(
+      nodes, [&](const NodeView& node) { return find_role(configuration, node.status->node.id) == Role::none; });
+  ASSERT_OK(caller->call_node(configuration.owner.name, SetIntentRequest{.is_drain_paused = true}));
+  const auto mover = cluster->create_caller("mover");
+  const auto move = start_on(*mover, move_volume(mover->get_transport(), {"v0", destination->entry.name}));
+  cluster->simulator.run_for(600s);
+  ASSERT_FALSE(move.is_ready());
+  ASSERT_OK(caller->run_task(send_raw_verb(get_transport(), {"abort", "v0", configuration.owner.name, 1})));
+  ASSERT_TRUE(cluster->simulator.run_until([&] { return move.is_ready(); }, 10s));
+  EXPECT_TRUE(move.get_value().error().message.contains("aborted"));
+}
+
+}  // namespace
+}  // namespace fhv
