@@ -1,0 +1,151 @@
+"""Buckets under moves and failures, and the return of their space."""
+
+import concurrent.futures
+import contextlib
+import hashlib
+import os
+import re
+import time
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+from harness import reserve_port, wait_until
+from harness.s3 import S3Endpoint, expect_s3_error, move_continuously
+
+MIB = 1 << 20
+
+
+@pytest.fixture(scope="module")
+def endpoint(create_module_cluster):
+    return S3Endpoint(create_module_cluster(), "--retry-timeout", "30s")
+
+
+def wait_for_allocated_bytes(cluster, name, limit):
+    wait_until(lambda: cluster.get_volume(name)["allocated_bytes"] < limit, f"{name} to shrink below {limit} bytes", 30)
+
+
+def test_quota_is_enforced_and_can_grow(endpoint):
+    client = endpoint.create_client(endpoint.create_bucket("limited", size="4M"))
+    client.put_object(Bucket="limited", Key="a", Body=bytes(3 * MIB))
+    client.put_object(Bucket="limited", Key="b", Body=bytes(MIB))
+    for size in (0, 2 * MIB):
+        with expect_s3_error("QuotaExceeded"):
+            client.put_object(Bucket="limited", Key="c", Body=bytes(size))
+    client.delete_object(Bucket="limited", Key="a")
+    client.put_object(Bucket="limited", Key="c", Body=bytes(3 * MIB))
+    endpoint.cluster.run("volume", "resize", "limited", "--size", "8M")
+    client.put_object(Bucket="limited", Key="d", Body=bytes(4 * MIB))
+
+
+def test_space_returns_without_further_requests(endpoint):
+    key = endpoint.create_bucket("reclaimed")
+    client = endpoint.create_client(key)
+    for _ in range(2):
+        client.put_object(Bucket="reclaimed", Key="a", Body=os.urandom(4 * MIB))
+    upload = {"Bucket": "reclaimed", "Key": "b"}
+    upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
+    client.upload_part(**upload, PartNumber=1, Body=os.urandom(4 * MIB))
+    client.abort_multipart_upload(**upload)
+    request, _ = endpoint.sign_request(key, "PUT", "/reclaimed/truncated", {"Content-Length": str(20 * MIB)})
+    with contextlib.closing(endpoint.connect()) as connection:
+        connection.request("PUT", "/reclaimed/truncated", os.urandom(10 * MIB), dict(request.headers))
+        wait_until(lambda: endpoint.cluster.get_volume("reclaimed")["allocated_bytes"] > 12 * MIB, "the staged chunks")
+    client.delete_object(Bucket="reclaimed", Key="a")
+    wait_for_allocated_bytes(endpoint.cluster, "reclaimed", 64 << 10)
+    assert client.list_objects_v2(Bucket="reclaimed")["KeyCount"] == 0
+
+
+def test_stalled_get_survives_an_overwrite(endpoint):
+    client = endpoint.create_client(endpoint.create_bucket("overwritten"))
+    old, new = os.urandom(48 * MIB), os.urandom(2 * MIB)
+    client.put_object(Bucket="overwritten", Key="a", Body=old)
+    body = client.get_object(Bucket="overwritten", Key="a")["Body"]
+    start = body.read(MIB)
+    client.put_object(Bucket="overwritten", Key="a", Body=new)
+    assert client.get_object(Bucket="overwritten", Key="a")["Body"].read() == new
+    time.sleep(6)  # Longer than the grace period of a replaced blob.
+    assert start + body.read() == old
+    wait_for_allocated_bytes(endpoint.cluster, "overwritten", 3 * MIB)
+
+
+def test_conditional_increments_run_once_across_moves(endpoint):
+    key = endpoint.create_bucket("counter")
+    endpoint.send_signed(key, "PUT", "/counter/a", body=b"0")
+
+    def increment_until_moved(moves):
+        success_count = 0
+        while len(moves) < 5 and time.monotonic() < deadline:
+            current = endpoint.send_signed(key, "GET", "/counter/a")
+            response = endpoint.send_signed(key, "PUT", "/counter/a", {"If-Match": current.headers["ETag"]},
+                                            b"%d" % (int(current.body) + 1))
+            assert response.status in (200, 412), response.body
+            success_count += response.status == 200
+        return success_count
+
+    deadline = time.monotonic() + 120
+    with move_continuously(endpoint.cluster, "counter", 0.1) as moves, concurrent.futures.ThreadPoolExecutor(4) as pool:
+        expected = sum(pool.map(increment_until_moved, [moves] * 4))
+    assert int(endpoint.send_signed(key, "GET", "/counter/a").body) == expected > 0
+
+
+def test_detached_bucket_answers_slow_down(cluster):
+    metrics_address = f"127.0.0.1:{reserve_port()}"
+    endpoint = S3Endpoint(cluster, "--metrics-listen", metrics_address)
+    key = endpoint.create_bucket("detached")
+    assert endpoint.send_signed(key, "PUT", "/detached/a", body=b"old").status == 200
+    volume = cluster.get_volume("detached")
+    verb_arguments = ["detached", "--node", volume["owner"], "--generation", volume["generation"]]
+    cluster.run("verb", "detach", *verb_arguments)
+    for method, body in [("PUT", b"new"), ("GET", None), ("DELETE", None)]:
+        response = endpoint.send_signed(key, method, "/detached/a", body=body)
+        assert (response.status, response.error_code) == (503, "SlowDown")
+    cluster.run("verb", "attach", *verb_arguments)
+    assert endpoint.send_signed(key, "GET", "/detached/a").body == b"old"
+    with urllib.request.urlopen(f"http://{metrics_address}/metrics") as metrics:
+        assert b'fhv_s3_errors_total{code="SlowDown"} 3' in metrics.read()
+
+
+def test_upload_survives_a_move_a_failover_and_a_gateway_restart(cluster):
+    endpoint = S3Endpoint(cluster, "--retry-timeout", "30s")
+    client = endpoint.create_client(endpoint.create_bucket("uploads", owner="n0", mirror="n1"), attempt_count=None)
+    upload = {"Bucket": "uploads", "Key": "a"}
+    upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
+    faults = [lambda: cluster.run("move", "uploads", "--to", "n2"), lambda: cluster.kill("n2"),
+              lambda: (endpoint.gateway.kill(), endpoint.gateway.start())]
+    pieces, parts = [os.urandom(5 * MIB) for _ in faults], []
+    for number, (piece, fault) in enumerate(zip(pieces, faults), 1):
+        etag = client.upload_part(**upload, PartNumber=number, Body=piece)["ETag"]
+        parts.append({"PartNumber": number, "ETag": etag})
+        fault()
+    client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    assert client.get_object(Bucket="uploads", Key="a")["Body"].read() == b"".join(pieces)
+
+
+@pytest.mark.large
+def test_single_put_of_5_gib_streams_in_bounded_memory_across_moves(cluster):
+    endpoint = S3Endpoint(cluster)
+    key = endpoint.create_bucket("large")
+    size, expected_md5 = 5 << 30, hashlib.md5()
+
+    def generate_body():
+        for _ in range(size // MIB):
+            expected_md5.update(chunk := os.urandom(MIB))
+            yield chunk
+
+    oversized = endpoint.send_signed(key, "PUT", "/large/a", {"Content-Length": str(size + 1)})
+    assert oversized.error_code == "EntityTooLarge"
+    client = endpoint.create_client(key, attempt_count=None)
+    client.head_bucket(Bucket="large")
+    with move_continuously(cluster, "large"):
+        response = endpoint.send_signed(key, "PUT", "/large/a", {"Content-Length": str(size)}, generate_body())
+        assert response.headers["ETag"] == f'"{expected_md5.hexdigest()}"', response.body
+        actual_md5 = hashlib.md5()
+        for chunk in client.get_object(Bucket="large", Key="a")["Body"].iter_chunks(MIB):
+            actual_md5.update(chunk)
+    assert actual_md5.digest() == expected_md5.digest()
+    status = Path(f"/proc/{endpoint.gateway.process.pid}/status").read_text()
+    peak_kib = int(re.search(r"VmHWM:\s*(\d+)", status)[1])
+    print(f"gateway peak resident memory: {peak_kib} KiB")
+    assert peak_kib < 256 << 10
