@@ -40,7 +40,9 @@ Status check_seed(const NodeContext& node, const VolumeTable& volumes, const See
   const Volume* local = volumes.find_volume(configuration.volume);
   const MovePlan* current =
       local != nullptr && local->get_record().incoming_move ? &*local->get_record().incoming_move : nullptr;
-  if (std::ranges::count(configuration.ended_moves, plan.id) > 0 || (current != nullptr && current->id == plan.id)) {
+  const bool has_ended =
+      std::ranges::count(configuration.ended_moves, plan.id) + std::ranges::count(owner.aborted_moves, plan.id) > 0;
+  if (has_ended || (current != nullptr && current->id == plan.id)) {
     return make_error(ErrorCode::wrong_state, "move {:016x} of volume '{}' was already started", plan.id.value, name);
   }
   if (current != nullptr) return make_error(ErrorCode::busy, "volume '{}' is being moved to {}", name, node.self.name);

@@ -149,7 +149,7 @@ VolumeStatus Volume::get_status(bool includes_history) const {
                       .allocated_bytes = get_copy().allocated_bytes,
                       .last_sequence = get_copy().get_last_sequence(),
                       .move = destination_->get_move_status()};
-  if (includes_history) std::ranges::copy(record_.aborted_moves, std::back_inserter(status.configuration.ended_moves));
+  if (includes_history) status.aborted_moves = record_.aborted_moves;
   if (owner_) owner_->describe(status);
   return status;
 }

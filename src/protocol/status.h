@@ -39,8 +39,9 @@ struct VolumeStatus {
   bool is_mirror_complete = false;  // Reported by the owner.
   std::uint64_t allocated_bytes = 0;
   Sequence last_sequence = 0;
-  std::optional<MoveStatus> move;   // Reported by the destination and by the owner.
-  std::uint64_t written_bytes = 0;  // Accepted by this owner under this generation.
+  std::optional<MoveStatus> move;     // Reported by the destination and by the owner.
+  std::uint64_t written_bytes = 0;    // Accepted by this owner under this generation.
+  std::vector<MoveId> aborted_moves;  // Under this generation. Set only together with the history.
 };
 
 // Operator intent, stored on the node that it concerns.
