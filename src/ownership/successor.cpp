@@ -69,7 +69,8 @@ void finish_successor(Configuration& successor, const Provenance& provenance) {
 void apply_move(Configuration& successor, const MovePlan& plan, const Member& destination, bool is_mirror_complete) {
   const bool replaces_owner = plan.source == successor.owner.id;
   const Member replaced = std::exchange(replaces_owner ? successor.owner : successor.mirror, destination);
-  if (successor.witness.id == destination.id) successor.witness = replaced;
+  // By name, because a destination with a new disk has another id than the witness that ran on its machine.
+  if (successor.witness.name == destination.name) successor.witness = replaced;
   if (plan.makes_owner && !replaces_owner) std::swap(successor.owner, successor.mirror);
   if (replaces_owner && !is_mirror_complete) {
     add_backfill_source(successor, replaced);
