@@ -165,6 +165,8 @@ void Locator::record_status(const std::shared_ptr<Search>& search, const VolumeS
 }
 
 bool Locator::can_hide_volume(const Search& search) const {
+  // The caller has seen this volume, and a member that has lost its disk no longer knows it.
+  if (search.volume) return !search.unanswered.empty();
   for (const auto& [id, status] : search.latest) {
     // A witness can still hold the claim of a volume that its two silent copies have activated.
     const Configuration& configuration = status.configuration;
