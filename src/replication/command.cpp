@@ -9,20 +9,6 @@ constexpr std::uint64_t kSlotLifetimeSeconds = 24 * 3600;
 // Each new slot examines this many others, so expired slots are removed faster than new ones appear.
 constexpr std::size_t kExpiryScanCount = 4;
 
-// The stored value of a slot.
-struct SlotValue {
-  std::uint64_t number = 0;
-  std::uint64_t unix_seconds = 0;
-  Bytes result;
-};
-
-// Short enough for the small-string optimization.
-std::string make_slot_key(ClientId client, std::uint32_t slot) {
-  std::string key{kReservedKeyPrefix, 'r'};
-  key.append(reinterpret_cast<const char*>(&client.value), sizeof client.value);
-  return key + static_cast<char>(slot >> 8) + static_cast<char>(slot);
-}
-
 void expire_slots(Transaction& transaction, std::uint64_t unix_seconds) {
   const std::string end{kReservedKeyPrefix, 's'};
   for (KeyValue& row : transaction.scan_keys(make_slot_key({draw_random()}, 0), end, kExpiryScanCount)) {
@@ -61,6 +47,13 @@ Result<Bytes> run_mutation(Transaction& transaction, const IoRequest& request, C
 }
 
 }  // namespace
+
+// Short enough for the small-string optimization.
+std::string make_slot_key(ClientId client, std::uint32_t slot) {
+  std::string key{kReservedKeyPrefix, 'r'};
+  key.append(reinterpret_cast<const char*>(&client.value), sizeof client.value);
+  return key + static_cast<char>(slot >> 8) + static_cast<char>(slot);
+}
 
 Result<Bytes> run_command(OwnerTransaction& transaction, const IoRequest& request) {
   const CommandExecutor execute = get_executor(transaction.get_properties().kind);

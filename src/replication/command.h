@@ -7,6 +7,15 @@
 
 namespace fhv {
 
+// The stored value of a slot.
+struct SlotValue {
+  std::uint64_t number = 0;
+  std::uint64_t unix_seconds = 0;
+  Bytes result;
+};
+
+std::string make_slot_key(ClientId client, std::uint32_t slot);
+
 // Returns the request's result. A repeated mutation returns its stored result and leaves `transaction` without
 // operations; a new one always adds some.
 Result<Bytes> run_command(OwnerTransaction& transaction, const IoRequest& request);

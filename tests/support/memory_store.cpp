@@ -53,10 +53,11 @@ void MemoryStore::modify(Modification modification) {
 }
 
 void MemoryStore::modify_copy(VolumeId volume, std::function<void(MemoryCopy&)> modification) {
-  modify([volume, modification = std::move(modification)](StoreImage& image) {
+  modify([this, volume, modification = std::move(modification)](StoreImage& image) {
     MemoryCopy& copy = image.copies[volume];
     modification(copy);
     copy.state.allocated_bytes = copy.content.get_allocated_bytes();
+    if (&image == &durable_image_ && observer_ != nullptr) observer_->observe_durable_copy(volume);
   });
 }
 
@@ -100,10 +101,11 @@ StoreUsage MemoryStore::get_usage() {
 }
 
 void MemoryStore::put_metadata(const std::string& key, Bytes value) {
-  modify([this, key, value = std::move(value)](StoreImage& image) {
+  modify([this, key, value](StoreImage& image) {
     image.metadata[key] = value;
-    if (&image == &durable_image_ && metadata_observer_) metadata_observer_(key, value);
+    if (&image == &durable_image_ && observer_ != nullptr) observer_->observe_durable_metadata(key);
   });
+  if (observer_ != nullptr) observer_->observe_metadata(key);
 }
 
 void MemoryStore::append(VolumeId volume, Mutation mutation) {
@@ -116,6 +118,10 @@ void MemoryStore::append(VolumeId volume, Mutation mutation) {
 void MemoryStore::apply(VolumeId volume, Sequence through) {
   FHV_CHECK(through <= get_copy(volume).get_last_sequence());
   if (through <= get_copy(volume).applied) return;
+  for (const Mutation& mutation : get_copy(volume).tail) {
+    if (observer_ == nullptr || mutation.sequence > through) break;
+    observer_->observe_apply(volume, mutation);
+  }
   modify_copy(volume, [through](MemoryCopy& copy) {
     for (; copy.state.applied < through; ++copy.state.applied) {
       const Mutation& mutation = copy.state.tail.front();
@@ -172,6 +178,7 @@ Task<Done> MemoryStore::complete_merge(VolumeId volume, std::vector<Change> chan
 }
 
 void MemoryStore::drop(VolumeId volume) {
+  if (observer_ != nullptr) observer_->observe_drop(volume);
   ++drop_counts_[volume];
   modify([volume](StoreImage& image) { image.copies.erase(volume); });
 }

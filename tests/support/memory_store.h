@@ -29,6 +29,18 @@ struct MemoryStoreOptions {
   std::size_t max_examined_entries = 4096;  // Per call of read_changes or split_changes.
 };
 
+// Lets a checker follow a MemoryStore. The methods must not modify the store.
+class StoreObserver {
+ public:
+  virtual ~StoreObserver() = default;
+  virtual void observe_metadata(const std::string& key) = 0;
+  virtual void observe_apply(VolumeId volume, const Mutation& mutation) = 0;
+  virtual void observe_drop(VolumeId volume) = 0;
+  // These are called when a modification becomes durable.
+  virtual void observe_durable_metadata(const std::string& key) = 0;
+  virtual void observe_durable_copy(VolumeId volume) = 0;
+};
+
 // The reference implementation of Store, with fault injection. It aborts on a violated precondition, and removes each
 // tombstone as early as the contract allows.
 class MemoryStore final : public Store {
@@ -71,9 +83,8 @@ class MemoryStore final : public Store {
   void set_full(bool is_full) { is_full_ = is_full; }
   // Makes reads of the key or extent that starts at `address` fail, until it is overwritten.
   void inject_corruption(VolumeId volume, const Address& address);
-  // `observer` is called with each metadata value at the moment at which it becomes durable.
-  using MetadataObserver = std::function<void(const std::string& key, const Bytes& value)>;
-  void set_metadata_observer(MetadataObserver observer) { metadata_observer_ = std::move(observer); }
+  // `observer` must outlive the store.
+  void set_observer(StoreObserver* observer) { observer_ = observer; }
 
  private:
   using Modification = std::function<void(StoreImage&)>;
@@ -102,7 +113,7 @@ class MemoryStore final : public Store {
   std::uint64_t durable_count_ = 0;
   std::deque<PendingSync> pending_syncs_;
   std::map<VolumeId, std::uint64_t> drop_counts_;
-  MetadataObserver metadata_observer_;
+  StoreObserver* observer_ = nullptr;
   bool is_stalled_ = false;
   bool is_full_ = false;
   Signal stall_ended_;

@@ -1,6 +1,7 @@
 #include "support/simulated_cluster.h"
 
 #include "base/log.h"
+#include "protocol/admin_messages.h"
 
 namespace fhv {
 
@@ -34,6 +35,7 @@ struct SimulatedHost::Instance {
   MemoryStore store;
   SimulatedTransport transport;
   std::unique_ptr<Node> node;
+  std::optional<Member> member;
   TaskScope boot_task;
 };
 
@@ -49,7 +51,7 @@ void SimulatedHost::start() {
   FHV_CHECK(!is_running());
   network_.set_powered(get_name(), true);
   instance_ = std::make_unique<Instance>(*this, std::move(disk_));
-  instance_->store.set_metadata_observer(metadata_observer);
+  instance_->store.set_observer(store_observer);
   const ProcessContext context(instance_->process);
   instance_->boot_task.spawn(boot_node(*instance_, node_options));
 }
@@ -58,6 +60,10 @@ Task<> SimulatedHost::boot_node(Instance& instance, NodeOptions options) {
   Result<std::unique_ptr<Node>> node = co_await start_node(std::move(options), instance.store, instance.transport);
   FHV_CHECK(node.has_value());
   instance.node = std::move(*node);
+  const Identity identity{.role = Identity::Role::administrator};
+  const Result<ByteChain> status = co_await instance.node->get_dispatcher().dispatch(
+      std::to_underlying(GetNodeRequest::kMethod), encode(GetNodeRequest{}), identity);
+  instance.member = decode<NodeStatus>(Bytes::concatenate(status.value())).value().node;
   instance.transport.start_serving(instance.node->get_dispatcher());
 }
 
@@ -73,6 +79,7 @@ void SimulatedHost::crash_after_step(bool loses_power) {
   if (std::exchange(is_crashing_, true)) return;
   disk_ = instance_->store.get_crash_image(simulator_.draw_random());
   instance_->store.set_stalled(true);
+  instance_->store.set_observer(nullptr);
   instance_->process.freeze(false);
   simulator_.schedule({}, [this, loses_power] {
     if (is_crashing_) crash(loses_power);
@@ -87,6 +94,10 @@ void SimulatedHost::replace_disk(StoreImage image) {
 SimulatedProcess& SimulatedHost::get_process() { return instance_->process; }
 
 MemoryStore& SimulatedHost::get_store() { return instance_->store; }
+
+std::optional<Member> SimulatedHost::get_member() const {
+  return is_running() && !is_crashing_ ? instance_->member : std::nullopt;
+}
 
 const StoreImage& SimulatedHost::get_image() const {
   return is_running() && !is_crashing_ ? instance_->store.get_image() : disk_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/node.h"
+#include "ownership/configuration.h"
 #include "support/memory_store.h"
 #include "support/simulated_network.h"
 
@@ -70,6 +71,9 @@ class SimulatedHost {
   // Precondition: is_running().
   SimulatedProcess& get_process();
   MemoryStore& get_store();
+
+  // The node's id and boot id. Absent until it has booted, and from the moment of a crash.
+  std::optional<Member> get_member() const;
   // What the node sees, and what would survive any crash. Both are the disk's content while it is not running.
   const StoreImage& get_image() const;
   const StoreImage& get_durable_image() const;
@@ -77,7 +81,7 @@ class SimulatedHost {
   // These apply from the next start.
   NodeOptions node_options;
   MemoryStoreOptions store_options;
-  MemoryStore::MetadataObserver metadata_observer;
+  StoreObserver* store_observer = nullptr;
 
  private:
   struct Instance;

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "simulation/report.h"
+
+namespace fhv::simulation {
+
+struct CampaignOptions {
+  std::uint64_t first_seed = 1;
+  // The campaign ends when it reaches any of these.
+  std::uint64_t seed_count = 0;
+  std::uint64_t interrupted_move_count = 0;
+  std::uint64_t failure_count = 0;
+  unsigned job_count = 1;
+};
+
+struct CampaignResult {
+  Counters counters;
+  std::map<std::uint64_t, std::string> violations;  // By seed.
+};
+
+// Runs consecutive seeds in child processes, so that an abort or an endless loop is reported with its seed.
+CampaignResult run_campaign(const CampaignOptions& options);
+
+}  // namespace fhv::simulation

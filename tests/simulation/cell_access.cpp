@@ -1,0 +1,116 @@
+#include "simulation/cell_access.h"
+
+#include <sys/stat.h>
+
+#include "base/codec.h"
+#include "client/bucket_client.h"
+#include "volume/block/commands.h"
+#include "volume/file/commands.h"
+
+namespace fhv::simulation {
+namespace {
+
+using Type = RegisterOperation::Type;
+using CellResults = Result<std::vector<std::uint64_t>>;
+
+// The bytes depend on the cell, so data at a wrong address is malformed.
+Bytes encode_cell(std::uint64_t value, std::size_t cell, std::size_t cell_size) {
+  std::vector<std::uint64_t> words(cell_size / sizeof value, value * (cell + 1));
+  words.front() = value;
+  return Bytes::copy_from({reinterpret_cast<const char*>(words.data()), cell_size});
+}
+
+std::uint64_t decode_cell(const Bytes& bytes, std::size_t cell, std::size_t cell_size) {
+  if (bytes.size() != cell_size) return kMalformedValue;
+  std::uint64_t value = 0;
+  std::memcpy(&value, bytes.data(), sizeof value);
+  return bytes == encode_cell(value, cell, cell_size) ? value : kMalformedValue;
+}
+
+Task<CellResults> access_blocks(VolumeClient& volume, const CellRequest& request) {
+  const std::size_t size = request.cell_size;
+  const std::uint64_t offset = request.first_cell * size;
+  const std::uint64_t length = request.cell_count * size;
+  IoCall call{.is_mutation = request.operation.type != Type::read};
+  if (!call.is_mutation) {
+    call.command = encode(block::Command{block::Read{offset, length}});
+  } else if (request.operation.value == 0) {
+    call.command = encode(block::Command{block::Zero{0, offset, length}});
+  } else {
+    call.command = encode(block::Command{block::Write{0, offset}});
+    ByteChain cells;
+    for (std::size_t index = 0; index < request.cell_count; ++index) {
+      cells.push_back(encode_cell(request.operation.value, request.first_cell + index, size));
+    }
+    call.data = Bytes::concatenate(cells);
+  }
+  const Result<IoReply> reply = co_await volume.execute(call);
+  if (!reply) co_return std::unexpected(reply.error());
+  std::vector<std::uint64_t> results(request.cell_count);
+  for (std::size_t index = 0; index < results.size() && !call.is_mutation; ++index) {
+    results[index] = decode_cell(reply->data.at(0).slice(index * size, size), request.first_cell + index, size);
+  }
+  co_return results;
+}
+
+Task<CellResults> access_object(VolumeClient& volume, const CellRequest& request) {
+  const RegisterOperation& operation = request.operation;
+  const std::string key = fmt::format("object{}", request.first_cell);
+  if (operation.type == Type::read) {
+    const auto reply = co_await bucket::execute_operation(volume, bucket::GetObject{key});
+    if (!reply) co_return std::unexpected(reply.error());
+    const bool is_absent = reply->outcome == bucket::Outcome::no_such_object;
+    co_return std::vector{is_absent ? 0 : decode_cell(reply->data, request.first_cell, request.cell_size)};
+  }
+  if (operation.value == 0) {
+    const auto reply = co_await bucket::execute_operation(volume, bucket::DeleteObjects{{key}});
+    co_return reply ? CellResults(std::vector{0UL}) : std::unexpected(reply.error());
+  }
+  bucket::PutObject put{key, {.etag = fmt::to_string(operation.value)}};
+  if (operation.type == Type::compare_and_set) {
+    put.condition.requires_absence = operation.expected_value == 0;
+    if (operation.expected_value != 0) put.condition.if_match = fmt::to_string(operation.expected_value);
+  }
+  const auto reply = co_await bucket::execute_operation(
+      volume, put, encode_cell(operation.value, request.first_cell, request.cell_size));
+  if (!reply) co_return std::unexpected(reply.error());
+  co_return std::vector<std::uint64_t>{reply->outcome == bucket::Outcome::ok};
+}
+
+// FileClient would reduce the error codes, which the history needs, to errno values.
+template <typename Command>
+Task<Result<file::FileResponse<typename Command::Reply>>> run_file_command(VolumeClient& volume, Command command,
+                                                                           Bytes data = {}) {
+  const Result<IoReply> reply =
+      co_await volume.execute({encode(file::FileRequest{.command = std::move(command)}), data, Command::kIsMutation});
+  if (!reply) co_return std::unexpected(reply.error());
+  co_return decode<file::FileResponse<typename Command::Reply>>(reply->result);
+}
+
+Task<CellResults> access_file(VolumeClient& volume, const CellRequest& request) {
+  const file::EntryName entry{file::kRootInode, fmt::format("file{}", request.first_cell)};
+  auto found = co_await run_file_command(volume, file::Lookup{entry});
+  if (found && request.operation.type == Type::read) {
+    co_return std::vector{found->reply ? found->reply->attributes.size / request.cell_size : 0};
+  }
+  if (found && !found->reply) {
+    found = co_await run_file_command(volume, file::Create{.entry = entry, .mode = S_IFREG, .existing_file_access = 0});
+  }
+  if (!found && !is_outcome_unknown(found.error().code)) co_return std::unexpected(found.error());
+  if (!found || !found->reply) co_return make_error(ErrorCode::unreachable, "the append was not sent");
+  const auto written = co_await run_file_command(volume, file::Write{found->reply->attributes.inode},
+                                                 encode_cell(request.operation.value, 0, request.cell_size));
+  if (!written) co_return std::unexpected(written.error());
+  if (written->error_number == ENOSPC) co_return make_error(ErrorCode::no_space, "the append failed with ENOSPC");
+  co_return std::vector{written->reply ? written->reply->size / request.cell_size : kMalformedValue};
+}
+
+}  // namespace
+
+Task<CellResults> access_cells(VolumeClient& volume, CellRequest request) {
+  const VolumeKind kind = volume.get_configuration().properties.kind;
+  if (kind == VolumeKind::block) co_return co_await access_blocks(volume, request);
+  co_return co_await (kind == VolumeKind::bucket ? access_object(volume, request) : access_file(volume, request));
+}
+
+}  // namespace fhv::simulation

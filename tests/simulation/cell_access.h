@@ -1,0 +1,23 @@
+#pragma once
+
+// Maps register operations to the commands of each kind of volume. A block or an object holds a value, and a file
+// counts its appends.
+
+#include "client/client.h"
+#include "simulation/linearizability.h"
+
+namespace fhv::simulation {
+
+inline constexpr std::uint64_t kMalformedValue = ~0ULL;  // The result of reading bytes that no write stored.
+
+struct CellRequest {
+  RegisterOperation operation;  // Writing 0 punches the blocks, or deletes the object.
+  std::size_t first_cell = 0;
+  std::size_t cell_count = 1;  // Above 1 for blocks only.
+  std::size_t cell_size = 0;
+};
+
+// Yields each cell's RegisterOperation::result. Errors are those of VolumeClient::execute.
+Task<Result<std::vector<std::uint64_t>>> access_cells(VolumeClient& volume, CellRequest request);
+
+}  // namespace fhv::simulation

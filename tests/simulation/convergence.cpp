@@ -1,0 +1,122 @@
+#include "simulation/convergence.h"
+
+#include "fleet/intent.h"
+#include "fleet/volumes.h"
+#include "simulation/reconciler.h"
+#include "simulation/rivals.h"
+
+namespace fhv::simulation {
+namespace {
+
+constexpr Duration kAvailabilityTimeout = 3min;
+constexpr Duration kRedundancyTimeout = 60min;
+constexpr Duration kQuietTimeout = 15min;
+constexpr Duration kQuietPeriod = 5min;
+
+// Undoes what the rivals left to an operator: intents, detached volumes, and moves that wait for a handoff.
+Task<> run_operator(SimulatedCluster& cluster, Ledger& ledger, Transport& transport) {
+  for (Duration interval = 1s;; interval = std::min<Duration>(interval * 2, 30s)) {
+    co_await set_intent(transport, transport.list_nodes(), {.is_draining = false, .is_in_maintenance = false});
+    for (const auto& [id, history] : ledger.get_volumes()) {
+      const Configuration latest = history.get_latest();
+      VerbRequest request{.target = get_owner_target(latest), .verb = Verb::handoff};
+      for (const SimulatedHost& host : cluster.hosts) {
+        const auto record = ledger.find_record(host, id);
+        if (!record || !record->incoming_move || record->incoming_move->hands_off_when_ready) continue;
+        request.move = record->incoming_move->id;
+        co_await transport.call(latest.owner.name, request);
+      }
+      request.verb = Verb::attach;
+      const auto record = ledger.find_record(cluster.get_host(latest.owner.name), id);
+      if (record && record->is_detached) co_await transport.call(latest.owner.name, request);
+    }
+    co_await sleep_for(interval);
+  }
+}
+
+// Returns what `host` has yet to do for the volume, or nothing.
+std::string_view find_pending_work(Ledger& ledger, const SimulatedHost& host, const VolumeHistory& history) {
+  const Configuration& latest = history.get_latest();
+  const auto record = ledger.find_durable_record(host, latest.volume);
+  const CopyState& copy = host.get_durable_image().get_copy(latest.volume).state;
+  if (record && record->incoming_move) return "a move is unresolved";
+  Role role = Role::none;
+  for (const Role candidate : {Role::owner, Role::mirror, Role::witness}) {
+    if (history.is_live() && get_member(latest, candidate).name == host.get_name()) role = candidate;
+  }
+  if (!is_copy(role) && copy.get_last_sequence() > 0) return "superseded data remains";
+  if (role == Role::none) {
+    const bool is_member = record && host.get_member() && !record->configuration.is_deleted &&
+                           find_role(record->configuration, host.get_member()->id) != Role::none;
+    return is_member ? "a superseded member is uninformed" : "";
+  }
+  if (host.get_member() != get_member(latest, role)) return "a member is not in its listed boot";
+  if (!record || record->configuration.generation != latest.generation) return "a member lacks the generation";
+  if (is_sealed(*record)) return "a member is sealed";
+  if (role == Role::witness) return {};
+  if (!copy.gaps.empty()) return "a copy has gaps";
+  return copy.get_last_sequence() < history.mutation_hashes.size() ? "a copy is behind" : "";
+}
+
+std::string describe_pending_work(SimulatedCluster& cluster, Ledger& ledger, const DiskLoss& disk_loss) {
+  for (const auto& [id, history] : ledger.get_volumes()) {
+    for (const SimulatedHost& host : cluster.hosts) {
+      const std::string_view work = find_pending_work(ledger, host, history);
+      if (!work.empty())
+        return fmt::format("{}: on {} for {}", work, host.get_name(), format_configuration(history.get_latest()));
+    }
+  }
+  return disk_loss.has_corruption() ? "corruption remains: the scrub did not repair it" : "";
+}
+
+void check_redundancy(SimulatedCluster& cluster, Ledger& ledger, Report& report, const DiskLoss& disk_loss) {
+  const Instant deadline = cluster.simulator.get_time() + kRedundancyTimeout;
+  std::string pending_work;
+  do {
+    cluster.simulator.run_for(1s);
+    pending_work = describe_pending_work(cluster, ledger, disk_loss);
+  } while (!pending_work.empty() && cluster.simulator.get_time() < deadline && report.violation.empty());
+  if (!pending_work.empty()) report.record_violation("no convergence, {}", pending_work);
+}
+
+void check_quiescence(SimulatedCluster& cluster, Report& report) {
+  const Instant deadline = cluster.simulator.get_time() + kQuietTimeout;
+  while (true) {
+    const std::uint64_t request_count = cluster.network.get_request_count();
+    if (!cluster.simulator.run_until([&] { return cluster.network.get_request_count() != request_count; },
+                                     kQuietPeriod))
+      return;
+    if (cluster.simulator.get_time() > deadline)
+      return report.record_violation("idle nodes send requests: after {} s", kQuietTimeout / 1s);
+  }
+}
+
+}  // namespace
+
+void check_convergence(SimulatedCluster& cluster, Ledger& ledger, Report& report, Workload& workload,
+                       DiskLoss& disk_loss) {
+  log_message(LogLevel::info, "PHASE availability");
+  std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
+  if (!disk_loss.get_erased_ids().empty())
+    caller->run_task(retire_nodes(caller->get_transport(), disk_loss.get_erased_ids()));
+  caller->spawn(run_operator(cluster, ledger, caller->get_transport()));
+  workload.check_availability(kAvailabilityTimeout);
+  if (!report.violation.empty()) return;
+
+  log_message(LogLevel::info, "PHASE redundancy");
+  caller->spawn(run_production_reconciler(caller->get_transport()));
+  check_redundancy(cluster, ledger, report, disk_loss);
+  if (!report.violation.empty()) return;
+
+  log_message(LogLevel::info, "PHASE quiescence");
+  caller.reset();
+  check_quiescence(cluster, report);
+  for (const auto& [id, history] : ledger.get_volumes()) {
+    if (!history.is_live()) continue;
+    for (const Member* copy : {&history.get_latest().owner, &history.get_latest().mirror}) {
+      ledger.check_content(cluster.get_host(copy->name), id);
+    }
+  }
+}
+
+}  // namespace fhv::simulation

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "simulation/disk_loss.h"
+#include "simulation/workload.h"
+
+namespace fhv::simulation {
+
+// Checks progress after the last fault. First the members alone must restore I/O. Then, with the reconciler, every
+// volume must get two complete, correct copies and a witness, with no move and no superseded data left. Then the
+// network must go quiet.
+void check_convergence(SimulatedCluster& cluster, Ledger& ledger, Report& report, Workload& workload,
+                       DiskLoss& disk_loss);
+
+}  // namespace fhv::simulation

@@ -1,0 +1,94 @@
+#include "simulation/disk_loss.h"
+
+#include "node/metadata.h"
+
+namespace fhv::simulation {
+namespace {
+
+constexpr std::size_t kMaxSnapshotCount = 3;
+
+}  // namespace
+
+bool DiskLoss::has_corruption() const {
+  for (const SimulatedHost& host : cluster_.hosts) {
+    for (const auto& [id, copy] : host.get_durable_image().copies) {
+      if (std::ranges::any_of(copy.content.get_entries(), [](const auto& entry) { return entry.second.is_corrupt; }))
+        return true;
+    }
+  }
+  return false;
+}
+
+bool DiskLoss::is_redundant(const VolumeHistory& history) {
+  const Configuration& latest = history.get_latest();
+  if (ledger_.damaged_host != nullptr) {
+    const auto record = ledger_.find_durable_record(*ledger_.damaged_host, latest.volume);
+    const std::optional<Member> member = ledger_.damaged_host->get_member();
+    if (!member) return false;
+    const bool is_member =
+        record && !record->configuration.is_deleted && find_role(record->configuration, member->id) != Role::none;
+    if (is_member && record->configuration.generation < latest.generation) return false;
+  }
+  return std::ranges::all_of(std::array{Role::owner, Role::mirror, Role::witness}, [&](Role role) {
+    const Member& member = get_member(latest, role);
+    const SimulatedHost& host = cluster_.get_host(member.name);
+    const auto record = ledger_.find_durable_record(host, latest.volume);
+    if (!history.is_live()) return !record || record->configuration.is_deleted;
+    const CopyState& copy = host.get_durable_image().get_copy(latest.volume).state;
+    return record && record->configuration.generation == latest.generation && host.get_member() == member &&
+           !is_sealed(*ledger_.find_record(host, latest.volume)) &&
+           (role == Role::witness || (copy.gaps.empty() && copy.get_last_sequence() >= latest.start_sequence));
+  });
+}
+
+bool DiskLoss::is_redundancy_restored() {
+  return std::ranges::all_of(ledger_.get_volumes(), [&](const auto& entry) { return is_redundant(entry.second); }) &&
+         !has_corruption();
+}
+
+bool DiskLoss::has_budget() {
+  if (ledger_.damaged_host != nullptr && is_redundancy_restored()) ledger_.damaged_host = nullptr;
+  return ledger_.damaged_host == nullptr;
+}
+
+void DiskLoss::take_snapshot(const SimulatedHost& host) {
+  if (!host.get_member() || has_corruption()) return;
+  std::vector<StoreImage>& snapshots = snapshots_[host.get_name()];
+  if (snapshots.size() == kMaxSnapshotCount) snapshots.erase(snapshots.begin() + cluster_.simulator.draw_below(2));
+  snapshots.push_back(host.get_durable_image());
+}
+
+void DiskLoss::restore_old_disk(SimulatedHost& host) {
+  const std::vector<StoreImage>& snapshots = snapshots_[host.get_name()];
+  if (snapshots.empty()) return;
+  ledger_.damaged_host = &host;
+  host.replace_disk(cluster_.simulator.draw_chance(0.5) ? snapshots.back()
+                                                        : cluster_.simulator.draw_element(snapshots));
+  report_.increment_counter("disk_loss.old_disk");
+}
+
+void DiskLoss::erase_disk(SimulatedHost& host) {
+  MemoryStore store({}, host.get_image());
+  if (const LoadedMetadata metadata = load_node_metadata(store).value(); metadata.node)
+    erased_ids_.push_back(metadata.node->id);
+  ledger_.damaged_host = &host;
+  snapshots_.erase(host.get_name());
+  host.replace_disk({});
+  report_.increment_counter("disk_loss.empty_disk");
+}
+
+void DiskLoss::inject_corruption(SimulatedHost& host) {
+  if (host.get_durable_image().copies.empty() || !is_redundancy_restored()) return;
+  const auto& [volume, copy] = cluster_.simulator.draw_element(host.get_durable_image().copies);
+  std::vector<Address> addresses;
+  for (const auto& [address, entry] : copy.content.get_entries()) {
+    if (entry.change.operation.type == Operation::Type::write_extent) addresses.push_back(address);
+  }
+  if (addresses.empty()) return;
+  ledger_.damaged_host = &host;
+  const ProcessContext context(host.get_process());
+  host.get_store().inject_corruption(volume, cluster_.simulator.draw_element(addresses));
+  report_.increment_counter("disk_loss.corruption");
+}
+
+}  // namespace fhv::simulation

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "simulation/ledger.h"
+
+namespace fhv::simulation {
+
+// Destroys durable state within the design's fault budget: after one host has lost some, no other does until every
+// volume has three up-to-date members and two complete copies again.
+class DiskLoss {
+ public:
+  DiskLoss(SimulatedCluster& cluster, Ledger& ledger, Report& report)
+      : cluster_(cluster), ledger_(ledger), report_(report) {}
+
+  bool has_budget();
+  // Keeps the host's durable state as a candidate for restore_old_disk.
+  void take_snapshot(const SimulatedHost& host);
+  // Precondition for both: has_budget(), and `host` is not running.
+  void restore_old_disk(SimulatedHost& host);
+  void erase_disk(SimulatedHost& host);
+  // Has no effect unless redundancy is complete and the running `host` stores an extent.
+  void inject_corruption(SimulatedHost& host);
+
+  bool has_corruption() const;
+  // The ids that ended with their disks.
+  const std::vector<NodeId>& get_erased_ids() const { return erased_ids_; }
+
+ private:
+  bool is_redundant(const VolumeHistory& history);
+  bool is_redundancy_restored();
+
+  SimulatedCluster& cluster_;
+  Ledger& ledger_;
+  Report& report_;
+  std::map<std::string, std::vector<StoreImage>> snapshots_;
+  std::vector<NodeId> erased_ids_;
+};
+
+}  // namespace fhv::simulation

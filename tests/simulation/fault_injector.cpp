@@ -1,0 +1,190 @@
+#include "simulation/fault_injector.h"
+
+namespace fhv::simulation {
+namespace {
+
+// Bounds the concurrent faults, so that the cluster gets far enough for the next one to matter.
+constexpr std::size_t kMaxConcurrentFaultCount = 3;
+
+}  // namespace
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario, Ledger& ledger, Report& report,
+                             Workload& workload, Rivals& rivals)
+    : cluster_(cluster),
+      random_(cluster.simulator),
+      scenario_(scenario),
+      ledger_(ledger),
+      report_(report),
+      workload_(workload),
+      rivals_(rivals),
+      disk_loss_(cluster, ledger, report),
+      move_tracker_(cluster, ledger, report) {
+  for (SimulatedHost& host : cluster.hosts) {
+    host.node_options.step_observer = [this, &host](std::string_view step) { handle_step(host, step); };
+    machine_names_.push_back(host.get_name());
+  }
+  for (std::size_t index = 0; index < scenario.client_count; ++index)
+    machine_names_.push_back(fmt::format("c{}", index));
+  for (std::size_t index = 0; index < scenario.rival_count; ++index)
+    machine_names_.push_back(fmt::format("r{}", index));
+  ledger.record_listener = [this](SimulatedHost& host, VolumeId) { handle_record_change(host); };
+}
+
+void FaultInjector::start() {
+  is_active_ = true;
+  cluster_.network.set_options(scenario_.faulty_network);
+  for (const SimulatedHost& host : cluster_.hosts) disk_loss_.take_snapshot(host);
+  random_.schedule(scenario_.fault_interval, [this] { run_periodic_fault(); });
+}
+
+void FaultInjector::stop() {
+  is_active_ = false;
+  random_.run_for(1ms);  // Lets the crashes that have begun finish.
+  cluster_.network.set_options(scenario_.cluster.network);
+  for (auto& [index, recover] : std::exchange(pending_recoveries_, {})) recover();
+}
+
+void FaultInjector::schedule_recovery(Duration delay, Simulator::Callback recover) {
+  pending_recoveries_.emplace(++recovery_count_, std::move(recover));
+  random_.schedule(delay, [this, index = recovery_count_] {
+    if (auto entry = pending_recoveries_.extract(index)) entry.mapped()();
+  });
+}
+
+// An owner whose mirror still backfills is the most valuable victim: its loss needs the merge of R12.
+SimulatedHost& FaultInjector::draw_victim() {
+  const VolumeHistory& history = random_.draw_element(ledger_.get_volumes()).second;
+  const bool targets_owner = random_.draw_chance(history.get_latest().backfill_sources.empty() ? 0.2 : 0.6);
+  return targets_owner ? cluster_.get_host(history.get_latest().owner.name) : random_.draw_element(cluster_.hosts);
+}
+
+void FaultInjector::run_periodic_fault() {
+  if (!is_active_) return;
+  disk_loss_.take_snapshot(random_.draw_element(cluster_.hosts));
+  inject_fault(draw_victim());
+  random_.schedule(Duration(random_.draw_below(2 * scenario_.fault_interval.count())),
+                   [this] { run_periodic_fault(); });
+}
+
+void FaultInjector::handle_step(SimulatedHost& host, std::string_view step) {
+  log_message(LogLevel::debug, "step {}", step);
+  if (step == "admit" || step == "seed") workload_.trigger_burst();
+  if (!is_active_ || host.is_crashing() || !random_.draw_chance(scenario_.step_fault_probability)) return;
+  inject_fault(random_.draw_chance(0.6) ? host : draw_victim());
+}
+
+void FaultInjector::handle_record_change(SimulatedHost& host) {
+  if (!is_active_ || !host.get_member() || !random_.draw_chance(scenario_.sync_fault_probability)) return;
+  // A snapshot from just before a vote makes the most dangerous old disk.
+  disk_loss_.take_snapshot(host);
+  random_.schedule(random_.draw_duration(1us, 4 * scenario_.cluster.store.sync_latency), [this, &host] {
+    if (is_active_) inject_fault(host);
+  });
+}
+
+void FaultInjector::inject_fault(SimulatedHost& host) {
+  if (!host.is_running() || host.is_crashing() || pending_recoveries_.size() >= kMaxConcurrentFaultCount) return;
+  auto type = static_cast<FaultType>(draw_weighted_index(random_, scenario_.fault_weights));
+  if (type >= FaultType::old_disk && type <= FaultType::corruption && !disk_loss_.has_budget()) type = FaultType::crash;
+  report_.increment_counter(fmt::format("fault.{}", kFaultNames[std::to_underlying(type)]));
+  if (type < FaultType::corruption) move_tracker_.record_fault(host.get_name());
+  workload_.trigger_burst();
+  apply_fault(type, host);
+}
+
+void FaultInjector::apply_fault(FaultType type, SimulatedHost& host) {
+  const Duration duration = random_.draw_duration(scenario_.max_fault_duration / 100, scenario_.max_fault_duration);
+  log_message(LogLevel::info, "FAULT {} on {} for {} ms", kFaultNames[std::to_underlying(type)], host.get_name(),
+              duration / 1ms);
+  std::set<std::string> side{host.get_name()};
+  switch (type) {
+    case FaultType::crash:
+    case FaultType::power_loss:
+    case FaultType::old_disk:
+    case FaultType::empty_disk:
+      return crash_host(host, type, duration);
+    case FaultType::cluster_power_loss:
+      for (SimulatedHost& other : cluster_.hosts) {
+        if (!other.is_running() || other.is_crashing()) continue;
+        move_tracker_.record_fault(other.get_name());
+        crash_host(other, FaultType::power_loss, random_.draw_duration(duration / 4, duration));
+      }
+      return;
+    case FaultType::freeze:
+      return freeze_process(host, duration);
+    case FaultType::partition:
+      std::ranges::copy_if(machine_names_, std::inserter(side, side.end()),
+                           [&](const auto&) { return random_.draw_chance(0.3); });
+      [[fallthrough]];
+    case FaultType::isolation:
+      return partition_network(side, duration);
+    case FaultType::link_failure:
+      return block_link(host.get_name(), random_.draw_element(machine_names_), duration);
+    case FaultType::stalled_log:
+      return impair_disk(host, &MemoryStore::set_stalled, duration);
+    case FaultType::full_disk:
+      return impair_disk(host, &MemoryStore::set_full, duration);
+    case FaultType::corruption:
+      return disk_loss_.inject_corruption(host);
+    case FaultType::caller_crash:
+      return random_.schedule({}, [this] {
+        workload_.restart_client(random_.draw_below(scenario_.client_count));
+        rivals_.restart_rival(random_.draw_below(scenario_.rival_count));
+      });
+  }
+}
+
+void FaultInjector::crash_host(SimulatedHost& host, FaultType type, Duration duration) {
+  host.crash_after_step(type == FaultType::power_loss || (type != FaultType::crash && random_.draw_chance(0.5)));
+  random_.schedule({}, [this, &host, type] {
+    if (type == FaultType::old_disk && disk_loss_.has_budget()) disk_loss_.restore_old_disk(host);
+    if (type == FaultType::empty_disk && disk_loss_.has_budget()) {
+      disk_loss_.erase_disk(host);
+      rivals_.request_retirement(disk_loss_.get_erased_ids());
+    }
+  });
+  schedule_recovery(duration, [&host] { host.start(); });
+}
+
+void FaultInjector::freeze_process(SimulatedHost& host, Duration duration) {
+  host.get_process().freeze(random_.draw_chance(0.5));
+  schedule_recovery(duration, [&host] {
+    if (host.is_running() && !host.is_crashing()) host.get_process().resume();
+  });
+}
+
+void FaultInjector::impair_disk(SimulatedHost& host, void (MemoryStore::*set_impaired)(bool), Duration duration) {
+  (host.get_store().*set_impaired)(true);
+  schedule_recovery(duration, [&host, set_impaired] {
+    if (host.is_running() && !host.is_crashing()) (host.get_store().*set_impaired)(false);
+  });
+}
+
+void FaultInjector::partition_network(const std::set<std::string>& side, Duration duration) {
+  const std::uint64_t mode = random_.draw_below(4);  // 0 and 1 block one direction only.
+  std::vector<std::pair<std::string, std::string>> links;
+  for (const std::string& inside : side) {
+    for (const std::string& outside : machine_names_) {
+      if (side.contains(outside)) continue;
+      if (mode != 0) links.emplace_back(inside, outside);
+      if (mode != 1) links.emplace_back(outside, inside);
+    }
+  }
+  for (const auto& [from, to] : links) cluster_.network.block_link(from, to);
+  schedule_recovery(duration, [this, links] {
+    for (const auto& [from, to] : links) cluster_.network.unblock_link(from, to);
+  });
+}
+
+void FaultInjector::block_link(const std::string& from, const std::string& to, Duration duration) {
+  const bool is_symmetric = random_.draw_chance(0.5);
+  log_message(LogLevel::info, "blocks the link from {} to {}{}", from, to, is_symmetric ? " and back" : "");
+  cluster_.network.block_link(from, to);
+  if (is_symmetric) cluster_.network.block_link(to, from);
+  schedule_recovery(duration, [this, from, to, is_symmetric] {
+    cluster_.network.unblock_link(from, to);
+    if (is_symmetric) cluster_.network.unblock_link(to, from);
+  });
+}
+
+}  // namespace fhv::simulation

@@ -1,0 +1,239 @@
+#include "simulation/ledger.h"
+
+namespace fhv::simulation {
+namespace {
+
+constexpr std::string_view kRecordKeyPrefix = "volume/";
+
+std::string make_record_key(VolumeId volume) { return fmt::format("{}{:016x}", kRecordKeyPrefix, volume.value); }
+
+std::optional<VolumeId> parse_record_key(const std::string& key) {
+  if (!key.starts_with(kRecordKeyPrefix)) return std::nullopt;
+  return VolumeId{std::stoull(key.substr(kRecordKeyPrefix.size()), nullptr, 16)};
+}
+
+std::size_t hash_mutation(const Mutation& mutation) { return std::hash<std::string_view>{}(encode(mutation).view()); }
+
+// Independent of tombstones, and of how extents are split.
+std::map<Address, std::string> flatten_content(const StampedContent& content) {
+  std::map<Address, std::string> values;
+  Address previous_end;
+  for (const auto& [address, entry] : content.get_entries()) {
+    const Operation& operation = entry.change.operation;
+    if (is_tombstone(operation)) continue;
+    const bool continues_extent = !is_key_operation(operation) && address == previous_end;
+    (continues_extent ? values.rbegin()->second : values[address]) += operation.data.view();
+    previous_end = get_end_address(operation);
+  }
+  return values;
+}
+
+}  // namespace
+
+class Ledger::HostObserver final : public StoreObserver {
+ public:
+  HostObserver(Ledger& ledger, SimulatedHost& host) : ledger_(ledger), host_(host) { host.store_observer = this; }
+
+  void observe_metadata(const std::string& key) override {
+    if (const std::optional<VolumeId> volume = parse_record_key(key)) ledger_.observe_record(host_, *volume);
+  }
+  void observe_apply(VolumeId volume, const Mutation& mutation) override {
+    ledger_.observe_apply(host_, volume, mutation);
+  }
+  void observe_drop(VolumeId volume) override { ledger_.check_drop(host_, volume); }
+  void observe_durable_metadata(const std::string& key) override {
+    if (const std::optional<VolumeId> volume = parse_record_key(key)) ledger_.observe_durable_copy(host_, *volume);
+  }
+  void observe_durable_copy(VolumeId volume) override { ledger_.observe_durable_copy(host_, volume); }
+
+ private:
+  Ledger& ledger_;
+  SimulatedHost& host_;
+};
+
+Ledger::Ledger(SimulatedCluster& cluster, Report& report) : cluster_(cluster), report_(report) {
+  for (SimulatedHost& host : cluster.hosts) observers_.push_back(std::make_unique<HostObserver>(*this, host));
+}
+
+Ledger::~Ledger() = default;
+
+std::shared_ptr<const Record> Ledger::decode_record(const StoreImage& image, VolumeId volume) {
+  const auto stored = image.metadata.find(make_record_key(volume));
+  if (stored == image.metadata.end()) return nullptr;
+  auto& [bytes, record] = decoded_records_[{&image, volume}];
+  if (bytes.data() != stored->second.data()) {
+    bytes = stored->second;
+    record = std::make_shared<Record>(decode<Record>(bytes).value());
+  }
+  return record;
+}
+
+std::shared_ptr<const Record> Ledger::find_record(const SimulatedHost& host, VolumeId volume) {
+  return decode_record(host.get_image(), volume);
+}
+
+std::shared_ptr<const Record> Ledger::find_durable_record(const SimulatedHost& host, VolumeId volume) {
+  return decode_record(host.get_durable_image(), volume);
+}
+
+void Ledger::observe_record(SimulatedHost& host, VolumeId volume) {
+  const auto record = find_record(host, volume);
+  if (is_log_enabled(LogLevel::debug)) {
+    const CopyState& copy = host.get_image().get_copy(volume).state;
+    log_message(LogLevel::debug, "record {} promise {} vote [{}]{}{}, applied {}+{} gaps {}",
+                format_configuration(record->configuration), record->promise.round,
+                record->vote ? format_configuration(record->vote->successor) : "",
+                record->is_detached ? " detached" : "",
+                record->incoming_move ? fmt::format(" incoming {:x}", record->incoming_move->id.value) : "",
+                copy.applied, copy.tail.size(), copy.gaps.size());
+  }
+  observe_configuration(volumes_[volume], record->configuration);
+  check_authority(volume);
+  if (record_listener) record_listener(host, volume);
+}
+
+void Ledger::observe_configuration(VolumeHistory& history, const Configuration& configuration) {
+  const auto [known, is_new] = history.configurations.try_emplace(configuration.generation, configuration);
+  if (known->second != configuration) {
+    report_.record_violation("two successors: {} and {}", format_configuration(known->second),
+                             format_configuration(configuration));
+  }
+  if (!is_new || configuration.generation == 0) return;
+  report_.increment_counter(fmt::format("generation.{}", get_cause_name(configuration.history.back().cause)));
+  if (configuration.is_deleted) return;
+  if (std::set{configuration.owner.name, configuration.mirror.name, configuration.witness.name}.size() != 3) {
+    report_.record_violation("members share a machine: {}", format_configuration(configuration));
+  }
+  for (const auto& [generation, sequence] : history.acknowledged_sequences) {
+    if (generation >= configuration.generation || sequence <= configuration.start_sequence) continue;
+    report_.record_violation("acknowledged write lost: {} omits sequence {}", format_configuration(configuration),
+                             sequence);
+  }
+  if (configuration.generation == 1) check_name(configuration);
+  const auto previous = history.configurations.find(configuration.generation - 1);
+  if (previous != history.configurations.end() &&
+      std::ranges::count(previous->second.backfill_sources, configuration.owner.id, &Member::id) != 0 &&
+      !configuration.history.back().move) {
+    report_.increment_counter("base_merges");
+  }
+}
+
+bool Ledger::has_damaged_member(const VolumeHistory& history) const {
+  const Configuration& latest = history.get_latest();
+  return damaged_host != nullptr &&
+         std::set{latest.owner.name, latest.mirror.name, latest.witness.name}.contains(damaged_host->get_name());
+}
+
+void Ledger::check_name(const Configuration& configuration) {
+  for (const auto& [id, other] : volumes_) {
+    if (id == configuration.volume || !other.is_live()) continue;
+    if (other.get_latest().properties.name != configuration.properties.name) continue;
+    report_.record_violation("name owned twice: {} and {}", format_configuration(other.get_latest()),
+                             format_configuration(configuration));
+  }
+}
+
+bool Ledger::is_unsealed_in_listed_boot(const Member& member, const Configuration& configuration) {
+  const SimulatedHost& host = cluster_.get_host(member.name);
+  const auto record = find_record(host, configuration.volume);
+  return record && record->configuration.generation == configuration.generation && !is_sealed(*record) &&
+         host.get_member() == member;
+}
+
+// The definition of R15. Only a record change can make a copy authoritative.
+void Ledger::check_authority(VolumeId volume) {
+  std::set<Generation> generations;
+  for (const SimulatedHost& host : cluster_.hosts) {
+    const auto record = find_record(host, volume);
+    if (!record || record->configuration.owner.name != host.get_name()) continue;
+    const Configuration& configuration = record->configuration;
+    if (is_unsealed_in_listed_boot(configuration.owner, configuration) &&
+        is_unsealed_in_listed_boot(configuration.mirror, configuration)) {
+      generations.insert(configuration.generation);
+    }
+  }
+  const Configuration& latest = volumes_[volume].get_latest();
+  if (!generations.empty() && *generations.begin() != latest.generation) {
+    report_.record_violation("superseded copy is authoritative: generation {} beside {}", *generations.begin(),
+                             format_configuration(latest));
+  }
+}
+
+void Ledger::observe_apply(const SimulatedHost& host, VolumeId volume, const Mutation& mutation) {
+  VolumeHistory& history = volumes_[volume];
+  const std::size_t hash = hash_mutation(mutation);
+  if (mutation.sequence == history.mutation_hashes.size() + 1) {
+    history.mutation_hashes.push_back(hash);
+    for (const Operation& operation : mutation.operations) history.content.store_change({mutation.sequence, operation});
+    if (mutation_listener) mutation_listener(volume, mutation);
+  } else if (mutation.sequence > history.mutation_hashes.size() ||
+             history.mutation_hashes[mutation.sequence - 1] != hash) {
+    report_.record_violation("histories diverge: {} applies sequence {} of {} beside {} others", host.get_name(),
+                             mutation.sequence, format_configuration(history.get_latest()),
+                             history.mutation_hashes.size());
+  }
+}
+
+void Ledger::observe_durable_copy(const SimulatedHost& host, VolumeId volume) {
+  const auto record = find_durable_record(host, volume);
+  if (!record) return;
+  VolumeHistory& history = volumes_[volume];
+  const CopyState& copy = host.get_durable_image().get_copy(volume).state;
+  if (!copy.tail.empty()) {
+    history.durable_holders[{copy.get_last_sequence(), hash_mutation(copy.tail.back())}].insert(host.get_name());
+  }
+  const Configuration& configuration = record->configuration;
+  if (copy.gaps.empty() && copy.get_last_sequence() >= configuration.start_sequence &&
+      (configuration.owner.name == host.get_name() || configuration.mirror.name == host.get_name())) {
+    history.complete_copies[configuration.generation].insert(host.get_name());
+  }
+}
+
+// R6: while a node is listed as a backfill source, its data stays until both copies have been complete.
+void Ledger::check_drop(const SimulatedHost& host, VolumeId volume) {
+  VolumeHistory& history = volumes_[volume];
+  const std::optional<Member> member = host.get_member();
+  if (!member || host.get_image().get_copy(volume).state.get_last_sequence() == 0 || !history.is_live()) return;
+  report_.increment_counter("dropped_copies");
+  for (auto entry = history.configurations.rbegin(); entry != history.configurations.rend(); ++entry) {
+    const auto& [generation, configuration] = *entry;
+    const bool was_copy = is_copy(find_role(configuration, member->id));
+    if (!was_copy && history.complete_copies[generation].size() == 2) return;
+    if (!was_copy) continue;
+    // A copy that missed deletions which can no longer be listed starts again from nothing (F20).
+    const bool is_outdated = std::ranges::any_of(cluster_.hosts, [&](const SimulatedHost& other) {
+      const CopyState& copy = host.get_image().get_copy(volume).state;
+      const Sequence complete_through = copy.gaps.empty() ? copy.get_last_sequence() : copy.gaps.back().after;
+      return other.get_image().get_copy(volume).state.tombstone_horizon > complete_through;
+    });
+    if (is_outdated || !history.complete_copies[generation].contains(host.get_name())) continue;
+    // A node drops the data of a deleted volume just before it stores the record that says so.
+    cluster_.simulator.schedule({}, [this, &host, &history, generation] {
+      if (!history.is_live()) return;
+      report_.record_violation("copy deleted early: {} drops its copy of generation {} under {}", host.get_name(),
+                               generation, format_configuration(history.get_latest()));
+    });
+    return;
+  }
+}
+
+void Ledger::check_content(const SimulatedHost& host, VolumeId volume) {
+  const VolumeHistory& history = volumes_[volume];
+  const MemoryCopy& copy = host.get_image().get_copy(volume);
+  if (!copy.state.gaps.empty() || copy.state.applied != history.mutation_hashes.size()) return;
+  report_.increment_counter("compared_copies");
+  if (flatten_content(copy.content) == flatten_content(history.content)) return;
+  report_.record_violation("wrong content: the copy on {} differs from the history of {} at sequence {}",
+                           host.get_name(), format_configuration(history.get_latest()), copy.state.applied);
+}
+
+std::string format_configuration(const Configuration& configuration) {
+  std::string text = fmt::format("{}/{:03x} g{} {} {} {} start {}", configuration.properties.name,
+                                 configuration.volume.value >> 52, configuration.generation, configuration.owner.name,
+                                 configuration.mirror.name, configuration.witness.name, configuration.start_sequence);
+  if (!configuration.history.empty()) text += fmt::format(" ({})", get_cause_name(configuration.history.back().cause));
+  for (const Member& source : configuration.backfill_sources) text += " source " + source.name;
+  return text + (configuration.is_detached ? " detached" : "") + (configuration.is_deleted ? " deleted" : "");
+}
+
+}  // namespace fhv::simulation

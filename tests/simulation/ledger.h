@@ -1,0 +1,70 @@
+#pragma once
+
+#include "ownership/record.h"
+#include "simulation/report.h"
+#include "support/simulated_cluster.h"
+
+namespace fhv::simulation {
+
+// What has happened to one volume anywhere in the cluster. No node has this knowledge.
+struct VolumeHistory {
+  std::map<Generation, Configuration> configurations;  // Each that some node has installed.
+  std::vector<std::size_t> mutation_hashes;            // Of each mutation that some node has applied, by sequence - 1.
+  StampedContent content;                              // The result of those mutations.
+  // The hosts that have had a mutation, identified by sequence and hash, in their durable logs.
+  std::map<std::pair<Sequence, std::size_t>, std::set<std::string>> durable_holders;
+  std::map<Generation, std::set<std::string>> complete_copies;  // The hosts that have been durably complete.
+  std::map<Generation, Sequence> acknowledged_sequences;
+  std::set<Generation>
+      detached_generations;  // Their owners have confirmed a detach, or begun to prepare a destination.
+
+  const Configuration& get_latest() const { return configurations.rbegin()->second; }
+  bool is_live() const { return get_latest().generation > 0 && !get_latest().is_deleted; }
+};
+
+// Follows every store, and checks the invariants on records and copies at each modification.
+class Ledger {
+ public:
+  // Precondition: the hosts have not started. They must be stopped before the ledger is destroyed.
+  Ledger(SimulatedCluster& cluster, Report& report);
+  ~Ledger();
+
+  std::map<VolumeId, VolumeHistory>& get_volumes() { return volumes_; }
+  // Both return nullptr if the host has no record of `volume`.
+  std::shared_ptr<const Record> find_record(const SimulatedHost& host, VolumeId volume);
+  std::shared_ptr<const Record> find_durable_record(const SimulatedHost& host, VolumeId volume);
+  // Checks the copy on `host` against the history, if it has no gaps and has applied all of it.
+  void check_content(const SimulatedHost& host, VolumeId volume);
+
+  // True if a member of the volume has lost durable state. A query by name then tolerates one silent node less (R16).
+  bool has_damaged_member(const VolumeHistory& history) const;
+
+  const SimulatedHost* damaged_host = nullptr;  // From a loss of durable state until redundancy is restored.
+  // Called in the host's process, after the checks.
+  std::function<void(SimulatedHost&, VolumeId)> record_listener;
+  // Called when a mutation is first applied anywhere.
+  std::function<void(VolumeId, const Mutation&)> mutation_listener;
+
+ private:
+  class HostObserver;
+
+  std::shared_ptr<const Record> decode_record(const StoreImage& image, VolumeId volume);
+  void observe_record(SimulatedHost& host, VolumeId volume);
+  void observe_configuration(VolumeHistory& history, const Configuration& configuration);
+  void observe_apply(const SimulatedHost& host, VolumeId volume, const Mutation& mutation);
+  void observe_durable_copy(const SimulatedHost& host, VolumeId volume);
+  void check_drop(const SimulatedHost& host, VolumeId volume);
+  void check_authority(VolumeId volume);
+  void check_name(const Configuration& configuration);
+  bool is_unsealed_in_listed_boot(const Member& member, const Configuration& configuration);
+
+  SimulatedCluster& cluster_;
+  Report& report_;
+  std::map<VolumeId, VolumeHistory> volumes_;
+  std::map<std::pair<const StoreImage*, VolumeId>, std::pair<Bytes, std::shared_ptr<const Record>>> decoded_records_;
+  std::vector<std::unique_ptr<HostObserver>> observers_;
+};
+
+std::string format_configuration(const Configuration& configuration);
+
+}  // namespace fhv::simulation

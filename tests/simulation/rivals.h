@@ -1,0 +1,41 @@
+#pragma once
+
+#include "protocol/admin_messages.h"
+#include "simulation/ledger.h"
+#include "simulation/scenario.h"
+
+namespace fhv::simulation {
+
+// Operators and third-party orchestrators that send verbs without coordination, at times from an outdated view.
+class Rivals {
+ public:
+  Rivals(SimulatedCluster& cluster, const Scenario& scenario, Ledger& ledger, Report& report);
+
+  // Starts the rival, or crashes and restarts it.
+  void restart_rival(std::size_t index);
+  void stop_rivals() { callers_.clear(); }
+  // Retires `ids` after a random delay, unless the rivals stop first.
+  void request_retirement(std::vector<NodeId> ids);
+
+ private:
+  Task<> run_rival(SimulatedCaller& caller);
+  Task<> run_action(Transport& transport, OperatorAction action, Configuration configuration, std::string initiator);
+  Task<> run_move(Transport& transport, OperatorAction action, Configuration configuration, std::string initiator);
+  Task<> run_intent(Transport& transport, std::optional<bool> SetIntentRequest::* intent);
+  Task<> run_delayed_retirement(Transport& transport, std::vector<NodeId> ids);
+  const Configuration& draw_configuration();
+  const std::string& draw_node_name() { return random_.draw_element(cluster_.hosts).get_name(); }
+
+  SimulatedCluster& cluster_;
+  Simulator& random_;
+  const Scenario& scenario_;
+  Ledger& ledger_;
+  Report& report_;
+  std::uint64_t action_count_ = 0;
+  std::vector<std::unique_ptr<SimulatedCaller>> callers_;
+};
+
+// Bans `ids` on every node and then retires them, retrying until all nodes have answered.
+Task<Done> retire_nodes(Transport& transport, std::vector<NodeId> ids);
+
+}  // namespace fhv::simulation

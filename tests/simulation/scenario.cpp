@@ -1,0 +1,99 @@
+#include "simulation/scenario.h"
+
+#include <numeric>
+
+namespace fhv::simulation {
+namespace {
+
+constexpr std::array<unsigned, kFaultNames.size()> kFaultWeights{8, 6, 6, 6, 4, 6, 2, 2, 1, 6, 3, 2, 1};
+constexpr std::array<unsigned, kOperatorActionCount> kActionWeights{24, 8, 3, 3, 3, 1, 6, 2, 2, 1, 1, 1, 4, 1, 3, 1};
+
+template <std::size_t Count>
+std::vector<unsigned> draw_weights(Simulator& random, const std::array<unsigned, Count>& base_weights) {
+  std::vector<unsigned> weights;
+  weights.reserve(Count);
+  for (const unsigned weight : base_weights)
+    weights.push_back(random.draw_chance(0.45) ? 0 : weight * (1 + random.draw_below(3)));
+  return weights;
+}
+
+template <typename T>
+T draw_choice(Simulator& random, std::initializer_list<T> choices) {
+  return random.draw_element(choices);
+}
+
+SimulatedCluster::Options draw_cluster(Simulator& random) {
+  SimulatedCluster::Options cluster{.seed = random.draw_random(),
+                                    .node_count = draw_choice(random, {3U, 4U, 4U, 5U, 5U, 6U})};
+  cluster.rack_count = cluster.node_count;
+  cluster.network.min_latency = random.draw_duration(20us, 2ms);
+  cluster.network.max_latency = cluster.network.min_latency * draw_choice(random, {2, 4, 20});
+  cluster.store = {.sync_latency = random.draw_duration(50us, 30ms),
+                   .read_latency = random.draw_duration(20us, 10ms),
+                   .merge_latency = random.draw_duration(50us, 100ms),
+                   // A low limit splits a small volume into many chunks.
+                   .max_examined_entries = draw_choice(random, {2U, 8U, 32U, 4096U})};
+  cluster.node.backfill_grace = random.draw_duration(100ms, 60s);
+  return cluster;
+}
+
+void draw_faults(Simulator& random, Scenario& scenario) {
+  scenario.faulty_network = scenario.cluster.network;
+  scenario.faulty_network.delay_probability = draw_choice(random, {0.0, 0.0, 0.001, 0.01});
+  scenario.faulty_network.reset_probability = draw_choice(random, {0.0, 0.0, 0.0005, 0.005});
+  scenario.faulty_network.duplicate_probability = draw_choice(random, {0.0, 0.01, 0.1});
+  scenario.faulty_network.max_delay = random.draw_duration(100ms, 20s);
+  // One run in ten has few, long faults, which outlast the timeouts and the retention of tombstones.
+  const int time_scale = random.draw_chance(0.1) ? 40 : 1;
+  scenario.fault_phase_duration = 40s * time_scale;
+  scenario.fault_interval = random.draw_duration(500ms, 8s) * time_scale;
+  scenario.max_fault_duration = random.draw_duration(500ms, 30s) * time_scale;
+  scenario.action_interval = random.draw_duration(100ms, 1s) * time_scale;
+  scenario.think_time = random.draw_duration(300ms, 4s) * time_scale;
+  scenario.step_fault_probability = draw_choice(random, {0.01, 0.05, 0.15});
+  scenario.sync_fault_probability = draw_choice(random, {0.0, 0.003, 0.02});
+  scenario.fault_weights = draw_weights(random, kFaultWeights);
+  scenario.fault_weights[random.draw_below(std::to_underlying(FaultType::stalled_log))] += 4;
+  if (scenario.fault_weights[std::to_underlying(FaultType::corruption)] != 0) {
+    scenario.cluster.node.scrub_period = 60s * time_scale;
+  }
+}
+
+void draw_workload(Simulator& random, Scenario& scenario) {
+  scenario.rival_count = 1 + random.draw_below(3);
+  scenario.action_weights = draw_weights(random, kActionWeights);
+  scenario.action_weights[std::to_underlying(OperatorAction::move)] += 8;
+  scenario.action_weights[std::to_underlying(OperatorAction::attach)] += 2;
+  scenario.runs_reconciler = random.draw_chance(0.4);
+  scenario.client_count = 1 + random.draw_below(3);
+  scenario.workers_per_client = 1 + random.draw_below(3);
+  scenario.cell_count = draw_choice(random, {2U, 8U, 24U});
+  scenario.cell_size = random.draw_chance(0.05) ? 32 * kKiB : 64;
+  const auto draw_volume = [&](std::string name) {
+    const auto kind = draw_choice(random, {VolumeKind::block, VolumeKind::block, VolumeKind::bucket, VolumeKind::file});
+    return VolumeProperties{std::move(name), kind, kind == VolumeKind::block ? kMiB : 0};
+  };
+  for (std::size_t count = 1 + random.draw_below(4); count > 0; --count) {
+    scenario.volumes.push_back(draw_volume(fmt::format("v{}", scenario.volumes.size())));
+  }
+  scenario.temporary_volumes.push_back(draw_volume("temporary"));
+}
+
+}  // namespace
+
+Scenario draw_scenario(std::uint64_t seed) {
+  Simulator random(seed);
+  Scenario scenario{.cluster = draw_cluster(random)};
+  draw_faults(random, scenario);
+  draw_workload(random, scenario);
+  return scenario;
+}
+
+std::size_t draw_weighted_index(Simulator& simulator, const std::vector<unsigned>& weights) {
+  std::uint64_t remainder = simulator.draw_below(std::reduce(weights.begin(), weights.end()));
+  std::size_t index = 0;
+  for (; remainder >= weights[index]; ++index) remainder -= weights[index];
+  return index;
+}
+
+}  // namespace fhv::simulation

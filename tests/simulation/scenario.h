@@ -1,0 +1,81 @@
+#pragma once
+
+#include <array>
+
+#include "support/simulated_cluster.h"
+
+namespace fhv::simulation {
+
+enum class FaultType : std::uint8_t {
+  crash,
+  power_loss,
+  freeze,
+  isolation,
+  partition,
+  link_failure,
+  stalled_log,
+  full_disk,
+  cluster_power_loss,
+  old_disk,
+  empty_disk,
+  corruption,
+  caller_crash,
+};
+inline constexpr std::array kFaultNames{"crash",        "power_loss",  "freeze",      "isolation",          "partition",
+                                        "link_failure", "stalled_log", "full_disk",   "cluster_power_loss", "old_disk",
+                                        "empty_disk",   "corruption",  "caller_crash"};
+
+enum class OperatorAction : std::uint8_t {
+  move,
+  manual_move,
+  offline_move,
+  swap,
+  abort,
+  detach,
+  attach,
+  replace_witness,
+  failover,
+  update,
+  maintenance,
+  drain,
+  scan,
+  verify,
+  create,
+  erase,
+};
+inline constexpr std::size_t kOperatorActionCount = std::to_underlying(OperatorAction::erase) + 1;
+
+// Marks the initiators that send each verb once.
+inline constexpr std::string_view kUniqueInitiatorPrefix = "action";
+
+// Everything that a seed decides before the run. About half of the fault types and actions are disabled in each run,
+// so that the others occur in dense combinations.
+struct Scenario {
+  SimulatedCluster::Options cluster;  // Its network has no faults.
+  NetworkOptions faulty_network;
+  Duration fault_phase_duration{};
+  Duration fault_interval{};
+  Duration max_fault_duration{};
+  double step_fault_probability = 0;  // Of a fault at each step of a move.
+  double sync_fault_probability = 0;  // Of a fault between each record change and its sync.
+  std::vector<unsigned> fault_weights;
+
+  std::size_t rival_count = 0;
+  Duration action_interval{};
+  std::vector<unsigned> action_weights;
+  bool runs_reconciler = false;  // During the faults. It always runs after them.
+
+  std::vector<VolumeProperties> volumes;
+  std::vector<VolumeProperties> temporary_volumes;  // The rivals create and delete these.
+  std::size_t client_count = 0;
+  std::size_t workers_per_client = 0;
+  Duration think_time{};
+  std::size_t cell_count = 0;  // A cell is a block, an object or a file, and is checked as one register.
+  std::size_t cell_size = 0;
+};
+
+Scenario draw_scenario(std::uint64_t seed);
+// Returns an index with a probability proportional to its weight. Precondition: some weight is positive.
+std::size_t draw_weighted_index(Simulator& simulator, const std::vector<unsigned>& weights);
+
+}  // namespace fhv::simulation

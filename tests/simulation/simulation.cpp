@@ -1,0 +1,59 @@
+#include "simulation/simulation.h"
+
+#include "fleet/volumes.h"
+#include "simulation/call_checker.h"
+#include "simulation/convergence.h"
+#include "simulation/fault_injector.h"
+
+namespace fhv::simulation {
+namespace {
+
+void create_initial_volumes(SimulatedCluster& cluster, const Scenario& scenario, Report& report) {
+  std::vector<VolumeSpec> specs;
+  specs.reserve(scenario.volumes.size());
+  for (const VolumeProperties& properties : scenario.volumes) specs.push_back({properties});
+  const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
+  for (const Status& status : caller->run_task(create_volumes(caller->get_transport(), specs, "operator"))) {
+    if (!status) report.record_violation("create fails without faults: {}", status.error().message);
+  }
+}
+
+}  // namespace
+
+Report run_simulation(std::uint64_t seed) {
+  const Scenario scenario = draw_scenario(seed);
+  Report report;
+  SimulatedCluster cluster(scenario.cluster);
+  Ledger ledger(cluster, report);
+  const CallChecker call_checker(cluster, ledger, report);
+  Workload workload(cluster, scenario, ledger, report);
+  Rivals rivals(cluster, scenario, ledger, report);
+  FaultInjector injector(cluster, scenario, ledger, report, workload, rivals);
+  cluster.start_hosts();
+  create_initial_volumes(cluster, scenario, report);
+
+  if (report.violation.empty()) {
+    for (std::size_t index = 0; index < scenario.client_count; ++index) workload.restart_client(index);
+    for (std::size_t index = 0; index < scenario.rival_count; ++index) rivals.restart_rival(index);
+    injector.start();
+    cluster.simulator.run_until([&] { return !report.violation.empty(); }, scenario.fault_phase_duration);
+  }
+  if (report.violation.empty()) {
+    injector.stop();
+    rivals.stop_rivals();
+    cluster.simulator.run_for(scenario.think_time);
+    workload.stop_clients();
+    check_convergence(cluster, ledger, report, workload, injector.get_disk_loss());
+  }
+  workload.check_histories();
+  injector.get_move_tracker().count_outcomes();
+  report.increment_counter("runs");
+  report.increment_counter("steps", cluster.simulator.get_step_count());
+  report.trace_hash = cluster.simulator.get_trace_hash();
+  for (SimulatedHost& host : cluster.hosts) {
+    if (host.is_running()) host.crash(false);
+  }
+  return report;
+}
+
+}  // namespace fhv::simulation

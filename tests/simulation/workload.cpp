@@ -1,0 +1,177 @@
+#include "simulation/workload.h"
+
+#include <fmt/ranges.h>
+
+namespace fhv::simulation {
+
+using Type = RegisterOperation::Type;
+
+struct Workload::ClientProcess {
+  ClientProcess(SimulatedCluster& cluster, std::string name, Duration retry_timeout)
+      : caller(cluster.create_caller(std::move(name))),
+        client(create_client(caller->get_transport(), {retry_timeout})) {}
+  ~ClientProcess() {
+    const ProcessContext context(caller->get_process());
+    caller->cancel_tasks();
+    client.reset();
+  }
+
+  std::unique_ptr<SimulatedCaller> caller;
+  std::unique_ptr<Client> client;
+  // The mutations that ended with an unknown outcome, as indexes into their histories.
+  std::map<VolumeId, std::vector<std::pair<CellKey, std::size_t>>> unknown_mutations;
+};
+
+Workload::Workload(SimulatedCluster& cluster, const Scenario& scenario, Ledger& ledger, Report& report)
+    : cluster_(cluster), scenario_(scenario), ledger_(ledger), report_(report), clients_(scenario.client_count) {}
+
+Workload::~Workload() = default;
+
+void Workload::restart_client(std::size_t index) {
+  const std::array<Duration, 4> retry_timeouts{0s, 0s, 1s, 30s};
+  clients_[index].reset();
+  clients_[index] = std::make_unique<ClientProcess>(cluster_, fmt::format("c{}", index),
+                                                    cluster_.simulator.draw_element(retry_timeouts));
+  for (std::size_t count = 0; count < scenario_.workers_per_client; ++count) {
+    clients_[index]->caller->spawn(run_worker(*clients_[index]));
+  }
+}
+
+void Workload::stop_clients() { clients_.clear(); }
+
+SimulatedCaller& Workload::get_caller(std::size_t index) { return *clients_[index]->caller; }
+
+Task<std::shared_ptr<VolumeClient>> Workload::open_volume(ClientProcess& process, std::string name) {
+  const auto must_be_found = [&] {
+    return name != scenario_.temporary_volumes.front().name &&
+           std::ranges::any_of(ledger_.get_volumes(), [&](const auto& entry) {
+             return entry.second.get_latest().properties.name == name && !ledger_.has_damaged_member(entry.second);
+           });
+  };
+  const bool had_to_be_found = must_be_found();
+  const Result<std::shared_ptr<VolumeClient>> volume = co_await process.client->open_volume(name);
+  if (!volume && volume.error().code == ErrorCode::not_found && had_to_be_found && must_be_found()) {
+    report_.record_violation("silence taken for absence: {}", volume.error().message);
+  }
+  co_return volume.value_or(nullptr);
+}
+
+Task<> Workload::run_worker(ClientProcess& process) {
+  Simulator& random = cluster_.simulator;
+  while (true) {
+    if (co_await burst_signal_.wait_for(draw_jitter(scenario_.think_time)) && random.draw_chance(0.7)) continue;
+    const auto& candidates = random.draw_chance(0.05) ? scenario_.temporary_volumes : scenario_.volumes;
+    const std::shared_ptr<VolumeClient> volume = co_await open_volume(process, random.draw_element(candidates).name);
+    for (std::size_t count = 1 + random.draw_below(4); volume && count > 0; --count) {
+      co_await sleep_for(random.draw_duration(10us, 5ms));
+      co_await run_request(process, *volume, draw_request(volume->get_configuration()));
+    }
+  }
+}
+
+CellRequest Workload::draw_request(const Configuration& configuration) {
+  Simulator& random = cluster_.simulator;
+  // Low cells are contended. High cells keep their values for long, so a lost write is not overwritten.
+  CellRequest request{.first_cell = random.draw_below(1 + random.draw_below(scenario_.cell_count)),
+                      .cell_size = scenario_.cell_size};
+  const VolumeKind kind = configuration.properties.kind;
+  if (kind == VolumeKind::block) {
+    request.cell_count = 1 + random.draw_below(std::min<std::size_t>(4, scenario_.cell_count - request.first_cell));
+  }
+  if (random.draw_chance(0.4)) return request;
+  RegisterOperation& operation = request.operation;
+  operation.type = kind == VolumeKind::file ? Type::increment : Type::write;
+  if (kind != VolumeKind::file && random.draw_chance(0.2)) return request;
+  operation.value = ++event_count_;
+  if (kind == VolumeKind::bucket && random.draw_chance(0.5)) {
+    operation.type = Type::compare_and_set;
+    const auto& history = histories_[{configuration.volume, request.first_cell}];
+    const auto last_mutation =
+        std::find_if(history.rbegin(), history.rend(), [](const auto& other) { return other.type != Type::read; });
+    operation.expected_value = last_mutation == history.rend() ? 0 : last_mutation->value;
+  }
+  return request;
+}
+
+Task<bool> Workload::run_request(ClientProcess& process, VolumeClient& volume, CellRequest request) {
+  const VolumeId id = volume.get_configuration().volume;
+  const bool is_mutation = request.operation.type != Type::read;
+  request.operation.start_time = ++event_count_;
+  std::vector<std::pair<CellKey, std::size_t>> entries;
+  for (std::size_t index = 0; index < request.cell_count; ++index) {
+    const CellKey key{id, request.first_cell + index};
+    entries.emplace_back(key, histories_[key].size());
+    histories_[key].push_back(request.operation);
+  }
+  const auto earlier_unknown_mutations = process.unknown_mutations[id];
+  const Result<std::vector<std::uint64_t>> results = co_await access_cells(volume, request);
+  const std::uint64_t end_time = ++event_count_;
+  const std::string_view outcome = results ? "ok" : get_error_name(results.error().code);
+  log_message(LogLevel::debug, "{} cells {}+{} operation {} value {} in [{}, {}]: {} {}",
+              volume.get_configuration().properties.name, request.first_cell, request.cell_count,
+              std::to_underlying(request.operation.type), request.operation.value, request.operation.start_time,
+              end_time, outcome, results ? fmt::to_string(fmt::join(*results, " ")) : results.error().message);
+  report_.increment_counter(fmt::format("{}.{}", is_mutation ? "write" : "read", outcome));
+
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    RegisterOperation& operation = histories_[entries[index].first][entries[index].second];
+    if (results) {
+      operation.result = (*results)[index];
+      operation.end_time = end_time;
+    } else if (is_mutation && is_outcome_unknown(results.error().code)) {
+      process.unknown_mutations[id].push_back(entries[index]);
+    } else {
+      operation.type = Type::read;  // A read without a result has no effect, as a refusal must not (R10).
+    }
+  }
+  if (results && is_mutation) {
+    // An abandoned mutation cannot take effect after a later one of the same client (R11).
+    for (const auto& entry : earlier_unknown_mutations) {
+      if (std::erase(process.unknown_mutations[id], entry) != 0)
+        histories_[entry.first][entry.second].end_time = ++event_count_;
+    }
+  }
+  if (!results && results.error().code == ErrorCode::not_found && ledger_.get_volumes().at(id).is_live()) {
+    report_.record_violation("silence taken for absence: {}", results.error().message);
+  }
+  co_return results.has_value();
+}
+
+Task<> Workload::access_all_cells(ClientProcess& process, std::string volume_name) {
+  std::shared_ptr<VolumeClient> volume;
+  while (!(volume = co_await open_volume(process, volume_name))) co_await sleep_for(1s);
+  for (std::size_t cell = 0; cell < scenario_.cell_count; ++cell) {
+    while (!co_await run_request(process, *volume, {.first_cell = cell, .cell_size = scenario_.cell_size}))
+      co_await sleep_for(1s);
+  }
+  const Type type = volume->get_configuration().properties.kind == VolumeKind::file ? Type::increment : Type::write;
+  while (
+      !co_await run_request(process, *volume, {.operation = {type, ++event_count_}, .cell_size = scenario_.cell_size}))
+    co_await sleep_for(1s);
+  unavailable_volumes_.erase(volume_name);
+}
+
+void Workload::check_availability(Duration timeout) {
+  ClientProcess process(cluster_, "c9", 1s);
+  for (const auto& [id, history] : ledger_.get_volumes()) {
+    if (!history.is_live()) continue;
+    unavailable_volumes_.insert(history.get_latest().properties.name);
+    process.caller->spawn(access_all_cells(process, history.get_latest().properties.name));
+  }
+  if (cluster_.simulator.run_until([&] { return unavailable_volumes_.empty() || !report_.violation.empty(); }, timeout))
+    return;
+  report_.record_violation("I/O does not resume: {} after {} s without faults", fmt::join(unavailable_volumes_, ", "),
+                           timeout / 1s);
+}
+
+void Workload::check_histories() {
+  for (const auto& [key, history] : histories_) {
+    if (const std::optional<std::size_t> index = find_nonlinearizable_operation(history)) {
+      report_.record_violation("not linearizable: cell {} of {}: {}", key.second,
+                               ledger_.get_volumes().at(key.first).get_latest().properties.name,
+                               format_operation(history[*index]));
+    }
+  }
+}
+
+}  // namespace fhv::simulation

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "simulation/cell_access.h"
+#include "simulation/ledger.h"
+#include "simulation/scenario.h"
+
+namespace fhv::simulation {
+
+// Runs production clients against the volumes, and records what they send and get back.
+class Workload {
+ public:
+  Workload(SimulatedCluster& cluster, const Scenario& scenario, Ledger& ledger, Report& report);
+  ~Workload();
+
+  // Starts the client, or crashes and restarts it.
+  void restart_client(std::size_t index);
+  void stop_clients();
+  // Makes idle clients issue a burst of requests, so that I/O is in progress when something happens.
+  void trigger_burst() { burst_signal_.notify_all(); }
+  SimulatedCaller& get_caller(std::size_t index);
+
+  // Reads every cell of every live volume and then writes one, through a new client. Checks that this succeeds.
+  void check_availability(Duration timeout);
+  void check_histories();
+
+ private:
+  struct ClientProcess;
+  using CellKey = std::pair<VolumeId, std::size_t>;
+
+  Task<> run_worker(ClientProcess& process);
+  Task<> access_all_cells(ClientProcess& process, std::string volume_name);
+  Task<std::shared_ptr<VolumeClient>> open_volume(ClientProcess& process, std::string name);
+  CellRequest draw_request(const Configuration& configuration);
+  Task<bool> run_request(ClientProcess& process, VolumeClient& volume, CellRequest request);
+
+  SimulatedCluster& cluster_;
+  const Scenario& scenario_;
+  Ledger& ledger_;
+  Report& report_;
+  std::map<CellKey, std::vector<RegisterOperation>> histories_;
+  std::uint64_t event_count_ = 0;
+  std::set<std::string> unavailable_volumes_;
+  Signal burst_signal_;
+  std::vector<std::unique_ptr<ClientProcess>> clients_;
+};
+
+}  // namespace fhv::simulation
