@@ -13,4 +13,8 @@ target_sources(${layer} PRIVATE ${xdr_directory}/nfs3.h ${xdr_directory}/nfs3_xd
 set_source_files_properties(${xdr_directory}/nfs3_xdr.c PROPERTIES COMPILE_OPTIONS "-w;-fno-sanitize=function")
 target_include_directories(${layer} SYSTEM PUBLIC ${xdr_directory} /usr/include/tirpc)
 # The sanitizers intercept the xdr_ functions, and find the real ones only in a shared library.
-target_link_libraries(${layer} PUBLIC $<IF:$<BOOL:${FHV_SANITIZER}>,tirpc,libtirpc.a>)
+if(FHV_SANITIZER)
+  target_link_libraries(${layer} PUBLIC tirpc)
+else()
+  target_link_libraries(${layer} PUBLIC libtirpc.a)
+endif()
