@@ -1,0 +1,54 @@
+# Alert rules for the metrics of the orchestrator and the nodes. Several orchestrators report the same fleet, so each
+# rule aggregates over them. The runbooks are in docs/operations.md.
+groups:
+  - name: fhv
+    rules:
+      - alert: FhvVolumeStateUnknown
+        expr: max(fhv_fleet_volumes{state="unknown"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes lack a majority. fhv scan names the nodes that they need."
+      - alert: FhvVolumeDegraded
+        expr: max(fhv_fleet_volumes{state="degraded"}) > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes have fewer than two complete, serving copies. See fhv status."
+      - alert: FhvNodeUnreachable
+        expr: max by (node, rack) (fhv_fleet_node_up) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} in rack {{ $labels.rack }} answers no orchestrator."
+      - alert: FhvNodeAlmostFull
+        expr: min by (node, rack) (fhv_fleet_node_free_bytes / fhv_fleet_node_capacity_bytes) < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} has {{ $value | humanizePercentage }} of its capacity free."
+      - alert: FhvMoveStalled
+        expr: max(fhv_fleet_stalled_moves) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} moves make no progress. fhv status gives the causes."
+      - alert: FhvDrainBlocked
+        expr: >-
+          min by (node, rack) (fhv_fleet_node_roles and fhv_fleet_node_draining == 1) > 0
+          and on () max(fhv_fleet_moves) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Draining node {{ $labels.node }} holds {{ $value }} roles, and no move is in progress."
+      - alert: FhvOrchestratorMissing
+        expr: absent(fhv_orchestrator_scan_age_seconds < 300)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No orchestrator has scanned the fleet recently. I/O continues, but repairs do not start."
+      - alert: FhvChecksumMismatch
+        expr: increase(fhv_checksum_repairs_total[1h]) > 0 or increase(fhv_scrub_failures_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt data on its disk. Drain it and replace the disk."

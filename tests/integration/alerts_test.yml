@@ -1,0 +1,31 @@
+# Input for `promtool test rules`. Each fleet series is healthy for 10 minutes and then faulty.
+rule_files: [../../packaging/prometheus/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'fhv_fleet_volumes{state="unknown"}', values: 0x10 2x50}
+      - {series: 'fhv_fleet_volumes{state="degraded"}', values: 0x10 3x50}
+      - {series: 'fhv_fleet_node_up{node="n0", instance="a"}', values: 1x10 0x50}
+      - {series: 'fhv_fleet_node_up{node="n1", instance="a"}', values: 0x60}
+      - {series: 'fhv_fleet_node_up{node="n1", instance="b"}', values: 1x60}
+      - {series: 'fhv_fleet_node_free_bytes{node="n1"}', values: 50x10 5x50}
+      - {series: 'fhv_fleet_node_capacity_bytes{node="n1"}', values: 100x60}
+      - {series: 'fhv_fleet_stalled_moves', values: 0x10 1x50}
+      - {series: 'fhv_fleet_node_draining{node="n2"}', values: 1x60}
+      - {series: 'fhv_fleet_node_roles{node="n2"}', values: 4x60}
+      - {series: 'fhv_fleet_moves', values: 4x10 0x50}
+      - {series: 'fhv_orchestrator_scan_age_seconds', values: 5x10}
+      - {series: 'fhv_checksum_repairs_total{instance="n3"}', values: 0x10 1x50}
+    promql_expr_test:
+      - {expr: 'ALERTS', eval_time: 10m, exp_samples: []}
+      - expr: 'count by (alertname, node) (ALERTS{alertstate="firing"})'
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="FhvVolumeStateUnknown"}', value: 1}
+          - {labels: '{alertname="FhvVolumeDegraded"}', value: 1}
+          - {labels: '{alertname="FhvNodeUnreachable", node="n0"}', value: 1}
+          - {labels: '{alertname="FhvNodeAlmostFull", node="n1"}', value: 1}
+          - {labels: '{alertname="FhvMoveStalled"}', value: 1}
+          - {labels: '{alertname="FhvDrainBlocked", node="n2"}', value: 1}
+          - {labels: '{alertname="FhvOrchestratorMissing"}', value: 1}
+          - {labels: '{alertname="FhvChecksumMismatch"}', value: 1}

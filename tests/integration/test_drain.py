@@ -1,0 +1,144 @@
+"""Drains, rebalancing and maintenance while tenants write."""
+
+import contextlib
+
+import pytest
+
+from harness import wait_until
+from harness.block_writer import BlockWriter
+
+ROLES = ("owner", "mirror", "witness")
+RACK_NODES = {"n0", "n4"}
+VOLUME_NAMES = [f"disk-{index}" for index in range(12)]
+
+
+@pytest.fixture
+def loaded_cluster(create_cluster):
+    """Eight nodes in four racks, with a checked writer on each volume until the test ends."""
+    cluster = create_cluster(8, racks=4)
+    cluster.run("volume", "create", *VOLUME_NAMES, "--kind", "block", "--size", "64M")
+    gateway = cluster.start_gateway("nbd", "--retry-timeout", "60s")
+    with contextlib.ExitStack() as stack:
+        for name in VOLUME_NAMES:
+            stack.enter_context(BlockWriter(gateway, name))
+        yield cluster
+    cluster.run("verify")
+
+
+def list_roles(cluster):
+    return {(volume["name"], role): volume[role] for volume in cluster.scan()["volumes"] for role in ROLES}
+
+
+def list_moves(cluster):
+    return cluster.run_json("move", "list")["moves"]
+
+
+def count_rack_copies(cluster):
+    return sum(node in RACK_NODES and role != "witness" for (_, role), node in list_roles(cluster).items())
+
+
+def start_slow_drain(cluster):
+    """Returns the command's process once every move has started."""
+    copy_count = count_rack_copies(cluster)
+    drain = cluster.spawn("drain", "--rack", "r0", "--rate-limit", "64K")
+    wait_until(lambda: len(list_moves(cluster)) == copy_count, "the moves to start")
+    return drain
+
+
+def erase_rack(cluster):
+    assert not RACK_NODES & set(list_roles(cluster).values())
+    for name in RACK_NODES:
+        cluster.kill(name)
+        cluster.erase(name)
+    assert all(len(volume["complete_copies"]) == 2 and volume["witness_confirmed"]
+               for volume in cluster.scan()["volumes"])
+
+
+def test_drain_does_what_its_dry_run_plans(loaded_cluster):
+    roles = list_roles(loaded_cluster)
+    plan = loaded_cluster.run_json("drain", "--rack", "r0", "--dry-run")
+    assert len(plan["actions"]) == sum(node in RACK_NODES for node in roles.values())
+    assert list_roles(loaded_cluster) == roles
+    assert loaded_cluster.run_json("status")["node_counts"] == {"active": 8}
+    assert loaded_cluster.run_json("drain", "--rack", "r0")["moved_bytes"] == plan["total_bytes"] > 0
+    for action in plan["actions"]:
+        assert action["to"] in (None, *loaded_cluster.get_volume(action["name"])["complete_copies"])
+    assert loaded_cluster.run_json("drain", "--rack", "r0")["volume_count"] == 0
+    erase_rack(loaded_cluster)
+
+
+def test_orchestrators_adopt_moves_of_killed_drain_and_killed_orchestrator(loaded_cluster):
+    cluster = loaded_cluster
+    cluster.start("orchestrator")
+    start_slow_drain(cluster).kill()
+    move_ids = {move["id"] for move in list_moves(cluster)}
+    cluster.restart("orchestrator")
+    second_orchestrator = cluster.spawn("orchestrator", "run")
+    cluster.run("drain", "--rack", "r0", "--resume", "--rate-limit", "0")
+    wait_until(lambda: not RACK_NODES & set(list_roles(cluster).values()), "the rack to be empty")
+    assert second_orchestrator.poll() is None
+    histories = [cluster.run_json("volume", "history", name)["history"] for name in VOLUME_NAMES]
+    assert {entry["move_id"] for history in histories for entry in history} == {None, *move_ids}
+    cluster.run("drain", "--rack", "r0")
+    erase_rack(cluster)
+
+
+def test_second_drain_joins_the_first(loaded_cluster):
+    first = start_slow_drain(loaded_cluster)
+    loaded_cluster.run("drain", "--rack", "r0", "--rate-limit", "0")
+    assert first.wait(timeout=60) == 0
+    erase_rack(loaded_cluster)
+
+
+def test_drain_is_paused_and_cancelled(loaded_cluster):
+    cluster = loaded_cluster
+    copy_count = count_rack_copies(cluster)
+    drain = start_slow_drain(cluster)
+    cluster.run("drain", "--rack", "r0", "--pause")
+    assert "2 drain_paused: n0,n4" in cluster.run("status").stdout
+    assert any("is blocked: the drain of n" in line for line in drain.stderr)
+    assert cluster.run_json("drain", "--rack", "r0", "--cancel") == {"aborted_move_count": copy_count}
+    assert "cancelled" in drain.communicate(timeout=60)[1] and drain.returncode == 1
+    assert (list_moves(cluster), count_rack_copies(cluster)) == ([], copy_count)
+    assert cluster.run_json("status")["node_counts"] == {"active": 8}
+    cluster.run("drain", "--rack", "r0", "--resume", expected_status=3)
+
+
+def test_drain_empties_rack_with_frozen_node(loaded_cluster):
+    loaded_cluster.pause("n4")
+    loaded_cluster.run("drain", "--rack", "r0")
+    erase_rack(loaded_cluster)
+
+
+def test_rebalance_refills_drained_rack(loaded_cluster):
+    cluster = loaded_cluster
+    cluster.run("drain", "--rack", "r0")
+    cluster.run("node", "uncordon", "--rack", "r0")
+    assert cluster.run_json("rebalance", "--dry-run")["total_bytes"] > 0 == count_rack_copies(cluster)
+    cluster.run("rebalance")
+    assert {node["owner_count"] + node["mirror_count"] for node in cluster.run_json("node", "list")["nodes"]} == {3}
+    assert cluster.run_json("rebalance", "--dry-run")["actions"] == []
+
+
+def test_rolling_restart_shows_tenants_no_error_and_restores_roles(loaded_cluster):
+    cluster = loaded_cluster
+    cluster.start("orchestrator")
+    roles = list_roles(cluster)
+    for name in (f"n{index}" for index in range(8)):
+        node = cluster.run_json("node", "maintenance", name)["nodes"][0]
+        assert (node["state"], node["owner_count"], node["mirror_count"]) == ("maintenance", 0, 0)
+        cluster.run("cluster", "stop", name)
+        cluster.start(name)
+        cluster.run("node", "maintenance", name, "--end")
+        received_bytes = cluster.run_json("node", "list")["nodes"][int(name[1:])]["transfer_bytes_received"]
+        assert received_bytes < node["allocated_bytes"] or node["allocated_bytes"] == 0
+    assert list_roles(cluster) == roles
+
+
+def test_blocked_drain_names_the_cause(create_cluster):
+    cluster = create_cluster(3)
+    cluster.create_volume("disk", owner="n0")
+    result = cluster.run_json("drain", "--node", "n0", expected_status=1)
+    assert result["blocked"] == [{"name": "disk", "cause": "it needs three reachable, uncordoned nodes"}]
+    assert "r9" in cluster.run("drain", "--rack", "r9", expected_status=3).stderr
+    cluster.run("drain", expected_status=2)
