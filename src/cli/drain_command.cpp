@@ -79,7 +79,7 @@ void print_dry_run(const DryRun& dry_run, bool is_json) {
   Json document = {{"actions", Json::array()}, {"blocked", Json::array()}};
   std::vector<TableRow> rows;
   std::uint64_t total_bytes = 0;
-  for (const Action& action : dry_run.plan.actions) {
+  for (const PlannedAction& action : dry_run.plan.actions) {
     const VolumeView& volume = dry_run.view.volumes.at(action.volume);
     const std::string& name = volume.configuration.properties.name;
     const auto* seed = std::get_if<SeedRequest>(&action.request);

@@ -186,7 +186,7 @@ Task<Status> rebalance_fleet(Transport& transport, ProgressObserver observer) {
     const Plan& plan = reconciler.update_plan([&](Planner& planner) { plan_rebalance(planner, moves); });
     reconciler.send_actions();
 
-    for (const Action& action : plan.actions) {
+    for (const PlannedAction& action : plan.actions) {
       if (const auto* seed = std::get_if<SeedRequest>(&action.request)) moves.emplace(action.volume, seed->plan);
     }
     tracker.report_progress(reconciler.get_view(), plan);

@@ -58,7 +58,7 @@ Planner::Planner(const PlanInput& input)
 Plan Planner::finish() && {
   std::vector<Transfer> transfers;
   std::vector<MovePlan*> new_plans;
-  for (Action& action : plan_.actions) {
+  for (PlannedAction& action : plan_.actions) {
     if (auto* seed = std::get_if<SeedRequest>(&action.request)) {
       new_plans.push_back(&seed->plan);
       transfers.push_back(make_transfer(input_.view.volumes.at(action.volume), seed->plan));

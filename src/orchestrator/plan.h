@@ -17,7 +17,7 @@ inline constexpr std::string_view kDrainInitiator = "drain";
 inline constexpr std::string_view kRepairInitiator = "repair";
 inline constexpr std::string_view kRebalanceInitiator = "rebalance";
 
-struct Action {
+struct PlannedAction {
   VolumeId volume;
   std::string node_name;                                                               // The receiver.
   std::variant<SeedRequest, VerbRequest, ReportSilentRequest, InformRequest> request;  // A seed has no move id yet.
@@ -32,7 +32,7 @@ struct PendingVolume {
 };
 
 struct Plan {
-  std::vector<Action> actions;
+  std::vector<PlannedAction> actions;
   std::vector<PendingVolume> pending;
 };
 

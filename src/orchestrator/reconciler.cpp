@@ -33,7 +33,7 @@ bool has_same_roles(const NodeStatus& first, const NodeStatus& second) {
   return get_counts(first) == get_counts(second);
 }
 
-void count_action(const Action& action, bool is_accepted) {
+void count_action(const PlannedAction& action, bool is_accepted) {
   static constexpr std::string_view kNames[] = {"seed", "verb", "report_silent", "inform"};
   ++get_metric(MetricType::counter, "fhv_orchestrator_actions_total", "Requests that the orchestrator sent to nodes",
                format_metric_label("action", kNames[action.request.index()]) + "," +
@@ -156,10 +156,10 @@ const Plan& Reconciler::update_plan(const PlanFunction& plan_function) {
 }
 
 void Reconciler::send_actions() {
-  for (const Action& action : plan_.actions) actions_.spawn(run_action(action));
+  for (const PlannedAction& action : plan_.actions) actions_.spawn(run_action(action));
 }
 
-Task<> Reconciler::run_action(Action action) {
+Task<> Reconciler::run_action(PlannedAction action) {
   VolumeView& volume = view_.volumes.at(action.volume);  // Valid until the first suspension.
   const std::string description =
       fmt::format("volume {}: {}", volume.configuration.properties.name, action.description);

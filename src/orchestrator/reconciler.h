@@ -55,7 +55,7 @@ class Reconciler {
   Task<> run_scan();
   Task<> refresh_pending();
   PlanInput make_input();
-  Task<> run_action(Action action);
+  Task<> run_action(PlannedAction action);
 
   Transport& transport_;
   ReconcilerOptions options_;

@@ -59,7 +59,7 @@ def test_dashboard_signs_in_and_stays_compact_at_1000_nodes(create_cluster, brow
     entries = (f'[[node]]\nname = "absent{index}"\naddress = "unix:{cluster.root}/{index}"\nrack = "r{index % 25}"\n'
                for index in range(997))
     original_text = inventory.read_text()
-    inventory.write_text("encrypt = false\n" + re.sub(r"(?m)^encrypt = .*$", "", original_text) + "\n" + "".join(entries))
+    inventory.write_text("\n".join(["encrypt = false", re.sub(r"(?m)^encrypt = .*$", "", original_text), *entries]))
     port = reserve_port()
     cluster.spawn("orchestrator", "run", "--listen", f"0.0.0.0:{port}")
     wait_until(lambda: accepts_connections("127.0.0.1", port), "the orchestrator")

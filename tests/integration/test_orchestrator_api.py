@@ -25,7 +25,8 @@ class Api:
     def send_request(self, path, body=None, token=None, headers=None):
         """Returns the status and the decoded body. A request with a body is a POST."""
         connection = http.client.HTTPConnection(self.address)
-        connection.request("GET" if body is None else "POST", path, json.dumps(body) if isinstance(body, dict) else body,
+        body = json.dumps(body) if isinstance(body, dict) else body
+        connection.request("GET" if body is None else "POST", path, body,
                            {**({"Authorization": f"Bearer {token}"} if token else {}), **(headers or {})})
         response = connection.getresponse()
         text = response.read().decode()
@@ -93,11 +94,12 @@ def test_listener_beyond_loopback_needs_tls_and_token(api):
     assert "--tls-certificate" in cluster.run(*command, expected_status=2).stderr
     certificate, key = cluster.root / "certificate.pem", cluster.root / "key.pem"
     subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=fhv", "-addext",
-                    "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key], check=True, capture_output=True)
+                    "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key], check=True)
     process = cluster.spawn(*command, "--tls-certificate", certificate, "--tls-key", key)
     wait_until(lambda: accepts_connections("127.0.0.1", port), "the second orchestrator")
     for headers, expected_status in [({}, 401), ({"Authorization": f"Bearer {api.read_token}"}, 200)]:
-        connection = http.client.HTTPSConnection("127.0.0.1", port, context=ssl.create_default_context(cafile=certificate))
+        context = ssl.create_default_context(cafile=certificate)
+        connection = http.client.HTTPSConnection("127.0.0.1", port, context=context)
         connection.request("GET", "/metrics", headers=headers)
         assert connection.getresponse().status == expected_status
     process.terminate()

@@ -38,7 +38,7 @@ class PlannerTest : public testing::Test {
 std::vector<std::string> list_descriptions(const Plan& plan) {
   std::vector<std::string> descriptions;
   descriptions.reserve(plan.actions.size());
-  for (const Action& action : plan.actions) descriptions.push_back(action.description);
+  for (const PlannedAction& action : plan.actions) descriptions.push_back(action.description);
   return descriptions;
 }
 
@@ -85,7 +85,7 @@ TEST_F(PlannerTest, DrainStartsEverythingAtOnceAndBalancesBothEndsOfTheLinks) {
   double total_bytes = 0;
   std::uint64_t previous_weight = UINT64_MAX;
   const auto get_rack = [&](const std::string& name) { return view.nodes.find_node(name)->entry.rack; };
-  for (const Action& action : plan.actions) {
+  for (const PlannedAction& action : plan.actions) {
     const auto* seed = std::get_if<SeedRequest>(&action.request);
     if (seed == nullptr) continue;
     const MovePlan& move = seed->plan;
@@ -206,7 +206,7 @@ TEST_F(PlannerTest, F29RepairWaitsAndLimitsTransfersWhenRackIsSilent) {
   EXPECT_TRUE(make_repair_plan(fleet).actions.empty());
   for (std::size_t index = 0; index < 100; index += 10) set_silent(fleet, index, 180s);
   std::map<std::string, int> backfill_counts;
-  for (const Action& action : make_repair_plan(fleet).actions) {
+  for (const PlannedAction& action : make_repair_plan(fleet).actions) {
     if (std::holds_alternative<ReportSilentRequest>(action.request))
       ++backfill_counts[view.volumes.at(action.volume).configuration.witness.name];
   }
@@ -243,7 +243,7 @@ TEST_F(PlannerTest, RebalanceFillsNewNodesInRoundsAndThenEnds) {
     const Plan plan = make_plan(fleet, [&](Planner& planner) { plan_rebalance(planner, moves); });
     if (plan.actions.empty()) break;
     ASSERT_LT(round, 3);
-    for (const Action& action : plan.actions) {
+    for (const PlannedAction& action : plan.actions) {
       const MovePlan& move = moves.emplace(action.volume, std::get<SeedRequest>(action.request).plan)->second;
       const Configuration& old = view.volumes.at(action.volume).configuration;
       const std::size_t staying_index = get_index(move.source == old.owner.id ? old.mirror.name : old.owner.name);
