@@ -41,11 +41,16 @@ def wait_until(predicate: Callable[[], bool], timeout: float, interval: float) -
     return True
 
 
-def is_running(pid: int) -> bool:
+def read_process_fields(pid: int) -> list[str]:
+    """Returns the fields of /proc/PID/stat from the state on, or none if the process does not exist."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except (FileNotFoundError, ProcessLookupError):
-        return False
+        return []
+
+
+def is_running(pid: int) -> bool:
+    return read_process_fields(pid)[:1] not in ([], ["Z"])
 
 
 class LocalCluster(Generic[OptionsType]):

@@ -11,6 +11,7 @@ import subprocess
 import time
 
 from drain_benchmark.cluster import BenchmarkError, Cluster, Document, log_progress, open_cluster, wait_until
+from drain_benchmark.cpu_meter import CpuMeter
 from drain_benchmark.options import Options
 from drain_benchmark.population import assign_rates, assign_sizes, count_copies, create_volumes
 from drain_benchmark.report import Interval, compute_ratio, summarize_latencies, summarize_values
@@ -38,6 +39,7 @@ class DrainRun:
         self.random = random.Random(options.seed)
         self.violations: list[str] = []
         self.killed_nodes: list[str] = []
+        self.busy_cores: Document = {"available": len(os.sched_getaffinity(0))}
         racks = {name: node["rack"] for name, node in cluster.list_processes().items() if "rack" in node}
         self.rack_nodes = [name for name, rack in racks.items() if rack == RACK]
         self.other_nodes = [name for name, rack in racks.items() if rack != RACK]
@@ -104,6 +106,7 @@ class DrainRun:
         self.tenants.broadcast_command("start")
         self.probes.rotate_probes(self.list_remaining())
         time.sleep(WARM_UP_SECONDS)
+        meter = CpuMeter(self.cluster, self.tenants.list_pids())
         self.probes.measure_running()
         start_time = time.monotonic_ns()
         # The scans run in both phases, so that their cost is not attributed to the drain.
@@ -111,6 +114,7 @@ class DrainRun:
             time.sleep(SCAN_INTERVAL_SECONDS)
             self.probes.rotate_probes(self.list_remaining())
             if time.monotonic_ns() - start_time >= self.options.before * 1e9:
+                self.busy_cores["before"] = meter.measure_cores()
                 return (start_time, time.monotonic_ns()), self.probes.measure_running()
 
     def start_drain(self) -> subprocess.Popen[bytes]:
@@ -132,6 +136,7 @@ class DrainRun:
 
     def drain_rack(self, roofline: float | None) -> Interval:
         """The drain lasts from the start of the first `fhv drain` to its exit."""
+        meter = CpuMeter(self.cluster, self.tenants.list_pids())
         start_time = time.monotonic_ns()
         drain = self.start_drain()
         exit_time = concurrent.futures.ThreadPoolExecutor(1).submit(record_exit_time, drain)
@@ -144,6 +149,7 @@ class DrainRun:
             if time.monotonic_ns() - start_time > self.options.timeout * 1e9:
                 raise BenchmarkError(f"the drain exceeded --timeout: {self.cluster.read_log_tail('drain')}")
         self.probes.rotate_probes(set())
+        self.busy_cores["during"] = meter.measure_cores()
         for process in (drain, *further_drains):
             if process.wait(self.options.timeout) != 0:
                 raise BenchmarkError(f"drain exited with {process.returncode}: {self.cluster.read_log_tail('drain')}")
@@ -219,7 +225,7 @@ class DrainRun:
             "false_failovers": None if self.killed_nodes else failover_count,
             "repair_seconds_after_drain": repair_seconds,
             "bytes_sent_per_allocated_byte": compute_ratio(sent_bytes, population["bytes_in_rack"]),
-            "load_average": round(os.getloadavg()[0], 1),
+            "busy_cores": self.busy_cores,
             "violations": self.violations,
             "source_limit_seconds": source_limit,
             "roofline_seconds": roofline,

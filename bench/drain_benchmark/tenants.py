@@ -114,6 +114,10 @@ class Tenants:
         """Returns each volume's requests as [intended time, send delay, latency], in nanoseconds."""
         return {name: samples for reply in self.broadcast_command("stop") for name, samples in reply["samples"].items()}
 
+    def list_pids(self) -> dict[str, list[int]]:
+        return {"gateways": [gateway.pid for generator in self.generators for gateway in generator.gateways],
+                "generators": [generator.process.pid for generator in self.generators]}
+
     def get_total(self, field: str) -> int:
         return sum(int(generator.totals[field]) for generator in self.generators)
 
