@@ -87,6 +87,8 @@ Task<> OwnerTracker::run_poll(PollKey key) {
     failed_nodes_.erase(node_name);
     if (status->node.id == configuration_.owner.id && status->configuration.generation == configuration_.generation) {
       record_owner_answer(status->state);
+    } else if (status->node.id == configuration_.owner.id && status->node.boot != configuration_.owner.boot) {
+      is_owner_suspected_ = true;  // It restarted from a disk that predates its role, so it starts no catch-up.
     }
   } else if (configuration_.generation == initial_generation) {
     if (failed_nodes_.insert(node_name).second) changed_.notify_all();
