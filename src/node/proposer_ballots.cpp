@@ -93,7 +93,8 @@ Task<> Proposer::run_recovery_ballot() {
 Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round) {
   const Configuration& current = volume_.get_configuration();
   RecoveryInput input{.proposer = {node_.self, get_copy_report(volume_.get_copy())},
-                      .adopted_sequence = adopted_sequence_};
+                      .adopted_sequence = adopted_sequence_,
+                      .is_other_copy_retired = node_.is_retired(volume_.get_other_copy().id)};
   if (round.witness_reply) input.witness = round.witness_reply->node;
   // A forced failover without the witness would leave no second copy.
   const bool is_forced = forced_failover_ && input.witness;
@@ -101,6 +102,7 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
     input.other_copy = {round.copy_reply->node, round.copy_reply->copy};
   } else if (input.proposer.copy.complete_through < get_final_sequence(current, input)) {
     input.base_holder = co_await find_base_holder();
+    if (!input.witness && input.is_other_copy_retired) input.spare = co_await find_spare();
   } else if (current.generation > 0 && !(round.witness_reply && round.witness_reply->can_host_copy)) {
     input.spare = co_await find_spare();
   }

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "node/destination.h"
 #include "node/evacuation.h"
+#include "node/lost_tail.h"
 #include "node/metadata.h"
 #include "node/mirror_role.h"
 #include "node/owner_role.h"
@@ -192,6 +193,7 @@ Task<> Volume::backfill_copy() {
     for (TransferSource& source : job.sources) {
       if (co_await notify_peer(source.member)) source.retry_time = {};
     }
+    if (co_await discard_lost_tail(*this)) continue;
     co_await sleep_for(backoff.draw_delay());
   }
   co_await node_.store.sync();

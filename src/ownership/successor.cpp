@@ -95,11 +95,15 @@ std::optional<Configuration> draft_recovery_successor(const Record& record, cons
     return successor;
   }
   const std::optional<Member>& new_mirror = input.spare ? input.spare : input.witness;
+  const CopyReport& own = input.proposer.copy;
+  const Sequence base_sequence = input.base_holder ? input.base_holder->copy.complete_through : 0;
+  const bool can_merge = input.base_holder && std::max(own.last_sequence, base_sequence) >= final_sequence;
+  const bool is_best_holder = input.is_other_copy_retired && own.complete_through >= base_sequence;
   if (input.other_copy) {
     keep_both_copies(successor, input.proposer, *input.other_copy);
-  } else if (input.proposer.copy.complete_through >= final_sequence && new_mirror) {
+  } else if ((own.complete_through >= final_sequence || is_best_holder) && new_mirror) {
     rotate_out(successor, input.proposer.member, *new_mirror, Role::mirror);
-  } else if (input.proposer.copy.last_sequence >= final_sequence && input.base_holder) {
+  } else if (can_merge || (input.base_holder && input.is_other_copy_retired)) {
     // The base holder serves after it has merged the proposer's newer writes (R12).
     rotate_out(successor, input.proposer.member, input.base_holder->member, Role::owner);
   } else {

@@ -10,6 +10,7 @@ namespace fhv {
 struct CopyReport {
   Sequence last_sequence = 0;
   Sequence complete_through = 0;  // It holds every mutation up to this one.
+  Sequence highest_held = 0;      // Above this one it has only gaps.
 };
 
 struct Provenance {
@@ -41,6 +42,7 @@ struct RecoveryInput {
   std::optional<Member> witness;                 // Present if it answered.
   std::optional<Member> spare;                   // Becomes mirror instead of the witness.
   std::optional<RecoveryCandidate> base_holder;  // The most complete backfill source that answered.
+  bool is_other_copy_retired = false;            // Waiting for it cannot help, whatever the others hold.
 };
 
 Sequence get_final_sequence(const Configuration& current, const RecoveryInput& input);

@@ -5,7 +5,12 @@
 namespace fhv {
 
 CopyReport get_copy_report(const CopyState& copy) {
-  return {copy.get_last_sequence(), copy.gaps.empty() ? copy.get_last_sequence() : copy.gaps.front().after};
+  const Sequence last_sequence = copy.get_last_sequence();
+  CopyReport report{last_sequence, copy.gaps.empty() ? last_sequence : copy.gaps.front().after, last_sequence};
+  for (auto gap = copy.gaps.rbegin(); gap != copy.gaps.rend() && gap->through == report.highest_held; ++gap) {
+    report.highest_held = gap->after;
+  }
+  return report;
 }
 
 Sequence get_covered_sequence(const CopyState& copy, Sequence after, Sequence through) {

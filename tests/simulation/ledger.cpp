@@ -162,12 +162,12 @@ void Ledger::check_authority(VolumeId volume) {
 void Ledger::observe_apply(const SimulatedHost& host, VolumeId volume, const Mutation& mutation) {
   VolumeHistory& history = volumes_[volume];
   const std::size_t hash = hash_mutation(mutation);
-  if (mutation.sequence == history.mutation_hashes.size() + 1) {
+  if (mutation.sequence > history.mutation_hashes.size()) {
+    history.mutation_hashes.resize(mutation.sequence - 1);  // A retirement can discard an unacknowledged tail.
     history.mutation_hashes.push_back(hash);
     for (const Operation& operation : mutation.operations) history.content.store_change({mutation.sequence, operation});
     if (mutation_listener) mutation_listener(volume, mutation);
-  } else if (mutation.sequence > history.mutation_hashes.size() ||
-             history.mutation_hashes[mutation.sequence - 1] != hash) {
+  } else if (history.mutation_hashes[mutation.sequence - 1] != hash) {
     report_.record_violation("histories diverge: {} applies sequence {} of {} beside {} others", host.get_name(),
                              mutation.sequence, format_configuration(history.get_latest()),
                              history.mutation_hashes.size());
