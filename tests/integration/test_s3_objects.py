@@ -242,6 +242,15 @@ def test_signed_chunks_are_verified(endpoint, key, client, bucket):
     assert result["Body"].read() == b"".join(chunks) and "ContentEncoding" not in result
 
 
+def test_directives_about_absent_features_are_accepted(endpoint, key, client, bucket):
+    """The AWS CLI 2.36 sends these with every copy."""
+    client.put_object(Bucket=bucket, Key="a", Body=b"x")
+    headers = {"x-amz-copy-source": f"{bucket}/a", "x-amz-object-annotation-directive": "EXCLUDE",
+               "x-amz-tagging-directive": "REPLACE"}
+    assert endpoint.send_signed(key, "PUT", f"/{bucket}/b", headers).status == 200
+    assert read_object(client, bucket, "b") == b"x"
+
+
 def test_virtual_host_addressing(endpoint, key, client, bucket):
     assert endpoint.send_signed(key, "PUT", "/a/b", {"Host": f"{bucket}.localhost:1"}, b"x").status == 200
     assert read_object(client, bucket, "a/b") == b"x"
