@@ -7,7 +7,7 @@ import struct
 NFS_PROGRAM, MOUNT_PROGRAM = 100003, 100005
 GETATTR, LOOKUP, READ, WRITE, CREATE, MKDIR, REMOVE, RENAME, READDIR, FSINFO = 1, 3, 6, 7, 8, 9, 12, 14, 16, 19
 OK, NOENT, ACCES, EXIST, XDEV, ROFS, STALE, BADHANDLE, JUKEBOX = 0, 2, 13, 17, 18, 30, 70, 10001, 10008
-GUARDED = 1
+GUARDED, FILE_SYNC = 1, 2
 NO_ATTRIBUTES = (0,) * 6
 LAST_FRAGMENT = 1 << 31
 
@@ -26,10 +26,14 @@ class NfsClient:
     def __init__(self, gateway, uid=1001, source_host="127.0.0.1"):
         self.socket = socket.create_connection((gateway.host, gateway.port), 60, (source_host, 0))
         self.reader = self.socket.makefile("rb")
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.uid = uid
+        self.next_xid = random.getrandbits(31)
+        self.reply_xid = None
 
     def send_call(self, procedure, *fields, xid=None, program=NFS_PROGRAM, version=3):
-        xid = random.getrandbits(32) if xid is None else xid
+        if xid is None:
+            xid, self.next_xid = self.next_xid, self.next_xid + 1
         credential = encode(0, b"client", self.uid, self.uid, 0)
         record = encode(xid, 0, 2, program, version, procedure, 1, credential, 0, b"", *fields)
         self.socket.sendall(encode(LAST_FRAGMENT | len(record)) + record)
@@ -37,6 +41,7 @@ class NfsClient:
     def receive_reply(self):
         """Returns the accept status and the bytes after it."""
         record = self.reader.read(int.from_bytes(self.reader.read(4), "big") - LAST_FRAGMENT)
+        self.reply_xid = int.from_bytes(record[:4], "big")
         assert record[4:20] == encode(1, 0, 0, b"")
         return int.from_bytes(record[20:24], "big"), record[24:]
 
@@ -49,6 +54,16 @@ class NfsClient:
     def call(self, procedure, *fields, **options):
         self.send_call(procedure, *fields, **options)
         return self.receive_result()
+
+    def call_all(self, calls):
+        """Pipelines `calls`, which must succeed, and returns their results in order."""
+        for call in calls:
+            self.send_call(*call)
+        results = {}
+        for _ in calls:
+            status, results[self.reply_xid] = self.receive_result()
+            assert status == OK
+        return [results[xid] for xid in sorted(results)]
 
     def try_mount(self, path):
         return self.call(1, path.encode(), program=MOUNT_PROGRAM)

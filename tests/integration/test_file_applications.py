@@ -76,7 +76,8 @@ def test_tar_extracts_everything(moving_tree, source):
     archive = source.with_suffix(".tar")
     run_program("tar", "--create", "--format=posix", "--xattrs", "--sparse", "--file", archive, "-C", source, ".")
     for round_number in iterate_until_moved(mover):
-        run_program("tar", "--extract", "--xattrs", "--file", archive, f"--one-top-level={round_number}", "-C", first)
+        (first / str(round_number)).mkdir()
+        run_program("tar", "--extract", "--xattrs", "--file", archive, "-C", first / str(round_number))
         assert describe_tree(second / str(round_number), True) == describe_tree(source, True)
 
 

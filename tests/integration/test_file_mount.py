@@ -102,7 +102,8 @@ def test_appends_are_atomic_and_run_once_across_moves_and_failover(cluster):
             for _ in range(4):
                 move_owner(cluster, name)
             cluster.kill(cluster.get_volume(name)["owner"])
-            cluster.wait_until_healthy(name)
+            size = paths[0].stat().st_size
+            wait_until(lambda: paths[0].stat().st_size > size + 10_000, "appends after the failover")
         finally:
             is_running = False
     lines = paths[0].read_text().splitlines()

@@ -15,23 +15,25 @@ from harness.guest import HOST_ADDRESS, Guest
 from harness.nfs_client import NfsClient
 
 GUEST_SCRIPT = """
+set -x
 options=vers=3,proto=tcp,port={port},mountport={port},mountproto=tcp,nolock,addr={host}
 mkdir /strict
 mount -t nfs -o $options {host}:/{name} /mnt
 mount -t nfs -o $options,noac,lookupcache=none,nosharecache {host}:/{name} /strict
 cd /mnt
 mkdir -p a/b many && echo text > a/b/file && ln a/b/file hard && ln -s a/b/file soft && mkfifo fifo
-mv a/b a/c && chmod 640 hard && touch -d '2001-02-03 04:05:06' hard && truncate -s 2 hard
+mv a/b a/c && chmod 640 hard && truncate -s 2 hard && touch -d '2001-02-03 04:05:06' hard
 test "$(cat /strict/a/c/file) $(readlink /strict/soft)" = "te a/b/file"
 test "$(stat -c '%a %h %u %Y' /strict/a/c/file)" = "640 2 65534 981173106"
 if rmdir a; then exit 1; fi
-(cd many && touch $(seq -f 'a-long-file-name-%g' 400 2>/dev/null || seq 400))
+(cd many && touch $(seq 400))
 test "$(ls -l /strict/many | grep -c '^-')" = 400
 rm -r many && df /mnt
 dd if=/dev/urandom of=/tmp/data bs=1M count=3 && cp /tmp/data data && cmp /tmp/data /strict/data
 
 exec 3>>/strict/log 4<data 5</strict/log
 rm data
+set +x
 echo "files are open"
 count=0
 while [ ! -e /strict/stop ]; do
