@@ -84,7 +84,8 @@ void DiskQueue::submit_pending() {
   }
 }
 
-void DiskQueue::reap_completions() {
+bool DiskQueue::reap_completions() {
+  const std::size_t initial_count = operation_count_;
   io_uring_cqe* completion = nullptr;
   while (has_operations() && io_uring_peek_cqe(ring_.get(), &completion) == 0) {
     const std::unique_ptr<DiskOperation> operation(static_cast<DiskOperation*>(io_uring_cqe_get_data(completion)));
@@ -92,6 +93,7 @@ void DiskQueue::reap_completions() {
     io_uring_cqe_seen(ring_.get(), completion);
     --operation_count_;
   }
+  return operation_count_ < initial_count;
 }
 
 }  // namespace fhv

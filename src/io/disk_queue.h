@@ -38,8 +38,8 @@ class DiskQueue {
   // The operation starts at the next submit_pending call.
   void enqueue(std::unique_ptr<DiskOperation> operation);
   void submit_pending();
-  // Sets the results of the completed operations, with no system call.
-  void reap_completions();
+  // Sets the results of the completed operations, with no system call. Returns true if there were any.
+  bool reap_completions();
   bool has_operations() const { return operation_count_ > 0; }
 
  private:

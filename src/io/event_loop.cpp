@@ -15,6 +15,7 @@
 #include "base/log.h"
 #include "io/descriptor.h"
 #include "io/disk_queue.h"
+#include "io/poll_policy.h"
 #include "io/worker_pool.h"
 
 namespace fhv {
@@ -76,17 +77,30 @@ struct EventLoop::State {
     std::abort();
   }
 
-  // Waits for events for at most `timeout`, or indefinitely without one.
-  void poll_events(std::optional<Duration> timeout) {
+  // Waits for events for at most `timeout`, and returns true if there were any.
+  bool dispatch_events(Duration timeout) {
     std::array<epoll_event, kMaxEventCount> events;
-    const timespec limit{timeout.value_or(0s) / 1s, (timeout.value_or(0s) % 1s).count()};
-    const int count = ::epoll_pwait2(epoll.get(), events.data(), events.size(), timeout ? &limit : nullptr, nullptr);
+    const timespec limit{timeout / 1s, (timeout % 1s).count()};
+    const int count = ::epoll_pwait2(epoll.get(), events.data(), events.size(),
+                                     timeout == Duration::max() ? nullptr : &limit, nullptr);
     FHV_CHECK(count >= 0 || errno == EINTR);
     for (int index = 0; index < count; ++index) {
       apply_events(*static_cast<Readiness*>(events[index].data.ptr), events[index].events);
     }
-    if (disk_queue) disk_queue->reap_completions();
+    const bool has_completions = disk_queue && disk_queue->reap_completions();
     if (std::exchange(wakeup_readiness.is_readable, false)) run_posted();
+    return count > 0 || has_completions;
+  }
+
+  void wait_for_events(std::optional<Instant> deadline) {
+    const auto get_now = std::chrono::steady_clock::now;
+    const Instant start = get_now();
+    const Instant poll_end = std::min(start + poll_policy.get_poll_duration(start), deadline.value_or(Instant::max()));
+    bool has_events = false;
+    Instant now = start;
+    for (; !has_events && now < poll_end; now = get_now()) has_events = dispatch_events(0s);
+    if (!has_events) has_events = dispatch_events(deadline ? std::max(*deadline - now, 0ns) : Duration::max());
+    poll_policy.record_wait(get_now() - start, has_events);
   }
 
   void run_posted() {
@@ -130,6 +144,7 @@ struct EventLoop::State {
   std::mt19937_64 random_engine = create_random_engine();
   UniqueDescriptor epoll{::epoll_create1(EPOLL_CLOEXEC)};
   std::unordered_map<int, Readiness> watched;
+  PollPolicy poll_policy = PollPolicy::create();
 
   UniqueDescriptor wakeup{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   Readiness wakeup_readiness;
@@ -164,13 +179,11 @@ void EventLoop::run_once() {
     if (state_->disk_queue) state_->disk_queue->submit_pending();
   };
   submit_disk_operations();
-  std::optional<Duration> timeout;
   if (has_ready()) {
-    timeout = 0s;
-  } else if (const auto deadline = get_next_deadline()) {
-    timeout = std::max(*deadline - get_time(), Duration::zero());
+    state_->dispatch_events(0s);
+  } else {
+    state_->wait_for_events(get_next_deadline());
   }
-  state_->poll_events(timeout);
   run_ready();
   submit_disk_operations();
 }

@@ -5,9 +5,11 @@
 
 #include <mutex>
 #include <semaphore>
+#include <sstream>
 #include <thread>
 
 #include "io/event_loop.h"
+#include "io/file.h"
 
 namespace fhv {
 namespace {
@@ -60,6 +62,21 @@ class ThreadGroup {
   Status status_;
 };
 
+// Returns the tightest cgroup v2 quota of this process, in CPUs and rounded up.
+std::size_t read_cpu_quota() {
+  const std::string groups = read_small_file("/proc/self/cgroup", 64 * kKiB).value_or("");
+  const std::size_t start = groups.find("0::/");
+  if (start == std::string::npos) return SIZE_MAX;
+  std::filesystem::path group = groups.substr(start + 3, groups.find('\n', start) - start - 3);
+  for (std::size_t cpu_count = SIZE_MAX;; group = group.parent_path()) {
+    std::istringstream fields(read_small_file("/sys/fs/cgroup" + (group / "cpu.max").string(), kKiB).value_or(""));
+    if (std::size_t quota = 0, period = 0; fields >> quota >> period && period > 0) {
+      cpu_count = std::min(cpu_count, (quota + period - 1) / period);
+    }
+    if (!group.has_relative_path()) return cpu_count;
+  }
+}
+
 }  // namespace
 
 Status run_on_threads(std::size_t thread_count, const std::function<Task<Status>(std::size_t)>& create_task) {
@@ -68,7 +85,8 @@ Status run_on_threads(std::size_t thread_count, const std::function<Task<Status>
 
 std::size_t count_available_cpus() {
   cpu_set_t cpus;
-  return ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : std::thread::hardware_concurrency();
+  const bool has_mask = ::sched_getaffinity(0, sizeof cpus, &cpus) == 0;
+  return std::min<std::size_t>(has_mask ? CPU_COUNT(&cpus) : std::thread::hardware_concurrency(), read_cpu_quota());
 }
 
 }  // namespace fhv

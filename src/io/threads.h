@@ -15,7 +15,7 @@ namespace fhv {
 // Precondition: block_termination_signals ran before any thread was started.
 Status run_on_threads(std::size_t thread_count, const std::function<Task<Status>(std::size_t)>& create_task);
 
-// The number of CPUs that this process may run on.
+// The number of CPUs that this process may use, by its affinity mask and its cgroup quota.
 std::size_t count_available_cpus();
 
 }  // namespace fhv

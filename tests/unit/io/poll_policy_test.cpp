@@ -1,0 +1,47 @@
+#include "io/poll_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace fhv {
+namespace {
+
+class PollPolicyTest : public testing::Test {
+ protected:
+  void record_waits(int count, Duration duration, bool has_event = true) {
+    for (int index = 0; index < count; ++index) policy_.record_wait(duration, has_event);
+  }
+  bool is_polling() { return policy_.get_poll_duration(now_ += 1s) > 0s; }
+
+  static inline std::size_t runnable_count = 1;
+  Instant now_;
+  PollPolicy policy_{32, [] { return runnable_count; }};
+};
+
+TEST_F(PollPolicyTest, PollsOnlyWhileEventsFollowEachOtherClosely) {
+  EXPECT_FALSE(is_polling());
+  record_waits(100, 50us, false);
+  EXPECT_FALSE(is_polling());
+  for (int request = 0; request < 100; ++request) {
+    record_waits(2, 100us);
+    record_waits(1, 10ms);
+  }
+  EXPECT_FALSE(is_polling());
+  record_waits(1000, 100us);
+  EXPECT_TRUE(is_polling());
+  record_waits(5, 10ms);
+  EXPECT_FALSE(is_polling());
+}
+
+TEST_F(PollPolicyTest, NeedsSpareCpus) {
+  record_waits(100, 100us);
+  runnable_count = 30;
+  EXPECT_FALSE(is_polling());
+  runnable_count = 1;
+  EXPECT_TRUE(is_polling());
+  policy_ = PollPolicy(2, [] { return runnable_count; });
+  record_waits(100, 100us);
+  EXPECT_FALSE(is_polling());
+}
+
+}  // namespace
+}  // namespace fhv
