@@ -101,7 +101,7 @@ TEST_F(SecurityTest, ServerRejectsEveryInvalidAuthentication) {
   promoted.grant.role = Identity::Role::administrator;
   Credential keyless = load_credential(directory_).value();
   keyless.key = tenant.key;
-  const ByteChain replayed = make_authentication_frame(start_session(tenant), tenant);
+  ByteChain replayed = make_authentication_frame(start_session(tenant), tenant);
   const std::function<ByteChain(const Session&)> first_frames[] = {
       [&](const Session&) { return ByteChain(); },
       [&](const Session&) { return replayed; },
