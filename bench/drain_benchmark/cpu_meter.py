@@ -21,7 +21,8 @@ class CpuMeter:
 
     def __init__(self, cluster: Cluster, tenant_pids: dict[str, list[int]]) -> None:
         pids = {name: [entry["pid"]] for name, entry in cluster.list_processes().items() if entry["pid"]}
-        self.groups = {"orchestrator": pids.pop("orchestrator", []), "nodes": sum(pids.values(), []), **tenant_pids}
+        self.groups = {"orchestrator": pids.pop("orchestrator", []), "nodes": [pid for pid, in pids.values()],
+                       **tenant_pids}
         self.start_time = time.monotonic()
         self.start_seconds = self.read_seconds()
 

@@ -84,7 +84,7 @@ class Transmission {
  public:
   Transmission(SessionContext& context, Stream& stream, BufferedReader& reader, Negotiation negotiation)
       : context_(context), stream_(stream), reader_(reader), negotiation_(std::move(negotiation)), writer_(stream) {
-    negotiation_.disk->set_abandonment_check([this] { return has_client_left(); });
+    negotiation_.disk->set_abandonment_check([this] { return !is_disconnecting_ && has_socket_event(POLLRDHUP); });
   }
   Transmission(const Transmission&) = delete;
   Transmission& operator=(const Transmission&) = delete;
@@ -128,7 +128,11 @@ class Transmission {
       }
 
       const std::size_t buffer_size = get_buffer_size(request);
-      while (!can_buffer(buffer_size)) co_await context_.buffer_released.wait();
+      while (!can_buffer(buffer_size)) {
+        // The requests that a reset connection leaves in the socket are not worth serving.
+        if (has_socket_event(POLLHUP)) co_return make_error(ErrorCode::io_error, "the connection was reset");
+        co_await context_.buffer_released.wait();
+      }
       ++request_count_;
       buffered_bytes_ += buffer_size;
       context_.buffered_bytes += buffer_size;
@@ -276,9 +280,9 @@ class Transmission {
   }
 
   // Asks the kernel, since the receiver may not have reached the end of the stream yet.
-  bool has_client_left() const {
-    pollfd entry{.fd = stream_.get_descriptor(), .events = POLLRDHUP};
-    return !is_disconnecting_ && ::poll(&entry, 1, 0) > 0;
+  bool has_socket_event(short events) const {
+    pollfd entry{.fd = stream_.get_descriptor(), .events = events};
+    return ::poll(&entry, 1, 0) > 0;
   }
 
   SessionContext& context_;
