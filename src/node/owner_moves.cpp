@@ -126,7 +126,9 @@ Task<Status> OwnerRole::run_handoff(VerbRequest request, Provenance provenance) 
   provenance.move = plan.id;
   co_return co_await propose_successor(provenance, [&](Configuration& next) {
     apply_move(next, plan, destination, primary_->is_mirror_complete());
-    if (witness && !is_copy(find_role(next, witness->id))) next.witness = *witness;
+    if (!witness || is_copy(find_role(next, witness->id))) return;
+    next.witness = *witness;
+    next.displacement.reset();
   });
 }
 

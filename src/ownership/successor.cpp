@@ -77,7 +77,9 @@ void apply_move(Configuration& successor, const MovePlan& plan, const Member& de
   } else {
     successor.backfill_sources.clear();
   }
-  successor.displacement.reset();
+  // A displaced node still replaces the mirror that substitutes for it, but does not undo the move of the owner.
+  if (!replaces_owner) successor.displacement.reset();
+  if (successor.displacement) successor.displacement->role = Role::mirror;
   successor.is_detached = false;
 }
 
