@@ -97,6 +97,7 @@ def test_orchestrator_is_killed(cluster, moved_role, step):
     parties = PARTIES[moved_role]
     stopped_node = parties[STEPS[step]]
     with create_writer(cluster) as writer:
+        cluster.run("node", "cordon", "n2")  # The witness would be as good a destination as n3.
         cluster.start("orchestrator")
         cluster.set_breakpoint(stopped_node, step)
         drain = cluster.spawn("drain", "--node", parties["source"])
