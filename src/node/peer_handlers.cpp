@@ -104,10 +104,15 @@ Task<Result<EmptyReply>> handle_forward(HandlerContext& context, ForwardRequest 
   const Result<Volume*> volume = find_current_volume(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
   const bool is_prepare = request.final_sequence.has_value();
+  const MoveId move = request.move;
   const Result<bool> needs_sync = (*volume)->get_destination().handle_forward(std::move(request));
   if (!needs_sync) co_return std::unexpected(needs_sync.error());
   if (*needs_sync) co_await context.node.store.sync();
-  if (is_prepare) context.node.observe_step("prepare");
+  if (!is_prepare) co_return EmptyReply{};
+  // During a slow sync the move can end and its data be dropped.
+  const std::optional<MovePlan>& plan = (*volume)->get_record().incoming_move;
+  if (!plan || plan->id != move) co_return (*volume)->refuse_in_state("prepare");
+  context.node.observe_step("prepare");
   co_return EmptyReply{};
 }
 
