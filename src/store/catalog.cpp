@@ -225,6 +225,16 @@ void Catalog::forget_dropped_copy(CopyId copy) {
   table_.delete_key(IndexKey(KeyKind::dropped_copy, {copy}));
 }
 
+std::shared_ptr<const MergeToken> Catalog::start_merge(VolumeId volume) {
+  std::shared_ptr<MergeToken>& token = merge_tokens_[volume];
+  if (!token) token = std::make_shared<MergeToken>();
+  return token;
+}
+
+void Catalog::discard_merges(VolumeId volume) {
+  if (const auto node = merge_tokens_.extract(volume)) node.mapped()->is_discarded = true;
+}
+
 std::vector<VolumeId> Catalog::find_expired_tombstones() const {
   std::vector<VolumeId> volumes;
   for (const auto& [volume, copy] : copies_) {
@@ -234,7 +244,9 @@ std::vector<VolumeId> Catalog::find_expired_tombstones() const {
 }
 
 Result<bool> Catalog::remove_tombstones(VolumeId volume) {
-  if (!has_expired_tombstones(get_copy(volume))) return false;
+  const auto token = merge_tokens_.find(volume);
+  const bool is_merging = token != merge_tokens_.end() && token->second.use_count() > 1;
+  if (is_merging || !has_expired_tombstones(get_copy(volume))) return false;
   Copy& copy = modify_copy(volume);
   index_.remove_tombstones(copy.content, copy.state.tombstone_horizon);
   return make_result(index_.take_status(), true);

@@ -12,6 +12,11 @@ struct Copy {
   bool is_dirty = false;
 };
 
+// Held by the merges of one copy that are in progress.
+struct MergeToken {
+  bool is_discarded = false;  // The copy was dropped.
+};
+
 // Part of the stored format: append only.
 struct CheckpointRecord {
   std::uint64_t number = 0;
@@ -47,6 +52,10 @@ class Catalog {
   // Precondition: the live bytes of `copy` were removed from the segments.
   void forget_dropped_copy(CopyId copy);
 
+  // While the result is held, no tombstone of `volume` is removed, since it may have to override a merged change.
+  std::shared_ptr<const MergeToken> start_merge(VolumeId volume);
+  void discard_merges(VolumeId volume);
+
   // Returns the volumes that may have removable tombstones.
   std::vector<VolumeId> find_expired_tombstones() const;
   // Removes a bounded number of tombstones. Returns false if none was left to remove.
@@ -74,6 +83,7 @@ class Catalog {
   CheckpointRecord checkpoint_;
   std::unordered_map<VolumeId, Copy> copies_;
   std::set<CopyId> live_copies_;
+  std::unordered_map<VolumeId, std::shared_ptr<MergeToken>> merge_tokens_;
   std::map<CopyId, std::uint64_t> dropped_copies_;  // With the first checkpoint that holds the drop.
   std::map<std::string, Bytes> metadata_;
 };

@@ -75,7 +75,8 @@ class ChangeScan {
     const Address start = std::max(range_.start, first), end = std::min(range_.end, last);
     Address next = start;
     {
-      ExtentCursor cursor(index_.get_extent_table(), copy_.id, start.object, start.offset, end.object, filter_);
+      ExtentCursor cursor(index_.get_extent_table(), copy_.id, {start.object, start.offset},
+                          {end.object, kMaxObjectSize}, filter_);
       for (; cursor.is_valid() && next < end && !is_exhausted(); cursor.advance()) {
         const Extent extent = cursor.get_extent();
         if (auto stop = visit_extent(extent, start, end)) return stop;
@@ -85,7 +86,8 @@ class ChangeScan {
     }
     // Through the filter, `next` can be the end of an outdated extent, and lie within one that was not visited.
     if (filter_ && next > start) {
-      const ExtentCursor cursor(index_.get_extent_table(), copy_.id, next.object, next.offset, next.object);
+      const ExtentCursor cursor(index_.get_extent_table(), copy_.id, {next.object, next.offset},
+                                {next.object, kMaxObjectSize});
       if (cursor.is_valid()) {
         if (auto stop = visit_extent(cursor.get_extent(), start, std::min(next, end))) return stop;
       }

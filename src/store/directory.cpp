@@ -55,6 +55,11 @@ Status rename_file(const fs::path& source, const fs::path& target) {
   return check_error_code(code, "rename", source);
 }
 
+Status sync_path(const fs::path& path, int flags = 0) {
+  const auto file = File::open(path, O_RDONLY | flags);
+  return file ? (*file)->sync() : std::unexpected(file.error());
+}
+
 // Creates `path` and its missing ancestors, and syncs the parent of each.
 Status create_directory_durably(const fs::path& path) {
   if (is_present(path)) return {};
@@ -62,8 +67,12 @@ Status create_directory_durably(const fs::path& path) {
   std::error_code code;
   fs::create_directory(path, code);
   if (code) return check_error_code(code, "create directory", path);
-  const auto parent = File::open(path.parent_path(), O_RDONLY);
-  return parent ? (*parent)->sync() : std::unexpected(parent.error());
+  return sync_path(path.parent_path());
+}
+
+Status create_empty_file(const fs::path& path) {
+  const Status status = sync_path(path, O_CREAT);
+  return status ? sync_path(path.parent_path()) : status;
 }
 
 Status write_format_file(const fs::path& path, const Layout& layout) {
@@ -84,7 +93,8 @@ Result<Directory> Directory::open(const DiskStoreOptions& options, const IndexFo
   directory.path_ = fs::absolute(options.directory, code);
   Status status = check_error_code(code, "resolve data directory", options.directory);
   if (status) status = directory.lock();
-  if (status && !is_present(directory.path_ / kFormatName)) status = directory.format(options, format_index);
+  directory.is_new_ = !is_present(directory.path_ / kFormatName);
+  if (status && directory.is_new_) status = directory.format(options, format_index);
   if (status) status = directory.read_format_file();
   if (status && directory.get_available_bytes() < kStartupSpace) status = directory.resize_reserve_file(0);
   if (status) status = directory.root_->sync();
@@ -131,6 +141,7 @@ Status Directory::format(const DiskStoreOptions& options, const IndexFormatter& 
   if (status) status = root_->sync();
   if (status) status = format_index(get_index_path());
   if (status) status = create_directory_durably(path_ / kSegmentsName);
+  if (status) status = create_empty_file(get_segment_path(0));
   if (status) status = rename_file(pending_path, path_ / kFormatName);
   return status;
 }

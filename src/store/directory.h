@@ -24,6 +24,8 @@ class Directory {
   const Layout& get_layout() const { return layout_; }
   // The alignment of a read's file offset and length.
   std::uint64_t get_read_alignment() const { return read_alignment_; }
+  // Whether open formatted the directory.
+  bool is_new() const { return is_new_; }
   std::filesystem::path get_index_path() const;
   std::filesystem::path get_segment_path(SegmentId segment) const;
   // Returns 0 if the file system does not answer.
@@ -49,6 +51,7 @@ class Directory {
   std::shared_ptr<File> root_;
   std::shared_ptr<File> segments_;
   Layout layout_;
+  bool is_new_ = false;
   int segment_flags_ = 0;
   std::uint64_t read_alignment_ = kFrameSize;
 };

@@ -106,7 +106,7 @@ class DiskStore final : public Store {
   }
 
   void drop(VolumeId volume) override {
-    merge_tokens_.erase(volume);
+    catalog_.discard_merges(volume);
     if (get_content(volume).id != 0) modify(DropRecord{volume});
   }
 
@@ -154,9 +154,7 @@ class DiskStore final : public Store {
 
   // The extent data is durable in the bulk stream before the log refers to it, so no sync of the log waits for it.
   Task<Done> run_merge(VolumeId volume, std::vector<Change> changes) {
-    std::shared_ptr<Done>& stored_token = merge_tokens_[volume];
-    if (!stored_token) stored_token = std::make_shared<Done>();
-    const std::weak_ptr<Done> token = stored_token;
+    const auto token = catalog_.start_merge(volume);
     ByteChain data;
     for (Change& change : changes) detach_extent_data(change.operation, data);
     const SegmentUsage::Pin pin = streams_->append_bulk(std::exchange(data, {}));
@@ -164,7 +162,7 @@ class DiskStore final : public Store {
     Position data_position = pin.get_range().position;
     for (std::span<Change> remaining = changes; !remaining.empty();) {
       co_await checkpointer_->wait_for_capacity();
-      if (token.expired()) break;
+      if (token->is_discarded) break;
       modify(take_merge_step(volume, remaining, data_position));
       if (!remaining.empty()) co_await sleep_for(0s);
     }
@@ -178,16 +176,15 @@ class DiskStore final : public Store {
     std::uint64_t filled_size = 0;
     Status status;
     const ExtentRange clamped = clamp_range(range);
-    visit_extents(index_.get_extent_table(), get_content(volume).id, clamped, [&](const Extent& whole) {
+    for (const Extent& whole : index_.get_extent_index().find_extents(get_content(volume).id, clamped)) {
       const Extent extent = whole.clip(clamped.offset, clamped.offset + clamped.length);
-      if (!extent.is_allocated()) return true;
+      if (!extent.is_allocated()) continue;
       if (!extent.has_data()) status = make_lost_extent_error(extent.range);
       const std::uint64_t offset = extent.range.offset - range.offset;
       std::fill(output.mutable_data() + filled_size, output.mutable_data() + offset, 0);
       filled_size = offset + extent.range.length;
       pieces.push_back({{extent.position, extent.range.length}, offset});
-      return status.has_value();
-    });
+    }
     if (Status index_status = index_.take_status(); !index_status) status = std::move(index_status);
     if (!status) co_return std::unexpected(status.error());
     std::fill(output.mutable_data() + filled_size, output.mutable_data() + output.size(), 0);
@@ -215,8 +212,7 @@ class DiskStore final : public Store {
   std::optional<Streams> streams_;
   std::optional<Checkpointer> checkpointer_;
   std::optional<Reclaimer> reclaimer_;
-  // A merge in progress is discarded when its volume's token is destroyed.
-  std::unordered_map<VolumeId, std::shared_ptr<Done>> merge_tokens_;
+
   ByteChain extent_data_;  // Reused by append.
   TaskScope scope_;
 };

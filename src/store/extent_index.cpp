@@ -7,36 +7,11 @@ namespace {
 // parts, each of which reuses the key of a replaced entry.
 constexpr std::size_t kMaxConsecutiveDeletions = 64;
 
-struct ExtentValue {
-  Sequence stamp;
-  std::uint64_t length;
-  Position position;
-};
-
-// An entry is keyed by its end, so that one forward seek finds the extent that contains an offset.
 IndexKey make_key(CopyId copy, const Extent& extent) {
   return {KeyKind::extent, {copy, extent.range.object, extent.get_end()}};
 }
 
 }  // namespace
-
-Extent Extent::clip(std::uint64_t start, std::uint64_t end) const {
-  start = std::clamp(start, range.offset, get_end());
-  end = std::clamp(end, start, get_end());
-  return {{range.object, start, end - start}, stamp, has_data() ? position + (start - range.offset) : position};
-}
-
-ExtentCursor::ExtentCursor(Table& table, CopyId copy, std::uint64_t object, std::uint64_t offset,
-                           std::uint64_t last_object, std::optional<StampFilter> filter)
-    : cursor_(table, IndexKey(KeyKind::extent, {copy, object, std::min(offset, kMaxObjectSize) + 1}),
-              IndexKey(KeyKind::extent, {copy, last_object, kMaxObjectSize + 1}), filter) {}
-
-Extent ExtentCursor::get_extent() const {
-  ExtentValue value{};
-  std::memcpy(&value, cursor_.get_value().data(), sizeof value);
-  const std::string_view key = cursor_.get_key();
-  return {{get_key_number(key, 1), get_key_number(key, 2) - value.length, value.length}, value.stamp, value.position};
-}
 
 std::int64_t ExtentIndex::store_extent(CopyId copy, const Extent& extent) {
   std::int64_t growth = 0;
@@ -61,7 +36,7 @@ std::int64_t ExtentIndex::store_extent(CopyId copy, const Extent& extent) {
     if (++deletion_count > kMaxConsecutiveDeletions) {
       store_up_to(existing.get_end());
     } else {
-      table_.delete_key(make_key(copy, existing));
+      delete_entry(copy, existing);
     }
   }
   store_up_to(extent.get_end());
@@ -79,23 +54,19 @@ void ExtentIndex::relocate_extent(CopyId copy, const Extent& source, Position ta
 
 void ExtentIndex::remove_tombstones(CopyId copy, ExtentRange range, Sequence horizon) {
   for (const Extent& extent : find_extents(copy, range)) {
-    if (!extent.is_allocated() && extent.stamp <= horizon) table_.delete_key(make_key(copy, extent));
+    if (!extent.is_allocated() && extent.stamp <= horizon) delete_entry(copy, extent);
   }
-}
-
-ExtentList ExtentIndex::find_extents(CopyId copy, ExtentRange range) {
-  ExtentList extents;
-  visit_extents(table_, copy, range, [&](const Extent& extent) {
-    extents.push_back(extent);
-    return true;
-  });
-  return extents;
 }
 
 void ExtentIndex::put_entry(CopyId copy, const Extent& extent) {
   if (extent.range.length == 0) return;
-  table_.put_value(make_key(copy, extent),
-                   view_object(ExtentValue{extent.stamp, extent.range.length, extent.position}));
+  table_.put_value(make_key(copy, extent), view_object(ExtentValue::make_value(extent)));
+  cache_.put_extent(copy, extent);
+}
+
+void ExtentIndex::delete_entry(CopyId copy, const Extent& extent) {
+  table_.delete_key(make_key(copy, extent));
+  cache_.delete_extent(copy, extent);
 }
 
 void ExtentIndex::add_extent(CopyId copy, const Extent& extent) {

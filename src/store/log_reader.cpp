@@ -13,6 +13,7 @@ Result<const char*> LogReader::load_frame(FrameIndex index) {
   const auto is_loaded = [&] { return index >= first_frame_ && index - first_frame_ < frames_.size() / kFrameSize; };
   if (!is_loaded()) {
     first_frame_ = index / kBlockFrames * kBlockFrames;
+    frames_ = {};
     Result<Bytes> frames = source_(first_frame_);
     if (!frames) return std::unexpected(frames.error());
     frames_ = std::move(*frames);

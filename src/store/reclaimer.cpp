@@ -27,7 +27,7 @@ constexpr std::array<std::pair<Family, KeyKind>, 4> kCopyKeyKinds = {{{Family::e
 Result<std::map<SegmentId, std::uint64_t>> sum_live_bytes(const Database& database, const Layout& layout, CopyId copy) {
   Table table(database, Family::extents);
   std::map<SegmentId, std::uint64_t> sums;
-  for (ExtentCursor cursor(table, copy, 0, 0, ~0ULL); cursor.is_valid(); cursor.advance()) {
+  for (ExtentCursor cursor(table, copy, {}, {~0ULL, kMaxObjectSize}); cursor.is_valid(); cursor.advance()) {
     const Extent extent = cursor.get_extent();
     if (!extent.has_data()) continue;
     split_range({extent.position, extent.range.length}, layout.get_segment_payload_size(),

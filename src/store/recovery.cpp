@@ -75,8 +75,12 @@ Status replay_log(const Directory& directory, Catalog& catalog, Position start, 
   }
   const Result<bool> is_damaged = reader.is_damaged(limit);
   if (!is_damaged) return std::unexpected(is_damaged.error());
-  if (!*is_damaged) return {};
-  if (catalog.get_metadata().empty() && catalog.get_copies().empty()) {
+  const bool is_empty = catalog.get_metadata().empty() && catalog.get_copies().empty();
+  // A checkpoint can precede the creation of the segment that it names only if it was taken at a segment boundary.
+  const bool is_missing = !directory.open_segment(directory.get_layout().get_segment(start)) &&
+                          (is_empty || start % directory.get_layout().get_segment_payload_size() != 0);
+  if (!*is_damaged && !is_missing) return {};
+  if (is_empty) {
     return make_error(ErrorCode::corrupt, "the log is damaged at {}, and no record precedes the damage",
                       describe_position(directory, reader.get_position()));
   }
@@ -129,26 +133,25 @@ Result<RecoveryResult> recover_store(const Directory& directory, Database& datab
   if (!segments) return std::unexpected(segments.error());
   for (const SegmentId segment : *segments) usage.add_segment(segment);
 
-  const SegmentId start_segment = layout.get_segment(checkpoint->replay_start + layout.get_segment_payload_size() - 1);
-  RecoveryResult result{checkpoint->number, usage.find_unused_id(start_segment, kFirstBulkSegment)};
+  const SegmentId start_segment = layout.get_segment(checkpoint->replay_start);
+  RecoveryResult result{checkpoint->number,
+                        directory.is_new() ? 0 : usage.find_unused_id(start_segment + 1, kFirstBulkSegment)};
   const Position log_start = layout.get_segment_start(result.log_segment);
-  Status status = replay_log(directory, catalog, checkpoint->replay_start, log_start);
+  Status status = directory.is_new() ? Status() : replay_log(directory, catalog, checkpoint->replay_start, log_start);
   const SegmentSource source(directory);
   for (const auto& [volume, copy] : catalog.get_copies()) {
     if (status) status = load_tail_data(directory, source, catalog, volume);
   }
-  result.bulk_segment = usage.find_unused_id(checkpoint->next_bulk_segment, std::numeric_limits<SegmentId>::max());
-  // Only a store that was just formatted has nothing to commit.
-  if (status && log_start != checkpoint->replay_start) {
-    result.checkpoint_number = catalog.save(log_start, result.bulk_segment);
-    status = commit_tables(database, index);
-  }
   if (!status) return std::unexpected(status.error());
+
   const Result<SegmentFile> log = directory.create_segment(result.log_segment, {}, /*should_allocate=*/false);
   if (!log) return std::unexpected(log.error());
   usage.add_segment(result.log_segment);
   result.log_file = log->file;
-  return result;
+  result.bulk_segment = usage.find_unused_id(checkpoint->next_bulk_segment, std::numeric_limits<SegmentId>::max());
+  if (directory.is_new()) return result;
+  result.checkpoint_number = catalog.save(log_start, result.bulk_segment);
+  return make_result(commit_tables(database, index), result);
 }
 
 }  // namespace fhv::store

@@ -59,6 +59,8 @@ class Table {
   // Returns the first database error since the last call.
   Status take_status() { return std::exchange(status_, {}); }
 
+  bool has_error() const { return !status_; }
+
   // The size of the changes since the last call to freeze.
   std::uint64_t get_buffered_bytes() const { return active_->byte_count; }
   // How many deletions cursors have stepped over since the last call to freeze.

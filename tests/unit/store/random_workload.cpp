@@ -31,7 +31,7 @@ std::string RandomWorkloadTest::draw_key() {
 
 ExtentRange RandomWorkloadTest::draw_range() {
   const std::uint64_t object = std::array{0ULL, 7ULL, ~0ULL}[draw_below(3)];
-  const std::uint64_t base = object == ~0ULL ? kMaxObjectSize - kObjectSpan : 0;
+  const std::uint64_t base = object == ~0ULL ? kMaxObjectSize - kObjectSpan : object * kObjectSpan / 2;
   const std::uint64_t unit = draw_below(2) == 0 ? 1 : 4 * kKiB;
   const std::uint64_t offset = draw_below(kObjectSpan / unit) * unit;
   const std::uint64_t max_length = draw_below(30) == 0 ? kObjectSpan : 12 * kKiB;
@@ -54,7 +54,7 @@ Operation RandomWorkloadTest::draw_operation() {
 
 std::function<void(Store&)> RandomWorkloadTest::draw_modification() {
   const VolumeId volume = draw_volume();
-  const CopyState& copy = reference_.get_copy(volume);
+  const CopyState& copy = reference_->get_copy(volume);
   const Sequence in_tail = copy.applied + draw_below(copy.tail.size() + 1);
   const std::uint64_t choice = draw_below(1000);
   if (choice < 2) return [=](Store& store) { store.drop(volume); };
@@ -83,9 +83,9 @@ std::function<void(Store&)> RandomWorkloadTest::draw_modification() {
 
 void RandomWorkloadTest::modify_stores() {
   const auto modification = draw_modification();
-  modification(reference_);
-  if (store_) modification(*store_);
-  std::ignore = reference_.sync();
+  modification(*reference_);
+  modification(*store_);
+  std::ignore = reference_->sync();
 }
 
 std::vector<Bytes> RandomWorkloadTest::collect_changes(Store& store, VolumeId volume, ChangeRange range,

@@ -25,7 +25,7 @@ class RandomWorkloadTest : public DiskStoreTest {
   // Returns a hash of the state of `store` apart from the applied content.
   static std::size_t hash_positions(Store& store);
 
-  MemoryStore reference_;
+  std::optional<MemoryStore> reference_{std::in_place};
 
  private:
   Operation draw_operation();

@@ -8,33 +8,34 @@ class ReferenceComparisonTest : public RandomWorkloadTest, public testing::WithP
  protected:
   void compare_keys(VolumeId volume) {
     const std::string key = draw_key(), end = draw_key();
-    ASSERT_TRUE(store_->get_value(volume, key).value() == reference_.get_value(volume, key).value());
+    ASSERT_TRUE(store_->get_value(volume, key).value() == reference_->get_value(volume, key).value());
     const std::size_t max_count = draw_below(40);
     ASSERT_TRUE(encode(store_->scan_keys(volume, key, end, max_count).value()) ==
-                encode(reference_.scan_keys(volume, key, end, max_count).value()));
+                encode(reference_->scan_keys(volume, key, end, max_count).value()));
   }
 
   void compare_extents(VolumeId volume) {
     const ExtentRange range = draw_range();
     const std::size_t max_count = draw_below(6);
     ASSERT_TRUE(encode(store_->list_extents(volume, range, max_count).value()) ==
-                encode(reference_.list_extents(volume, range, max_count).value()));
+                encode(reference_->list_extents(volume, range, max_count).value()));
     // The read must not see the modifications that are made while it is in progress.
     const auto actual = store_->read_extent(volume, range);
-    const auto expected = reference_.read_extent(volume, range);
+    const auto expected = reference_->read_extent(volume, range);
     modify_stores();
     ASSERT_TRUE(wait_for_result(actual).value() == wait_for_result(expected).value());
   }
 
   void compare_changes(VolumeId volume) {
     ChangeRange range;
-    const Sequence applied = reference_.get_copy(volume).applied;
+    const Sequence applied = reference_->get_copy(volume).applied;
     if (draw_below(4) != 0) range.after = applied - draw_below(applied + 1) / (1 + draw_below(8));
     if (draw_below(2) == 0) range.through = range.after + draw_below(applied + 1);
     if (draw_below(2) == 0) range.start = draw_address();
     if (draw_below(2) == 0) range.end = std::max(range.start, draw_address());
     const std::size_t max_bytes = 1000 + draw_below(200'000);
-    ASSERT_TRUE(collect_changes(*store_, volume, range, max_bytes) == collect_changes(reference_, volume, range, kMiB));
+    ASSERT_TRUE(collect_changes(*store_, volume, range, max_bytes) ==
+                collect_changes(*reference_, volume, range, kMiB));
     if (range.start < range.end) check_chunks(volume, range, max_bytes);
   }
 
@@ -71,10 +72,10 @@ TEST_P(ReferenceComparisonTest, AgreesAcrossCheckpointsCollectionAndRestarts) {
     if (choice >= 995) run_for(30ms);
     if (choice >= 998) open_store();
     ASSERT_FALSE(HasFailure());
-    ASSERT_EQ(hash_positions(*store_), hash_positions(reference_));
+    ASSERT_EQ(hash_positions(*store_), hash_positions(*reference_));
   }
   EXPECT_TRUE(wait_until([&] { return get_counter("fhv_store_relocated_bytes_total") > relocated_before; }));
-  EXPECT_EQ(hash_state(*store_), hash_state(reference_));
+  EXPECT_EQ(hash_state(*store_), hash_state(*reference_));
 
   // Any error in the accounting of live bytes would now leave a segment behind.
   for (VolumeId volume{1}; volume.value <= kVolumeCount; ++volume.value) store_->drop(volume);

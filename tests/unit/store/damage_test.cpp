@@ -1,0 +1,179 @@
+// Bit flips, torn writes and lost files (F23).
+
+#include <fstream>
+
+#include "store_fixture.h"
+
+namespace fhv {
+namespace {
+
+namespace fs = std::filesystem;
+
+class DamageTest : public DiskStoreTest {
+ protected:
+  DamageTest() {
+    options_.maintenance_interval = 1h;
+    open_store();
+  }
+
+  // Returns the value, which is unique, so that it can be found in the files.
+  Bytes put_synced_metadata(const std::string& key) {
+    Bytes value = make_random_bytes(16);
+    store_->put_metadata(key, value);
+    sync_store();
+    return value;
+  }
+
+  std::string list_metadata_keys() {
+    std::string keys;
+    for (const auto& [key, value] : store_->load_metadata()) keys += key;
+    return keys;
+  }
+
+  // Returns how many damaged records the store reported.
+  std::int64_t reopen_after_flip(const Bytes& pattern) {
+    store_.reset();
+    flip_bit(get_segment_directory(), pattern.view().substr(0, 16));
+    const std::int64_t reported_before = get_counter("fhv_store_log_damage_total");
+    open_store();
+    return get_counter("fhv_store_log_damage_total") - reported_before;
+  }
+};
+
+TEST_F(DamageTest, DiscardsTornTailWithoutReportingDamage) {
+  put_synced_metadata("a");
+  const Bytes torn = make_random_bytes(10'000);
+  store_->put_metadata("b", torn);
+  store_->put_metadata("c", make_random_bytes(10'000));
+  sync_store();
+  EXPECT_EQ(reopen_after_flip(torn), 0);
+  EXPECT_EQ(list_metadata_keys(), "a");
+
+  // The intact frames of "c" must not become part of the log again.
+  put_synced_metadata("d");
+  open_store();
+  EXPECT_EQ(list_metadata_keys(), "ad");
+}
+
+TEST_F(DamageTest, ReportsDamageInTheMiddleAndKeepsThePrefix) {
+  put_synced_metadata("a");
+  const Bytes damaged = put_synced_metadata("b");
+  put_synced_metadata("c");
+  EXPECT_EQ(reopen_after_flip(damaged), 1);
+  EXPECT_EQ(list_metadata_keys(), "a");
+}
+
+TEST_F(DamageTest, ReportsDamageToTheLastRecordOfAnIdleStore) {
+  put_synced_metadata("a");
+  options_.maintenance_interval = 20ms;
+  open_store();
+  // The checkpoint that frees the old segment must not include the record.
+  ASSERT_TRUE(wait_until([&] { return !fs::exists(get_segment_directory() / "000000000"); }));
+  const std::int64_t written_before = get_counter("fhv_store_written_bytes_total");
+  const Bytes damaged = put_synced_metadata("b");
+  ASSERT_TRUE(wait_until([&] { return get_counter("fhv_store_written_bytes_total") - written_before > 4096; }));
+  sync_store();
+  EXPECT_EQ(reopen_after_flip(damaged), 1);
+}
+
+TEST_F(DamageTest, RefusesToOpenAsEmptyAfterLosingTheFirstRecord) {
+  const Bytes damaged = put_synced_metadata("a");
+  put_synced_metadata("b");
+  store_.reset();
+  flip_bit(get_segment_directory(), damaged.view());
+  EXPECT_EQ(get_open_error(), ErrorCode::corrupt);
+}
+
+TEST_F(DamageTest, RefusesToOpenWithAMissingFile) {
+  put_synced_metadata("a");
+  store_.reset();
+  for (const char* name : {"format", "index", "index/CURRENT", "segments", "segments/000000000"}) {
+    SCOPED_TRACE(name);
+    fs::rename(options_.directory / name, root_ / "removed");
+    EXPECT_EQ(get_open_error(), ErrorCode::corrupt);
+    fs::remove_all(options_.directory / name);
+    fs::rename(root_ / "removed", options_.directory / name);
+  }
+  open_store();
+  EXPECT_EQ(list_metadata_keys(), "a");
+}
+
+TEST_F(DamageTest, RefusesToOpenWithDamagedCheckpointedMetadata) {
+  const Bytes damaged = put_synced_metadata("a");
+  open_store();
+  store_.reset();
+  flip_bit(options_.directory / "index", damaged.view());
+  EXPECT_EQ(get_open_error(), ErrorCode::corrupt);
+}
+
+TEST_F(DamageTest, TruncatesACheckpointedTailAtDamagedData) {
+  const Bytes intact = make_random_bytes(5000), damaged = make_random_bytes(5000);
+  store_->append(kVolume, {1, {make_write(0, intact)}});
+  sync_store();
+  store_->append(kVolume, {2, {make_write(0, damaged)}});
+  sync_store();
+  open_store();
+  EXPECT_EQ(reopen_after_flip(damaged), 1);
+  ASSERT_EQ(store_->get_copy(kVolume).get_last_sequence(), 1U);
+  EXPECT_TRUE(store_->get_copy(kVolume).tail[0].operations[0].data == intact);
+}
+
+TEST_F(DamageTest, FailsReadsOfADamagedValue) {
+  const Bytes value = make_random_bytes(100);
+  commit({make_put("key", value)});
+  sync_store();
+  open_store();
+  flip_bit(options_.directory / "index", value.view());
+  EXPECT_EQ(store_->get_value(kVolume, "key").error().code, ErrorCode::corrupt);
+  EXPECT_EQ(store_->scan_keys(kVolume, "a", "z", 10).error().code, ErrorCode::corrupt);
+  EXPECT_EQ(wait_for_result(store_->read_changes(kVolume, {}, kMiB)).error().code, ErrorCode::corrupt);
+}
+
+TEST_F(DamageTest, KeepsAnExtentCorruptThroughCollectionUntilItIsRepaired) {
+  const Bytes data = make_random_bytes(20'000);
+  commit({make_write(0, data)});
+  commit({make_write(kMiB, make_random_bytes(600 * kKiB))});
+  sync_store();
+  options_.maintenance_interval = 20ms;
+  open_store();
+  flip_bit(get_segment_directory(), data.view().substr(10'000, 16));
+  const auto check_reads = [&] {
+    EXPECT_EQ(read_extent({0, 10'000, 1}).error().code, ErrorCode::corrupt);
+    EXPECT_EQ(wait_for_result(store_->read_changes(kVolume, {}, kMiB)).error().code, ErrorCode::corrupt);
+    EXPECT_TRUE(read_extent({0, 0, 8000}).value() == data.slice(0, 8000));
+    EXPECT_TRUE(read_extent({0, 12'000, 8000}).value() == data.slice(12'000));
+  };
+  check_reads();
+
+  commit({make_punch({0, kMiB, kMiB})});
+  ASSERT_TRUE(wait_until([&] { return !fs::exists(get_segment_directory() / "000000000"); }));
+  open_store();
+  check_reads();
+  EXPECT_EQ(store_->get_copy(kVolume).allocated_bytes, data.size());
+
+  wait_for_result(store_->merge(kVolume, {{1, make_write(0, data)}}));
+  EXPECT_TRUE(read_extent({0, 0, data.size()}).value() == data);
+}
+
+TEST_F(DamageTest, FailsReadsOfAMissingSegment) {
+  commit({make_write(0, make_random_bytes(100))});
+  sync_store();
+  open_store();
+  fs::remove(get_segment_directory() / "000000000");
+  EXPECT_EQ(read_extent({0, 0, 100}).error().code, ErrorCode::corrupt);
+}
+
+TEST_F(DamageTest, RefusesALaterFormatVersionAndADamagedFormatFile) {
+  store_.reset();
+  const auto overwrite_byte = [&](std::streamoff offset, char value) {
+    std::fstream(options_.directory / "format", std::ios::in | std::ios::out).seekp(offset).put(value);
+  };
+  overwrite_byte(8, 2);
+  EXPECT_EQ(get_open_error(), ErrorCode::unsupported);
+  overwrite_byte(8, 1);
+  overwrite_byte(18, 8);
+  EXPECT_EQ(get_open_error(), ErrorCode::corrupt);
+}
+
+}  // namespace
+}  // namespace fhv
