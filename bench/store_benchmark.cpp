@@ -1,0 +1,254 @@
+// Measures one store on one event loop, without network or replication. Prints one line per job.
+// Usage: store_benchmark DIRECTORY JOB...    DIRECTORY must not exist, and is removed afterwards.
+
+#include <algorithm>
+#include <fstream>
+#include <random>
+
+#include "io/event_loop.h"
+#include "store/disk_store.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::uint64_t kVolumeCount = 4;
+constexpr std::uint64_t kVolumeSize = kGiB;
+constexpr std::uint64_t kBlockSize = 4 * kKiB;
+constexpr std::uint64_t kDeduplicationKeyCount = 32;
+constexpr VolumeId kKeyVolume{100};
+
+double get_cpu_seconds(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return time.tv_sec + time.tv_nsec * 1e-9;
+}
+
+// Returns the number that follows `name` in a file of /proc/self.
+std::uint64_t read_process_figure(const std::string& file, std::string_view name) {
+  std::ifstream input("/proc/self/" + file);
+  std::uint64_t value = 0;
+  for (std::string word; input >> word;) {
+    if (word == name) input >> value;
+  }
+  return value;
+}
+
+Duration get_percentile(std::vector<Duration>& samples, double fraction) {
+  const auto position = samples.begin() + static_cast<std::ptrdiff_t>(fraction * (samples.size() - 1));
+  std::ranges::nth_element(samples, position);
+  return *position;
+}
+
+class Benchmark {
+ public:
+  // Makes one request and yields its size in bytes.
+  using Request = Task<std::uint64_t> (Benchmark::*)();
+
+  Benchmark(std::filesystem::path directory, Duration job_time) : options_{std::move(directory)}, job_time_(job_time) {
+    for (char& byte : std::span(payload_.mutable_data(), payload_.size())) byte = static_cast<char>(random_());
+    reopen_store();
+  }
+
+  void reopen_store() {
+    store_.reset();
+    const Instant start = get_time();
+    store_ = open_disk_store(options_).value();
+    fmt::print("{:<16} {} ms, {} MiB resident, {} threads\n", "open", (get_time() - start) / 1ms,
+               read_process_figure("status", "VmRSS:") / kKiB, read_process_figure("status", "Threads:"));
+  }
+
+  // Keeps `depth` requests in flight until the job's time is over or `max_count` have started.
+  Task<> measure(std::string_view name, Request request, int depth, std::uint64_t max_count) {
+    latencies_.clear();
+    byte_count_ = 0;
+    remaining_count_ = max_count;
+    const Instant start = get_time();
+    deadline_ = max_count == kUnlimited ? start + job_time_ : Instant::max();
+    const double loop_cpu = get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID),
+                 all_cpu = get_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
+    const std::uint64_t written = read_process_figure("io", "write_bytes:");
+    TaskScope clients;
+    for (int client = 0; client < depth; ++client) clients.spawn(run_client(request));
+    co_await clients.join();
+    const double seconds = std::chrono::duration<double>(get_time() - start).count();
+    const auto count = static_cast<double>(latencies_.size());
+    fmt::print(
+        "{:<16} {:8.0f}/s {:6.0f} MiB/s  us p50 {:5} p99 {:6} p99.9 {:6} max {:6}  CPU us loop {:6.1f} all {:6.1f}  "
+        "written/byte {:.2f}  RSS {} MiB\n",
+        name, count / seconds, byte_count_ / seconds / kMiB, get_percentile(latencies_, 0.5) / 1us,
+        get_percentile(latencies_, 0.99) / 1us, get_percentile(latencies_, 0.999) / 1us,
+        get_percentile(latencies_, 1) / 1us, (get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - loop_cpu) * 1e6 / count,
+        (get_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID) - all_cpu) * 1e6 / count,
+        static_cast<double>(read_process_figure("io", "write_bytes:") - written) / (byte_count_ + 1),
+        read_process_figure("status", "VmRSS:") / kKiB);
+    std::fflush(stdout);
+  }
+
+  Task<std::uint64_t> write_small_extent() { return write_extent(draw_volume(), draw_offset(), kBlockSize); }
+
+  Task<std::uint64_t> write_large_extent() {
+    const std::uint64_t index = sequential_count_++;
+    return write_extent(VolumeId{1 + index % kVolumeCount}, index / kVolumeCount * kMiB % kVolumeSize, kMiB);
+  }
+
+  Task<std::uint64_t> read_small_extent() {
+    co_return (co_await store_->read_extent(draw_volume(), {0, draw_offset(), kBlockSize})).value().size();
+  }
+
+  // Reads the next MiB of a volume as a move's source does.
+  Task<std::uint64_t> read_changes() {
+    const std::uint64_t offset = sequential_count_++ * kMiB % kVolumeSize;
+    ChangeRange range{.start = {Address::Space::extents, {}, 0, offset},
+                      .end = {Address::Space::extents, {}, 0, offset + kMiB}};
+    std::uint64_t size = 0;
+    const ChangeBatch batch = (co_await store_->read_changes(VolumeId{1}, range, kMiB)).value();
+    for (const Change& change : batch.changes) size += get_payload_size(change.operation);
+    co_return size;
+  }
+
+  Task<std::uint64_t> merge_extent() {
+    constexpr std::uint64_t kSize = 256 * kKiB;
+    std::vector<Change> changes{{1, make_write(sequential_count_++ * kSize % kVolumeSize, kSize)}};
+    co_await store_->merge(VolumeId{kVolumeCount + 1}, std::move(changes));
+    co_return kSize;
+  }
+
+  Task<std::uint64_t> put_small_key() { return put_key(100); }
+  Task<std::uint64_t> put_large_key() { return put_key(kBlockSize); }
+
+  Task<std::uint64_t> delete_key() {
+    co_await commit(kKeyVolume, {.type = Operation::Type::delete_key, .key = make_key(first_key_++)});
+    co_return 0;
+  }
+
+  Task<std::uint64_t> get_key() {
+    if (remaining_count_ % 256 == 0) co_await sleep_for(0s);
+    co_return store_->get_value(kKeyVolume, draw_key()).value().value().size();
+  }
+
+  Task<std::uint64_t> scan_keys() {
+    co_await sleep_for(0s);
+    co_return store_->scan_keys(kKeyVolume, draw_key(), "\xff", 1000).value().size();
+  }
+
+  // Finds the last 1,000 mutations' changes, as a resynchronization does.
+  Task<std::uint64_t> read_recent_changes() {
+    ChangeRange range{.after = store_->get_copy(kKeyVolume).applied - 1000};
+    while (range.start < range.end) range.start = (co_await store_->read_changes(kKeyVolume, range, kMiB)).value().next;
+    co_return 0;
+  }
+
+  static constexpr std::uint64_t kUnlimited = ~0ULL;
+
+ private:
+  Task<> run_client(Request request) {
+    for (Instant start = get_time(); start < deadline_ && remaining_count_ > 0;) {
+      --remaining_count_;
+      const std::uint64_t size = co_await (this->*request)();
+      byte_count_ += size;
+      const Instant end = get_time();
+      latencies_.push_back(end - std::exchange(start, end));
+    }
+  }
+
+  // Adds the deduplication key that the replication layer puts into every mutation.
+  Task<> commit(VolumeId volume, Operation operation) {
+    const Sequence sequence = store_->get_copy(volume).get_last_sequence() + 1;
+    Mutation mutation{sequence, {std::move(operation), {.data = payload_.slice(0, 32)}}};
+    mutation.operations.back().key = {'\0', static_cast<char>(sequence % kDeduplicationKeyCount)};
+    store_->append(volume, std::move(mutation));
+    co_await store_->sync();
+    store_->apply(volume, sequence);
+  }
+
+  Task<std::uint64_t> write_extent(VolumeId volume, std::uint64_t offset, std::uint64_t size) {
+    co_await commit(volume, make_write(offset, size));
+    co_return size;
+  }
+
+  Task<std::uint64_t> put_key(std::uint64_t size) {
+    co_await commit(kKeyVolume, {.key = make_key(key_count_++), .data = draw_payload(size)});
+    co_return size;
+  }
+
+  Operation make_write(std::uint64_t offset, std::uint64_t size) {
+    return {.type = Operation::Type::write_extent, .offset = offset, .data = draw_payload(size)};
+  }
+  // Consecutive indexes give keys that are far apart.
+  static std::string make_key(std::uint64_t index) {
+    return fmt::format("objects/{:016x}", index * 0x9e3779b97f4a7c15);
+  }
+  std::string draw_key() { return make_key(first_key_ + random_() % (key_count_ - first_key_)); }
+  Bytes draw_payload(std::uint64_t size) { return payload_.slice(random_() % (payload_.size() - size), size); }
+  VolumeId draw_volume() { return VolumeId{1 + random_() % kVolumeCount}; }
+  std::uint64_t draw_offset() { return random_() % (kVolumeSize / kBlockSize) * kBlockSize; }
+
+  DiskStoreOptions options_;
+  Duration job_time_;
+  std::unique_ptr<Store> store_;
+  std::mt19937_64 random_{1};
+  Bytes payload_ = Bytes::allocate(2 * kMiB);
+  std::uint64_t sequential_count_ = 0;
+  std::uint64_t first_key_ = 0;
+  std::uint64_t key_count_ = 0;
+  Instant deadline_;
+  std::uint64_t remaining_count_ = 0;
+  std::uint64_t byte_count_ = 0;
+  std::vector<Duration> latencies_;
+};
+
+struct Job {
+  std::string_view name;
+  Benchmark::Request request;
+  int depth = 1;
+  std::uint64_t max_count = Benchmark::kUnlimited;
+};
+
+// A job uses what the earlier ones stored: reads need `fill`, and the jobs on keys need a `put`.
+constexpr Job kJobs[] = {
+    {"write_4k_d1", &Benchmark::write_small_extent},
+    {"write_4k_d32", &Benchmark::write_small_extent, 32},
+    {"write_4k_d128", &Benchmark::write_small_extent, 128},
+    {"fill", &Benchmark::write_large_extent, 8, kVolumeCount* kVolumeSize / kMiB},
+    {"write_1m_d8", &Benchmark::write_large_extent, 8},
+    {"read_4k_d1", &Benchmark::read_small_extent},
+    {"read_4k_d32", &Benchmark::read_small_extent, 32},
+    {"read_changes", &Benchmark::read_changes, 4},
+    {"merge_256k", &Benchmark::merge_extent, 32},
+    {"put_100k", &Benchmark::put_small_key, 64, 100'000},
+    {"put_3m", &Benchmark::put_small_key, 256, 3'000'000},
+    {"put_4k_values", &Benchmark::put_large_key, 64},
+    {"delete_2m", &Benchmark::delete_key, 256, 2'000'000},
+    {"get", &Benchmark::get_key, 1, 200'000},
+    {"scan_1000", &Benchmark::scan_keys, 1, 1000},
+    {"recent_changes", &Benchmark::read_recent_changes, 1, 3},
+    {"reopen", nullptr},
+};
+
+}  // namespace
+}  // namespace fhv
+
+int main(int argument_count, char** arguments) {
+  using namespace fhv;
+  std::vector<Job> jobs;
+  for (const std::string_view name : std::span(arguments, argument_count).subspan(std::min(argument_count, 2))) {
+    const Job* job = std::ranges::find(kJobs, name, &Job::name);
+    if (job != std::end(kJobs)) jobs.push_back(*job);
+  }
+  if (jobs.empty() || std::ssize(jobs) != argument_count - 2 || std::filesystem::exists(arguments[1])) {
+    fmt::print(stderr, "usage: [SECONDS_PER_JOB=5] store_benchmark NEW_DIRECTORY JOB...\njobs:");
+    for (const Job& job : kJobs) fmt::print(stderr, " {}", job.name);
+    fmt::print(stderr, "\n");
+    return 2;
+  }
+  const char* seconds = std::getenv("SECONDS_PER_JOB");
+  {
+    EventLoop loop;
+    Benchmark benchmark(arguments[1], std::chrono::seconds(seconds == nullptr ? 5 : std::max(1, std::atoi(seconds))));
+    for (const Job& job : jobs) {
+      job.request == nullptr ? benchmark.reopen_store()
+                             : loop.run(benchmark.measure(job.name, job.request, job.depth, job.max_count));
+    }
+  }
+  std::filesystem::remove_all(arguments[1]);
+}
