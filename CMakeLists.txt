@@ -31,7 +31,7 @@ add_layer(orchestrator fleet http)
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 if(cli_sources)
   add_executable(fhv ${cli_sources})
-  target_link_libraries(fhv PRIVATE fhv_node fhv_gateway fhv_orchestrator)
+  target_link_libraries(fhv PRIVATE fhv_allocator fhv_node fhv_gateway fhv_orchestrator)
   target_compile_definitions(fhv PRIVATE FHV_VERSION="${PROJECT_VERSION}")
 endif()
 

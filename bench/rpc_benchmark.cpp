@@ -1,8 +1,7 @@
-// Measures the RPC layer on loopback, with and without TLS, and prints one JSON line for each. The client and the
+// Measures the RPC layer on loopback, with TLS if the argument is --tls, and prints one JSON line. The client and the
 // server each have a thread, and CPU figures are their sum.
 
-#include <malloc.h>
-
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -56,14 +55,21 @@ Task<std::string> run_job(Transport& transport, const Job& job) {
                         call_count / (kJobDuration / 1s), cpu_us / static_cast<double>(call_count));
 }
 
-// Yields the heap bytes of both ends.
+std::size_t read_resident_size() {
+  std::size_t total_pages = 0;
+  std::size_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
+  return resident_pages * ::getpagesize();
+}
+
+// Yields the memory of both ends. It runs before the jobs, whose freed memory it would reuse.
 Task<std::size_t> measure_idle_connection_size(const std::filesystem::path& directory) {
-  const std::size_t initial_size = ::mallinfo2().uordblks;
+  const std::size_t initial_size = read_resident_size();
   std::vector<std::unique_ptr<Transport>> transports;
   while (transports.size() < kIdleConnectionCount) {
     (co_await transports.emplace_back(open_transport(directory).value())->call("n0", SinkRequest{})).value();
   }
-  co_return (::mallinfo2().uordblks - initial_size) / kIdleConnectionCount;
+  co_return (read_resident_size() - initial_size) / kIdleConnectionCount;
 }
 
 void run_server(const std::filesystem::path& directory, std::promise<std::string>& address, std::stop_token stop) {
@@ -78,27 +84,31 @@ void run_server(const std::filesystem::path& directory, std::promise<std::string
   loop.run(stopped.wait_until(Instant::max()));
 }
 
-void run_benchmark(const std::filesystem::path& directory) {
+void run_benchmark(const std::filesystem::path& directory, bool is_encrypted) {
   create_credentials(directory).value();
   save_inventory(directory, {}).value();
   std::promise<std::string> address;
   const std::jthread server([&](std::stop_token stop) { run_server(directory, address, std::move(stop)); });
   const NodeEntry node{"n0", address.get_future().get(), "r0"};
   EventLoop loop;
-  for (const bool is_encrypted : {false, true}) {
-    save_inventory(directory, {.nodes = {node}, .encrypt_loopback = is_encrypted}).value();
-    const auto transport = open_transport(directory).value();
-    fmt::print(R"({{"tls": {})", is_encrypted);
-    for (const Job& job : kJobs) fmt::print(", {}", loop.run(run_job(*transport, job)));
-    fmt::print(", \"idle_connection_bytes\": {}}}\n", loop.run(measure_idle_connection_size(directory)));
-  }
+  save_inventory(directory, {.nodes = {node}, .encrypt_loopback = is_encrypted}).value();
+  const auto transport = open_transport(directory).value();
+  fmt::print(R"({{"tls": {}, "idle_connection_bytes": {})", is_encrypted,
+             loop.run(measure_idle_connection_size(directory)));
+  for (const Job& job : kJobs) fmt::print(", {}", loop.run(run_job(*transport, job)));
+  fmt::print("}}\n");
 }
 
 }  // namespace
 }  // namespace fhv
 
-int main() {
+int main(int argument_count, char** arguments) {
+  const bool is_encrypted = argument_count == 2 && std::string_view(arguments[1]) == "--tls";
+  if (argument_count > 1 && !is_encrypted) {
+    fmt::print(stderr, "usage: rpc_benchmark [--tls]\n");
+    return 2;
+  }
   const auto directory = std::filesystem::temp_directory_path() / fmt::format("fhv-rpc-benchmark-{}", ::getpid());
-  fhv::run_benchmark(directory);
+  fhv::run_benchmark(directory, is_encrypted);
   std::filesystem::remove_all(directory);
 }

@@ -22,3 +22,9 @@ if(FHV_SANITIZER)
   add_compile_options(-fsanitize=${FHV_SANITIZER} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${FHV_SANITIZER})
 endif()
+
+# The allocator of fhv and the benchmarks. Sanitizers bring their own.
+add_library(fhv_allocator INTERFACE)
+if(NOT FHV_SANITIZER)
+  target_link_libraries(fhv_allocator INTERFACE -Wl,--undefined=mallctl libjemalloc_pic.a)
+endif()
