@@ -13,13 +13,13 @@ namespace {
 
 constexpr std::int64_t kNanosecondsPerSecond = 1s / 1ns;
 
-constexpr auto kFileTypes = std::to_array<std::pair<std::uint32_t, ftype3>>({{S_IFREG, NF3REG},
-                                                                             {S_IFDIR, NF3DIR},
-                                                                             {S_IFBLK, NF3BLK},
-                                                                             {S_IFCHR, NF3CHR},
-                                                                             {S_IFLNK, NF3LNK},
-                                                                             {S_IFSOCK, NF3SOCK},
-                                                                             {S_IFIFO, NF3FIFO}});
+constexpr auto kFileTypes = std::to_array<std::pair<std::uint32_t, unsigned>>({{S_IFREG, NF3REG},
+                                                                               {S_IFDIR, NF3DIR},
+                                                                               {S_IFBLK, NF3BLK},
+                                                                               {S_IFCHR, NF3CHR},
+                                                                               {S_IFLNK, NF3LNK},
+                                                                               {S_IFSOCK, NF3SOCK},
+                                                                               {S_IFIFO, NF3FIFO}});
 
 constexpr auto kStatuses = std::to_array<std::pair<int, nfsstat3>>({
     {EPERM, NFS3ERR_PERM},           {ENOENT, NFS3ERR_NOENT},       {EACCES, NFS3ERR_ACCES},
@@ -56,8 +56,9 @@ nfsstat3 convert_error_number(int error_number) {
 }
 
 fattr3 make_fattr(VolumeId volume, const Attributes& attributes) {
-  const auto* type = std::ranges::find(kFileTypes, attributes.mode & S_IFMT, &std::pair<std::uint32_t, ftype3>::first);
-  return {.type = type != kFileTypes.end() ? type->second : NF3REG,
+  const auto* type =
+      std::ranges::find(kFileTypes, attributes.mode & S_IFMT, &std::pair<std::uint32_t, unsigned>::first);
+  return {.type = type != kFileTypes.end() ? static_cast<ftype3>(type->second) : NF3REG,
           .mode = attributes.mode & ALLPERMS,
           .nlink = attributes.link_count,
           .uid = attributes.uid,
@@ -79,8 +80,8 @@ AttributeChanges convert_sattr(const sattr3& attributes) {
           copy_optional(attributes.size), convert_set_time(attributes.atime), convert_set_time(attributes.mtime)};
 }
 
-std::uint32_t convert_file_type(ftype3 type) {
-  const auto* entry = std::ranges::find(kFileTypes, type, &std::pair<std::uint32_t, ftype3>::second);
+std::uint32_t convert_file_type(unsigned type) {
+  const auto* entry = std::ranges::find(kFileTypes, type, &std::pair<std::uint32_t, unsigned>::second);
   return entry != kFileTypes.end() ? entry->first : 0;
 }
 

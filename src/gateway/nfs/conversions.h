@@ -25,6 +25,6 @@ inline wcc_data make_wcc_data(VolumeId volume, const Attributes& attributes) {
 Timestamp convert_nfs_time(nfstime3 time);
 AttributeChanges convert_sattr(const sattr3& attributes);
 // Returns the S_IFMT bits, or 0 for an unknown type.
-std::uint32_t convert_file_type(ftype3 type);
+std::uint32_t convert_file_type(unsigned type);
 
 }  // namespace fhv::file

@@ -236,7 +236,8 @@ struct devicedata3 {
   specdata3 spec;
 };
 
-union mknoddata3 switch (ftype3 type) {
+/* The discriminant is an ftype3, but any value decodes, and C++ must not load one that is outside its enum. */
+union mknoddata3 switch (unsigned type) {
   case NF3CHR:
   case NF3BLK: devicedata3 device;
   case NF3SOCK:
