@@ -31,6 +31,9 @@ UniqueDescriptor create_socket(const SocketAddress& address) {
     enable_option(socket.get(), IPPROTO_TCP, TCP_NODELAY);  // Accepted sockets inherit it.
     // On outgoing sockets too, so that an ephemeral port in TIME_WAIT does not block a listener.
     enable_option(socket.get(), SOL_SOCKET, SO_REUSEADDR);
+    // Loopback has no congestion, and a pacing algorithm such as BBR would only delay bursts with timers.
+    constexpr std::string_view kUnpaced = "reno";
+    if (address.is_local()) ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
   }
   return socket;
 }
