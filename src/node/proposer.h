@@ -46,7 +46,6 @@ class Proposer {
   void start_round(Round& round, Action action, const Ballot& ballot, const std::optional<Configuration>& successor);
   bool has_majority(const Round& round) const;
   Task<std::optional<Configuration>> choose_successor(const Round& round);
-  Task<std::optional<Member>> find_spare();
   Task<std::optional<RecoveryCandidate>> find_base_holder();
   Task<> run_accept_phase(Vote vote);
   void adopt_reply(const ExchangeReply& reply);

@@ -2,14 +2,13 @@
 
 #include "base/log.h"
 #include "node/proposer.h"
+#include "node/spare.h"
 #include "replication/copy.h"
 
 namespace fhv {
 namespace {
 
 constexpr Duration kBallotTimeout = 2s;
-constexpr Duration kSpareProbeTimeout = 500ms;
-constexpr std::size_t kSpareCandidateCount = 8;
 
 }  // namespace
 
@@ -102,9 +101,9 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
     input.other_copy = {round.copy_reply->node, round.copy_reply->copy};
   } else if (input.proposer.copy.complete_through < get_final_sequence(current, input)) {
     input.base_holder = co_await find_base_holder();
-    if (!input.witness && input.is_other_copy_retired) input.spare = co_await find_spare();
+    if (!input.witness && input.is_other_copy_retired) input.spare = co_await find_spare(node_, current);
   } else if (current.generation > 0 && !(round.witness_reply && round.witness_reply->can_host_copy)) {
-    input.spare = co_await find_spare();
+    input.spare = co_await find_spare(node_, current);
   }
   std::optional<Configuration> successor = draft_recovery_successor(volume_.get_record(), input);
   if (!successor) co_return std::nullopt;
@@ -123,33 +122,6 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
   }
   finish_successor(*successor, provenance);
   co_return successor;
-}
-
-// Probes a few random nodes, preferring other racks than this node's.
-Task<std::optional<Member>> Proposer::find_spare() {
-  const Configuration& current = volume_.get_configuration();
-  std::vector<NodeEntry> nodes = node_.transport.list_nodes();
-  const auto self = std::ranges::find(nodes, node_.self.name, &NodeEntry::name);
-  const std::string own_rack = self == nodes.end() ? "" : self->rack;
-  std::vector<std::tuple<bool, std::uint64_t, std::string>> candidates;
-  for (NodeEntry& entry : nodes) {
-    if (entry.name != node_.self.name)
-      candidates.emplace_back(entry.rack == own_rack, draw_random(), std::move(entry.name));
-  }
-  std::ranges::sort(candidates);
-  candidates.resize(std::min(candidates.size(), kSpareCandidateCount));
-  std::vector<Task<Result<ProbeReply>>> probes;
-  probes.reserve(candidates.size());
-  for (const auto& candidate : candidates) {
-    probes.push_back(
-        node_.transport.call(std::get<std::string>(candidate), ProbeRequest{}, {.timeout = kSpareProbeTimeout}));
-  }
-  for (Task<Result<ProbeReply>>& probe : probes) {
-    const Result<ProbeReply> reply = co_await probe;
-    if (!reply || !reply->can_host_copy || node_.is_banned(reply->node.id)) continue;
-    if (find_role(current, reply->node.id) == Role::none) co_return reply->node;
-  }
-  co_return std::nullopt;
 }
 
 Task<std::optional<RecoveryCandidate>> Proposer::find_base_holder() {

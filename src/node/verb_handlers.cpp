@@ -4,6 +4,7 @@
 #include "node/handlers.h"
 #include "node/owner_role.h"
 #include "node/proposer.h"
+#include "node/spare.h"
 
 namespace fhv {
 namespace {
@@ -187,12 +188,18 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
   const Member witness = volume.get_configuration().witness;
   const Result<ProbeReply> probe =
       co_await node.transport.call(witness.name, ProbeRequest{}, {.timeout = kPeerTimeout});
+  // Otherwise two nodes in maintenance would rotate each other in without end.
+  const bool lacks_new_mirror =
+      request.is_planned && probe && !probe->can_host_copy && !co_await find_spare(node, volume.get_configuration());
   if (Status checked = volume.check_generation(request.target.generation); !checked)
     co_return std::unexpected(checked.error());
   if (!can_take_over()) co_return volume.refuse_in_state("fail over");
   if (!probe || probe->node.id != witness.id) {
     co_return volume.refuse(ErrorCode::wrong_state, "witness {} of volume '{}' did not answer", witness.name,
                             volume.get_name());
+  }
+  if (lacks_new_mirror) {
+    co_return volume.refuse(ErrorCode::wrong_state, "no node can host a new mirror of volume '{}'", volume.get_name());
   }
   volume.get_proposer()->force_failover(request.initiator, request.is_planned);
   co_return co_await await_verb(volume, request, {});
