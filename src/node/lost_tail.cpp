@@ -21,9 +21,8 @@ Task<bool> discard_lost_tail(Volume& volume) {
   NodeContext& node = volume.get_node();
   const Configuration& configuration = volume.get_configuration();
   std::vector<Member> holders = configuration.backfill_sources;
-  const std::size_t retired_count =
-      std::erase_if(holders, [&](const Member& source) { return node.is_retired(source.id); });
-  if (volume.get_role() != Role::owner || retired_count == 0 || volume.get_copy().gaps.empty()) co_return false;
+  std::erase_if(holders, [&](const Member& source) { return node.is_retired(source.id); });
+  if (volume.get_role() != Role::owner || volume.get_copy().gaps.empty()) co_return false;
   holders.push_back(configuration.mirror);
   const ChangeRange range{volume.get_copy().gaps.front().after, volume.get_copy().gaps.front().through};
   for (const Member& holder : holders) {
@@ -31,7 +30,7 @@ Task<bool> discard_lost_tail(Volume& volume) {
     if (!reply || reply->copy.highest_held > range.after) co_return false;
   }
   if (co_await has_merged_changes(node.store, configuration.volume, range)) co_return false;
-  log_message(LogLevel::warning, "volume '{}': discarding mutations {} to {}, which only retired nodes held",
+  log_message(LogLevel::warning, "volume '{}': discarding mutations {} to {}, which no remaining node holds",
               volume.get_name(), range.after + 1, range.through);
   const std::vector<Gap>& gaps = volume.get_copy().gaps;
   node.store.set_gaps(configuration.volume, {gaps.begin() + 1, gaps.end()});
