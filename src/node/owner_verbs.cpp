@@ -95,6 +95,10 @@ Task<Status> OwnerRole::run_witness_replacement(std::string node_name, Provenanc
     co_return volume_.refuse(ErrorCode::wrong_state, "node {} is already the {} of volume '{}'", node_name,
                              get_role_name(role), volume_.get_name());
   }
+  if (has_copy_on(volume_.get_configuration(), node_name)) {
+    co_return volume_.refuse(ErrorCode::wrong_state, "a copy of volume '{}' is listed on the previous disk of node {}",
+                             volume_.get_name(), node_name);
+  }
   co_return co_await change_generation(std::move(provenance), [&](Configuration& next) {
     next.witness = *witness;
     next.displacement.reset();

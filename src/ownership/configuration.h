@@ -96,6 +96,10 @@ Role find_role(const Configuration& configuration, NodeId node);
 // Precondition: role != Role::none.
 const Member& get_member(const Configuration& configuration, Role role);
 inline bool is_copy(Role role) { return role == Role::owner || role == Role::mirror; }
+// Compares machines, not ids: a node with a new disk keeps its name.
+inline bool has_copy_on(const Configuration& configuration, std::string_view node_name) {
+  return configuration.owner.name == node_name || configuration.mirror.name == node_name;
+}
 
 std::string_view get_kind_name(VolumeKind kind);
 std::string_view get_role_name(Role role);
