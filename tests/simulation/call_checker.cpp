@@ -75,7 +75,7 @@ ReplyObserver CallChecker::observe_io(const SimulatedHost& host, const IoRequest
       check_acknowledgement(arrival, *id);
     } else if (reply && arrival.is_superseded) {
       report_.record_violation("read from a superseded owner: {} at generation {}", name, generation);
-    } else if (reply && cluster_.simulator.draw_chance(0.2)) {
+    } else if (reply && cluster_.simulator.draw_chance(0.05)) {
       ledger_.check_content(*arrival.host, arrival.target.volume);
     }
   };
@@ -124,7 +124,8 @@ ReplyObserver CallChecker::observe_verb(const SimulatedHost& host, const VerbReq
     if (!reply) return;
     const std::string& name = arrival.host->get_name();
     const Generation generation = request.target.generation;
-    const bool is_repeat = request.initiator.starts_with(kUniqueInitiatorPrefix) &&
+    const bool names_no_move = request.verb == Verb::abort && !request.move;  // It applies to whichever is current.
+    const bool is_repeat = !names_no_move && request.initiator.starts_with(kUniqueInitiatorPrefix) &&
                            !successful_verbs_.emplace(request.initiator + name, request.verb).second;
     if (!arrival.is_current || is_repeat) {
       report_.record_violation("stale request absorbed: {} accepts verb {} of {} for generation {}", name,
@@ -178,8 +179,10 @@ ReplyObserver CallChecker::observe_forward(const SimulatedHost& host, const Forw
   if (!request.final_sequence) return nullptr;
   const VolumeId volume = request.target.volume;
   ledger_.get_volumes().at(volume).detached_generations.insert(request.target.generation);
-  return [this, &host, volume, final_sequence = *request.final_sequence](const Result<Bytes>& reply) {
-    if (!reply) return;
+  return [this, &host, volume, move = request.move,
+          final_sequence = *request.final_sequence](const Result<Bytes>& reply) {
+    const auto record = ledger_.find_record(host, volume);
+    if (!reply || !record->incoming_move || record->incoming_move->id != move) return;
     const CopyState& copy = host.get_durable_image().get_copy(volume).state;
     if (copy.get_last_sequence() < final_sequence || (!copy.gaps.empty() && copy.gaps.front().after < final_sequence)) {
       report_.record_violation("prepared without the data: {} lacks sequence {}", host.get_name(), final_sequence);

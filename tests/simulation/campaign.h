@@ -4,12 +4,14 @@
 
 namespace fhv::simulation {
 
+inline constexpr std::uint64_t kUnlimited = ~0ULL;
+
 struct CampaignOptions {
   std::uint64_t first_seed = 1;
   // The campaign ends when it reaches any of these.
-  std::uint64_t seed_count = 0;
-  std::uint64_t interrupted_move_count = 0;
-  std::uint64_t failure_count = 0;
+  std::uint64_t seed_count = 1000;
+  std::uint64_t interrupted_move_count = kUnlimited;
+  std::uint64_t failure_count = 100;
   unsigned job_count = 1;
 };
 

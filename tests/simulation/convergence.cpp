@@ -9,6 +9,8 @@ namespace fhv::simulation {
 namespace {
 
 constexpr Duration kAvailabilityTimeout = 3min;
+// The operator makes a pass after the last delayed or duplicated request has arrived.
+constexpr Duration kDelayedMessageTimeout = 70s;
 constexpr Duration kRedundancyTimeout = 60min;
 constexpr Duration kQuietTimeout = 15min;
 constexpr Duration kQuietPeriod = 5min;
@@ -103,6 +105,7 @@ void check_convergence(SimulatedCluster& cluster, Ledger& ledger, Report& report
   workload.check_availability(kAvailabilityTimeout);
   if (!report.violation.empty()) return;
 
+  cluster.simulator.run_for(kDelayedMessageTimeout);
   log_message(LogLevel::info, "PHASE redundancy");
   caller->spawn(run_production_reconciler(caller->get_transport()));
   check_redundancy(cluster, ledger, report, disk_loss);

@@ -58,12 +58,35 @@ void DiskLoss::take_snapshot(const SimulatedHost& host) {
   snapshots.push_back(host.get_durable_image());
 }
 
+// An old disk revives its generations, so the budget applies to their members too. Nothing replaces a former member's
+// lost tombstone: if another one has lost state, then one of them must still know a later generation.
+bool DiskLoss::is_within_budget(const SimulatedHost& host, const StoreImage& snapshot) {
+  MemoryStore store({}, {.metadata = snapshot.metadata});
+  return std::ranges::all_of(load_node_metadata(store).value().records, [&](const Record& record) {
+    const Configuration& revived = record.configuration;
+    if (revived.generation == ledger_.get_volumes().at(revived.volume).get_latest().generation) return true;
+    bool has_other_loss = false;
+    for (const Member* member : {&revived.owner, &revived.mirror, &revived.witness}) {
+      if (member->name == host.get_name()) continue;
+      const SimulatedHost& other = cluster_.get_host(member->name);
+      const auto known = ledger_.find_durable_record(other, revived.volume);
+      const bool is_erased = std::ranges::count(erased_ids_, member->id) != 0;
+      if (!is_erased && known && known->configuration.generation > revived.generation) return true;
+      has_other_loss |= ever_damaged_hosts_.contains(member->name);
+    }
+    return !has_other_loss;
+  });
+}
+
 void DiskLoss::restore_old_disk(SimulatedHost& host) {
   const std::vector<StoreImage>& snapshots = snapshots_[host.get_name()];
   if (snapshots.empty()) return;
+  const StoreImage& snapshot =
+      cluster_.simulator.draw_chance(0.5) ? snapshots.back() : cluster_.simulator.draw_element(snapshots);
+  if (!is_within_budget(host, snapshot)) return;
   ledger_.damaged_host = &host;
-  host.replace_disk(cluster_.simulator.draw_chance(0.5) ? snapshots.back()
-                                                        : cluster_.simulator.draw_element(snapshots));
+  ever_damaged_hosts_.insert(host.get_name());
+  host.replace_disk(snapshot);
   report_.increment_counter("disk_loss.old_disk");
 }
 
@@ -72,6 +95,7 @@ void DiskLoss::erase_disk(SimulatedHost& host) {
   if (const LoadedMetadata metadata = load_node_metadata(store).value(); metadata.node)
     erased_ids_.push_back(metadata.node->id);
   ledger_.damaged_host = &host;
+  ever_damaged_hosts_.insert(host.get_name());
   snapshots_.erase(host.get_name());
   host.replace_disk({});
   report_.increment_counter("disk_loss.empty_disk");

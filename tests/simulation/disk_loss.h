@@ -27,11 +27,13 @@ class DiskLoss {
  private:
   bool is_redundant(const VolumeHistory& history);
   bool is_redundancy_restored();
+  bool is_within_budget(const SimulatedHost& host, const StoreImage& snapshot);
 
   SimulatedCluster& cluster_;
   Ledger& ledger_;
   Report& report_;
   std::map<std::string, std::vector<StoreImage>> snapshots_;
+  std::set<std::string> ever_damaged_hosts_;
   std::vector<NodeId> erased_ids_;
 };
 

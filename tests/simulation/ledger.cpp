@@ -128,6 +128,7 @@ void Ledger::check_name(const Configuration& configuration) {
   for (const auto& [id, other] : volumes_) {
     if (id == configuration.volume || !other.is_live()) continue;
     if (other.get_latest().properties.name != configuration.properties.name) continue;
+    if (has_damaged_member(other)) return report_.increment_counter("names_reused_beyond_the_fault_budget");
     report_.record_violation("name owned twice: {} and {}", format_configuration(other.get_latest()),
                              format_configuration(configuration));
   }
@@ -183,6 +184,10 @@ void Ledger::observe_durable_copy(const SimulatedHost& host, VolumeId volume) {
     history.durable_holders[{copy.get_last_sequence(), hash_mutation(copy.tail.back())}].insert(host.get_name());
   }
   const Configuration& configuration = record->configuration;
+  if (!copy.gaps.empty() && copy.gaps.back().after > 0 &&
+      history.resynchronizations.emplace(host.get_name(), copy.gaps.back().through).second) {
+    report_.increment_counter("resynchronizations");
+  }
   if (copy.gaps.empty() && copy.get_last_sequence() >= configuration.start_sequence &&
       (configuration.owner.name == host.get_name() || configuration.mirror.name == host.get_name())) {
     history.complete_copies[configuration.generation].insert(host.get_name());

@@ -13,7 +13,8 @@ struct VolumeHistory {
   StampedContent content;                              // The result of those mutations.
   // The hosts that have had a mutation, identified by sequence and hash, in their durable logs.
   std::map<std::pair<Sequence, std::size_t>, std::set<std::string>> durable_holders;
-  std::map<Generation, std::set<std::string>> complete_copies;  // The hosts that have been durably complete.
+  std::map<Generation, std::set<std::string>> complete_copies;    // The hosts that have been durably complete.
+  std::set<std::pair<std::string, Sequence>> resynchronizations;  // The host and the end of each gap after older data.
   std::map<Generation, Sequence> acknowledged_sequences;
   std::set<Generation>
       detached_generations;  // Their owners have confirmed a detach, or begun to prepare a destination.

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <set>
+#include <tuple>
 #include <utility>
 
 namespace fhv::simulation {
@@ -37,22 +39,23 @@ class Search {
 
   // Returns false if no state remains.
   bool end_operation(std::size_t index) {
-    std::vector<State> worklist(states_.begin(), states_.end());
+    std::deque<State> worklist(states_.begin(), states_.end());
     std::set<State> visited = std::exchange(states_, {});
     while (!worklist.empty()) {
-      State state = std::move(worklist.back());
-      worklist.pop_back();
+      State state = std::move(worklist.front());
+      worklist.pop_front();
       if (state.ordered.erase(index) != 0) {
         states_.insert(std::move(state));
         continue;
       }
       if (!history_[index].result) states_.insert(state);
       for (State& next : list_successors(state)) {
-        if (visited.insert(next).second) worklist.push_back(std::move(next));
+        if (!is_dominated(next, visited) && visited.insert(next).second) worklist.push_back(std::move(next));
       }
     }
     std::erase(pending_, index);
-    remove_dominated_states();
+    const std::set<State> candidates = states_;
+    std::erase_if(states_, [&](const State& state) { return is_dominated(state, candidates); });
     return !states_.empty();
   }
 
@@ -66,7 +69,7 @@ class Search {
   std::vector<State> list_successors(const State& state) const {
     std::vector<State> successors;
     for (const std::size_t index : pending_) {
-      if (state.ordered.contains(index)) continue;
+      if (state.ordered.contains(index) || has_earlier_equivalent(state, index)) continue;
       const std::optional<std::uint64_t> value = apply_operation(history_[index], state.value);
       if (!value) continue;
       State next{*value, state.ordered};
@@ -79,14 +82,24 @@ class Search {
   }
 
   // An operation with an unknown outcome need never take effect, so a state that has not used it allows more.
-  void remove_dominated_states() {
-    const std::set<State> candidates = states_;
-    std::erase_if(states_, [&](const State& state) {
-      return std::ranges::any_of(state.ordered, [&](std::size_t index) {
-        State reduced = state;
-        reduced.ordered.erase(index);
-        return !history_[index].result && candidates.contains(reduced);
-      });
+  bool is_dominated(const State& state, const std::set<State>& others) const {
+    return std::ranges::any_of(state.ordered, [&](std::size_t index) {
+      if (history_[index].result) return false;
+      State reduced = state;
+      reduced.ordered.erase(index);
+      return others.contains(reduced);
+    });
+  }
+
+  // Of equal operations with unknown outcomes, it suffices to try the one that ends first.
+  bool has_earlier_equivalent(const State& state, std::size_t index) const {
+    const RegisterOperation& operation = history_[index];
+    return !operation.result && std::ranges::any_of(pending_, [&](std::size_t other_index) {
+      const RegisterOperation& other = history_[other_index];
+      return !other.result && other.type == operation.type && other.value == operation.value &&
+             other.expected_value == operation.expected_value &&
+             std::tie(other.end_time, other_index) < std::tie(operation.end_time, index) &&
+             !state.ordered.contains(other_index);
     });
   }
 
@@ -97,18 +110,20 @@ class Search {
 
 }  // namespace
 
-std::optional<std::size_t> find_nonlinearizable_operation(const std::vector<RegisterOperation>& history) {
-  std::set<std::uint64_t> read_values;
-  bool has_conditional_operation = false;
+std::optional<std::size_t> find_nonlinearizable_operation(std::vector<RegisterOperation> history) {
+  std::set<std::uint64_t> observed_values{0};
   for (const RegisterOperation& operation : history) {
-    if (operation.type == Type::read && operation.result) read_values.insert(*operation.result);
-    has_conditional_operation |= operation.type > Type::write;
+    observed_values.insert(operation.type == Type::read ? operation.result.value_or(0) : operation.expected_value);
   }
+  std::uint64_t unobserved_value = 1;
+  while (observed_values.contains(unobserved_value)) ++unobserved_value;
   std::vector<std::pair<std::uint64_t, std::size_t>> events;
   for (std::size_t index = 0; index < history.size(); ++index) {
-    const RegisterOperation& operation = history[index];
-    const bool is_observable = has_conditional_operation || read_values.contains(operation.value);
-    if (!operation.result && (operation.type == Type::read || !is_observable)) continue;
+    RegisterOperation& operation = history[index];
+    if (operation.type == Type::read && !operation.result) continue;
+    // Values that no operation tells apart are merged, which keeps the search small.
+    if (operation.type == Type::increment || !observed_values.contains(operation.value))
+      operation.value = unobserved_value;
     events.emplace_back(operation.start_time, index);
     if (operation.end_time != RegisterOperation::kNever) events.emplace_back(operation.end_time, index);
   }

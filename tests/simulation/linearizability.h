@@ -25,7 +25,7 @@ struct RegisterOperation {
 
 // Returns the index of the first operation, by end time, whose result no sequential order of `history` explains.
 // Refused operations are not part of a history, so a refused write that is visible is reported here too.
-std::optional<std::size_t> find_nonlinearizable_operation(const std::vector<RegisterOperation>& history);
+std::optional<std::size_t> find_nonlinearizable_operation(std::vector<RegisterOperation> history);
 
 std::string format_operation(const RegisterOperation& operation);
 

@@ -30,9 +30,7 @@ int report_campaign(const CampaignOptions& options) {
 }  // namespace fhv::simulation
 
 int main(int argument_count, char** arguments) {
-  constexpr std::uint64_t kUnlimited = std::numeric_limits<std::uint64_t>::max();
-  fhv::simulation::CampaignOptions options{1, 1000, kUnlimited, 100,
-                                           static_cast<unsigned>(fhv::count_available_cpus())};
+  fhv::simulation::CampaignOptions options{.job_count = static_cast<unsigned>(fhv::count_available_cpus())};
   std::uint64_t replayed_seed = 0;
   CLI::App app("Runs the production nodes and clients on a simulated network, disk and clock, and checks P1 to P5.");
   const auto* replay = app.add_option("--replay", replayed_seed, "Run this seed alone, with a trace on standard error");
@@ -44,6 +42,6 @@ int main(int argument_count, char** arguments) {
   app.add_option("--max-failures", options.failure_count, "Stop after this many failed seeds")->capture_default_str();
   app.add_option("--jobs", options.job_count, "The number of processes")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argument_count, arguments);
-  if (*moves && !*seeds) options.seed_count = kUnlimited;
+  if (*moves && !*seeds) options.seed_count = fhv::simulation::kUnlimited;
   return *replay ? fhv::simulation::replay_seed(replayed_seed) : fhv::simulation::report_campaign(options);
 }

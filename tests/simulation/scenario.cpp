@@ -50,7 +50,7 @@ void draw_faults(Simulator& random, Scenario& scenario) {
   scenario.max_fault_duration = random.draw_duration(500ms, 30s) * time_scale;
   scenario.action_interval = random.draw_duration(100ms, 1s) * time_scale;
   scenario.think_time = random.draw_duration(300ms, 4s) * time_scale;
-  scenario.step_fault_probability = draw_choice(random, {0.01, 0.05, 0.15});
+  scenario.step_fault_probability = draw_choice(random, {0.02, 0.1, 0.3});
   scenario.sync_fault_probability = draw_choice(random, {0.0, 0.003, 0.02});
   scenario.fault_weights = draw_weights(random, kFaultWeights);
   scenario.fault_weights[random.draw_below(std::to_underlying(FaultType::stalled_log))] += 4;

@@ -137,7 +137,8 @@ Task<bool> Workload::run_request(ClientProcess& process, VolumeClient& volume, C
   co_return results.has_value();
 }
 
-Task<> Workload::access_all_cells(ClientProcess& process, std::string volume_name) {
+Task<> Workload::access_all_cells(ClientProcess& process, VolumeId id) {
+  const std::string volume_name = ledger_.get_volumes().at(id).get_latest().properties.name;
   std::shared_ptr<VolumeClient> volume;
   while (!(volume = co_await open_volume(process, volume_name))) co_await sleep_for(1s);
   for (std::size_t cell = 0; cell < scenario_.cell_count; ++cell) {
@@ -148,20 +149,24 @@ Task<> Workload::access_all_cells(ClientProcess& process, std::string volume_nam
   while (
       !co_await run_request(process, *volume, {.operation = {type, ++event_count_}, .cell_size = scenario_.cell_size}))
     co_await sleep_for(1s);
-  unavailable_volumes_.erase(volume_name);
+  unavailable_volumes_.erase(id);
 }
 
 void Workload::check_availability(Duration timeout) {
   ClientProcess process(cluster_, "c9", 1s);
   for (const auto& [id, history] : ledger_.get_volumes()) {
     if (!history.is_live()) continue;
-    unavailable_volumes_.insert(history.get_latest().properties.name);
-    process.caller->spawn(access_all_cells(process, history.get_latest().properties.name));
+    unavailable_volumes_.insert(id);
+    process.caller->spawn(access_all_cells(process, id));
   }
-  if (cluster_.simulator.run_until([&] { return unavailable_volumes_.empty() || !report_.violation.empty(); }, timeout))
-    return;
-  report_.record_violation("I/O does not resume: {} after {} s without faults", fmt::join(unavailable_volumes_, ", "),
-                           timeout / 1s);
+  const auto is_finished = [&] {
+    // A deletion can be chosen only now.
+    std::erase_if(unavailable_volumes_, [&](VolumeId id) { return !ledger_.get_volumes().at(id).is_live(); });
+    return unavailable_volumes_.empty() || !report_.violation.empty();
+  };
+  if (cluster_.simulator.run_until(is_finished, timeout)) return;
+  report_.record_violation("I/O does not resume: {}",
+                           format_configuration(ledger_.get_volumes().at(*unavailable_volumes_.begin()).get_latest()));
 }
 
 void Workload::check_histories() {

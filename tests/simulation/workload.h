@@ -28,7 +28,7 @@ class Workload {
   using CellKey = std::pair<VolumeId, std::size_t>;
 
   Task<> run_worker(ClientProcess& process);
-  Task<> access_all_cells(ClientProcess& process, std::string volume_name);
+  Task<> access_all_cells(ClientProcess& process, VolumeId id);
   Task<std::shared_ptr<VolumeClient>> open_volume(ClientProcess& process, std::string name);
   CellRequest draw_request(const Configuration& configuration);
   Task<bool> run_request(ClientProcess& process, VolumeClient& volume, CellRequest request);
@@ -39,7 +39,7 @@ class Workload {
   Report& report_;
   std::map<CellKey, std::vector<RegisterOperation>> histories_;
   std::uint64_t event_count_ = 0;
-  std::set<std::string> unavailable_volumes_;
+  std::set<VolumeId> unavailable_volumes_;
   Signal burst_signal_;
   std::vector<std::unique_ptr<ClientProcess>> clients_;
 };

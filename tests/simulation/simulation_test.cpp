@@ -1,0 +1,53 @@
+#include "simulation/simulation.h"
+
+#include <gtest/gtest.h>
+
+#include "io/threads.h"
+#include "simulation/campaign.h"
+
+namespace fhv::simulation {
+namespace {
+
+class Simulation : public testing::Test {
+ protected:
+  Simulation() { set_log_level(LogLevel::off); }
+};
+
+TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
+  const CampaignResult result =
+      run_campaign({.seed_count = 400, .job_count = static_cast<unsigned>(count_available_cpus())});
+  for (const auto& [seed, violation] : result.violations) {
+    ADD_FAILURE() << violation << "; replay with: build/simulate --replay " << seed;
+  }
+  // Without these, the seeds would pass without having tested the protocol.
+  for (const char* counter :
+       {"interrupted_moves.at_seed_or_detach", "interrupted_moves.at_prepare", "interrupted_moves.at_release",
+        "interrupted_moves.at_fence", "interrupted_moves.at_activate", "generation.rollback", "generation.failover",
+        "base_merges", "resynchronizations", "disk_loss.old_disk", "disk_loss.empty_disk", "disk_loss.corruption",
+        "write.ok", "write.unknown", "write.wrong_state", "compared_copies"}) {
+    EXPECT_TRUE(result.counters.contains(counter)) << counter;
+  }
+}
+
+TEST_F(Simulation, SeedDeterminesTheRun) {
+  std::uint64_t previous_hash = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const Report first = run_simulation(seed);
+    const Report second = run_simulation(seed);
+    EXPECT_EQ(first.trace_hash, second.trace_hash) << "seed " << seed;
+    EXPECT_EQ(first.counters, second.counters) << "seed " << seed;
+    EXPECT_NE(std::exchange(previous_hash, first.trace_hash), first.trace_hash) << "seed " << seed;
+  }
+}
+
+TEST_F(Simulation, TracingDoesNotChangeTheRun) {
+  const std::uint64_t expected_hash = run_simulation(1).trace_hash;
+  set_log_level(LogLevel::debug);
+  testing::internal::CaptureStderr();
+  const std::uint64_t traced_hash = run_simulation(1).trace_hash;
+  EXPECT_NE(testing::internal::GetCapturedStderr().find("FAULT"), std::string::npos);
+  EXPECT_EQ(traced_hash, expected_hash);
+}
+
+}  // namespace
+}  // namespace fhv::simulation
