@@ -1,0 +1,8 @@
+add_library(fhv_model STATIC ballots.cpp data_path.cpp options.cpp protocol.cpp restarts.cpp search.cpp)
+
+add_executable(ownership_model main.cpp)
+target_link_libraries(ownership_model PRIVATE fhv_model)
+
+find_package(GTest REQUIRED)
+add_executable(model_test model_test.cpp)
+target_link_libraries(model_test PRIVATE fhv_model GTest::gtest_main)

@@ -1,0 +1,61 @@
+#include <gtest/gtest.h>
+
+#include "search.h"
+
+namespace fhv::model {
+namespace {
+
+SearchResult run_search(const std::string& text) {
+  return search_states(parse_options(text + " table_bits=23").value());
+}
+
+TEST(Model, SmallBoundsHaveNoViolation) {
+  for (const char* bounds :
+       {"restarts=0 old_disk=0", "nodes=3 restarts=0 ballots=1", "generations=2 restarts=0 ballots=1"}) {
+    EXPECT_TRUE(run_search(bounds).is_exhaustive) << bounds;
+  }
+}
+
+TEST(Model, RejectsInvalidOptions) {
+  for (const char* text : {"nodes=9", "nodes=x", "no_such_switch", "restarts=3 old_disk=1"}) {
+    EXPECT_FALSE(parse_options(text).has_value()) << text;
+  }
+}
+
+struct SwitchCase {
+  const char* name;
+  const char* bounds;
+  Violation expected_violation;
+};
+
+class ModelSwitch : public testing::TestWithParam<SwitchCase> {};
+
+TEST_P(ModelSwitch, HasACounterexample) {
+  const SearchResult result = run_search(std::string(GetParam().name) + " " + GetParam().bounds);
+  EXPECT_EQ(result.violation, GetParam().expected_violation);
+  EXPECT_FALSE(result.trace.empty());
+}
+
+const SwitchCase kSwitchCases[] = {
+    {"no_witness", "restarts=0", Violation::two_successors},
+    {"no_seal", "restarts=0", Violation::lost_write},
+    {"no_read_confirmation", "restarts=0 old_disk=0", Violation::stale_read},
+    {"no_catch_up", "restarts=0 writes=0", Violation::two_successors},
+    {"no_r3_check", "restarts=0 ballots=0", Violation::lost_write},
+    {"no_adopted_sequence", "restarts=0 generations=2 handoffs=0", Violation::lost_write},
+    {"final_omits_start", "restarts=0 old_disk=0 handoffs=0", Violation::lost_write},
+    {"rollback_on_timeout", "restarts=0 old_disk=0", Violation::lost_write},
+    {"generation_survives_restart", "generations=2 old_disk=0 writes=2 handoffs=0", Violation::lost_write},
+    {"acceptor_learns", "restarts=0 writes=0", Violation::two_successors},
+    {"count_adopted_votes", "old_disk=0 writes=0", Violation::two_successors},
+    {"catch_up_once", "restarts=0 handoffs=0", Violation::lost_write},
+    {"catch_up_without_seal", "restarts=0 generations=2 handoffs=0", Violation::lost_write},
+    {"ballot_zero_after_restart", "generations=2 restarts=0 handoffs=2 writes=0", Violation::two_successors},
+    {"r15_ignores_boot", "nodes=5 restarts=0 writes=0 ballots=1", Violation::two_authoritative},
+};
+
+INSTANTIATE_TEST_SUITE_P(, ModelSwitch, testing::ValuesIn(kSwitchCases),
+                         [](const auto& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace fhv::model

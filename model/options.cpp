@@ -1,0 +1,69 @@
+#include "options.h"
+
+#include <charconv>
+#include <map>
+#include <sstream>
+
+#include "state.h"
+
+namespace fhv::model {
+namespace {
+
+struct OptionField {
+  int Options::* field;
+  int minimum = 0;
+  int maximum = 1;
+};
+
+const std::map<std::string, OptionField> kFields = {
+    {"nodes", {&Options::node_count, 3, kMaxNodes}},
+    {"generations", {&Options::generation_limit, 1, kMaxGeneration}},
+    {"writes", {&Options::write_limit, 0, 8}},
+    {"handoffs", {&Options::handoff_limit, 0, 8}},
+    {"ballots", {&Options::ballot_limit, 0, 7}},
+    {"restarts", {&Options::restart_limit, 0, kMaxBoot}},
+    {"old_disk", {&Options::old_disk_limit}},
+    {"table_bits", {&Options::table_bits, 10, 34}},
+    {"depth_first", {&Options::depth_first}},
+    {"no_witness", {&Options::no_witness}},
+    {"no_seal", {&Options::no_seal}},
+    {"no_read_confirmation", {&Options::no_read_confirmation}},
+    {"no_catch_up", {&Options::no_catch_up}},
+    {"no_r3_check", {&Options::no_r3_check}},
+    {"no_adopted_sequence", {&Options::no_adopted_sequence}},
+    {"final_omits_start", {&Options::final_omits_start}},
+    {"rollback_on_timeout", {&Options::rollback_on_timeout}},
+    {"generation_survives_restart", {&Options::generation_survives_restart}},
+    {"acceptor_learns", {&Options::acceptor_learns}},
+    {"count_adopted_votes", {&Options::count_adopted_votes}},
+    {"catch_up_once", {&Options::catch_up_once}},
+    {"catch_up_without_seal", {&Options::catch_up_without_seal}},
+    {"ballot_zero_after_restart", {&Options::ballot_zero_after_restart}},
+    {"r15_ignores_boot", {&Options::r15_ignores_boot}},
+};
+
+}  // namespace
+
+std::expected<Options, std::string> parse_options(std::string_view text) {
+  Options options;
+  std::istringstream words{std::string(text)};
+  for (std::string word; words >> word;) {
+    const std::size_t separator = word.find('=');
+    const auto entry = kFields.find(word.substr(0, separator));
+    if (entry == kFields.end()) return std::unexpected("unknown option '" + word + "'");
+    const auto& [field, minimum, maximum] = entry->second;
+    const std::string digits = separator == std::string::npos ? "1" : word.substr(separator + 1);
+    int& value = options.*field;
+    const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), value);
+    if (error != std::errc() || *end != '\0' || value < minimum || value > maximum) {
+      return std::unexpected("'" + word + "' needs a value from " + std::to_string(minimum) + " to " +
+                             std::to_string(maximum));
+    }
+  }
+  if (options.restart_limit + options.old_disk_limit > kMaxBoot) {
+    return std::unexpected("restarts + old_disk must not exceed " + std::to_string(kMaxBoot));
+  }
+  return options;
+}
+
+}  // namespace fhv::model

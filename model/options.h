@@ -1,0 +1,41 @@
+#pragma once
+
+#include <expected>
+#include <string>
+#include <string_view>
+
+namespace fhv::model {
+
+struct Options {
+  int node_count = 4;
+  int generation_limit = 3;
+  int write_limit = 1;
+  int handoff_limit = 1;
+  int ballot_limit = 2;   // Recovery ballots only.
+  int restart_limit = 1;  // Without the restarts from an old disk.
+  int old_disk_limit = 1;
+  int table_bits = 26;  // The table of visited states has 2^table_bits slots.
+  int depth_first = 0;  // Needs less memory, but gives no trace.
+
+  // Each switch removes one rule, to show that the search then finds a violation. docs/testing.md lists them.
+  int no_witness = 0;
+  int no_seal = 0;
+  int no_read_confirmation = 0;
+  int no_catch_up = 0;
+  int no_r3_check = 0;
+  int no_adopted_sequence = 0;
+  int final_omits_start = 0;
+  int rollback_on_timeout = 0;
+  int generation_survives_restart = 0;
+  int acceptor_learns = 0;
+  int count_adopted_votes = 0;
+  int catch_up_once = 0;
+  int catch_up_without_seal = 0;
+  int ballot_zero_after_restart = 0;
+  int r15_ignores_boot = 0;
+};
+
+// `text` holds words of the form name=value, or name for name=1.
+std::expected<Options, std::string> parse_options(std::string_view text);
+
+}  // namespace fhv::model

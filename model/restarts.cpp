@@ -1,0 +1,64 @@
+// Restarts, old disks and the catch-up (R13).
+
+#include <algorithm>
+
+#include "protocol.h"
+
+namespace fhv::model {
+
+void Protocol::expand_restarts(int node) {
+  const Node& self = state_.nodes[node];
+  const std::uint8_t next_boot = self.boot + 1;
+  if (state_.restart_count < options_.restart_limit) {
+    State& next = add_transition("restart", node);
+    ++next.restart_count;
+    next.nodes[node] = {self.disk, next_boot};
+  }
+  if (state_.old_disk_count < options_.old_disk_limit && state_.snapshot_node == kNoNode) {
+    State& next = add_transition("snapshot the disk", node);
+    next.snapshot_node = node;
+    next.snapshot = self.disk;
+  }
+  if (state_.snapshot_node == node) {
+    State& next = add_transition("restart from the disk snapshot", node);
+    ++next.old_disk_count;
+    next.nodes[node] = {state_.snapshot, next_boot};
+    next.snapshot_node = kNoNode;
+    next.snapshot = {};
+  }
+}
+
+void Protocol::expand_catch_up(int node) {
+  const Node& self = state_.nodes[node];
+  const int role = get_role(state_, node);
+  for (int peer_role = kOwner; peer_role <= kWitness; ++peer_role) {
+    if (peer_role == role || (self.heard_roles >> peer_role & 1) != 0) continue;
+    const int peer = get_own_configuration(node).member[peer_role];
+    const Disk& peer_disk = state_.nodes[peer].disk;
+    const bool is_peer_ahead = peer_disk.generation > self.disk.generation;
+    State& next = add_transition("catch up from node", node, peer);
+    Node& updated = next.nodes[node];
+    updated.heard_roles |= 1 << role | 1 << peer_role;
+    if (is_peer_ahead) install_generation(next, node, peer_disk.generation);
+    if (is_peer_ahead && !options_.catch_up_once) continue;
+    // The request carries the sender's configuration.
+    if (peer_disk.generation < self.disk.generation) install_generation(next, peer, self.disk.generation);
+    Disk& reported = next.nodes[peer].disk;
+    updated.disk.promise = std::max(updated.disk.promise, reported.promise);
+    if (reported.vote_ballot > updated.disk.vote_ballot) {
+      updated.disk.vote_ballot = reported.vote_ballot;
+      updated.disk.vote_value = reported.vote_value;
+    }
+    if (get_role(next, node) > kMirror || get_role(next, peer) > kMirror) continue;
+    if (options_.generation_survives_restart) {
+      updated.disk.writes |= reported.writes;
+      continue;
+    }
+    if (!options_.no_adopted_sequence)
+      updated.adopted_writes = reported.writes & ~get_configuration(next, reported.generation).final_writes;
+    // Otherwise a delayed reply from the earlier boot could complete a write that this answer omits.
+    if (!options_.catch_up_without_seal) reported.promise = std::max(reported.promise, kHandoffBallot);
+  }
+}
+
+}  // namespace fhv::model

@@ -1,0 +1,99 @@
+#include "search.h"
+
+#include <algorithm>
+#include <cstddef>
+#include <deque>
+#include <ranges>
+
+#include "protocol.h"
+
+namespace fhv::model {
+namespace {
+
+std::uint64_t compute_fingerprint(const State& state) {
+  const std::size_t length = offsetof(State, messages) + state.message_count * sizeof(Message);
+  return std::max<std::uint64_t>(1, std::hash<std::string_view>{}({reinterpret_cast<const char*>(&state), length}));
+}
+
+// An open-addressing set of fingerprints, with each one's predecessor unless the search is depth-first.
+class VisitedStates {
+ public:
+  explicit VisitedStates(const Options& options)
+      : shift_(64 - options.table_bits),
+        slots_(1ULL << options.table_bits),
+        parents_(options.depth_first ? 0 : slots_.size()) {}
+
+  void prefetch_slot(std::uint64_t fingerprint) const { __builtin_prefetch(&slots_[fingerprint >> shift_]); }
+  bool insert_state(std::uint64_t fingerprint, std::uint64_t parent) {
+    const std::size_t index = find_slot(fingerprint);
+    if (slots_[index] != 0) return false;
+    slots_[index] = fingerprint;
+    if (!parents_.empty()) parents_[index] = parent;
+    ++count_;
+    return true;
+  }
+  // Returns the path from the initial state, which is left out, to `fingerprint`.
+  std::deque<std::uint64_t> find_path(std::uint64_t fingerprint) const {
+    std::deque<std::uint64_t> path;
+    for (; !parents_.empty() && parents_[find_slot(fingerprint)] != 0; fingerprint = parents_[find_slot(fingerprint)]) {
+      path.push_front(fingerprint);
+    }
+    return path;
+  }
+  std::size_t get_count() const { return count_; }
+  bool is_full() const { return count_ > slots_.size() / 10 * 9; }
+
+ private:
+  std::size_t find_slot(std::uint64_t fingerprint) const {
+    std::size_t index = fingerprint >> shift_;
+    while (slots_[index] != 0 && slots_[index] != fingerprint) index = (index + 1) & (slots_.size() - 1);
+    return index;
+  }
+
+  int shift_;
+  std::vector<std::uint64_t> slots_;
+  std::vector<std::uint64_t> parents_;
+  std::size_t count_ = 0;
+};
+
+std::vector<std::string> format_trace(Protocol& protocol, const std::deque<std::uint64_t>& path) {
+  std::vector<std::string> trace;
+  State state = protocol.make_initial_state();
+  for (const std::uint64_t fingerprint : path) {
+    const Transition& transition =
+        *std::ranges::find(protocol.expand_state(state), fingerprint,
+                           [](const Transition& entry) { return compute_fingerprint(entry.state); });
+    trace.push_back(protocol.format_action(transition.action));
+    state = transition.state;
+  }
+  return trace;
+}
+
+}  // namespace
+
+SearchResult search_states(const Options& options) {
+  Protocol protocol(options);
+  VisitedStates visited(options);
+  std::deque<State> worklist{protocol.make_initial_state()};
+  visited.insert_state(compute_fingerprint(worklist.front()), 0);
+  std::vector<std::uint64_t> fingerprints;
+  while (!worklist.empty() && !visited.is_full()) {
+    const State state = options.depth_first ? worklist.back() : worklist.front();
+    options.depth_first ? worklist.pop_back() : worklist.pop_front();
+    const std::vector<Transition>& transitions = protocol.expand_state(state);
+    fingerprints.clear();
+    for (const Transition& transition : transitions) {
+      visited.prefetch_slot(fingerprints.emplace_back(compute_fingerprint(transition.state)));
+    }
+    const std::uint64_t parent = compute_fingerprint(state);
+    for (std::size_t index = 0; index < transitions.size(); ++index) {
+      if (!visited.insert_state(fingerprints[index], parent)) continue;
+      const Violation violation = worklist.emplace_back(transitions[index].state).violation;
+      if (violation == Violation::none) continue;
+      return {violation, false, visited.get_count(), format_trace(protocol, visited.find_path(fingerprints[index]))};
+    }
+  }
+  return {Violation::none, worklist.empty(), visited.get_count()};
+}
+
+}  // namespace fhv::model

@@ -1,0 +1,94 @@
+#pragma once
+
+// The state of one volume's members and messages. It has no padding, so that it can be hashed and compared as bytes.
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <type_traits>
+
+namespace fhv::model {
+
+inline constexpr int kMaxNodes = 5, kMaxGeneration = 4, kMaxBoot = 3, kMaxMessages = 14, kNoNode = 7;
+inline constexpr int kOwner = 0, kMirror = 1, kWitness = 2, kNotMember = 3;
+inline constexpr std::uint8_t kAllRoles = 7;
+inline constexpr std::uint8_t kHandoffBallot = 1;  // 0 is no ballot.
+
+using WriteSet = std::uint8_t;  // One bit per write.
+using Value = std::uint16_t;    // The index of an interned configuration; 0 is none.
+
+// Boot ids are random, so a later boot is deliberately ordered lower within a round.
+inline std::uint8_t make_ballot(int round, int node, int boot) { return round << 5 | node << 2 | (kMaxBoot - boot); }
+inline int get_ballot_round(int ballot) { return ballot >> 5; }
+inline int get_ballot_node(int ballot) { return ballot >> 2 & 7; }
+
+struct Configuration {
+  std::array<std::uint8_t, 3> member;  // By role.
+  std::array<std::uint8_t, 3> boot;
+  WriteSet final_writes;  // The writes up to the start sequence.
+};
+
+struct Disk {
+  Value vote_value;
+  std::uint8_t generation, promise, vote_ballot;
+  WriteSet writes;
+};
+
+struct Node {
+  Disk disk;
+  std::uint8_t boot, heard_roles, active_ballot, in_phase_two;
+  WriteSet pending_write;
+  std::uint8_t pending_sequence;
+  WriteSet adopted_writes;  // The other copy's position at the catch-up. The data is not transferred.
+  std::uint8_t padding;
+};
+
+enum class MessageType : std::uint8_t {
+  prepare = 1,
+  copy_promise,
+  witness_promise,
+  accept,
+  accepted,
+  replicate,
+  replicated
+};
+
+struct Message {
+  MessageType type;
+  std::uint8_t generation;
+  std::uint8_t number;  // A ballot, or the sequence of a replicated write.
+  WriteSet writes;      // The replicated write, or a promising copy's writes under this generation.
+  Value value;
+  std::uint16_t vote_ballot;  // Of the vote that a promise reports.
+  auto operator<=>(const Message&) const = default;
+};
+
+enum class Violation : std::uint8_t { none, two_successors, two_authoritative, lost_write, stale_read };
+
+// Delivery does not remove a message, which models arbitrary delay, loss and duplication.
+struct State {
+  std::array<Node, kMaxNodes> nodes;
+  Disk snapshot;
+  std::array<Value, kMaxGeneration + 1> chosen;
+  std::array<WriteSet, kMaxGeneration + 1> acknowledged;
+  std::uint8_t snapshot_node, write_count, handoff_count, ballot_count, restart_count, old_disk_count;
+  std::uint8_t stale_read_generation;
+  Violation violation;
+  std::uint8_t message_count;
+  std::array<Message, kMaxMessages> messages;  // Sorted.
+};
+static_assert(std::has_unique_object_representations_v<State>);
+
+struct Action {
+  const char* name;
+  int node;
+  int argument;  // Negative if there is none.
+  Value value;
+};
+
+struct Transition {
+  State state;
+  Action action;
+};
+
+}  // namespace fhv::model
