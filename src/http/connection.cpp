@@ -162,8 +162,9 @@ class HttpConnection final : public HttpExchange {
     timer_.clear_deadline();
     is_reusable_ = status && request_reader_.is_keep_alive();
     if (!status) co_return get_read_error(std::move(status.error()));
-    expects_continue_ = !request_reader_.is_body_complete() && !request_reader_.is_http_1_0() &&
-                        is_same_token(request_.find_header("expect").value_or(""), "100-continue");
+    // Also for an empty body: botocore hangs on the connection's next put if a final status comes first.
+    expects_continue_ =
+        !request_reader_.is_http_1_0() && is_same_token(request_.find_header("expect").value_or(""), "100-continue");
     co_return status;
   }
 
