@@ -2,6 +2,7 @@
 
 import base64
 import concurrent.futures
+import contextlib
 import datetime
 import hashlib
 import os
@@ -249,6 +250,52 @@ def test_directives_about_absent_features_are_accepted(endpoint, key, client, bu
                "x-amz-tagging-directive": "REPLACE"}
     assert endpoint.send_signed(key, "PUT", f"/{bucket}/b", headers).status == 200
     assert read_object(client, bucket, "b") == b"x"
+
+
+def test_chunk_framing_is_never_stored(endpoint, key, bucket):
+    headers = {"content-encoding": "aws-chunked", "x-amz-decoded-content-length": "1"}
+    assert endpoint.send_signed(key, "PUT", f"/{bucket}/a", headers, b"1\r\nx\r\n0\r\n\r\n").status == 400
+
+
+@pytest.mark.parametrize("body", [b"", b"x"])
+def test_continue_is_sent_only_for_an_acceptable_put(endpoint, key, bucket, body):
+    for name, expected in [(bucket, b"HTTP/1.1 100"), ("missing", b"HTTP/1.1 404")]:
+        headers = {"Expect": "100-continue", "Content-Length": str(len(body))}
+        with contextlib.closing(endpoint.connect()) as connection:
+            request, _ = endpoint.sign_request(key, "PUT", f"/{name}/a", headers)
+            connection.request("PUT", f"/{name}/a", headers=dict(request.headers))
+            assert connection.sock.recv(len(expected)) == expected
+
+
+def test_connection_is_reusable_after_an_empty_put(client, bucket):
+    """Without "100 Continue" for the empty body, botocore 1.29 misreads the next response and waits for a minute."""
+    for body in (b"", b"x"):
+        assert client.put_object(Bucket=bucket, Key="a", Body=body)["ETag"] == f'"{hashlib.md5(body).hexdigest()}"'
+
+
+def test_batch_delete_evaluates_each_condition(endpoint, key, client, bucket):
+    etags = {name: client.put_object(Bucket=bucket, Key=name, Body=name.encode())["ETag"] for name in "abcd"}
+    conditions = {"a": "", "b": f"<ETag>{etags['a']}</ETag>", "c": f"<ETag>{etags['c']}</ETag>", "d": ""}
+    body = "".join(f"<Object><Key>{name}</Key>{condition}</Object>" for name, condition in conditions.items())
+    response = endpoint.send_signed(key, "POST", f"/{bucket}?delete", body=f"<Delete>{body}</Delete>")
+    assert b"<Error><Key>b</Key><Code>PreconditionFailed</Code>" in response.body
+    assert [entry["Key"] for entry in client.list_objects(Bucket=bucket)["Contents"]] == ["b"]
+
+
+def test_full_object_checksum_of_an_upload_is_verified(endpoint, key, client, bucket):
+    pieces = [os.urandom(5 * MIB), b"last"]
+    headers = {"x-amz-checksum-algorithm": "CRC32", "x-amz-checksum-type": "FULL_OBJECT"}
+    assert endpoint.send_signed(key, "POST", f"/{bucket}/a?uploads", headers).status == 200
+    upload_id = client.list_multipart_uploads(Bucket=bucket)["Uploads"][0]["UploadId"]
+    body = ""
+    for number, piece in enumerate(pieces, 1):
+        etag = client.upload_part(Bucket=bucket, Key="a", UploadId=upload_id, PartNumber=number, Body=piece)["ETag"]
+        body += f"<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>"
+    for data, code in [(pieces[0], "BadDigest"), (b"".join(pieces), None)]:
+        response = endpoint.send_signed(key, "POST", f"/{bucket}/a?uploadId={upload_id}",
+                                        {"x-amz-checksum-crc32": encode_crc32(data)},
+                                        f"<CompleteMultipartUpload>{body}</CompleteMultipartUpload>")
+        assert response.error_code == code
 
 
 def test_virtual_host_addressing(endpoint, key, client, bucket):

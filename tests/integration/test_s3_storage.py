@@ -123,6 +123,53 @@ def test_upload_survives_a_move_a_failover_and_a_gateway_restart(cluster):
     assert client.get_object(Bucket="uploads", Key="a")["Body"].read() == b"".join(pieces)
 
 
+def test_tenant_keeps_working_after_its_nodes_are_drained_and_erased(create_cluster):
+    cluster = create_cluster(6)
+    endpoint = S3Endpoint(cluster, "--retry-timeout", "30s")
+    key = cluster.run_json("key", "create", "--tenant", "acme")
+    client = endpoint.create_client(key)
+    client.create_bucket(Bucket="before")
+    client.put_object(Bucket="before", Key="a", Body=b"x")
+    key_volume = cluster.get_volume("tenant_keys.acme")
+    for role in ("owner", "mirror"):
+        cluster.run("drain", "--node", key_volume[role])
+        cluster.kill(key_volume[role])
+        cluster.erase(key_volume[role])
+    client.create_bucket(Bucket="after")
+    client.copy_object(Bucket="after", Key="a", CopySource="before/a")
+    cluster.run("key", "revoke", key["access_key"])
+    with expect_s3_error("InvalidAccessKeyId"):
+        client.get_object(Bucket="after", Key="a")
+
+
+def test_interrupted_revocation_is_listed_and_can_be_repeated(cluster):
+    endpoint = S3Endpoint(cluster)
+    key = cluster.run_json("key", "create", "--tenant", "acme")
+    client = endpoint.create_client(key)
+    for name in ("available", "detached"):
+        client.create_bucket(Bucket=name)
+        client.put_object(Bucket=name, Key="a")
+    volume = cluster.get_volume("detached")
+    verb_arguments = ["detached", "--node", volume["owner"], "--generation", volume["generation"]]
+    cluster.run("verb", "detach", *verb_arguments)
+    cluster.run("key", "revoke", key["access_key"], expected_status=1)
+    assert [entry["state"] for entry in cluster.run_json("key", "list", "--tenant", "acme")["keys"]] == ["revoking"]
+    with expect_s3_error("InvalidAccessKeyId"):
+        client.get_object(Bucket="available", Key="a")
+    cluster.run("verb", "attach", *verb_arguments)
+    cluster.run("key", "revoke", key["access_key"])
+    with expect_s3_error("InvalidAccessKeyId"):
+        client.get_object(Bucket="detached", Key="a")
+
+
+def test_bucket_is_deleted_during_a_move(endpoint):
+    client = endpoint.create_client(endpoint.create_bucket("seeding", owner="n0", mirror="n1"))
+    generation = endpoint.cluster.get_volume("seeding")["generation"]
+    endpoint.cluster.run("verb", "seed", "seeding", "--node", "n0", "--generation", generation, "--to", "n2")
+    client.delete_bucket(Bucket="seeding")
+    assert endpoint.cluster.get_volume("seeding") is None
+
+
 @pytest.mark.large
 def test_single_put_of_5_gib_streams_in_bounded_memory_across_moves(cluster):
     endpoint = S3Endpoint(cluster)

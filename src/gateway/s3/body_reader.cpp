@@ -56,6 +56,11 @@ S3Result<BodyFormat> parse_body_format(const S3Request& request, std::string_vie
       return make_s3_error(kMissingContentLength, "x-amz-decoded-content-length must be a number, but is '{}'.", text);
     }
   }
+  if (!format.is_chunked && request.find_header("content-encoding").value_or("").contains("aws-chunked") &&
+      request.find_header("x-amz-decoded-content-length")) {
+    return make_s3_error(kInvalidRequest, "An aws-chunked body needs a STREAMING- x-amz-content-sha256, not '{}'.",
+                         payload_hash);
+  }
   if (const auto text = request.find_header("content-md5")) {
     format.md5 = decode_base64(*text).value_or("");
     if (format.md5.size() != MD5_DIGEST_LENGTH) {

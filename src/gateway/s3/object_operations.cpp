@@ -90,23 +90,31 @@ Deletion parse_deletion(const pugi::xml_node& object) {
   return deletion;
 }
 
+// Each conditional deletion is a command of its own. The others share commands.
+std::vector<std::vector<Deletion*>> group_deletions(std::span<Deletion> deletions) {
+  std::vector<std::vector<Deletion*>> groups(1);  // An empty group still checks the access key.
+  for (Deletion& deletion : deletions) {
+    if (!deletion.status) continue;
+    const std::vector<Deletion*>& last = groups.back();
+    const bool is_shareable = last.empty() || (!last.front()->condition.if_match && !deletion.condition.if_match);
+    if (!is_shareable || last.size() == bucket::kMaxDeleteCount) groups.emplace_back();
+    groups.back().push_back(&deletion);
+  }
+  return groups;
+}
+
 // Sets the status of each deletion. A failure that concerns the whole bucket fails the request, so that clients retry.
 Task<S3Status> execute_deletions(BucketHandle& bucket, std::span<Deletion> deletions) {
   bool has_deleted = false;
-  while (!deletions.empty()) {
-    Deletion& first = deletions.front();
-    bucket::DeleteObjects command{.condition = first.condition};
-    const std::size_t max_count = command.condition.if_match ? 1 : bucket::kMaxDeleteCount;
-    for (; !deletions.empty() && command.keys.size() < max_count; deletions = deletions.subspan(1)) {
-      if (&deletions.front() != &first && deletions.front().condition.if_match) break;
-      if (deletions.front().status) command.keys.push_back(deletions.front().key);
-      if (command.condition.if_match && command.keys.empty()) command.condition = {};
-    }
+  for (const std::vector<Deletion*>& group : group_deletions(deletions)) {
+    bucket::DeleteObjects command;
+    for (const Deletion* deletion : group) command.keys.push_back(deletion->key);
+    if (!group.empty()) command.condition = group.front()->condition;
     auto result = co_await bucket.execute(std::move(command));
     if (result) {
       has_deleted = true;
     } else if (result.error().has_kind(kPreconditionFailed) || result.error().has_kind(kNoSuchKey)) {
-      first.status = std::unexpected(std::move(result.error()));
+      group.front()->status = std::unexpected(std::move(result.error()));
     } else {
       // SlowDown would say that nothing was deleted.
       if (has_deleted && result.error().has_kind(kSlowDown)) result.error().kind = kInternalError;
