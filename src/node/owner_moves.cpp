@@ -126,7 +126,7 @@ Task<Status> OwnerRole::run_handoff(VerbRequest request, Provenance provenance) 
   provenance.move = plan.id;
   co_return co_await propose_successor(provenance, [&](Configuration& next) {
     apply_move(next, plan, destination, primary_->is_mirror_complete());
-    if (!witness || is_copy(find_role(next, witness->id))) return;
+    if (!witness || has_copy_on(next, witness->name)) return;
     next.witness = *witness;
     next.displacement.reset();
   });
