@@ -11,7 +11,9 @@ from drain_benchmark.options import Options
 
 KIND_WEIGHTS = {"block": 6, "file": 1, "bucket": 1}
 DISK_SIZE = 40 << 30  # The median disk of the published traces.
-MIN_DATA_BYTES = 256 << 10  # Also the data of each volume that has no copy in the rack.
+# A tenant's requests never overlap, so a busy volume needs enough data for them not to wait for each other.
+MIN_DATA_BYTES = 256 << 10
+MIN_DATA_BYTES_PER_IOPS = 64 << 10
 SIZE_SIGMA = 1.5
 RATE_SIGMA = 2.16  # A log-normal in which a tenth of the volumes get 81% of the requests.
 MEAN_REQUEST_BYTES = 32 << 10
@@ -28,7 +30,7 @@ class Volume:
     name: str
     kind: str
     is_moved: bool  # It has a copy in the rack.
-    data_bytes: int = MIN_DATA_BYTES
+    data_bytes: int = 0
     seed: int = 0
     mean_iops: float = 0
     burst_iops: float = 0
@@ -86,13 +88,17 @@ def draw_shares(count: int, sigma: float, total: float, limit: float, generator:
 
 
 def assign_sizes(volumes: list[Volume], options: Options, destination_count: int, generator: random.Random) -> None:
+    """Volumes with no copy in the rack get the minimum. Precondition: the rates are assigned."""
+    for volume in volumes:
+        peak_iops = volume.mean_iops + volume.burst_iops / 4
+        volume.data_bytes = MIN_DATA_BYTES + int(MIN_DATA_BYTES_PER_IOPS * peak_iops)
     moved = [volume for volume in volumes if volume.is_moved]
     generator.shuffle(moved)
-    total = max(0, options.data_size - MIN_DATA_BYTES * len(moved))
+    total = max(0, options.data_size - sum(volume.data_bytes for volume in moved))
     largest = min(total, LARGEST_VOLUME_FACTORS[options.shape] * total / destination_count)
     shares = [largest, *draw_shares(len(moved) - 1, SIZE_SIGMA, total - largest, largest, generator)]
     for volume, share in zip(moved, shares):
-        volume.data_bytes = MIN_DATA_BYTES + int(share)
+        volume.data_bytes += int(share)
 
 
 def assign_rates(volumes: list[Volume], options: Options, generator: random.Random) -> float:

@@ -45,8 +45,8 @@ class DrainRun:
         self.other_nodes = [name for name, rack in racks.items() if rack != RACK]
         load_generator = build_load_generator(options)
         self.volumes = create_volumes(cluster, self.rack_nodes, self.random)
-        assign_sizes(self.volumes, options, len(self.other_nodes), self.random)
         self.tenant_iops = assign_rates(self.volumes, options, self.random)
+        assign_sizes(self.volumes, options, len(self.other_nodes), self.random)
         self.tenants = Tenants(cluster, load_generator, self.volumes)
         self.probes = ProbeRotation(self.tenants, self.volumes, self.random)
 

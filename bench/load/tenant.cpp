@@ -32,9 +32,12 @@ Tenant::Tenant(VolumeSpecification volume, Totals& totals)
     : volume_(std::move(volume)), totals_(totals), random_(volume_.seed), segments_{{0, 0, 1}} {
   blocks_.resize(std::max<std::size_t>(volume_.data_bytes / kBlockSize, 2));
   std::uniform_int_distribution<std::size_t> large_size(kMiB / kBlockSize, kMaxSegmentSize / kBlockSize);
+  // Requests go to a bucket's small objects only, and must not wait for each other.
+  const auto min_small_count = static_cast<std::size_t>(kRangeDrawCount + volume_.mean_iops + volume_.burst_iops);
   for (std::size_t first_block = 1; first_block < blocks_.size(); first_block += segments_.back().block_count) {
+    const bool may_be_large = segments_.size() > min_small_count;
     const bool is_large =
-        volume_.kind == "block" || (first_block > 1 && std::bernoulli_distribution(kLargeSegmentFraction)(random_));
+        volume_.kind == "block" || (may_be_large && std::bernoulli_distribution(kLargeSegmentFraction)(random_));
     const std::size_t count =
         std::min(is_large ? large_size(random_) : draw_request_blocks(), blocks_.size() - first_block);
     if (volume_.kind != "bucket" || count <= kMaxRequestBlocks) request_segments_.push_back(segments_.size());
