@@ -44,7 +44,7 @@ ExitStatus get_exit_status(const Error& error) {
 
 void print_json(const Json& document) {
   has_printed_document = true;
-  write_line(stdout, document.dump(-1, ' ', false, Json::error_handler_t::replace));
+  write_line(stdout, dump_json(document));
   std::fflush(stdout);
 }
 

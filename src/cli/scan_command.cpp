@@ -1,3 +1,4 @@
+#include <cstdio>
 #include <nlohmann/json.hpp>
 
 #include "cli/fleet_output.h"
@@ -31,7 +32,7 @@ Task<Status> run_scan(const Arguments& arguments, Transport& transport) {
   const FleetView view =
       co_await scan_fleet(transport, {.confirms_authority = true, .timeout = arguments.get_duration("--timeout")});
   if (arguments.is_json) {
-    print_json(format_scan(view));
+    std::puts(dump_scan(view).c_str());
     co_return Status();
   }
   std::vector<TableRow> rows;

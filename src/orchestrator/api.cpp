@@ -18,10 +18,6 @@ constexpr std::size_t kMaxBodySize = 4 * kKiB;
 constexpr std::size_t kMaxScanCount = 4;  // Each holds the records of the whole fleet in memory.
 constexpr std::size_t kMaxDashboardMoveCount = 100;
 
-std::string dump_json(const Json& document) {
-  return document.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
-}
-
 int get_http_status(const Error& error) {
   if (is_outcome_unknown(error.code)) return 504;
   switch (error.code) {
@@ -182,7 +178,7 @@ Task<Result<ApiHandler::Reply>> ApiHandler::get_scan(HttpExchange& exchange, Par
   ++scan_count_;
   const FleetView view = co_await scan_fleet(transport_, {.confirms_authority = path.ends_with("scan")});
   --scan_count_;
-  if (path.ends_with("scan")) co_return Reply{kJsonType, dump_json(format_scan(view))};
+  if (path.ends_with("scan")) co_return Reply{kJsonType, dump_scan(view)};
   co_return Reply{kJsonType, dump_json(path.ends_with("moves") ? format_moves(view) : format_status(view))};
 }
 

@@ -129,12 +129,17 @@ Json format_volume(const VolumeView& volume) {
   return document;
 }
 
-Json format_scan(const FleetView& view) {
-  Json document = {{"volumes", Json::array()}, {"unreachable", view.nodes.list_unreachable()}};
-  Json& volumes = document["volumes"];
-  for (const VolumeView* volume : list_live_volumes(view)) volumes.push_back(format_volume(*volume));
-  return document;
+std::string dump_scan(const FleetView& view) {
+  std::string text = R"({"volumes":[)";
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    if (!text.ends_with('[')) text += ',';
+    text += dump_json(format_volume(*volume));
+  }
+  text += fmt::format(R"(],"unreachable":{}}})", dump_json(view.nodes.list_unreachable()));
+  return text;
 }
+
+std::string dump_json(const Json& document) { return document.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
 Json format_moves(const FleetView& view, std::size_t max_count) {
   std::vector<const VolumeView*> volumes;

@@ -15,8 +15,10 @@ Json format_error(const Error& error);
 
 Json format_move(const MoveStatus& move);
 Json format_volume(const VolumeView& volume);
-// {"volumes", "unreachable"}
-Json format_scan(const FleetView& view);
+// Returns the text of {"volumes", "unreachable"}. A tree of 100,000 volumes would cost as much time as the scan itself.
+std::string dump_scan(const FleetView& view);
+// Returns one line. Invalid UTF-8 is replaced with U+FFFD.
+std::string dump_json(const Json& document);
 // {"moves"}, each with the name of its volume. The move with most bytes left is first.
 Json format_moves(const FleetView& view, std::size_t max_count = SIZE_MAX);
 // {"nodes"}. The figures of an unreachable node are null.
