@@ -18,9 +18,10 @@ constexpr std::size_t kBatchSizePerNode = 500;
 constexpr std::size_t kMaxBatchSize = 25'000;
 constexpr std::size_t kMaxItemsPerRequest = 1000;
 constexpr CallOptions kBatchCall{.timeout = 40s};
-constexpr int kMaxAttemptCount = 10;
-// From this attempt on, another creator's claim counts as abandoned, and is cancelled if its owner still can.
-constexpr int kCancelRivalAttempt = 7;
+constexpr Duration kRetryTimeout = 15s;  // From the end of the first attempt.
+constexpr Duration kMaxBackoff = 2s;
+// Another creator's claim that lasts this long counts as abandoned, and is cancelled if its owner still can.
+constexpr Duration kAbandonedClaimAge = 3s;
 
 struct Item {
   const VolumeSpec* spec = nullptr;
@@ -95,13 +96,17 @@ class BatchCreator {
   BatchCreator(Transport& transport, std::string initiator) : transport_(transport), initiator_(std::move(initiator)) {}
 
   Task<> create_batch(Items items) {
-    for (int attempt = 0; attempt < kMaxAttemptCount && !items.empty(); ++attempt) {
-      // Two racing creators that see each other's claims both cancel, so the retry is jittered.
-      if (attempt > 0) co_await sleep_for(Duration(draw_random() % Duration(10ms * (1 << attempt)).count()));
-      cancels_rivals_ = attempt >= kCancelRivalAttempt;
+    std::optional<Instant> deadline;
+    for (Duration backoff = 10ms;; backoff = std::min(2 * backoff, kMaxBackoff)) {
+      const Instant start_time = get_time();
       for (Item* item : items) *item->result = {};
       co_await run_attempt(items);
       std::erase_if(items, [](const Item* item) { return !is_retryable_failure(*item); });
+      deadline = deadline.value_or(get_time() + kRetryTimeout);
+      if (items.empty() || start_time >= *deadline) co_return;
+      // Racing creators that see each other's claims all cancel. One attempt has to fit between the others' retries.
+      backoff = std::max(backoff, get_time() - start_time);
+      co_await sleep_for(Duration(draw_random() % (2 * backoff).count()));
     }
   }
 
@@ -112,7 +117,12 @@ class BatchCreator {
     co_await send_claims(items);
     co_await check_names(select_items(items, true));
     const Items failed_items = select_items(items, false);
-    co_await resolve_claims(select_items(items, true), true);
+    const Items claimed_items = select_items(items, true);
+    co_await resolve_claims(claimed_items, true);
+    // A rival, or the members' timer, cancelled these claims first.
+    for (Item* item : select_items(claimed_items, false)) {
+      if (item->result->error().code == ErrorCode::wrong_state) item->result->error().code = ErrorCode::busy;
+    }
     co_await resolve_claims(failed_items, false);
   }
 
@@ -160,7 +170,7 @@ class BatchCreator {
   Status report_conflict(const VolumeView& volume) {
     const Configuration& rival = volume.configuration;
     if (rival.generation == 0) {
-      if (cancels_rivals_) {
+      if (get_time() >= rival_claim_times_.try_emplace(rival.volume, get_time()).first->second + kAbandonedClaimAge) {
         static_cast<void>(transport_.call(rival.owner.name, ResolveClaimsRequest{{rival.volume}, false, initiator_}));
       }
       return make_error(ErrorCode::busy, "name '{}' is claimed by another creator; the claim expires within a minute",
@@ -229,7 +239,7 @@ class BatchCreator {
   Transport& transport_;
   std::string initiator_;
   std::unordered_set<VolumeId> own_claims_;
-  bool cancels_rivals_ = false;
+  std::unordered_map<VolumeId, Instant> rival_claim_times_;  // When each was first seen.
 };
 
 }  // namespace

@@ -47,6 +47,28 @@ TEST_F(SimulatedFleet, RacingCreatorsCreateEachNameOnce) {
   EXPECT_EQ(list_live_volumes(scan()).size(), specs.size());
 }
 
+TEST_F(SimulatedFleet, CreatorWhoseClaimWasCancelledByRivalReportsExists) {
+  start_cluster(4, 4, 0);
+  const auto creator = cluster->create_caller("creator");
+  const Future<Status> result = start_on(*creator, create_volume(creator->get_transport(), make_spec("v"), "test"));
+  bool has_claimed = false;
+  bool is_checking_names = false;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) {
+    has_claimed |= call.method == std::to_underlying(Method::claim);
+    is_checking_names = has_claimed && call.method == std::to_underlying(Method::find_names);
+    return ReplyObserver();
+  });
+  ASSERT_TRUE(cluster->simulator.run_until([&] { return is_checking_names; }, 1s));
+  cluster->network.set_call_observer({});
+  creator->get_process().freeze(true);
+  cluster->simulator.run_for(1ms);
+  ASSERT_OK(caller->run_task(create_volume(get_transport(), make_spec("v"), "test")));
+  creator->get_process().resume();
+  ASSERT_TRUE(cluster->simulator.run_until([&] { return result.is_ready(); }, 30s));
+  EXPECT_EQ(result.get_value().error().code, ErrorCode::exists);
+  EXPECT_EQ(list_live_volumes(scan()).size(), 1);
+}
+
 TEST_F(SimulatedFleet, CreatesNameWhoseClaimWasAbandonedOrWhoseVolumeWasDeleted) {
   start_cluster(3, 1, 1);
   const FleetView view = scan();
