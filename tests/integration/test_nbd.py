@@ -238,3 +238,34 @@ def test_clients_that_take_no_replies_use_bounded_memory_and_starve_nobody(clust
     for stalled_socket in stalled_sockets:
         stalled_socket.close()
     assert len(handle.pread(32 * MIB, 0)) == 32 * MIB
+
+
+@pytest.mark.root
+def test_allow_list_admits_only_the_named_hosts(create_cluster):
+    """The clients run in the network namespaces of the cluster's nodes."""
+    cluster = create_cluster(3, link_rate="1gbit")
+    cluster.create_volume("disk")
+    nodes = [cluster.get_process(node_name) for node_name in ("n0", "n1")]
+    allowed_host, node_port = nodes[0]["address"].split(":")
+    with socket.create_connection((allowed_host, node_port)) as connection:
+        gateway_host = connection.getsockname()[0]
+    process = cluster.spawn("gateway", "nbd", "--listen", f"{gateway_host}:0", "--allow", f"{allowed_host}/32")
+    uri = f"nbd://{process.stdout.readline().split()[-1]}/disk"
+
+    statuses = [subprocess.run(["ip", "netns", "exec", node["network_namespace"], "nbdinfo", "--size", uri]).returncode
+                for node in nodes]
+
+    assert statuses == [0, 1]
+
+
+def test_tenant_credential_reaches_only_its_volumes(cluster, name):
+    cluster.run("volume", "create", name, f"{name}-other", "--kind", "block", "--size", "1M")
+    directory = cluster.root / name
+    cluster.run("credential", "create", "hypervisor", "--volume", name, "--output", directory)
+    gateway = cluster.start_gateway("nbd", "--cluster", directory, "--retry-timeout", "30s")
+    handle = connect_export(gateway, name)
+    handle.pwrite(b"mine", 0)
+    cluster.run("move", name, "--to", cluster.get_volume(name)["witness"])
+    assert handle.pread(4, 0) == b"mine"
+    with pytest.raises(nbd.Error, match="policy"):
+        connect_export(gateway, f"{name}-other")

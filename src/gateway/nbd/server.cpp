@@ -11,6 +11,7 @@
 #include "fleet/volumes.h"
 #include "http/server.h"
 #include "io/event_loop.h"
+#include "io/socket_address.h"
 #include "io/threads.h"
 #include "rpc/cluster.h"
 
@@ -106,13 +107,15 @@ void dispatch_connection(const ServerOptions& options, std::deque<Worker>& worke
 
 Task<Status> accept_connections(const ServerOptions& options, std::deque<Worker>& workers,
                                 const std::function<void(const std::string&)>& report_address) {
-  const Result<std::unique_ptr<Listener>> listener = open_listener(options.address);
-  if (!listener) co_return std::unexpected(listener.error());
-  if (!(*listener)->is_local_only() && options.allowed_networks.empty()) {
+  const Result<std::vector<SocketAddress>> addresses = resolve_address(options.address, true);
+  if (!addresses) co_return std::unexpected(addresses.error());
+  if (!std::ranges::all_of(*addresses, &SocketAddress::is_local) && options.allowed_networks.empty()) {
     co_return make_error(ErrorCode::invalid_argument,
                          "--listen {} is not a loopback address and NBD has no authentication, so --allow is required",
                          options.address);
   }
+  const Result<std::unique_ptr<Listener>> listener = open_listener(options.address);
+  if (!listener) co_return std::unexpected(listener.error());
   Result<std::unique_ptr<HttpServer>> metrics_server;
   if (!options.metrics_address.empty()) metrics_server = start_metrics_server(options.metrics_address);
   if (!metrics_server) co_return std::unexpected(metrics_server.error());
