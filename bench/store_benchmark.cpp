@@ -121,12 +121,17 @@ class Benchmark {
     co_return kSize;
   }
 
+  Task<std::uint64_t> punch_volume() {
+    co_await commit(VolumeId{1}, {.type = Operation::Type::punch_extent, .length = kMaxObjectSize});
+    co_return kVolumeSize;
+  }
+
   Task<std::uint64_t> put_small_key() { return put_key(100); }
   Task<std::uint64_t> put_large_key() { return put_key(kBlockSize); }
 
   Task<std::uint64_t> delete_key() {
     co_await commit(kKeyVolume, {.type = Operation::Type::delete_key, .key = make_key(first_key_++)});
-    co_return 0;
+    co_return make_key(0).size();
   }
 
   Task<std::uint64_t> get_key() {
@@ -229,6 +234,7 @@ constexpr Job kJobs[] = {
     {"read_4k_d32", &Benchmark::read_small_extent, 32},
     {"read_changes", &Benchmark::read_changes, 4},
     {"merge_256k", &Benchmark::merge_extent, 32},
+    {"punch", &Benchmark::punch_volume, 1, 1},
     {"put_100k", &Benchmark::put_small_key, 64, 100'000},
     {"put_3m", &Benchmark::put_small_key, 256, 3'000'000},
     {"put_4k_values", &Benchmark::put_large_key, 64},

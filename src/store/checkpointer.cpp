@@ -103,8 +103,8 @@ Task<> Checkpointer::handle_tick() {
   if (is_log_idle_) {
     log_.release_buffers();
     streams.get_bulk().release_buffers();
-    co_await files.delete_recycled_segments();
   }
+  co_await files.trim_recycled_segments(is_log_idle_);
   co_await files.restore_reserve_file();
   files.set_index_bytes(co_await worker.run([&database] { return database.get_file_bytes(); }));
   progress_.notify_all();

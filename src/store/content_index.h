@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/extent_index.h"
+#include "store/value_cache.h"
 
 namespace fhv::store {
 
@@ -47,6 +48,7 @@ class ContentIndex {
   Table key_table_;
   SegmentUsage usage_;
   ExtentIndex extents_{extent_table_, usage_};
+  ValueCache values_;
 };
 
 }  // namespace fhv::store

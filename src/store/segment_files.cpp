@@ -6,12 +6,13 @@ namespace fhv::store {
 namespace {
 
 constexpr std::size_t kMaxOpenFiles = 1024;
-constexpr std::size_t kMaxRecycledSegments = 16;
+constexpr std::size_t kMaxRecycledSegments = 32;
 // Covers the next segment of each stream, and the log and relocations that lead to a deletion.
 constexpr std::uint64_t kReservedSegments = 4;
 constexpr std::uint64_t kReservedIndexBytes = 4 * kMiB;
-// A store that holds almost nothing keeps a small reserve file.
+// The reserve file grows with the content, up to what a full checkpoint needs.
 constexpr std::uint64_t kMinReserveFileSize = 4 * kMiB;
+constexpr std::uint64_t kMaxReserveFileSize = 128 * kMiB;
 constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kSpaceRecoveryInterval = 1s;
 
@@ -33,6 +34,7 @@ Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
 
 Task<SegmentFile> SegmentFiles::create_segment(SegmentId segment) {
   usage_.add_segment(segment);
+  ++created_count_;
   for (;;) {
     std::optional<SegmentId> recycled;
     if (!recycled_.empty()) {
@@ -49,14 +51,18 @@ Task<SegmentFile> SegmentFiles::create_segment(SegmentId segment) {
 
 Task<> SegmentFiles::retire_segments(std::vector<SegmentId> segments) {
   for (const SegmentId segment : segments) open_files_.erase(segment);
-  while (!segments.empty() && recycled_.size() < kMaxRecycledSegments && has_spare_space()) {
+  while (!segments.empty() && recycled_.size() < max_recycled_count_ && has_spare_space()) {
     recycled_.push_back(segments.back());
     segments.pop_back();
   }
   co_await delete_segments(std::move(segments));
 }
 
-Task<> SegmentFiles::delete_recycled_segments() { return delete_segments(std::exchange(recycled_, {})); }
+Task<> SegmentFiles::trim_recycled_segments(bool is_idle) {
+  max_recycled_count_ = is_idle ? 0 : std::min(2 * created_count_ + 1, kMaxRecycledSegments);
+  created_count_ = 0;
+  return retire_segments(std::exchange(recycled_, {}));
+}
 
 Task<> SegmentFiles::delete_segments(std::vector<SegmentId> segments) {
   for (const SegmentId segment : segments) {
@@ -87,13 +93,13 @@ Task<> SegmentFiles::recover_space(const Error& error) {
   log_message(LogLevel::error, "the file system is full; releasing the reserve and retrying: {}", error.message);
   reserve_file_bytes_ = 0;
   next_sample_time_ = {};
-  co_await delete_recycled_segments();
+  co_await trim_recycled_segments(/*is_idle=*/true);
   std::ignore = co_await worker_.run([this] { return directory_.resize_reserve_file(0); });
 }
 
 Task<> SegmentFiles::restore_reserve_file() {
-  const bool holds_data = usage_.get_segment_count() > 2;
-  const std::uint64_t size = kMinReserveFileSize + (holds_data ? get_layout().segment_size : 0);
+  const std::uint64_t data_share = std::bit_floor(usage_.get_segment_count() * get_layout().segment_size / 64);
+  const std::uint64_t size = std::clamp(data_share, kMinReserveFileSize, kMaxReserveFileSize);
   if (size == reserve_file_bytes_ || !has_spare_space()) co_return;
   reserve_file_bytes_ = size;
   const Status status = co_await worker_.run([this, size] { return directory_.resize_reserve_file(size); });

@@ -22,7 +22,8 @@ class SegmentFiles {
   Task<SegmentFile> create_segment(SegmentId segment);
   // Recycles or deletes the files. Precondition: neither memory nor the committed checkpoint refers to `segments`.
   Task<> retire_segments(std::vector<SegmentId> segments);
-  Task<> delete_recycled_segments();
+  // Keeps as many recycled files as were needed since the last call, or none if `is_idle`.
+  Task<> trim_recycled_segments(bool is_idle);
 
   // `unused_bytes` is the part of the existing segments that the streams have not reached. Leaves sync_stall zero.
   StoreUsage get_usage(std::uint64_t unused_bytes);
@@ -48,6 +49,8 @@ class SegmentFiles {
   std::uint64_t capacity_bytes_;
   std::unordered_map<SegmentId, std::shared_ptr<File>> open_files_;
   std::vector<SegmentId> recycled_;
+  std::size_t created_count_ = 0;  // Since the last call to trim_recycled_segments.
+  std::size_t max_recycled_count_ = 0;
   std::uint64_t index_bytes_ = 0;
   std::uint64_t reserve_file_bytes_ = 0;
   std::uint64_t sampled_available_bytes_ = 0;

@@ -12,6 +12,8 @@ constexpr std::uint64_t kLargeBatchSize = kMiB;
 constexpr std::uint64_t kMaxWriteFrames = 4 * kMiB / kFrameSize;
 constexpr std::size_t kMaxSmallWritesInFlight = 2;
 constexpr std::size_t kMaxLargeWritesInFlight = 8;
+// The next segment file is created this many writes before it is needed.
+constexpr std::uint64_t kWritesPerCreation = 64;
 
 // Prewriting doubles the bytes written. It pays while a write's cost is dominated by the file system's metadata update.
 constexpr std::uint64_t kMaxPrewrittenWriteSize = 96 * kKiB;
@@ -124,8 +126,9 @@ void StreamWriter::submit_writes() {
   next_small_write_time_ = get_time() + options_.write_interval;
   ++write_count_;
   mean_write_size_ = (15 * mean_write_size_ + batch.length * kFrameSize) / 16;
-  if (layout_.get_file_offset(submitted_end_) >= layout_.segment_size / 4)
-    prepare_segment(layout_.get_segment(end_) + 1);
+  const std::uint64_t lead =
+      std::clamp(kWritesPerCreation * mean_write_size_, layout_.segment_size / 8, layout_.segment_size * 3 / 4);
+  prepare_segment(layout_.get_segment(end_ + lead));
   start_prewrite();
 }
 

@@ -93,12 +93,25 @@ void Table::put_value(std::string_view key, std::string_view value, std::string_
 void Table::delete_key(std::string_view key) { find_or_add_entry(key).is_deleted = true; }
 
 WriteBuffer::Entry& Table::find_or_add_entry(std::string_view key) {
-  const auto next = active_->entries.lower_bound(key);
-  if (next != active_->entries.end() && next->first == key) return next->second;
+  const auto next = find_lower_bound(key);
+  if (next != active_->entries.end() && next->first == key) return (last_entry_ = next)->second;
   char* stored_key = allocate_bytes(key.size());
   std::ranges::copy(key, stored_key);
   active_->byte_count += kMapNodeSize;
-  return active_->entries.emplace_hint(next, std::string_view(stored_key, key.size()), WriteBuffer::Entry{})->second;
+  last_entry_ = active_->entries.emplace_hint(next, std::string_view(stored_key, key.size()), WriteBuffer::Entry{});
+  return last_entry_->second;
+}
+
+// Splitting an extent, a punch and a merge change neighboring keys, which need no search from the root.
+WriteBuffer::Entries::iterator Table::find_lower_bound(std::string_view key) {
+  WriteBuffer::Entries& entries = active_->entries;
+  if (last_entry_ != entries.end()) {
+    const auto candidate = last_entry_->first < key ? std::next(last_entry_) : last_entry_;
+    const bool follows_previous =
+        candidate != last_entry_ || candidate == entries.begin() || std::prev(candidate)->first < key;
+    if (follows_previous && (candidate == entries.end() || key <= candidate->first)) return candidate;
+  }
+  return entries.lower_bound(key);
 }
 
 char* Table::allocate_bytes(std::size_t size) {
@@ -109,6 +122,7 @@ char* Table::allocate_bytes(std::size_t size) {
 std::shared_ptr<const WriteBuffer> Table::freeze() {
   skipped_count_ = 0;
   frozen_ = std::exchange(active_, std::make_shared<WriteBuffer>());
+  last_entry_ = active_->entries.end();
   return frozen_;
 }
 

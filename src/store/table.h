@@ -73,6 +73,7 @@ class Table {
 
  private:
   WriteBuffer::Entry& find_or_add_entry(std::string_view key);
+  WriteBuffer::Entries::iterator find_lower_bound(std::string_view key);
   char* allocate_bytes(std::size_t size);
 
   const Database& database_;
@@ -80,6 +81,7 @@ class Table {
   std::shared_ptr<WriteBuffer> active_ = std::make_shared<WriteBuffer>();
   std::shared_ptr<const WriteBuffer> frozen_ = std::make_shared<WriteBuffer>();
   std::vector<std::unique_ptr<DatabaseIterator>> idle_iterators_;
+  WriteBuffer::Entries::iterator last_entry_ = active_->entries.end();  // The one that was changed last.
   std::string database_value_;
   std::uint64_t skipped_count_ = 0;
   Status status_;
