@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace fhv::store {
+
+inline constexpr std::size_t kHashedFrameSize = 1019;
+
+// Returns the XXH3 of the first kHashedFrameSize bytes. Precondition: on x86-64, the processor has AVX2.
+std::uint64_t hash_frame_with_avx2(const char* frame);
+
+}  // namespace fhv::store
