@@ -5,7 +5,6 @@
 #include <fstream>
 #include <random>
 
-#include "in_place_layout.h"
 #include "io/event_loop.h"
 #include "store/disk_store.h"
 
@@ -48,7 +47,6 @@ class Benchmark {
   Benchmark(std::filesystem::path directory, Duration job_time) : options_{std::move(directory)}, job_time_(job_time) {
     for (char& byte : std::span(payload_.mutable_data(), payload_.size())) byte = static_cast<char>(random_());
     reopen_store();
-    if (std::getenv("IN_PLACE") != nullptr) in_place_.emplace(options_.directory);
   }
 
   void reopen_store() {
@@ -94,14 +92,12 @@ class Benchmark {
   }
 
   Task<std::uint64_t> read_small_extent() {
-    if (in_place_) co_return co_await in_place_->read_extent(draw_volume(), {0, draw_offset(), kBlockSize});
     co_return (co_await store_->read_extent(draw_volume(), {0, draw_offset(), kBlockSize})).value().size();
   }
 
   // Reads the next MiB of a volume as a move's source does.
   Task<std::uint64_t> read_changes() {
     const std::uint64_t offset = sequential_count_++ * kMiB % kVolumeSize;
-    if (in_place_) co_return co_await in_place_->read_extent(VolumeId{1}, {0, offset, kMiB});
     ChangeRange range{.start = {Address::Space::extents, {}, 0, offset},
                       .end = {Address::Space::extents, {}, 0, offset + kMiB}};
     std::uint64_t size = 0;
@@ -113,11 +109,7 @@ class Benchmark {
   Task<std::uint64_t> merge_extent() {
     constexpr std::uint64_t kSize = 256 * kKiB;
     std::vector<Change> changes{{1, make_write(sequential_count_++ * kSize % kVolumeSize, kSize)}};
-    if (in_place_) {
-      co_await in_place_->write_in_place(VolumeId{kVolumeCount + 1}, changes[0].operation, /*is_durable=*/true);
-    } else {
-      co_await store_->merge(VolumeId{kVolumeCount + 1}, std::move(changes));
-    }
+    co_await store_->merge(VolumeId{kVolumeCount + 1}, std::move(changes));
     co_return kSize;
   }
 
@@ -175,12 +167,7 @@ class Benchmark {
   }
 
   Task<std::uint64_t> write_extent(VolumeId volume, std::uint64_t offset, std::uint64_t size) {
-    Operation write = make_write(offset, size);
-    if (in_place_) {
-      co_await in_place_->write_extent(*store_, volume, std::move(write));
-    } else {
-      co_await commit(volume, std::move(write));
-    }
+    co_await commit(volume, make_write(offset, size));
     co_return size;
   }
 
@@ -204,7 +191,6 @@ class Benchmark {
   DiskStoreOptions options_;
   Duration job_time_;
   std::unique_ptr<Store> store_;
-  std::optional<InPlaceLayout> in_place_;
   std::mt19937_64 random_{1};
   Bytes payload_ = Bytes::allocate(2 * kMiB);
   std::uint64_t sequential_count_ = 0;
