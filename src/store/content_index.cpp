@@ -43,11 +43,12 @@ void ContentIndex::store_operation(ContentSummary& copy, const Operation& operat
 void ContentIndex::store_key(ContentSummary& copy, const Operation& operation, Sequence stamp) {
   const IndexKey live_key(KeyKind::live_key, {copy.id}, operation.key);
   const IndexKey deleted_key(KeyKind::deleted_key, {copy.id}, operation.key);
+  values_.invalidate_value(live_key);
   const bool is_put = operation.type == Operation::Type::put_key;
   if (const auto value = key_table_.find_value(live_key)) {
     if (get_stamp(*value) > stamp) return;
     copy.allocated_bytes -= operation.key.size() + value->size() - kStampSize;
-    values_.invalidate_value(live_key);
+
     if (!is_put) key_table_.delete_key(live_key);
   } else if (const auto tombstone = copy.deleted_key_count > 0 ? key_table_.find_value(deleted_key) : std::nullopt) {
     if (get_stamp(*tombstone) > stamp) return;
@@ -103,12 +104,12 @@ void ContentIndex::remove_tombstones(ContentSummary& copy, Sequence horizon) {
 
 Result<std::optional<Bytes>> ContentIndex::get_value(CopyId copy, std::string_view key) {
   const IndexKey live_key(KeyKind::live_key, {copy}, key);
-  if (const Bytes* cached = values_.find_value(live_key)) return *cached;
+  if (const auto* cached = values_.find_value(live_key)) return *cached;
   std::optional<Bytes> result;
   if (const auto value = key_table_.find_value(live_key)) {
     result = Bytes::copy_from(value->substr(kStampSize));
-    values_.store_value(live_key, *result);
   }
+  if (!key_table_.has_error()) values_.store_value(live_key, result);
   return make_result(take_status(), std::move(result));
 }
 

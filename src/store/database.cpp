@@ -38,6 +38,14 @@ class DiscardingLogger final : public rocksdb::Logger {
   void Logv(const char*, va_list) override {}
 };
 
+// RocksDB's own recovery from a full disk waits for more free space than the reserve has, and blocks Resume meanwhile.
+class RecoveryDisabler final : public rocksdb::EventListener {
+ public:
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status, bool* is_automatic) override {
+    *is_automatic = false;
+  }
+};
+
 struct HighestStamp {
   CopyId copy = 0;
   Sequence stamp = 0;
@@ -118,6 +126,7 @@ rocksdb::DBOptions make_database_options(bool should_create) {
   options.allow_concurrent_memtable_write = false;
   options.bytes_per_sync = kMiB;  // Spreads writeback, so that no burst delays the log.
   options.info_log = std::make_shared<DiscardingLogger>();
+  options.listeners = {std::make_shared<RecoveryDisabler>()};
   options.max_background_jobs = 3;
   options.max_bgerror_resume_count = 0;  // A failed fsync is never retried (R14).
   options.max_file_opening_threads = 1;
@@ -202,8 +211,7 @@ Status Database::commit(const WriteBuffers& buffers) {
   rocksdb::WriteOptions options;
   options.disableWAL = true;
   rocksdb::Status status = needs_resume_ ? database_->Resume() : rocksdb::Status();
-  // RocksDB's own recovery from a full disk is in progress.
-  if (status.IsBusy()) status = rocksdb::Status::NoSpace();
+
   if (status.ok()) status = database_->Write(options, &batch);
   rocksdb::FlushOptions flush_options;
   flush_options.allow_write_stall = true;

@@ -1,12 +1,16 @@
 #include "store/stream_writer.h"
 
+#include <sys/mman.h>
+
 #include "base/metrics.h"
 
 namespace fhv::store {
 namespace {
 
-constexpr std::uint64_t kBufferFrames = kMinSegmentSize / kFrameSize;
-constexpr std::size_t kMaxFreeBuffers = 64;
+constexpr std::uint64_t kBufferSize = kMinSegmentSize;
+constexpr std::uint64_t kBufferFrames = kBufferSize / kFrameSize;
+constexpr std::uint64_t kHugePageSize = 2 * kMiB;
+constexpr std::size_t kMaxFreeBuffers = 128;
 // A batch of this size is written without waiting for a sync or for a small write to complete.
 constexpr std::uint64_t kLargeBatchSize = kMiB;
 constexpr std::uint64_t kMaxWriteFrames = 4 * kMiB / kFrameSize;
@@ -21,7 +25,18 @@ constexpr std::uint64_t kWritesBeforePrewrite = 32;
 constexpr std::uint64_t kPrewriteFrames = 4 * kBufferFrames;
 constexpr std::uint64_t kMaxPrewriteWindowFrames = 4 * kPrewriteFrames;
 
-Bytes allocate_buffer() { return Bytes::allocate(kBufferFrames * kFrameSize, kBlockSize); }
+Bytes allocate_buffer() { return Bytes::allocate(kBufferSize, kBlockSize); }
+
+// The kernel pins a huge page for direct I/O in one step instead of 512. Only a busy stream is worth that much memory.
+std::vector<Bytes> allocate_buffers(bool is_busy) {
+  if (!is_busy) return {allocate_buffer()};
+  const Bytes page = Bytes::allocate(kHugePageSize, kHugePageSize);
+  ::madvise(page.mutable_data(), page.size(), MADV_HUGEPAGE);
+  std::vector<Bytes> buffers;
+  for (std::size_t offset = 0; offset < page.size(); offset += kBufferSize)
+    buffers.push_back(page.slice(offset, kBufferSize));
+  return buffers;
+}
 
 Bytes allocate_zero_buffer() {
   Bytes buffer = allocate_buffer();
@@ -54,7 +69,8 @@ std::uint64_t StreamWriter::get_unused_bytes() const {
 char* StreamWriter::get_frame(FrameIndex frame) {
   const std::size_t index = frame / kBufferFrames - durable_end_ / kBufferFrames;
   if (index == buffers_.size()) {
-    if (free_buffers_.empty()) free_buffers_.push_back(allocate_buffer());
+    if (free_buffers_.empty())
+      free_buffers_ = allocate_buffers(/*is_busy=*/buffers_.size() * kBufferSize >= kLargeBatchSize);
     buffers_.push_back(std::move(free_buffers_.back()));
     free_buffers_.pop_back();
   }

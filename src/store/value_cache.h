@@ -8,45 +8,54 @@
 
 namespace fhv::store {
 
-// Recently read values, by index key. A hit costs one hash lookup and no copy. The oldest entry is evicted first.
+// The results of recent lookups, by index key. A hit costs one hash lookup and no copy. The oldest entry is evicted
+// first.
 class ValueCache {
  public:
-  const Bytes* find_value(std::string_view key) const {
-    const auto found = values_.find(key);
-    return found == values_.end() || !found->second ? nullptr : &*found->second;
+  using Value = std::optional<Bytes>;  // nullopt if the key does not exist.
+
+  const Value* find_value(std::string_view key) const {
+    const auto found = entries_.find(key);
+    return found != entries_.end() && found->second.is_valid ? &found->second.value : nullptr;
   }
 
-  // Precondition: find_value(key) is null.
-  void store_value(std::string_view key, const Bytes& value) {
-    auto entry = values_.find(key);
-    if (entry == values_.end()) {
-      entry = values_.emplace(keys_.emplace_back(key), std::nullopt).first;
+  void store_value(std::string_view key, const Value& value) {
+    auto found = entries_.find(key);
+    if (found == entries_.end()) {
+      found = entries_.emplace(keys_.emplace_back(key), Entry{}).first;
       byte_count_ += kEntryOverhead + key.size();
     }
-    entry->second = value;
-    byte_count_ += value.size();
+    replace_entry(found->second, {value, true});
     for (; byte_count_ > kMaxByteCount; keys_.pop_front()) {
       invalidate_value(keys_.front());
-      values_.erase(keys_.front());
+      entries_.erase(keys_.front());
       byte_count_ -= kEntryOverhead + keys_.front().size();
     }
   }
 
   // The entry stays until it is evicted, so that keys_ needs no search.
   void invalidate_value(std::string_view key) {
-    const auto found = values_.find(key);
-    if (found == values_.end() || !found->second) return;
-    byte_count_ -= found->second->size();
-    found->second.reset();
+    if (const auto found = entries_.find(key); found != entries_.end()) replace_entry(found->second, {});
   }
 
  private:
+  struct Entry {
+    Value value;
+    bool is_valid = false;
+    std::size_t get_size() const { return value ? value->size() : 0; }
+  };
+
+  void replace_entry(Entry& entry, Entry replacement) {
+    byte_count_ += replacement.get_size() - entry.get_size();
+    entry = std::move(replacement);
+  }
+
   static constexpr std::uint64_t kMaxByteCount = 96 * kMiB;
   // Also bounds the number of entries, and with it the time of a rehash.
   static constexpr std::uint64_t kEntryOverhead = kKiB;
 
   std::deque<std::string> keys_;
-  boost::unordered_flat_map<std::string_view, std::optional<Bytes>, std::hash<std::string_view>> values_;
+  boost::unordered_flat_map<std::string_view, Entry, std::hash<std::string_view>> entries_;
   std::uint64_t byte_count_ = 0;
 };
 

@@ -154,14 +154,14 @@ class FullDiskTest : public FileSystemFaultTest {
     sync_store();
   }
 
-  // Does what a node does when it is drained: it serves its data, records votes, restarts, and deletes the copy.
-  void check_drain() {
+  // Does what a node does when it is drained: it records votes, serves its data, and deletes the copy.
+  void check_drain(bool should_restart) {
     ASSERT_TRUE(wait_until([&] { return store_->get_usage().free_bytes == 0; }));
     for (int index = 0; index < 300; ++index) {
       store_->put_metadata(std::to_string(index), make_random_bytes(300));
       sync_store();
     }
-    open_store();
+    if (should_restart) open_store();
     EXPECT_EQ(store_->load_metadata().size(), 300U);
     const Bytes expected = Bytes::concatenate(blocks_);
     EXPECT_TRUE(read_extent({0, 0, expected.size()}).value() == expected);
@@ -177,7 +177,7 @@ TEST_F(FullDiskTest, CanBeDrainedAfterItsOwnContentFillsTheDisk) {
   open_store();
   while (store_->get_usage().free_bytes > 0) write_block();
   EXPECT_GT(blocks_.size() * 64 * kKiB, 32 * kMiB);
-  check_drain();
+  check_drain(/*should_restart=*/true);
 }
 
 TEST_F(FullDiskTest, CanBeDrainedAfterAnotherProgramFillsTheDisk) {
@@ -186,7 +186,22 @@ TEST_F(FullDiskTest, CanBeDrainedAfterAnotherProgramFillsTheDisk) {
   while (blocks_.size() < 300) write_block();
   run_for(10 * options_.maintenance_interval);
   fill_file_system();
-  check_drain();
+  check_drain(/*should_restart=*/true);
+}
+
+TEST_F(FullDiskTest, RepeatsACheckpointThatMeetsAFullDisk) {
+  create_file_system("ext4", 64 * kMiB);
+  open_store();
+  while (blocks_.size() < 300) write_block();
+  store_->put_metadata("0", {});
+  commit({make_put("key", {})}, VolumeId{2});
+  run_for(10 * options_.maintenance_interval);
+  // The drop causes a checkpoint, and its record fits into the allocated part of the log.
+  fill_file_system();
+  const std::int64_t checkpoint_count = get_counter("fhv_store_checkpoints_total");
+  store_->drop(VolumeId{2});
+  ASSERT_TRUE(wait_until([&] { return get_counter("fhv_store_checkpoints_total") > checkpoint_count; }));
+  check_drain(/*should_restart=*/false);
 }
 
 TEST_F(FileSystemFaultTest, WorksWithoutDirectIo) {
