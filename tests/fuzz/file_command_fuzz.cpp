@@ -76,7 +76,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   FuzzedDataProvider input(data, size);
   fhv::file::LocalFileTree tree(64 * fhv::kKiB);
   while (input.remaining_bytes() > 0) {
-    static_cast<void>(tree.execute_raw(fhv::file::generate_call(input)));
+    const auto reply = tree.execute_raw(fhv::file::generate_call(input));
+    FHV_CHECK(reply || reply.error().code == fhv::ErrorCode::invalid_argument);
     tree.scheduler.advance_time(std::chrono::seconds(1));
   }
   tree.check_consistency();

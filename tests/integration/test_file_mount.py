@@ -272,3 +272,33 @@ def test_mount_names_the_cause_of_bad_arguments(shared_cluster, tree):
             ([tree, directory / "absent"], 1, "No such file or directory"),
             ([tree, directory, "--session-timeout", "1ms"], 2, "--session-timeout 1ms")):
         assert expected_text in shared_cluster.run("mount", *arguments, expected_status=expected_status).stderr
+
+
+@pytest.mark.parametrize("reader", [0, 1])
+def test_file_that_is_replaced_continuously_can_always_be_read(shared_cluster, tree, mounts, reader):
+    def replace_file():
+        (mounts[0] / "next").write_text("complete")
+        (mounts[0] / "next").replace(mounts[0] / "file")
+
+    def repeat_while_moving(operation):
+        while mover.move_count < 10 and mover.is_alive():
+            operation()
+
+    def read_file():
+        assert (mounts[reader] / "file").stat().st_size == 8 and (mounts[reader] / "file").read_text() == "complete"
+
+    replace_file()
+    with Mover(shared_cluster, tree, 0.1) as mover, concurrent.futures.ThreadPoolExecutor(5) as executor:
+        list(executor.map(repeat_while_moving, [replace_file, *[read_file] * 4]))
+
+
+def test_removed_fifo_and_directory_keep_their_attributes_while_open(mounts):
+    os.mkfifo(mounts[0] / "fifo")
+    (mounts[0] / "directory").mkdir()
+    descriptors = [os.open(mounts[0] / "fifo", os.O_RDWR), os.open(mounts[0] / "directory", os.O_RDONLY)]
+    modes = [os.fstat(descriptor).st_mode for descriptor in descriptors]
+    (mounts[0] / "fifo").unlink()
+    (mounts[0] / "directory").rmdir()
+    for descriptor, mode in zip(descriptors, modes):
+        assert (os.fstat(descriptor).st_mode, os.fstat(descriptor).st_nlink) == (mode, 0)
+        os.close(descriptor)

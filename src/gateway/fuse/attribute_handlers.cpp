@@ -21,6 +21,10 @@ TimeChange convert_time_change(const timespec& time, bool uses_current_time) {
 }
 
 Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info) {
+  const auto& removed_files = request.mount.removed_special_files;
+  if (const auto removed = removed_files.find(inode); removed != removed_files.end()) {
+    co_return reply_attributes(request, removed->second);
+  }
   const auto reply = co_await request.mount.session.execute({}, GetAttributes{inode});
   if (!reply) co_return request.reply_status(reply);
   reply_attributes(request, reply->attributes);

@@ -63,8 +63,17 @@ Task<> read_link(FuseRequest request, InodeNumber inode) {
 
 template <bool kIsDirectory>
 Task<> remove_entry(FuseRequest request, InodeNumber directory, std::string name) {
-  Remove command{{directory, std::move(name)}, kIsDirectory};
-  request.reply_status(co_await request.mount.session.execute_unlink(request.get_caller(), std::move(command)));
+  const auto reply =
+      co_await request.mount.session.execute_remove(request.get_caller(), {{directory, std::move(name)}, kIsDirectory});
+  if (reply && reply->freed_special_file) {
+    request.mount.removed_special_files[reply->freed_special_file->inode] = *reply->freed_special_file;
+  }
+  request.reply_status(reply);
+}
+
+void forget_inode(fuse_req_t request, InodeNumber inode, std::uint64_t) {
+  static_cast<MountState*>(fuse_req_userdata(request))->removed_special_files.erase(inode);
+  fuse_reply_none(request);
 }
 
 Task<> rename_entry(FuseRequest request, InodeNumber directory, std::string name, InodeNumber target_directory,
@@ -77,7 +86,9 @@ Task<> rename_entry(FuseRequest request, InodeNumber directory, std::string name
   } else if (flags != 0) {
     co_return request.reply_status(EINVAL);
   }
-  request.reply_status(co_await request.mount.session.execute_unlink(request.get_caller(), std::move(command)));
+  const auto reply = co_await request.mount.session.execute(request.get_caller(), std::move(command));
+  if (reply && reply->orphan != 0) request.mount.session.add_orphan(reply->orphan);
+  request.reply_status(reply);
 }
 
 Task<> open_directory(FuseRequest request, InodeNumber inode, fuse_file_info file) {
@@ -127,6 +138,7 @@ Task<> release_directory(FuseRequest request, InodeNumber, fuse_file_info file) 
 
 void add_directory_handlers(fuse_lowlevel_ops& operations) {
   operations.lookup = start_handler<look_up_entry>;
+  operations.forget = forget_inode;
   operations.mknod = start_handler<create_node>;
   operations.mkdir = start_handler<create_directory>;
   operations.symlink = start_handler<create_symlink>;

@@ -62,6 +62,7 @@ Task<FileResult<void>> check_open(const FuseRequest& request, InodeNumber inode,
   const Caller caller = request.get_caller();
   std::optional<Attributes> attributes = request.previous_lookup;
   if (!attributes || attributes->inode != inode) {
+    co_await request.mount.session.wait_for_removals();
     const auto reply = co_await request.mount.session.execute(caller, GetAttributes{inode, true});
     if (!reply) co_return std::unexpected(reply.error());
     attributes = reply->attributes;

@@ -22,6 +22,8 @@ struct MountState {
   LockTable locks{session};
   std::uint64_t last_handle = 0;
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.
+  // FIFOs, directories and the like that this mount has removed, and that the kernel may still have open.
+  std::unordered_map<InodeNumber, Attributes> removed_special_files;
   Bytes message;  // The kernel message that is being dispatched. A large write shares it.
   bool is_message_shared = false;
   bool is_initializing = true;  // The first message is FUSE_INIT.

@@ -6,7 +6,7 @@ namespace fhv::file {
 namespace {
 
 constexpr int kRenewalsPerTimeout = 4;
-// Lets one renewal release the files of a run of unlinks.
+// Lets one renewal release many files, and lets a system call that has looked up a replaced file finish with it.
 constexpr Duration kMinRenewalInterval = 20ms;
 constexpr Duration kCloseTimeout = 2s;
 
@@ -61,6 +61,7 @@ Task<> MountSession::run_renewals() {
 
 Task<> MountSession::renew() {
   const Caller caller{.session = id_};
+  invalidate_lookups();
   const auto reply =
       co_await client_.execute(caller, RenewSession{list_open_inodes(), observed_sequence_, next_orphan_});
   if (!reply) {
@@ -73,7 +74,6 @@ Task<> MountSession::renew() {
 }
 
 std::vector<InodeNumber> MountSession::list_open_inodes() {
-  invalidate_lookups();
   std::vector<InodeNumber> inodes;
   inodes.reserve(open_counts_.size());
   for (const auto& [inode, count] : open_counts_) inodes.push_back(inode);
@@ -83,10 +83,34 @@ std::vector<InodeNumber> MountSession::list_open_inodes() {
 void MountSession::remove_open_file(InodeNumber inode) {
   if (--open_counts_.at(inode) > 0) return;
   open_counts_.erase(inode);
-  if (open_orphans_.erase(inode) > 0) {
+  if (open_orphans_.erase(inode) > 0) add_orphan(inode);
+}
+
+void MountSession::add_orphan(InodeNumber inode) {
+  if (open_counts_.contains(inode)) {
+    open_orphans_.insert(inode);
+  } else {
     is_renewal_due_ = true;
     renewal_requested_.notify_all();
   }
+}
+
+Task<FileResult<Remove::Reply>> MountSession::execute_remove(Caller caller, Remove command) {
+  if (open_counts_.size() <= kMaxListedInodeCount) command.open_inodes = list_open_inodes();
+  invalidate_lookups();
+  const auto pending = pending_removals_.insert(lookup_epoch_).first;
+  FileResult<Remove::Reply> reply = co_await execute(std::move(caller), std::move(command));
+  pending_removals_.erase(pending);
+  invalidate_lookups();
+  removal_ended_.notify_all();
+  // Any other orphan waits for the other mounts' periodic renewals anyway.
+  if (reply && open_counts_.contains(reply->orphan)) add_orphan(reply->orphan);
+  co_return reply;
+}
+
+Task<> MountSession::wait_for_removals() {
+  const std::uint64_t epoch = lookup_epoch_;
+  while (!pending_removals_.empty() && *pending_removals_.begin() <= epoch) co_await removal_ended_.wait();
 }
 
 void MountSession::invalidate_lookups() {
@@ -96,7 +120,7 @@ void MountSession::invalidate_lookups() {
 
 void MountSession::record_lookup(pid_t thread, std::uint64_t start_epoch, const Attributes& attributes) {
   // Thread 0 stands for every caller outside the mount's PID namespace.
-  if (thread != 0 && start_epoch == lookup_epoch_ && pending_unlink_count_ == 0) lookups_[thread] = attributes;
+  if (thread != 0 && start_epoch == lookup_epoch_ && pending_removals_.empty()) lookups_[thread] = attributes;
 }
 
 std::optional<Attributes> MountSession::take_lookup(pid_t thread) {

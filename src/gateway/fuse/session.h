@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -31,17 +32,10 @@ class MountSession {
     }
   }
 
-  // Runs a Remove or a Rename, which frees the unlinked file unless it is open.
-  template <typename Request>
-  Task<FileResult<typename Request::Reply>> execute_unlink(Caller caller, Request command) {
-    if (open_counts_.size() <= kMaxListedInodeCount) command.open_inodes = list_open_inodes();
-    ++pending_unlink_count_;
-    auto reply = co_await execute(std::move(caller), std::move(command));
-    --pending_unlink_count_;
-    invalidate_lookups();
-    if (reply && open_counts_.contains(reply->orphan)) open_orphans_.insert(reply->orphan);
-    co_return reply;
-  }
+  // Frees the file at once unless it is open, here or possibly on another mount.
+  Task<FileResult<Remove::Reply>> execute_remove(Caller caller, Remove command);
+  // Arranges for the release of a file that a Remove or a Rename retained.
+  void add_orphan(InodeNumber inode);
 
   SessionId get_id() const { return id_; }
   const FileClient& get_client() const { return client_; }
@@ -52,6 +46,9 @@ class MountSession {
   // Call it before the command that opens the file, so that no later report omits it.
   void add_open_file(InodeNumber inode) { ++open_counts_[inode]; }
   void remove_open_file(InodeNumber inode);
+  // Yields once the removals in progress have ended. They do not list a file that was added later, and a retry can
+  // reorder commands, so its open must wait for them.
+  Task<> wait_for_removals();
 
   // The kernel looks a name up in the same system call just before it opens it, so the open needs no round trip of its
   // own, provided that the open files have not been reported since the lookup began.
@@ -88,7 +85,8 @@ class MountSession {
 
   std::unordered_map<pid_t, Attributes> lookups_;
   std::uint64_t lookup_epoch_ = 0;
-  std::size_t pending_unlink_count_ = 0;
+  std::set<std::uint64_t> pending_removals_;  // Each is identified by the lookup epoch that it started.
+  Signal removal_ended_;
   TaskScope scope_;
 };
 

@@ -157,12 +157,15 @@ struct Remove {
   struct Reply {
     Attributes directory;
     InodeNumber orphan = 0;  // The removed file, if it is retained for sessions that may have it open.
+    std::optional<Attributes> freed_special_file;  // If the last link of anything but a regular file was removed.
   };
   EntryName entry;
   bool is_directory = false;
   OpenInodes open_inodes;
 };
 
+// A replaced file is always retained for the sessions, since a system call may have just looked it up and must not
+// fail.
 struct Rename {
   static constexpr bool kIsMutation = true;
   enum class Mode : std::uint8_t { replace, no_replace, exchange };
@@ -174,7 +177,6 @@ struct Rename {
   EntryName source;
   EntryName target;
   Mode mode = Mode::replace;
-  OpenInodes open_inodes;
 };
 
 struct ReadLink {

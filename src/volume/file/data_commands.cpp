@@ -39,12 +39,14 @@ void convert_to_extents(Tree& tree, Inode& inode) {
   tree.transaction.delete_key(make_key(KeyType::content, inode.attributes.inode));
 }
 
-// Counts the allocated bytes in [start, end).
-std::uint64_t count_allocated_bytes(Tree& tree, const Inode& inode, std::uint64_t start, std::uint64_t end) {
+// Counts the allocated bytes in [start, end). Unless `reads_index`, a file that seems to have no holes is taken as
+// such.
+std::uint64_t count_allocated_bytes(Tree& tree, const Inode& inode, std::uint64_t start, std::uint64_t end,
+                                    bool reads_index = false) {
   const Attributes& file = inode.attributes;
   end = std::min(end, inode.is_inline ? file.allocated_bytes : file.size);
   if (start >= end) return 0;
-  if (inode.is_inline || file.allocated_bytes == file.size) return end - start;
+  if (inode.is_inline || (file.allocated_bytes == file.size && !reads_index)) return end - start;
   std::uint64_t total = 0;
   for (const ExtentRange& range : tree.transaction.list_extents({file.inode, start, end - start}, kMaxCountedExtents)) {
     total += range.length;
@@ -114,7 +116,8 @@ FileResult<Attributes> run_command(Tree& tree, const Write& command) {
   const std::uint64_t start = command.offset.value_or(file.size);
   if (start > kMaxFileSize - data.size()) return std::unexpected(EFBIG);
   const std::uint64_t end = start + data.size();
-  const std::uint64_t added_bytes = data.size() - count_allocated_bytes(tree, *inode, start, end);
+  const bool is_near_quota = !tree.check_quota(data.size());
+  const std::uint64_t added_bytes = data.size() - count_allocated_bytes(tree, *inode, start, end, is_near_quota);
   FHV_RETURN_IF_ERROR(tree.check_quota(added_bytes));
 
   resize_file(tree, *inode, std::max(file.size, end));

@@ -86,7 +86,8 @@ EntryReply add_link(Tree& tree, Slot& slot, Inode& file) {
 // Returns the file's number if it is retained as an orphan, and 0 otherwise.
 InodeNumber drop_link(Tree& tree, Inode& file, const OpenInodes& open_inodes) {
   tree.update_change_time(file);
-  if (!is_directory(file) && --file.attributes.link_count > 0) {
+  file.attributes.link_count = is_directory(file) ? 0 : file.attributes.link_count - 1;
+  if (file.attributes.link_count > 0) {
     tree.store_inode(file);
   } else if (!S_ISREG(file.attributes.mode)) {
     tree.free_inode(file);
@@ -222,7 +223,7 @@ Rename::Reply apply_rename(Tree& tree, Slot& source, Slot& target, const Rename&
   if (command.mode == Rename::Mode::exchange) {
     move_file(tree, source.directory, source.entry, source.cookie, *target.file);
   } else if (target.file) {
-    orphan = drop_link(tree, *target.file, command.open_inodes);
+    orphan = drop_link(tree, *target.file, std::nullopt);
   }
   store_directory(tree, source.directory);
   if (!is_same_directory) store_directory(tree, target_directory);
@@ -286,7 +287,10 @@ FileResult<Remove::Reply> run_command(Tree& tree, const Remove& command) {
 
   erase_entry(tree, slot->directory, *slot);
   store_directory(tree, slot->directory);
-  return Remove::Reply{slot->directory.attributes, drop_link(tree, *slot->file, command.open_inodes)};
+  Remove::Reply reply{slot->directory.attributes, drop_link(tree, *slot->file, command.open_inodes)};
+  const Attributes& file = slot->file->attributes;
+  if (file.link_count == 0 && !S_ISREG(file.mode)) reply.freed_special_file = file;
+  return reply;
 }
 
 FileResult<Rename::Reply> run_command(Tree& tree, const Rename& command) {
