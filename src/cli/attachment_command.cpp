@@ -54,7 +54,7 @@ const CommandRegistration kTake({
     .summary = "Give a block volume to another holder, and fence every other writer",
     .parameters = {create_name_parameter(),
                    {.name = "--holder", .help = "The name given to 'gateway nbd --exclusive'", .is_required = true}},
-    .run = run_with_transport<take_attachment>,
+    .run = run_with_transport<take_attachment, Identity::Role::tenant>,
 });
 
 const CommandRegistration kRelease(

@@ -84,8 +84,10 @@ Result<Arguments> parse_arguments(const Command& command, std::map<std::string, 
 std::unexpected<Error> make_failure(Error error);
 
 // Adapts a coroutine for Command::run. It gets a new EventLoop and a transport to the cluster.
-template <Task<Status> (*kFunction)(const Arguments&, Transport&)>
+template <Task<Status> (*kFunction)(const Arguments&, Transport&), Identity::Role kRole = Identity::Role::administrator>
 Status run_with_transport(const Arguments& arguments) {
+  // The nodes enforce the role. Without this check, a scan would report their refusals as silence.
+  if (Status status = check_role(arguments.cluster_directory, kRole); !status) return make_failure(status.error());
   EventLoop loop;
   const Result<std::unique_ptr<Transport>> transport = open_transport(arguments.cluster_directory);
   if (!transport) return make_failure(transport.error());
@@ -96,7 +98,7 @@ Status run_with_transport(const Arguments& arguments) {
 template <Task<Status> (*kFunction)(const Arguments&, Transport&)>
 Status run_server(const Arguments& arguments) {
   block_termination_signals();
-  return run_with_transport<kFunction>(arguments);
+  return run_with_transport<kFunction, Identity::Role::tenant>(arguments);
 }
 
 }  // namespace fhv

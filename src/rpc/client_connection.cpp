@@ -1,5 +1,7 @@
 #include "rpc/client_connection.h"
 
+#include "base/log.h"
+
 namespace fhv {
 namespace {
 
@@ -10,6 +12,14 @@ constexpr Duration kIdleTimeout = 2min;
 // Each expiry scans all pending calls, so expiries that are closer together than this share one scan.
 constexpr Duration kTimeoutResolution = 1ms;
 constexpr std::size_t kMaxBacklogSize = 512 * kMiB;
+
+// Callers that ask many nodes treat a refusing node as a silent one, so the cause would otherwise be lost.
+void log_handshake_refusal(const Error& error) {
+  thread_local Instant next_log_time;
+  if (get_time() < next_log_time) return;
+  next_log_time = get_time() + 10s;
+  log_message(LogLevel::warning, "{}", error.message);
+}
 
 }  // namespace
 
@@ -123,6 +133,7 @@ void ClientConnection::fail_calls(const Error& cause) {
   if (writer_ == nullptr) {
     const bool is_denied = cause.code == ErrorCode::permission_denied;
     error = {is_denied ? cause.code : ErrorCode::unreachable, fmt::format("node {}: {}", node_.name, cause.message)};
+    if (is_denied || cause.code == ErrorCode::unsupported) log_handshake_refusal(error);
   }
   for (const auto& [call_id, call] : std::exchange(pending_, {})) call.result.set_value(std::unexpected(error));
   is_closed_ = true;

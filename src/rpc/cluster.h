@@ -26,8 +26,8 @@ Status save_inventory(const std::filesystem::path& cluster_directory, const Inve
 Status create_credentials(const std::filesystem::path& cluster_directory);
 // 32 random bytes shared by the administrator's processes, from which gateways derive keys.
 Result<std::string> load_cluster_secret(const std::filesystem::path& cluster_directory);
-// What the directory's credential allows.
-Result<Identity> load_identity(const std::filesystem::path& cluster_directory);
+// Fails with `permission_denied` if the administrator role is required and the directory's credential is a tenant's.
+Status check_role(const std::filesystem::path& cluster_directory, Identity::Role required_role);
 
 // Opens a transport on the current EventLoop. It connects on demand, and rereads cluster.toml and the credential
 // when they change. A call to a node that does not accept the credential fails with `permission_denied`, unsent.

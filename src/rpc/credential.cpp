@@ -157,10 +157,10 @@ Result<Credential> load_administrator_credential(const std::filesystem::path& cl
                     credential->grant.name);
 }
 
-Result<Identity> load_identity(const std::filesystem::path& cluster_directory) {
-  const Result<Credential> credential = load_credential(cluster_directory);
-  if (!credential) return std::unexpected(credential.error());
-  return credential->grant.get_identity();
+Status check_role(const std::filesystem::path& cluster_directory, Identity::Role required_role) {
+  if (required_role == Identity::Role::tenant) return {};
+  const Result<Credential> credential = load_administrator_credential(cluster_directory);
+  return credential ? Status{} : std::unexpected(credential.error());
 }
 
 Status create_credentials(const std::filesystem::path& cluster_directory) {
