@@ -188,7 +188,11 @@ Task<> Volume::backfill_copy() {
   for (const Member& source : configuration.backfill_sources) {
     if (!node_.is_banned(source.id)) job.sources.push_back({.member = source, .is_fallback = true});
   }
-  for (Backoff backoff(20ms, 5s); !co_await node_.transfers.fill_gaps(job);) {
+  for (Backoff backoff(20ms, 5s);;) {
+    Status filled = co_await node_.transfers.fill_gaps(job);
+    // The job now avoids the damaged source, so a second attempt reaches the superseded copies.
+    if (!filled && filled.error().code == ErrorCode::corrupt) filled = co_await node_.transfers.fill_gaps(job);
+    if (filled) break;
     // A source serves only once it knows this generation.
     for (TransferSource& source : job.sources) {
       if (co_await notify_peer(source.member)) source.retry_time = {};
