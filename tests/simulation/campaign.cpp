@@ -48,7 +48,7 @@ void collect_result(const Child& child, int wait_status, CampaignResult& result)
 
 }  // namespace
 
-CampaignResult run_campaign(const CampaignOptions& options) {
+CampaignResult run_campaign(const CampaignOptions& options, const SeedObserver& observer) {
   CampaignResult result;
   std::map<pid_t, Child> children;
   for (std::uint64_t seed = options.first_seed;;) {
@@ -68,6 +68,7 @@ CampaignResult run_campaign(const CampaignOptions& options) {
     const auto child = children.extract(wait(&wait_status));
     FHV_CHECK(!child.empty());
     collect_result(child.mapped(), wait_status, result);
+    if (observer) observer(child.mapped().seed, result);
   }
 }
 

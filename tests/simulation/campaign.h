@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "simulation/report.h"
 
 namespace fhv::simulation {
@@ -20,7 +22,10 @@ struct CampaignResult {
   std::map<std::uint64_t, std::string> violations;  // By seed.
 };
 
+// Is called after each seed, with the result so far.
+using SeedObserver = std::function<void(std::uint64_t seed, const CampaignResult& result)>;
+
 // Runs consecutive seeds in child processes, so that an abort or an endless loop is reported with its seed.
-CampaignResult run_campaign(const CampaignOptions& options);
+CampaignResult run_campaign(const CampaignOptions& options, const SeedObserver& observer = {});
 
 }  // namespace fhv::simulation

@@ -12,6 +12,7 @@ constexpr Duration kAvailabilityTimeout = 3min;
 // The operator makes a pass after the last delayed or duplicated request has arrived.
 constexpr Duration kDelayedMessageTimeout = 70s;
 constexpr Duration kRedundancyTimeout = 60min;
+constexpr Duration kFailoverTimeout = 30s;
 constexpr Duration kQuietTimeout = 15min;
 constexpr Duration kQuietPeriod = 5min;
 
@@ -93,6 +94,21 @@ void check_quiescence(SimulatedCluster& cluster, Report& report) {
   }
 }
 
+// One host fails for good. The members must restore I/O with no orchestrator and no operator.
+void check_failover(SimulatedCluster& cluster, Workload& workload) {
+  SimulatedHost& host = cluster.simulator.draw_element(cluster.hosts);
+  const std::uint64_t fault_index = cluster.simulator.draw_below(4);
+  log_message(LogLevel::info, "PHASE failover of {} by fault {}", host.get_name(), fault_index);
+  if (fault_index < 2) {
+    host.crash(fault_index == 0);
+  } else if (fault_index == 2) {
+    host.get_process().freeze(false);
+  } else {
+    host.get_store().set_stalled(true);
+  }
+  workload.check_availability(kFailoverTimeout);
+}
+
 }  // namespace
 
 void check_convergence(SimulatedCluster& cluster, Ledger& ledger, Report& report, Workload& workload,
@@ -120,6 +136,7 @@ void check_convergence(SimulatedCluster& cluster, Ledger& ledger, Report& report
       ledger.check_content(cluster.get_host(copy->name), id);
     }
   }
+  if (report.violation.empty()) check_failover(cluster, workload);
 }
 
 }  // namespace fhv::simulation

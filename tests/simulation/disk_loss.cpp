@@ -47,7 +47,8 @@ bool DiskLoss::is_redundancy_restored() {
 }
 
 bool DiskLoss::has_budget() {
-  if (ledger_.damaged_host != nullptr && is_redundancy_restored()) ledger_.damaged_host = nullptr;
+  if (ledger_.damaged_host != nullptr && abandoned_host_ == nullptr && is_redundancy_restored())
+    ledger_.damaged_host = nullptr;
   return ledger_.damaged_host == nullptr;
 }
 
@@ -90,15 +91,32 @@ void DiskLoss::restore_old_disk(SimulatedHost& host) {
   report_.increment_counter("disk_loss.old_disk");
 }
 
-void DiskLoss::erase_disk(SimulatedHost& host) {
+void DiskLoss::record_erasure(SimulatedHost& host) {
   MemoryStore store({}, host.get_image());
   if (const LoadedMetadata metadata = load_node_metadata(store).value(); metadata.node)
     erased_ids_.push_back(metadata.node->id);
   ledger_.damaged_host = &host;
   ever_damaged_hosts_.insert(host.get_name());
   snapshots_.erase(host.get_name());
+}
+
+void DiskLoss::erase_disk(SimulatedHost& host) {
+  record_erasure(host);
   host.replace_disk({});
   report_.increment_counter("disk_loss.empty_disk");
+}
+
+void DiskLoss::abandon_disk(SimulatedHost& host) {
+  record_erasure(host);
+  abandoned_host_ = &host;
+  report_.increment_counter("disk_loss.false_retirement");
+}
+
+void DiskLoss::erase_abandoned_disk() {
+  if (abandoned_host_ == nullptr) return;
+  abandoned_host_->crash(false);
+  abandoned_host_->replace_disk({});
+  std::exchange(abandoned_host_, nullptr)->start();
 }
 
 void DiskLoss::inject_corruption(SimulatedHost& host) {

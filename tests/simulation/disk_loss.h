@@ -14,9 +14,13 @@ class DiskLoss {
   bool has_budget();
   // Keeps the host's durable state as a candidate for restore_old_disk.
   void take_snapshot(const SimulatedHost& host);
-  // Precondition for both: has_budget(), and `host` is not running.
+  // Precondition for these three: has_budget(), and `host` is not running.
   void restore_old_disk(SimulatedHost& host);
   void erase_disk(SimulatedHost& host);
+  // Counts the host's id as erased, but leaves its disk in place until erase_abandoned_disk.
+  void abandon_disk(SimulatedHost& host);
+  // Replaces the disk that abandon_disk left, if any, and restarts its host.
+  void erase_abandoned_disk();
   // Has no effect unless redundancy is complete and the running `host` stores an extent.
   void inject_corruption(SimulatedHost& host);
 
@@ -27,6 +31,7 @@ class DiskLoss {
  private:
   bool is_redundant(const VolumeHistory& history);
   bool is_redundancy_restored();
+  void record_erasure(SimulatedHost& host);
   bool is_within_budget(const SimulatedHost& host, const StoreImage& snapshot);
 
   SimulatedCluster& cluster_;
@@ -35,6 +40,7 @@ class DiskLoss {
   std::map<std::string, std::vector<StoreImage>> snapshots_;
   std::set<std::string> ever_damaged_hosts_;
   std::vector<NodeId> erased_ids_;
+  SimulatedHost* abandoned_host_ = nullptr;
 };
 
 }  // namespace fhv::simulation

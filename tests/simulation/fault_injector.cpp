@@ -42,6 +42,7 @@ void FaultInjector::stop() {
   random_.run_for(1ms);  // Lets the crashes that have begun finish.
   cluster_.network.set_options(scenario_.cluster.network);
   for (auto& [index, recover] : std::exchange(pending_recoveries_, {})) recover();
+  disk_loss_.erase_abandoned_disk();
 }
 
 void FaultInjector::schedule_recovery(Duration delay, Simulator::Callback recover) {
@@ -102,6 +103,7 @@ void FaultInjector::apply_fault(FaultType type, SimulatedHost& host) {
     case FaultType::power_loss:
     case FaultType::old_disk:
     case FaultType::empty_disk:
+    case FaultType::false_retirement:
       return crash_host(host, type, duration);
     case FaultType::cluster_power_loss:
       for (SimulatedHost& other : cluster_.hosts) {
@@ -137,11 +139,10 @@ void FaultInjector::apply_fault(FaultType type, SimulatedHost& host) {
 void FaultInjector::crash_host(SimulatedHost& host, FaultType type, Duration duration) {
   host.crash_after_step(type == FaultType::power_loss || (type != FaultType::crash && random_.draw_chance(0.5)));
   random_.schedule({}, [this, &host, type] {
-    if (type == FaultType::old_disk && disk_loss_.has_budget()) disk_loss_.restore_old_disk(host);
-    if (type == FaultType::empty_disk && disk_loss_.has_budget()) {
-      disk_loss_.erase_disk(host);
-      rivals_.request_retirement(disk_loss_.get_erased_ids());
-    }
+    if (type < FaultType::old_disk || !disk_loss_.has_budget()) return;
+    if (type == FaultType::old_disk) return disk_loss_.restore_old_disk(host);
+    type == FaultType::empty_disk ? disk_loss_.erase_disk(host) : disk_loss_.abandon_disk(host);
+    rivals_.request_retirement(disk_loss_.get_erased_ids(), type == FaultType::empty_disk ? "" : host.get_name());
   });
   schedule_recovery(duration, [&host] { host.start(); });
 }

@@ -91,12 +91,12 @@ class Search {
     });
   }
 
-  // Of equal operations with unknown outcomes, it suffices to try the one that ends first.
+  // Of equal pending operations, it suffices to try the one that ends first.
   bool has_earlier_equivalent(const State& state, std::size_t index) const {
     const RegisterOperation& operation = history_[index];
-    return !operation.result && std::ranges::any_of(pending_, [&](std::size_t other_index) {
+    return std::ranges::any_of(pending_, [&](std::size_t other_index) {
       const RegisterOperation& other = history_[other_index];
-      return !other.result && other.type == operation.type && other.value == operation.value &&
+      return other.result == operation.result && other.type == operation.type && other.value == operation.value &&
              other.expected_value == operation.expected_value &&
              std::tie(other.end_time, other_index) < std::tie(operation.end_time, index) &&
              !state.ordered.contains(other_index);

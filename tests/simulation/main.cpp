@@ -15,13 +15,22 @@ int replay_seed(std::uint64_t seed) {
   return report.violation.empty() ? 0 : 1;
 }
 
+void print_progress(std::uint64_t seed, const CampaignResult& result) {
+  constexpr std::uint64_t kProgressInterval = 2000;
+  if (result.violations.contains(seed)) {
+    fmt::print("seed {}: {}\n", seed, result.violations.at(seed));
+  } else if (seed % kProgressInterval == 0 && result.counters.contains("interrupted_moves")) {
+    fmt::print("at seed {}: {} interrupted moves\n", seed, result.counters.at("interrupted_moves"));
+  }
+  std::fflush(stdout);
+}
+
 int report_campaign(const CampaignOptions& options) {
   set_log_level(LogLevel::off);
   const auto start_time = std::chrono::steady_clock::now();
-  const CampaignResult result = run_campaign(options);
+  const CampaignResult result = run_campaign(options, print_progress);
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   for (const auto& [name, count] : result.counters) fmt::print("{:<44}{:>14}\n", name, count);
-  for (const auto& [seed, violation] : result.violations) fmt::print("seed {}: {}\n", seed, violation);
   fmt::print("{} failed seeds in {:.1f} s\n", result.violations.size(), elapsed.count());
   return result.violations.empty() ? 0 : 1;
 }

@@ -53,13 +53,14 @@ void Rivals::restart_rival(std::size_t index) {
     callers_[index]->spawn(run_production_reconciler(callers_[index]->get_transport()));
 }
 
-void Rivals::request_retirement(std::vector<NodeId> ids) {
-  callers_.front()->spawn(run_delayed_retirement(callers_.front()->get_transport(), std::move(ids)));
+void Rivals::request_retirement(std::vector<NodeId> ids, std::string skipped_name) {
+  callers_.front()->spawn(
+      run_delayed_retirement(callers_.front()->get_transport(), std::move(ids), std::move(skipped_name)));
 }
 
-Task<> Rivals::run_delayed_retirement(Transport& transport, std::vector<NodeId> ids) {
+Task<> Rivals::run_delayed_retirement(Transport& transport, std::vector<NodeId> ids, std::string skipped_name) {
   co_await sleep_for(random_.draw_duration(100ms, 60s));
-  co_await retire_nodes(transport, std::move(ids));
+  co_await retire_nodes(transport, std::move(ids), std::move(skipped_name));
   report_.increment_counter("retirements_during_faults");
 }
 
@@ -167,10 +168,11 @@ Task<> Rivals::run_intent(Transport& transport, std::optional<bool> SetIntentReq
   }
 }
 
-Task<Done> retire_nodes(Transport& transport, std::vector<NodeId> ids) {
-  while (!require_answers(co_await set_intent(transport, transport.list_nodes(), {.banned_nodes = ids})))
+Task<Done> retire_nodes(Transport& transport, std::vector<NodeId> ids, std::string skipped_name) {
+  Retirement retirement{.node_ids = ids, .survivors = transport.list_nodes()};
+  std::erase_if(retirement.survivors, [&](const NodeEntry& entry) { return entry.name == skipped_name; });
+  while (!require_answers(co_await set_intent(transport, retirement.survivors, {.banned_nodes = ids})))
     co_await sleep_for(1s);
-  const Retirement retirement{.node_ids = ids, .survivors = transport.list_nodes()};
   while (!co_await commit_retirement(transport, retirement)) co_await sleep_for(1s);
   log_message(LogLevel::info, "retired {} ids", ids.size());
   co_return Done{};

@@ -15,14 +15,14 @@ class Rivals {
   void restart_rival(std::size_t index);
   void stop_rivals() { callers_.clear(); }
   // Retires `ids` after a random delay, unless the rivals stop first.
-  void request_retirement(std::vector<NodeId> ids);
+  void request_retirement(std::vector<NodeId> ids, std::string skipped_name);
 
  private:
   Task<> run_rival(SimulatedCaller& caller);
   Task<> run_action(Transport& transport, OperatorAction action, Configuration configuration, std::string initiator);
   Task<> run_move(Transport& transport, OperatorAction action, Configuration configuration, std::string initiator);
   Task<> run_intent(Transport& transport, std::optional<bool> SetIntentRequest::* intent);
-  Task<> run_delayed_retirement(Transport& transport, std::vector<NodeId> ids);
+  Task<> run_delayed_retirement(Transport& transport, std::vector<NodeId> ids, std::string skipped_name);
   const Configuration& draw_configuration();
   const std::string& draw_node_name() { return random_.draw_element(cluster_.hosts).get_name(); }
 
@@ -35,7 +35,7 @@ class Rivals {
   std::vector<std::unique_ptr<SimulatedCaller>> callers_;
 };
 
-// Bans `ids` on every node and then retires them, retrying until all nodes have answered.
-Task<Done> retire_nodes(Transport& transport, std::vector<NodeId> ids);
+// Bans `ids` on every node except `skipped_name`, and then retires them, retrying until all nodes have answered.
+Task<Done> retire_nodes(Transport& transport, std::vector<NodeId> ids, std::string skipped_name = {});
 
 }  // namespace fhv::simulation

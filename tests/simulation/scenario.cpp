@@ -5,7 +5,7 @@
 namespace fhv::simulation {
 namespace {
 
-constexpr std::array<unsigned, kFaultNames.size()> kFaultWeights{8, 6, 6, 6, 4, 6, 2, 2, 1, 6, 3, 2, 1};
+constexpr std::array<unsigned, kFaultNames.size()> kFaultWeights{8, 6, 6, 6, 4, 6, 2, 2, 1, 6, 3, 1, 2, 1};
 constexpr std::array<unsigned, kOperatorActionCount> kActionWeights{24, 8, 3, 3, 3, 1, 6, 2, 2, 1, 1, 1, 4, 1, 3, 1};
 
 template <std::size_t Count>
@@ -43,14 +43,14 @@ void draw_faults(Simulator& random, Scenario& scenario) {
   scenario.faulty_network.reset_probability = draw_choice(random, {0.0, 0.0, 0.0005, 0.005});
   scenario.faulty_network.duplicate_probability = draw_choice(random, {0.0, 0.01, 0.1});
   scenario.faulty_network.max_delay = random.draw_duration(100ms, 20s);
-  // One run in ten has few, long faults, which outlast the timeouts and the retention of tombstones.
-  const int time_scale = random.draw_chance(0.1) ? 40 : 1;
+  // One run in twenty has few, long faults, which outlast the timeouts and the retention of tombstones.
+  const int time_scale = random.draw_chance(0.05) ? 40 : 1;
   scenario.fault_phase_duration = 40s * time_scale;
   scenario.fault_interval = random.draw_duration(500ms, 8s) * time_scale;
-  scenario.max_fault_duration = random.draw_duration(500ms, 30s) * time_scale;
-  scenario.action_interval = random.draw_duration(100ms, 1s) * time_scale;
+  scenario.max_fault_duration = random.draw_duration(200ms, 30s) * time_scale;
+  scenario.action_interval = random.draw_duration(50ms, 500ms) * time_scale;
   scenario.think_time = random.draw_duration(300ms, 4s) * time_scale;
-  scenario.step_fault_probability = draw_choice(random, {0.02, 0.1, 0.3});
+  scenario.step_fault_probability = draw_choice(random, {0.03, 0.15, 0.3});
   scenario.sync_fault_probability = draw_choice(random, {0.0, 0.003, 0.02});
   scenario.fault_weights = draw_weights(random, kFaultWeights);
   scenario.fault_weights[random.draw_below(std::to_underlying(FaultType::stalled_log))] += 4;
@@ -62,7 +62,7 @@ void draw_faults(Simulator& random, Scenario& scenario) {
 void draw_workload(Simulator& random, Scenario& scenario) {
   scenario.rival_count = 1 + random.draw_below(3);
   scenario.action_weights = draw_weights(random, kActionWeights);
-  scenario.action_weights[std::to_underlying(OperatorAction::move)] += 8;
+  scenario.action_weights[std::to_underlying(OperatorAction::move)] += 24;
   scenario.action_weights[std::to_underlying(OperatorAction::attach)] += 2;
   scenario.runs_reconciler = random.draw_chance(0.4);
   scenario.client_count = 1 + random.draw_below(3);

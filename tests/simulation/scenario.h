@@ -18,12 +18,13 @@ enum class FaultType : std::uint8_t {
   cluster_power_loss,
   old_disk,
   empty_disk,
+  false_retirement,  // The operator retires a node that is only down, and that returns.
   corruption,
   caller_crash,
 };
-inline constexpr std::array kFaultNames{"crash",        "power_loss",  "freeze",      "isolation",          "partition",
-                                        "link_failure", "stalled_log", "full_disk",   "cluster_power_loss", "old_disk",
-                                        "empty_disk",   "corruption",  "caller_crash"};
+inline constexpr std::array kFaultNames{
+    "crash",     "power_loss",         "freeze",   "isolation",  "partition",        "link_failure", "stalled_log",
+    "full_disk", "cluster_power_loss", "old_disk", "empty_disk", "false_retirement", "corruption",   "caller_crash"};
 
 enum class OperatorAction : std::uint8_t {
   move,

@@ -3,8 +3,19 @@
 #include <fmt/ranges.h>
 
 namespace fhv::simulation {
+namespace {
 
 using Type = RegisterOperation::Type;
+
+std::uint64_t find_last_known_value(const std::vector<RegisterOperation>& history) {
+  for (auto operation = history.rbegin(); operation != history.rend(); ++operation) {
+    if (!operation->result || (operation->type == Type::compare_and_set && operation->result == 0)) continue;
+    return operation->type == Type::read ? *operation->result : operation->value;
+  }
+  return 0;
+}
+
+}  // namespace
 
 struct Workload::ClientProcess {
   ClientProcess(SimulatedCluster& cluster, std::string name, Duration retry_timeout)
@@ -85,10 +96,7 @@ CellRequest Workload::draw_request(const Configuration& configuration) {
   operation.value = ++event_count_;
   if (kind == VolumeKind::bucket && random.draw_chance(0.5)) {
     operation.type = Type::compare_and_set;
-    const auto& history = histories_[{configuration.volume, request.first_cell}];
-    const auto last_mutation =
-        std::find_if(history.rbegin(), history.rend(), [](const auto& other) { return other.type != Type::read; });
-    operation.expected_value = last_mutation == history.rend() ? 0 : last_mutation->value;
+    operation.expected_value = find_last_known_value(histories_[{configuration.volume, request.first_cell}]);
   }
   return request;
 }

@@ -169,10 +169,10 @@ Future<Done> MemoryStore::merge(VolumeId volume, std::vector<Change> changes) {
 Task<Done> MemoryStore::complete_merge(VolumeId volume, std::vector<Change> changes) {
   const std::uint64_t drop_count = drop_counts_[volume];
   if (options_.merge_latency != Duration::zero()) co_await sleep_for(draw_jitter(options_.merge_latency));
-  if (drop_counts_[volume] == drop_count) {
-    modify_copy(volume, [changes = std::move(changes)](MemoryCopy& copy) {
-      for (const Change& change : changes) copy.content.store_change(change);
-    });
+  if (drop_counts_[volume] != drop_count) co_return Done{};
+  // A merge is not atomic: a crash can keep a part of it.
+  for (Change& change : changes) {
+    modify_copy(volume, [change = std::move(change)](MemoryCopy& copy) { copy.content.store_change(change); });
   }
   co_return Done{};
 }

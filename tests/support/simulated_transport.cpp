@@ -4,7 +4,7 @@
 namespace fhv {
 namespace {
 
-constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kHandshakeTimeout = 4s;
 
 }  // namespace
 
@@ -95,10 +95,9 @@ Task<> SimulatedTransport::expire_call(std::shared_ptr<Connection> connection, s
   const Future<Result<Bytes>> result = connection->calls.at(call_id);
   if (co_await result.wait_for(timeout)) co_return;
   connection->calls.erase(call_id);
-  const bool was_unsent = std::erase_if(connection->unsent_requests,
-                                        [&](const Message& request) { return request.call_id == call_id; }) != 0;
-  result.set_value(make_error(was_unsent ? ErrorCode::unreachable : ErrorCode::timeout,
-                              "node '{}' did not reply within {} ms", connection->server_name, timeout / 1ms));
+  std::erase_if(connection->unsent_requests, [&](const Message& request) { return request.call_id == call_id; });
+  result.set_value(
+      make_error(ErrorCode::timeout, "node '{}' did not reply within {} ms", connection->server_name, timeout / 1ms));
 }
 
 void SimulatedTransport::receive_as_client(const std::shared_ptr<Connection>& connection, Message message) {
