@@ -12,7 +12,7 @@ compile = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DFHV_SANITIZER=$(2) &
 # $(call run_tests,DIRECTORY)
 run_tests = FHV_BUILD_DIRECTORY=$(abspath $(1)) $(PYTHON) -m pytest --numprocesses auto $(PYTEST_ARGS)
 
-.PHONY: build test test-large test-asan test-tsan fuzz lint demo package clean
+.PHONY: build test test-large test-mutations campaign test-asan test-tsan fuzz lint demo package clean
 .NOTPARALLEL:
 
 build: dependencies-build
@@ -25,6 +25,14 @@ test: dependencies-build dependencies-test
 test-large: dependencies-build dependencies-test dependencies-package
 	$(call compile,build,,all)
 	$(call run_tests,build) --numprocesses 0 -m large
+
+# Removes each safety rule in turn, in a scratch copy, and shows the check that fails.
+test-mutations: dependencies-build dependencies-test
+	cd tests && $(PYTHON) -m mutation --jobs $(JOBS)
+
+campaign: dependencies-build dependencies-test
+	$(call compile,build,,simulate)
+	nice build/simulate --interrupted-moves 1000000 --jobs $(JOBS)
 
 test-asan: SANITIZERS := address,undefined
 test-tsan: SANITIZERS := thread

@@ -1,0 +1,83 @@
+"""Builds each mutation in a scratch copy of the repository, and reports the check that catches it.
+
+Usage, from tests/: python3 -m mutation [--jobs N] [--seeds N] [NAME_PREFIX ...]
+Exits with 1 if a mutation survives, or if a test fails without any mutation.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from mutation.mutations import MUTATIONS
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BASELINE_SEED_COUNT = 400
+
+
+def create_scratch_copy(directory: Path) -> None:
+    for name in ("src", "tests", "cmake"):
+        shutil.copytree(REPOSITORY / name, directory / name)
+    shutil.copy(REPOSITORY / "CMakeLists.txt", directory)
+    subprocess.run(["cmake", "-S", ".", "-B", "build", "-G", "Ninja"], cwd=directory, check=True, capture_output=True)
+
+
+def build_target(directory: Path, target: str, job_count: int) -> Path:
+    result = subprocess.run(["ninja", "-C", directory / "build", f"-j{job_count}", target], text=True,
+                            capture_output=True)
+    if result.returncode != 0:
+        sys.exit(f"{target} does not build:\n{result.stdout[-4000:]}")
+    return directory / "build" / target
+
+
+def find_failure(executable: Path, job_count: int, seed_count: int) -> str | None:
+    """Returns the first failed seed with its check, or the first failed test."""
+    if executable.name == "simulate":
+        arguments = ["--seeds", str(seed_count), "--max-failures", "1", "--jobs", str(job_count)]
+        pattern = r"^(seed \d+: [^:\n]*)"
+    else:
+        arguments = ["--gtest_fail_fast"]
+        pattern = r"(?s).*\[ RUN +\] (\S+)"
+    result = subprocess.run([executable, *arguments], cwd=REPOSITORY, text=True, errors="replace", capture_output=True)
+    if result.returncode == 0:
+        return None
+    match = re.search(pattern, result.stdout, re.MULTILINE)
+    if match is None:
+        sys.exit(f"{executable.name} exited with {result.returncode} before its first test:\n{result.stderr}")
+    return match[1]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--seeds", type=int, default=20000, help="the most seeds to simulate for one mutation")
+    parser.add_argument("prefixes", nargs="*", default=[""], metavar="NAME_PREFIX")
+    options = parser.parse_args()
+    selected = [mutation for mutation in MUTATIONS if mutation.name.startswith(tuple(options.prefixes))]
+    if not selected:
+        parser.error(f"no mutation's name starts with one of {options.prefixes}")
+    survivor_count = 0
+    with tempfile.TemporaryDirectory(prefix="fhv-mutation-") as name:
+        directory = Path(name)
+        create_scratch_copy(directory)
+        for target in sorted({mutation.target for mutation in selected}):
+            failure = find_failure(build_target(directory, target, options.jobs), options.jobs, BASELINE_SEED_COUNT)
+            if failure is not None:
+                sys.exit(f"{target} fails without a mutation: {failure}")
+        for mutation in selected:
+            path = directory / "src" / mutation.path
+            source = path.read_text()
+            path.write_text(mutation.apply_to(source))
+            failure = find_failure(build_target(directory, mutation.target, options.jobs), options.jobs, options.seeds)
+            path.write_text(source)
+            survivor_count += failure is None
+            print(f"{mutation.name:<38}{mutation.target:<12}{failure or 'SURVIVED'}", flush=True)
+    return 1 if survivor_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,83 @@
+"""Source substitutions, each of which removes one safety rule. They are applied to a scratch copy only."""
+
+import re
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Mutation:
+    name: str  # Starts with the rule's id.
+    path: str  # Under src/.
+    original: str  # Whitespace matches any whitespace, so that reformatting does not break it.
+    replacement: str
+    target: str = "simulate"  # The executable that must fail.
+
+    def apply_to(self, source: str) -> str:
+        pattern = r"\s+".join(map(re.escape, self.original.split()))
+        mutated, match_count = re.subn(pattern, lambda _: self.replacement, source)
+        if match_count != 1:
+            raise ValueError(f"{self.name}: src/{self.path} has {match_count} matches of {self.original!r}, not 1")
+        return mutated
+
+
+def force_false(name: str, path: str, condition: str, target: str = "simulate") -> Mutation:
+    return Mutation(name, path, condition, f"(false && ({condition}))", target)
+
+
+def force_true(name: str, path: str, condition: str) -> Mutation:
+    return Mutation(name, path, condition, f"(true || ({condition}))")
+
+
+MUTATIONS = [
+    force_false("R1-vote-below-promise", "ownership/acceptor.cpp", "ballot < record.promise"),
+    Mutation("R1-no-majority", "node/proposer_ballots.cpp", "|| is_last_member;", "|| is_last_member || true;"),
+    Mutation("R1-reported-vote-ignored", "node/proposer_ballots.cpp", "if (highest_vote) {", "if (false) {"),
+    Mutation("R1-proposer-sends-before-fsync", "node/proposer_ballots.cpp",
+             "if (!has_voted) co_return; co_await node_.store.sync();", "if (!has_voted) co_return;"),
+    Mutation("R1-acceptor-replies-before-fsync", "node/volume_exchange.cpp",
+             "co_await node_.store.sync(); if (is_move_vote)", "(void)node_.store.sync(); if (is_move_vote)"),
+    force_false("R2-sealed-mirror-accepts", "node/peer_handlers.cpp", "!(*volume)->is_active_copy()"),
+    Mutation("R3-final-sequence-omits-writes", "ownership/successor.cpp",
+             "current.start_sequence, input.proposer.copy.last_sequence,", "current.start_sequence,"),
+    Mutation("R3-incomplete-owner-serves", "node/owner_role.cpp", "if (!volume_.is_complete())", "if (false)"),
+    Mutation("R3-destination-ready-with-gaps", "node/destination.cpp",
+             "has_stream_ && volume_.get_copy().gaps.empty();", "has_stream_;"),
+    Mutation("R4-timeout-decides-vote", "node/proposer_ballots.cpp", "if (!has_majority(round)) co_return;", ""),
+    Mutation("R4-detach-is-not-inherited", "ownership/successor.cpp", "successor.is_detached = record.is_detached;",
+             "successor.is_detached = false;"),
+    Mutation("R5-stale-generation-accepted", "node/volume.cpp", "generation == stored", "generation <= stored"),
+    force_false("R6-delete-before-complete", "node/superseded_copy.cpp", "!owner->is_complete || !mirror->is_complete"),
+    Mutation("R7-one-copy-acknowledges", "replication/primary.cpp", "if (!co_await wait_for_mirror(reply)) co_return;",
+             "if (is_active_) { co_await synced; if (!is_stopped_) commit(through); }"
+             "if (!co_await wait_for_mirror(reply)) co_return;"),
+    Mutation("R7-owner-acknowledges-before-fsync", "replication/primary.cpp", "co_await synced;", ""),
+    Mutation("R7-mirror-acknowledges-before-fsync", "node/peer_handlers.cpp",
+             "if (reply) co_await context.node.store.sync();", "(void)context.node.store.sync();"),
+    force_false("R8-unconfirmed-read", "replication/primary_requests.cpp", "!co_await confirmation"),
+    Mutation("R9-mirror-applies-uncommitted", "node/mirror_role.cpp", "request.committed", "~Sequence{0}"),
+    force_false("R9-tail-not-truncated", "replication/copy.cpp", "last_kept < copy.get_last_sequence()"),
+    Mutation("R10-no-deduplication", "replication/command.cpp", "slot->number == id.number", "false"),
+    Mutation("R10-logged-write-refused", "replication/primary_requests.cpp", "make_error(ErrorCode::unknown,",
+             "make_error(ErrorCode::wrong_state,"),
+    Mutation("R10-client-forgets-unknown", "client/routed_volume.cpp", "may_have_executed |=", "may_have_executed ="),
+    force_false("R11-old-epoch-accepted", "replication/primary_requests.cpp", "request.client_epoch < epoch"),
+    Mutation("R12-no-backfill-source", "ownership/successor.cpp", "add_backfill_source(successor, silent);", ""),
+    Mutation("R13-no-catch-up", "node/proposer.cpp", "queries.spawn(catch_up_from(peer));", "(void)peer;"),
+    Mutation("R13-votes-not-adopted", "node/proposer.cpp", "adopt_votes(record, reply->promise, reply->vote);",
+             "(void)record;"),
+    Mutation("R13-position-not-adopted", "node/proposer.cpp", "adopted_sequence_ = reply->copy.last_sequence;",
+             "adopted_sequence_ = 0;"),
+    force_true("R13-boot-ignored", "node/volume.cpp", "get_member(get_configuration(), get_role()).boot == node_.self.boot"),
+    Mutation("R14-failed-read-served", "replication/primary_requests.cpp", "Result<Bytes> data = co_await read;",
+             "Result<Bytes> data = (co_await read).value_or(Bytes::allocate_zeroed(byte_count));"),
+    force_false("R14-checksum-ignored", "store/frame.cpp",
+                "std::memcmp(frame + kChecksumOffset, &checksum, kChecksumSize) != 0", "store_test"),
+    Mutation("R15-unconfirmed-authority", "replication/primary.cpp", "co_return reply.has_value();", "co_return true;"),
+    Mutation("R16-no-query-after-claim", "fleet/creation.cpp", "co_await check_names(select_items(items, true));", ""),
+    force_false("R16-silence-is-absence", "fleet/creation.cpp", "view.nodes.can_hide_volume()"),
+    Mutation("R17-source-answers-early", "replication/copy.cpp", "std::min(through, copy.applied)", "through"),
+    force_false("R17-source-with-gaps", "replication/copy.cpp", "gap.through > after"),
+    force_false("R17-missed-deletions", "replication/copy.cpp", "after < start.tombstone_horizon"),
+    force_false("R17-older-extent-wins", "store/extent_index.cpp", "existing.stamp > extent.stamp", "store_test"),
+    Mutation("P5-served-while-detached", "replication/primary.cpp", "is_paused_ = true;", ""),
+]
