@@ -18,7 +18,7 @@ from io_benchmark.gluster import open_gluster
 from io_benchmark.suite import Context, Figures, Load, Suite, measure_servers
 
 SMALL_FILE_SIZE = 4096
-STAT_FILE_COUNT = 10_000
+VISITED_FILE_COUNT = 10_000
 # About 1,600 real source files, from the packages that the build needs.
 ARCHIVE_DIRECTORIES = ["/usr/include/c++", "/usr/include/linux"]
 
@@ -37,13 +37,24 @@ def create_files(directory: Path, duration: float, max_count: int) -> list[float
     return latencies
 
 
-def stat_files(directory: Path, duration: float, file_count: int) -> list[float]:
-    """Calls stat on random names of `directory`, relative to it, and returns the latency of each."""
+def stat_file(directory: int, name: str) -> int:
+    return os.stat(name, dir_fd=directory).st_size
+
+
+def read_file(directory: int, name: str) -> int:
+    descriptor = os.open(name, os.O_RDONLY, dir_fd=directory)
+    size = len(os.read(descriptor, SMALL_FILE_SIZE))
+    os.close(descriptor)
+    return size
+
+
+def visit_files(directory: Path, duration: float, file_count: int, get_size: Callable[[int, str], int]) -> list[float]:
+    """Calls `get_size` on random names of `directory`, relative to it, and returns the latency of each call."""
     descriptor = os.open(directory, os.O_DIRECTORY)
     latencies = []
     deadline = time.monotonic() + duration
     while (start_time := time.monotonic()) < deadline:
-        if os.stat(str(random.randrange(file_count)), dir_fd=descriptor).st_size != SMALL_FILE_SIZE:
+        if get_size(descriptor, str(random.randrange(file_count))) != SMALL_FILE_SIZE:
             raise BenchmarkError(f"a file in {directory} does not have {SMALL_FILE_SIZE} bytes")
         latencies.append(time.monotonic() - start_time)
     os.close(descriptor)
@@ -65,11 +76,12 @@ def prepare_create(context: Context, directory: Path, process_count: int) -> Cal
     return functools.partial(run_processes, worker, directory, process_count)
 
 
-def prepare_stat(context: Context, directory: Path, process_count: int) -> Callable[[], Load]:
-    file_count = min(STAT_FILE_COUNT, context.data_size >> 18) // process_count
+def prepare_visits(context: Context, directory: Path, process_count: int,
+                   get_size: Callable[[int, str], int]) -> Callable[[], Load]:
+    file_count = min(VISITED_FILE_COUNT, context.data_size >> 18) // process_count
     creator = functools.partial(create_files, duration=float("inf"), max_count=file_count)
     run_processes(creator, directory, process_count)
-    worker = functools.partial(stat_files, duration=context.duration, file_count=file_count)
+    worker = functools.partial(visit_files, duration=context.duration, file_count=file_count, get_size=get_size)
     return functools.partial(run_processes, worker, directory, process_count)
 
 
@@ -102,8 +114,9 @@ def prepare_stream(context: Context, directory: Path, file_count: int, is_write:
 JOBS: dict[str, Callable[[Context, Path], Callable[[], Load]]] = {
     "create_fsync_1": functools.partial(prepare_create, process_count=1),
     "create_fsync_16": functools.partial(prepare_create, process_count=16),
-    "stat_1": functools.partial(prepare_stat, process_count=1),
-    "stat_16": functools.partial(prepare_stat, process_count=16),
+    "stat_1": functools.partial(prepare_visits, process_count=1, get_size=stat_file),
+    "stat_16": functools.partial(prepare_visits, process_count=16, get_size=stat_file),
+    "read_4k_1": functools.partial(prepare_visits, process_count=1, get_size=read_file),
     "untar": prepare_untar,
     "write_1m_1": functools.partial(prepare_stream, file_count=1, is_write=True),
     "write_1m_8": functools.partial(prepare_stream, file_count=8, is_write=True),
