@@ -3,6 +3,10 @@
 namespace fhv::block {
 namespace {
 
+// The owner visits every extent in a command's range on its event loop, so these bound the delay for other volumes.
+constexpr std::uint64_t kMaxZeroLength = 256 * kMiB;
+constexpr std::uint64_t kMaxMapLength = kGiB;
+
 template <typename Reply>
 Task<Result<Reply>> execute_command(VolumeClient& volume, Command command) {
   const Result<IoReply> reply =
@@ -109,10 +113,18 @@ Task<Status> DiskClient::write_range(std::uint64_t offset, Bytes data) {
 }
 
 Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length) {
-  return execute_modification(Zero{.offset = offset, .length = length}, {});
+  Status status;
+  do {
+    const std::uint64_t part_length = std::min(length, kMaxZeroLength);
+    status = co_await execute_modification(Zero{.offset = offset, .length = part_length}, {});
+    offset += part_length;
+    length -= part_length;
+  } while (status && length > 0);
+  co_return status;
 }
 
 Task<Result<std::vector<Extent>>> DiskClient::map_extents(MapExtents command) {
+  command.length = std::min(command.length, kMaxMapLength);
   return execute_command<std::vector<Extent>>(*volume_, command);
 }
 

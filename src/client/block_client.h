@@ -26,6 +26,7 @@ class DiskClient {
   Task<Status> attach_writer(bool takes_over = false);
   Task<Result<Bytes>> read_range(std::uint64_t offset, std::uint64_t length);
   Task<Status> write_range(std::uint64_t offset, Bytes data);
+  // A long range is zeroed in parts, so a failure can leave a prefix zeroed.
   Task<Status> zero_range(std::uint64_t offset, std::uint64_t length);
   Task<Result<std::vector<Extent>>> map_extents(MapExtents command);
 

@@ -144,6 +144,15 @@ def test_block_status_pages_through_a_fragmented_disk(cluster, gateway, name):
     assert list_allocated_ranges(handle) == []
 
 
+def test_trim_of_several_gigabytes_removes_exactly_its_range(cluster, gateway, name):
+    cluster.create_volume(name, size="4G")
+    handle = connect_export(gateway, name)
+    for offset in (0, 256 * MIB, GIB, 3 * GIB):
+        handle.pwrite(b"x" * 8192, offset)
+    handle.trim(3 * GIB, 4096)
+    assert list_allocated_ranges(handle) == [(0, 4096), (3 * GIB + 4096, 4096)]
+
+
 def test_fio_verifies_four_connections_while_the_volume_moves(cluster, gateway, name):
     cluster.create_volume(name, owner="n0", mirror="n1")
     command = ["fio", "--name=verify", "--ioengine=nbd", f"--uri={get_export_uri(gateway, name)}", "--rw=randwrite",
