@@ -44,6 +44,8 @@ class DrainRun:
         self.rack_nodes = [name for name, rack in racks.items() if rack == RACK]
         self.other_nodes = [name for name, rack in racks.items() if rack != RACK]
         load_generator = build_load_generator(options)
+        if options.link_rate is not None:
+            cluster.set_link_rates(list(racks), BULK_LINK_RATE)
         self.volumes = create_volumes(cluster, self.rack_nodes, self.random)
         self.tenant_iops = assign_rates(self.volumes, options, self.random)
         assign_sizes(self.volumes, options, len(self.other_nodes), self.random)
@@ -242,6 +244,7 @@ def run_benchmark(options: Options) -> Document:
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     log_progress(f"Starting {options.nodes} nodes in {options.racks} racks")
-    with open_cluster(options, None if options.link_rate is None else BULK_LINK_RATE) as cluster:
+    # The rate at creation fixes the links' segmentation offload size, so it must be the one that is measured.
+    with open_cluster(options, options.link_rate) as cluster:
         log_progress("Creating the volumes")
         return DrainRun(cluster).run_phases()

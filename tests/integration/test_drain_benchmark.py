@@ -9,7 +9,7 @@ from harness import BINARY, BUILD_DIRECTORY, REPOSITORY
 
 SMALL_RUN = ["--fhv", BINARY, "--load-generator", BUILD_DIRECTORY / "fhv-load", "--nodes=8", "--racks=4",
              "--copies=12", "--data-size=48M", "--before=1s", "--generators=1", "--probe-count=2",
-             "--probe-interval=10ms", "--timeout=5m", "--cluster-arguments=--backfill-grace 2s"]
+             "--probe-interval=10ms", "--timeout=5m"]
 
 
 def run_script(script_name, *arguments, expected_status=0):
@@ -26,7 +26,10 @@ def test_demo_reads_everything_back_and_cleans_up(tmp_path):
 
 
 @pytest.mark.root
-@pytest.mark.parametrize("faults", [["slow-host"], ["kill-node", "replace-orchestrator", "duplicate-drain"]])
+@pytest.mark.parametrize("faults", [
+    ["slow-host", "replace-orchestrator", "duplicate-drain"],
+    pytest.param(["kill-node", "replace-orchestrator", "duplicate-drain"], marks=pytest.mark.large),  # 60 s of grace.
+])
 def test_throttled_drain_breaks_no_promise(faults):
     report = json.loads(run_script("drain", "--link-rate=100mbit", *(f"--fault={fault}" for fault in faults)).stdout)
     population = report["population"]
