@@ -1,0 +1,44 @@
+# File trees: no cache at the mount, and permissions at the owner
+
+**Problem.** A change must be visible on every other mount once its system call returns, attributes and names included
+(P3). The kernel's FUSE client normally caches all three of data, attributes and names.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Leases or delegations with recall | Rejected without building it. A frozen mount cannot answer a recall, and after it wakes only a clock could stop it from serving its cache. R8 trusts no clock |
+| Page cache, revalidated by size and modification time | Rejected on reasoning. `utimes` can restore both (now a test), the kernel splits unaligned writes, and it computes the offset of an append from a cached size |
+| Cache directory entries and let the last request of a path walk validate them, with `ESTALE` forcing a new walk | Rejected on reasoning. Linux retries once, does not retry `fstat`, and checks no search permission on a cached entry |
+| Direct I/O, zero timeouts, `default_permissions` | Not built. The kernel then fetches attributes before each permission check, which doubles the round trips of a path |
+| Direct I/O, zero timeouts, permissions checked by the owner | **Chosen.** `strace -c` on the mount shows 2,001 sends for 1,000 `stat` calls of one name: a lookup and a getattr |
+
+`--cache-timeout` remains as a switch. It is off by default because it gives up P3 for names and attributes.
+docs/performance.md has what it gains.
+
+## Round trips that were removed
+
+- **open.** With zero timeouts, the same system call has just looked the name up, so the mount checks the access mode
+  against that reply. The same shortcut for the getattr of `stat` is not safe: an `O_PATH` open also ends with a lookup,
+  and the `fstat` that follows it can come after another mount's write.
+- **close.** The mount knows which owners may hold locks, and sends nothing for the others.
+- **fsync.** Writes are already durable.
+- **getxattr** of `security.*` and `system.*`, which the kernel and `ls` ask for, is answered locally.
+- **readdir** fetches 1,024 entries and an end flag at a time, whatever the size of the kernel's buffer.
+
+## What the choice cost
+
+Without `default_permissions` the kernel skips checks that never reach the server. Two would have been security holes:
+protected hard links, now enforced by the owner, and opening a FIFO or a socket, now refused at the lookup.
+
+The comparison with ext4 under random system calls found the rest:
+
+- A bug: `O_CREAT | O_TRUNC` cleared the set-user-ID bit of the new file.
+- Where two errors apply, Linux reports a type or lookup error before the owner can report `EACCES`. POSIX allows either,
+  and the test lists the accepted pairs.
+- `rename` returned `ESTALE` for a directory that the other mount had moved. The probable cause is that the kernel cannot
+  relocate its old entry while it holds the rename mutex; a lookup beforehand cures it. A different node id per parent
+  would avoid it, but breaks `getcwd` after a local rename. It is documented instead.
+
+Direct I/O forbids shared mappings unless the server sets `FUSE_DIRECT_IO_ALLOW_MMAP` (Linux 6.6). libfuse 3.14 does not
+know the flag, so the mount adds it to the INIT reply through `fuse_session_custom_io`.

@@ -1,0 +1,30 @@
+# File trees: sessions, locks and unlinked files
+
+**Problem.** Locks and files that are unlinked while open must survive a move, so they belong in the volume. They must
+also be released when a mount dies, and a mount that only froze must not write afterwards (F05).
+
+**Fencing.** Every command of a mount names its session, and fails if the session's key is gone. A lock counts only while
+that key exists. One deletion therefore fences the holder and frees its locks, in that order, with no scan.
+
+**Expiry.** Comparing wall-clock times was the first idea. After a detach longer than the timeout, or a move to an owner
+whose clock is ahead, the first mount to renew would then end all the others. Sessions use a service clock instead, which
+each renewal advances by at most 3 s.
+
+**After a fence.** Failing only I/O on the locked file, as NFSv4 does, is not enough: SQLite locks the database, but writes
+and unlinks its journal. The whole mount fails reads and changes until the lost locks are released.
+
+**Unlinked files.** Recording each open in the volume would make every open and close a durable write. Instead an unlink
+retains the file for every session, and each renewal lists the session's open files. A report releases only files that
+were unlinked before the previous renewal, since a later one may have been opened after the list was collected. An unlink
+carries the caller's open files, so with one mount it frees the space at once.
+
+Two races were found by reading the code, not by a test. A retry during a move can reorder an open before an unlink that
+did not list the file, so such an open now waits for the unlinks in progress. And a file replaced by `rename` could vanish
+between a lookup and the open or getattr of the same system call; Linux retries that only once, so replaced files are now
+always retained until the next renewals. A test that replaces a file continuously under four readers passed before that
+change too.
+
+**NFS retries.** Linux repeats a call that got `NFS3ERR_JUKEBOX` as a new call, with a new transaction id. If the
+refused call was itself a resend of one that had run, it would run twice. A stateless gateway cannot know which calls are
+resends, but they arrive right after a reconnect, so changes in the first 5 s of a connection that has not mounted are
+retried by the gateway and never refused.
