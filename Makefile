@@ -38,7 +38,7 @@ test-asan: SANITIZERS := address,undefined
 test-tsan: SANITIZERS := thread
 test-asan test-tsan: test-%: dependencies-build dependencies-test
 	$(call compile,build-$*,$(SANITIZERS),all)
-	$(call run_tests,build-$*)
+	FHV_SANITIZER=$(SANITIZERS) $(call run_tests,build-$*)
 
 fuzz: SANITIZERS := address,undefined,fuzzer-no-link
 fuzz: dependencies-build dependencies-test
