@@ -184,6 +184,8 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
   const auto can_take_over = [&] {
     return volume.is_active_copy() && volume.is_complete() && request.target.generation > 0;
   };
+  // The other copy may be giving up corrupt data, which cannot be repaired until this one is complete.
+  if (!request.is_planned && !volume.is_complete()) volume.end_backfill_grace();
   if (!can_take_over()) co_return volume.refuse_in_state("fail over");
   const Member witness = volume.get_configuration().witness;
   const Result<ProbeReply> probe =

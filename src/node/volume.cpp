@@ -181,6 +181,11 @@ Instant Volume::get_backfill_start() const {
   return displacement_time_ + node_.options.backfill_grace * (displacement->is_planned ? kPlannedGraceFactor : 1);
 }
 
+void Volume::end_backfill_grace() {
+  displacement_time_ = Instant::min();
+  changed_.notify_all();
+}
+
 Task<> Volume::backfill_copy() {
   const Configuration& configuration = get_configuration();
   TransferJob job{.volume = configuration.volume, .generation = configuration.generation, .is_repair = true};

@@ -81,6 +81,7 @@ class Volume {
   Task<> backfill_copy();
   // The end of the wait for a displaced copy, during which its replacement does not backfill.
   Instant get_backfill_start() const;
+  void end_backfill_grace();
 
  private:
   void start_generation();
