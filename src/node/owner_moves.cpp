@@ -8,6 +8,8 @@ namespace {
 
 // A rival move replaces one whose destination has been silent for this long.
 constexpr Duration kAbandonedMoveAge = 60s;
+// A destination subscribes every two seconds. After this long without that, the owner asks it for the move.
+constexpr Duration kMoveCheckInterval = 10s;
 constexpr Duration kReadyTimeout = 2s;
 constexpr Duration kAbortNoticeTimeout = 300ms;
 // I/O is refused meanwhile, so this keeps a rollback within the one-second limit on an interruption.
@@ -20,6 +22,21 @@ void OwnerRole::inherit_move(const OutgoingMove& move) {
   if (is_copy(find_role(volume_.get_configuration(), move.destination.id))) return;
   outgoing_move_ = move;
   outgoing_move_->status.phase = std::min(move.status.phase, MovePhase::seeding);
+  volume_.spawn(run_move_watch(move.status.plan.id));
+}
+
+// A destination loses its move in a crash before the move's record is synced, or with its disk, and then tells nobody.
+Task<> OwnerRole::run_move_watch(MoveId move) {
+  while (true) {
+    co_await sleep_for(kMoveCheckInterval);
+    if (!check_current_move(move)) co_return;
+    if (get_time() - outgoing_move_->last_contact < kMoveCheckInterval) continue;
+    const Result<VolumeStatus> status = co_await node_.transport.call(
+        outgoing_move_->destination.name, LocateRequest{.volume = volume_.get_configuration().volume});
+    const bool is_lost =
+        status ? !status->move || status->move->plan.id != move : status.error().code == ErrorCode::not_found;
+    if (is_lost) static_cast<void>(start_verb({.verb = Verb::abort, .move = move}));
+  }
 }
 
 Result<SubscribeReply> OwnerRole::handle_subscribe(const SubscribeRequest& request) {
@@ -52,6 +69,7 @@ Result<SubscribeReply> OwnerRole::handle_subscribe(const SubscribeRequest& reque
   const bool has_stream =
       is_current && stream && !stream->is_broken() && outgoing_move_->destination == request.destination;
   outgoing_move_ = {request.move, request.destination, get_time()};
+  if (!is_current) volume_.spawn(run_move_watch(plan.id));
   if (!has_stream) {
     outgoing_move_->status.phase = std::min(request.move.phase, MovePhase::seeding);
     primary_->start_seed_stream(request.destination, plan.id);

@@ -59,6 +59,7 @@ class OwnerRole {
 
   Task<Status> run_handoff(VerbRequest request, Provenance provenance);
   Task<Status> run_abort(MoveId move, Provenance provenance);
+  Task<> run_move_watch(MoveId move);
   Status check_current_move(MoveId move) const;
   void end_move();
 
