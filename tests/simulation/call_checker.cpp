@@ -63,12 +63,17 @@ CallChecker::Arrival CallChecker::capture_arrival(const SimulatedHost& host, con
 }
 
 ReplyObserver CallChecker::observe_io(const SimulatedHost& host, const IoRequest& request) {
-  return [this, arrival = capture_arrival(host, request.target), id = request.request_id](const Result<Bytes>& reply) {
+  std::uint64_t& served_epoch = served_epochs_[{request.client, request.target.generation}];
+  return [this, arrival = capture_arrival(host, request.target), id = request.request_id, epoch = request.client_epoch,
+          is_fenced = request.client_epoch < served_epoch, &served_epoch](const Result<Bytes>& reply) {
+    if (reply) served_epoch = std::max(served_epoch, epoch);
     const std::string& name = arrival.host->get_name();
     const Generation generation = arrival.target.generation;
     const bool is_refused = !reply && !is_outcome_unknown(reply.error().code);
     if (!arrival.is_current && !is_refused) {
       report_.record_violation("stale request absorbed: {} accepts I/O for generation {}", name, generation);
+    } else if (is_fenced && !is_refused) {
+      report_.record_violation("abandoned request absorbed: {} accepts client epoch {}", name, epoch);
     } else if (arrival.is_detached && (!is_refused || cluster_.simulator.get_time() != arrival.time)) {
       report_.record_violation("I/O while detached: {} does not refuse it at once at generation {}", name, generation);
     } else if (reply && id) {
@@ -131,8 +136,10 @@ ReplyObserver CallChecker::observe_verb(const SimulatedHost& host, const VerbReq
       report_.record_violation("stale request absorbed: {} accepts verb {} of {} for generation {}", name,
                                std::to_underlying(request.verb), request.initiator, generation);
     }
-    if (request.verb == Verb::detach)
-      ledger_.get_volumes().at(request.target.volume).detached_generations.insert(generation);
+    if (request.verb != Verb::detach) return;
+    VolumeHistory& history = ledger_.get_volumes().at(request.target.volume);
+    history.detached_generations.insert(generation);
+    history.held_generations.insert(generation);
   };
 }
 

@@ -38,7 +38,8 @@ class CallChecker {
   Ledger& ledger_;
   Report& report_;
   std::map<std::pair<std::string, std::uint64_t>, Sequence> request_sequences_;  // By slot key and request number.
-  std::set<std::pair<std::string, Verb>> successful_verbs_;                      // By the unique initiator.
+  std::map<std::pair<ClientId, Generation>, std::uint64_t> served_epochs_;
+  std::set<std::pair<std::string, Verb>> successful_verbs_;  // By the unique initiator.
 };
 
 }  // namespace fhv::simulation

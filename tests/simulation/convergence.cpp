@@ -1,6 +1,7 @@
 #include "simulation/convergence.h"
 
 #include "fleet/intent.h"
+#include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "simulation/reconciler.h"
 #include "simulation/rivals.h"
@@ -94,6 +95,22 @@ void check_quiescence(SimulatedCluster& cluster, Report& report) {
   }
 }
 
+void check_scan(SimulatedCluster& cluster, Ledger& ledger, Report& report) {
+  const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
+  FleetView view = caller->run_task(scan_fleet(caller->get_transport(), {.confirms_authority = true}));
+  for (const auto& [id, history] : ledger.get_volumes()) {
+    if (!history.is_live()) continue;
+    const Configuration& latest = history.get_latest();
+    const VolumeView& volume = view.volumes[id];
+    if (volume.state != VolumeState::attached || volume.move ||
+        volume.authoritative != std::vector{latest.owner.name}) {
+      report.record_violation("wrong scan: {} is {}{}", format_configuration(latest), get_state_name(volume.state),
+                              volume.move ? " with a move" : "");
+    }
+    for (const Member* copy : {&latest.owner, &latest.mirror}) ledger.check_content(cluster.get_host(copy->name), id);
+  }
+}
+
 // One host fails for good. The members must restore I/O with no orchestrator and no operator.
 void check_failover(SimulatedCluster& cluster, Workload& workload) {
   SimulatedHost& host = cluster.simulator.draw_element(cluster.hosts);
@@ -130,12 +147,7 @@ void check_convergence(SimulatedCluster& cluster, Ledger& ledger, Report& report
   log_message(LogLevel::info, "PHASE quiescence");
   caller.reset();
   check_quiescence(cluster, report);
-  for (const auto& [id, history] : ledger.get_volumes()) {
-    if (!history.is_live()) continue;
-    for (const Member* copy : {&history.get_latest().owner, &history.get_latest().mirror}) {
-      ledger.check_content(cluster.get_host(copy->name), id);
-    }
-  }
+  check_scan(cluster, ledger, report);
   if (report.violation.empty()) check_failover(cluster, workload);
 }
 

@@ -7,14 +7,20 @@ namespace {
 
 constexpr std::size_t kMaxSnapshotCount = 3;
 
+bool has_deletion(const Record* record) { return record != nullptr && record->configuration.is_deleted; }
+
+bool has_corrupt_entry(const StoreImage& image) {
+  return std::ranges::any_of(image.copies, [](const auto& copy) {
+    return std::ranges::any_of(copy.second.content.get_entries(),
+                               [](const auto& entry) { return entry.second.is_corrupt; });
+  });
+}
+
 }  // namespace
 
 bool DiskLoss::has_corruption() const {
   for (const SimulatedHost& host : cluster_.hosts) {
-    for (const auto& [id, copy] : host.get_durable_image().copies) {
-      if (std::ranges::any_of(copy.content.get_entries(), [](const auto& entry) { return entry.second.is_corrupt; }))
-        return true;
-    }
+    if (has_corrupt_entry(host.get_image()) || has_corrupt_entry(host.get_durable_image())) return true;
   }
   return false;
 }
@@ -46,10 +52,23 @@ bool DiskLoss::is_redundancy_restored() {
          !has_corruption();
 }
 
-bool DiskLoss::has_budget() {
+// Nothing replaces the lost record of a deletion, so only one member of a deleted volume may ever lose it.
+bool DiskLoss::is_deletion_redundant(const VolumeHistory& history, const SimulatedHost& host) {
+  const Configuration& latest = history.get_latest();
+  if (!latest.is_deleted || latest.generation == 1) return true;
+  const std::set<std::string> names{latest.owner.name, latest.mirror.name, latest.witness.name};
+  return !names.contains(host.get_name()) || std::ranges::all_of(names, [&](const std::string& name) {
+    return name == host.get_name() ||
+           has_deletion(ledger_.find_durable_record(cluster_.get_host(name), latest.volume).get());
+  });
+}
+
+bool DiskLoss::has_budget(const SimulatedHost& host) {
   if (ledger_.damaged_host != nullptr && abandoned_host_ == nullptr && is_redundancy_restored())
     ledger_.damaged_host = nullptr;
-  return ledger_.damaged_host == nullptr;
+  return ledger_.damaged_host == nullptr && std::ranges::all_of(ledger_.get_volumes(), [&](const auto& entry) {
+           return is_deletion_redundant(entry.second, host);
+         });
 }
 
 void DiskLoss::take_snapshot(const SimulatedHost& host) {

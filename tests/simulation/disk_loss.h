@@ -11,10 +11,10 @@ class DiskLoss {
   DiskLoss(SimulatedCluster& cluster, Ledger& ledger, Report& report)
       : cluster_(cluster), ledger_(ledger), report_(report) {}
 
-  bool has_budget();
+  bool has_budget(const SimulatedHost& host);
   // Keeps the host's durable state as a candidate for restore_old_disk.
   void take_snapshot(const SimulatedHost& host);
-  // Precondition for these three: has_budget(), and `host` is not running.
+  // Precondition for these three: has_budget(host), and `host` is not running.
   void restore_old_disk(SimulatedHost& host);
   void erase_disk(SimulatedHost& host);
   // Counts the host's id as erased, but leaves its disk in place until erase_abandoned_disk.
@@ -31,6 +31,7 @@ class DiskLoss {
  private:
   bool is_redundant(const VolumeHistory& history);
   bool is_redundancy_restored();
+  bool is_deletion_redundant(const VolumeHistory& history, const SimulatedHost& host);
   void record_erasure(SimulatedHost& host);
   bool is_within_budget(const SimulatedHost& host, const StoreImage& snapshot);
 

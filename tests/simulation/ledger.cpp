@@ -109,6 +109,14 @@ void Ledger::observe_configuration(VolumeHistory& history, const Configuration& 
     report_.record_violation("acknowledged write lost: {} omits sequence {}", format_configuration(configuration),
                              sequence);
   }
+  const Cause cause = configuration.history.back().cause;
+  const bool may_attach =
+      cause == Cause::attach || cause == Cause::move || cause == Cause::swap || cause == Cause::rollback;
+  if (configuration.is_detached) {
+    history.held_generations.insert(configuration.generation);
+  } else if (!may_attach && history.held_generations.contains(configuration.generation - 1)) {
+    report_.record_violation("attached without a verb: {}", format_configuration(configuration));
+  }
   if (configuration.generation == 1) check_name(configuration);
   const auto previous = history.configurations.find(configuration.generation - 1);
   if (previous != history.configurations.end() &&
@@ -163,6 +171,10 @@ void Ledger::check_authority(VolumeId volume) {
 void Ledger::observe_apply(const SimulatedHost& host, VolumeId volume, const Mutation& mutation) {
   VolumeHistory& history = volumes_[volume];
   const std::size_t hash = hash_mutation(mutation);
+  // A retired node that still runs can apply a tail that the others have discarded. Nobody reads from it.
+  if (&host == damaged_host && mutation.sequence <= history.mutation_hashes.size() &&
+      history.mutation_hashes[mutation.sequence - 1] == 0)
+    return;
   if (mutation.sequence > history.mutation_hashes.size()) {
     history.mutation_hashes.resize(mutation.sequence - 1);  // A retirement can discard an unacknowledged tail.
     history.mutation_hashes.push_back(hash);

@@ -16,8 +16,9 @@ struct VolumeHistory {
   std::map<Generation, std::set<std::string>> complete_copies;    // The hosts that have been durably complete.
   std::set<std::pair<std::string, Sequence>> resynchronizations;  // The host and the end of each gap after older data.
   std::map<Generation, Sequence> acknowledged_sequences;
-  std::set<Generation>
-      detached_generations;  // Their owners have confirmed a detach, or begun to prepare a destination.
+  // Those whose owners have confirmed a detach, or begun to prepare a destination.
+  std::set<Generation> detached_generations;
+  std::set<Generation> held_generations;  // Detached until an operator attaches or moves the volume.
 
   const Configuration& get_latest() const { return configurations.rbegin()->second; }
   bool is_live() const { return get_latest().generation > 0 && !get_latest().is_deleted; }

@@ -55,7 +55,7 @@ void draw_faults(Simulator& random, Scenario& scenario) {
   scenario.fault_weights = draw_weights(random, kFaultWeights);
   scenario.fault_weights[random.draw_below(std::to_underlying(FaultType::stalled_log))] += 4;
   if (scenario.fault_weights[std::to_underlying(FaultType::corruption)] != 0) {
-    scenario.cluster.node.scrub_period = 60s * time_scale;
+    scenario.cluster.node.scrub_period = time_scale == 1 ? 60s : 300s;
   }
 }
 

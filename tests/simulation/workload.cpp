@@ -112,7 +112,10 @@ Task<bool> Workload::run_request(ClientProcess& process, VolumeClient& volume, C
     histories_[key].push_back(request.operation);
   }
   const auto earlier_unknown_mutations = process.unknown_mutations[id];
-  const Result<std::vector<std::uint64_t>> results = co_await access_cells(volume, request);
+  // A gateway cancels a request when its own caller disconnects.
+  const Duration timeout = cluster_.simulator.draw_chance(0.05) ? cluster_.simulator.draw_duration(10us, 100ms) : 24h;
+  const auto results = (co_await await_with_timeout(access_cells(volume, request), timeout))
+                           .value_or(make_error(ErrorCode::unknown, "cancelled"));
   const std::uint64_t end_time = ++event_count_;
   const std::string_view outcome = results ? "ok" : get_error_name(results.error().code);
   log_message(LogLevel::debug, "{} cells {}+{} operation {} value {} in [{}, {}]: {} {}",
