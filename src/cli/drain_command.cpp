@@ -1,3 +1,4 @@
+#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "cli/fleet_output.h"
@@ -12,6 +13,7 @@ namespace {
 
 // A cause is printed once it has lasted this long, since most end with the next generation change.
 constexpr Duration kCauseDelay = 2s;
+constexpr Duration kRateWindow = 10s;
 
 class ProgressPrinter {
  public:
@@ -44,7 +46,9 @@ class ProgressPrinter {
   };
 
   void show_progress(const Progress& progress) {
-    if (last_.volume_count == 0) rate_base_bytes_ = progress.total_bytes - progress.remaining_bytes;
+    const std::uint64_t copied_bytes = progress.total_bytes - progress.remaining_bytes;
+    samples_.emplace_back(get_time(), copied_bytes);
+    while (samples_.front().first < get_time() - kRateWindow) samples_.pop_front();
     last_ = progress;
     std::map<std::string, Cause> previous = std::exchange(causes_, {});
     for (const auto& [name, text] : progress.blocked) {
@@ -55,9 +59,9 @@ class ProgressPrinter {
       cause.print_time = Instant::max();
     }
     if (!line_.is_due()) return;
-    const std::uint64_t copied_bytes = progress.total_bytes - progress.remaining_bytes;
-    const double rate = static_cast<double>(copied_bytes - std::min(copied_bytes, rate_base_bytes_)) /
-                        std::chrono::duration<double>(get_time() - start_time_).count();
+    const auto [base_time, base_bytes] = samples_.front();
+    const double rate = static_cast<double>(copied_bytes - std::min(copied_bytes, base_bytes)) /
+                        std::chrono::duration<double>(get_time() - base_time + 1ms).count();
     const std::string time_left =
         rate < 1 ? ""
                  : fmt::format(", {} left", format_duration(std::chrono::seconds(static_cast<std::int64_t>(
@@ -71,7 +75,7 @@ class ProgressPrinter {
   ProgressLine line_;
   Instant start_time_ = get_time();
   Progress last_;
-  std::uint64_t rate_base_bytes_ = 0;  // Copied before this command joined.
+  std::deque<std::pair<Instant, std::uint64_t>> samples_;  // Copied bytes within kRateWindow, oldest first.
   std::map<std::string, Cause> causes_;
 };
 

@@ -1,11 +1,13 @@
 """Drains, rebalancing and maintenance while tenants write."""
 
 import contextlib
+import os
 
+import nbd
 import pytest
 
 from harness import wait_until
-from harness.block_writer import BlockWriter
+from harness.block_writer import BlockWriter, connect_nbd
 
 ROLES = ("owner", "mirror", "witness")
 RACK_NODES = {"n0", "n4"}
@@ -142,3 +144,23 @@ def test_blocked_drain_names_the_cause(create_cluster):
     assert result["blocked"] == [{"name": "disk", "cause": "it needs three reachable, uncordoned nodes"}]
     assert "r9" in cluster.run("drain", "--rack", "r9", expected_status=3).stderr
     cluster.run("drain", expected_status=2)
+
+
+def test_full_node_is_relieved_by_rebalance(create_cluster):
+    cluster = create_cluster(6, racks=3, arguments=["--capacity", "512M"])
+    names = VOLUME_NAMES[:6]
+    for index, name in enumerate(names):
+        cluster.create_volume(name, size="1G", owner="n0", mirror=("n1", "n2", "n4")[index % 3])
+    gateway = cluster.start_gateway("nbd", "--retry-timeout", "60s")
+    handles = [connect_nbd(gateway, name) for name in names]
+    data = os.urandom(4 << 20)
+    with pytest.raises(nbd.Error, match="No space"):
+        for offset in range(0, 512 << 20, len(data)):
+            for handle in handles:
+                handle.pwrite(data, offset)
+    assert cluster.run_json("status")["fullest_nodes"][0]["name"] == "n0"
+    cluster.run("rebalance")
+    wait_until(lambda: cluster.run_json("node", "list")["nodes"][0]["free_bytes"] > 64 << 20, "free space on n0")
+    for handle in handles:
+        handle.pwrite(data, 900 << 20)
+        assert handle.pread(len(data), 0) == data
