@@ -40,6 +40,7 @@ Task<Status> send_reply(HttpExchange& exchange, HttpResponse response, std::stri
                            {"Cache-Control", "no-store"},
                            {"X-Content-Type-Options", "nosniff"},
                            {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"}});
+  if (content_type == kJsonType) body += '\n';
   co_return co_await exchange.send_response(response, {Bytes::copy_from(body)});
 }
 

@@ -8,7 +8,7 @@ namespace fhv {
 namespace {
 
 // A drain does not give a silent witness of its volumes the grace period, since it cannot end without one.
-constexpr Duration kWitnessTimeout = 4s;
+constexpr Duration kWitnessTimeout = 1500ms;
 
 bool holds_role(const Planner& planner, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;

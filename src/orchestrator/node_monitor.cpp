@@ -53,7 +53,7 @@ Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
   if (get_time() > start_time + timeout + kProbeInterval) co_return;
   // After a power loss the old connection never answers again.
   if (health.silent_since) transport_.disconnect(name);
-  health.silent_since = health.silent_since.value_or(start_time);
+  health.silent_since = health.silent_since.value_or(get_time());
 }
 
 }  // namespace fhv

@@ -8,7 +8,7 @@ namespace fhv {
 
 struct NodeHealth {
   std::optional<NodeStatus> last_status;  // Kept while the node is silent.
-  std::optional<Instant> silent_since;
+  std::optional<Instant> silent_since;    // When the first of the consecutive probes failed.
   bool is_probing = false;
 };
 

@@ -11,8 +11,8 @@ namespace fhv {
 namespace {
 
 // A restarted destination resumes from its cursor, so the wait for it grows with what an abort would discard.
-constexpr Duration kDestinationTimeout = 4s;
-constexpr Duration kDestinationTimeoutPerGiB = 1s;
+constexpr Duration kDestinationTimeout = 1500ms;
+constexpr std::uint64_t kCopiedBytesPerTimeoutSecond = 256 * kMiB;
 constexpr std::uint64_t kReadyTimeoutMs = 10'000;
 
 const Member& get_other_copy(const Configuration& configuration, Role role) {
@@ -191,7 +191,7 @@ std::string Planner::supervise_move(const VolumeView& volume) {
   const NodeView* destination = input_.view.nodes.find_node(plan.destination_name);
   if (destination == nullptr || !destination->status) {
     const Duration timeout =
-        kDestinationTimeout + static_cast<std::int64_t>(move.copied_bytes / kGiB) * kDestinationTimeoutPerGiB;
+        kDestinationTimeout + static_cast<std::int64_t>(move.copied_bytes / kCopiedBytesPerTimeoutSecond) * 1s;
     if (get_silence({.name = plan.destination_name}) >=
         (is_planned_move(plan) ? std::min(timeout, input_.grace) : input_.grace)) {
       add_move_verb(Verb::abort, "abort " + move_name + ", which is unreachable");
