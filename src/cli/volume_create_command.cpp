@@ -29,8 +29,7 @@ Result<VolumeSpec> make_spec(const Fields& fields) {
   }
   const Result<std::uint64_t> size = fields.at("size").empty() ? 0 : parse_size(fields.at("size"));
   if (!size) return std::unexpected(size.error());
-  const VolumeSpec spec{
-      {fields.at("name"), *kind, *size, fields.at("tenant")}, fields.at("owner"), fields.at("mirror")};
+  VolumeSpec spec{{fields.at("name"), *kind, *size, fields.at("tenant")}, fields.at("owner"), fields.at("mirror")};
   if (const Status status = validate_spec(spec); !status) return std::unexpected(status.error());
   return spec;
 }

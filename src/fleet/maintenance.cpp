@@ -44,10 +44,8 @@ bool is_pending(const VolumeView& volume, NodeId node, bool is_enabled) {
         owner != nullptr && owner->state != LocalState::attached && owner->state != LocalState::detached;
     return is_copy(role) || (role == Role::witness && is_changing);
   }
-  const bool is_displaced = configuration.displacement && configuration.displacement->node == node;
-  const bool is_redundant = volume.complete_copies.size() == 2 && volume.is_witness_confirmed &&
-                            (volume.state == VolumeState::attached || volume.state == VolumeState::detached);
-  return role != Role::none && (!is_redundant || (is_displaced && role == Role::witness));
+  return role != Role::none &&
+         (!is_redundant(volume) || (role == Role::witness && is_witness_displaced(configuration)));
 }
 
 }  // namespace
@@ -78,6 +76,7 @@ Task<Status> set_maintenance(Transport& transport, NodeEntry node, bool is_enabl
     const Instant rescan_time = get_time() + 5s;
     do {
       std::vector<std::string> names;
+      names.reserve(pending_ids.size());
       for (const VolumeId id : pending_ids) names.push_back(view.volumes.at(id).configuration.properties.name);
       if (observer) observer(names);
       co_await sleep_for(kPollInterval);

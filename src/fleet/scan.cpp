@@ -51,6 +51,7 @@ class RecordQuery {
     }
     co_await wait_for_replies(options_.timeout, !options_.names.empty());
     std::vector<VolumeId> volumes;
+    volumes.reserve(reports_.size());
     for (const auto& [id, reports] : reports_) volumes.push_back(id);
     std::ranges::sort(volumes);
     co_await resolve_and_repeat(std::move(volumes));

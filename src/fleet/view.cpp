@@ -79,6 +79,15 @@ const RecordSummary* find_record(const VolumeView& volume, NodeId node) {
   return found == volume.records.end() ? nullptr : &*found;
 }
 
+bool is_redundant(const VolumeView& volume) {
+  return (volume.state == VolumeState::attached || volume.state == VolumeState::detached) &&
+         volume.complete_copies.size() == 2 && volume.is_witness_confirmed;
+}
+
+bool is_witness_displaced(const Configuration& configuration) {
+  return configuration.displacement && configuration.displacement->node == configuration.witness.id;
+}
+
 bool is_schedulable(const NodeView& node) {
   if (!node.status) return false;
   const NodeIntent& intent = node.status->intent;

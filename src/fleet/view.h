@@ -84,6 +84,10 @@ bool is_live(const VolumeView& volume);
 // Returns the live volumes, sorted by name.
 std::vector<const VolumeView*> list_live_volumes(const FleetView& view);
 const RecordSummary* find_record(const VolumeView& volume, NodeId node);
+// True if both copies are complete and the witness has confirmed the generation.
+bool is_redundant(const VolumeView& volume);
+// True if a failover or maintenance rotated the witness out of a copy, and the nodes wait for it to return.
+bool is_witness_displaced(const Configuration& configuration);
 // True if the node answered and accepts new roles.
 bool is_schedulable(const NodeView& node);
 std::string_view get_state_name(VolumeState state);

@@ -229,15 +229,6 @@ void sort_largest_first(std::vector<const VolumeView*>& volumes) {
   });
 }
 
-bool is_redundant(const VolumeView& volume) {
-  return (volume.state == VolumeState::attached || volume.state == VolumeState::detached) &&
-         volume.complete_copies.size() == 2 && volume.is_witness_confirmed;
-}
-
-bool is_witness_displaced(const Configuration& configuration) {
-  return configuration.displacement && configuration.displacement->node == configuration.witness.id;
-}
-
 bool is_planned_move(const MovePlan& plan) {
   return plan.hands_off_when_ready && (plan.initiator == kDrainInitiator || plan.initiator == kRepairInitiator ||
                                        plan.initiator == kRebalanceInitiator);

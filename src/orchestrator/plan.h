@@ -103,10 +103,6 @@ class Planner {
 // empty volume still counts.
 std::uint64_t get_planned_bytes(const VolumeView& volume);
 void sort_largest_first(std::vector<const VolumeView*>& volumes);
-// True if both copies are complete and the witness has confirmed the generation.
-bool is_redundant(const VolumeView& volume);
-// True if a failover or maintenance rotated the witness out of a copy, and the nodes wait for it to return.
-bool is_witness_displaced(const Configuration& configuration);
 bool is_planned_move(const MovePlan& plan);
 
 }  // namespace fhv
