@@ -58,14 +58,14 @@ inline KeyRange get_key_range(KeyKind kind, std::uint64_t number) {
   return {std::string(IndexKey(kind, {number})), std::string(IndexKey(kind, {number + 1}))};
 }
 
-inline std::uint64_t load_number(const char* source) {
+inline std::uint64_t load_number(std::string_view source) {
   std::uint64_t number = 0;
-  std::memcpy(&number, source, sizeof number);
+  source.copy(reinterpret_cast<char*>(&number), sizeof number);
   return number;
 }
 
 inline std::uint64_t get_key_number(std::string_view key, std::size_t index) {
-  return std::byteswap(load_number(&key[1 + index * sizeof(std::uint64_t)]));
+  return std::byteswap(load_number(key.substr(1 + index * sizeof(std::uint64_t))));
 }
 
 inline std::string_view get_key_text(std::string_view key, std::size_t number_count) {
@@ -74,7 +74,7 @@ inline std::string_view get_key_text(std::string_view key, std::size_t number_co
 
 // The value of a stamped entry starts with its stamp.
 inline constexpr std::size_t kStampSize = sizeof(std::uint64_t);
-inline std::uint64_t get_stamp(std::string_view value) { return load_number(value.data()); }
+inline std::uint64_t get_stamp(std::string_view value) { return load_number(value); }
 inline bool is_stamped(std::string_view key) {
   const auto kind = static_cast<KeyKind>(key.front());
   return kind == KeyKind::extent || kind == KeyKind::live_key || kind == KeyKind::deleted_key;

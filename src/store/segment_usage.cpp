@@ -14,7 +14,7 @@ void SegmentUsage::load(std::uint64_t checkpoint_number) {
   next_checkpoint_ = checkpoint_number + 1;
   for (Table::Cursor cursor(table_, get_key_range(KeyKind::segment_usage)); cursor.is_valid(); cursor.advance()) {
     const SegmentId segment = get_key_number(cursor.get_key(), 0);
-    const std::uint64_t live_bytes = load_number(cursor.get_value().data());
+    const std::uint64_t live_bytes = load_number(cursor.get_value());
     entries_[segment].live_bytes = live_bytes;
     ranking_.emplace(get_rank(live_bytes), segment);
   }
