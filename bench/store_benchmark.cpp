@@ -70,6 +70,7 @@ class Benchmark {
     TaskScope clients;
     for (int client = 0; client < depth; ++client) clients.spawn(run_client(request));
     co_await clients.join();
+    co_await store_->sync();
     const double seconds = std::chrono::duration<double>(get_time() - start).count();
     const auto count = static_cast<double>(latencies_.size());
     fmt::print(

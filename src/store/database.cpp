@@ -237,3 +237,11 @@ Status Database::compact_range(Family family, const KeyRange& range) {
 void Database::cancel_compactions() { database_->DisableManualCompaction(); }
 
 }  // namespace fhv::store
+
+#if __has_feature(thread_sanitizer)
+// NOLINTBEGIN(bugprone-reserved-identifier): ThreadSanitizer defines this name.
+// Debian's RocksDB is not instrumented, so its synchronization by atomics is invisible. Matching needs llvm-19.
+extern "C" const char* __tsan_default_suppressions() { return "race:rocksdb::\n"; }
+
+// NOLINTEND(bugprone-reserved-identifier)
+#endif
