@@ -12,6 +12,7 @@ constexpr std::size_t kMaxRequestBlocks = 1 << (kRequestSizeWeights.size() - 1);
 constexpr double kWriteFraction = 0.75;
 constexpr double kBurstTrafficFraction = 0.5;  // Of a bursting tenant's requests.
 constexpr Duration kRateInterval = 200ms;      // A tenant is in or out of a burst for this long.
+constexpr Duration kMaxLookahead = 10s;        // Bounds the search for a nearly idle tenant's next request.
 constexpr double kLargeSegmentFraction = 0.1;  // Of the files or objects.
 constexpr int kRangeDrawCount = 8;
 constexpr std::size_t kMaxMessageCount = 10;
@@ -77,6 +78,7 @@ Task<> Tenant::generate_arrivals() {
   const double steady_iops = volume_.mean_iops * (has_bursts ? 1 - kBurstTrafficFraction : 1);
   std::bernoulli_distribution is_burst(has_bursts ? (volume_.mean_iops - steady_iops) / volume_.burst_iops : 0);
   for (Instant interval_start = get_time();; interval_start += kRateInterval) {
+    if (interval_start > get_time() + kMaxLookahead) co_await sleep_until(interval_start - kRateInterval);
     const double iops = steady_iops + (is_burst(random) ? volume_.burst_iops : 0);
     std::exponential_distribution<double> delay(iops);
     for (Seconds elapsed(delay(random)); elapsed < kRateInterval; elapsed += Seconds(delay(random))) {
