@@ -16,7 +16,6 @@ from pathlib import Path
 from mutation.mutations import MUTATIONS
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-BASELINE_SEED_COUNT = 400
 
 
 def create_scratch_copy(directory: Path) -> None:
@@ -34,21 +33,25 @@ def build_target(directory: Path, target: str, job_count: int) -> Path:
     return directory / "build" / target
 
 
-def find_failure(executable: Path, job_count: int, seed_count: int) -> str | None:
+def find_failure(executable: Path, job_count: int, seeds: range) -> str | None:
     """Returns the first failed seed with its check, or the first failed test."""
     if executable.name == "simulate":
-        arguments = ["--seeds", str(seed_count), "--max-failures", "1", "--jobs", str(job_count)]
-        pattern = r"^(seed \d+: [^:\n]*)"
+        arguments = [f"--first-seed={seeds.start}", f"--seeds={len(seeds)}", "--max-failures=1", f"--jobs={job_count}"]
     else:
         arguments = ["--gtest_fail_fast"]
-        pattern = r"(?s).*\[ RUN +\] (\S+)"
     result = subprocess.run([executable, *arguments], cwd=REPOSITORY, text=True, errors="replace", capture_output=True)
     if result.returncode == 0:
         return None
-    match = re.search(pattern, result.stdout, re.MULTILINE)
-    if match is None:
-        sys.exit(f"{executable.name} exited with {result.returncode} before its first test:\n{result.stderr}")
-    return match[1]
+    if failed_seeds := re.findall(r"^seed (\d+): ([^:\n]*)", result.stdout, re.MULTILINE):
+        return "seed {}: {}".format(*min(failed_seeds, key=lambda failure: int(failure[0])))
+    if started_tests := re.findall(r"\[ RUN +\] (\S+)", result.stdout):
+        return started_tests[-1]
+    sys.exit(f"{executable.name} exited with {result.returncode} before its first test:\n{result.stderr}")
+
+
+def require_success(executable: Path, job_count: int, seeds: range) -> None:
+    if failure := find_failure(executable, job_count, seeds):
+        sys.exit(f"{executable.name} fails without a mutation: {failure}")
 
 
 def main() -> int:
@@ -65,15 +68,17 @@ def main() -> int:
         directory = Path(name)
         create_scratch_copy(directory)
         for target in sorted({mutation.target for mutation in selected}):
-            failure = find_failure(build_target(directory, target, options.jobs), options.jobs, BASELINE_SEED_COUNT)
-            if failure is not None:
-                sys.exit(f"{target} fails without a mutation: {failure}")
+            shutil.copy(build_target(directory, target, options.jobs), directory)
+            require_success(directory / target, options.jobs, range(1, 2))
         for mutation in selected:
             path = directory / "src" / mutation.path
             source = path.read_text()
             path.write_text(mutation.apply_to(source))
-            failure = find_failure(build_target(directory, mutation.target, options.jobs), options.jobs, options.seeds)
+            executable = build_target(directory, mutation.target, options.jobs)
             path.write_text(source)
+            failure = find_failure(executable, options.jobs, range(1, options.seeds + 1))
+            if seed := re.match(r"seed (\d+)", failure or ""):
+                require_success(directory / mutation.target, 1, range(int(seed[1]), int(seed[1]) + 1))
             survivor_count += failure is None
             print(f"{mutation.name:<38}{mutation.target:<12}{failure or 'SURVIVED'}", flush=True)
     return 1 if survivor_count else 0

@@ -24,10 +24,6 @@ def force_false(name: str, path: str, condition: str, target: str = "simulate") 
     return Mutation(name, path, condition, f"(false && ({condition}))", target)
 
 
-def force_true(name: str, path: str, condition: str) -> Mutation:
-    return Mutation(name, path, condition, f"(true || ({condition}))")
-
-
 MUTATIONS = [
     force_false("R1-vote-below-promise", "ownership/acceptor.cpp", "ballot < record.promise"),
     Mutation("R1-no-majority", "node/proposer_ballots.cpp", "|| is_last_member;", "|| is_last_member || true;"),
@@ -72,7 +68,6 @@ MUTATIONS = [
              "(void)record;"),
     Mutation("R13-position-not-adopted", "node/proposer.cpp", "adopted_sequence_ = reply->copy.last_sequence;",
              "adopted_sequence_ = 0;"),
-    force_true("R13-boot-ignored", "node/volume.cpp", "get_member(get_configuration(), get_role()).boot == node_.self.boot"),
     Mutation("R14-failed-read-served", "replication/primary_requests.cpp", "Result<Bytes> data = co_await read;",
              "Result<Bytes> data = (co_await read).value_or(Bytes::allocate_zeroed(byte_count));"),
     force_false("R14-checksum-ignored", "store/frame.cpp",

@@ -164,6 +164,12 @@ void CallChecker::check_durable_promise(const SimulatedHost& host, const Exchang
   const auto record = ledger_.find_durable_record(host, request.configuration.volume);
   const Generation generation = request.configuration.generation;
   if (record && record->configuration.generation > generation) return;
+  // R13: a member whose old disk lacks a vote of a majority has adopted it from the other voter.
+  const auto majority = majority_ballots_.find({request.configuration.volume, generation, host.get_member()->id});
+  if (majority != majority_ballots_.end() && !(record && record->vote && record->vote->ballot >= majority->second)) {
+    report_.record_violation("vote forgotten: round {} on {} for {}", majority->second.round, host.get_name(),
+                             format_configuration(request.configuration));
+  }
   if (record && record->configuration.generation == generation && record->promise >= request.ballot &&
       (request.action == Action::prepare || (record->vote && record->vote->ballot >= request.ballot))) {
     return;
@@ -176,8 +182,14 @@ ReplyObserver CallChecker::observe_exchange(const SimulatedHost& host, const Exc
   if (request.action != Action::prepare && request.action != Action::accept) return nullptr;
   const SimulatedHost& sender = cluster_.get_host(request.sender.name);
   if (sender.get_member() == request.sender) check_durable_promise(sender, request);
-  return [this, &host, request](const Result<Bytes>& reply) {
-    if (reply && decode<ExchangeReply>(*reply).value().is_granted) check_durable_promise(host, request);
+  return [this, &host, &sender, request](const Result<Bytes>& reply) {
+    if (!reply || !decode<ExchangeReply>(*reply).value().is_granted) return;
+    check_durable_promise(host, request);
+    if (request.action != Action::accept || sender.get_member() != request.sender) return;
+    for (const NodeId voter : {request.sender.id, request.receiver}) {
+      Ballot& ballot = majority_ballots_[{request.configuration.volume, request.configuration.generation, voter}];
+      ballot = std::max(ballot, request.ballot);
+    }
   };
 }
 

@@ -1,0 +1,56 @@
+# What the simulation found
+
+Each entry gives the seed, the check that failed and the cause. A seed reproduces only at the commit before its fix:
+any change to the code or the scenario changes the random stream.
+
+## Bugs in the product
+
+| seed | check | cause | fix |
+|---|---|---|---|
+| 57 | two successors | A status with history appended the record's aborted moves to the configuration, and a destination installed that edited value. | Aborted moves have their own field. |
+| 7 | silence taken for absence | Two members were down and the third had an empty disk. The client tolerated two silent nodes and marked its handle deleted for good. | A search for a known volume needs every node's answer. |
+| 1, 441 | members share a machine | Members were compared by id, and a node with a new disk keeps its name. A move landed on the dead witness's machine, or a witness on the dead mirror's. | Compare names. |
+| 513 | I/O does not resume | The owner returned with a disk older than its role, so it started no catch-up, and it answered polls, so no client reported it. | The client reports an owner that answers from another boot with an earlier generation. |
+| 235 | I/O does not resume | The owner's disk was lost after a failover and before the new mirror had started. A backfill source held everything, but the mirror required that its own log reach the start sequence. | The source may become owner. See the next section. |
+| 4198 | I/O does not resume | A copy reported an unacknowledged tail in phase 1, and then returned with an old disk that lacked it. No node could supply the start sequence. | See the next section. |
+| 3287 | CPU limit | Two nodes in maintenance and no spare rotated each other in: 1,656 generations in one run. | A planned failover needs a node that can host the mirror. |
+| 501 | I/O does not resume | The owner had a corrupt block and the mirror was incomplete. The backfill retried the owner first every time and never reached the superseded copy, and the repair needed a complete mirror. | After a checksum error the backfill tries the other sources. |
+| 8904 | I/O does not resume | As before, but the mirror waited out the maintenance grace period of up to 30 minutes. | A refused takeover ends the grace period. |
+| 16003 | no convergence | The destination lost its move with its disk. The owner listed it for good, which blocked swaps and hid the node from repair. | The owner asks a destination that has stopped subscribing, and aborts. |
+
+## A start sequence that no node holds
+
+A successor's start sequence includes the survivor's unacknowledged tail, because a surviving mirror cannot tell which
+part of its tail was acknowledged. Until the new mirror has logged it, that tail is on one disk, so one lost disk
+stopped the volume for good although no acknowledged write was missing. The options:
+
+- Lower the start sequence in the next successor. Every returning copy cuts its tail by the history of start sequences,
+  and an owner that has recorded a gap cannot move its applied sequence back. Both would need new cases.
+- Send the tail with the vote. That covers only a failover to the witness, not a restart of both copies.
+- Keep the sequence numbers and declare the missing mutations empty. This was chosen. The owner does so only after the
+  mirror and every backfill source that is not retired report that they hold no part of them, and only if it has merged
+  no part itself.
+
+The first version also required a retired source. Seed 4198 showed that an old disk causes the same state.
+
+## Errors in the checks
+
+- The linearizability search exceeded its CPU limit on about one seed in 1,200 (455, 587). Pending writes with unknown
+  outcomes multiplied the states. Merging the values that nobody observes, and trying only the earliest of equal
+  operations, fixed seed 455. Seed 587 also needed conditional puts that expect the last confirmed value instead of the
+  last attempted one.
+- "One lost disk at a time" was too weak a budget (seeds 272, 432, 2653). Nothing replaces a lost tombstone, so three
+  old disks in turn, with full redundancy between them, erased every record of a deletion, and a fourth revived the
+  volume. The budget now covers the members of each generation that an old disk revives.
+- Seeds 3078 and 4505 created a name twice while two members were down and the third had an empty disk. R16 tolerates
+  two silent nodes only while the third member has its record. This is counted, not fixed.
+- Seed 3226 delivered an abort without a move id twice, and so ended two moves. Such an abort means "the current move".
+- Injected corruption was an unsynced modification, so the budget briefly allowed a second loss (seeds 5601, 8216).
+
+## Mutations that survived at first
+
+- Dropping the inherited detach passed 1,500 seeds: no check tied a successor to a confirmed detach.
+- Ignoring client epochs passed 1,500 seeds. A client reuses its most recent slot, whose request number fences most
+  late writes by itself. Clients now cancel one request in twenty, and the epoch is checked at the node.
+- Not adopting votes in the catch-up failed only one progress check in 1,500 seeds. Two successors need a further
+  partition and a delayed reply, so a check now fails as soon as a member votes without a majority's earlier vote.
