@@ -5,6 +5,7 @@
 namespace fhv::store {
 namespace {
 
+constexpr int kRecentDropTicks = 8;
 constexpr std::uint64_t kMaxBufferedBytes = 32 * kMiB;
 // A checkpoint lets RocksDB compact the deletions that scans keep stepping over.
 constexpr std::uint64_t kMaxSkippedDeletions = 1'000'000;
@@ -38,7 +39,8 @@ void Checkpointer::record_activity() {
   if (is_committing_ && exceeds_limits(kPauseFactor)) log_.set_paused(true);
 }
 
-void Checkpointer::request_checkpoint() {
+void Checkpointer::record_copy_deletion() {
+  drop_tick_count_ = kRecentDropTicks;
   is_requested_ = true;
   record_activity();
 }
@@ -79,7 +81,8 @@ Task<> Checkpointer::run() {
 Task<> Checkpointer::handle_tick() {
   auto& [database, index, catalog, files, streams, worker] = components_;
   is_log_idle_ = std::exchange(tick_position_, log_.get_end()) == log_.get_end();
-  is_active_ = !is_log_idle_;
+  drop_tick_count_ = std::max(drop_tick_count_ - 1, 0);
+  is_active_ = !is_log_idle_ || has_recent_drop();
   index.get_extent_table().release_iterators();
   index.get_key_table().release_iterators();
   if (is_log_idle_ && log_.get_end() != marker_position_) {

@@ -12,14 +12,16 @@ class Checkpointer {
 
   // To be called after each read and each change to the log or the tables.
   void record_activity();
-  // Makes the next tick take a checkpoint.
-  void request_checkpoint();
+  // To be called when a dropped copy has left the tables. The next tick takes a checkpoint.
+  void record_copy_deletion();
   // Yields once the uncommitted changes are within their memory limit.
   Task<> wait_for_capacity();
 
   std::uint64_t get_committed_number() const { return committed_number_; }
   // Whether the log did not grow during the last tick.
   bool is_log_idle() const { return is_log_idle_; }
+  // Whether a copy was dropped during the last few ticks. The ticks continue until this is false.
+  bool has_recent_drop() const { return drop_tick_count_ > 0; }
   // Notified after each checkpoint and each tick.
   Signal& get_progress_signal() { return progress_; }
 
@@ -41,6 +43,7 @@ class Checkpointer {
   Position tick_position_;
   Position marker_position_;
   bool has_committed_metadata_;
+  int drop_tick_count_ = 0;
   bool is_active_ = true;
   bool is_log_idle_ = false;
   bool is_requested_ = false;

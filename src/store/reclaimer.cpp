@@ -80,6 +80,8 @@ Result<std::vector<Reclaimer::LiveExtent>> Reclaimer::find_live_extents(const Da
 double Reclaimer::get_max_live_fraction() const {
   const StoreUsage usage = components_.streams.get_usage();
   const double shortage = 1 - usage.free_bytes / (kLowSpaceFraction * usage.capacity_bytes + 1);
+  // Drops come in series when a node is drained, and what one leaves in a segment is likely to be dropped next.
+  if (shortage < 0 && checkpointer_.has_recent_drop()) return 0;
   return std::max(checkpointer_.is_log_idle() ? kIdleLiveFraction : kBusyLiveFraction,
                   kBusyLiveFraction + shortage * (kFullLiveFraction - kBusyLiveFraction));
 }
@@ -186,7 +188,7 @@ Task<> Reclaimer::run_copy_deletion() {
         ranges.emplace_back(family, get_key_range(kind, *copy));
         (family == Family::keys ? index.get_key_table() : index.get_extent_table()).discard_range(ranges.back().second);
       }
-      checkpointer_.request_checkpoint();
+      checkpointer_.record_copy_deletion();
     }
     const std::uint64_t deleting_number = catalog.get_next_checkpoint_number();
     do {

@@ -19,8 +19,11 @@ constexpr std::size_t kMaxLargeWritesInFlight = 8;
 // The next segment file is created this many writes before it is needed.
 constexpr std::uint64_t kWritesPerCreation = 64;
 
-// Prewriting doubles the bytes written. It pays while a write's cost is dominated by the file system's metadata update.
-constexpr std::uint64_t kMaxPrewrittenWriteSize = 96 * kKiB;
+// Prewriting doubles the bytes written, and saves the file system's metadata update, which is about 8 KiB and two more
+// requests. Above that size it pays only for a stream whose throughput is limited by the latency of its writes.
+constexpr std::uint64_t kMaxPrewrittenWriteSize = 16 * kKiB;
+constexpr std::uint64_t kMaxBusyPrewrittenWriteSize = 96 * kKiB;
+constexpr Duration kBusyWriteInterval = 1ms;
 constexpr std::uint64_t kWritesBeforePrewrite = 32;
 constexpr std::uint64_t kPrewriteFrames = 4 * kBufferFrames;
 constexpr std::uint64_t kMaxPrewriteWindowFrames = 4 * kPrewriteFrames;
@@ -116,8 +119,8 @@ Task<> StreamWriter::run_flusher() {
   for (;;) {
     if (!can_start_write()) {
       co_await state_changed_.wait();
-    } else if (get_unsubmitted_size() < kLargeBatchSize && get_time() < next_small_write_time_) {
-      co_await state_changed_.wait_until(next_small_write_time_);
+    } else if (get_unsubmitted_size() < kLargeBatchSize && get_time() < last_write_time_ + options_.write_interval) {
+      co_await state_changed_.wait_until(last_write_time_ + options_.write_interval);
     } else {
       co_await defer_until_idle();
       submit_writes();
@@ -139,7 +142,9 @@ void StreamWriter::submit_writes() {
     scope_.spawn(
         write_batch(frames, std::move(chain), writes_.emplace_back(PendingWrite{frames.position + frames.length})));
   });
-  next_small_write_time_ = get_time() + options_.write_interval;
+  const Instant now = get_time();
+  const Duration interval = std::min(now - std::exchange(last_write_time_, now), 16 * kBusyWriteInterval);
+  mean_write_interval_ = (63 * mean_write_interval_ + interval) / 64;
   ++write_count_;
   mean_write_size_ = (15 * mean_write_size_ + batch.length * kFrameSize) / 16;
   const std::uint64_t lead =
@@ -206,8 +211,9 @@ Task<> StreamWriter::create_segment(SegmentId segment, std::shared_ptr<OpenSegme
 
 // Keeps a window of written blocks ahead of the end. The window grows with the use, so an idle node stays small.
 void StreamWriter::start_prewrite() {
+  const bool is_busy = mean_write_interval_ < kBusyWriteInterval;
   if (!options_.should_prewrite || prewrite_start_ || write_count_ < kWritesBeforePrewrite ||
-      mean_write_size_ > kMaxPrewrittenWriteSize) {
+      mean_write_size_ > (is_busy ? kMaxBusyPrewrittenWriteSize : kMaxPrewrittenWriteSize)) {
     return;
   }
   const std::uint64_t window = std::min(write_count_ * (kBlockSize / kFrameSize), kMaxPrewriteWindowFrames);

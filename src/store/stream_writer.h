@@ -72,11 +72,12 @@ class StreamWriter {
   std::deque<PendingSync> syncs_;
   std::deque<PendingWrite> writes_;
   std::map<SegmentId, std::shared_ptr<OpenSegment>> segments_;
-  Instant next_small_write_time_;
+  Instant last_write_time_;
   bool is_paused_ = false;
 
   std::uint64_t write_count_ = 0;
   std::uint64_t mean_write_size_ = 0;
+  Duration mean_write_interval_{};
   FrameIndex prewritten_end_ = 0;
   std::optional<FrameIndex> prewrite_start_;  // Set while zeros are in flight, from here to prewritten_end_.
   Signal prewrite_completed_;

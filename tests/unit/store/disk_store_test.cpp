@@ -162,6 +162,24 @@ TEST_F(DiskStoreTest, ReturnsTheSpaceOfADroppedCopy) {
   EXPECT_TRUE(read_extent({0, 0, 4000}).value() == Bytes::allocate_zeroed(4000));
 }
 
+TEST_F(DiskStoreTest, RelocatesWhatRemainsOnlyAfterASeriesOfDrops) {
+  options_.maintenance_interval = 100ms;
+  options_.capacity_bytes = 256 * kMiB;
+  open_store();
+  constexpr std::uint64_t kVolumeCount = 10, kVolumeSize = 512 * kKiB, kBlockSize = 8 * kKiB;
+  for (std::uint64_t index = 0; index < kVolumeCount * kVolumeSize / kBlockSize; ++index) {
+    commit({make_write(index * kBlockSize, make_random_bytes(kBlockSize))}, VolumeId{1 + index % kVolumeCount});
+  }
+  const std::int64_t relocated_before = get_counter("fhv_store_relocated_bytes_total");
+  for (VolumeId volume{2}; volume.value <= kVolumeCount; ++volume.value) {
+    store_->drop(volume);
+    const std::int64_t checkpoint_count = get_counter("fhv_store_checkpoints_total");
+    ASSERT_TRUE(wait_until([&] { return get_counter("fhv_store_checkpoints_total") > checkpoint_count; }));
+  }
+  EXPECT_EQ(get_counter("fhv_store_relocated_bytes_total"), relocated_before);
+  EXPECT_TRUE(wait_until([&] { return get_disk_bytes(get_segment_directory()) < 3 * kVolumeSize; }));
+}
+
 TEST_F(DiskStoreTest, SustainsOverwritesOfMoreThanHalfItsCapacity) {
   options_.capacity_bytes = 24 * kMiB;
   open_store();
