@@ -107,7 +107,7 @@ Task<> Checkpointer::handle_tick() {
     log_.release_buffers();
     streams.get_bulk().release_buffers();
   }
-  co_await files.trim_recycled_segments(is_log_idle_);
+  files.trim_recycled_segments(is_log_idle_);
   co_await files.restore_reserve_file();
   files.set_index_bytes(co_await worker.run([&database] { return database.get_file_bytes(); }));
   progress_.notify_all();
@@ -115,7 +115,7 @@ Task<> Checkpointer::handle_tick() {
 
 Task<> Checkpointer::take_checkpoint() {
   auto& [database, index, catalog, files, streams, worker] = components_;
-  std::vector<SegmentId> unreferenced = find_unreferenced_segments();
+  const std::vector<SegmentId> unreferenced = find_unreferenced_segments();
   for (const SegmentId segment : unreferenced) index.get_segment_usage().remove_segment(segment);
   require_success(index.take_status());
   is_requested_ = false;
@@ -127,7 +127,7 @@ Task<> Checkpointer::take_checkpoint() {
   committed_number_ = number;
   ++get_metric(MetricType::counter, "fhv_store_checkpoints_total", "Checkpoints of the store index.");
   progress_.notify_all();
-  co_await files.retire_segments(std::move(unreferenced));
+  files.retire_segments(unreferenced);
 }
 
 Task<> Checkpointer::commit_buffers(WriteBuffers buffers) {

@@ -13,6 +13,8 @@ constexpr std::uint64_t kReservedIndexBytes = 4 * kMiB;
 // The reserve file grows with the content, up to what a full checkpoint needs.
 constexpr std::uint64_t kMinReserveFileSize = 4 * kMiB;
 constexpr std::uint64_t kMaxReserveFileSize = 128 * kMiB;
+constexpr int kDeletionPauseFactor = 15;
+constexpr Duration kMaxDeletionPause = 200ms;
 constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kSpaceRecoveryInterval = 1s;
 
@@ -37,9 +39,9 @@ Task<SegmentFile> SegmentFiles::create_segment(SegmentId segment) {
   ++created_count_;
   for (;;) {
     std::optional<SegmentId> recycled;
-    if (!recycled_.empty()) {
-      recycled = recycled_.back();
-      recycled_.pop_back();
+    if (auto& candidates = recycled_.empty() ? pending_deletions_ : recycled_; !candidates.empty()) {
+      recycled = candidates.back();
+      candidates.pop_back();
     }
     auto file = co_await worker_.run([this, segment, recycled, should_allocate = has_spare_space()] {
       return directory_.create_segment(segment, recycled, should_allocate);
@@ -49,26 +51,32 @@ Task<SegmentFile> SegmentFiles::create_segment(SegmentId segment) {
   }
 }
 
-Task<> SegmentFiles::retire_segments(std::vector<SegmentId> segments) {
-  for (const SegmentId segment : segments) open_files_.erase(segment);
-  while (!segments.empty() && recycled_.size() < max_recycled_count_ && has_spare_space()) {
-    recycled_.push_back(segments.back());
-    segments.pop_back();
+void SegmentFiles::retire_segments(const std::vector<SegmentId>& segments) {
+  for (const SegmentId segment : segments) {
+    open_files_.erase(segment);
+    (recycled_.size() < max_recycled_count_ && has_spare_space() ? recycled_ : pending_deletions_).push_back(segment);
   }
-  co_await delete_segments(std::move(segments));
+  if (deletion_scope_.is_empty()) deletion_scope_.spawn(run_deletions());
 }
 
-Task<> SegmentFiles::trim_recycled_segments(bool is_idle) {
+void SegmentFiles::trim_recycled_segments(bool is_idle) {
   max_recycled_count_ = is_idle ? 0 : std::min(2 * created_count_ + 1, kMaxRecycledSegments);
   created_count_ = 0;
-  return retire_segments(std::exchange(recycled_, {}));
+  retire_segments(std::exchange(recycled_, {}));
 }
 
-Task<> SegmentFiles::delete_segments(std::vector<SegmentId> segments) {
-  for (const SegmentId segment : segments) {
+// On a file system that is mounted with `discard`, a deletion occupies the device, so deletions are paced by their
+// duration unless space is short.
+Task<> SegmentFiles::run_deletions() {
+  while (!pending_deletions_.empty()) {
+    const SegmentId segment = pending_deletions_.back();
+    pending_deletions_.pop_back();
+    const Instant start = get_time();
     const Status status = co_await worker_.run([this, segment] { return directory_.delete_segment(segment); });
     if (!status) log_message(LogLevel::warning, "cannot free a segment: {}", status.error().message);
     next_sample_time_ = {};
+    const Duration pause = std::min(kDeletionPauseFactor * (get_time() - start), kMaxDeletionPause);
+    if (has_spare_space()) co_await sleep_for(pause);
   }
 }
 
@@ -76,7 +84,7 @@ StoreUsage SegmentFiles::get_usage(std::uint64_t unused_bytes) {
   const std::uint64_t segment_size = get_layout().segment_size;
   const std::uint64_t used =
       subtract_saturating(usage_.get_segment_count() * segment_size, unused_bytes) + index_bytes_;
-  std::uint64_t capacity = used + recycled_.size() * segment_size + get_available_bytes();
+  std::uint64_t capacity = used + (recycled_.size() + pending_deletions_.size()) * segment_size + get_available_bytes();
   if (capacity_bytes_ != 0) capacity = std::min(capacity, capacity_bytes_);
   return {.capacity_bytes = capacity, .free_bytes = subtract_saturating(capacity, used + get_reserved_bytes())};
 }
@@ -93,7 +101,7 @@ Task<> SegmentFiles::recover_space(const Error& error) {
   log_message(LogLevel::error, "the file system is full; releasing the reserve and retrying: {}", error.message);
   reserve_file_bytes_ = 0;
   next_sample_time_ = {};
-  co_await trim_recycled_segments(/*is_idle=*/true);
+  trim_recycled_segments(/*is_idle=*/true);
   std::ignore = co_await worker_.run([this] { return directory_.resize_reserve_file(0); });
 }
 

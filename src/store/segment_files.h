@@ -21,9 +21,9 @@ class SegmentFiles {
   // Waits while the file system is full.
   Task<SegmentFile> create_segment(SegmentId segment);
   // Recycles or deletes the files. Precondition: neither memory nor the committed checkpoint refers to `segments`.
-  Task<> retire_segments(std::vector<SegmentId> segments);
+  void retire_segments(const std::vector<SegmentId>& segments);
   // Keeps as many recycled files as were needed since the last call, or none if `is_idle`.
-  Task<> trim_recycled_segments(bool is_idle);
+  void trim_recycled_segments(bool is_idle);
 
   // `unused_bytes` is the part of the existing segments that the streams have not reached. Leaves sync_stall zero.
   StoreUsage get_usage(std::uint64_t unused_bytes);
@@ -41,7 +41,7 @@ class SegmentFiles {
  private:
   std::uint64_t get_available_bytes();
   std::uint64_t get_reserved_bytes() const;
-  Task<> delete_segments(std::vector<SegmentId> segments);
+  Task<> run_deletions();
 
   const Directory& directory_;
   SegmentUsage& usage_;
@@ -57,6 +57,8 @@ class SegmentFiles {
   std::uint64_t written_since_sample_ = 0;
   Instant next_sample_time_;
   Instant next_recovery_time_;
+  std::vector<SegmentId> pending_deletions_;
+  TaskScope deletion_scope_;
 };
 
 }  // namespace fhv::store
