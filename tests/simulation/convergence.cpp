@@ -111,6 +111,32 @@ void check_scan(SimulatedCluster& cluster, Ledger& ledger, Report& report) {
   }
 }
 
+// Returns two hosts that do not hold both copies of any volume, if the draw finds them and three others remain.
+std::vector<std::string> draw_dispensable_pair(SimulatedCluster& cluster, Ledger& ledger) {
+  const std::string& first = cluster.simulator.draw_element(cluster.hosts).get_name();
+  const std::string& second = cluster.simulator.draw_element(cluster.hosts).get_name();
+  const bool holds_both_copies = std::ranges::any_of(ledger.get_volumes(), [&](const auto& entry) {
+    const Configuration& latest = entry.second.get_latest();
+    return entry.second.is_live() && has_copy_on(latest, first) && has_copy_on(latest, second);
+  });
+  if (first == second || holds_both_copies || cluster.hosts.size() < 5) return {};
+  return {first, second};
+}
+
+// Two hosts fail for good, and the operator runs `fhv node retire`.
+void check_retirement(SimulatedCluster& cluster, Report& report, Workload& workload,
+                      const std::vector<std::string>& names) {
+  log_message(LogLevel::info, "PHASE retirement of {} and {}", names.front(), names.back());
+  for (const std::string& name : names) cluster.get_host(name).crash(true);
+  const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
+  const Result<Retirement> retirement = caller->run_task(prepare_retirement(caller->get_transport(), names, false));
+  const Status status = retirement ? caller->run_task(commit_retirement(caller->get_transport(), *retirement))
+                                   : std::unexpected(retirement.error());
+  if (!status) return report.record_violation("retire fails: {}", status.error().message);
+  report.increment_counter("retirements_of_two_hosts");
+  workload.check_availability(kFailoverTimeout);
+}
+
 // One host fails for good. The members must restore I/O with no orchestrator and no operator.
 void check_failover(SimulatedCluster& cluster, Workload& workload) {
   SimulatedHost& host = cluster.simulator.draw_element(cluster.hosts);
@@ -148,7 +174,9 @@ void check_convergence(SimulatedCluster& cluster, Ledger& ledger, Report& report
   caller.reset();
   check_quiescence(cluster, report);
   check_scan(cluster, ledger, report);
-  if (report.violation.empty()) check_failover(cluster, workload);
+  if (!report.violation.empty()) return;
+  const std::vector<std::string> pair = draw_dispensable_pair(cluster, ledger);
+  pair.empty() ? check_failover(cluster, workload) : check_retirement(cluster, report, workload, pair);
 }
 
 }  // namespace fhv::simulation
