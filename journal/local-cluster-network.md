@@ -43,7 +43,8 @@ devices' `gso_max_size` is 1 ms of the rate. It still charges every frame's head
 | 1,000 Mbit/s | 955.7 | 956.4 |
 
 `cluster up` took 1.8 s for 250 throttled nodes and 1.3 s for 1,000 unthrottled ones; `cluster down` took 0.4 s for
-either. Current figures with real nodes are in `docs/performance.md`.
+either. With real nodes, at a load average of 70 to 98 from other work, `cluster up` took 6.4 s for 1,000 nodes (4.0 GiB of
+disk in all) and 4.9 s for 250 throttled ones, one run each.
 
 ## Process identity
 
