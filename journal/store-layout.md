@@ -1,0 +1,81 @@
+# Extent layout: redirect-on-write, not in place
+
+## Problem
+
+Extents can be overwritten in place in sparse files, or appended to a log with an index that points into it. A mutation
+must be atomic, and must stay revocable until both copies hold it, so an in-place layout needs a journal as well.
+
+## Comparison
+
+Commit d31f305 has both behind `bench/store_benchmark` (`IN_PLACE=1`); the commit "Remove the in-place extent layout"
+takes the loser out. The in-place side is an upper bound: no checksums, no stamp index, no recovery, and large writes go
+in place once, without atomicity. It was compared on the store alone, not in a drain; `merge_256k` and `read_changes` are
+the drain's two halves.
+
+Three alternating runs, 2 s per job, four 1 GiB volumes, on a 32-vCPU EPYC VM with one virtio disk. Other programs kept
+the load average between 67 and 167 and used the same disk, so only the large differences mean anything. Requests per
+second, in run order:
+
+| job | redirect-on-write | in place |
+|---|---|---|
+| 4 KiB write, depth 1, thin | 890, 816, 719 | 67, 954, 353 |
+| 4 KiB write, depth 32, thin | 12,317, 9,023, 15,564 | 958, 9,495, 2,602 |
+| 4 KiB write, depth 128, thin | 23,223, 19,618, 40,066 | 1,398, 16,122, 6,835 |
+| 4 KiB write, depth 128, prefilled | 27,000, 24,907, 31,943 | 16,531, 10,333, 12,428 |
+| disk bytes per client byte in that job | 1.04 to 1.08 | 2.02 |
+| 1 MiB write, depth 8 | 568, 170, 413 | 182, 166, 412 |
+| 4 KiB read, depth 1 | 3,734, 5,238, 3,766 | 2,755, 3,465, 1,789 |
+| 4 KiB read, depth 32 | 5,370, 17,983, 16,513 | 13,368, 33,839, 18,509 |
+| 1 MiB of a partly overwritten volume | 274, 389, 246 | 611, 606, 745 |
+| merge of 256 KiB, depth 32 | 679, 2,103, 969 | 1,109, 2,714, 2,075 |
+
+Redirect-on-write wins small writes by about 2 times, and by more on thin volumes. It loses sequential reads of
+fragmented data by about 2 times, and deep random reads and merges by less, partly because only it computed checksums
+(before they used AVX2). Tenants mostly write small blocks, and a drain is bound by links, so redirect-on-write stays.
+
+The short jobs flatter it, since they end before garbage collection starts. In one longer run of random overwrites of
+4 GiB, disk bytes per client byte were 1.08 to 1.17 for the first 100 s, and then 2.41, 1.62 and 1.85 per 20 s, as the
+segments of the initial fill all became sparse together. The steady state was not reached.
+
+## Checksums in frames
+
+Checksums per 4 KiB in the index would cost 1 KiB of index per MiB, and need rehashing when a byte-granular write splits a
+block. With a checksum in each 1 KiB frame, an index entry is 24 bytes whatever its length, one pass covers both log
+records and data, and a 4 KiB read is 5 or 6 KiB. The cost is a copy, which `O_DIRECT` alignment needed anyway.
+
+Debian's libxxhash uses SSE2, and was 39% of the CPU time of a fill and a read of it. The same function compiled for
+AVX2 takes 47, 26 and 49 ns per frame, against 115, 110 and 94.
+
+## The index lookup in each write
+
+`allocated_bytes` and each segment's live bytes must be exact, so a write looks up what it replaces. The guess was that a
+RocksDB seek with a reused iterator would be cheap enough. It was 47% of all CPU time, almost all cache misses. Decoded
+512 KiB pages of the index brought the lookup to 10%. The insertion into the write buffer, which used to find its path
+warm, is now 19%; a B-tree with inline keys is the next thing to try. Event-loop CPU per write at depth 128 was 18 to
+21 us before and 14 to 18 us after in most runs, system calls included, on the loaded machine.
+
+## Prewriting
+
+Zeros are written ahead of small log writes. Median latency in microseconds, three alternating runs of 1 s, by the largest
+mean write size that is prewritten:
+
+| limit | depth 1 | depth 32 | depth 128 |
+|---|---|---|---|
+| none prewritten | 1,900, 2,464, 1,586 | 2,206, 5,690, 6,022 | 4,449, 7,889, 8,792 |
+| 96 KiB | 1,427, 1,970, 1,631 | 1,990, 1,664, 1,817 | 5,320, 4,193, 4,055 |
+| 1 MiB | 2,098, 1,425, 258 | 2,272, 1,245, 1,732 | 4,349, 3,525, 3,860 |
+
+The noise exceeds the differences between the last two, so 96 KiB was kept, since it writes less. At depth 1 a 4 KiB write
+costs 4.5 disk bytes per byte until segments are recycled: 8 KiB with header and padding, and as much in zeros. A
+100-node drain benchmark wrote 275 MB/s before the drain began, so quiet streams now prewrite only up to 16 KiB.
+
+## Failures found
+
+- RocksDB's automatic recovery from a full disk blocked the manual `Resume`, so checkpoints kept failing after the reserve
+  was released. The first full-disk test passed only because it restarted the store.
+- Removing tombstones during a merge's 20 ms wait for its data could bring deleted data back. They now stay while a merge
+  is in progress.
+- The disk stalled when a drain dropped 800 copies. Two causes were found by inspection and fixed, without a new run of
+  that size: an unlink of one segment takes 6.5 to 21 ms under the `discard` mount option, and garbage collection moved
+  data that was dropped next.
+- With the durable flag removed from log writes, the power-loss test fails on both ext4 and XFS.
