@@ -22,8 +22,8 @@ void run_step(ManualScheduler& scheduler, MemoryBucket& bucket, std::uint8_t con
   const Result<Command> decoded = decode<Command>(command);
   const bool is_mutation =
       decoded && std::visit([](const auto& operation) { return operation.kIsMutation; }, decoded->operation);
-  static_cast<void>(
-      scheduler.run_task(bucket.execute({command, Bytes::allocate_zeroed(kDataSizes[control >> 5 & 3]), is_mutation})));
+  std::ignore =
+      scheduler.run_task(bucket.execute({command, Bytes::allocate_zeroed(kDataSizes[control >> 5 & 3]), is_mutation}));
   if ((control & 0x80) != 0) scheduler.advance_time(31s);
 }
 
