@@ -73,7 +73,10 @@ Status run_s3_gateway(const Arguments& arguments) {
 
   Result<std::string> secret = load_cluster_secret(arguments.cluster_directory);
   if (!secret) return make_failure(secret.error());
-  plan.gateway = {std::move(*secret), {}, arguments.get_number("--default-quota")};
+  plan.gateway = {std::move(*secret),
+                  {},
+                  arguments.get_number("--default-quota"),
+                  std::make_shared<s3::ObjectCache>(arguments.get_number("--cache-size"))};
   for (const std::string& domain : arguments.get_list("--domain")) {
     plan.gateway.domains.push_back(s3::convert_to_lower_case(domain));
   }
@@ -101,6 +104,10 @@ const CommandRegistration kGatewayS3({
                    {.name = "--default-quota",
                     .help = "The quota of buckets that tenants create (default: none)",
                     .type = ValueType::size},
+                   {.name = "--cache-size",
+                    .help = "Memory for the data of small objects; 0 disables the cache",
+                    .type = ValueType::size,
+                    .default_value = "256M"},
                    {.name = "--threads",
                     .help = "The number of threads (default: one per CPU, at most 8)",
                     .type = ValueType::integer},

@@ -89,7 +89,7 @@ class RecordedExchange final : public HttpExchange {
 Task<bool> serve_requests(std::string_view input) {
   SingleBucketCluster cluster;
   FHV_CHECK(co_await bucket::execute_operation(*cluster.bucket, bucket::PutKey{kKey.id}));
-  Gateway gateway(cluster, cluster, {.domains = {"localhost"}});
+  Gateway gateway(cluster, cluster, {.domains = {"localhost"}, .cache = std::make_shared<ObjectCache>(kMiB)});
   while (!input.empty()) {
     RecordedExchange exchange(take_token(input, '\f'));
     co_await serve_request(gateway, exchange);

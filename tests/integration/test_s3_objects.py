@@ -51,7 +51,7 @@ def encode_crc32(data):
     return encode_base64(zlib.crc32(data).to_bytes(4, "big"))
 
 
-@pytest.mark.parametrize("size", [0, 1, 8192, 8193, MIB, MIB + 1, 9 * MIB + 5])
+@pytest.mark.parametrize("size", [0, 1, 1024, 1025, MIB, MIB + 1, 9 * MIB + 5])
 def test_put_get_and_copy_return_the_content(client, bucket, size):
     data = os.urandom(size)
     expected_etag = f'"{hashlib.md5(data).hexdigest()}"'

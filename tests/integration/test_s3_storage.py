@@ -70,6 +70,23 @@ def test_stalled_get_survives_an_overwrite(endpoint):
     wait_for_allocated_bytes(endpoint.cluster, "overwritten", 3 * MIB)
 
 
+def test_cache_never_serves_an_outdated_object(cluster):
+    metrics_address = f"127.0.0.1:{reserve_port()}"
+    reader, writer = S3Endpoint(cluster, "--metrics-listen", metrics_address), S3Endpoint(cluster)
+    for _ in range(2):
+        key = writer.create_bucket("cached")
+        for _ in range(2):
+            data = os.urandom(4096)
+            assert writer.send_signed(key, "PUT", "/cached/a", body=data).status == 200
+            assert reader.send_signed(key, "GET", "/cached/a").body == data
+            assert reader.send_signed(key, "GET", "/cached/a", {"Range": "bytes=5-9"}).body == data[5:10]
+        cluster.run("key", "revoke", key["access_key"])
+        assert reader.send_signed(key, "GET", "/cached/a").status == 403
+        cluster.run("volume", "delete", "cached")
+    with urllib.request.urlopen(f"http://{metrics_address}/metrics") as metrics:
+        assert b"fhv_s3_cache_hits_total 4" in metrics.read()
+
+
 def test_conditional_increments_run_once_across_moves(endpoint):
     key = endpoint.create_bucket("counter")
     endpoint.send_signed(key, "PUT", "/counter/a", body=b"0")

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/s3/object_cache.h"
 #include "gateway/s3/reclaimer.h"
 #include "gateway/s3/signature.h"
 
@@ -7,8 +8,9 @@ namespace fhv::s3 {
 
 struct GatewayOptions {
   std::string cluster_secret;
-  std::vector<std::string> domains;  // In lower case. A Host of BUCKET.DOMAIN names a bucket.
-  std::uint64_t default_quota = 0;   // For buckets that tenants create; 0 is unlimited.
+  std::vector<std::string> domains;    // In lower case. A Host of BUCKET.DOMAIN names a bucket.
+  std::uint64_t default_quota = 0;     // For buckets that tenants create; 0 is unlimited.
+  std::shared_ptr<ObjectCache> cache;  // Shared by the threads. Never null.
 };
 
 // One thread's S3 gateway. It has no durable state. `transport` and `client` must outlive it, and it must outlive the

@@ -22,6 +22,25 @@ S3Result<bucket::GetObject> parse_get_command(const S3Request& request) {
   return command;
 }
 
+// Runs `command`, and takes the data from the cache if the owner confirms that the cached version is current.
+Task<S3Result<ObjectResult>> fetch_object(Context& context, bucket::GetObject command) {
+  static Metric& hit_count = get_metric(MetricType::counter, "fhv_s3_cache_hits_total", "Gets whose data was cached");
+  ObjectCache& cache = *context.gateway.options.cache;
+  const std::string name = context.request.bucket + '/' + context.request.key;
+  const ObjectCache::Entry cached = cache.find_entry(name);
+  command.cached_version = cached.version;
+  S3Result<ObjectResult> object = co_await context.bucket.execute(std::move(command));
+  if (!object) co_return object;
+  const bucket::ObjectReply& reply = object->reply;
+  if (reply.is_cached) {
+    hit_count.fetch_add(1, std::memory_order_relaxed);
+    object->data = cached.data.slice(reply.selection.offset, reply.selection.length);
+  } else if (reply.info.blob != 0 && object->data.size() == reply.info.size) {
+    cache.store_entry(name, {{context.bucket.get_volume()->get_configuration().volume, reply.info.blob}, object->data});
+  }
+  co_return object;
+}
+
 // RFC 9110, section 13.1.5. Two versions can share a date, so only the ETag is a strong validator.
 bool is_range_outdated(const S3Request& request, const bucket::ObjectInfo& info) {
   const auto validator = request.find_header("if-range");
@@ -128,10 +147,10 @@ Task<S3Status> execute_deletions(BucketHandle& bucket, std::span<Deletion> delet
 
 Task<S3Status> get_object(Context& context) {
   FHV_TRY_VALUE(co_return, command, parse_get_command(context.request));
-  auto object = co_await context.bucket.execute(command);
+  auto object = co_await fetch_object(context, command);
   if (object && command.range && is_range_outdated(context.request, object->reply.info)) {
     command.range.reset();
-    object = co_await context.bucket.execute(command);
+    object = co_await fetch_object(context, command);
   }
   if (!object) co_return std::unexpected(std::move(object.error()));
 

@@ -18,7 +18,7 @@ namespace fhv::bucket {
 
 inline constexpr std::size_t kMaxObjectKeySize = 1024;
 inline constexpr std::size_t kMaxAttributesSize = 12 * kKiB;  // The names and values of an object's headers.
-inline constexpr std::size_t kMaxInlineSize = 8 * kKiB;       // Objects up to this size are stored in the index.
+inline constexpr std::size_t kMaxInlineSize = kKiB;           // Objects up to this size are stored in the index.
 inline constexpr std::size_t kChunkSize = kMiB;
 inline constexpr std::uint64_t kMaxBlobSize = 5 * kGiB;  // One put or one part.
 inline constexpr std::uint32_t kMaxPartCount = 10'000;
@@ -131,12 +131,20 @@ struct ByteRange {
   std::optional<std::uint64_t> last;
 };
 
+// Identifies the bytes of an object that is not inline, across all buckets and all time.
+struct ContentVersion {
+  VolumeId volume;
+  BlobId blob = 0;
+  bool operator==(const ContentVersion&) const = default;
+};
+
 struct ObjectReply {
   ObjectInfo info;
   bool is_satisfiable = true;  // False if the range starts past the end of the object.
   Segment selection;           // The selected bytes, as offsets in the object.
   Bytes inline_data;
   std::vector<Segment> remainder;  // The selected bytes after those returned, as offsets in info.blob.
+  bool is_cached = false;          // The object is the caller's cached_version, so no data is returned.
 };
 
 // Returns at most the first kChunkSize selected bytes, as inline_data or as attached data.
@@ -147,6 +155,7 @@ struct GetObject {
   bool includes_data = true;
   std::optional<ByteRange> range;
   std::uint32_t part_number = 0;  // If not 0, selects that part instead of `range`.
+  ContentVersion cached_version;
 };
 
 // Deletes at most kMaxDeleteCount objects; a missing one is no error. `condition` requires exactly one key.

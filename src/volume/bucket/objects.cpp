@@ -56,6 +56,12 @@ std::vector<Segment> map_selection(const std::vector<Segment>& layout, Segment s
   return segments;
 }
 
+// A bandwidth limit counts the bytes that the owner sends, so it rules out the caller's cache.
+bool can_use_cache(const Transaction& transaction, const ContentVersion& cached_version, BlobId blob) {
+  return cached_version == ContentVersion{transaction.get_volume_id(), blob} &&
+         transaction.get_properties().bandwidth_limit == 0;
+}
+
 void attach_first_chunk(Bucket& bucket, ObjectReply& reply) {
   if (reply.remainder.empty()) return;
   Segment& first = reply.remainder.front();
@@ -153,6 +159,8 @@ Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
   if (!command.includes_data) return reply;
   if (reply.info.blob == 0) {
     reply.inline_data = record->inline_data.slice(reply.selection.offset, reply.selection.length);
+  } else if (can_use_cache(bucket.get_transaction(), command.cached_version, reply.info.blob)) {
+    reply.is_cached = true;
   } else {
     reply.remainder = map_selection(layout, reply.selection);
     attach_first_chunk(bucket, reply);

@@ -73,6 +73,18 @@ TEST_F(BucketTest, StoresAndFreesEverySizeClass) {
   expect_empty();
 }
 
+TEST_F(BucketTest, OmitsDataOnlyForTheCurrentVersionOfThisVolume) {
+  execute_ok(PutObject{"key"}, make_data(kMaxInlineSize + 1, 'a'));
+  const ContentVersion version{bucket_.get_configuration().volume, execute_ok(GetObject{"key"}).reply.info.blob};
+  const auto is_omitted = [&](ContentVersion cached) {
+    return read_object({.key = "key", .cached_version = cached}).empty();
+  };
+  EXPECT_TRUE(is_omitted(version));
+  EXPECT_FALSE(is_omitted({VolumeId{version.volume.value + 1}, version.blob}));
+  execute_ok(PutObject{"key"}, make_data(kMaxInlineSize + 1, 'b'));
+  EXPECT_FALSE(is_omitted(version));
+}
+
 TEST_F(BucketTest, EvaluatesConditionsAtPublication) {
   EXPECT_EQ(get_outcome(PutObject{"key", {}, {.if_match = "a"}}), Outcome::no_such_object);
   const BlobId blob = stage_blob(kChunkSize + 1, 'b');
@@ -202,7 +214,7 @@ TEST_F(BucketTest, PagedListingMatchesAReference) {
   };
   std::set<std::string> keys;
   while (keys.size() < 1500) keys.insert("a" + draw_text(6));
-  for (const std::string& key : keys) execute_ok(PutObject{key}, make_data(4 * kKiB, 'a'));
+  for (const std::string& key : keys) execute_ok(PutObject{key}, make_data(kMaxInlineSize, 'a'));
 
   for (int iteration = 0; iteration < 300; ++iteration) {
     ListEntries command{draw_text(2), draw_text(2), draw_text(3), static_cast<std::uint32_t>(1 + draw_random() % 999)};

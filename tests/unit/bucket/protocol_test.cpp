@@ -2,6 +2,7 @@
 
 #include "gateway/s3/chunk_decoder.h"
 #include "gateway/s3/headers.h"
+#include "gateway/s3/object_cache.h"
 #include "gateway/s3/text.h"
 #include "gateway/s3/xml.h"
 
@@ -113,6 +114,20 @@ TEST(Xml, KeepsKeysIntact) {
   for (const char* document : {"<A>a&#0;b</A>", "<A>&#4294967393;</A>", "<!DOCTYPE A []><A/>", "<B/>", "<A>"}) {
     EXPECT_FALSE(parse_xml(document, "A")) << document;
   }
+}
+
+TEST(ObjectCache, KeepsRecentEntriesWithinItsCapacity) {
+  ObjectCache cache(kMiB);
+  const ObjectCache::Entry entry{{VolumeId{1}, 1}, Bytes::allocate_zeroed(4 * kKiB)};
+  cache.store_entry("busy", entry);
+  for (int index = 0; index < 1000; ++index) {
+    cache.store_entry(std::to_string(index), entry);
+    ASSERT_EQ(cache.find_entry("busy").version, entry.version);
+  }
+  std::size_t cached_bytes = 0;
+  for (int index = 0; index < 1000; ++index) cached_bytes += cache.find_entry(std::to_string(index)).data.size();
+  EXPECT_GT(cached_bytes, kMiB / 2);
+  EXPECT_LE(cached_bytes, kMiB);
 }
 
 TEST(Dates, FormatAndParseAgree) {
