@@ -65,7 +65,8 @@ Task<> OwnerRole::run_evacuation() {
 }
 
 void OwnerRole::observe_witness(const Member& witness) {
-  witness_ = witness;
+  // A delayed message from the listed boot must not hide a later one.
+  if (witness != volume_.get_configuration().witness) witness_ = witness;
   update_witness_boot();
 }
 
