@@ -150,8 +150,11 @@ std::vector<std::pair<std::string, InformRequest>> list_inform_requests(const Vo
       requests.emplace_back(record.node.name, InformRequest{configuration.volume, source->node});
     }
   }
-  if (is_live(volume) && nodes.find_status(configuration.witness) && !find_record(volume, configuration.witness.id)) {
-    requests.emplace_back(configuration.witness.name, InformRequest{configuration.volume, source->node});
+  // A new witness can have missed its record, and any member's old disk can predate it.
+  for (const Member* member : {&configuration.owner, &configuration.mirror, &configuration.witness}) {
+    if (is_live(volume) && nodes.find_status(*member) && !find_record(volume, member->id)) {
+      requests.emplace_back(member->name, InformRequest{configuration.volume, source->node});
+    }
   }
   return requests;
 }
