@@ -14,6 +14,8 @@ struct NodeOptions {
   Duration backfill_grace = 60s;
   // The time for one pass over all stored data; zero disables the scrub.
   Duration scrub_period = 7 * 24h;
+  // Deletions are remembered for at least this long. A copy that was away for less is resynchronized by what changed.
+  Duration tombstone_retention = 10min;
   // Called with the step's name after each durable step of a move, and before its result is sent. For fault tests.
   std::function<void(std::string_view step)> step_observer;
 };

@@ -12,18 +12,21 @@ constexpr Duration kMirrorSlowInterval = 400ms;
 constexpr Duration kMirrorStallLimit = 30s;
 // An idle mirror learns the last commit after this delay, and can then release its tail's memory.
 constexpr Duration kCommitNoticeDelay = 250ms;
-// A copy that was away for less than this is resynchronized by what changed.
-constexpr Duration kTombstoneRetention = 10min;
 constexpr CallOptions kReplicateOptions{Channel::data, Duration::max()};
 
 }  // namespace
 
-Primary::Primary(Store& store, Transport& transport, Configuration configuration, PrimaryEvents events)
-    : store_(store), transport_(transport), configuration_(std::move(configuration)), events_(std::move(events)) {}
+Primary::Primary(Store& store, Transport& transport, Configuration configuration, Duration tombstone_retention,
+                 PrimaryEvents events)
+    : store_(store),
+      transport_(transport),
+      configuration_(std::move(configuration)),
+      tombstone_retention_(tombstone_retention),
+      events_(std::move(events)) {}
 
 void Primary::start() {
   committed_ = sent_ = announced_commit_ = next_tombstone_horizon_ = get_copy().applied;
-  next_tombstone_horizon_time_ = get_time() + kTombstoneRetention;
+  next_tombstone_horizon_time_ = get_time() + tombstone_retention_;
   for (const Mutation& mutation : get_copy().tail) uncommitted_bytes_ += get_payload_size(mutation.operations);
   const StartGenerationRequest request{
       configuration_.mirror.id, configuration_, {committed_, get_copy().tombstone_horizon}};
@@ -187,7 +190,7 @@ void Primary::advance_tombstone_horizon() {
   // An incomplete mirror or a seed can still need any tombstone.
   if (!is_mirror_complete_ || seed_stream_ || last_mirror_reply_ < next_tombstone_horizon_time_) return;
   store_.raise_tombstone_horizon(configuration_.volume, std::exchange(next_tombstone_horizon_, committed_));
-  next_tombstone_horizon_time_ = last_mirror_reply_ + kTombstoneRetention;
+  next_tombstone_horizon_time_ = last_mirror_reply_ + tombstone_retention_;
 }
 
 }  // namespace fhv

@@ -23,7 +23,8 @@ struct PrimaryEvents {
 // The owner's read and write path for one generation (R7 to R11). Precondition: the local copy has no gaps.
 class Primary {
  public:
-  Primary(Store& store, Transport& transport, Configuration configuration, PrimaryEvents events);
+  Primary(Store& store, Transport& transport, Configuration configuration, Duration tombstone_retention,
+          PrimaryEvents events);
 
   // Starts the generation on the mirror and sends it the unapplied tail (R12).
   void start();
@@ -83,6 +84,7 @@ class Primary {
   Store& store_;
   Transport& transport_;
   const Configuration configuration_;
+  const Duration tombstone_retention_;
   PrimaryEvents events_;
   bool is_active_ = false;
   bool is_paused_ = false;

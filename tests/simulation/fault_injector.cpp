@@ -89,7 +89,7 @@ void FaultInjector::inject_fault(SimulatedHost& host) {
   if (type >= FaultType::old_disk && type <= FaultType::corruption && !disk_loss_.has_budget(host))
     type = FaultType::crash;
   report_.increment_counter(fmt::format("fault.{}", kFaultNames[std::to_underlying(type)]));
-  if (type < FaultType::corruption) move_tracker_.record_fault(host.get_name());
+  if (type < FaultType::corruption && type != FaultType::volume_isolation) move_tracker_.record_fault(host.get_name());
   workload_.trigger_burst();
   apply_fault(type, host);
 }
@@ -121,6 +121,10 @@ void FaultInjector::apply_fault(FaultType type, SimulatedHost& host) {
       [[fallthrough]];
     case FaultType::isolation:
       return partition_network(side, duration);
+    case FaultType::volume_isolation: {
+      const Configuration& latest = random_.draw_element(ledger_.get_volumes()).second.get_latest();
+      return partition_network({latest.owner.name, latest.mirror.name, latest.witness.name}, duration);
+    }
     case FaultType::link_failure:
       return block_link(host.get_name(), random_.draw_element(machine_names_), duration);
     case FaultType::stalled_log:

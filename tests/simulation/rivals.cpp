@@ -108,7 +108,9 @@ Task<> Rivals::run_action(Transport& transport, OperatorAction action, Configura
     case OperatorAction::create: {
       std::vector<Task<Status>> creations;
       for (std::size_t count = 1 + random_.draw_below(2); count > 0; --count) {
-        creations.push_back(create_volume(transport, {temporary}, initiator));
+        const VolumeProperties& properties =
+            random_.draw_chance(0.3) ? random_.draw_element(scenario_.volumes) : temporary;
+        creations.push_back(create_volume(transport, {properties}, initiator));
       }
       co_await await_all(std::move(creations));
       co_return;

@@ -5,7 +5,7 @@
 namespace fhv::simulation {
 namespace {
 
-constexpr std::array<unsigned, kFaultNames.size()> kFaultWeights{8, 6, 6, 6, 4, 6, 2, 2, 1, 6, 3, 1, 2, 1};
+constexpr std::array<unsigned, kFaultNames.size()> kFaultWeights{8, 6, 6, 6, 4, 1, 6, 2, 2, 1, 6, 3, 1, 2, 1};
 constexpr std::array<unsigned, kOperatorActionCount> kActionWeights{24, 8, 3, 3, 3, 1, 6, 2, 2, 1, 1, 1, 4, 1, 3, 1};
 
 template <std::size_t Count>
@@ -34,6 +34,7 @@ SimulatedCluster::Options draw_cluster(Simulator& random) {
                    // A low limit splits a small volume into many chunks.
                    .max_examined_entries = draw_choice(random, {2U, 8U, 32U, 4096U})};
   cluster.node.backfill_grace = random.draw_duration(100ms, 60s);
+  if (random.draw_chance(0.5)) cluster.node.tombstone_retention = random.draw_duration(1ms, 2s);
   return cluster;
 }
 
@@ -43,7 +44,7 @@ void draw_faults(Simulator& random, Scenario& scenario) {
   scenario.faulty_network.reset_probability = draw_choice(random, {0.0, 0.0, 0.0005, 0.005});
   scenario.faulty_network.duplicate_probability = draw_choice(random, {0.0, 0.01, 0.1});
   scenario.faulty_network.max_delay = random.draw_duration(100ms, 20s);
-  // One run in twenty has few, long faults, which outlast the timeouts and the retention of tombstones.
+  // One run in twenty has few, long faults, which outlast the timeouts.
   const int time_scale = random.draw_chance(0.05) ? 40 : 1;
   scenario.fault_phase_duration = 40s * time_scale;
   scenario.fault_interval = random.draw_duration(500ms, 8s) * time_scale;

@@ -12,6 +12,7 @@ enum class FaultType : std::uint8_t {
   freeze,
   isolation,
   partition,
+  volume_isolation,  // All three members of a volume on one side.
   link_failure,
   stalled_log,
   full_disk,
@@ -22,9 +23,21 @@ enum class FaultType : std::uint8_t {
   corruption,
   caller_crash,
 };
-inline constexpr std::array kFaultNames{
-    "crash",     "power_loss",         "freeze",   "isolation",  "partition",        "link_failure", "stalled_log",
-    "full_disk", "cluster_power_loss", "old_disk", "empty_disk", "false_retirement", "corruption",   "caller_crash"};
+inline constexpr std::array kFaultNames{"crash",
+                                        "power_loss",
+                                        "freeze",
+                                        "isolation",
+                                        "partition",
+                                        "volume_isolation",
+                                        "link_failure",
+                                        "stalled_log",
+                                        "full_disk",
+                                        "cluster_power_loss",
+                                        "old_disk",
+                                        "empty_disk",
+                                        "false_retirement",
+                                        "corruption",
+                                        "caller_crash"};
 
 enum class OperatorAction : std::uint8_t {
   move,
