@@ -195,15 +195,11 @@ Task<> Destination::run_transfer() {
   job_.volume = configuration.volume;
   job_.generation = configuration.generation;
   job_.is_repair = plan.is_repair;
-  job_.weight = plan.weight;
-  job_.sources.clear();
-  for (const Member& copy : {configuration.owner, configuration.mirror}) {
-    TransferSource source{.member = copy, .share_permille = plan.source_share_permille};
-    if (copy.id != plan.source && source.share_permille)
-      source.share_permille = 1000 - std::min(*source.share_permille, 1000U);
-    // The copy that stays comes first, because the one that leaves may be on a failing host.
-    job_.sources.insert(copy.id == plan.source ? job_.sources.end() : job_.sources.begin(), std::move(source));
-  }
+  job_.leaving_share = std::min(plan.source_share_permille.value_or(500), 1000U) / 1000.0;
+  // The copy that stays comes first, because the one that leaves may be on a failing host.
+  const bool replaces_owner = plan.source == configuration.owner.id;
+  job_.sources = {{replaces_owner ? configuration.mirror : configuration.owner, JobSource::Kind::staying},
+                  {replaces_owner ? configuration.owner : configuration.mirror, JobSource::Kind::leaving}};
   if (!volume_.get_copy().gaps.empty()) {
     TaskScope limit_updates;
     if (!plan.is_repair) {
@@ -232,6 +228,7 @@ Task<> Destination::fetch_limits() {
   if (!reply) co_return;
   job_.is_paused = reply->is_drain_paused;
   job_.rate_limit = reply->move_rate_limit;
+  if (job_.sources.back().member.id == reply->node.id) job_.sources.back().backlog_ms = reply->backlog_ms;
 }
 
 Task<> Destination::run_limit_updates() {

@@ -4,7 +4,7 @@
 
 #include "node/node.h"
 #include "node/peer_monitor.h"
-#include "replication/transfer.h"
+#include "replication/transfer/engine.h"
 
 namespace fhv {
 

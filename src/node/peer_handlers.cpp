@@ -27,12 +27,13 @@ Result<Volume*> find_mirror(HandlerContext& context, const Target& target) {
 }
 
 Task<Result<ProbeReply>> handle_probe(HandlerContext& context, ProbeRequest request) {
-  const NodeContext& node = context.node;
+  NodeContext& node = context.node;
   ProbeReply reply{.node = node.self,
                    .sync_stall_ms = static_cast<std::uint64_t>(node.store.get_usage().sync_stall / 1ms),
                    .can_host_copy = node.can_host_copy(),
                    .is_cordoned = node.is_cordoned(),
-                   .is_drain_paused = node.intent.is_drain_paused};
+                   .is_drain_paused = node.intent.is_drain_paused,
+                   .backlog_ms = node.transfers.get_source().get_backlog_ms()};
   if (node.intent.drain_rate_limit > 0) {
     std::erase_if(context.active_moves,
                   [](const auto& entry) { return get_time() - entry.second > kActiveMoveLifetime; });
@@ -131,14 +132,23 @@ Task<Result<SplitChangesReply>> handle_split(HandlerContext& context, SplitChang
   if (Status prepared = prepare_source(context, request.target, request.range.through); !prepared) {
     co_return std::unexpected(std::move(prepared.error()));
   }
-  co_return context.node.transfers.serve_split(request);
+  co_return context.node.transfers.get_source().serve_split(request);
 }
 
 Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesRequest request) {
   if (Status prepared = prepare_source(context, request.target, request.range.through); !prepared) {
     co_return std::unexpected(std::move(prepared.error()));
   }
-  co_return co_await context.node.transfers.serve_pull(std::move(request));
+  co_return co_await context.node.transfers.get_source().serve_pull(std::move(request));
+}
+
+Task<Result<FetchFragmentReply>> handle_fetch_fragment(HandlerContext& context, FetchFragmentRequest request) {
+  return context.node.transfers.get_source().serve_fragment(request);
+}
+
+Task<Result<EmptyReply>> handle_hold_flows(HandlerContext& context, HoldFlowsRequest request) {
+  context.node.transfers.get_source().hold_flows(request);
+  co_return EmptyReply{};
 }
 
 }  // namespace
@@ -154,6 +164,8 @@ void add_peer_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_administrator_handler<ForwardRequest>(dispatcher, context, handle_forward);
   add_administrator_handler<SplitChangesRequest>(dispatcher, context, handle_split);
   add_administrator_handler<PullChangesRequest>(dispatcher, context, handle_pull);
+  add_administrator_handler<FetchFragmentRequest>(dispatcher, context, handle_fetch_fragment);
+  add_administrator_handler<HoldFlowsRequest>(dispatcher, context, handle_hold_flows);
 }
 
 }  // namespace fhv

@@ -191,7 +191,7 @@ Task<> Volume::backfill_copy() {
   TransferJob job{.volume = configuration.volume, .generation = configuration.generation, .is_repair = true};
   job.sources.push_back({.member = get_other_copy()});
   for (const Member& source : configuration.backfill_sources) {
-    if (!node_.is_banned(source.id)) job.sources.push_back({.member = source, .is_fallback = true});
+    if (!node_.is_banned(source.id)) job.sources.push_back({.member = source, .kind = JobSource::Kind::fallback});
   }
   for (Backoff backoff(20ms, 5s);;) {
     Status filled = co_await node_.transfers.fill_gaps(job);
@@ -199,7 +199,7 @@ Task<> Volume::backfill_copy() {
     if (!filled && filled.error().code == ErrorCode::corrupt) filled = co_await node_.transfers.fill_gaps(job);
     if (filled) break;
     // A source serves only once it knows this generation.
-    for (TransferSource& source : job.sources) {
+    for (JobSource& source : job.sources) {
       if (co_await notify_peer(source.member)) source.retry_time = {};
     }
     if (co_await discard_lost_tail(*this)) continue;

@@ -61,7 +61,7 @@ NodeStatus VolumeTable::get_node_status() const {
                     .intent = node_.intent,
                     .capacity_bytes = usage.capacity_bytes,
                     .free_bytes = usage.free_bytes,
-                    .transfer_bytes_sent = node_.transfers.get_sent_bytes(),
+                    .transfer_bytes_sent = node_.transfers.get_source().get_sent_bytes(),
                     .transfer_bytes_received = node_.transfers.get_received_bytes(),
                     .failover_count = node_.failover_count};
   for (const auto& [id, volume] : volumes_) {

@@ -34,8 +34,6 @@ struct MovePlan {
   std::string initiator;
   // A planner's hint: the share of the bytes, in thousandths, to pull from `source` rather than the copy that stays.
   std::optional<std::uint32_t> source_share_permille;
-  // A planner's hint: a transfer's share of a contended link is proportional to its weight. 0 is the default weight.
-  std::uint64_t weight = 0;
 };
 
 // What one node stores about one volume. If the node is not a member of `configuration`, this is a tombstone.

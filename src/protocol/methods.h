@@ -32,6 +32,8 @@ enum class Method : std::uint16_t {
   split_changes,
   pull_changes,
   digest,
+  fetch_fragment,
+  hold_flows,
 };
 
 // Names what a request is meant for. The receiver checks all three fields (F06).

@@ -16,6 +16,7 @@ struct ProbeReply {
   bool is_cordoned = false;
   bool is_drain_paused = false;
   std::uint64_t move_rate_limit = 0;  // Bytes per second for `active_move`; 0 is unlimited.
+  std::uint64_t backlog_ms = 0;       // The time that its link needs for all its outgoing transfers.
 };
 
 // Answered without disk I/O.
@@ -143,6 +144,9 @@ struct SplitChangesRequest {
 struct PullChangesReply {
   ChangeBatch batch;
   Sequence tombstone_horizon = 0;
+  // If not 0, batch.changes is empty, and its encoding of staged_size bytes waits at the source to be fetched.
+  std::uint64_t staged_id = 0;
+  std::uint64_t staged_size = 0;
 };
 
 struct PullChangesRequest {
@@ -151,6 +155,45 @@ struct PullChangesRequest {
   Target target;
   ChangeRange range;
   std::uint64_t max_bytes = 0;
+  bool may_stage = false;
+};
+
+// One volume's transfer from one source, as the pacers of both links see it.
+struct TransferFlow {
+  std::uint64_t id = 0;
+  std::uint64_t remaining_bytes = 0;
+  bool is_repair = false;
+};
+
+struct Delivery {
+  std::uint64_t byte_count = 0;
+  std::uint64_t queueing_delay_us = 0;  // Of the last of those fragments.
+};
+
+struct FetchFragmentReply {
+  Bytes data;
+  std::int64_t send_time_us = 0;  // On the source's monotonic clock. Only differences are used, for pacing.
+  std::uint64_t backlog_ms = 0;
+  std::uint64_t fragment_size = 0;  // The largest fragment that suits the source's link.
+};
+
+// On Channel::bulk. The source replies when its link has room.
+struct FetchFragmentRequest {
+  static constexpr Method kMethod = Method::fetch_fragment;
+  using Reply = FetchFragmentReply;
+  std::uint64_t staged_id = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+  TransferFlow flow;
+  Delivery delivery;  // What arrived from this source since the previous request.
+};
+
+// Postpones the replies to waiting fragment requests, because a tenant needs the sender's incoming link.
+struct HoldFlowsRequest {
+  static constexpr Method kMethod = Method::hold_flows;
+  using Reply = EmptyReply;
+  std::vector<std::uint64_t> flow_ids;
+  std::uint64_t duration_us = 0;
 };
 
 struct DigestReply {

@@ -25,6 +25,8 @@ Primary::Primary(Store& store, Transport& transport, Configuration configuration
       events_(std::move(events)) {}
 
 void Primary::start() {
+  iops_limiter_.set_rate(configuration_.properties.iops_limit);
+  bandwidth_limiter_.set_rate(configuration_.properties.bandwidth_limit);
   committed_ = sent_ = announced_commit_ = next_tombstone_horizon_ = get_copy().applied;
   next_tombstone_horizon_time_ = get_time() + tombstone_retention_;
   for (const Mutation& mutation : get_copy().tail) uncommitted_bytes_ += get_payload_size(mutation.operations);

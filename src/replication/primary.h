@@ -98,6 +98,7 @@ class Primary {
   Sequence sent_ = 0;
   Sequence announced_commit_ = 0;
   std::size_t uncommitted_bytes_ = 0;
+  std::size_t reading_bytes_ = 0;
   std::uint64_t written_bytes_ = 0;
   bool is_flush_scheduled_ = false;
   bool is_commit_notice_scheduled_ = false;

@@ -12,6 +12,7 @@ namespace {
 // Bounds the memory of a volume's uncommitted mutations, and the time that a detach waits for them.
 constexpr std::size_t kMaxUncommittedBytes = 16 * kMiB;
 constexpr Sequence kMaxUncommittedCount = 4096;
+constexpr std::size_t kMaxReadingBytes = 32 * kMiB;
 // Checksums cover up to this many bytes, so damage can extend this far beyond a read.
 constexpr std::uint64_t kRepairMargin = 4 * kKiB;
 
@@ -32,6 +33,25 @@ bool fits_in(const std::vector<Operation>& operations, std::size_t payload_bytes
   }
   return added_bytes <= (removes_content ? kMaxReserveUse * operations.size() : kMaxReserveUse / 8);
 }
+
+// Adds to a total for its lifetime, and notifies `released` at the end.
+class ScopedAmount {
+ public:
+  ScopedAmount(std::size_t& total, std::size_t amount, Signal& released)
+      : total_(total), amount_(amount), released_(released) {
+    total_ += amount_;
+  }
+  ScopedAmount(const ScopedAmount&) = delete;
+  ~ScopedAmount() {
+    total_ -= amount_;
+    released_.notify_all();
+  }
+
+ private:
+  std::size_t& total_;
+  std::size_t amount_;
+  Signal& released_;
+};
 
 bool is_corrupt(const Result<IoReply>& reply) { return !reply && reply.error().code == ErrorCode::corrupt; }
 
@@ -54,8 +74,9 @@ Task<Result<IoReply>> Primary::execute(IoRequest request) {
 }
 
 bool Primary::must_wait(bool is_mutation) const {
-  return is_mutation && (uncommitted_bytes_ >= kMaxUncommittedBytes || get_copy().tail.size() >= kMaxUncommittedCount ||
-                         (seed_stream_ && seed_stream_->is_congested()));
+  if (!is_mutation) return reading_bytes_ >= kMaxReadingBytes;
+  return uncommitted_bytes_ >= kMaxUncommittedBytes || get_copy().tail.size() >= kMaxUncommittedCount ||
+         (seed_stream_ && seed_stream_->is_congested());
 }
 
 Status Primary::check_admission(const IoRequest& request) {
@@ -120,6 +141,7 @@ Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
       byte_count += range.length;
     }
     charge_limits(byte_count);
+    const ScopedAmount reading(reading_bytes_, byte_count, progress_);
     reply = IoReply{.result = std::move(*result)};
     for (const Future<Result<Bytes>>& read : reads) {
       Result<Bytes> data = co_await read;
@@ -158,8 +180,8 @@ std::uint64_t Primary::get_free_bytes() {
 }
 
 void Primary::charge_limits(std::size_t byte_count) {
-  iops_limiter_.charge(1, configuration_.properties.iops_limit);
-  bandwidth_limiter_.charge(byte_count, configuration_.properties.bandwidth_limit);
+  iops_limiter_.charge(1);
+  bandwidth_limiter_.charge(byte_count);
 }
 
 }  // namespace fhv

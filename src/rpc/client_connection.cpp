@@ -28,7 +28,8 @@ ClientConnection::ClientConnection(NodeEntry node, const ClusterFiles& files) : 
 ClientConnection::~ClientConnection() { close_connection("the transport was closed"); }
 
 Future<Result<Bytes>> ClientConnection::start_call(std::uint16_t method, ByteChain body, Instant now,
-                                                   Duration timeout) {
+                                                   CallOptions options) {
+  const Duration timeout = options.timeout;
   Future<Result<Bytes>> result;
   if (writer_ != nullptr && writer_->get_backlog_size() > kMaxBacklogSize) {
     result.set_value(
@@ -40,7 +41,8 @@ Future<Result<Bytes>> ClientConnection::start_call(std::uint16_t method, ByteCha
   pending_.emplace(call_id, PendingCall{result, deadline});
   last_call_time_ = now;
   if (deadline < timer_.get_deadline()) timer_.set_deadline(deadline);
-  ByteChain frame = make_frame({.kind = FrameKind::request, .method = method, .call_id = call_id}, std::move(body));
+  ByteChain frame = make_frame(
+      {.kind = FrameKind::request, .channel = options.channel, .method = method, .call_id = call_id}, std::move(body));
   if (writer_ != nullptr) {
     send_frame(std::move(frame));
   } else {

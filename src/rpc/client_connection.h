@@ -15,7 +15,7 @@ class ClientConnection {
   ~ClientConnection();
 
   // Precondition: !is_closed().
-  Future<Result<Bytes>> start_call(std::uint16_t method, ByteChain body, Instant now, Duration timeout);
+  Future<Result<Bytes>> start_call(std::uint16_t method, ByteChain body, Instant now, CallOptions options);
   // Fails the calls in progress. Must not be called from one of the connection's own coroutines.
   void close_connection(const std::string& reason);
 

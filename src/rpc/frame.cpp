@@ -10,10 +10,18 @@ namespace {
 constexpr Duration kMinimumBodyTimeout = 30s;
 constexpr std::size_t kMinimumBytesPerSecond = 16 * kKiB;
 
+// The headers of TLS, TCP, IP and Ethernet around a small frame.
+constexpr std::size_t kFrameOverhead = 100;
+
+thread_local Traffic foreground_traffic;
+
 }  // namespace
+
+Traffic get_thread_foreground_traffic() { return foreground_traffic; }
 
 ByteChain make_frame(FrameHeader header, ByteChain body) {
   header.body_size = get_total_size(body);
+  if (header.channel != Channel::bulk) foreground_traffic.sent_bytes += header.body_size + kFrameOverhead;
   body.insert(body.begin(), Bytes::copy_from(view_as_bytes(header)));
   return body;
 }
@@ -27,6 +35,7 @@ Task<Result<Frame>> read_frame(BufferedReader& reader, std::size_t max_body_size
   if (body_size > max_body_size) {
     co_return make_error(ErrorCode::corrupt, "frame of {} bytes exceeds the limit of {}", body_size, max_body_size);
   }
+  if (frame.header.channel != Channel::bulk) foreground_traffic.received_bytes += body_size + kFrameOverhead;
   if (std::optional<Bytes> body = reader.take_buffered(body_size)) {
     frame.body = std::move(*body);
     co_return frame;

@@ -2,6 +2,7 @@
 
 #include "io/deadline_timer.h"
 #include "io/stream.h"
+#include "rpc/transport.h"
 
 namespace fhv {
 
@@ -20,7 +21,7 @@ enum class FrameKind : std::uint8_t {
 struct FrameHeader {
   std::uint32_t body_size = 0;
   FrameKind kind = FrameKind::request;
-  std::uint8_t reserved = 0;
+  Channel channel = Channel::control;  // Repeated in the response.
   std::uint16_t method = 0;
   std::uint64_t call_id = 0;  // Chosen by the client and repeated in the response.
 };
@@ -30,6 +31,9 @@ struct Frame {
   FrameHeader header;
   Bytes body;
 };
+
+// Counts the frames that this thread has made, and those whose header it has read.
+Traffic get_thread_foreground_traffic();
 
 // Sets header.body_size. Precondition: `body` has at most kMaxFrameBodySize bytes.
 ByteChain make_frame(FrameHeader header, ByteChain body);

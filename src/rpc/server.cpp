@@ -93,7 +93,9 @@ class ServerConnection {
   }
 
   void send_response(const FrameHeader& request, FrameKind kind, ByteChain body) {
-    writer_.enqueue(make_frame({.kind = kind, .method = request.method, .call_id = request.call_id}, std::move(body)));
+    writer_.enqueue(
+        make_frame({.kind = kind, .channel = request.channel, .method = request.method, .call_id = request.call_id},
+                   std::move(body)));
   }
 
   const Session& session_;

@@ -20,7 +20,7 @@ class SocketTransport final : public Transport {
     const Instant now = get_time();
     if (files_.refresh_files_if_due(now)) close_outdated_connections();
     ClientConnection* connection = open_connection(node_name, options.channel);
-    if (connection != nullptr) return connection->start_call(method, std::move(body), now, options.timeout);
+    if (connection != nullptr) return connection->start_call(method, std::move(body), now, options);
     return Future<Result<Bytes>>::make_ready(
         make_error(ErrorCode::unreachable, "node '{}' is not listed in {}", node_name, kInventoryFileName));
   }
@@ -33,6 +33,8 @@ class SocketTransport final : public Transport {
     }
     connections_.erase(entry);
   }
+
+  Traffic get_foreground_traffic() override { return get_thread_foreground_traffic(); }
 
   std::vector<NodeEntry> list_nodes() override {
     if (files_.refresh_files()) close_outdated_connections();

@@ -20,6 +20,12 @@ struct CallOptions {
   Duration timeout = 5s;  // Duration::max() waits until the connection fails.
 };
 
+// Running totals of the frames on every channel except Channel::bulk.
+struct Traffic {
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t received_bytes = 0;
+};
+
 // One entry of the inventory.
 struct NodeEntry {
   std::string name;
@@ -53,6 +59,8 @@ class Transport {
   virtual void disconnect(const std::string& node_name) = 0;
   // The current inventory, in file order.
   virtual std::vector<NodeEntry> list_nodes() = 0;
+  // Counts the calls and the served requests of the current thread, so that bulk transfers can yield to them.
+  virtual Traffic get_foreground_traffic() { return {}; }
 
   template <typename Request>
   Future<Result<Bytes>> start_request(const std::string& node_name, const Request& request, CallOptions options = {}) {

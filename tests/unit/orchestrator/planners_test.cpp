@@ -83,7 +83,7 @@ TEST_F(PlannerTest, DrainStartsEverythingAtOnceAndBalancesBothEndsOfTheLinks) {
   std::map<std::string, double> received_bytes;
   std::map<std::string, double> sent_bytes;
   double total_bytes = 0;
-  std::uint64_t previous_weight = UINT64_MAX;
+  std::uint64_t previous_size = UINT64_MAX;
   const auto get_rack = [&](const std::string& name) { return view.nodes.find_node(name)->entry.rack; };
   for (const PlannedAction& action : plan.actions) {
     const auto* seed = std::get_if<SeedRequest>(&action.request);
@@ -97,7 +97,7 @@ TEST_F(PlannerTest, DrainStartsEverythingAtOnceAndBalancesBothEndsOfTheLinks) {
         std::set<std::string>({"r0", get_rack(staying_name), get_rack(move.destination_name), get_rack(witness_name)})
             .size(),
         4);
-    EXPECT_LE(move.weight, std::exchange(previous_weight, move.weight));
+    EXPECT_LE(volume.allocated_bytes, std::exchange(previous_size, volume.allocated_bytes));
     const auto bytes = static_cast<double>(volume.allocated_bytes);
     total_bytes += bytes;
     received_bytes[move.destination_name] += bytes;

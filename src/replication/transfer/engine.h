@@ -5,60 +5,64 @@
 
 #include <list>
 
-#include "protocol/peer_messages.h"
-#include "replication/rate_limiter.h"
-#include "rpc/transport.h"
+#include "replication/transfer/fetcher.h"
+#include "replication/transfer/source.h"
 
 namespace fhv {
 
-struct TransferSource {
+// A node from which a job can pull.
+struct JobSource {
+  enum class Kind : std::uint8_t {
+    staying,   // A copy that stays.
+    leaving,   // The copy that a move replaces. It supplies TransferJob::leaving_share of the bytes.
+    fallback,  // A superseded copy, used only if no other source makes progress.
+  };
   Member member;
-  std::optional<std::uint32_t> share_permille;  // MovePlan::source_share_permille, or its complement.
-  bool is_fallback = false;                     // Used only if no other source holds the gap.
-  Instant retry_time;                           // After a failure, the source is avoided until then.
+  Kind kind = Kind::staying;
+  Instant retry_time;                       // After a failure, the source is avoided until then.
+  std::optional<std::uint64_t> backlog_ms;  // The time that its link needs for all its transfers.
+  Duration chunk_time = Duration::max();    // How long its last chunk took.
 };
 
 // One volume's transfer. Its owner may change the limits and read the progress while it runs.
 struct TransferJob {
   VolumeId volume;
   Generation generation = 0;
-  std::vector<TransferSource> sources;
+  std::vector<JobSource> sources;  // In order of preference.
   bool is_repair = false;
-  std::uint64_t weight = 0;
   std::uint64_t total_bytes = 0;
+  // Shifts towards the source with the shorter backlog, which evens out the senders of the whole fleet.
+  double leaving_share = 0.5;
   bool is_paused = false;
   std::uint64_t rate_limit = 0;  // Bytes per second; 0 is unlimited.
 
   bool is_running = false;
-  std::uint64_t copied_bytes = 0;
   Instant last_progress;
 };
 
 // Schedules all bulk transfers into and out of one node.
 class TransferEngine {
  public:
-  TransferEngine(Store& store, Transport& transport) : store_(store), transport_(transport) {}
+  TransferEngine(Store& store, Transport& transport)
+      : store_(store), transport_(transport), source_(store, transport), fetcher_(transport) {}
 
   // Yields once the copy has no gaps, or with an error if no source could supply one. The cursor in the store lets a
   // later call resume. The caller cancels this before it drops the copy.
   Task<Status> fill_gaps(TransferJob& job);
 
-  // The caller has checked the request's target.
-  Result<SplitChangesReply> serve_split(const SplitChangesRequest& request);
-  Task<Result<PullChangesReply>> serve_pull(PullChangesRequest request);
-
-  std::uint64_t get_sent_bytes() const { return sent_bytes_; }
+  TransferSource& get_source() { return source_; }
   std::uint64_t get_received_bytes() const { return received_bytes_; }
 
  private:
-  class GapFill;
+  friend class GapFill;
   bool may_run(const TransferJob& job) const;
 
   Store& store_;
   Transport& transport_;
+  TransferSource source_;
+  Fetcher fetcher_;
   std::list<TransferJob*> jobs_;
   Signal jobs_changed_;
-  std::uint64_t sent_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
 };
 

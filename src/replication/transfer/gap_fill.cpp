@@ -1,0 +1,260 @@
+#include "replication/transfer/gap_fill.h"
+
+#include <algorithm>
+
+namespace fhv {
+namespace {
+
+// A chunk is one read at the source: about 20 ms of the link, within these bounds.
+constexpr std::size_t kMinChunkBytes = 256 * kKiB;
+constexpr std::size_t kMaxChunkBytes = 2 * kMiB;
+constexpr double kChunkSeconds = 0.02;
+constexpr std::size_t kPlannedChunkCount = 16;
+constexpr std::size_t kMaxMergingBytes = 32 * kMiB;
+// Further workers overlap the source's disk reads. They run only for a fast source, so that a slow one holds one chunk.
+constexpr int kWorkersPerSource = 4;
+constexpr Duration kFastChunkTime = 150ms;
+// A worker with nothing to do takes over a chunk that another source has held for this long.
+constexpr Duration kTakeoverAge = 1s;
+constexpr Duration kStallTime = 2s;
+constexpr Duration kSourceRetryDelay = 3s;
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kRebalanceInterval = 200ms;
+constexpr double kRebalanceGain = 0.1;
+constexpr double kMinimumShare = 0.02;
+constexpr CallOptions kSplitOptions{Channel::bulk, 5s};
+constexpr CallOptions kPullOptions{Channel::bulk, 30s};
+
+}  // namespace
+
+class GapFill::Worker final : public FetchObserver {
+ public:
+  Worker(GapFill& fill, JobSource& source) : source(source), fill_(fill) {}
+
+  TransferFlow get_flow() override { return fill_.get_flow(source); }
+  bool handle_fragment(const FetchFragmentReply& reply) override {
+    source.backlog_ms = reply.backlog_ms;
+    fetched_bytes += reply.data.size();
+    fill_.unmerged_bytes_ += reply.data.size();
+    fill_.job_.last_progress = fill_.last_fragment_time_ = get_time();
+    fill_.rebalance_sources();
+    return chunk->worker == this;
+  }
+
+  JobSource& source;
+  const Chunk* chunk = nullptr;
+  std::size_t fetched_bytes = 0;  // Of the pull in progress.
+
+ private:
+  GapFill& fill_;
+};
+
+GapFill::GapFill(TransferEngine& engine, TransferJob& job)
+    : engine_(engine),
+      store_(engine.store_),
+      job_(job),
+      gap_(store_.get_copy(job.volume).gaps.front()),
+      planned_end_(gap_.cursor),
+      last_fragment_time_(get_time()) {}
+
+Task<Status> GapFill::run() {
+  for (JobSource& source : job_.sources) {
+    for (int index = 0; index < kWorkersPerSource; ++index) scope_.spawn(run_worker(source, index));
+  }
+  const auto is_unclaimed = [](const auto& chunk) { return chunk->worker == nullptr && !chunk->is_received(); };
+  while (!is_finished_ && !job_.is_paused) {
+    const bool has_failed =
+        std::ranges::none_of(job_.sources, [&](const JobSource& source) { return is_usable(source); });
+    if (has_failed && merging_bytes_ == 0) co_return std::unexpected(last_error_);
+    const std::size_t unclaimed_count = std::ranges::count_if(chunks_, is_unclaimed);
+    if (has_failed || planned_end_.space == Address::Space::end || unclaimed_count >= kPlannedChunkCount / 2) {
+      co_await changed_.wait_for(kPollInterval);
+    } else if (Status planned = co_await plan_chunks(); !planned) {
+      co_return planned;
+    }
+  }
+  co_return Status{};
+}
+
+Task<Status> GapFill::plan_chunks() {
+  const double rate = job_.rate_limit > 0 ? static_cast<double>(job_.rate_limit) : engine_.fetcher_.get_rate();
+  const auto chunk_bytes = std::clamp(static_cast<std::size_t>(rate * kChunkSeconds), kMinChunkBytes, kMaxChunkBytes);
+  Sequence best_covered = gap_.after;
+  for (JobSource& source : job_.sources) {
+    if (!is_usable(source)) continue;
+    const SplitChangesRequest request{{job_.volume, source.member.id, job_.generation},
+                                      {gap_.after, gap_.through, planned_end_},
+                                      chunk_bytes,
+                                      kPlannedChunkCount};
+    Result<SplitChangesReply> reply = co_await engine_.transport_.call(source.member.name, request, kSplitOptions);
+    if (!reply || reply->chunks.empty()) {
+      if (reply) best_covered = std::max(best_covered, reply->covered_through);
+      handle_failure(source, reply ? last_error_ : reply.error());
+      continue;
+    }
+    for (ChangeChunk& chunk : reply->chunks) {
+      chunks_.push_back(
+          std::make_shared<Chunk>(Chunk{{gap_.after, gap_.through, planned_end_, chunk.end}, chunk.byte_count}));
+      planned_end_ = std::move(chunk.end);
+    }
+    changed_.notify_all();
+    co_return Status{};
+  }
+  if (best_covered == gap_.after || best_covered >= gap_.through) co_return std::unexpected(last_error_);
+  // No node holds the whole gap, but a superseded copy holds its start (R12).
+  scope_.cancel();
+  const Address cursor = store_.get_copy(job_.volume).gaps.front().cursor;
+  replace_gap({{gap_.after, best_covered, cursor}, {best_covered, gap_.through, cursor}});
+  for (JobSource& source : job_.sources) source.retry_time = {};
+  is_finished_ = true;
+  co_return Status{};
+}
+
+bool GapFill::is_usable(const JobSource& source) const { return source.retry_time <= get_time(); }
+
+bool GapFill::is_preferred(const JobSource& source) const {
+  if (source.kind == JobSource::Kind::staying) return true;
+  if (source.kind == JobSource::Kind::leaving && job_.leaving_share >= kMinimumShare) return true;
+  return !is_usable(job_.sources.front()) || get_time() - last_fragment_time_ > kStallTime;
+}
+
+Task<> GapFill::run_worker(JobSource& source, int index) {
+  Worker worker(*this, source);
+  while (true) {
+    limiter_.set_rate(job_.rate_limit);
+    if (limiter_.get_next_start() > get_time()) {
+      co_await sleep_until(std::min(limiter_.get_next_start(), get_time() + kPollInterval));
+      last_fragment_time_ = get_time();
+      continue;
+    }
+    const bool may_pull = is_usable(source) && is_preferred(source) && merging_bytes_ < kMaxMergingBytes &&
+                          (index == 0 || source.chunk_time < kFastChunkTime);
+    const std::shared_ptr<Chunk> chunk = may_pull ? claim_chunk(worker) : nullptr;
+    if (!chunk) {
+      co_await (index == 0 ? changed_.wait_for(kPollInterval) : changed_.wait());
+      continue;
+    }
+    const Instant start = get_time();
+    limiter_.charge(chunk->byte_count);
+    changed_.notify_all();
+    Status pulled = co_await pull_chunk(worker, chunk);
+    unmerged_bytes_ -= std::exchange(worker.fetched_bytes, 0);
+    source.chunk_time = get_time() - start;
+    if (chunk->worker != &worker) continue;
+    chunk->worker = nullptr;
+    if (!pulled) handle_failure(source, std::move(pulled.error()));
+  }
+}
+
+std::shared_ptr<GapFill::Chunk> GapFill::claim_chunk(const Worker& worker) {
+  auto chunk = std::ranges::find_if(chunks_, [](const auto& other) { return !other->worker && !other->is_received(); });
+  if (chunk == chunks_.end() && planned_end_.space == Address::Space::end) {
+    chunk = std::ranges::find_if(chunks_, [&](const auto& other) {
+      if (other->worker == nullptr || &other->worker->source == &worker.source) return false;
+      // A chunk whose source would finish sooner than a new start stays where it is.
+      const Duration age = get_time() - other->claim_time;
+      const bool is_half_done = other->worker->fetched_bytes > other->byte_count / 2;
+      const Duration expected = worker.source.chunk_time == Duration::max() ? Duration() : worker.source.chunk_time;
+      return age > std::max(kTakeoverAge, 2 * expected) * (is_half_done ? 3 : 1);
+    });
+  }
+  if (chunk == chunks_.end()) return nullptr;
+  (*chunk)->worker = &worker;
+  (*chunk)->claim_time = get_time();
+  return *chunk;
+}
+
+Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
+  const Member& source = worker.source.member;
+  worker.chunk = chunk.get();
+  while (!chunk->is_received() && chunk->worker == &worker) {
+    const PullChangesRequest request{{job_.volume, source.id, job_.generation}, chunk->range, 2 * kMaxChunkBytes, true};
+    Result<PullChangesReply> reply = co_await engine_.transport_.call(source.name, request, kPullOptions);
+    if (!reply) co_return std::unexpected(std::move(reply.error()));
+    if (reply->staged_id != 0) {
+      if (reply->staged_size > kMaxMutationSize)
+        co_return make_error(ErrorCode::corrupt, "a pull has {} bytes", reply->staged_size);
+      const Result<Bytes> payload =
+          co_await engine_.fetcher_.fetch_staged(source.name, reply->staged_id, reply->staged_size, worker);
+      Result<std::vector<Change>> changes =
+          payload ? decode<std::vector<Change>>(*payload) : std::unexpected(payload.error());
+      if (!changes) co_return std::unexpected(std::move(changes.error()));
+      reply->batch.changes = std::move(*changes);
+    }
+    if (chunk->worker != &worker) break;
+    std::size_t byte_count = 1;
+    for (const Change& change : reply->batch.changes) byte_count += get_payload_size(change.operation);
+    if (byte_count + merging_bytes_ > store_.get_usage().free_bytes) {
+      co_return make_error(ErrorCode::no_space, "the destination has no space for {} more bytes", byte_count);
+    }
+    if (const Sequence horizon = std::min(reply->tombstone_horizon, gap_.through);
+        horizon > store_.get_copy(job_.volume).tombstone_horizon) {
+      store_.raise_tombstone_horizon(job_.volume, horizon);
+    }
+    job_.last_progress = last_fragment_time_ = get_time();
+    unmerged_bytes_ -= std::exchange(worker.fetched_bytes, 0);
+    chunk->range.start = std::move(reply->batch.next);
+    scope_.spawn(merge_changes(chunk, std::move(reply->batch.changes), byte_count));
+  }
+  co_return Status{};
+}
+
+Task<> GapFill::merge_changes(std::shared_ptr<Chunk> chunk, std::vector<Change> changes, std::size_t byte_count) {
+  ++chunk->merge_count;
+  merging_bytes_ += byte_count;
+  if (!changes.empty()) co_await store_.merge(job_.volume, std::move(changes));
+  --chunk->merge_count;
+  merging_bytes_ -= byte_count;
+  engine_.received_bytes_ += byte_count;
+  advance_cursor();
+  changed_.notify_all();
+}
+
+void GapFill::advance_cursor() {
+  std::optional<Address> cursor;
+  for (; !chunks_.empty() && chunks_.front()->is_received() && chunks_.front()->merge_count == 0; chunks_.pop_front()) {
+    cursor = chunks_.front()->range.end;
+  }
+  if (!cursor) return;
+  is_finished_ = cursor->space == Address::Space::end;
+  replace_gap(is_finished_ ? std::vector<Gap>{} : std::vector<Gap>{{gap_.after, gap_.through, *cursor}});
+}
+
+// The live stream only appends gaps, so this one stays first.
+void GapFill::replace_gap(std::vector<Gap> replacement) {
+  const std::vector<Gap>& gaps = store_.get_copy(job_.volume).gaps;
+  replacement.insert(replacement.end(), gaps.begin() + 1, gaps.end());
+  store_.set_gaps(job_.volume, std::move(replacement));
+}
+
+void GapFill::handle_failure(JobSource& source, Error error) {
+  last_error_ = std::move(error);
+  source.retry_time = get_time() + kSourceRetryDelay;
+  changed_.notify_all();
+}
+
+TransferFlow GapFill::get_flow(const JobSource& source) const {
+  const std::uint64_t held_bytes = store_.get_copy(job_.volume).allocated_bytes + merging_bytes_ + unmerged_bytes_;
+  const auto remaining_bytes =
+      static_cast<double>(job_.total_bytes - std::min(job_.total_bytes, held_bytes) + kMinChunkBytes);
+  const bool is_shared = job_.sources.back().kind == JobSource::Kind::leaving && is_usable(job_.sources.front()) &&
+                         is_usable(job_.sources.back());
+  const double share = source.kind == JobSource::Kind::leaving ? job_.leaving_share : 1 - job_.leaving_share;
+  return {job_.volume.value ^ source.member.id.value,
+          static_cast<std::uint64_t>(remaining_bytes * (is_shared ? share : 1)), job_.is_repair};
+}
+
+// Every destination takes the same small gradient step, so the fleet's senders converge on one finishing time.
+void GapFill::rebalance_sources() {
+  const JobSource& staying = job_.sources.front();
+  const JobSource& leaving = job_.sources.back();
+  if (last_fragment_time_ < next_rebalance_ || leaving.kind != JobSource::Kind::leaving) return;
+  next_rebalance_ = last_fragment_time_ + kRebalanceInterval;
+  if (!staying.backlog_ms || !leaving.backlog_ms) return;
+  const auto staying_ms = static_cast<double>(*staying.backlog_ms);
+  const auto leaving_ms = static_cast<double>(*leaving.backlog_ms);
+  const double step = kRebalanceGain * (staying_ms - leaving_ms) / (staying_ms + leaving_ms + 1);
+  job_.leaving_share = std::clamp(job_.leaving_share + step, 0.0, 1.0);
+}
+
+}  // namespace fhv

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+
+#include "replication/rate_limiter.h"
+#include "replication/transfer/engine.h"
+
+namespace fhv {
+
+// Transfers the first gap of a job's copy. One source splits the gap into chunks, and workers for all sources take them
+// from one queue. The gap's cursor follows the chunks that are merged.
+class GapFill {
+ public:
+  GapFill(TransferEngine& engine, TransferJob& job);
+
+  // Succeeds once the gap is closed or split, or the job is paused.
+  Task<Status> run();
+
+ private:
+  class Worker;
+  struct Chunk {
+    ChangeRange range;  // The part that has not been received.
+    std::uint64_t byte_count = 0;
+    const Worker* worker = nullptr;
+    Instant claim_time;
+    int merge_count = 0;  // In progress.
+    bool is_received() const { return range.start >= range.end; }
+  };
+
+  Task<Status> plan_chunks();
+  Task<> run_worker(JobSource& source, int index);
+  bool is_usable(const JobSource& source) const;
+  bool is_preferred(const JobSource& source) const;
+  std::shared_ptr<Chunk> claim_chunk(const Worker& worker);
+  Task<Status> pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk);
+  Task<> merge_changes(std::shared_ptr<Chunk> chunk, std::vector<Change> changes, std::size_t byte_count);
+  void advance_cursor();
+  void replace_gap(std::vector<Gap> replacement);
+  void handle_failure(JobSource& source, Error error);
+  TransferFlow get_flow(const JobSource& source) const;
+  void rebalance_sources();
+
+  TransferEngine& engine_;
+  Store& store_;
+  TransferJob& job_;
+  const Gap gap_;
+  Address planned_end_;
+  std::deque<std::shared_ptr<Chunk>> chunks_;  // From the cursor on.
+  bool is_finished_ = false;
+  std::size_t merging_bytes_ = 0;
+  std::size_t unmerged_bytes_ = 0;  // Received, and not yet part of the copy's allocated bytes.
+  Instant last_fragment_time_;
+  Instant next_rebalance_;
+  RateLimiter limiter_;
+  Error last_error_{ErrorCode::wrong_state, "no reachable node holds the missing data"};
+  Signal changed_;
+  TaskScope scope_;
+};
+
+}  // namespace fhv

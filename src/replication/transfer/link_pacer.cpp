@@ -1,0 +1,134 @@
+#include "replication/transfer/link_pacer.h"
+
+#include <algorithm>
+
+namespace fhv {
+namespace {
+
+// Lost time is made up to this extent, which covers late timers.
+constexpr Duration kMaximumCatchUp = 2ms;
+// Bulk traffic yields fully to a foreground burst of this length, but to no more than this share of a longer period, so
+// that a transfer finishes beside a tenant that fills the link (F31).
+constexpr Duration kMaximumYield = 100ms;
+constexpr double kMaximumYieldShare = 0.6;
+constexpr Duration kForegroundAveragingTime = 2s;
+// TCP's slow start stretches a burst beyond its transmission time.
+constexpr double kForegroundFactor = 1.3;
+constexpr Duration kMinimumBurst = 4ms;
+constexpr Duration kRefreshInterval = 50ms;
+constexpr Duration kFlowLifetime = 500ms;
+// Weights follow the remaining bytes, so that all flows on a link finish together, which no other order beats. The
+// floor lets small ones finish early.
+constexpr std::uint64_t kMaximumWeightRatio = 64;
+constexpr std::uint64_t kRepairWeightFactor = 16;
+
+}  // namespace
+
+Task<> LinkPacer::acquire(TransferFlow flow, std::size_t byte_count) {
+  refresh_flows();
+  FlowState& state = flows_[flow.id];
+  struct Registration {
+    FlowState& state;
+    ~Registration() {
+      --state.waiter_count;
+      state.last_use = get_time();
+    }
+  };
+  ++state.waiter_count;
+  const Registration registration{state};
+  state.remaining_bytes = flow.remaining_bytes;
+  largest_flow_bytes_ = std::max({largest_flow_bytes_, flow.remaining_bytes, kMaximumWeightRatio});
+  const std::uint64_t weight = flow.is_repair
+                                   ? kRepairWeightFactor * largest_flow_bytes_
+                                   : std::max(flow.remaining_bytes, largest_flow_bytes_ / kMaximumWeightRatio);
+  // Tags count bytes of the largest flow, so they keep their precision whatever the weights are.
+  const double scale = static_cast<double>(largest_flow_bytes_) / static_cast<double>(weight);
+  state.finish_tag = std::max(state.finish_tag, virtual_time_) + static_cast<double>(byte_count) * scale;
+  Request request;
+  request.finish_tag = state.finish_tag;
+  request.byte_count = byte_count;
+  request.flow = &state;
+  requests_.insert(request);
+  request_added_.notify_all();
+  if (scope_.is_empty()) scope_.spawn(run_dispatcher());
+  while (request.is_linked()) co_await request.released.wait();
+}
+
+void LinkPacer::hold_flow(std::uint64_t flow_id, Duration duration) {
+  if (const auto flow = flows_.find(flow_id); flow != flows_.end())
+    flow->second.hold_end = get_time() + std::min(duration, kMaximumYield);
+}
+
+Duration LinkPacer::get_backlog() {
+  refresh_flows();
+  return get_cost(static_cast<std::uint64_t>(static_cast<double>(backlog_bytes_) /
+                                             (1 - std::min(foreground_share_, kMaximumYieldShare))));
+}
+
+double LinkPacer::get_share(const TransferFlow& flow) {
+  refresh_flows();
+  return std::min(1.0, static_cast<double>(flow.remaining_bytes + 1) / static_cast<double>(backlog_bytes_ + 1));
+}
+
+void LinkPacer::refresh_flows() {
+  const Instant now = get_time();
+  if (now < next_refresh_) return;
+  next_refresh_ = now + kRefreshInterval;
+  std::erase_if(flows_, [&](const auto& entry) {
+    return entry.second.waiter_count == 0 && now - entry.second.last_use > kFlowLifetime;
+  });
+  backlog_bytes_ = largest_flow_bytes_ = 0;
+  for (const auto& [id, state] : flows_) {
+    backlog_bytes_ += state.remaining_bytes;
+    largest_flow_bytes_ = std::max(largest_flow_bytes_, state.remaining_bytes);
+  }
+  if (flows_.empty()) virtual_time_ = 0;
+}
+
+Duration LinkPacer::get_cost(std::size_t byte_count) const {
+  return Duration(
+      static_cast<std::int64_t>(std::min(1e9 * static_cast<double>(byte_count) / estimator_.get_rate(), 1e18)));
+}
+
+void LinkPacer::charge_foreground() {
+  const Instant now = get_time();
+  const std::uint64_t total = get_foreground_bytes_();
+  const std::uint64_t byte_count = total - std::exchange(charged_foreground_bytes_, total);
+  const Instant previous = std::exchange(last_charge_, now);
+  yield_budget_ = std::min(kMaximumYield,
+                           yield_budget_ + std::chrono::duration_cast<Duration>((now - previous) * kMaximumYieldShare));
+  const Duration cost = std::min(
+      get_cost(static_cast<std::uint64_t>(static_cast<double>(byte_count) * kForegroundFactor)), yield_budget_);
+  yield_budget_ -= cost;
+  const double decay = std::min(1.0, std::chrono::duration<double>(now - previous) / kForegroundAveragingTime);
+  foreground_share_ = foreground_share_ * (1 - decay) + std::chrono::duration<double>(cost) / kForegroundAveragingTime;
+  estimator_.add_foreground_bytes(byte_count);
+  next_release_ = std::max(std::max(next_release_, previous - kMaximumCatchUp) + cost, now - kMaximumCatchUp);
+  if (on_burst_ && cost >= kMinimumBurst && next_release_ - now >= kMinimumBurst) on_burst_(next_release_ - now);
+}
+
+Task<> LinkPacer::run_dispatcher() {
+  while (!requests_.empty()) {
+    charge_foreground();
+    if (next_release_ > last_charge_) {
+      co_await sleep_until(next_release_);
+      continue;
+    }
+    const auto get_hold_end = [](const Request& queued) { return queued.flow->hold_end; };
+    const auto first = std::find_if(requests_.begin(), requests_.end(),
+                                    [&](const Request& queued) { return get_hold_end(queued) <= last_charge_; });
+    if (first == requests_.end()) {
+      co_await request_added_.wait_until(get_hold_end(*std::ranges::min_element(requests_, {}, get_hold_end)));
+      continue;
+    }
+    Request& request = *first;
+    request.unlink();
+    request.released.notify_all();
+    virtual_time_ = std::max(virtual_time_, request.finish_tag);
+    next_release_ += get_cost(request.byte_count);
+    // The released flow queues its next fragment before the next choice is made.
+    co_await defer_until_idle();
+  }
+}
+
+}  // namespace fhv

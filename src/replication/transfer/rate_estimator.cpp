@@ -1,0 +1,100 @@
+#include "replication/transfer/rate_estimator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+
+namespace fhv {
+namespace {
+
+// The share of the capacity that is used. The rest lets the queue that a tenant's burst leaves behind drain.
+constexpr double kUtilization = 0.95;
+constexpr double kMinimumRate = 32e3;
+constexpr double kMaximumRate = 100e9;
+constexpr double kInitialProbeGrowth = 0.004;
+constexpr double kMaximumGrowth = 0.3;
+constexpr Duration kInterval = 15ms;
+constexpr int kMinimumSampleCount = 4;
+constexpr Duration kMeasurementTime = 80ms;
+constexpr Duration kUrgentMeasurementTime = 30ms;  // While a long queue grows.
+constexpr double kQueueDrainFactor = 0.85;
+constexpr std::size_t kMeasurementCount = 3;
+constexpr Duration kIdleGap = 2s;
+constexpr Duration kBaseThreshold = 1ms;
+constexpr Duration kMinimumHold = 200ms;
+constexpr Duration kConfirmedHold = 2s;
+constexpr Duration kMaximumHold = 16s;
+constexpr double kFragmentSeconds = 1e-3;
+
+double compute_rate(std::uint64_t byte_count, Duration duration) {
+  return static_cast<double>(byte_count) / std::chrono::duration<double>(duration).count();
+}
+
+}  // namespace
+
+std::size_t RateEstimator::get_fragment_size() const {
+  return std::clamp<std::size_t>(static_cast<std::size_t>(rate_ * kFragmentSeconds), 8 * kKiB, kMiB);
+}
+
+void RateEstimator::add_delivery(Instant now, const Delivery& delivery) {
+  if (now - std::exchange(last_sample_time_, now) > kIdleGap) {
+    interval_ = {now};
+    busy_period_.reset();
+  }
+  interval_.byte_count += delivery.byte_count;
+  interval_.minimum_delay = std::min<Duration>(interval_.minimum_delay, 1us * delivery.queueing_delay_us);
+  if (++interval_.sample_count < kMinimumSampleCount || now - interval_.start < kInterval) return;
+  // A fragment is also delayed by its own transmission.
+  const Duration threshold =
+      kBaseThreshold + Duration(static_cast<std::int64_t>(1.5e9 * static_cast<double>(get_fragment_size()) / rate_));
+  if (interval_.minimum_delay <= threshold) {
+    handle_clear_interval(now);
+  } else {
+    handle_busy_interval(now, threshold);
+  }
+  previous_minimum_delay_ = std::exchange(interval_, {now}).minimum_delay;
+}
+
+void RateEstimator::handle_clear_interval(Instant now) {
+  busy_period_.reset();
+  drain_factor_ = 1;
+  const bool is_limiting =
+      compute_rate(interval_.byte_count, now - interval_.start) >= rate_ * (growth_ > 0.05 ? 0.7 : 0.9);
+  if (!is_limiting || now < hold_end_) return;
+  rate_ = std::min(rate_ * (1 + growth_), kMaximumRate);
+  growth_ = std::min(growth_ * 1.15, kMaximumGrowth);
+}
+
+void RateEstimator::handle_busy_interval(Instant now, Duration threshold) {
+  if (!busy_period_) {
+    busy_period_ = {now};
+    return;
+  }
+  busy_period_->byte_count += interval_.byte_count;
+  const bool is_urgent = interval_.minimum_delay > std::max(previous_minimum_delay_, 2 * threshold);
+  if (now - busy_period_->start < (is_urgent ? kUrgentMeasurementTime : kMeasurementTime)) return;
+  adopt_capacity(now, compute_rate(busy_period_->byte_count, now - busy_period_->start));
+  busy_period_ = {now};
+}
+
+void RateEstimator::adopt_capacity(Instant now, double measured) {
+  // The link has just delivered more, so much lower measurements are wrong or outdated.
+  std::erase_if(capacities_, [&](double earlier) { return earlier < 0.75 * measured; });
+  if (capacities_.size() == kMeasurementCount) capacities_.erase(capacities_.begin());
+  capacities_.push_back(std::max(measured, rate_ / 2));
+  // The median, or the higher of two: a queue at another node makes a measurement too low.
+  std::vector<double> sorted = capacities_;
+  std::ranges::sort(sorted);
+  const double capacity = sorted[sorted.size() / 2];
+  const bool is_confirmed =
+      std::ranges::count_if(sorted, [&](double other) { return std::abs(other / capacity - 1) < 0.05; }) > 1;
+  hold_ = is_confirmed ? std::clamp(2 * hold_, kConfirmedHold, kMaximumHold) : kMinimumHold;
+  hold_end_ = now + draw_jitter(hold_);
+  growth_ = kInitialProbeGrowth;
+  drain_factor_ = kQueueDrainFactor;
+  rate_ = std::max(kUtilization * capacity, kMinimumRate);
+  log_message(LogLevel::debug, "a busy link delivered {:.0f} bytes/s; its capacity is now {:.0f}", measured, capacity);
+}
+
+}  // namespace fhv

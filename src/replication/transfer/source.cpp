@@ -1,0 +1,100 @@
+#include "replication/transfer/source.h"
+
+#include <algorithm>
+
+#include "replication/copy.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kMaxPullBytes = 8 * kMiB;
+constexpr std::size_t kMaxSplitCount = 4096;
+constexpr std::size_t kMaxInlineBytes = 4 * kKiB;
+constexpr std::size_t kMaxStagedBytes = 512 * kMiB;
+constexpr Duration kStagedLifetime = 30s;
+
+}  // namespace
+
+TransferSource::TransferSource(Store& store, Transport& transport)
+    : store_(store), pacer_([&transport] { return transport.get_foreground_traffic().sent_bytes; }) {}
+
+Result<SplitChangesReply> TransferSource::serve_split(const SplitChangesRequest& request) {
+  const ChangeRange& range = request.range;
+  SplitChangesReply reply{get_covered_sequence(store_.get_copy(request.target.volume), range.after, range.through)};
+  if (reply.covered_through < range.through) return reply;
+  auto chunks = store_.split_changes(request.target.volume, range, std::max<std::size_t>(request.chunk_bytes, 1),
+                                     std::clamp<std::size_t>(request.max_count, 1, kMaxSplitCount));
+  if (!chunks) return std::unexpected(std::move(chunks.error()));
+  reply.chunks = std::move(*chunks);
+  return reply;
+}
+
+Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest request) {
+  const ChangeRange& range = request.range;
+  const CopyState& copy = store_.get_copy(request.target.volume);
+  if (get_covered_sequence(copy, range.after, range.through) < range.through) {
+    co_return make_error(ErrorCode::wrong_state, "the source lacks changes in ({}, {}]", range.after, range.through);
+  }
+  if (request.may_stage && staged_bytes_ > kMaxStagedBytes) {
+    co_return make_error(ErrorCode::busy, "the source has {} bytes waiting to be sent", staged_bytes_);
+  }
+  PullChangesReply reply{.tombstone_horizon = copy.tombstone_horizon};
+  const std::size_t max_bytes = std::clamp<std::size_t>(request.max_bytes, 1, kMaxPullBytes);
+  Result<ChangeBatch> batch = co_await store_.read_changes(request.target.volume, range, max_bytes);
+  if (!batch) co_return std::unexpected(std::move(batch.error()));
+  reply.batch = std::move(*batch);
+  const ByteChain encoded = encode_chain(reply.batch.changes);
+  const std::size_t size = get_total_size(encoded);
+  if (!request.may_stage || size <= kMaxInlineBytes) {
+    sent_bytes_ += size;
+    co_return reply;
+  }
+  reply.batch.changes.clear();
+  reply.staged_id = draw_random() | 1;
+  reply.staged_size = size;
+  staged_[reply.staged_id] = {Bytes::concatenate(encoded), size, get_time()};
+  staged_bytes_ += size;
+  if (scope_.is_empty()) scope_.spawn(run_expiry());
+  co_return reply;
+}
+
+Task<Result<FetchFragmentReply>> TransferSource::serve_fragment(FetchFragmentRequest request) {
+  if (request.delivery.byte_count > 0) pacer_.add_delivery(request.delivery);
+  const auto entry = staged_.find(request.staged_id);
+  if (entry == staged_.end() || request.offset > entry->second.payload.size() ||
+      request.length > entry->second.payload.size() - request.offset) {
+    co_return make_error(ErrorCode::not_found, "pull {:016x} has no {} bytes at offset {}", request.staged_id,
+                         request.length, request.offset);
+  }
+  StagedPull& staged = entry->second;
+  FetchFragmentReply reply{.data = staged.payload.slice(request.offset, request.length)};
+  staged.last_use = get_time();
+  staged.unsent_bytes -= std::min<std::size_t>(staged.unsent_bytes, request.length);
+  if (staged.unsent_bytes == 0) {
+    staged_bytes_ -= staged.payload.size();
+    staged_.erase(entry);
+  }
+  co_await pacer_.acquire(request.flow, request.length);
+  sent_bytes_ += request.length;
+  reply.send_time_us = get_time().time_since_epoch() / 1us;
+  reply.backlog_ms = get_backlog_ms();
+  reply.fragment_size = pacer_.get_estimator().get_fragment_size();
+  co_return reply;
+}
+
+void TransferSource::hold_flows(const HoldFlowsRequest& request) {
+  for (const std::uint64_t flow_id : request.flow_ids) pacer_.hold_flow(flow_id, 1us * request.duration_us);
+}
+
+Task<> TransferSource::run_expiry() {
+  while (!staged_.empty()) {
+    co_await sleep_for(kStagedLifetime / 4);
+    std::erase_if(staged_, [&](const auto& entry) {
+      const bool is_expired = get_time() - entry.second.last_use > kStagedLifetime;
+      if (is_expired) staged_bytes_ -= entry.second.payload.size();
+      return is_expired;
+    });
+  }
+}
+
+}  // namespace fhv

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "replication/transfer/link_pacer.h"
+#include "rpc/transport.h"
+
+namespace fhv {
+
+// The sending side of all transfers out of one node. The caller of each handler has checked the request's target.
+//
+// The disk is efficient with large reads, and the network's queue stays short with small messages. So a pull is read at
+// once and staged in memory, and the receiver fetches it in fragments.
+class TransferSource {
+ public:
+  TransferSource(Store& store, Transport& transport);
+
+  Result<SplitChangesReply> serve_split(const SplitChangesRequest& request);
+  Task<Result<PullChangesReply>> serve_pull(PullChangesRequest request);
+  Task<Result<FetchFragmentReply>> serve_fragment(FetchFragmentRequest request);
+  void hold_flows(const HoldFlowsRequest& request);
+
+  std::uint64_t get_sent_bytes() const { return sent_bytes_; }
+  std::uint64_t get_backlog_ms() { return pacer_.get_backlog() / 1ms; }
+
+ private:
+  struct StagedPull {
+    Bytes payload;
+    std::size_t unsent_bytes = 0;
+    Instant last_use;
+  };
+  Task<> run_expiry();
+
+  Store& store_;
+  LinkPacer pacer_;
+  std::unordered_map<std::uint64_t, StagedPull> staged_;
+  std::size_t staged_bytes_ = 0;
+  std::uint64_t sent_bytes_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace fhv

@@ -1,0 +1,79 @@
+#include "replication/transfer/rate_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "support/manual_scheduler.h"
+
+namespace fhv {
+namespace {
+
+// A FIFO link that an estimator paces, with a window that bounds the queue.
+class PacedLink {
+ public:
+  struct Measurement {
+    double utilization = 0;
+    double mean_queue_seconds = 0;
+  };
+
+  // `noise_probability` is the share of the samples that a stalled receiver inflates by 20 ms.
+  Measurement run(double capacity, double seconds, double noise_probability = 0) {
+    constexpr double kMaxQueueSeconds = 0.03;
+    double byte_count = 0;
+    double queue_sum = 0;
+    int fragment_count = 0;
+    for (const double end = now_ + seconds; now_ < end; ++fragment_count) {
+      const auto size = static_cast<double>(estimator_.get_fragment_size());
+      const double queue_seconds = std::max(0.0, link_free_time_ - now_);
+      link_free_time_ = now_ + queue_seconds + size / capacity;
+      const double noise = std::bernoulli_distribution(noise_probability)(random_) ? 0.02 : 0;
+      estimator_.add_delivery(
+          Instant(Duration(static_cast<std::int64_t>(link_free_time_ * 1e9))),
+          {static_cast<std::uint64_t>(size), static_cast<std::uint64_t>((queue_seconds + noise) * 1e6)});
+      now_ = std::max(now_ + size / estimator_.get_rate(), link_free_time_ - kMaxQueueSeconds);
+      byte_count += size;
+      queue_sum += queue_seconds;
+    }
+    return {byte_count / seconds / capacity, queue_sum / fragment_count};
+  }
+
+ private:
+  RateEstimator estimator_;
+  std::mt19937 random_{1};
+  double now_ = 10;
+  double link_free_time_ = 0;
+};
+
+class RateEstimatorTest : public testing::Test {
+ protected:
+  ManualScheduler scheduler_;
+  PacedLink link_;
+};
+
+TEST_F(RateEstimatorTest, FillsALinkOfUnknownRateWithoutAStandingQueue) {
+  for (const double capacity : {6.25e6, 12.5e6, 125e6, 3e9}) {
+    SCOPED_TRACE(capacity);
+    PacedLink link;
+    link.run(capacity, 3);
+    const PacedLink::Measurement measurement = link.run(capacity, 30);
+    EXPECT_GT(measurement.utilization, 0.92);
+    EXPECT_LT(measurement.mean_queue_seconds, 0.001);
+  }
+}
+
+TEST_F(RateEstimatorTest, IgnoresSchedulingNoise) {
+  link_.run(12.5e6, 3, 0.3);
+  EXPECT_GT(link_.run(12.5e6, 30, 0.3).utilization, 0.92);
+}
+
+TEST_F(RateEstimatorTest, FollowsAChangeOfTheLinkRate) {
+  link_.run(125e6, 10);
+  link_.run(12.5e6, 3);
+  EXPECT_LT(link_.run(12.5e6, 10).mean_queue_seconds, 0.001);
+  link_.run(125e6, 20);
+  EXPECT_GT(link_.run(125e6, 10).utilization, 0.92);
+}
+
+}  // namespace
+}  // namespace fhv
