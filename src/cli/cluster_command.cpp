@@ -104,6 +104,7 @@ Status configure_cluster(const Arguments& arguments, LocalCluster& cluster, bool
   for (const Parameter& parameter : list_node_tuning_parameters()) {
     if (arguments.has_value(parameter.name)) settings.node_options[parameter.name] = arguments.get_text(parameter.name);
   }
+  if (arguments.has_value("--grace")) settings.orchestrator_options["--grace"] = arguments.get_text("--grace");
   Status status = cluster.add_nodes(arguments.get_number("--nodes"));
   if (status && arguments.has_value("--link-rate")) {
     status = ThrottledNetwork::check_privileges();
@@ -233,6 +234,7 @@ std::vector<Parameter> list_up_parameters() {
       {.name = "--link-rate",
        .help = "Cap each node's traffic, each way, in the kernel; needs root",
        .type = ValueType::link_rate},
+      {.name = "--grace", .help = "The --grace of 'orchestrator run'", .type = ValueType::duration},
       {.name = "--no-orchestrator", .help = "Start only the nodes", .type = ValueType::flag},
       {.name = "--no-encryption", .help = "Authenticate connections, but do not encrypt them", .type = ValueType::flag},
   };

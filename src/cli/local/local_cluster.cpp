@@ -16,7 +16,7 @@
 namespace fhv {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalSettings, id, loopback_host, rack_count, link_rate, subnet_index,
-                                   link_rate_overrides, node_options)
+                                   link_rate_overrides, node_options, orchestrator_options)
 
 namespace {
 
@@ -206,12 +206,15 @@ Status LocalCluster::prepare_network() {
 
 ProgramCall LocalCluster::get_program_call(const std::string& name) const {
   const std::string executable = std::filesystem::read_symlink("/proc/self/exe");
-  if (name == kOrchestratorName) return {{executable, "orchestrator", "run", "--cluster", directory}};
-  ProgramCall call{
-      {executable, "node", "run", "--cluster", directory, "--name", name, "--data-directory", get_data_directory(name)},
-      get_network_namespace(name)};
-  for (const auto& [option, value] : settings.node_options)
+  const bool is_orchestrator = name == kOrchestratorName;
+  ProgramCall call{{executable, is_orchestrator ? "orchestrator" : "node", "run", "--cluster", directory},
+                   get_network_namespace(name)};
+  if (!is_orchestrator) {
+    call.arguments.insert(call.arguments.end(), {"--name", name, "--data-directory", get_data_directory(name)});
+  }
+  for (const auto& [option, value] : is_orchestrator ? settings.orchestrator_options : settings.node_options) {
     call.arguments.insert(call.arguments.end(), {option, value});
+  }
   return call;
 }
 

@@ -23,6 +23,7 @@ struct LocalSettings {
   std::uint32_t subnet_index = 0;
   std::map<std::string, std::uint64_t> link_rate_overrides;  // By node name.
   std::map<std::string, std::string> node_options;           // Passed to `node run`.
+  std::map<std::string, std::string> orchestrator_options;   // Passed to `orchestrator run`.
 };
 
 // Serializes the commands that change `directory`, until the result is destroyed.
