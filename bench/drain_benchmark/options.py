@@ -14,6 +14,7 @@ FAULTS = ("kill-node", "replace-orchestrator", "duplicate-drain", "slow-host")
 SIZE_UNITS = {"": 1, "k": 1 << 10, "m": 1 << 20, "g": 1 << 30, "t": 1 << 40}
 RATE_UNITS = {"kbit": 1e3, "mbit": 1e6, "gbit": 1e9}
 DURATION_UNITS = {"ms": 1e-3, "s": 1.0, "m": 60.0}
+KILL_NODE_GRACE = "5s"  # The default of 60 s would be most of the repair time.
 MIN_RACK_COUNT = 4  # Three racks must remain for the members of each volume.
 
 
@@ -121,4 +122,6 @@ def parse_options(arguments: list[str]) -> Options:
         parser.error("throttled links need root; pass --link-rate none to run without them")
     if not os.access(options.fhv, os.X_OK):
         parser.error(f"--fhv {options.fhv} is not an executable; run 'make build'")
+    if "kill-node" in options.faults and "--grace" not in options.cluster_arguments:
+        options.cluster_arguments.extend(["--grace", KILL_NODE_GRACE])
     return options

@@ -12,6 +12,7 @@ import time
 
 from drain_benchmark.cluster import BenchmarkError, Cluster, Document, log_progress, open_cluster, wait_until
 from drain_benchmark.cpu_meter import CpuMeter
+from drain_benchmark.limits import Transfer, compute_holder_limit
 from drain_benchmark.options import Options
 from drain_benchmark.population import assign_rates, assign_sizes, count_copies, create_volumes
 from drain_benchmark.report import Interval, compute_ratio, summarize_latencies, summarize_values
@@ -98,6 +99,16 @@ class DrainRun:
         largest_volume_seconds = population["largest_volume_bytes"] * 8 / self.options.link_rate
         roofline = max(link_seconds / len(self.other_nodes), largest_volume_seconds)
         return round(roofline, 3), round(link_seconds / (len(self.rack_nodes) - slow_link_loss), 3)
+
+    def measure_holder_limit(self) -> float | None:
+        if self.options.link_rate is None:
+            return None
+        rates = dict.fromkeys(self.rack_nodes + self.other_nodes, self.options.link_rate / 8)
+        if "slow-host" in self.options.faults:
+            rates[self.rack_nodes[0]] /= SLOW_HOST_FACTOR
+        transfers = [Transfer((entry["owner"], entry["mirror"]), entry["allocated_bytes"])
+                     for entry in self.scan_volumes().values() for _ in range(count_copies(entry, self.rack_nodes))]
+        return round(compute_holder_limit(transfers, rates), 3)
 
     def measure_before(self) -> tuple[Interval, list[float]]:
         """Throttles the links and starts the tenants. Returns the measured interval and the probes' longest gaps."""
@@ -192,6 +203,7 @@ class DrainRun:
         self.tenants.fill_volumes()
         population = self.measure_population()
         roofline, source_limit = self.compute_limits(population)
+        holder_limit = self.measure_holder_limit()
         log_progress(f"Running the tenants for {self.options.before:g} s")
         before, gaps_before = self.measure_before()
         nodes_before = self.cluster.list_nodes()
@@ -230,6 +242,7 @@ class DrainRun:
             "busy_cores": self.busy_cores,
             "violations": self.violations,
             "source_limit_seconds": source_limit,
+            "holder_limit_seconds": holder_limit,
             "roofline_seconds": roofline,
             "drain_seconds": drain_seconds,
             "drain_ratio": compute_ratio(drain_seconds, roofline),

@@ -1,6 +1,9 @@
 """Small runs of bench/drain and the demo. They check correctness, never speed."""
 
+import importlib
+import itertools
 import json
+import random
 import subprocess
 
 import pytest
@@ -28,15 +31,30 @@ def test_demo_reads_everything_back_and_cleans_up(tmp_path):
 @pytest.mark.root
 @pytest.mark.parametrize("faults", [
     ["slow-host", "replace-orchestrator", "duplicate-drain"],
-    pytest.param(["kill-node", "replace-orchestrator", "duplicate-drain"], marks=pytest.mark.large),  # 60 s of grace.
+    ["kill-node", "replace-orchestrator", "duplicate-drain"],
 ])
 def test_throttled_drain_breaks_no_promise(faults):
     report = json.loads(run_script("drain", "--link-rate=100mbit", *(f"--fault={fault}" for fault in faults)).stdout)
     population = report["population"]
     assert population["copies_in_rack"] >= 12 and report["verified_bytes"] >= 47 << 20
     assert report["roofline_seconds"] == pytest.approx(population["bytes_in_rack"] / (6 * 12.5e6), rel=0.01)
+    assert population["bytes_in_rack"] / (8 * 12.5e6) <= report["holder_limit_seconds"]
     assert report["interruption_ms"]["count"] >= 2
     assert (report["tenant_errors"], report["wrong_blocks"], report["violations"]) == (0, 0, [])
+
+
+def test_holder_limit_equals_the_worst_subset_of_links(monkeypatch):
+    monkeypatch.syspath_prepend(REPOSITORY / "bench")
+    limits = importlib.import_module("drain_benchmark.limits")
+    generator = random.Random(1)
+    for _ in range(20):
+        rates = {link: generator.choice([1, 10]) for link in "abcdefgh"}
+        transfers = [limits.Transfer(tuple(generator.sample(list(rates), 2)), generator.randrange(1, 1000))
+                     for _ in range(12)]
+        subsets = [set(links) for count in range(2, 9) for links in itertools.combinations(rates, count)]
+        expected = max(sum(transfer.byte_count for transfer in transfers if set(transfer.holder_links) <= links)
+                       / sum(rates[link] for link in links) for links in subsets)
+        assert limits.compute_holder_limit(transfers, rates) == pytest.approx(expected)
 
 
 def test_benchmark_reports_a_lost_write(tmp_path):
