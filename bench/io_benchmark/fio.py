@@ -30,4 +30,5 @@ def run_fio(arguments: list[str]) -> Load:
         "p99_us": percentiles["99.000000"] / 1e3,
         "p999_us": percentiles["99.900000"] / 1e3,
         "max_us": totals["lat_ns"]["max"] / 1e3,
+        "generator_cpu_percent": job["usr_cpu"] + job["sys_cpu"],
     })
