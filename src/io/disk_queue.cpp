@@ -71,8 +71,11 @@ void DiskQueue::enqueue(std::unique_ptr<DiskOperation> operation) {
     prepare(entry, operation->descriptor, operation->vectors.data(), operation->vectors.size(), operation->offset,
             operation->flags);
   }
+  // A lone read has nothing to be batched with, and the disk then works while the pass sends its messages.
+  const bool is_urgent = operation->kind == DiskOperation::Kind::read && operation_count_ == 0;
   io_uring_sqe_set_data(entry, operation.release());
   ++operation_count_;
+  if (is_urgent) submit_pending();
 }
 
 void DiskQueue::submit_pending() {

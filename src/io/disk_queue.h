@@ -35,7 +35,7 @@ class DiskQueue {
 
   // Readable while completions wait.
   int get_descriptor() const;
-  // The operation starts at the next submit_pending call.
+  // The operation starts by the next submit_pending call.
   void enqueue(std::unique_ptr<DiskOperation> operation);
   void submit_pending();
   // Sets the results of the completed operations, with no system call. Returns true if there were any.
