@@ -1,5 +1,6 @@
 #include "io/event_loop.h"
 
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/random.h>
@@ -98,7 +99,10 @@ struct EventLoop::State {
     const Instant poll_end = std::min(start + poll_policy.get_poll_duration(start), deadline.value_or(Instant::max()));
     bool has_events = false;
     Instant now = start;
-    for (; !has_events && now < poll_end; now = get_now()) has_events = dispatch_events(0s);
+    for (; !has_events && now < poll_end; now = get_now()) {
+      ::sched_yield();  // The kernel may have put a thread that this one woke on the same CPU.
+      has_events = dispatch_events(0s);
+    }
     if (!has_events) has_events = dispatch_events(deadline ? std::max(*deadline - now, 0ns) : Duration::max());
     poll_policy.record_wait(get_now() - start, has_events);
   }
