@@ -14,7 +14,7 @@
 namespace fhv::simulation {
 namespace {
 
-constexpr rlim_t kCpuLimitSeconds = 20;  // A typical run takes under a tenth of a second.
+constexpr rlim_t kCpuLimitSeconds = 120;  // A typical run takes 0.1 s; the limit allows for sanitizers.
 
 struct Child {
   std::uint64_t seed = 0;
