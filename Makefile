@@ -12,7 +12,7 @@ compile = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DFHV_SANITIZER=$(2) &
 # $(call run_tests,DIRECTORY)
 run_tests = FHV_BUILD_DIRECTORY=$(abspath $(1)) $(PYTHON) -m pytest --numprocesses auto $(PYTEST_ARGS)
 
-.PHONY: build test test-large test-mutations campaign test-asan test-tsan fuzz lint demo package clean
+.PHONY: build build-asan build-tsan test test-large test-mutations campaign test-asan test-tsan fuzz lint demo package clean
 .NOTPARALLEL:
 
 build: dependencies-build
@@ -34,10 +34,12 @@ campaign: dependencies-build dependencies-test
 	$(call compile,build,,simulate)
 	nice build/simulate --interrupted-moves 1000000 --jobs $(JOBS)
 
-test-asan: SANITIZERS := address,undefined
-test-tsan: SANITIZERS := thread
-test-asan test-tsan: test-%: dependencies-build dependencies-test
-	$(call compile,build-$*,$(SANITIZERS),all)
+build-asan test-asan: SANITIZERS := address,undefined
+build-tsan test-tsan: SANITIZERS := thread
+build-asan build-tsan: dependencies-build dependencies-test
+	$(call compile,$@,$(SANITIZERS),all)
+
+test-asan test-tsan: test-%: build-%
 	FHV_SANITIZER=$(SANITIZERS) $(call run_tests,build-$*)
 
 fuzz: SANITIZERS := address,undefined,fuzzer-no-link

@@ -25,7 +25,7 @@ def list_command_names(cluster):
     return [name.replace("\\-", "-") for name in re.findall(r"^\.SS \\&fhv (.*)", manual, re.MULTILINE)]
 
 
-@pytest.mark.skipif(bool(os.environ.get("FHV_SANITIZER")), reason="the sanitizer runtimes need libgcc_s")
+@pytest.mark.skipif(bool(os.environ.get("FHV_SANITIZER")), reason="sanitizer builds link libtirpc dynamically")
 def test_binary_needs_only_glibc():
     dynamic_section = subprocess.check_output(["readelf", "--dynamic", BINARY], text=True)
     libraries = set(re.findall(r"\(NEEDED\).*\[(.*)\]", dynamic_section))
