@@ -144,7 +144,7 @@ struct SplitChangesRequest {
 struct PullChangesReply {
   ChangeBatch batch;
   Sequence tombstone_horizon = 0;
-  // If not 0, batch.changes is empty, and its encoding of staged_size bytes waits at the source to be fetched.
+  // If not 0, batch.changes is empty, and staged_size bytes from encode_changes wait at the source to be fetched.
   std::uint64_t staged_id = 0;
   std::uint64_t staged_size = 0;
 };

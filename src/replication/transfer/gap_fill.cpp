@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/transfer/change_codec.h"
+
 namespace fhv {
 namespace {
 
@@ -176,8 +178,7 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
         co_return make_error(ErrorCode::corrupt, "a pull has {} bytes", reply->staged_size);
       const Result<Bytes> payload =
           co_await engine_.fetcher_.fetch_staged(source.name, reply->staged_id, reply->staged_size, worker);
-      Result<std::vector<Change>> changes =
-          payload ? decode<std::vector<Change>>(*payload) : std::unexpected(payload.error());
+      Result<std::vector<Change>> changes = payload ? decode_changes(*payload) : std::unexpected(payload.error());
       if (!changes) co_return std::unexpected(std::move(changes.error()));
       reply->batch.changes = std::move(*changes);
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/copy.h"
+#include "replication/transfer/change_codec.h"
 
 namespace fhv {
 namespace {
@@ -43,12 +44,13 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
   Result<ChangeBatch> batch = co_await store_.read_changes(request.target.volume, range, max_bytes);
   if (!batch) co_return std::unexpected(std::move(batch.error()));
   reply.batch = std::move(*batch);
-  const ByteChain encoded = encode_chain(reply.batch.changes);
-  const std::size_t size = get_total_size(encoded);
-  if (!request.may_stage || size <= kMaxInlineBytes) {
-    sent_bytes_ += size;
+  const std::size_t inline_size = get_total_size(encode_chain(reply.batch.changes));
+  if (!request.may_stage || inline_size <= kMaxInlineBytes) {
+    sent_bytes_ += inline_size;
     co_return reply;
   }
+  const ByteChain encoded = encode_changes(reply.batch.changes);
+  const std::size_t size = get_total_size(encoded);
   reply.batch.changes.clear();
   reply.staged_id = draw_random() | 1;
   reply.staged_size = size;

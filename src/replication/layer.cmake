@@ -1,0 +1,1 @@
+target_link_libraries(${layer} PRIVATE liblz4.a)
