@@ -8,6 +8,7 @@ from io_benchmark.s3_load import Bucket, start_gateway
 from io_benchmark.suite import Context, Figures, Suite, measure_servers
 
 CACHED_SIZE = 64 << 20  # The working set of the cached gets, and the least of the other reads.
+WARM_UP_PASS_COUNT = 4  # Random gets miss e^-4 of the objects.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -36,6 +37,9 @@ def run_jobs(context: Context) -> Iterator[tuple[str, Figures]]:
         bucket = buckets[job.object_size]
         if job.operation != "put":
             bucket.fill(min(CACHED_SIZE, context.data_size) // job.object_size, job.connection_count)
+        remaining_count = WARM_UP_PASS_COUNT * bucket.object_count if name.endswith("_cached") else 0
+        while remaining_count > 0:
+            remaining_count -= bucket.run_load("get", job.connection_count, 1).operation_count
         run_load = functools.partial(bucket.run_load, job.operation, job.connection_count, context.duration)
         yield name, measure_servers(context.cluster, run_load)
     for bucket in buckets.values():
