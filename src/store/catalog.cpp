@@ -184,7 +184,13 @@ bool Catalog::execute(const MergeRecord& record) {
   }
   Copy& copy = modify_copy(record.volume);
   Position position = record.data_position;
+  // The keys of a seed are sorted and nearly all new. Probing only now and then bounds the cost where they are not.
+  constexpr std::size_t kProbeInterval = 8;
+  std::size_t key_count = 0;
   for (const Change& change : record.changes) {
+    if (change.operation.type == Operation::Type::put_key && key_count++ % kProbeInterval == 0) {
+      index_.expect_new_keys(copy.content, change.operation.key);
+    }
     index_.store_operation(copy.content, change.operation, change.sequence, position);
     position += get_extent_size(change.operation);
   }

@@ -40,6 +40,11 @@ void ContentIndex::store_operation(ContentSummary& copy, const Operation& operat
   copy.allocated_bytes += extents_.store_extent(copy.id, extent);
 }
 
+void ContentIndex::expect_new_keys(const ContentSummary& copy, std::string_view key) {
+  key_table_.probe_absent_range(IndexKey(KeyKind::live_key, {copy.id}, key));
+  if (copy.deleted_key_count > 0) key_table_.probe_absent_range(IndexKey(KeyKind::deleted_key, {copy.id}, key));
+}
+
 void ContentIndex::store_key(ContentSummary& copy, const Operation& operation, Sequence stamp) {
   const IndexKey live_key(KeyKind::live_key, {copy.id}, operation.key);
   const IndexKey deleted_key(KeyKind::deleted_key, {copy.id}, operation.key);

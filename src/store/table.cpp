@@ -74,9 +74,25 @@ std::optional<std::string_view> Table::find_value(std::string_view key) {
     if (found == buffer->entries.end()) continue;
     return found->second.is_deleted ? std::nullopt : std::optional(found->second.get_value());
   }
+  if (is_known_absent(key)) return std::nullopt;
   const Result<bool> is_found = database_.read_value(family_, key, database_value_);
   if (!is_found) status_ = std::unexpected(is_found.error());
   return is_found.value_or(false) ? std::optional<std::string_view>(database_value_) : std::nullopt;
+}
+
+bool Table::is_known_absent(std::string_view key) const {
+  const auto range = absent_ranges_.find(key.front());
+  return range != absent_ranges_.end() && range->second.start <= key && key < range->second.end;
+}
+
+void Table::probe_absent_range(std::string_view key) {
+  if (is_known_absent(key)) return;
+  if (idle_iterators_.empty()) idle_iterators_.push_back(database_.create_iterator(family_, std::nullopt));
+  DatabaseIterator& iterator = *idle_iterators_.back();
+  const std::string end = get_key_range(static_cast<KeyKind>(key.front())).end;
+  const bool has_entry = iterator.seek(key, end);
+  if (!iterator.get_status()) return idle_iterators_.pop_back();  // find_value meets the error itself, if it matters.
+  absent_ranges_[key.front()] = {std::string(key), has_entry ? std::string(iterator.get_key()) : end};
 }
 
 void Table::put_value(std::string_view key, std::string_view value, std::string_view suffix) {
@@ -128,6 +144,7 @@ std::shared_ptr<const WriteBuffer> Table::freeze() {
 
 void Table::release_frozen() {
   frozen_ = std::make_shared<WriteBuffer>();
+  absent_ranges_.clear();
   release_iterators();
 }
 

@@ -51,6 +51,9 @@ class Table {
 
   // The result is valid until the next call on the table.
   std::optional<std::string_view> find_value(std::string_view key);
+  // Finds how far the database has no entry from `key` on, within its KeyKind, so that find_value need not search it
+  // for the keys that follow. It costs about two lookups.
+  void probe_absent_range(std::string_view key);
   // The value is the concatenation of `value` and `suffix`.
   void put_value(std::string_view key, std::string_view value, std::string_view suffix = {});
   void delete_key(std::string_view key);
@@ -72,6 +75,7 @@ class Table {
   void release_iterators() { idle_iterators_.clear(); }
 
  private:
+  bool is_known_absent(std::string_view key) const;
   WriteBuffer::Entry& find_or_add_entry(std::string_view key);
   WriteBuffer::Entries::iterator find_lower_bound(std::string_view key);
   char* allocate_bytes(std::size_t size);
@@ -82,6 +86,7 @@ class Table {
   std::shared_ptr<const WriteBuffer> frozen_ = std::make_shared<WriteBuffer>();
   std::vector<std::unique_ptr<DatabaseIterator>> idle_iterators_;
   WriteBuffer::Entries::iterator last_entry_ = active_->entries.end();  // The one that was changed last.
+  std::map<char, KeyRange> absent_ranges_;  // By KeyKind. Valid until the next release_frozen.
   std::string database_value_;
   std::uint64_t skipped_count_ = 0;
   Status status_;
