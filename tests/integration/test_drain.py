@@ -1,12 +1,14 @@
 """Drains, rebalancing and maintenance while tenants write."""
 
 import contextlib
+import json
 import os
+import subprocess
 
 import nbd
 import pytest
 
-from harness import wait_until
+from harness import BINARY, REPOSITORY, wait_until
 from harness.block_writer import BlockWriter, connect_nbd
 
 ROLES = ("owner", "mirror", "witness")
@@ -164,3 +166,11 @@ def test_full_node_is_relieved_by_rebalance(create_cluster):
     for handle in handles:
         handle.pwrite(data, 900 << 20)
         assert handle.pread(len(data), 0) == data
+
+
+def test_s3_new_orchestrator_adopts_every_move_in_flight():
+    """The benchmark exits with status 1 if a scan finds no single owner, or if a move is lost or repeated."""
+    options = ["--fhv", BINARY, "--nodes", "20", "--racks", "5", "--volumes", "300", "--moves", "20"]
+    report = json.loads(subprocess.check_output([REPOSITORY / "bench/fleet", *options]))
+    assert report["moves_in_flight"] == 20
+    assert report["sent_bytes_per_moved_byte"] <= 1.1
