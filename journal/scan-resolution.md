@@ -40,7 +40,8 @@ to building, printing and destroying one JSON tree. Printing volume by volume, t
 
 I expected a third and got 7 to 28%: formatting each volume, not the tree's size, is most of that cost. Peak memory
 stayed at 400 MB, because the 300,000 decoded records set it. Writing the JSON text by hand would gain more, but would
-define the document twice.
+define the document twice. At 1,000 nodes the next run took 3.51, 3.18 and 3.38 s, and 4.03, 4.38 and 5.16 s with 50
+frozen; the other jobs' load differed, so that gain is not this change's alone.
 
 ## Creation
 
