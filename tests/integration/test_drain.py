@@ -64,7 +64,9 @@ def test_drain_does_what_its_dry_run_plans(loaded_cluster):
     assert len(plan["actions"]) == sum(node in RACK_NODES for node in roles.values())
     assert list_roles(loaded_cluster) == roles
     assert loaded_cluster.run_json("status")["node_counts"] == {"active": 8}
-    assert loaded_cluster.run_json("drain", "--rack", "r0")["moved_bytes"] == plan["total_bytes"] > 0
+    expected_bytes = pytest.approx(count_rack_copies(loaded_cluster) * (4 << 20), rel=0.001)  # Keys vary with writes.
+    assert plan["total_bytes"] == expected_bytes
+    assert loaded_cluster.run_json("drain", "--rack", "r0")["moved_bytes"] == expected_bytes
     for action in plan["actions"]:
         assert action["to"] in (None, *loaded_cluster.get_volume(action["name"])["complete_copies"])
     assert loaded_cluster.run_json("drain", "--rack", "r0")["volume_count"] == 0

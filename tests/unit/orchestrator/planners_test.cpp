@@ -97,7 +97,7 @@ TEST_F(PlannerTest, DrainStartsEverythingAtOnceAndBalancesBothEndsOfTheLinks) {
         std::set<std::string>({"r0", get_rack(staying_name), get_rack(move.destination_name), get_rack(witness_name)})
             .size(),
         4);
-    EXPECT_LE(volume.allocated_bytes, std::exchange(previous_size, volume.allocated_bytes));
+    EXPECT_LE(get_planned_bytes(volume), std::exchange(previous_size, get_planned_bytes(volume)));
     const auto bytes = static_cast<double>(volume.allocated_bytes);
     total_bytes += bytes;
     received_bytes[move.destination_name] += bytes;
