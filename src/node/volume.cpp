@@ -200,7 +200,14 @@ Task<> Volume::backfill_copy() {
     if (filled) break;
     // A source serves only once it knows this generation.
     for (JobSource& source : job.sources) {
-      if (co_await notify_peer(source.member)) source.retry_time = {};
+      const Result<ExchangeReply> reply = co_await notify_peer(source.member);
+      if (!reply) continue;
+      source.retry_time = {};
+      // An owner on an old disk may have missed deletions that a complete source can no longer list (F20).
+      if (get_role() == Role::owner && reply->copy.complete_through >= configuration.start_sequence) {
+        static_cast<void>(join_stream(node_.store, configuration.volume,
+                                      {configuration.start_sequence, reply->copy.tombstone_horizon}));
+      }
     }
     if (co_await discard_lost_tail(*this)) continue;
     co_await sleep_for(backoff.draw_delay());

@@ -11,6 +11,7 @@ struct CopyReport {
   Sequence last_sequence = 0;
   Sequence complete_through = 0;  // It holds every mutation up to this one.
   Sequence highest_held = 0;      // Above this one it has only gaps.
+  Sequence tombstone_horizon = 0;
 };
 
 struct Provenance {

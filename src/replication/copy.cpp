@@ -6,7 +6,8 @@ namespace fhv {
 
 CopyReport get_copy_report(const CopyState& copy) {
   const Sequence last_sequence = copy.get_last_sequence();
-  CopyReport report{last_sequence, copy.gaps.empty() ? last_sequence : copy.gaps.front().after, last_sequence};
+  CopyReport report{last_sequence, copy.gaps.empty() ? last_sequence : copy.gaps.front().after, last_sequence,
+                    copy.tombstone_horizon};
   for (auto gap = copy.gaps.rbegin(); gap != copy.gaps.rend() && gap->through == report.highest_held; ++gap) {
     report.highest_held = gap->after;
   }
@@ -49,6 +50,8 @@ bool join_stream(Store& store, VolumeId volume, const StreamStart& start) {
     apply_committed(store, volume, start.base);
     store.skip_to(volume, start.base);
   }
+  if (start.tombstone_horizon > store.get_copy(volume).tombstone_horizon)
+    store.raise_tombstone_horizon(volume, start.tombstone_horizon);
   return is_unusable;
 }
 

@@ -103,6 +103,8 @@ Task<Status> GapFill::plan_chunks() {
     co_return Status{};
   }
   if (best_covered == gap_.after || best_covered >= gap_.through) co_return std::unexpected(last_error_);
+  // Nobody could list the deletions that follow so old a base.
+  if (best_covered < store_.get_copy(job_.volume).tombstone_horizon) co_return std::unexpected(last_error_);
   // No node holds the whole gap, but a superseded copy holds its start (R12).
   scope_.cancel();
   const Address cursor = store_.get_copy(job_.volume).gaps.front().cursor;
