@@ -198,9 +198,10 @@ ReplyObserver CallChecker::observe_forward(const SimulatedHost& host, const Forw
   if (!request.final_sequence) return nullptr;
   const VolumeId volume = request.target.volume;
   ledger_.get_volumes().at(volume).detached_generations.insert(request.target.generation);
-  return [this, &host, volume, move = request.move,
+  return [this, &host, volume, generation = request.target.generation, move = request.move,
           final_sequence = *request.final_sequence](const Result<Bytes>& reply) {
     const auto record = ledger_.find_record(host, volume);
+    if (record && record->configuration.generation != generation) return;  // The owner has stopped waiting.
     if (!reply || !record->incoming_move || record->incoming_move->id != move) return;
     const CopyState& copy = host.get_durable_image().get_copy(volume).state;
     if (copy.get_last_sequence() < final_sequence || (!copy.gaps.empty() && copy.gaps.front().after < final_sequence)) {

@@ -117,7 +117,11 @@ std::vector<std::string> draw_dispensable_pair(SimulatedCluster& cluster, Ledger
   const std::string& second = cluster.simulator.draw_element(cluster.hosts).get_name();
   const bool holds_both_copies = std::ranges::any_of(ledger.get_volumes(), [&](const auto& entry) {
     const Configuration& latest = entry.second.get_latest();
-    return entry.second.is_live() && has_copy_on(latest, first) && has_copy_on(latest, second);
+    // The third member of a deleted volume may have lost its record of the deletion.
+    const auto is_needed = [&](const std::string& name) {
+      return has_copy_on(latest, name) || (latest.is_deleted && latest.witness.name == name);
+    };
+    return is_needed(first) && is_needed(second);
   });
   if (first == second || holds_both_copies || cluster.hosts.size() < 5) return {};
   return {first, second};

@@ -220,8 +220,9 @@ void Ledger::check_drop(const SimulatedHost& host, VolumeId volume) {
     // A copy that missed deletions which can no longer be listed starts again from nothing (F20).
     const bool is_outdated = std::ranges::any_of(cluster_.hosts, [&](const SimulatedHost& other) {
       const CopyState& copy = host.get_image().get_copy(volume).state;
-      const Sequence complete_through = copy.gaps.empty() ? copy.get_last_sequence() : copy.gaps.back().after;
-      return other.get_image().get_copy(volume).state.tombstone_horizon > complete_through;
+      const Sequence horizon = other.get_image().get_copy(volume).state.tombstone_horizon;
+      return copy.get_last_sequence() < horizon ||
+             std::ranges::any_of(copy.gaps, [&](const Gap& gap) { return gap.after < horizon; });
     });
     if (is_outdated || !history.complete_copies[generation].contains(host.get_name())) continue;
     // A node drops the data of a deleted volume just before it stores the record that says so.
