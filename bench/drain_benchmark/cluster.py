@@ -108,6 +108,9 @@ class LocalCluster(Generic[OptionsType]):
     def scan_volumes(self) -> dict[str, Document]:
         return {volume["name"]: volume for volume in self.run_command("scan")["volumes"]}
 
+    def get_link_name(self, node: Document) -> str:
+        return str(node["name"])
+
     def set_link_rates(self, node_names: list[str], bits_per_second: int) -> None:
         self.run_commands([["cluster", "throttle", name, f"{bits_per_second // 1000}kbit"] for name in node_names])
 
@@ -129,6 +132,9 @@ class LocalCluster(Generic[OptionsType]):
         for process in self.processes:
             process.kill()
             process.wait()
+        self.stop_nodes()
+
+    def stop_nodes(self) -> None:
         subprocess.run([self.options.fhv, "cluster", "down"], env=self.environment, capture_output=True, check=False)
 
 
@@ -136,18 +142,26 @@ Cluster = LocalCluster[Options]
 
 
 @contextlib.contextmanager
-def open_cluster(options: OptionsType, link_rate: int | None) -> Iterator[LocalCluster[OptionsType]]:
-    """Starts the cluster, and afterwards stops it and removes its data, also after SIGINT, SIGTERM or SIGHUP."""
+def manage_cluster(options: OptionsType, create_cluster: Callable[[Path], LocalCluster[OptionsType]]
+                   ) -> Iterator[LocalCluster[OptionsType]]:
+    """Afterwards stops the processes and removes the temporary directory, also after SIGINT, SIGTERM or SIGHUP."""
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
     with tempfile.TemporaryDirectory(prefix="fhv-bench-", dir=options.directory) as root:
-        cluster = LocalCluster(options, Path(root).resolve())
+        cluster = create_cluster(Path(root).resolve())
         try:
-            rate_arguments = [] if link_rate is None else ["--link-rate", f"{link_rate // 1000}kbit"]
-            cluster.run_command("cluster", "up", "--nodes", options.nodes, "--racks", options.racks, *rate_arguments,
-                                *options.cluster_arguments)
             yield cluster
         finally:
             cluster.stop_processes()
             if options.log_directory:
                 shutil.copytree(cluster.log_directory, options.log_directory, dirs_exist_ok=True)
+
+
+@contextlib.contextmanager
+def open_cluster(options: OptionsType, link_rate: int | None) -> Iterator[LocalCluster[OptionsType]]:
+    """Starts a cluster in the temporary directory of manage_cluster."""
+    with manage_cluster(options, lambda root: LocalCluster(options, root)) as cluster:
+        rate_arguments = [] if link_rate is None else ["--link-rate", f"{link_rate // 1000}kbit"]
+        cluster.run_command("cluster", "up", "--nodes", options.nodes, "--racks", options.racks, *rate_arguments,
+                            *options.cluster_arguments)
+        yield cluster

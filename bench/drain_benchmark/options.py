@@ -48,6 +48,8 @@ class Options(ClusterOptions):
     probe_count: int | None
     probe_interval: float
     generators: int
+    cluster_directory: Path | None
+    hook: list[str]
 
 
 def parse_quantity(text: str, units: dict[str, float] | dict[str, int]) -> float:
@@ -108,6 +110,9 @@ def create_parser() -> argparse.ArgumentParser:
         help="load generator processes, each with its own gateways")
     add("--timeout", type=parse_duration, default="30m", help="for the drain, and for each other phase")
     add("--cluster-arguments", type=shlex.split, default="", help="further arguments for 'fhv cluster up'")
+    add("--cluster", dest="cluster_directory", type=Path,
+        help="an existing cluster without volumes, instead of a local one; its rack r0 is erased")
+    add("--hook", type=shlex.split, default="", help="with --cluster, the command that throttles and erases nodes")
     return parser
 
 
@@ -118,7 +123,9 @@ def parse_options(arguments: list[str]) -> Options:
         parser.error(f"--racks {options.racks} is not between {MIN_RACK_COUNT} and --nodes {options.nodes}")
     if options.link_rate is None and "slow-host" in options.faults:
         parser.error("--fault slow-host needs a --link-rate")
-    if options.link_rate is not None and os.geteuid() != 0:
+    if options.cluster_directory and (not options.hook or set(options.faults) - {"duplicate-drain"}):
+        parser.error("--cluster needs --hook, and allows no --fault except duplicate-drain")
+    if options.link_rate is not None and not options.cluster_directory and os.geteuid() != 0:
         parser.error("throttled links need root; pass --link-rate none to run without them")
     if not os.access(options.fhv, os.X_OK):
         parser.error(f"--fhv {options.fhv} is not an executable; run 'make build'")

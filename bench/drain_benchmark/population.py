@@ -42,7 +42,7 @@ def count_copies(entry: Document, rack_nodes: list[str]) -> int:
     return sum(entry[role] in rack_nodes for role in ("owner", "mirror"))
 
 
-def create_volumes(cluster: Cluster, rack_nodes: list[str], generator: random.Random) -> list[Volume]:
+def create_volumes(cluster: Cluster, rack_nodes: list[str], node_count: int, generator: random.Random) -> list[Volume]:
     """Creates volumes wherever `volume create` places them, until the rack holds the requested number of copies."""
     options = cluster.options
     kinds = [kind for kind in options.kinds for _ in range(KIND_WEIGHTS[kind])]
@@ -50,7 +50,7 @@ def create_volumes(cluster: Cluster, rack_nodes: list[str], generator: random.Ra
     sizes = {"block": max(DISK_SIZE, 4 * options.data_size >> 20 << 20)}
     entries: dict[str, Document] = {}
     while (missing_count := options.copies - sum(count_copies(entry, rack_nodes) for entry in entries.values())) > 0:
-        batch_size = math.ceil(missing_count * options.nodes / len(rack_nodes) / 2)
+        batch_size = math.ceil(missing_count * node_count / len(rack_nodes) / 2)
         batch_kinds = [kinds[index % len(kinds)] for index in range(len(entries), len(entries) + batch_size)]
         generator.shuffle(batch_kinds)
         lines = [{"name": f"volume-{index:06}", "kind": kind, "size": sizes.get(kind, 0)}
@@ -101,10 +101,10 @@ def assign_sizes(volumes: list[Volume], options: Options, destination_count: int
         volume.data_bytes += int(share)
 
 
-def assign_rates(volumes: list[Volume], options: Options, generator: random.Random) -> float:
+def assign_rates(volumes: list[Volume], options: Options, link_count: int, generator: random.Random) -> float:
     """Returns the total request rate. Moved and unmoved volumes get the same mean."""
     link_iops = options.link_rate / 8 / MEAN_REQUEST_BYTES if options.link_rate else math.inf
-    total_iops = options.tenant_iops or options.nodes * min(UNTHROTTLED_IOPS_PER_NODE, LOAD_FRACTION * link_iops)
+    total_iops = options.tenant_iops or link_count * min(UNTHROTTLED_IOPS_PER_NODE, LOAD_FRACTION * link_iops)
     limit = min(total_iops, MAX_TENANT_LINK_FRACTION * link_iops)
     for is_moved in (True, False):
         group = [volume for volume in volumes if volume.is_moved == is_moved]

@@ -1,6 +1,8 @@
 """The phases of one run."""
 
+import collections
 import concurrent.futures
+import contextlib
 import dataclasses
 import json
 import os
@@ -12,6 +14,8 @@ import time
 
 from drain_benchmark.cluster import BenchmarkError, Cluster, Document, log_progress, open_cluster, wait_until
 from drain_benchmark.cpu_meter import CpuMeter
+from drain_benchmark.existing_cluster import open_existing_cluster
+from drain_benchmark.footprint import measure_footprint
 from drain_benchmark.limits import Transfer, compute_holder_limit
 from drain_benchmark.options import Options
 from drain_benchmark.population import assign_rates, assign_sizes, count_copies, create_volumes
@@ -41,17 +45,26 @@ class DrainRun:
         self.violations: list[str] = []
         self.killed_nodes: list[str] = []
         self.busy_cores: Document = {"available": len(os.sched_getaffinity(0))}
-        racks = {name: node["rack"] for name, node in cluster.list_processes().items() if "rack" in node}
+        nodes = {name: node for name, node in cluster.list_processes().items() if "rack" in node}
+        racks = {name: node["rack"] for name, node in nodes.items()}
+        self.links = {name: cluster.get_link_name(node) for name, node in nodes.items()}
+        self.scan_seconds: list[float] = []
         self.rack_nodes = [name for name, rack in racks.items() if rack == RACK]
         self.other_nodes = [name for name, rack in racks.items() if rack != RACK]
+        link_count = self.count_links(list(nodes))
+        if not self.rack_nodes or self.count_links(self.rack_nodes) + self.count_links(self.other_nodes) != link_count:
+            raise BenchmarkError(f"rack {RACK} has no node, or shares a host with another rack")
         load_generator = build_load_generator(options)
         if options.link_rate is not None:
             cluster.set_link_rates(list(racks), BULK_LINK_RATE)
-        self.volumes = create_volumes(cluster, self.rack_nodes, self.random)
-        self.tenant_iops = assign_rates(self.volumes, options, self.random)
+        self.volumes = create_volumes(cluster, self.rack_nodes, len(nodes), self.random)
+        self.tenant_iops = assign_rates(self.volumes, options, link_count, self.random)
         assign_sizes(self.volumes, options, len(self.other_nodes), self.random)
         self.tenants = Tenants(cluster, load_generator, self.volumes)
-        self.probes = ProbeRotation(self.tenants, self.volumes, self.random)
+        self.probes = ProbeRotation(self.tenants, self.volumes, link_count, self.random)
+
+    def count_links(self, node_names: list[str]) -> int:
+        return len({self.links[name] for name in node_names})
 
     def add_violation(self, message: str) -> None:
         if len(self.violations) < MAX_VIOLATION_COUNT:
@@ -59,7 +72,9 @@ class DrainRun:
             self.violations.append(message)
 
     def scan_volumes(self) -> dict[str, Document]:
+        start_time = time.monotonic()
         entries = self.cluster.scan_volumes()
+        self.scan_seconds.append(time.monotonic() - start_time)
         for name, entry in entries.items():
             if len(entry["authoritative"]) > 1:
                 self.add_violation(f"{name} has the authoritative copies {entry['authoritative']}")
@@ -82,10 +97,10 @@ class DrainRun:
         return [volume.name for volume in self.volumes
                 if volume.name not in entries or not is_healthy(entries[volume.name])]
 
-    def measure_population(self) -> Document:
-        entries = self.scan_volumes().values()
+    def describe_population(self, entries: list[Document]) -> Document:
         sizes = [entry["allocated_bytes"] for entry in entries for _ in range(count_copies(entry, self.rack_nodes))]
-        return {"volumes": len(entries), "nodes_in_rack": len(self.rack_nodes), "copies_in_rack": len(sizes),
+        return {"nodes": len(self.links), "links": self.count_links(list(self.links)), "volumes": len(entries),
+                "nodes_in_rack": len(self.rack_nodes), "copies_in_rack": len(sizes),
                 "witnesses_in_rack": sum(entry["witness"] in self.rack_nodes for entry in entries),
                 "bytes_in_rack": sum(sizes), "largest_volume_bytes": max(sizes),
                 "tenant_iops": round(self.tenant_iops, 1)}
@@ -97,18 +112,30 @@ class DrainRun:
         link_seconds = population["bytes_in_rack"] * 8 / self.options.link_rate
         slow_link_loss = 1 - 1 / SLOW_HOST_FACTOR if "slow-host" in self.options.faults else 0
         largest_volume_seconds = population["largest_volume_bytes"] * 8 / self.options.link_rate
-        roofline = max(link_seconds / len(self.other_nodes), largest_volume_seconds)
-        return round(roofline, 3), round(link_seconds / (len(self.rack_nodes) - slow_link_loss), 3)
+        roofline = max(link_seconds / self.count_links(self.other_nodes), largest_volume_seconds)
+        return round(roofline, 3), round(link_seconds / (self.count_links(self.rack_nodes) - slow_link_loss), 3)
 
-    def measure_holder_limit(self) -> float | None:
+    def find_holder_limit(self, entries: list[Document]) -> float | None:
         if self.options.link_rate is None:
             return None
-        rates = dict.fromkeys(self.rack_nodes + self.other_nodes, self.options.link_rate / 8)
+        rates = dict.fromkeys(self.links.values(), self.options.link_rate / 8)
         if "slow-host" in self.options.faults:
-            rates[self.rack_nodes[0]] /= SLOW_HOST_FACTOR
-        transfers = [Transfer((entry["owner"], entry["mirror"]), entry["allocated_bytes"])
-                     for entry in self.scan_volumes().values() for _ in range(count_copies(entry, self.rack_nodes))]
+            rates[self.links[self.rack_nodes[0]]] /= SLOW_HOST_FACTOR
+        transfers = [Transfer((self.links[entry["owner"]], self.links[entry["mirror"]]), entry["allocated_bytes"])
+                     for entry in entries for _ in range(count_copies(entry, self.rack_nodes))]
         return round(compute_holder_limit(transfers, rates), 3)
+
+    def measure_destination_limit(self, entries_before: list[Document]) -> float | None:
+        """Returns the seconds that the busiest link needs to receive the copies that the drain put behind it."""
+        if self.options.link_rate is None:
+            return None
+        entries = self.scan_volumes()
+        received_bytes: collections.Counter[str] = collections.Counter()
+        for before in entries_before:
+            after = entries.get(before["name"], before)
+            for name in {after["owner"], after["mirror"]} - {before["owner"], before["mirror"], None}:
+                received_bytes[self.links[name]] += before["allocated_bytes"]
+        return round(max(received_bytes.values(), default=0) * 8 / self.options.link_rate, 3)
 
     def measure_before(self) -> tuple[Interval, list[float]]:
         """Throttles the links and starts the tenants. Returns the measured interval and the probes' longest gaps."""
@@ -201,18 +228,22 @@ class DrainRun:
         log_progress(f"Writing {sum(volume.data_bytes for volume in self.volumes) >> 20} MiB to "
                      f"{len(self.volumes)} volumes ({', '.join(self.options.kinds)})")
         self.tenants.fill_volumes()
-        population = self.measure_population()
+        entries = list(self.scan_volumes().values())
+        population = self.describe_population(entries)
         roofline, source_limit = self.compute_limits(population)
-        holder_limit = self.measure_holder_limit()
+        self.scan_seconds.clear()
         log_progress(f"Running the tenants for {self.options.before:g} s")
         before, gaps_before = self.measure_before()
         nodes_before = self.cluster.list_nodes()
         log_progress(f"Draining rack {RACK}: {population['copies_in_rack']} copies")
+        scan_seconds = summarize_values(self.scan_seconds)
         during = self.drain_rack(roofline)
+        footprint = measure_footprint(self.cluster)
         repair_seconds = self.check_rack_empty(during[1])
         samples = self.tenants.stop_load()
         (self.cluster.log_directory / "samples.json").write_text(json.dumps({"drain": during, "samples": samples}))
         nodes_after = self.cluster.list_nodes()
+        destination_limit = self.measure_destination_limit(entries)
         log_progress("Erasing the rack and reading every byte back")
         self.erase_and_verify()
 
@@ -239,25 +270,34 @@ class DrainRun:
             "false_failovers": None if self.killed_nodes else failover_count,
             "repair_seconds_after_drain": repair_seconds,
             "bytes_sent_per_allocated_byte": compute_ratio(sent_bytes, population["bytes_in_rack"]),
+            "scan_seconds": scan_seconds,
+            "per_node": footprint,
             "busy_cores": self.busy_cores,
             "violations": self.violations,
             "source_limit_seconds": source_limit,
-            "holder_limit_seconds": holder_limit,
+            "holder_limit_seconds": self.find_holder_limit(entries),
+            "destination_limit_seconds": destination_limit,
             "roofline_seconds": roofline,
             "drain_seconds": drain_seconds,
             "drain_ratio": compute_ratio(drain_seconds, roofline),
         }
 
 
-def run_benchmark(options: Options) -> Document:
+def open_benchmark_cluster(options: Options) -> contextlib.AbstractContextManager[Cluster]:
+    if options.cluster_directory:
+        return open_existing_cluster(options, options.cluster_directory, options.hook)
     free_bytes = shutil.disk_usage(options.directory).free
     if free_bytes < DISK_SPACE_FACTOR * options.data_size:
         raise BenchmarkError(f"--data-size {options.data_size} needs {DISK_SPACE_FACTOR} times as many bytes, "
                              f"but {options.directory} has {free_bytes} free")
-    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     log_progress(f"Starting {options.nodes} nodes in {options.racks} racks")
     # The rate at creation fixes the links' segmentation offload size, so it must be the one that is measured.
-    with open_cluster(options, options.link_rate) as cluster:
+    return open_cluster(options, options.link_rate)
+
+
+def run_benchmark(options: Options) -> Document:
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    with open_benchmark_cluster(options) as cluster:
         log_progress("Creating the volumes")
         return DrainRun(cluster).run_phases()

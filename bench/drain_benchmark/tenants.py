@@ -132,12 +132,12 @@ class ProbeRotation:
     volume in the rack, so that it spans the handoff. It ends once a scan shows that the volume has left.
     """
 
-    def __init__(self, tenants: Tenants, volumes: list[Volume], generator: random.Random) -> None:
+    def __init__(self, tenants: Tenants, volumes: list[Volume], link_count: int, generator: random.Random) -> None:
         options = tenants.options
         self.tenants = tenants
         self.candidates = [volume.name for volume in volumes if volume.is_moved]
         generator.shuffle(self.candidates)
-        fleet_bytes_per_interval = options.nodes * (options.link_rate or 0) / 8 * options.probe_interval
+        fleet_bytes_per_interval = link_count * (options.link_rate or 0) / 8 * options.probe_interval
         self.probe_count = options.probe_count or max(
             MIN_PROBE_COUNT, int(LOAD_FRACTION * fleet_bytes_per_interval / PROBE_BYTES))
         self.spans_handoff: dict[str, bool] = {}  # The running probes.

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from drain_benchmark.cluster import LocalCluster
+from drain_benchmark.footprint import read_counter
 from drain_benchmark.options import ClusterOptions
 
 Figures = dict[str, float]
@@ -41,11 +42,6 @@ class Load:
 def read_cpu_seconds(pid: int) -> float:
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
-def read_counter(pid: int, file_name: str, key: str) -> int:
-    lines = Path(f"/proc/{pid}/{file_name}").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith(key + ":"))
 
 
 def measure_servers(cluster: LocalCluster[ClusterOptions], run_load: Callable[[], Load]) -> Figures:

@@ -43,6 +43,22 @@ def test_throttled_drain_breaks_no_promise(faults):
     assert (report["tenant_errors"], report["wrong_blocks"], report["violations"]) == (0, 0, [])
 
 
+@pytest.mark.root
+def test_existing_cluster_is_drained_through_the_hook(create_cluster, tmp_path):
+    cluster = create_cluster(8, racks=4, link_rate="100mbit")
+    hook = tmp_path / "hook"
+    hook.write_text(f"""#!/bin/bash
+echo "$1" >>'{tmp_path}/steps'
+[[ $1 == throttle ]] || for name in "${{@:2}}"; do '{BINARY}' cluster stop "$name" --cluster '{cluster.directory}'; done
+""")
+    hook.chmod(0o755)
+    arguments = ["--cluster", cluster.directory, "--hook", hook]
+    report = json.loads(run_script("drain", *arguments).stdout)
+    assert report["population"]["links"] == 8 and report["verified_bytes"] >= 47 << 20
+    assert (tmp_path / "steps").read_text().split() == ["throttle", "throttle", "erase", "throttle"]
+    assert "expected none" in run_script("drain", *arguments, expected_status=1).stderr
+
+
 def test_holder_limit_equals_the_worst_subset_of_links(monkeypatch):
     monkeypatch.syspath_prepend(REPOSITORY / "bench")
     limits = importlib.import_module("drain_benchmark.limits")
