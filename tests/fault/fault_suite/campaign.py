@@ -1,0 +1,157 @@
+"""Injects seeded random faults into a local cluster while tenants do I/O and volumes move. Needs root."""
+
+import contextlib
+import random
+import time
+
+from fault_suite.machines import Machines, start_orchestrator
+from fault_suite.operator_load import start_operators
+from fault_suite.workload import Workload, list_volume_specs, log_progress
+
+GRACE = "3s"
+# The other members must restore I/O while one of these persists.
+MASKED_FAULTS = ("kill", "freeze", "isolate", "drop_inbound", "drop_outbound", "cut_link", "power_loss", "failed_fsync")
+# These destroy a copy, so every volume must have two before and after.
+DESTRUCTIVE_FAULTS = ("old_disk", "empty_disk", "retire")
+FAULTS = (*MASKED_FAULTS, *DESTRUCTIVE_FAULTS, "full_disk", "split", "double_power_loss", "total_power_loss",
+          "gateway_restart", "orchestrator_restart")
+
+
+class Campaign:
+    """Each inject_ method is a generator that yields once, while its fault persists."""
+
+    def __init__(self, machines, workload):
+        self.machines, self.workload = machines, workload
+        self.generator = random.Random(workload.seed)
+        self.orchestrator = start_orchestrator(machines.cluster, "--grace", GRACE)
+
+    def inject_kill(self, names):
+        self.machines.kill(names[0])
+        yield
+        self.machines.start(names[0])
+
+    def inject_freeze(self, names):
+        self.machines.freeze(names[0])
+        yield
+        self.machines.resume(names[0])
+
+    def hold_partition(self, side, other_side, is_one_way=False):
+        self.machines.partition(side, other_side, is_one_way)
+        yield
+        self.machines.heal()
+
+    def inject_isolate(self, names):
+        return self.hold_partition(names[:1], self.machines.list_others(names[0]))
+
+    def inject_drop_inbound(self, names):
+        return self.hold_partition(self.machines.list_others(names[0]), names[:1], is_one_way=True)
+
+    def inject_drop_outbound(self, names):
+        return self.hold_partition(names[:1], names[1:], is_one_way=True)
+
+    def inject_cut_link(self, names):
+        return self.hold_partition(names[:1], names[1:2])
+
+    def inject_split(self, names):
+        return self.hold_partition(names[:len(names) // 2], names[len(names) // 2:])
+
+    def hold_power_loss(self, names):
+        self.machines.cut_power(*names)
+        yield
+        self.machines.restore_power(*names)
+
+    def inject_power_loss(self, names):
+        return self.hold_power_loss(names[:1])
+
+    def inject_double_power_loss(self, names):
+        return self.hold_power_loss(names[:2])
+
+    def inject_total_power_loss(self, names):
+        return self.hold_power_loss(names)
+
+    def inject_failed_fsync(self, names):
+        self.machines.disks[names[0]].shut_down()
+        yield
+        self.machines.cluster.run("cluster", "stop", names[0])  # A node that has not written since still runs.
+        self.machines.restore_power(names[0])
+
+    def inject_full_disk(self, names):
+        self.machines.disks[names[0]].fill()
+        yield
+        self.machines.disks[names[0]].free_space()
+
+    def inject_old_disk(self, names):
+        self.machines.kill(names[0])
+        self.machines.disks[names[0]].save_snapshot()
+        self.machines.start(names[0])
+        self.workload.wait_until_redundant()
+        yield
+        self.machines.kill(names[0])
+        self.machines.disks[names[0]].restore_snapshot()
+        self.machines.start(names[0])
+
+    def inject_empty_disk(self, names):
+        self.machines.kill(names[0])
+        self.machines.disks[names[0]].erase()
+        yield
+        self.machines.start(names[0])
+
+    def inject_retire(self, names):
+        self.machines.kill(names[0])
+        yield
+        self.machines.cluster.run("node", "retire", names[0])
+        self.machines.disks[names[0]].erase()
+        self.machines.start(names[0])
+
+    def inject_gateway_restart(self, _names):
+        servers = self.generator.sample(self.workload.servers, len(self.workload.servers) // 2)
+        for server in servers:
+            server.kill()
+        yield
+        for server in servers:
+            server.start()
+
+    def inject_orchestrator_restart(self, _names):
+        self.orchestrator.kill()
+        yield
+        self.orchestrator = start_orchestrator(self.machines.cluster, "--grace", GRACE)
+
+    def run_fault(self, fault):
+        """Half of the faults strike while the cluster still recovers from the previous one."""
+        names = self.generator.sample(self.machines.names, len(self.machines.names))
+        seconds = self.generator.choice([0, 0.3, 1, 2.5, 4])
+        starts_redundant = self.generator.random() < 0.5 or fault in DESTRUCTIVE_FAULTS
+        if starts_redundant:
+            self.workload.wait_until_redundant()
+        log_progress(f"{fault} of {names[0]} for {seconds} s; {starts_redundant=}")
+        start = time.monotonic()
+        with contextlib.contextmanager(getattr(self, f"inject_{fault}"))(names):
+            time.sleep(seconds)
+            if starts_redundant and fault in MASKED_FAULTS:
+                self.workload.wait_for_progress()
+        self.workload.history.add_event("fault", start, time.monotonic(), name=fault, nodes=names)
+        if fault in DESTRUCTIVE_FAULTS:
+            self.workload.wait_until_redundant()
+        time.sleep(self.generator.uniform(0, 1))
+
+
+def add_options(parser):
+    parser.add_argument("--nodes", type=int, default=7, help="the number of nodes")
+    parser.add_argument("--volumes", type=int, default=12, help="the number of volumes, of all three kinds")
+    parser.add_argument("--rounds", type=int, default=5, help="how often each fault is injected")
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, help="the faults to inject")
+
+
+def run(cluster, options, history):
+    machines = Machines(cluster, options.nodes, disk_names=[f"n{index}" for index in range(options.nodes)],
+                        arguments=["--backfill-grace", GRACE])
+    workload = Workload(cluster, list_volume_specs(options.volumes), options.seed, key_count=64,
+                        interval=0.004 * options.volumes, history=history)
+    campaign = Campaign(machines, workload)
+    with workload:
+        start_operators(workload, 3)
+        for _ in range(options.rounds):
+            for fault in campaign.generator.sample(options.faults, len(options.faults)):
+                campaign.run_fault(fault)
+        workload.wait_for_progress()
+    return workload.check()

@@ -1,0 +1,180 @@
+"""Checks a History against P1 to P5. Each check yields one message per violation, which starts with the promise."""
+
+import bisect
+import collections
+import itertools
+import math
+import operator
+import zlib
+
+from fault_suite.history import CHAIN_KEY, CONFLICT, FAILED, LOG_KEY, OK, REFUSED, UNKNOWN
+
+Zone = collections.namedtuple("Zone", "low high first last")
+
+
+def group_by(items, *attribute_names):
+    groups = collections.defaultdict(list)
+    get_key = operator.attrgetter(*attribute_names)
+    for item in items:
+        groups[get_key(item)].append(item)
+    return groups
+
+
+def compute_deadlines(operations):
+    """Maps id(operation) to the last instant at which it can take effect.
+
+    That is never for an unknown outcome, except that NBD fences it by the client's next acknowledged write (R11).
+    """
+    deadlines = {}
+    for client_operations in group_by(operations, "volume", "client").values():
+        fence_time = math.inf
+        for operation in sorted(client_operations, key=operator.attrgetter("start"), reverse=True):
+            deadlines[id(operation)] = fence_time if operation.outcome in (UNKNOWN, FAILED) else operation.end
+            if operation.kind == "block" and operation.outcome == OK and not operation.is_read():
+                fence_time = operation.end
+    return deadlines
+
+
+def check_visible_value(value, mutations, observer):
+    if value not in mutations:
+        yield f"P3: nobody wrote {value!r}, which is visible to {observer}"
+    elif mutations[value].outcome in (REFUSED, CONFLICT):
+        yield f"P2: the refused {mutations[value]} is visible to {observer}"
+
+
+def check_register(mutations, reads, deadlines):
+    """The zone test of Gibbons and Korach, which decides linearizability when every written value is distinct.
+
+    A value's zone spans from the earliest end to the latest start of its write and reads. If the end is the earlier,
+    the register holds that value throughout, so no other value's zone can lie inside or, if also forward, overlap.
+    """
+    readers = group_by(reads, "value")
+    forward_zones, backward_zones = [], []
+    for value, value_reads in readers.items():
+        yield from check_visible_value(value, mutations, value_reads[0])
+    for value, write in mutations.items():
+        value_reads = readers.get(value, [])
+        if write.outcome != OK and not value_reads:
+            continue
+        yield from (f"P3: {read} ended before {write} started" for read in value_reads if read.end < write.start)
+        first = min([write, *value_reads], key=lambda operation: deadlines[id(operation)])
+        last = max([write, *value_reads], key=operator.attrgetter("start"))
+        end = deadlines[id(first)]
+        zones = forward_zones if end < last.start else backward_zones
+        zones.append(Zone(min(end, last.start), max(end, last.start), first, last))
+    forward_zones.sort(key=operator.attrgetter("low"))
+    conflicts = [(outer, inner) for outer, inner in itertools.pairwise(forward_zones) if inner.low < outer.high]
+    for inner in backward_zones:
+        index = bisect.bisect_left(forward_zones, inner.low, key=operator.attrgetter("low"))
+        if index > 0 and inner.high < forward_zones[index - 1].high:
+            conflicts.append((forward_zones[index - 1], inner))
+    for outer, inner in conflicts:
+        yield f"P1/P3: {outer.last} has the value of {outer.first}, which {inner.first} had replaced"
+
+
+def check_sequence(values, mutations, indexed_reads, deadlines):
+    """Checks a key whose mutations took effect in the order of `values`. A read comes with the number that it saw."""
+    for value, count in collections.Counter(values).items():
+        yield from check_visible_value(value, mutations, "the final read")
+        if count > 1:
+            yield f"P3: {mutations.get(value)} took effect {count} times"
+    indexes = {value: index for index, value in enumerate(values, 1)}
+    yield from (f"P1: the acknowledged {mutation} is lost" for value, mutation in mutations.items()
+                if mutation.outcome == OK and value not in indexes)
+    # A read of n mutations is ordered between mutations n and n + 1.
+    ranked = [(2 * indexes[value], mutation) for value, mutation in mutations.items() if value in indexes]
+    ranked += [(2 * count + 1, read) for count, read in indexed_reads]
+    by_deadline = collections.deque(sorted(ranked, key=lambda entry: deadlines[id(entry[1])]))
+    highest = (0, None)
+    for rank, operation in sorted(ranked, key=lambda entry: entry[1].start):
+        while by_deadline and deadlines[id(by_deadline[0][1])] < operation.start:
+            highest = max(highest, by_deadline.popleft(), key=operator.itemgetter(0))
+        if rank < highest[0]:
+            yield f"P3: {operation} is ordered before {highest[1]}, which had ended"
+
+
+def check_log(mutations, reads, final_read, deadlines):
+    checksums = list(itertools.accumulate(final_read.value, lambda crc, record: zlib.crc32(record.encode(), crc),
+                                          initial=0))
+    indexed_reads = []
+    for read in reads:
+        if read.action == "read":
+            record_count, checksum = read.value
+            if checksums[record_count:record_count + 1] == [checksum]:
+                indexed_reads.append((record_count, read))
+            else:
+                yield f"P1/P3: {read} is no prefix of the final {len(final_read.value)} records"
+    yield from check_sequence(final_read.value, mutations, indexed_reads, deadlines)
+
+
+def check_chain(mutations, reads, final_read, deadlines):
+    """Every value replaced the one that its swap expected, so the final value determines the whole order."""
+    values = [final_read.value]
+    while values[-1] in mutations and mutations[values[-1]].expected is not None and len(values) <= len(mutations):
+        values.append(mutations[values[-1]].expected)
+    values.reverse()
+    indexes = {value: index for index, value in enumerate(values, 1)}
+    yield from (f"P1/P3: the final value does not descend from {read}" for read in reads if read.value not in indexes)
+    indexed_reads = [(indexes[read.value], read) for read in reads if read.value in indexes]
+    yield from check_sequence(values, mutations, indexed_reads, deadlines)
+    successors = {mutations[value].expected: mutations[value] for value in values if value in mutations}
+    for swap in mutations.values():
+        winner = successors.get(swap.expected)
+        if swap.outcome == CONFLICT and (winner is None or swap.end < winner.start):
+            yield f"P3: the condition of {swap} was true"
+
+
+def check_key(operations, deadlines):
+    volume, key = operations[0].volume, operations[0].key
+    mutations = {operation.value: operation for operation in operations if not operation.is_read()}
+    assert len(mutations) == sum(not operation.is_read() for operation in operations), f"{key} repeats a value"
+    reads = [operation for operation in operations if operation.is_read() and operation.outcome == OK]
+    final_read = next((read for read in reads if read.action == "read_final"), None)
+    if final_read is None:
+        yield f"P1: key {key} of {volume} was not read back"
+    elif key == LOG_KEY:
+        yield from check_log(mutations, reads, final_read, deadlines)
+    elif key == CHAIN_KEY:
+        yield from check_chain(mutations, reads, final_read, deadlines)
+    else:
+        yield from check_register(mutations, reads, deadlines)
+
+
+def check_scans(scans):
+    """`volumes` maps each name to [generation, owner, authoritative nodes]; owner is None in the state unknown."""
+    owners, generations = {}, {}
+    by_end = collections.deque(sorted(scans, key=operator.itemgetter("end")))
+    for scan in sorted(scans, key=operator.itemgetter("start")):
+        while by_end[0]["end"] < scan["start"]:
+            for name, (generation, _, _) in by_end.popleft()["volumes"].items():
+                generations[name] = max(generation or 0, generations.get(name, 0))
+        for name, (generation, owner, authoritative) in scan["volumes"].items():
+            if len(authoritative) > 1:
+                yield f"P4: the scan at {scan['start']} finds {name} authoritative on {authoritative}"
+            if owner is not None and owners.setdefault((name, generation), owner) != owner:
+                yield f"P4: generation {generation} of {name} has the owners {owners[name, generation]} and {owner}"
+            if authoritative and generation < generations.get(name, 0):
+                yield f"P4: generation {generation} of {name} is authoritative after a scan found {generations[name]}"
+
+
+def check_detachments(history):
+    operations = group_by(history.operations, "volume")
+    for event in history.list_events("detached"):
+        for operation in operations[event["volume"]]:
+            if operation.outcome in (OK, CONFLICT) and event["start"] < operation.start < operation.end < event["end"]:
+                yield f"P5: {operation} was served during {event}"
+
+
+def check_history(history):
+    """Returns the list of violations."""
+    violations = [f"P3: undocumented answer: {operation}" for operation in history.operations
+                  if operation.outcome == FAILED]
+    deadlines = compute_deadlines(history.operations)
+    for operations in group_by(history.operations, "volume", "key").values():
+        violations += check_key(operations, deadlines)
+    violations += check_scans(history.list_events("scan"))
+    violations += check_detachments(history)
+    violations += [f"P2: accepted {event}" for event in history.list_events("stale_verb") if event["status"] == 0]
+    violations += [f"P1: the copies are not equal: {event}" for event in history.list_events("verify")
+                   if event["status"] != 0]
+    return violations

@@ -1,0 +1,223 @@
+"""One interface over libnbd, a FUSE mount and boto3. A register key is a number that selects a size and a location."""
+
+import contextlib
+import errno
+import hashlib
+import itertools
+import os
+import time
+import zlib
+
+import botocore.exceptions
+import nbd
+
+from fault_suite.history import CHAIN_KEY, CONFLICT, EMPTY, FAILED, LOG_KEY, OK, REFUSED, UNKNOWN, Operation
+
+# Neighbouring block keys share 4 KiB blocks (F18). Files and objects are stored both in keys and in extents.
+KEY_SIZES = (4096, 512, 1024, 65536, 2560, 4096, 16384, 4096)
+KEY_OFFSETS = list(itertools.accumulate(KEY_SIZES, initial=0))
+RECORD_SIZE = 32
+
+
+def get_size(key):
+    return KEY_SIZES[int(key) % len(KEY_SIZES)] if key.isdigit() else 512
+
+
+def get_offset(key):
+    group, index = divmod(int(key), len(KEY_SIZES))
+    return group * KEY_OFFSETS[-1] + KEY_OFFSETS[index]
+
+
+class Client:
+    """Records each call in `history`. Not thread-safe."""
+
+    kind = None
+    error_types = ()
+
+    def __init__(self, history, name, volume):
+        self.history, self.name, self.volume = history, name, volume
+        self.serial_numbers = itertools.count()
+
+    def encode(self, key, value):
+        """Returns incompressible bytes that identify the volume, the key and the value."""
+        if value == EMPTY:
+            return b""
+        body = hashlib.shake_128(f"{self.volume}/{key}/{value}".encode()).digest(get_size(key) - RECORD_SIZE)
+        return value.encode().ljust(RECORD_SIZE) + body
+
+    def decode(self, key, data):
+        value = bytes(data[:RECORD_SIZE]).decode("ascii", "replace").strip()
+        return value if data == self.encode(key, value) else f"{len(data)} corrupt bytes that start with {value!r}"
+
+    def create_value(self):
+        return f"{self.name}.{next(self.serial_numbers)}"
+
+    def record(self, action, key, function, value=None, expected=None):
+        operation = Operation(self.name, self.kind, self.volume, key, action, value, time.monotonic(), 0, OK, expected)
+        is_sent = False
+        try:
+            self.connect()
+            is_sent = True
+            result = function()
+            if operation.is_read():
+                operation.value = result
+        except self.error_types as error:
+            operation.outcome = self.classify_error(error, is_sent)
+            operation.detail = str(error)
+            self.close()
+        operation.end = time.monotonic()
+        self.history.operations.append(operation)
+        return operation
+
+    def read(self, key, action="read"):
+        return self.record(action, key, lambda: self.decode(key, self.read_bytes(key)))
+
+    def write(self, key, value=None):
+        value = self.create_value() if value is None else value
+        return self.record("write", key, lambda: self.write_bytes(key, self.encode(key, value)), value)
+
+    def connect(self):
+        pass
+
+    def close(self):
+        pass
+
+
+class BlockClient(Client):
+    kind = "block"
+    error_types = nbd.Error
+
+    def __init__(self, history, name, volume, gateway):
+        super().__init__(history, name, volume)
+        self.uri = f"nbd://{gateway.address}/{volume}"
+        self.handle = None
+
+    def connect(self):
+        if self.handle is None:
+            self.handle = nbd.NBD()
+            self.handle.connect_uri(self.uri)
+
+    def close(self):
+        self.handle = None
+
+    def classify_error(self, error, is_sent):
+        if not is_sent:
+            return REFUSED
+        if not self.handle.aio_is_ready():
+            return UNKNOWN
+        return REFUSED if error.errno == "ENOSPC" else FAILED
+
+    def read_bytes(self, key):
+        data = self.handle.pread(get_size(key), get_offset(key))
+        return b"" if data == bytes(len(data)) else data
+
+    def write_bytes(self, key, data):
+        if data:
+            self.handle.pwrite(data, get_offset(key))
+        else:
+            self.handle.trim(get_size(key), get_offset(key))
+
+
+class FileClient(Client):
+    kind = "file"
+    error_types = OSError
+    OUTCOMES = {errno.EAGAIN: REFUSED, errno.ENOSPC: REFUSED, errno.EIO: UNKNOWN}
+
+    def __init__(self, history, name, volume, mount):
+        super().__init__(history, name, volume)
+        self.mount = mount
+        self.directory = self.mount_process = None
+
+    def connect(self):
+        """Holds the root open, so that no call reaches the underlying directory while the mount restarts."""
+        if self.directory is None:
+            self.mount_process = self.mount.process
+            self.directory = os.open(self.mount.path, os.O_PATH)
+            if os.fstat(self.directory).st_dev == os.stat(self.mount.path.parent).st_dev:
+                raise OSError(errno.ENOTCONN, "not mounted")
+
+    def close(self):
+        if self.directory is not None:
+            os.close(self.directory)
+        self.directory = None
+
+    def classify_error(self, error, is_sent):
+        if not is_sent:
+            return REFUSED
+        return UNKNOWN if error.errno in (errno.ENOTCONN, errno.ECONNABORTED) else self.OUTCOMES.get(error.errno, FAILED)
+
+    @contextlib.contextmanager
+    def open_file(self, key, flags):
+        descriptor = os.open(key, flags, 0o644, dir_fd=self.directory)
+        try:
+            yield descriptor
+        finally:
+            with contextlib.suppress(OSError):  # The outcome is that of the read or the write.
+                os.close(descriptor)
+
+    def read_bytes(self, key):
+        with self.open_file(key, os.O_RDONLY) as descriptor:
+            return os.read(descriptor, 1 << 17)
+
+    def write_bytes(self, key, data, flags=0):
+        with self.open_file(key, os.O_WRONLY | os.O_CREAT | flags) as descriptor:
+            if not data:
+                os.ftruncate(descriptor, 0)
+            elif os.write(descriptor, data) != len(data):
+                raise OSError(errno.EMSGSIZE, "short write")
+
+    def append(self):
+        value = self.create_value()
+        data = value.encode().ljust(RECORD_SIZE)
+        return self.record("append", LOG_KEY, lambda: self.write_bytes(LOG_KEY, data, os.O_APPEND), value)
+
+    def read_log(self, action):
+        with self.open_file(LOG_KEY, os.O_RDONLY) as descriptor:
+            text = b"".join(iter(lambda: os.read(descriptor, 1 << 19), b"")).decode("ascii", "replace")
+        records = [text[offset:offset + RECORD_SIZE].strip() for offset in range(0, len(text), RECORD_SIZE)]
+        return records if action == "read_final" else [len(records), zlib.crc32("".join(records).encode())]
+
+    def read(self, key, action="read"):
+        return self.record(action, key, lambda: self.read_log(action)) if key == LOG_KEY else super().read(key, action)
+
+
+class BucketClient(Client):
+    kind = "bucket"
+    error_types = (botocore.exceptions.ClientError, botocore.exceptions.BotoCoreError)
+    OUTCOMES = {"SlowDown": REFUSED, "InsufficientStorage": REFUSED, "InternalError": UNKNOWN,
+                "PreconditionFailed": CONFLICT}
+
+    def __init__(self, history, name, volume, s3_client):
+        super().__init__(history, name, volume)
+        self.s3_client = s3_client
+        self.condition = None
+        # Debian 12's boto3 predates the IfMatch parameter of put_object.
+        s3_client.meta.events.register("before-sign.s3.PutObject", self.add_condition)
+
+    def add_condition(self, request, **_):
+        if self.condition:
+            request.headers["If-Match"] = self.condition
+
+    def classify_error(self, error, _is_sent):
+        if isinstance(error, botocore.exceptions.ClientError):
+            return self.OUTCOMES.get(error.response["Error"]["Code"], FAILED)
+        return UNKNOWN
+
+    def read_bytes(self, key):
+        try:
+            return self.s3_client.get_object(Bucket=self.volume, Key=key)["Body"].read()
+        except self.s3_client.exceptions.NoSuchKey:
+            return b""
+
+    def write_bytes(self, key, data, condition=None):
+        self.condition = condition
+        if data:
+            self.s3_client.put_object(Bucket=self.volume, Key=key, Body=data)
+        else:
+            self.s3_client.delete_object(Bucket=self.volume, Key=key)
+
+    def swap(self, expected):
+        value = self.create_value()
+        data = self.encode(CHAIN_KEY, value)
+        etag = f'"{hashlib.md5(self.encode(CHAIN_KEY, expected)).hexdigest()}"'
+        return self.record("swap", CHAIN_KEY, lambda: self.write_bytes(CHAIN_KEY, data, etag), value, expected)

@@ -1,0 +1,78 @@
+"""Operator commands that run beside the tenants: moves, detachments, and verbs with a stale generation."""
+
+import json
+import random
+import time
+
+
+class OperatorLoad:
+    """Issues one command at a time on the volumes `names`, which no other OperatorLoad may have."""
+
+    def __init__(self, workload, names, node_names):
+        self.workload, self.names, self.node_names = workload, names, node_names
+        self.generator = random.Random(f"{workload.seed}/{names[0]}")
+
+    def send_verb(self, verb, volume, generation, node_name=None):
+        return self.workload.cluster.run("verb", verb, volume["name"], "--node", node_name or volume["owner"],
+                                         "--generation", generation, expected_status=None).returncode
+
+    def move_copy(self, volume):
+        source = volume[self.generator.choice(["owner", "mirror"])]
+        destination = self.generator.choice([name for name in self.node_names if name != source])
+        start = time.monotonic()
+        result = self.workload.cluster.run("move", volume["name"], "--from", source, "--to", destination,
+                                           expected_status=None, timeout=900)
+        name = "move_done" if result.returncode == 0 else "move_not_done"
+        self.workload.history.add_event(name, start, time.monotonic(), volume=volume["name"], detail=result.stderr)
+
+    def may_have_moved(self, volume):
+        """The handoff of a move that a drain or a repair had started also ends a detachment."""
+        result = self.workload.cluster.run("volume", "history", volume["name"], "--json", expected_status=None)
+        return result.returncode != 0 or any(entry["generation"] > volume["generation"] and entry["move_id"]
+                                             for entry in json.loads(result.stdout)["history"])
+
+    def detach_briefly(self, volume):
+        if self.send_verb("detach", volume, volume["generation"]) == 0:
+            start = time.monotonic()
+            time.sleep(0.3)
+            end = time.monotonic()
+            event_type = "detached_until_handoff" if self.may_have_moved(volume) else "detached"
+            self.workload.history.add_event(event_type, start, end, volume=volume["name"])
+        self.attach_volume(volume["name"])
+
+    def attach_volume(self, name):
+        """A detach with an unknown outcome may have taken effect, so this waits for a scan that proves the state."""
+        while True:
+            volume = self.workload.cluster.get_volume(name)
+            if volume and volume["state"] == "attached":
+                return
+            if not (volume and volume["owner"] and self.send_verb("attach", volume, volume["generation"]) == 0):
+                time.sleep(0.2)
+
+    def send_stale_verb(self, volume):
+        verb = self.generator.choice(["detach", "attach", "failover"])
+        node_name = volume["mirror" if verb == "failover" else "owner"]
+        start = time.monotonic()
+        status = self.send_verb(verb, volume, volume["generation"] - 1, node_name)
+        self.workload.history.add_event("stale_verb", start, time.monotonic(), verb=verb, volume=volume["name"],
+                                        status=status)
+
+    def run_commands(self):
+        while not self.workload.stop_requested.wait(self.generator.uniform(0, 0.4)):
+            volume = self.workload.volumes.get(self.generator.choice(self.names))
+            choice = self.generator.random()
+            if not volume or volume["state"] != "attached" or volume["move"]:
+                continue
+            if choice < 0.1:
+                self.detach_briefly(volume)
+            elif choice < 0.25 and volume["generation"] > 1:
+                self.send_stale_verb(volume)
+            else:
+                self.move_copy(volume)
+
+
+def start_operators(workload, thread_count):
+    names = list(workload.clients)
+    node_names = [node["name"] for node in workload.cluster.run_json("node", "list")["nodes"]]
+    for index in range(min(thread_count, len(names))):
+        workload.start_thread(OperatorLoad(workload, names[index::thread_count], node_names).run_commands)

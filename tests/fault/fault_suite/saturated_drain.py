@@ -1,0 +1,70 @@
+"""S2: a rack's moves saturate slow links, while callers time out and retry. Needs root, unless --cluster is given."""
+
+import collections
+import random
+import subprocess
+import time
+
+from fault_suite.machines import FULL_LINK_RATE, open_machines, start_orchestrator
+from fault_suite.rack_drain import Rack, add_rack_options
+from fault_suite.workload import log_progress
+
+CALLER_TIMEOUT_SECONDS = 3
+
+
+def add_options(parser):
+    add_rack_options(parser, node_count=100, rack_count=10, move_count=800)
+    parser.add_argument("--link-rate", default="2mbit", help="each node's link rate during the drain")
+
+
+def send_colliding_moves(cluster, moves, destinations, generator):
+    """Repeats some moves in progress, and sends others to a second destination. Returns the processes."""
+    return [cluster.spawn("move", move["volume"], "--from", move["from"], "--to",
+                          generator.choice([move["to"], generator.choice(destinations)]))
+            for move in generator.sample(moves, min(len(moves), 8))]
+
+
+def run_drain(cluster, rack, options):
+    """Kills and repeats the drain command and one of two orchestrators until the rack is empty."""
+    generator = random.Random(options.seed)
+    destinations = [node["name"] for node in rack.list_nodes() if node["rack"] != rack.name]
+    orchestrators = collections.deque([start_orchestrator(cluster), start_orchestrator(cluster)])
+    counts = collections.Counter()
+    deadline = time.monotonic() + options.timeout
+    while True:
+        drain = cluster.spawn("drain", "--rack", rack.name, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        time.sleep(CALLER_TIMEOUT_SECONDS / 2)
+        moves = rack.list_moves()
+        counts["most_concurrent_moves"] = max(counts["most_concurrent_moves"], len(moves))
+        colliders = send_colliding_moves(cluster, moves, destinations, generator)
+        time.sleep(CALLER_TIMEOUT_SECONDS / 2)
+        for process in [drain, *colliders, orchestrators.popleft()]:
+            process.kill()
+            process.wait()
+        orchestrators.append(start_orchestrator(cluster))
+        counts["colliding_moves"] += len(colliders)
+        counts["refused_colliding_moves"] += sum(process.returncode == 3 for process in colliders)
+        if rack.count_roles() == 0:
+            return counts
+        counts["caller_timeouts"] += 1
+        log_progress(f"{len(moves)} moves in progress")
+        assert time.monotonic() < deadline, f"the drain of {rack.name} did not end in {options.timeout} s"
+
+
+def run(cluster, options, history):
+    machines = open_machines(cluster, options, FULL_LINK_RATE)
+    rack = Rack(cluster, options.rack)
+    node_names = [node["name"] for node in rack.list_nodes()]
+    workload = rack.create_workload(options, history)
+    rack_bytes = rack.sum_allocated_bytes(workload.scan_volumes())
+    machines.throttle(node_names, options.link_rate)
+    with workload:
+        sent_bytes, failover_count = rack.sum_field("transfer_bytes_sent"), rack.sum_field("failover_count")
+        start = time.monotonic()
+        report = {**run_drain(cluster, rack, options), "drain_seconds": round(time.monotonic() - start, 1)}
+        report["sent_bytes_per_moved_byte"] = round((rack.sum_field("transfer_bytes_sent") - sent_bytes) / rack_bytes, 3)
+        report["false_failovers"] = rack.sum_field("failover_count") - failover_count
+    machines.throttle(node_names, FULL_LINK_RATE)
+    cluster.run("drain", "--rack", rack.name)
+    rack.uncordon()
+    return {"rack_bytes": rack_bytes, **report, **workload.check(allows_errors=False)}

@@ -1,0 +1,267 @@
+"""Tenants and a scanner that record a History on a running cluster."""
+
+import collections
+import concurrent.futures
+import contextlib
+import json
+import random
+import shutil
+import sys
+import threading
+import time
+from pathlib import Path
+
+from fault_suite.checker import check_history
+from fault_suite.clients import BlockClient, BucketClient, FileClient
+from fault_suite.history import CHAIN_KEY, CONFLICT, EMPTY, LOG_KEY, OK, History
+from harness import Cluster, wait_until
+from harness.s3 import S3Endpoint
+
+KINDS = ("block", "file", "bucket")
+FLEET_KINDS = KINDS + ("block",) * 9
+HOT_KEY_COUNT = 4
+RECOVERY_TIMEOUT_SECONDS = 240
+# One gateway of each kind passes refusals on, and the other retries.
+RETRY_TIMEOUTS = ("0", "120s")
+START_TIME = time.monotonic()
+
+
+def log_progress(message):
+    print(f"[{time.monotonic() - START_TIME:6.1f} s] {message}", file=sys.stderr, flush=True)
+
+
+def map_in_parallel(function, items, thread_count=32):
+    with concurrent.futures.ThreadPoolExecutor(thread_count) as executor:
+        return list(executor.map(function, items))
+
+
+def open_existing_cluster(directory, binary=None):
+    """Returns a Cluster whose nodes run elsewhere. Closing it stops only its gateways and commands."""
+    cluster = Cluster(binary=binary)
+    for name in ("cluster.toml", "credential.toml", "cluster.secret"):
+        shutil.copy2(Path(directory) / name, cluster.directory)
+    return cluster
+
+
+def list_volume_specs(count, kinds=KINDS, prefix="volume", **fields):
+    return [{"name": f"{prefix}-{index}", "kind": kinds[index % len(kinds)], **fields} for index in range(count)]
+
+
+def create_volumes(cluster, specs):
+    if not specs:
+        return
+    path = cluster.root / "volumes.jsonl"
+    path.write_text("".join(json.dumps({"size": "1G", **spec}) + "\n" for spec in specs))
+    cluster.run("volume", "create", "--from", path, timeout=900)
+
+
+def is_redundant(volume):
+    return (volume and volume["state"] == "attached" and volume["witness_confirmed"]
+            and volume["authoritative"] == [volume["owner"]]
+            and {volume["owner"], volume["mirror"]} <= set(volume["complete_copies"]))
+
+
+class Workload:
+    """Creates and fills the volumes of `specs`. Keys are 512 bytes to 64 KiB.
+
+    Inside `with`, which may be repeated, the first `tenant_count` volumes have one tenant thread per retry timeout,
+    which pauses for a mean of `interval` seconds between requests.
+    """
+
+    def __init__(self, cluster, specs, seed=0, key_count=32, interval=0.02, retry_timeouts=RETRY_TIMEOUTS,
+                 history=None, tenant_count=None, scan_interval=0.2):
+        self.cluster, self.seed, self.interval = cluster, seed, interval
+        self.history = history or History()
+        self.keys = [str(index) for index in range(key_count)]
+        self.volumes = {}
+        self.servers = []
+        self.stop_requested = threading.Event()
+        self.threads, self.thread_errors = [], []
+        self.success_times = {}
+        self.endpoints = {}
+        create_volumes(cluster, specs)
+        self.clients = {spec["name"]: self.create_clients(spec, retry_timeouts) for spec in specs}
+        self.scan_interval = scan_interval
+        self.active_names = list(self.clients)[:tenant_count]
+        # Each key is deleted at most once, which keeps EMPTY a distinct value.
+        self.deletable_keys = {client: self.keys[index::len(clients)] for clients in self.clients.values()
+                               for index, client in enumerate(clients)}
+        map_in_parallel(self.fill_volume, self.clients)
+
+    def get_endpoint(self, kind, retry_timeout):
+        if (kind, retry_timeout) not in self.endpoints:
+            arguments = ("--retry-timeout", retry_timeout)
+            is_block = kind == "block"
+            endpoint = (self.cluster.start_gateway("nbd", "--threads", 2, *arguments) if is_block
+                        else S3Endpoint(self.cluster, *arguments))
+            self.servers.append(endpoint if is_block else endpoint.gateway)
+            self.endpoints[kind, retry_timeout] = endpoint
+        return self.endpoints[kind, retry_timeout]
+
+    def create_clients(self, spec, retry_timeouts):
+        name, kind = spec["name"], spec["kind"]
+        key = self.cluster.run_json("key", "create", "--volume", name) if kind == "bucket" else None
+        clients = []
+        for index, retry_timeout in enumerate(retry_timeouts):
+            identity = (self.history, f"c{index}", name)
+            if kind == "block":
+                clients.append(BlockClient(*identity, self.get_endpoint(kind, retry_timeout)))
+            elif kind == "bucket":
+                clients.append(BucketClient(*identity, self.get_endpoint(kind, retry_timeout).create_client(key)))
+            else:
+                self.servers.append(self.cluster.start_mount(name, "--retry-timeout", retry_timeout))
+                clients.append(FileClient(*identity, self.servers[-1]))
+        return clients
+
+    def fill_volume(self, name):
+        client = self.clients[name][-1]
+        for key in self.list_keys(client):
+            wait_until(lambda: (client.append() if key == LOG_KEY else client.write(key)).outcome == OK,
+                       f"the first write of key {key} of {name}", RECOVERY_TIMEOUT_SECONDS)
+
+    def list_keys(self, client):
+        return self.keys + {"block": [], "file": [LOG_KEY], "bucket": [CHAIN_KEY]}[client.kind]
+
+    def execute_random_operation(self, client, generator, deletable_keys):
+        """Half of the requests contend for a few keys. The others are seldom rewritten, so a lost write stays lost."""
+        key = generator.choice(self.keys[:HOT_KEY_COUNT] if generator.random() < 0.5 else self.keys)
+        choice = generator.random()
+        if choice < 0.3 and client.kind == "file":
+            return client.append() if choice < 0.25 else client.read(LOG_KEY)
+        if choice < 0.3 and client.kind == "bucket":
+            read = client.read(CHAIN_KEY)
+            return client.swap(read.value) if read.outcome == OK else read
+        if choice > 0.98 and deletable_keys:
+            return client.write(deletable_keys.pop(), EMPTY)
+        return client.read(key) if generator.random() < 0.45 else client.write(key)
+
+    def run_tenant(self, client):
+        generator = random.Random(f"{self.seed}/{client.volume}/{client.name}/{client.create_value()}")
+        deletable_keys = self.deletable_keys[client]
+        generator.shuffle(deletable_keys)
+        while not self.stop_requested.wait(generator.uniform(0, 2 * self.interval)):
+            operation = self.execute_random_operation(client, generator, deletable_keys)
+            if operation.outcome == OK and not operation.is_read():
+                self.success_times[client.volume] = operation.start
+
+    def scan_volumes(self):
+        start = time.monotonic()
+        volumes = {volume["name"]: volume for volume in self.cluster.scan()["volumes"]}
+        self.history.add_event("scan", start, time.monotonic(), volumes={
+            name: [volume["generation"], volume["owner"], volume["authoritative"]]
+            for name, volume in volumes.items() if name in self.clients or len(volume["authoritative"]) > 1})
+        self.volumes = volumes
+        return volumes
+
+    def run_scanner(self):
+        while not self.stop_requested.wait(self.scan_interval):
+            self.scan_volumes()
+
+    def start_thread(self, function, *arguments):
+        """Runs `function`, which must return once stop_requested is set. Its exception fails the run."""
+        def run_function():
+            try:
+                function(*arguments)
+            except Exception as error:
+                self.thread_errors.append(error)
+
+        self.threads.append(threading.Thread(target=run_function, daemon=True))
+        self.threads[-1].start()
+
+    def __enter__(self):
+        self.stop_requested.clear()
+        self.scan_volumes()
+        self.start_thread(self.run_scanner)
+        for name in self.active_names:
+            for client in self.clients[name]:
+                self.start_thread(self.run_tenant, client)
+        self.wait_for_progress()
+        return self
+
+    def __exit__(self, exception_type, *_):
+        self.stop_requested.set()
+        if exception_type is None:
+            for thread in self.threads:
+                thread.join()
+            self.raise_thread_error()
+
+    def raise_thread_error(self):
+        if self.thread_errors:
+            raise self.thread_errors[0]
+
+    def wait_for_volumes(self, list_pending, description):
+        pending = []
+
+        def check_done():
+            self.raise_thread_error()
+            pending[:] = list_pending()
+            return not pending
+
+        try:
+            wait_until(check_done, description, RECOVERY_TIMEOUT_SECONDS, interval=0.1)
+        except AssertionError as error:
+            states = [self.volumes.get(name, name) for name in pending[:3]]
+            raise AssertionError(f"{error}; {len(pending)} volumes are pending, such as {states}") from None
+
+    def wait_for_progress(self):
+        """Returns once every volume has acknowledged a mutation that was sent after this call."""
+        start = time.monotonic()
+        self.wait_for_volumes(lambda: [name for name in self.active_names if self.success_times.get(name, 0) < start],
+                              "an acknowledged write on every volume")
+
+    def wait_until_healthy(self):
+        def list_unhealthy():
+            volumes = self.scan_volumes()
+            return [name for name in self.clients if not is_redundant(volumes.get(name)) or volumes[name]["move"]]
+
+        self.wait_for_volumes(list_unhealthy, "two complete copies, a witness and no move of every volume")
+
+    def wait_until_redundant(self):
+        """For volumes that keep moving: each must be redundant in some scan, and no move reduces redundancy."""
+        pending_names = list(self.clients)
+
+        def list_pending():
+            volumes = self.scan_volumes()
+            pending_names[:] = [name for name in pending_names if not is_redundant(volumes.get(name))]
+            return pending_names
+
+        self.wait_for_volumes(list_pending, "two complete copies and a witness of every volume")
+
+    def read_volume(self, name):
+        client = self.clients[name][-1]
+        for key in self.list_keys(client):
+            with contextlib.suppress(AssertionError):  # The checker reports the key.
+                wait_until(lambda: client.read(key, "read_final").outcome == OK, timeout=10)
+        for client in self.clients[name]:
+            client.close()
+
+    def verify_copies(self):
+        """A copy that moves during the comparison cannot be compared, so only that result is retried."""
+        for _ in range(5):
+            self.wait_until_healthy()
+            start = time.monotonic()
+            result = self.cluster.run("verify", *self.clients, "--json", expected_status=None, timeout=900)
+            others = [volume for volume in json.loads(result.stdout)["volumes"] if volume["result"] != "equal"]
+            if not others or any(volume["result"] == "different" for volume in others):
+                break
+        self.history.add_event("verify", start, time.monotonic(), status=result.returncode, volumes=others)
+
+    def check(self, allows_errors=True):
+        """Reads everything back, after the `with` block and the last fault. Returns a report with `violations`."""
+        self.wait_until_healthy()
+        map_in_parallel(self.read_volume, self.clients)
+        self.verify_copies()
+        operations = self.history.operations
+        errors = [] if allows_errors else [f"a retrying client saw an error: {operation}" for operation in operations
+                                           if operation.outcome not in (OK, CONFLICT)]
+        return {
+            "violations": check_history(self.history) + errors,
+            "operations": {kind: collections.Counter(entry.outcome for entry in operations if entry.kind == kind)
+                           for kind in KINDS},
+            "events": collections.Counter(event.get("name", event["type"]) for event in self.history.events),
+            "generation_changes": sum(self.volumes[name]["generation"] - 1 for name in self.clients),
+        }
+
+    def assert_promises(self):
+        violations = self.check()["violations"]
+        assert not violations, "\n".join(violations[:10])
