@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "node/evacuation.h"
 #include "node/proposer.h"
+#include "replication/copy.h"
 
 namespace fhv {
 
@@ -32,7 +33,12 @@ void OwnerRole::describe(VolumeStatus& status) const {
 
 Task<> OwnerRole::run_activation() {
   // An owner serves only once its copy covers the previous generation's final sequence (R3).
-  if (!volume_.is_complete()) co_await volume_.backfill_copy();
+  if (!volume_.is_complete()) {
+    // The gap is logged after the record: under an earlier one, the copy would seem to be ahead of the history.
+    const Configuration& configuration = volume_.get_configuration();
+    static_cast<void>(join_stream(node_.store, configuration.volume, {configuration.start_sequence}));
+    co_await volume_.backfill_copy();
+  }
   if (!volume_.is_active_copy()) co_return;
   if (volume_.get_record().is_detached) primary_->pause();
   primary_->start();

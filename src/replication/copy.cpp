@@ -37,7 +37,6 @@ void settle_copy(Store& store, const Configuration& next, Role role, Sequence de
   const Sequence last_sequence = store.get_copy(volume).get_last_sequence();
   const bool is_behind = last_sequence < next.start_sequence;
   if (role != Role::owner || is_behind) apply_committed(store, volume, last_sequence);
-  if (role == Role::owner && is_behind) store.skip_to(volume, next.start_sequence);
 }
 
 bool join_stream(Store& store, VolumeId volume, const StreamStart& start) {

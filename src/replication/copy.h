@@ -13,7 +13,7 @@ CopyReport get_copy_report(const CopyState& copy);
 Sequence get_covered_sequence(const CopyState& copy, Sequence after, Sequence through);
 
 // Adapts the copy to `next`, in which this node has `role`, by cutting its tail at `decided` (R9, F16). An owner keeps
-// the rest unapplied until its mirror has logged it (R12), and records a gap for whatever it lacks.
+// the rest unapplied until its mirror has logged it (R12).
 void settle_copy(Store& store, const Configuration& next, Role role, Sequence decided);
 
 // Prepares the copy for the mutations after start.base. Returns true if it had to be dropped, because the deletions
