@@ -196,7 +196,7 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
   if (Status checked = volume.check_generation(request.target.generation); !checked)
     co_return std::unexpected(checked.error());
   if (!can_take_over()) co_return volume.refuse_in_state("fail over");
-  if (!probe || probe->node.id != witness.id) {
+  if (!probe || probe->node.id != witness.id || node.is_banned(witness.id)) {
     co_return volume.refuse(ErrorCode::wrong_state, "witness {} of volume '{}' did not answer", witness.name,
                             volume.get_name());
   }
