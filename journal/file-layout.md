@@ -22,3 +22,17 @@ to 85:
 
 A key is read from the index's cache, and an extent from the disk, so files of up to 4 KiB stay in keys. No other
 threshold was tried. The content has its own key, so that `stat` and `chmod` do not copy it.
+
+**Moving small keys.** A directory of a million entries is 3 million keys of 47 bytes. Its move at 100 Mbit/s, on the same
+overloaded machine, one run each:
+
+| Transfer | Link share |
+|---|---|
+| Plan a round of chunks, pull them, repeat. A plan covers 4,096 keys, so each round was one chunk | 26% |
+| Plan ahead of the pulls | 32% |
+| The same with LZ4 on batches of keys, run at the same time as the previous row | 40% |
+
+The guess was that the 17 bytes of framing per key were the limit, since they cap the share at about 70%. LZ4 removes that
+cap: a tree of 38.8 MB was sent as 17.4 MB. But a profile of that move, which reached 71%, shows the destination's event
+loop running for 2.7 s and waiting for a CPU for 1.2 s of the 4.3 s. 46% of its CPU time is the lookup of each key's
+existing stamp. Skipping that lookup for a range that the copy does not hold is the next step.
