@@ -19,6 +19,8 @@ def test_every_unit_test_directory_is_built():
 @pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
 @pytest.mark.parametrize("name", NAMES)
 def test_executable(name, shard_index):
+    if os.environ.get("FHV_SANITIZER") == "thread" and name in ("model_test", "simulation_test"):
+        pytest.skip(f"{name} runs no product code on more than one thread")
     environment = {**os.environ, "GTEST_TOTAL_SHARDS": str(SHARD_COUNT), "GTEST_SHARD_INDEX": str(shard_index)}
     result = subprocess.run([BUILD_DIRECTORY / name, "--gtest_brief=1"], env=environment, cwd=REPOSITORY, text=True,
                             errors="replace", stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
