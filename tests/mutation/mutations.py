@@ -74,7 +74,7 @@ MUTATIONS = [
                 "std::memcmp(frame + kChecksumOffset, &checksum, kChecksumSize) != 0", "store_test"),
     Mutation("R15-unconfirmed-authority", "replication/primary.cpp", "co_return reply.has_value();", "co_return true;"),
     Mutation("R16-no-query-after-claim", "fleet/creation.cpp", "co_await check_names(select_items(items, true));", ""),
-    force_false("R16-silence-is-absence", "fleet/creation.cpp", "view.nodes.can_hide_volume()"),
+    force_false("R16-silence-is-absence", "fleet/creation.cpp", "view.nodes.can_hide_volume()", "fleet_test"),
     Mutation("R17-source-answers-early", "replication/copy.cpp", "std::min(through, copy.applied)", "through"),
     force_false("R17-source-with-gaps", "replication/copy.cpp", "gap.through > after"),
     force_false("R17-missed-deletions", "replication/copy.cpp", "after < start.tombstone_horizon"),
