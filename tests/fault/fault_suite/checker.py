@@ -42,6 +42,18 @@ def check_visible_value(value, mutations, observer):
         yield f"P2: the refused {mutations[value]} is visible to {observer}"
 
 
+def check_fenced_writes(writes, reads):
+    """A client's writes to one block take effect in the order sent, even across its connections (R11)."""
+    overwrite_times = {}
+    for client_writes in group_by(writes, "client").values():
+        overwrite_time = math.inf
+        for write in sorted(client_writes, key=operator.attrgetter("start"), reverse=True):
+            overwrite_times[write.value] = overwrite_time
+            overwrite_time = write.end if write.outcome == OK else overwrite_time
+    yield from (f"P3: {read} has a value that its writer had replaced" for read in reads
+                if overwrite_times.get(read.value, math.inf) < read.start)
+
+
 def check_register(mutations, reads, deadlines):
     """The zone test of Gibbons and Korach, which decides linearizability when every written value is distinct.
 
@@ -138,6 +150,8 @@ def check_key(operations, deadlines):
         yield from check_chain(mutations, reads, final_read, deadlines)
     else:
         yield from check_register(mutations, reads, deadlines)
+        if final_read.kind == "block":
+            yield from check_fenced_writes(mutations.values(), reads)
 
 
 def check_scans(scans):

@@ -29,9 +29,15 @@ class LoopDisk:
         subprocess.run(["mount", "-o", "loop,noinit_itable", self.image, self.path], check=True)
 
     def unmount(self):
-        """The kernel closes a killed process's io_uring files in the background, so the first attempts can fail."""
+        """Returns once the kernel has released the image, so that the next mount reads it afresh."""
+        # The kernel closes a killed process's io_uring files in the background, so the first attempts can fail.
         wait_until(lambda: subprocess.run(["umount", self.path], capture_output=True).returncode == 0,
                    f"the unmount of {self.path}")
+        # A mount namespace that was created meanwhile has a copy of the mount, which only rmdir detaches.
+        self.path.rmdir()
+        self.path.mkdir()
+        wait_until(lambda: not subprocess.check_output(["losetup", "--associated", self.image]),
+                   f"the release of {self.image}")
 
     def shut_down(self):
         """Discards the page cache and the uncommitted journal. Every later write and fsync fails with EIO."""

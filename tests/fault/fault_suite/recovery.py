@@ -48,11 +48,18 @@ class RecoveryBenchmark:
             for index in range(options.large_mib):
                 probe.handle.pwrite(os.urandom(MEBIBYTE), BULK_OFFSET + index * MEBIBYTE)
 
-    def wait_for_roles(self):
-        workload = self.workload
-        workload.wait_for_volumes(lambda: [name for name, volume in workload.scan_volumes().items()
-                                           if volume["owner"] != VICTIM], f"{VICTIM} to own every volume again")
-        workload.wait_until_healthy()
+    def wait_for_roles(self, sends_moves):
+        """A node waits twice as long after each failure before it takes its roles back, which a move overrides."""
+        def move_back(name):
+            self.workload.cluster.run("move", name, "--to", VICTIM, expected_status=None)
+
+        def list_displaced():
+            names = [name for name, volume in self.workload.scan_volumes().items() if volume["owner"] != VICTIM]
+            map_in_parallel(move_back, names if sends_moves else [], 4)
+            return names
+
+        self.workload.wait_for_volumes(list_displaced, f"{VICTIM} to own every volume again")
+        self.workload.wait_until_healthy()
 
     def measure_interruption(self, inject_fault):
         """Times, from before the fault, one write per volume that is sent after the fault."""
@@ -88,7 +95,7 @@ class RecoveryBenchmark:
                 results[name].append(self.measure_interruption(lambda: inject_fault(VICTIM)))
                 log_progress(f"{name}: {results[name][-1]}")
                 end_fault(VICTIM)
-                self.wait_for_roles()
+                self.wait_for_roles(sends_moves=True)
         return results
 
     def measure_resynchronization(self):
@@ -101,7 +108,7 @@ class RecoveryBenchmark:
                             if operation.end > start and operation.outcome == OK and not operation.is_read())
         initial_bytes = self.machines.read_received_bytes(VICTIM)
         self.machines.start(VICTIM)
-        self.wait_for_roles()
+        self.wait_for_roles(sends_moves=False)
         return {"written_bytes": written_bytes, "limit_bytes": 2 * written_bytes + self.options.volumes * MEBIBYTE,
                 "received_bytes": self.machines.read_received_bytes(VICTIM) - initial_bytes}
 

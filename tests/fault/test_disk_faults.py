@@ -1,0 +1,138 @@
+"""Failing, full, old and corrupt disks, under recorded load. Initially n0 is owner, n1 mirror and n2 witness."""
+
+import itertools
+import os
+import time
+
+import pytest
+
+from fault_suite.history import OK, REFUSED
+from fault_suite.machines import start_orchestrator
+from harness import wait_until
+
+pytestmark = pytest.mark.root
+DAMAGED_KEYS = ("3", "11", "19", "27")  # Those of 64 KiB, which every kind of volume stores in extents.
+
+
+def test_all_nodes_lose_power_and_recover_without_an_operator(create_machines):
+    names = ["n0", "n1", "n2", "n3"]
+    machines, workload = create_machines(disk_names=names)
+    with workload:
+        for _ in range(3):
+            machines.cut_power(*names)
+            machines.restore_power(*names)
+            workload.wait_for_progress()
+    workload.assert_promises()
+
+
+def test_power_loss_drops_unsynced_writes(create_machines):
+    """Without this, the tests of power loss would be tests of SIGKILL."""
+    machines, _ = create_machines(kinds=["block"], key_count=1, disk_names=["n3"])
+    path = machines.disks["n3"].path / "unsynced"
+    machines.freeze("n3")
+    path.write_bytes(b"data")
+    machines.cut_power("n3")
+    machines.disks["n3"].remount()
+    assert not path.exists() or path.read_bytes() != b"data"
+
+
+@pytest.mark.parametrize("node_name", ["n0", "n1"])
+def test_node_exits_after_a_failed_fsync(create_machines, node_name):
+    machines, workload = create_machines(disk_names=[node_name])
+    with workload:
+        machines.disks[node_name].shut_down()
+        workload.wait_for_progress()
+        machines.wait_for_exit(node_name)
+        machines.restore_power(node_name)
+    workload.assert_promises()
+
+
+@pytest.mark.parametrize("node_name, other_copy", [("n0", "n1"), ("n1", "n0")])
+def test_old_disk_does_not_roll_back_the_other_copy(create_machines, node_name, other_copy):
+    machines, workload = create_machines(disk_names=[node_name])
+    machines.kill(node_name)
+    machines.disks[node_name].save_snapshot()
+    machines.start(node_name)
+    with workload:
+        workload.wait_until_healthy()
+        workload.wait_for_progress()
+        machines.kill(node_name, other_copy)
+        machines.disks[node_name].restore_snapshot()
+        machines.start(node_name)
+        time.sleep(3)  # The old disk and the witness are a majority.
+        machines.start(other_copy)
+        workload.wait_for_progress()
+    workload.assert_promises()
+
+
+def test_full_disk_refuses_writes_and_can_be_drained(create_machines):
+    machines, workload = create_machines(disk_names=["n0"], disk_size=256 << 20)
+    machines.disks["n0"].fill()
+    for _, client in workload.clients.values():
+        wait_until(lambda: client.write("3").outcome == REFUSED, f"no_space on {client.volume}", interval=0.01)
+        assert client.read("3").outcome == OK
+    machines.cluster.run("drain", "--node", "n0")
+    with workload:
+        workload.wait_for_progress()
+    workload.assert_promises()
+
+
+def find_stored_keys(machines, workload, node_name):
+    """Maps each (volume, key) of DAMAGED_KEYS whose middle is stored intact to a segment file and an offset."""
+    segments = {path: path.read_bytes() for path in (machines.get_data_directory(node_name) / "segments").iterdir()}
+    locations = {}
+    for write in workload.history.operations:
+        if write.action == "write" and write.key in DAMAGED_KEYS:
+            data = workload.clients[write.volume][0].encode(write.key, write.value)
+            # A frame's trailer can split one of the two samples.
+            locations[write.volume, write.key] = [(path, content.find(data[offset:offset + 16]))
+                                                  for path, content in segments.items() for offset in (30_000, 30_100)]
+    found = {key: [entry for entry in entries if entry[1] >= 0] for key, entries in locations.items()}
+    return {key: entries for key, entries in found.items() if entries}
+
+
+def flip_stored_bits(machines, workload, node_name):
+    locations = find_stored_keys(machines, workload, node_name)
+    assert len(locations) == len(DAMAGED_KEYS) * len(workload.clients)
+    for path, offset in itertools.chain(*locations.values()):
+        with path.open("r+b") as segment:
+            byte = os.pread(segment.fileno(), 1, offset)[0]
+            os.pwrite(segment.fileno(), bytes([byte ^ 1]), offset)
+            os.fsync(segment.fileno())
+
+
+def assert_repair(machines, workload, node_name, other_copy):
+    """Waits until the damaged ranges are stored anew, and then makes that copy the only one."""
+    expected_count = len(DAMAGED_KEYS) * len(workload.clients)
+    wait_until(lambda: len(find_stored_keys(machines, workload, node_name)) == expected_count, "the repair", 120, 1)
+    machines.kill(other_copy)
+    machines.disks[other_copy].erase()
+    machines.start(other_copy)
+    start_orchestrator(machines.cluster)
+    workload.assert_promises()
+
+
+def test_flipped_bits_are_repaired_on_read(create_machines):
+    machines, workload = create_machines(disk_names=["n1"], arguments=["--scrub-period", "0"])
+    flip_stored_bits(machines, workload, "n0")
+    # The first client has not seen these keys, so no gateway cache answers for the node.
+    assert all(clients[0].read(key).outcome == OK for clients in workload.clients.values() for key in DAMAGED_KEYS)
+    assert_repair(machines, workload, "n0", "n1")
+
+
+@pytest.mark.parametrize("node_name, other_copy", [("n0", "n1"), ("n1", "n0")])
+def test_scrub_repairs_flipped_bits_that_nobody_reads(create_machines, node_name, other_copy):
+    machines, workload = create_machines(disk_names=[other_copy], arguments=["--scrub-period", "2s"])
+    flip_stored_bits(machines, workload, node_name)
+    assert_repair(machines, workload, node_name, other_copy)
+
+
+@pytest.mark.parametrize("node_name", ["n0", "n1"])
+def test_damaged_log_is_not_taken_for_a_torn_tail(create_machines, node_name):
+    machines, workload = create_machines()
+    machines.kill("n0", "n1")
+    flip_stored_bits(machines, workload, node_name)
+    machines.start(node_name)
+    time.sleep(3)
+    machines.start("n1" if node_name == "n0" else "n0")
+    workload.assert_promises()

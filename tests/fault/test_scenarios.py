@@ -1,0 +1,74 @@
+"""The small forms of the runs of bench/scenario, and the runs at their stated sizes."""
+
+import json
+import subprocess
+
+import pytest
+
+from fault_suite.campaign import FAULTS
+from harness import BINARY, REPOSITORY
+
+
+@pytest.fixture
+def run_scenario(tmp_path):
+    def run(command_line):
+        result = subprocess.run([REPOSITORY / "bench/scenario", *command_line.split(), "--fhv", BINARY,
+                                 "--output-directory", tmp_path], text=True, stdout=subprocess.PIPE)
+        assert result.returncode == 0, f"the history and the logs are in {tmp_path}\n{result.stdout}"
+        return json.loads(result.stdout)
+
+    return run
+
+
+def choose_sizes(small_arguments, small_count, large_count):
+    return pytest.mark.parametrize("arguments, count", [
+        pytest.param(small_arguments, small_count, id="small"),
+        pytest.param("", large_count, id="large", marks=pytest.mark.large)])
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("part", range(4))
+def test_campaign(run_scenario, part):
+    faults = FAULTS[part::4]
+    report = run_scenario(f"campaign --nodes 5 --volumes 3 --rounds 1 --seed {part} --faults {' '.join(faults)}")
+    assert {*faults, "move_done"} <= set(report["events"])
+
+
+@pytest.mark.root
+@pytest.mark.large
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_long_campaign(run_scenario, seed):
+    assert set(FAULTS) <= set(run_scenario(f"campaign --seed {seed}")["events"])
+
+
+@choose_sizes("--nodes 5 --volumes 12 --freeze-seconds 3", 12, 200)
+def test_s1_frozen_owner(run_scenario, arguments, count):
+    assert run_scenario(f"s1 {arguments}")["generation_changes"] >= count
+
+
+@pytest.mark.root
+@choose_sizes("--nodes 8 --racks 4 --moves 24 --tenants 3", 24, 800)
+def test_s2_saturated_drain(run_scenario, arguments, count):
+    report = run_scenario(f"s2 {arguments}")
+    assert report["generation_changes"] >= count
+    assert report["caller_timeouts"] > 0
+    assert report["sent_bytes_per_moved_byte"] < 1.5
+
+
+@choose_sizes("--nodes 8 --racks 4 --moves 24 --volumes 50 --tenants 3", 24, 500)
+def test_s3_lost_orchestrator(run_scenario, arguments, count):
+    assert run_scenario(f"s3 {arguments}")["moves_in_flight"] > count // 2
+
+
+def test_recorder_uses_an_existing_cluster(run_scenario, create_cluster):
+    cluster = create_cluster(6, racks=3, orchestrator=True)
+    report = run_scenario(f"record --cluster {cluster.directory} --volumes 3 --keys 16 --seconds 3 --drain-rack r0")
+    assert report["events"]["drain"] > 0
+    assert len(cluster.scan()["volumes"]) == 3
+
+
+@pytest.mark.root
+def test_returning_node_receives_only_what_changed(run_scenario):
+    report = run_scenario("recovery --nodes 5 --volumes 4 --large-volumes 1 --large-mib 32 --repeats 1 "
+                          "--away-seconds 1 --grace-seconds 30")["resynchronization"]
+    assert 0 < report["received_bytes"] <= report["limit_bytes"] < 32 << 20
