@@ -32,6 +32,23 @@ bool record_status(NodeView& node, NodeStatus status) {
   return true;
 }
 
+// A retired node that restarts with its disk does not know of its ban. Its peers refuse it, so it must count as silent.
+// Returns the ids of such nodes.
+std::set<NodeId> exclude_retired_nodes(NodeTable& nodes) {
+  std::set<NodeId> retired_ids;
+  for (const NodeView& node : nodes) {
+    if (!node.status) continue;
+    retired_ids.insert(node.status->intent.retired_nodes.begin(), node.status->intent.retired_nodes.end());
+  }
+  std::set<NodeId> excluded_ids;
+  for (const NodeView& node : nodes) {
+    if (!node.status || !retired_ids.contains(node.status->node.id)) continue;
+    excluded_ids.insert(node.status->node.id);
+    record_failure(*nodes.find_node(node.entry.name), "the node is retired: stop it and empty its data directory");
+  }
+  return excluded_ids;
+}
+
 class RecordQuery {
  public:
   RecordQuery(Transport& transport, FleetView& view, ScanOptions options)
@@ -100,6 +117,14 @@ class RecordQuery {
     for (const std::string& name : std::exchange(pending_nodes_, {})) {
       record_failure(*view_.nodes.find_node(name), "no reply");
     }
+    for (const NodeId node : exclude_retired_nodes(view_.nodes)) discard_reports(node);
+  }
+
+  void discard_reports(NodeId node) {
+    for (auto& [id, reports] : reports_) {
+      std::erase_if(reports, [&](const VolumeStatus& report) { return report.node.id == node; });
+    }
+    std::erase_if(reports_, [](const auto& entry) { return entry.second.empty(); });
   }
 
   bool has_required_replies() const {
@@ -258,6 +283,7 @@ Task<NodeTable> broadcast_request(Transport& transport, std::vector<NodeEntry> e
       record_failure(node, std::move(status.error().message));
     }
   }
+  exclude_retired_nodes(nodes);
   co_return nodes;
 }
 
