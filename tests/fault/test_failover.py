@@ -150,6 +150,18 @@ def test_survivor_continues_after_two_members_are_retired(create_machines):
     workload.assert_promises()
 
 
+def test_retired_node_that_restarts_with_its_disk_counts_as_silent(create_machines):
+    machines, workload = create_machines()
+    machines.kill("n2")
+    machines.cluster.run("node", "retire", "n2")
+    machines.start("n2")
+    assert machines.cluster.scan()["unreachable"] == ["n2"]
+    assert not any(volume["witness_confirmed"] for volume in workload.scan_volumes().values())
+    start_orchestrator(machines.cluster)
+    workload.assert_promises()
+    assert {volume["witness"] for volume in workload.volumes.values()} == {"n3"}
+
+
 def test_silent_rack_causes_no_repair_storm(create_cluster):
     cluster = create_cluster(None)
     machines = Machines(cluster, 9, racks=3, arguments=["--backfill-grace", "1h"])
