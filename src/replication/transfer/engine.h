@@ -64,6 +64,7 @@ class TransferEngine {
   std::list<TransferJob*> jobs_;
   Signal jobs_changed_;
   std::uint64_t received_bytes_ = 0;
+  Instant next_cursor_sync_;
 };
 
 }  // namespace fhv

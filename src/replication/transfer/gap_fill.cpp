@@ -22,6 +22,7 @@ constexpr Duration kStallTime = 2s;
 constexpr Duration kSourceRetryDelay = 3s;
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kRebalanceInterval = 200ms;
+constexpr Duration kCursorSyncInterval = 1s;
 constexpr double kRebalanceGain = 0.1;
 constexpr double kMinimumShare = 0.02;
 constexpr CallOptions kSplitOptions{Channel::bulk, 5s};
@@ -221,6 +222,10 @@ void GapFill::advance_cursor() {
   if (!cursor) return;
   is_finished_ = cursor->space == Address::Space::end;
   replace_gap(is_finished_ ? std::vector<Gap>{} : std::vector<Gap>{{gap_.after, gap_.through, *cursor}});
+  // A node without tenant writes never syncs its log, so a crash would restart the transfer (F30).
+  if (get_time() < engine_.next_cursor_sync_) return;
+  engine_.next_cursor_sync_ = get_time() + kCursorSyncInterval;
+  std::ignore = store_.sync();
 }
 
 // The live stream only appends gaps, so this one stays first.
