@@ -121,17 +121,17 @@ class BlockClient(Client):
 class FileClient(Client):
     kind = "file"
     error_types = OSError
-    OUTCOMES = {errno.EAGAIN: REFUSED, errno.ENOSPC: REFUSED, errno.EIO: UNKNOWN}
+    OUTCOMES = {errno.EAGAIN: REFUSED, errno.ENOSPC: REFUSED, errno.EIO: UNKNOWN,
+                errno.ENOTCONN: UNKNOWN, errno.ECONNABORTED: UNKNOWN}  # The last two: the mount was killed.
 
     def __init__(self, history, name, volume, mount):
         super().__init__(history, name, volume)
         self.mount = mount
-        self.directory = self.mount_process = None
+        self.directory = None
 
     def connect(self):
         """Holds the root open, so that no call reaches the underlying directory while the mount restarts."""
         if self.directory is None:
-            self.mount_process = self.mount.process
             self.directory = os.open(self.mount.path, os.O_PATH)
             if os.fstat(self.directory).st_dev == os.stat(self.mount.path.parent).st_dev:
                 raise OSError(errno.ENOTCONN, "not mounted")
@@ -142,9 +142,7 @@ class FileClient(Client):
         self.directory = None
 
     def classify_error(self, error, is_sent):
-        if not is_sent:
-            return REFUSED
-        return UNKNOWN if error.errno in (errno.ENOTCONN, errno.ECONNABORTED) else self.OUTCOMES.get(error.errno, FAILED)
+        return self.OUTCOMES.get(error.errno, FAILED) if is_sent else REFUSED
 
     @contextlib.contextmanager
     def open_file(self, key, flags):

@@ -27,8 +27,8 @@ class Rack:
 
     def count_roles(self):
         """A node that does not answer counts as infinitely many."""
-        return sum(node[f"{role}_count"] if node["reachable"] else float("inf")
-                   for node in self.list_nodes() if node["rack"] == self.name for role in ("owner", "mirror", "witness"))
+        return sum(node[f"{role}_count"] if node["reachable"] else float("inf") for node in self.list_nodes()
+                   if node["rack"] == self.name for role in ("owner", "mirror", "witness"))
 
     def list_moves(self):
         return self.cluster.run_json("move", "list")["moves"]

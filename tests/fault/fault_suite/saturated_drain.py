@@ -62,7 +62,8 @@ def run(cluster, options, history):
         sent_bytes, failover_count = rack.sum_field("transfer_bytes_sent"), rack.sum_field("failover_count")
         start = time.monotonic()
         report = {**run_drain(cluster, rack, options), "drain_seconds": round(time.monotonic() - start, 1)}
-        report["sent_bytes_per_moved_byte"] = round((rack.sum_field("transfer_bytes_sent") - sent_bytes) / rack_bytes, 3)
+        sent_bytes = rack.sum_field("transfer_bytes_sent") - sent_bytes
+        report["sent_bytes_per_moved_byte"] = round(sent_bytes / rack_bytes, 3)
         report["false_failovers"] = rack.sum_field("failover_count") - failover_count
     machines.throttle(node_names, FULL_LINK_RATE)
     cluster.run("drain", "--rack", rack.name)
