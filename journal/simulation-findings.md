@@ -17,6 +17,16 @@ any change to the code or the scenario changes the random stream.
 | 501 | I/O does not resume | The owner had a corrupt block and the mirror was incomplete. The backfill retried the owner first every time and never reached the superseded copy, and the repair needed a complete mirror. | After a checksum error the backfill tries the other sources. |
 | 8904 | I/O does not resume | As before, but the mirror waited out the maintenance grace period of up to 30 minutes. | A refused takeover ends the grace period. |
 | 16003 | no convergence | The destination lost its move with its disk. The owner listed it for good, which blocked swaps and hid the node from repair. | The owner asks a destination that has stopped subscribing, and aborts. |
+| 6673, 39017 | no convergence | A delayed reply from the witness's listed boot overwrote its new boot at the owner, so the generation was never bumped. | The listed boot never replaces another. |
+| 6842 | no convergence | The owner's old disk had no record of an idle volume, and the orchestrator informed only witnesses without a record. | It informs any such member. |
+| 29126 | copy deleted early | A new owner logged its gap before its record. After a crash between the two it learned an intermediate generation, seemed to be ahead of it, and dropped its copy. With the old owner's disk gone, that copy is the only base of the merge. | The gap follows the record. |
+| 29509 | CPU limit | A retired witness still answered probes, so a maintenance failover was accepted, ended as a plain recovery, and was retried at once: 4,300 generations. | The failover is refused. |
+| 1831 | no convergence | A mirror split its gap at a superseded copy's position, below the owner's tombstone horizon, and the owner could not supply the rest. | No split below the horizon. |
+| 1622 | I/O does not resume | An owner on an old disk had a base below the horizon of the only complete copy. | It starts again from nothing. |
+
+The last two appeared only once the retention of tombstones became an option. At its fixed 10 minutes per generation,
+no simulated generation under faults lasted long enough to remove one, which the surviving mutation
+`R17-missed-deletions` revealed.
 
 ## A start sequence that no node holds
 
@@ -37,8 +47,8 @@ The first version also required a retired source. Seed 4198 showed that an old d
 
 - The linearizability search exceeded its CPU limit on about one seed in 1,200 (455, 587). Pending writes with unknown
   outcomes multiplied the states. Merging the values that nobody observes, and trying only the earliest of equal
-  operations, fixed seed 455. Seed 587 also needed conditional puts that expect the last confirmed value instead of the
-  last attempted one.
+  operations, fixed seed 455. Conditional puts now expect the last confirmed value instead of the last attempted one;
+  after that, none of 52,155 seeds exceeded the limit in the search.
 - "One lost disk at a time" was too weak a budget (seeds 272, 432, 2653). Nothing replaces a lost tombstone, so three
   old disks in turn, with full redundancy between them, erased every record of a deletion, and a fourth revived the
   volume. The budget now covers the members of each generation that an old disk revives.
@@ -54,3 +64,12 @@ The first version also required a retired source. Seed 4198 showed that an old d
   late writes by itself. Clients now cancel one request in twenty, and the epoch is checked at the node.
 - Not adopting votes in the catch-up failed only one progress check in 1,500 seeds. Two successors need a further
   partition and a delayed reply, so a check now fails as soon as a member votes without a majority's earlier vote.
+- Ignoring silent nodes in the name query passed 3,000 seeds, even with a fault that isolates a volume's three members.
+  The likely reason is that volumes move often and leave tombstones elsewhere. A scripted test covers it.
+
+## Campaigns
+
+| commit | seeds | interrupted moves | time on 10 shared cores | failed seeds |
+|---|---|---|---|---|
+| `f79e6cd` | 52,155 | 1,000,289 | 1,451 s | 6673, 6842, 29126, 29509, 39017, all in the table above |
+| `5f1d488` | 5,212 | 100,521 | 103 s | none |
