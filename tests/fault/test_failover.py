@@ -31,13 +31,16 @@ def assert_promises_without(machines, workload, node_name):
 
 
 def test_deposed_owner_serves_no_read(create_machines):
-    machines, workload = create_machines()
-    for isolated_client, _ in workload.clients.values():
-        assert isolated_client.read("0").outcome == OK
+    """n0 gets no write, not even a mount's session renewal, so only the read can reveal its replacement."""
+    machines, workload = create_machines(kinds=["block", "bucket"])
+    assert all(clients[0].read("0").outcome == OK for clients in workload.clients.values())
+    workload.wait_until_healthy()
     machines.isolate("n0")
-    assert all(clients[1].write("0").outcome == OK for clients in workload.clients.values())
-    machines.heal()
-    machines.partition(["n0", CLIENTS], ["n1", "n2", "n3"])
+    send_failovers(workload, "n1")
+    for volume in workload.volumes.values():
+        [new_client] = workload.create_clients(volume, ["121s"])
+        assert new_client.write("0").outcome == OK
+    machines.partition(["n0", CLIENTS], ["n1", "n2", "n3"], replaces_others=True)
     with ThreadPoolExecutor() as executor:
         reads = [executor.submit(clients[0].read, "0") for clients in workload.clients.values()]
         time.sleep(FAULT_SECONDS)

@@ -72,3 +72,13 @@ def test_returning_node_receives_only_what_changed(run_scenario):
     report = run_scenario("recovery --nodes 5 --volumes 4 --large-volumes 1 --large-mib 32 --repeats 1 "
                           "--away-seconds 1 --grace-seconds 30")["resynchronization"]
     assert 0 < report["received_bytes"] <= report["limit_bytes"] < 32 << 20
+
+
+@pytest.mark.parametrize("arguments", ["s1 --volumes 3 --freeze-seconds 1", "s2 --moves 3", "s3 --moves 3 --volumes 3"])
+def test_scenario_uses_an_existing_cluster(run_scenario, create_cluster, tmp_path, arguments):
+    cluster = create_cluster(6, racks=3)
+    hook = tmp_path / "hook"
+    hook.write_text(f'#!/bin/sh\ncase "$*" in "freeze n0") kill -STOP {cluster.get_pid("n0")};;\n'
+                    f'"resume n0") kill -CONT {cluster.get_pid("n0")};; esac\n')
+    hook.chmod(0o755)
+    assert run_scenario(f"{arguments} --cluster {cluster.directory} --hook {hook}")["generation_changes"] >= 3

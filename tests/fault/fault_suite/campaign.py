@@ -6,7 +6,8 @@ import time
 
 from fault_suite.machines import Machines, start_orchestrator
 from fault_suite.operator_load import start_operators
-from fault_suite.workload import Workload, list_volume_specs, log_progress
+from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, Workload, list_volume_specs, log_progress
+from harness import wait_until
 
 GRACE = "3s"
 # The other members must restore I/O while one of these persists.
@@ -15,6 +16,16 @@ MASKED_FAULTS = ("kill", "freeze", "isolate", "drop_inbound", "drop_outbound", "
 DESTRUCTIVE_FAULTS = ("old_disk", "empty_disk", "retire")
 FAULTS = (*MASKED_FAULTS, *DESTRUCTIVE_FAULTS, "full_disk", "split", "double_power_loss", "total_power_loss",
           "gateway_restart", "orchestrator_restart")
+
+
+def try_start(server):
+    """A mount without --retry-timeout exits with status 3 if its tree is not attached at that moment."""
+    try:
+        return server.start()
+    except AssertionError:
+        if server.process.poll() != 3:
+            raise
+        return None
 
 
 class Campaign:
@@ -109,7 +120,7 @@ class Campaign:
             server.kill()
         yield
         for server in servers:
-            server.start()
+            wait_until(lambda: try_start(server), f"the start of {server.arguments}", RECOVERY_TIMEOUT_SECONDS)
 
     def inject_orchestrator_restart(self, _names):
         self.orchestrator.kill()

@@ -98,13 +98,14 @@ class Machines:
     def drop_packets(self, senders, receivers):
         self.partition(senders, receivers, is_one_way=True)
 
-    def partition(self, side, other_side, is_one_way=False):
-        """Adds to the current partitions, with nftables rules in the cluster's own router namespace."""
+    def partition(self, side, other_side, is_one_way=False, replaces_others=False):
+        """Adds nftables rules, in one transaction, to the cluster's own router namespace."""
         sets = ["{" + ", ".join(f'"{self.get_port(name)}"' for name in names) + "}" for names in (side, other_side)]
         rules = [f"iifname {source} oifname {destination} drop;"
                  for source, destination in ([sets] if is_one_way else [sets, sets[::-1]])]
         chain = f"chain forward {{ type filter hook forward priority 0; {' '.join(rules)} }}"
-        self.run_in_router("nft", "-f", "-", input=f"table ip faults {{\n{chain}\n}}\n")
+        flush = "flush ruleset" if replaces_others else ""
+        self.run_in_router("nft", "-f", "-", input=f"{flush}\ntable ip faults {{\n{chain}\n}}\n")
 
     def isolate(self, *names):
         self.partition(names, self.list_others(*names))
