@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/scoped_amount.h"
 #include "replication/command.h"
 #include "replication/primary.h"
 #include "replication/repair.h"
@@ -33,25 +34,6 @@ bool fits_in(const std::vector<Operation>& operations, std::size_t payload_bytes
   }
   return added_bytes <= (removes_content ? kMaxReserveUse * operations.size() : kMaxReserveUse / 8);
 }
-
-// Adds to a total for its lifetime, and notifies `released` at the end.
-class ScopedAmount {
- public:
-  ScopedAmount(std::size_t& total, std::size_t amount, Signal& released)
-      : total_(total), amount_(amount), released_(released) {
-    total_ += amount_;
-  }
-  ScopedAmount(const ScopedAmount&) = delete;
-  ~ScopedAmount() {
-    total_ -= amount_;
-    released_.notify_all();
-  }
-
- private:
-  std::size_t& total_;
-  std::size_t amount_;
-  Signal& released_;
-};
 
 bool is_corrupt(const Result<IoReply>& reply) { return !reply && reply.error().code == ErrorCode::corrupt; }
 

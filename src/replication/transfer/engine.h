@@ -56,6 +56,8 @@ class TransferEngine {
  private:
   friend class GapFill;
   bool may_run(const TransferJob& job) const;
+  // Bulk writes wait here and not in the disk's queue, where tenants' writes would wait behind them.
+  bool is_disk_congested() const;
 
   Store& store_;
   Transport& transport_;
@@ -63,6 +65,8 @@ class TransferEngine {
   Fetcher fetcher_;
   std::list<TransferJob*> jobs_;
   Signal jobs_changed_;
+  std::size_t merging_bytes_ = 0;
+  Signal merge_finished_;
   std::uint64_t received_bytes_ = 0;
   Instant next_cursor_sync_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/scoped_amount.h"
 #include "replication/transfer/change_codec.h"
 
 namespace fhv {
@@ -12,7 +13,6 @@ constexpr std::size_t kMinChunkBytes = 256 * kKiB;
 constexpr std::size_t kMaxChunkBytes = 2 * kMiB;
 constexpr double kChunkSeconds = 0.02;
 constexpr std::size_t kPlannedChunkCount = 16;
-constexpr std::size_t kMaxMergingBytes = 32 * kMiB;
 // Further workers overlap the source's disk reads. They run only for a fast source, so that a slow one holds one chunk.
 constexpr int kWorkersPerSource = 4;
 constexpr Duration kFastChunkTime = 150ms;
@@ -132,8 +132,8 @@ Task<> GapFill::run_worker(JobSource& source, int index) {
       last_fragment_time_ = get_time();
       continue;
     }
-    const bool may_pull = is_usable(source) && is_preferred(source) && merging_bytes_ < kMaxMergingBytes &&
-                          (index == 0 || source.chunk_time < kFastChunkTime);
+    const bool may_pull =
+        is_usable(source) && is_preferred(source) && (index == 0 || source.chunk_time < kFastChunkTime);
     const std::shared_ptr<Chunk> chunk = may_pull ? claim_chunk(worker) : nullptr;
     if (!chunk) {
       co_await (index == 0 ? changed_.wait_for(kPollInterval) : changed_.wait());
@@ -185,6 +185,7 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
       if (!changes) co_return std::unexpected(std::move(changes.error()));
       reply->batch.changes = std::move(*changes);
     }
+    while (engine_.is_disk_congested()) co_await engine_.merge_finished_.wait();
     if (chunk->worker != &worker) break;
     std::size_t byte_count = 1;
     for (const Change& change : reply->batch.changes) byte_count += get_payload_size(change.operation);
@@ -206,6 +207,7 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
 Task<> GapFill::merge_changes(std::shared_ptr<Chunk> chunk, std::vector<Change> changes, std::size_t byte_count) {
   ++chunk->merge_count;
   merging_bytes_ += byte_count;
+  const ScopedAmount merging(engine_.merging_bytes_, byte_count, engine_.merge_finished_);
   if (!changes.empty()) co_await store_.merge(job_.volume, std::move(changes));
   --chunk->merge_count;
   merging_bytes_ -= byte_count;

@@ -20,6 +20,7 @@ constexpr Duration kFlowLifetime = 500ms;
 // Weights follow the remaining bytes, so that all flows on a link finish together, which no other order beats. The
 // floor lets small ones finish early.
 constexpr std::uint64_t kMaximumWeightRatio = 64;
+constexpr double kMaximumCreditFragments = 4;
 constexpr std::uint64_t kRepairWeightFactor = 16;
 
 }  // namespace
@@ -43,7 +44,9 @@ Task<> LinkPacer::acquire(TransferFlow flow, std::size_t byte_count) {
                                    : std::max(flow.remaining_bytes, largest_flow_bytes_ / kMaximumWeightRatio);
   // Tags count bytes of the largest flow, so they keep their precision whatever the weights are.
   const double scale = static_cast<double>(largest_flow_bytes_) / static_cast<double>(weight);
-  state.finish_tag = std::max(state.finish_tag, virtual_time_) + static_cast<double>(byte_count) * scale;
+  const double cost = static_cast<double>(byte_count) * scale;
+  // A flow also waits at the other end of its path. Without credit for that time, the two waits would add up.
+  state.finish_tag = std::max(state.finish_tag, virtual_time_ - kMaximumCreditFragments * cost) + cost;
   Request request;
   request.finish_tag = state.finish_tag;
   request.byte_count = byte_count;

@@ -13,7 +13,11 @@ constexpr double kUtilization = 0.95;
 constexpr double kMinimumRate = 32e3;
 constexpr double kMaximumRate = 100e9;
 constexpr double kInitialProbeGrowth = 0.004;
+// An overshoot lasts for a few intervals. On a slow link the fragments in flight could then overflow the queue.
 constexpr double kMaximumGrowth = 0.3;
+constexpr double kMaximumSlowLinkGrowth = 0.1;
+constexpr double kSlowLinkRate = 30e6;
+constexpr double kMaximumBurstSeconds = 0.1;
 constexpr Duration kInterval = 15ms;
 constexpr int kMinimumSampleCount = 4;
 constexpr Duration kMeasurementTime = 80ms;
@@ -38,11 +42,16 @@ std::size_t RateEstimator::get_fragment_size() const {
 }
 
 void RateEstimator::add_delivery(Instant now, const Delivery& delivery) {
-  if (now - std::exchange(last_sample_time_, now) > kIdleGap) {
+  const Duration elapsed = now - std::exchange(last_sample_time_, now);
+  if (elapsed > kIdleGap) {
+    unsent_foreground_bytes_ = 0;
     interval_ = {now};
     busy_period_.reset();
   }
-  interval_.byte_count += delivery.byte_count;
+  const double foreground_bytes =
+      std::min(unsent_foreground_bytes_, rate_ * std::chrono::duration<double>(elapsed).count());
+  unsent_foreground_bytes_ = std::min(unsent_foreground_bytes_ - foreground_bytes, rate_ * kMaximumBurstSeconds);
+  interval_.byte_count += delivery.byte_count + static_cast<std::uint64_t>(foreground_bytes);
   interval_.minimum_delay = std::min<Duration>(interval_.minimum_delay, 1us * delivery.queueing_delay_us);
   if (++interval_.sample_count < kMinimumSampleCount || now - interval_.start < kInterval) return;
   // A fragment is also delayed by its own transmission.
@@ -60,9 +69,10 @@ void RateEstimator::handle_clear_interval(Instant now) {
   busy_period_.reset();
   drain_factor_ = 1;
   const bool is_limiting =
-      compute_rate(interval_.byte_count, now - interval_.start) >= rate_ * (growth_ > 0.05 ? 0.7 : 0.9);
+      compute_rate(interval_.byte_count, now - interval_.start) >= rate_ * (rate_ < kSlowLinkRate ? 0.85 : 0.7);
   if (!is_limiting || now < hold_end_) return;
-  rate_ = std::min(rate_ * (1 + growth_), kMaximumRate);
+  rate_ = std::min(rate_ * (1 + (rate_ < kSlowLinkRate ? std::min(growth_, kMaximumSlowLinkGrowth) : growth_)),
+                   kMaximumRate);
   growth_ = std::min(growth_ * 1.15, kMaximumGrowth);
 }
 

@@ -19,7 +19,7 @@ class RateEstimator {
   // The unit of pacing: about a millisecond of the link.
   std::size_t get_fragment_size() const;
 
-  void add_foreground_bytes(std::uint64_t byte_count) { interval_.byte_count += byte_count; }
+  void add_foreground_bytes(std::uint64_t byte_count) { unsent_foreground_bytes_ += static_cast<double>(byte_count); }
   void add_delivery(Instant now, const Delivery& delivery);
 
  private:
@@ -41,6 +41,7 @@ class RateEstimator {
   Duration hold_{};
   Instant hold_end_;
   Instant last_sample_time_;
+  double unsent_foreground_bytes_ = 0;  // A burst is reported at once, but occupies the link for a while.
   Duration previous_minimum_delay_{};
   Interval interval_;
   std::optional<Interval> busy_period_;
