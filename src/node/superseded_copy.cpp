@@ -45,7 +45,8 @@ Task<> Destination::reclaim_role() {
               .hands_off_when_ready = true,
               .makes_owner = displacement.role == Role::owner,
               .is_repair = true,
-              .initiator = node_.self.name},
+              .initiator = node_.self.name,
+              .keeps_detached = true},
              volume_.get_copy().allocated_bytes);
 }
 

@@ -114,7 +114,8 @@ bool Planner::add_move(const VolumeView& volume, Role source_role, Candidate* de
                 .destination_name = destination_name,
                 .hands_off_when_ready = true,
                 .is_repair = volume.complete_copies.size() < 2,
-                .initiator = std::string(initiator)};
+                .initiator = std::string(initiator),
+                .keeps_detached = true};
 
   // Without a new witness, a move to the witness makes the source the witness.
   const std::string& default_witness =

@@ -80,7 +80,7 @@ void apply_move(Configuration& successor, const MovePlan& plan, const Member& de
   // A displaced node still replaces the mirror that substitutes for it, but does not undo the move of the owner.
   if (!replaces_owner) successor.displacement.reset();
   if (successor.displacement) successor.displacement->role = Role::mirror;
-  successor.is_detached = false;
+  successor.is_detached = successor.is_detached && plan.keeps_detached;
 }
 
 Sequence get_final_sequence(const Configuration& current, const RecoveryInput& input) {

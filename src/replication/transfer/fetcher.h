@@ -45,7 +45,7 @@ class Fetcher {
     Delivery unreported;
     std::map<std::uint64_t, int> outstanding_counts;  // By flow id.
     Signal changed;
-    std::size_t source_fragment_size = 8 * kKiB;
+    std::size_t source_fragment_size = kKiB;
   };
   struct Fetch;
   class WindowSlot;

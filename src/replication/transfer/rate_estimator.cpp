@@ -10,12 +10,12 @@ namespace {
 
 // The share of the capacity that is used. The rest lets the queue that a tenant's burst leaves behind drain.
 constexpr double kUtilization = 0.95;
-constexpr double kMinimumRate = 32e3;
+constexpr double kMinimumRate = 16e3;
 constexpr double kMaximumRate = 100e9;
 constexpr double kInitialProbeGrowth = 0.004;
 // An overshoot lasts for a few intervals. On a slow link the fragments in flight could then overflow the queue.
 constexpr double kMaximumGrowth = 0.3;
-constexpr double kMaximumSlowLinkGrowth = 0.1;
+constexpr double kMaximumSlowLinkGrowth = 0.15;
 constexpr double kSlowLinkRate = 30e6;
 constexpr double kMaximumBurstSeconds = 0.1;
 constexpr Duration kInterval = 15ms;
@@ -29,6 +29,8 @@ constexpr Duration kBaseThreshold = 1ms;
 constexpr Duration kMinimumHold = 200ms;
 constexpr Duration kConfirmedHold = 2s;
 constexpr Duration kMaximumHold = 16s;
+constexpr double kMinimumFragmentBytes = 1300;
+constexpr double kSlowLinkFragmentSeconds = 8e-3;
 constexpr double kFragmentSeconds = 1e-3;
 
 double compute_rate(std::uint64_t byte_count, Duration duration) {
@@ -38,7 +40,9 @@ double compute_rate(std::uint64_t byte_count, Duration duration) {
 }  // namespace
 
 std::size_t RateEstimator::get_fragment_size() const {
-  return std::clamp<std::size_t>(static_cast<std::size_t>(rate_ * kFragmentSeconds), 8 * kKiB, kMiB);
+  // Small fragments cost CPU and headers, so a slow link gets longer ones, down to a single packet.
+  const double minimum = std::clamp(rate_ * kSlowLinkFragmentSeconds, kMinimumFragmentBytes, 8.0 * kKiB);
+  return static_cast<std::size_t>(std::clamp(rate_ * kFragmentSeconds, minimum, 1.0 * kMiB));
 }
 
 void RateEstimator::add_delivery(Instant now, const Delivery& delivery) {

@@ -14,6 +14,8 @@ namespace fhv {
 // delivers is its capacity. The rate then holds below that, and probes upwards now and then.
 class RateEstimator {
  public:
+  static constexpr double kInitialRate = 100e3;
+
   // Bytes per second, for all traffic on the link.
   double get_rate() const { return rate_ * drain_factor_; }
   // The unit of pacing: about a millisecond of the link.
@@ -34,7 +36,7 @@ class RateEstimator {
   void handle_busy_interval(Instant now, Duration threshold);
   void adopt_capacity(Instant now, double measured);
 
-  double rate_ = 2e6;
+  double rate_ = kInitialRate;
   double drain_factor_ = 1;         // Below 1 from a measurement until its queue is gone.
   double growth_ = 0.3;             // The next relative increase of the rate.
   std::vector<double> capacities_;  // The last measurements.

@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t kMaxPullBytes = 8 * kMiB;
 constexpr std::size_t kMaxSplitCount = 4096;
-constexpr std::size_t kMaxInlineBytes = 4 * kKiB;
+constexpr std::size_t kMaxInlineBytes = kKiB;
 constexpr std::size_t kMaxStagedBytes = 512 * kMiB;
 constexpr Duration kStagedLifetime = 30s;
 

@@ -100,6 +100,16 @@ TEST(MoveSuccessor, ReplacesTheSource) {
   }
 }
 
+TEST(MoveSuccessor, EndsADetachUnlessThePlanKeepsIt) {
+  for (const bool keeps_detached : {false, true}) {
+    Record record = make_record();
+    record.is_detached = true;
+    Configuration successor = draft_successor(record, 9);
+    apply_move(successor, {.source = kOwner.id, .keeps_detached = keeps_detached}, kSpare, true);
+    EXPECT_EQ(successor.is_detached, keeps_detached);
+  }
+}
+
 TEST(MoveSuccessor, KeepsTheOldOwnerAsASourceForAnIncompleteMirror) {
   Configuration successor = draft_successor(make_record(), 9);
   apply_move(successor, {.source = kOwner.id}, kSpare, false);

@@ -7,7 +7,7 @@
 namespace fhv {
 namespace {
 
-constexpr std::size_t kFragmentBytes = 2000;  // A millisecond at the initial rate, which stays without delay samples.
+constexpr std::size_t kFragmentBytes = RateEstimator::kInitialRate / 1000;  // The rate stays without delay samples.
 
 Task<> send_fragments(LinkPacer& pacer, TransferFlow flow, int& count) {
   for (;; ++count) co_await pacer.acquire(flow, kFragmentBytes);

@@ -62,6 +62,11 @@ TEST_F(RateEstimatorTest, FillsALinkOfUnknownRateWithoutAStandingQueue) {
   }
 }
 
+TEST_F(RateEstimatorTest, DoesNotFloodASlowLinkAtTheStart) {
+  EXPECT_LT(link_.run(250e3, 2).mean_queue_seconds, 0.015);
+  EXPECT_GT(link_.run(250e3, 30).utilization, 0.9);
+}
+
 TEST_F(RateEstimatorTest, IgnoresSchedulingNoise) {
   link_.run(12.5e6, 3, 0.3);
   EXPECT_GT(link_.run(12.5e6, 30, 0.3).utilization, 0.92);
