@@ -203,8 +203,8 @@ Task<> Volume::backfill_copy() {
       const Result<ExchangeReply> reply = co_await notify_peer(source.member);
       if (!reply) continue;
       source.retry_time = {};
-      // An owner on an old disk may have missed deletions that a complete source can no longer list (F20).
-      if (get_role() == Role::owner && reply->copy.complete_through >= configuration.start_sequence) {
+      // An owner on an old disk may have missed deletions that a source with all its data can no longer list (F20).
+      if (get_role() == Role::owner && reply->copy.complete_through >= get_copy_report(get_copy()).highest_held) {
         static_cast<void>(join_stream(node_.store, configuration.volume,
                                       {configuration.start_sequence, reply->copy.tombstone_horizon}));
       }
