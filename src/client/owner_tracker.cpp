@@ -102,8 +102,9 @@ Task<> OwnerTracker::run_poll(PollKey key) {
 }
 
 void OwnerTracker::record_owner_answer(LocalState state) {
-  // A restarted owner may wait for its peers indefinitely, so only the mirror can tell whether it still counts.
-  is_owner_suspected_ = state == LocalState::catching_up;
+  // An owner that restarted, or is cut off from its peers, may wait for them indefinitely, so only the mirror can tell
+  // whether it still counts.
+  is_owner_suspected_ = state == LocalState::catching_up || state == LocalState::recovering;
   if (state != LocalState::attached && state != LocalState::detached) return;
   is_serving_ = state == LocalState::attached;
   if (is_serving_) serving_time_ = get_time();

@@ -50,6 +50,17 @@ def test_deposed_owner_serves_no_read(create_machines):
     workload.assert_promises()
 
 
+def test_mirror_replaces_an_owner_that_reaches_only_its_clients(create_machines):
+    """A scan makes n0 seal itself while no request is in progress, so its clients get refusals rather than silence."""
+    machines, workload = create_machines(kinds=["block", "bucket"])
+    machines.partition(["n0"], ["n1", "n2", "n3"])
+    workload.scan_volumes()
+    time.sleep(FAULT_SECONDS)
+    assert all(clients[1].write("0").outcome == OK for clients in workload.clients.values())
+    machines.heal()
+    workload.assert_promises()
+
+
 def test_both_copies_fail_over_at_once(create_machines):
     machines, workload = create_machines()
     with workload:
