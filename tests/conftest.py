@@ -1,8 +1,8 @@
 """Fixtures and markers for every Python test."""
 
 import contextlib
+import faulthandler
 import os
-import signal
 
 import pytest
 
@@ -11,6 +11,11 @@ pytest.register_assert_rewrite("harness")
 from harness import Cluster  # noqa: E402
 
 TEST_TIMEOUT_SECONDS = 900
+UNCAPTURED_STDERR = pytest.StashKey[int]()
+
+
+def pytest_configure(config):
+    config.stash[UNCAPTURED_STDERR] = os.dup(2)
 
 
 def pytest_xdist_auto_num_workers():
@@ -26,11 +31,15 @@ def pytest_runtest_setup(item):
 
 
 @pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_call(item):
-    signal.signal(signal.SIGALRM, lambda *_: pytest.fail(f"timeout after {TEST_TIMEOUT_SECONDS} s"))
-    signal.alarm(0 if item.get_closest_marker("large") else TEST_TIMEOUT_SECONDS)
+def pytest_runtest_protocol(item):
+    """On timeout, prints every thread's stack and exits, which pytest-xdist reports as a failure of the test.
+
+    SIGALRM cannot do this: a worker sometimes runs its tests outside the main thread.
+    """
+    if not item.get_closest_marker("large"):
+        faulthandler.dump_traceback_later(TEST_TIMEOUT_SECONDS, exit=True, file=item.config.stash[UNCAPTURED_STDERR])
     yield
-    signal.alarm(0)
+    faulthandler.cancel_dump_traceback_later()
 
 
 @contextlib.contextmanager
