@@ -20,6 +20,7 @@ struct JobSource {
   Member member;
   Kind kind = Kind::staying;
   Instant retry_time;                       // After a failure, the source is avoided until then.
+  bool has_failed_pull = false;             // Until its next successful one.
   std::optional<std::uint64_t> backlog_ms;  // The time that its link needs for all its transfers.
   Duration chunk_time = Duration::max();    // How long its last chunk took.
 };

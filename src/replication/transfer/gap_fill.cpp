@@ -147,13 +147,15 @@ Task<> GapFill::run_worker(JobSource& source, int index) {
     source.chunk_time = get_time() - start;
     if (chunk->worker != &worker) continue;
     chunk->worker = nullptr;
+    source.has_failed_pull = !pulled;
     if (!pulled) handle_failure(source, std::move(pulled.error()));
   }
 }
 
 std::shared_ptr<GapFill::Chunk> GapFill::claim_chunk(const Worker& worker) {
   auto chunk = std::ranges::find_if(chunks_, [](const auto& other) { return !other->worker && !other->is_received(); });
-  if (chunk == chunks_.end() && planned_end_.space == Address::Space::end) {
+  // A takeover discards what was fetched, so a source that lacks the data could keep a slow one from ever finishing.
+  if (chunk == chunks_.end() && planned_end_.space == Address::Space::end && !worker.source.has_failed_pull) {
     chunk = std::ranges::find_if(chunks_, [&](const auto& other) {
       if (other->worker == nullptr || &other->worker->source == &worker.source) return false;
       // A chunk whose source would finish sooner than a new start stays where it is.
