@@ -23,8 +23,10 @@ any change to the code or the scenario changes the random stream.
 | 29509 | CPU limit | A retired witness still answered probes, so a maintenance failover was accepted, ended as a plain recovery, and was retried at once: 4,300 generations. | The failover is refused. |
 | 1831 | no convergence | A mirror split its gap at a superseded copy's position, below the owner's tombstone horizon, and the owner could not supply the rest. | No split below the horizon. |
 | 1622 | I/O does not resume | An owner on an old disk had a base below the horizon of the only complete copy. | It starts again from nothing. |
+| 10491 | I/O does not resume | As 1622, but the source held only the base, and the mirror the rest. | Any source that holds all of the owner's data suffices. |
+| 11944 | no convergence | Network jitter had lowered the paced rate to about 25 kB/s. A source without the data took over the slow chunk every 3 s and failed, and each takeover discarded the partial fetch. | A source whose last pull failed takes over nothing. |
 
-The last two appeared only once the retention of tombstones became an option. At its fixed 10 minutes per generation,
+Seeds 1831 and 1622 appeared only once the retention of tombstones became an option. At its fixed 10 minutes per generation,
 no simulated generation under faults lasted long enough to remove one, which the surviving mutation
 `R17-missed-deletions` revealed.
 
@@ -72,4 +74,4 @@ The first version also required a retired source. Seed 4198 showed that an old d
 | commit | seeds | interrupted moves | time on 10 shared cores | failed seeds |
 |---|---|---|---|---|
 | `f79e6cd` | 52,155 | 1,000,289 | 1,451 s | 6673, 6842, 29126, 29509, 39017, all in the table above |
-| `5f1d488` | 5,212 | 100,521 | 103 s | none |
+| `5f1d488` | 13,185 | 250,840 | 266 s | 10491, 11944 |
