@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kSubscribeInterval = 2s;
 constexpr Duration kSubscribeTimeout = 3s;
 constexpr Duration kHandoffTimeout = 30s;
-constexpr Duration kLimitUpdateInterval = 1s;
+constexpr Duration kLimitUpdateInterval = 2s;
 constexpr Duration kLimitTimeout = 300ms;
 // Forwarded mutations are synced at this interval, which bounds both their memory and the work of the prepare step.
 constexpr std::size_t kForwardSyncBytes = 256 * kKiB;

@@ -10,7 +10,7 @@
 namespace fhv {
 namespace {
 
-constexpr Duration kActiveMoveLifetime = 3s;
+constexpr Duration kActiveMoveLifetime = 4s;
 
 Status check_peers(HandlerContext& context, NodeId receiver, const Member& sender) {
   if (!context.node.is_banned(sender.id)) return context.volumes.check_receiver(receiver);

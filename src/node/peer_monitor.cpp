@@ -1,14 +1,25 @@
 #include "node/peer_monitor.h"
 
+#include <array>
+
 #include "base/log.h"
 
 namespace fhv {
 namespace {
 
 // The timeout is counted in several waits, so that a prober that was itself frozen loses only one of them.
-constexpr int kWaitCount = 6;
+constexpr std::size_t kWaitCount = 7;
 constexpr Duration kWaitInterval = 250ms;
 constexpr Duration kSyncStallLimit = 3s;
+constexpr int kMaxSendCount = 3;
+
+Task<> send_probe(Transport& transport, std::string node_name, Channel channel, Future<Result<ProbeReply>> answer) {
+  // A lost connection does not show whether a new one is accepted.
+  for (int attempt = 0; attempt < kMaxSendCount; ++attempt) {
+    Result<ProbeReply> reply = co_await transport.call(node_name, ProbeRequest{}, {channel, 1min});
+    if (reply || !is_outcome_unknown(reply.error().code)) co_return answer.set_value(std::move(reply));
+  }
+}
 
 }  // namespace
 
@@ -25,24 +36,25 @@ Task<> PeerMonitor::run_check(Member peer) {
 }
 
 Task<std::optional<BootId>> PeerMonitor::probe_peer(const Member& peer) {
-  const auto send_probe = [&] { return transport_.start_request(peer.name, ProbeRequest{}, {.timeout = 1min}); };
-  Future<Result<Bytes>> pending = send_probe();
-  for (int wait_index = 0; wait_index < kWaitCount; ++wait_index) {
-    if (!co_await pending.wait_for(kWaitInterval)) continue;
-    const Result<ProbeReply> reply = co_await Transport::decode_reply<ProbeReply>(pending);
-    if (!reply && is_outcome_unknown(reply.error().code)) {
-      pending = send_probe();  // A lost connection does not show whether a new one is accepted.
-      continue;
-    }
-    if (!reply || reply->node.id != peer.id) co_return std::nullopt;
-    // If this node's log is stalled as well, a failover cannot help.
-    const bool is_stalled =
-        reply->sync_stall_ms * 1ms > kSyncStallLimit && store_.get_usage().sync_stall < kSyncStallLimit / 3;
-    co_return is_stalled ? std::nullopt : std::optional(reply->node.boot);
+  const Future<Result<ProbeReply>> answer;
+  TaskScope probes;
+  // On a congested link, one connection can wait out several retransmission timeouts, so the others are tried too.
+  constexpr std::array kChannels{Channel::control, Channel::data, Channel::bulk};
+  for (std::size_t wait_index = 0; wait_index < kWaitCount && !answer.is_ready(); ++wait_index) {
+    if (wait_index < kChannels.size()) probes.spawn(send_probe(transport_, peer.name, kChannels[wait_index], answer));
+    co_await answer.wait_for(kWaitInterval);
   }
-  // After a partition, new connections work sooner than the old ones' retransmissions.
-  transport_.disconnect(peer.name);
-  co_return std::nullopt;
+  if (!answer.is_ready()) {
+    // After a partition, new connections work sooner than the old ones' retransmissions.
+    transport_.disconnect(peer.name);
+    co_return std::nullopt;
+  }
+  const Result<ProbeReply>& reply = answer.get_value();
+  if (!reply || reply->node.id != peer.id) co_return std::nullopt;
+  // If this node's log is stalled as well, a failover cannot help.
+  const bool is_stalled =
+      reply->sync_stall_ms * 1ms > kSyncStallLimit && store_.get_usage().sync_stall < kSyncStallLimit / 3;
+  co_return is_stalled ? std::nullopt : std::optional(reply->node.boot);
 }
 
 }  // namespace fhv
