@@ -20,5 +20,9 @@ the stages; it changed nothing. The second was that 4 MiB prewrites would be rar
 The RPC layer is not the limit: it carries over 300,000 calls of 4 KiB per second on one connection. After the store's
 caches, the owner's profile is flat except for the ordered write buffer (`Table::find_lower_bound` and `memcmp`, 12%).
 
+Short jobs overstate the write rate. Four prefilled volumes took 81,133 writes/s for 2 s on 1 GiB, but 42,214 for 2 minutes
+on 4 GiB, with a p99 of 14 ms instead of 3.4 ms. Checkpoints, reclamation and the larger index all differ between the two,
+and their shares are not known.
+
 Not yet tried: writing a depth-1 request as 5 KiB instead of padding it to 8 KiB, moving checksums and copies of large
 writes off the event loop, and scheduling a node's volumes fairly instead of in arrival order.
