@@ -22,7 +22,8 @@ std::unexpected<Error> make_detached_error(const Configuration& configuration) {
                     configuration.properties.name, configuration.generation);
 }
 
-// On a full disk, a request that removes content may use the store's reserve for its small updates.
+// On a full disk, a request that removes content may use the store's reserve for its small updates, and so may a small
+// request such as a session renewal. The volume kinds refuse the small requests that add content.
 bool fits_in(const std::vector<Operation>& operations, std::size_t payload_bytes, std::uint64_t free_bytes) {
   constexpr std::size_t kMaxReserveUse = 2 * kKiB;
   if (payload_bytes <= free_bytes) return true;
@@ -78,12 +79,12 @@ Task<Result<IoReply>> Primary::execute_mutation(const IoRequest& request) {
   Mutation mutation{transaction.get_sequence(), transaction.take_operations()};
   const std::size_t payload_bytes = get_payload_size(mutation.operations);
   if (result && !fits_in(mutation.operations, payload_bytes, free_bytes)) {
-    schedule_flush();  // Refreshes the mirror's free space.
     result =
         make_error(ErrorCode::no_space, "a write of {} bytes to volume '{}' exceeds the {} bytes free on its copies",
                    payload_bytes, configuration_.properties.name, free_bytes);
   }
   if (!result) {
+    if (result.error().code == ErrorCode::no_space) schedule_flush();  // Refreshes the mirror's free space.
     if (transaction.get_error() && result.error().code == ErrorCode::corrupt) events_.on_unrepairable_corruption();
     // The refusal can depend on the volume's state, so it is confirmed like a read.
     const Future<bool> committed = wait_for_commit(mutation.sequence - 1);

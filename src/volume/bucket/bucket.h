@@ -32,6 +32,8 @@ class Bucket {
     if (state_ && *state_ != loaded_state_) store(make_key(Table::state), *state_);
   }
 
+  bool has_grown() const { return state_ && state_->used_bytes > loaded_state_.used_bytes; }
+
   // True if the quota allows `added_bytes` to replace `freed_bytes`. Shrinking is allowed above the quota too.
   bool has_room(std::uint64_t added_bytes, std::uint64_t freed_bytes = 0) {
     const std::uint64_t quota = transaction_.get_properties().size_bytes;

@@ -49,6 +49,10 @@ Result<Bytes> execute_operation(Bucket& bucket, std::optional<KeyId> key, Operat
     result.outcome = handled.error();
   }
   if (handled && Operation::kIsMutation) {
+    if (bucket.has_grown() && bucket.get_transaction().get_free_bytes() == 0) {
+      return make_error(ErrorCode::no_space, "a copy of bucket '{}' has no free space",
+                        bucket.get_transaction().get_properties().name);
+    }
     reclaim_expired_blobs(bucket);
     bucket.save_state();
   }

@@ -82,6 +82,7 @@ FileResult<void> Tree::check_quota(std::uint64_t byte_count) const {
   if (quota != 0 && byte_count != 0 && transaction.get_allocated_bytes() + byte_count > quota) {
     return std::unexpected(EDQUOT);
   }
+  if (byte_count > transaction.get_free_bytes()) return std::unexpected(ENOSPC);
   return {};
 }
 

@@ -91,7 +91,7 @@ class Tree {
   void update_change_time(Inode& inode) const;
   // Updates the change time too.
   void update_modify_time(Inode& inode) const;
-  // Fails with EDQUOT if the volume cannot grow by `byte_count` within its quota.
+  // Fails with EDQUOT if the volume cannot grow by `byte_count` within its quota, and with ENOSPC if a copy is full.
   FileResult<void> check_quota(std::uint64_t byte_count) const;
 
   Transaction& transaction;

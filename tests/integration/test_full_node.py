@@ -1,0 +1,61 @@
+"""A full node refuses even the smallest additions, which would otherwise use up its reserve, and still deletes."""
+
+import errno
+import itertools
+import os
+
+import nbd
+import pytest
+
+from harness import wait_until
+from harness.block_writer import connect_nbd
+from harness.nfs_client import CREATE, FILE_SYNC, GUARDED, NO_ATTRIBUTES, OK, REMOVE, WRITE, NfsClient
+from harness.s3 import S3Endpoint
+
+ATTEMPT_LIMIT = 5000
+
+
+def fill_disk(handle):
+    offset = 0
+    for size in (1 << 20, 4096):
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            while True:
+                handle.pwrite(os.urandom(size), offset)
+                offset += size
+
+
+def find_refusal(send_request, success):
+    """Returns the first status other than `success`. The index gives some space back, so a few requests can fit."""
+    return next((status for index in range(ATTEMPT_LIMIT) if (status := send_request(index)) != success), success)
+
+
+def test_small_additions_are_refused_until_space_returns(create_cluster):
+    cluster = create_cluster(3, arguments=["--capacity", "32M"])
+    members = {"owner": "n0", "mirror": "n1"}
+    cluster.create_volume("disk", **members)
+    cluster.create_volume("tree", kind="file", **members)
+    endpoint = S3Endpoint(cluster)
+    key = endpoint.create_bucket("bucket", **members)
+    client = NfsClient(cluster.start_gateway("nfs"))
+    root = client.mount("tree")
+    log = client.create_file(root, b"log")
+    assert client.call(WRITE, log, 0, 0, 8192, FILE_SYNC, bytes(8192))[0] == OK
+    numbers = itertools.count()
+
+    def append_line(index):
+        return client.call(WRITE, log, 0, 8192 + 16 * index, 16, FILE_SYNC, b"x" * 16)[0]
+
+    def create_file(_):
+        return client.call(CREATE, root, b"%d" % next(numbers), GUARDED, *NO_ATTRIBUTES)[0]
+
+    def put_object(_):
+        return endpoint.send_signed(key, "PUT", f"/bucket/{next(numbers)}", body=b"").status
+
+    fill_disk(connect_nbd(cluster.start_gateway("nbd"), "disk"))
+    assert find_refusal(append_line, OK) == errno.ENOSPC
+    assert find_refusal(create_file, OK) == errno.ENOSPC
+    assert find_refusal(put_object, 200) == 507
+    assert client.call(REMOVE, root, b"log")[0] == OK
+
+    cluster.run("volume", "delete", "disk")
+    wait_until(lambda: put_object(0) == 200 and create_file(0) == OK, "the space to return")
