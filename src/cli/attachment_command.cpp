@@ -47,7 +47,7 @@ Parameter create_name_parameter() { return {.name = "NAME", .help = "The block v
 const CommandRegistration kShow({.name = "attachment show",
                                  .summary = "Show the exclusive holder of a block volume",
                                  .parameters = {create_name_parameter()},
-                                 .run = run_with_transport<show_attachment>});
+                                 .run = run_with_transport<show_attachment, Identity::Role::tenant>});
 
 const CommandRegistration kTake({
     .name = "attachment take",
@@ -61,7 +61,7 @@ const CommandRegistration kRelease(
     {.name = "attachment release",
      .summary = "Remove the exclusive holder of a block volume, and fence its connections",
      .parameters = {create_name_parameter()},
-     .run = run_with_transport<release_attachment>});
+     .run = run_with_transport<release_attachment, Identity::Role::tenant>});
 
 }  // namespace
 }  // namespace fhv

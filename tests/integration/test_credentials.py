@@ -43,6 +43,15 @@ def test_tenant_reaches_only_its_volumes_and_sends_no_verb(cluster):
         cluster.kill(own["witness"])
 
 
+def test_tenant_manages_the_attachment_of_its_volumes_only(cluster):
+    cluster.run("volume", "create", "own", "foreign", "--kind", "block", "--size", "1M")
+    tenant = create_tenant(cluster, "host", "own")
+    for command, expected_holder in ((["take", "--holder", "host"], "host"), (["show"], "host"), (["release"], None)):
+        assert cluster.run_json("attachment", *command, "own", "--cluster", tenant)["holder"] == expected_holder
+        refusal = cluster.run_json("attachment", *command, "foreign", "--cluster", tenant, expected_status=REFUSED)
+        assert refusal["error"] == "permission_denied"
+
+
 @pytest.mark.root
 def test_tenant_mounts_its_tree(cluster):
     cluster.create_volume("tree", kind="file")
