@@ -19,7 +19,7 @@ Task<Status> list_moves(const Arguments& arguments, Transport& transport) {
   for (const VolumeView* volume : list_live_volumes(view)) {
     if (!volume->move) continue;
     const MoveStatus& move = *volume->move;
-    rows.push_back({volume->configuration.properties.name, format_id(move.plan.id.value), move.plan.source_name,
+    rows.push_back({volume->configuration.properties.name, format_move_id(move.plan), move.plan.source_name,
                     move.plan.destination_name, std::string(get_phase_name(move.phase)), format_size(move.copied_bytes),
                     format_size(move.total_bytes), move.plan.initiator, move.last_error});
   }
@@ -70,7 +70,7 @@ Task<Status> run_verb(const Arguments& arguments, Transport& transport) {
   std::string line = fmt::format("{}; {} on {}", describe_configuration(status->configuration),
                                  get_state_name(status->state), status->node.name);
   if (status->move)
-    line += fmt::format("; move {}: {}", format_id(status->move->plan.id.value), describe_move(*status->move));
+    line += fmt::format("; move {}: {}", format_move_id(status->move->plan), describe_move(*status->move));
   print_result(arguments.is_json, format_record(*status), line);
   co_return Status();
 }

@@ -8,6 +8,7 @@
 namespace fhv {
 namespace {
 
+constexpr std::size_t kMaxMoveIdLength = 255;
 constexpr CallOptions kVerbCall{.timeout = 30s};
 constexpr std::uint32_t kLongPollMs = 500;
 
@@ -128,7 +129,8 @@ Result<SeedRequest> make_seed_request(const RawVerb& verb, const VolumeView& vol
                       .source = source->id,
                       .source_name = source->name,
                       .destination_name = destination_name,
-                      .initiator = verb.initiator};
+                      .initiator = verb.initiator,
+                      .id_text = verb.move_id};
   return SeedRequest{target, plan, configuration.owner};
 }
 
@@ -166,6 +168,10 @@ Task<Result<VolumeStatus>> send_raw_verb(Transport& transport, RawVerb verb) {
   if (verb.verb != "seed" && !kVerbs.contains(verb.verb)) {
     co_return make_error(ErrorCode::invalid_argument, "unknown verb {:?}", verb.verb);
   }
+  if (verb.move_id.size() > kMaxMoveIdLength) {
+    co_return make_error(ErrorCode::invalid_argument, "a move id of {} bytes exceeds the limit of {}",
+                         verb.move_id.size(), kMaxMoveIdLength);
+  }
   const Result<LocatedVolume> located = co_await find_volume(transport, verb.volume_name, verb.node_name);
   if (!located) co_return std::unexpected(located.error());
   const Result<NodeStatus> receiver = located->view.nodes.get_status(verb.node_name);
@@ -188,6 +194,10 @@ Task<Result<VolumeStatus>> send_raw_verb(Transport& transport, RawVerb verb) {
 }
 
 std::string format_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
+
+std::string format_move_id(const MovePlan& plan) {
+  return plan.id_text.empty() ? format_id(plan.id.value) : plan.id_text;
+}
 
 MoveId parse_move_id(std::string_view text) {
   if (text.empty()) return {};

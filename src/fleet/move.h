@@ -43,6 +43,8 @@ Task<Result<VolumeStatus>> send_raw_verb(Transport& transport, RawVerb verb);
 
 // 16 hexadecimal digits.
 std::string format_id(std::uint64_t id);
+// Returns the text that the move's caller chose, or else the drawn id.
+std::string format_move_id(const MovePlan& plan);
 // The inverse of format_id. Any other text is hashed to an id, and only empty text gives 0.
 MoveId parse_move_id(std::string_view text);
 

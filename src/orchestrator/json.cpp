@@ -111,7 +111,7 @@ Json format_status(const FleetView& view) {
 
 Json format_move(const MoveStatus& move) {
   return {
-      {"id", format_id(move.plan.id.value)}, {"from", move.plan.source_name},     {"to", move.plan.destination_name},
+      {"id", format_move_id(move.plan)},     {"from", move.plan.source_name},     {"to", move.plan.destination_name},
       {"phase", get_phase_name(move.phase)}, {"copied_bytes", move.copied_bytes}, {"total_bytes", move.total_bytes},
       {"initiator", move.plan.initiator},    {"idle_ms", move.idle_ms},           {"last_error", move.last_error}};
 }

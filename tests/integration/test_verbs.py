@@ -148,6 +148,13 @@ def test_wrong_state_detached(volume):
         assert volume.check_refusal("wrong_state", verb)["state"] == "detached"
 
 
+def test_scan_reports_the_move_id_of_the_caller(volume):
+    volume.send("seed", move_id="x" * 256, expected_status=2)
+    assert volume.send("seed", move_id="job-17")["move"]["id"] == "job-17"
+    assert volume.get_record()["move"]["id"] == "job-17"
+    volume.send("abort", move_id="job-17")
+
+
 def test_wrong_state_seeded(volume):
     volume.seed()
     volume.check_refusal("wrong_state", "attach")
