@@ -1,6 +1,7 @@
 #include "cli/fleet_output.h"
 
 #include <fmt/ranges.h>
+#include <pwd.h>
 #include <unistd.h>
 
 #include <array>
@@ -15,8 +16,8 @@ namespace fhv {
 std::string get_initiator() {
   std::array<char, 256> host_name{};
   gethostname(host_name.data(), host_name.size() - 1);
-  const char* user_name = std::getenv("USER");
-  return fmt::format("{}@{}", user_name != nullptr ? user_name : std::to_string(getuid()), host_name.data());
+  const passwd* user = getpwuid(getuid());
+  return fmt::format("{}@{}", user != nullptr ? user->pw_name : std::to_string(getuid()), host_name.data());
 }
 
 std::string join_names(const std::vector<std::string>& names, std::size_t max_count) {

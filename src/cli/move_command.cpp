@@ -52,7 +52,10 @@ Task<Status> run_move(const Arguments& arguments, Transport& transport) {
                                                          show_progress);
   progress.clear();
   if (!volume) co_return std::unexpected(volume.error());
-  print_result(arguments.is_json, format_volume(*volume), "Moved " + describe_configuration(volume->configuration));
+  // Only an inspection confirms the authority, which the document lists.
+  const Result<VolumeView> inspected = arguments.is_json ? co_await inspect_volume(transport, name) : volume;
+  print_result(arguments.is_json, format_volume(inspected.value_or(*volume)),
+               "Moved " + describe_configuration(volume->configuration));
   co_return Status();
 }
 

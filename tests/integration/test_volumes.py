@@ -1,6 +1,7 @@
 """The volume, move and node commands on a cluster with no orchestrator."""
 
 import json
+from pathlib import Path
 
 import pytest
 
@@ -20,13 +21,14 @@ def test_volume_is_created_resized_limited_and_deleted(shared_cluster):
     cluster.run("volume", "resize", "disk", "--size", "2G")
     assert "shrink" in cluster.run("volume", "resize", "disk", "--size", "1G", expected_status=3).stderr
     cluster.run("volume", "limit", "disk", "--iops", "500")
-    cluster.run("move", "disk", "--to", "n3")
+    assert cluster.run_json("move", "disk", "--to", "n3")["authoritative"] == ["n3"]
     volume = cluster.run_json("volume", "show", "disk")
     assert (volume["size"], volume["iops_limit"], volume["authoritative"]) == (2 << 30, 500, ["n3"])
     assert volume["witness"] in ("n2", "n5")
     history = cluster.run_json("volume", "history", "disk")["history"]
     assert [entry["cause"] for entry in history] == ["create", "update", "update", "move"]
-    assert all("@" in entry["initiator"] and entry["unix_ms"] > 0 for entry in history)
+    assert all(entry["initiator"].startswith(f"{Path('/proc/self').owner()}@") and entry["unix_ms"] > 0
+               for entry in history)
     cluster.run("volume", "delete", "disk")
     assert cluster.run_json("volume", "show", "disk", expected_status=3)["error"] == "not_found"
     assert cluster.create_volume("disk")["id"] != volume["id"]
