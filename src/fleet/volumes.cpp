@@ -22,19 +22,54 @@ bool is_caused_by_generation_change(const Error& error, Generation requested_gen
 
 // Sends the verb that `fill_request(request)` completes. The request starts with the current target and properties.
 template <typename FillFunction>
-Task<Result<VolumeStatus>> send_owner_verb(Transport& transport, std::string name, FillFunction fill_request,
-                                           VolumeId expected_id = {}) {
-  Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
-  if (!located) co_return std::unexpected(std::move(located.error()));
-  if (expected_id && located->id != expected_id) co_return make_error(ErrorCode::not_found, "the volume was replaced");
+Task<Result<VolumeStatus>> send_owner_verb(Transport& transport, LocatedVolume located, FillFunction fill_request) {
   GenerationRetry retry;
   while (true) {
-    const Configuration& configuration = located->get_configuration();
+    const Configuration& configuration = located.get_configuration();
     VerbRequest request{.target = get_owner_target(configuration), .properties = configuration.properties};
     fill_request(request);
     Result<VolumeStatus> reply = co_await transport.call(configuration.owner.name, request, kVerbCall);
-    if (reply || !co_await retry.prepare_retry(transport, *located, reply.error())) co_return reply;
+    if (reply || !co_await retry.prepare_retry(transport, located, reply.error())) co_return reply;
   }
+}
+
+// Returns a node that has the latest record of the volume and knows that both copies are retired, or nullptr.
+const RecordSummary* find_lost_volume_record(const LocatedVolume& located) {
+  const Configuration& configuration = located.get_configuration();
+  const std::vector<RecordSummary>& records = located.get_volume().records;
+  const auto found = std::ranges::find_if(records, [&](const RecordSummary& record) {
+    const NodeStatus* node = located.view.nodes.find_status(record.node);
+    return record.generation == configuration.generation && node && are_copies_retired(configuration, node->intent);
+  });
+  return found == records.end() ? nullptr : &*found;
+}
+
+Task<Status> delete_lost_volume(Transport& transport, LocatedVolume located, std::string initiator) {
+  const Configuration configuration = located.get_configuration();
+  located.view = co_await scan_fleet(transport);
+  // The record can be an outdated one of a volume that lives on silent nodes.
+  for (const std::string& name : located.view.nodes.list_unreachable()) {
+    if (has_copy_on(configuration, name) || name == configuration.witness.name) continue;
+    co_return make_error(ErrorCode::unreachable,
+                         "node '{}' is unreachable and may hold a later generation of volume '{}': start it, or remove "
+                         "it from the inventory",
+                         name, configuration.properties.name);
+  }
+  const bool is_unchanged =
+      located.view.volumes.contains(located.id) && located.get_configuration().generation == configuration.generation;
+  const RecordSummary* record = is_unchanged ? find_lost_volume_record(located) : nullptr;
+  if (record == nullptr) {
+    co_return make_error(ErrorCode::busy, "the records of volume '{}' changed", configuration.properties.name);
+  }
+  const VerbRequest request{
+      .target = {located.id, record->node.id, record->generation}, .verb = Verb::erase, .initiator = initiator};
+  const Result<VolumeStatus> reply = co_await transport.call(record->node.name, request, kVerbCall);
+  if (!reply) co_return std::unexpected(reply.error());
+  // An orchestrator informs the nodes that miss this, which frees their superseded copies.
+  for (const RecordSummary& other : located.get_volume().records) {
+    if (&other != record) co_await transport.call(other.node.name, InformRequest{located.id, record->node});
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -139,18 +174,26 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
 }
 
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id) {
+  Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
+  if (!located) co_return std::unexpected(std::move(located.error()));
+  if (expected_id && located->id != expected_id) co_return make_error(ErrorCode::not_found, "the volume was replaced");
+  if (find_lost_volume_record(*located) != nullptr) {
+    co_return co_await delete_lost_volume(transport, std::move(*located), std::move(initiator));
+  }
   const auto fill_request = [&](VerbRequest& request) {
     request.verb = Verb::erase;
     request.initiator = initiator;
   };
-  const Result<VolumeStatus> reply = co_await send_owner_verb(transport, std::move(name), fill_request, expected_id);
+  const Result<VolumeStatus> reply = co_await send_owner_verb(transport, std::move(*located), fill_request);
   if (!reply) co_return std::unexpected(reply.error());
   co_return Status();
 }
 
 Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name, PropertyChange change,
                                          std::string initiator) {
-  co_return co_await send_owner_verb(transport, std::move(name), [&](VerbRequest& request) {
+  Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
+  if (!located) co_return std::unexpected(std::move(located.error()));
+  co_return co_await send_owner_verb(transport, std::move(*located), [&](VerbRequest& request) {
     VolumeProperties& properties = request.properties;
     properties.size_bytes = change.size_bytes.value_or(properties.size_bytes);
     properties.iops_limit = change.iops_limit.value_or(properties.iops_limit);

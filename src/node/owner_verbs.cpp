@@ -11,8 +11,11 @@ constexpr Duration kPeerTimeout = 2s;
 }  // namespace
 
 Future<Status> OwnerRole::start_verb(const VerbRequest& request) {
-  if (!is_active() || is_operation_running_)
+  // An owner never becomes active if the data that it lacks is lost, and a deletion needs none of it.
+  const bool erases_incomplete_copy = request.verb == Verb::erase && !volume_.is_complete();
+  if ((!is_active() && !erases_incomplete_copy) || is_operation_running_) {
     return Future<Status>::make_ready(volume_.refuse_in_state("run a verb on"));
+  }
   Future<Status> result;
   spawn_operation(run_verb(request), result);
   return result;
@@ -39,7 +42,8 @@ Task<Status> OwnerRole::run_verb(VerbRequest request) {
     case Verb::update:
       co_return co_await run_update(request.properties, with_cause(Cause::update));
     case Verb::erase:
-      co_return co_await change_generation(with_cause(Cause::deletion),
+      if (is_active() && !co_await detach_primary()) co_return volume_.refuse_in_state("delete");
+      co_return co_await propose_successor(with_cause(Cause::deletion),
                                            [](Configuration& next) { next.is_deleted = true; });
     default:
       co_return volume_.refuse(ErrorCode::unsupported, "unknown verb {}", std::to_underlying(request.verb));

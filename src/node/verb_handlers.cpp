@@ -5,6 +5,7 @@
 #include "node/owner_role.h"
 #include "node/proposer.h"
 #include "node/spare.h"
+#include "ownership/successor.h"
 
 namespace fhv {
 namespace {
@@ -207,6 +208,17 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
   co_return co_await await_verb(volume, request, {});
 }
 
+// Only copies propose, so a volume whose copies are both retired can have no other successor than its deletion.
+Task<Result<VolumeStatus>> erase_lost_volume(Volume& volume, const VerbRequest& request) {
+  if (volume.get_configuration().is_deleted) co_return volume.refuse_in_state("delete");
+  Configuration deletion = draft_successor(volume.get_record(), volume.get_configuration().start_sequence);
+  deletion.is_deleted = true;
+  finish_successor(deletion, {Cause::deletion, request.initiator, get_unix_milliseconds()});
+  volume.install(deletion);
+  co_await volume.get_node().store.sync();
+  co_return volume.get_status();
+}
+
 // The mirror passes on the handoff or abort of a move to the owner, and so does the destination for an abort.
 bool must_forward(const Volume& volume, const VerbRequest& request) {
   if (request.verb == Verb::abort && volume.get_record().incoming_move) return true;
@@ -219,6 +231,9 @@ Task<Result<VolumeStatus>> handle_verb(HandlerContext& context, VerbRequest requ
   if (!found) co_return std::unexpected(found.error());
   Volume& volume = **found;
   if (request.verb == Verb::failover) co_return co_await run_failover(volume, request);
+  if (request.verb == Verb::erase && are_copies_retired(volume.get_configuration(), context.node.intent)) {
+    co_return co_await erase_lost_volume(volume, request);
+  }
   if (must_forward(volume, request)) {
     const Member owner = volume.get_configuration().owner;
     if (!request.move) request.move = volume.get_record().incoming_move->id;

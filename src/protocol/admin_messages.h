@@ -86,7 +86,7 @@ enum class Verb : std::uint8_t {
   failover,         // Sent to either copy, which becomes owner and rotates the other copy out.
   replace_witness,  // With `node_name`. Waits up to 2 s for the new witness to store its record.
   update,           // Replaces the size and the limits with those of `properties`. A disk cannot shrink.
-  erase,
+  erase,            // If both copies are retired, sent to another node that has the latest record.
 };
 
 // Sent to the owner unless the verb says otherwise. Replies once the verb has taken effect.

@@ -1,5 +1,6 @@
 #include "protocol/status.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/codec.h"
@@ -21,6 +22,11 @@ std::optional<VolumeStatus> get_refusal_status(const Error& error) {
   if (error.detail.empty()) return std::nullopt;
   Result<VolumeStatus> status = decode<VolumeStatus>(error.detail);
   return status ? std::optional(std::move(*status)) : std::nullopt;
+}
+
+bool are_copies_retired(const Configuration& configuration, const NodeIntent& intent) {
+  return std::ranges::count(intent.retired_nodes, configuration.owner.id) > 0 &&
+         std::ranges::count(intent.retired_nodes, configuration.mirror.id) > 0;
 }
 
 }  // namespace fhv

@@ -76,4 +76,7 @@ std::string_view get_phase_name(MovePhase phase);
 // Returns the status that a node attached to its refusal (R5), if any.
 std::optional<VolumeStatus> get_refusal_status(const Error& error);
 
+// True if the node that stores `intent` knows that neither copy of `configuration` will return.
+bool are_copies_retired(const Configuration& configuration, const NodeIntent& intent);
+
 }  // namespace fhv

@@ -244,6 +244,77 @@ TEST_F(SimulatedFleet, RetireListsUncheckedVolumesFirstAndLetsSurvivorsContinue)
   expect_redundant_data();
 }
 
+class LostVolume : public SimulatedFleet {
+ protected:
+  void SetUp() override {
+    start_cluster(6, 6, 1);
+    configuration = scan().volumes.begin()->second.configuration;
+  }
+
+  void retire_copies() {
+    const std::vector<std::string> names{configuration.owner.name, configuration.mirror.name};
+    for (const std::string& name : names) {
+      if (cluster->get_host(name).is_running()) cluster->get_host(name).crash(false);
+    }
+    const Retirement retirement = caller->run_task(prepare_retirement(get_transport(), names, false)).value();
+    ASSERT_OK(caller->run_task(commit_retirement(get_transport(), retirement)));
+    cluster->simulator.run_for(30s);
+  }
+
+  Status delete_lost_volume() { return caller->run_task(delete_volume(get_transport(), "v0", "test")); }
+
+  void expect_deletion_frees_name_and_witness() {
+    ASSERT_OK(delete_lost_volume());
+    EXPECT_TRUE(list_live_volumes(scan()).empty());
+    const std::vector<NodeEntry> witness = select_nodes(get_transport(), "", {configuration.witness.name}).value();
+    ASSERT_OK(caller->run_task(drain_nodes(get_transport(), witness, {}, {})));
+    ASSERT_OK(caller->run_task(create_volume(get_transport(), make_spec("v0"), "test")));
+  }
+
+  Configuration configuration;
+};
+
+TEST_F(LostVolume, IsDeletedOnlyAfterBothCopiesAreRetired) {
+  for (const Member& copy : {configuration.owner, configuration.mirror}) cluster->get_host(copy.name).crash(false);
+  EXPECT_FALSE(delete_lost_volume());
+  const VerbRequest erase{.target = {configuration.volume, configuration.witness.id, 1}, .verb = Verb::erase};
+  EXPECT_EQ(caller->call_node(configuration.witness.name, erase).error().code, ErrorCode::wrong_state);
+  retire_copies();
+  EXPECT_EQ(scan().volumes.begin()->second.state, VolumeState::unknown);
+  expect_deletion_frees_name_and_witness();
+}
+
+TEST_F(LostVolume, IsKeptWhileAnotherNodeIsSilent) {
+  retire_copies();
+  const auto other = std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
+    return host.is_running() && host.get_name() != configuration.witness.name;
+  });
+  other->crash(false);
+  EXPECT_EQ(delete_lost_volume().error().code, ErrorCode::unreachable);
+  other->start();
+  cluster->simulator.run_for(1s);
+  expect_deletion_frees_name_and_witness();
+}
+
+TEST_F(LostVolume, IsDeletedThroughPartlyRebuiltCopy) {
+  const block::Command write = block::Write{.offset = kMiB};
+  const IoRequest request{.target = get_owner_target(configuration),
+                          .request_id = RequestId{.client = {1}, .number = 1},
+                          .command = encode(write),
+                          .data = Bytes::copy_from(std::string(8 * kMiB, 'x'))};
+  ASSERT_OK(caller->call_node(configuration.owner.name, request));
+  cluster->get_host(configuration.owner.name).crash(false);
+  ASSERT_OK(caller->run_task(send_raw_verb(get_transport(), {"failover", "v0", configuration.mirror.name, 1})));
+  Store& store = cluster->get_host(configuration.witness.name).get_store();
+  const auto has_data = [&] { return store.get_copy(configuration.volume).allocated_bytes > kKiB; };
+  ASSERT_TRUE(cluster->simulator.run_until(has_data, 120s));
+  retire_copies();
+  const VolumeView volume = scan().volumes.begin()->second;
+  ASSERT_EQ(volume.configuration.owner.id, configuration.witness.id);
+  ASSERT_TRUE(volume.complete_copies.empty());
+  expect_deletion_frees_name_and_witness();
+}
+
 TEST_F(SimulatedFleet, RebalanceRefillsDrainedRack) {
   start_cluster(8, 4, 64);
   ASSERT_OK(caller->run_task(drain_nodes(get_transport(), get_rack("r0"), {}, {})));
