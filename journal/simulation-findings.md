@@ -45,6 +45,11 @@ stopped the volume for good although no acknowledged write was missing. The opti
 
 The first version also required a retired source. Seed 4198 showed that an old disk causes the same state.
 
+The rule was also too wide, which the simulation could not show because it never loses both copies. When both were retired
+during the 60 s before a new mirror's backfill, that mirror declared the whole older content empty and served zeros for it,
+as an `attached` volume. A gap from sequence 0 is now kept if two backfill sources are retired, so the volume stops until
+the operator deletes it.
+
 ## Errors in the checks
 
 - The linearizability search exceeded its CPU limit on about one seed in 1,200 (455, 587). Pending writes with unknown

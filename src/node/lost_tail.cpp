@@ -21,10 +21,13 @@ Task<bool> discard_lost_tail(Volume& volume) {
   NodeContext& node = volume.get_node();
   const Configuration& configuration = volume.get_configuration();
   std::vector<Member> holders = configuration.backfill_sources;
-  std::erase_if(holders, [&](const Member& source) { return node.is_retired(source.id); });
+  const std::size_t retired_count =
+      std::erase_if(holders, [&](const Member& source) { return node.is_retired(source.id); });
   if (volume.get_role() != Role::owner || volume.get_copy().gaps.empty()) co_return false;
   holders.push_back(configuration.mirror);
   const ChangeRange range{volume.get_copy().gaps.front().after, volume.get_copy().gaps.front().through};
+  // This is no tail but all of the older data, lost with both its copies. Serving would return zeros for it (P3).
+  if (range.after == 0 && retired_count >= 2) co_return false;
   for (const Member& holder : holders) {
     const Result<ExchangeReply> reply = co_await volume.notify_peer(holder);
     if (!reply || reply->copy.highest_held > range.after) co_return false;

@@ -35,7 +35,7 @@ struct MovePlan {
   // A planner's hint: the share of the bytes, in thousandths, to pull from `source` rather than the copy that stays.
   std::optional<std::uint32_t> source_share_permille;
   bool keeps_detached = false;  // For a move that no user asked for by name: its handoff does not end a detach.
-  std::string id_text;  // The caller's own text from which `id` was derived, if any.
+  std::string id_text;          // The caller's own text from which `id` was derived, if any.
 };
 
 // What one node stores about one volume. If the node is not a member of `configuration`, this is a tombstone.

@@ -296,22 +296,21 @@ TEST_F(LostVolume, IsKeptWhileAnotherNodeIsSilent) {
   expect_deletion_frees_name_and_witness();
 }
 
-TEST_F(LostVolume, IsDeletedThroughPartlyRebuiltCopy) {
-  const block::Command write = block::Write{.offset = kMiB};
-  const IoRequest request{.target = get_owner_target(configuration),
-                          .request_id = RequestId{.client = {1}, .number = 1},
-                          .command = encode(write),
-                          .data = Bytes::copy_from(std::string(8 * kMiB, 'x'))};
-  ASSERT_OK(caller->call_node(configuration.owner.name, request));
+TEST_F(LostVolume, NewMirrorWithoutTheOlderDataNeverServesAndIsDeleted) {
+  cluster->simulator.run_for(1s);
   cluster->get_host(configuration.owner.name).crash(false);
-  ASSERT_OK(caller->run_task(send_raw_verb(get_transport(), {"failover", "v0", configuration.mirror.name, 1})));
-  Store& store = cluster->get_host(configuration.witness.name).get_store();
-  const auto has_data = [&] { return store.get_copy(configuration.volume).allocated_bytes > kKiB; };
-  ASSERT_TRUE(cluster->simulator.run_until(has_data, 120s));
+  const Target mirror{configuration.volume, configuration.mirror.id, configuration.generation};
+  ASSERT_OK(caller->call_node(configuration.mirror.name, ReportSilentRequest{mirror}));
+  cluster->simulator.run_for(5s);
   retire_copies();
   const VolumeView volume = scan().volumes.begin()->second;
   ASSERT_EQ(volume.configuration.owner.id, configuration.witness.id);
-  ASSERT_TRUE(volume.complete_copies.empty());
+  EXPECT_EQ(volume.state, VolumeState::degraded);
+  const IoRequest read{.target = get_owner_target(volume.configuration),
+                       .command = encode(block::Command(block::Read{.length = kDataSize}))};
+  const Result<IoReply> reply = caller->call_node(configuration.witness.name, read);
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::wrong_state);
   expect_deletion_frees_name_and_witness();
 }
 
