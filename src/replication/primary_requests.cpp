@@ -16,6 +16,7 @@ constexpr Sequence kMaxUncommittedCount = 4096;
 constexpr std::size_t kMaxReadingBytes = 32 * kMiB;
 // Checksums cover up to this many bytes, so damage can extend this far beyond a read.
 constexpr std::uint64_t kRepairMargin = 4 * kKiB;
+constexpr Duration kEvacuationTimeout = 5s;
 
 std::unexpected<Error> make_detached_error(const Configuration& configuration) {
   return make_error(ErrorCode::wrong_state, "volume '{}' is not attached at generation {}",
@@ -137,6 +138,10 @@ Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
     if (!is_corrupt(reply)) break;
     if (may_repair && co_await repair_extents(transaction.get_attached_extents())) continue;
     if (is_active()) events_.on_unrepairable_corruption();
+    // The mirror has just supplied the range, so the client can read it there once this copy is given up.
+    const Instant deadline = get_time() + kEvacuationTimeout;
+    while (!may_repair && is_active() && co_await progress_.wait_until(deadline)) {
+    }
     break;
   }
   if (!co_await confirmation || (is_corrupt(reply) && !is_active())) co_return make_detached_error(configuration_);

@@ -47,6 +47,18 @@ def test_node_exits_after_a_failed_fsync(create_machines, node_name):
     workload.assert_promises()
 
 
+def test_read_from_a_failed_disk_is_answered_by_the_other_copy(create_machines):
+    machines, workload = create_machines(kinds=["block"], disk_names=["n0"])
+    time.sleep(2)  # An idle store stops writing, so the read is the first to meet the failure.
+    machines.disks["n0"].shut_down()
+    read = workload.clients["volume-0"][1].read("3")
+    assert read.outcome == OK, read
+    machines.cluster.run("cluster", "stop", "n0")
+    machines.restore_power("n0")
+    start_orchestrator(machines.cluster)
+    workload.assert_promises()
+
+
 @pytest.mark.parametrize("node_name, other_copy", [("n0", "n1"), ("n1", "n0")])
 def test_old_disk_does_not_roll_back_the_other_copy(create_machines, node_name, other_copy):
     machines, workload = create_machines(disk_names=[node_name])
