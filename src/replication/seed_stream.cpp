@@ -6,6 +6,8 @@ namespace {
 constexpr std::size_t kBatchBytes = 256 * kKiB;
 constexpr std::size_t kBacklogLimit = 8 * kMiB;
 constexpr std::size_t kConvergingBacklogLimit = 128 * kKiB;
+constexpr std::size_t kMinBacklogLimit = 32 * kKiB;
+constexpr Duration kSlowReplyTime = 250ms;
 constexpr Duration kStallCheckInterval = 250ms;
 // Writers wait during a congested stall, so it is cut short.
 constexpr Duration kCongestedStallLimit = 750ms;
@@ -21,6 +23,7 @@ SeedStream::SeedStream(Transport& transport, Target target, Member destination, 
       destination_(std::move(destination)),
       move_(move),
       progress_(progress),
+      backlog_limit_(kBacklogLimit),
       last_progress_(get_time()) {
   ForwardRequest request = make_request();
   request.start = start;
@@ -36,7 +39,18 @@ void SeedStream::forward_mutation(const Mutation& mutation) {
 }
 
 bool SeedStream::is_congested() const {
-  return !is_broken() && backlog_bytes_ > (is_converging_ ? kConvergingBacklogLimit : kBacklogLimit);
+  return !is_broken() &&
+         backlog_bytes_ > std::min(backlog_limit_, is_converging_ ? kConvergingBacklogLimit : kBacklogLimit);
+}
+
+// All streams to a node share one connection. If writers outpace its link, a limit in bytes alone lets one stream queue
+// seconds of data, behind which the others stall and their prepares time out, so that no move converges (F31).
+void SeedStream::adjust_backlog_limit(Duration reply_time, std::size_t byte_count) {
+  if (reply_time > kSlowReplyTime && backlog_bytes_ > kMinBacklogLimit) {
+    backlog_limit_ = std::max(kMinBacklogLimit, std::min(backlog_limit_, backlog_bytes_) / 2);
+  } else if (reply_time < kSlowReplyTime / 4) {
+    backlog_limit_ = std::min(kBacklogLimit, backlog_limit_ + byte_count);
+  }
 }
 
 Task<Result<EmptyReply>> SeedStream::prepare_destination(Sequence final_sequence, Duration timeout) {
@@ -69,6 +83,7 @@ Task<> SeedStream::run_flush() {
 }
 
 Task<> SeedStream::track_request(Future<Result<Bytes>> reply, std::size_t byte_count) {
+  const Instant send_time = get_time();
   // One large mutation takes long on a slow link even while the destination is healthy.
   const Duration transmission_allowance = 1s * (byte_count / kMiB);
   while (!is_broken() && !co_await reply.wait_for(kStallCheckInterval)) {
@@ -77,6 +92,7 @@ Task<> SeedStream::track_request(Future<Result<Bytes>> reply, std::size_t byte_c
   }
   if (!is_broken() && !reply.get_value()) error_ = reply.get_value().error();
   if (is_broken()) queued_.clear();
+  adjust_backlog_limit(get_time() - send_time, byte_count);
   backlog_bytes_ -= byte_count;
   last_progress_ = get_time();
   progress_.notify_all();

@@ -29,6 +29,7 @@ class SeedStream {
 
  private:
   ForwardRequest make_request() const;
+  void adjust_backlog_limit(Duration reply_time, std::size_t byte_count);
   void send_queued();
   Task<> run_flush();
   Task<> track_request(Future<Result<Bytes>> reply, std::size_t byte_count);
@@ -40,6 +41,7 @@ class SeedStream {
   Signal& progress_;
   std::deque<Mutation> queued_;
   std::size_t backlog_bytes_ = 0;
+  std::size_t backlog_limit_;
   Instant last_progress_;
   bool is_flush_scheduled_ = false;
   bool is_converging_ = false;

@@ -7,7 +7,7 @@ import pytest
 
 from fault_suite.history import EMPTY, OK
 from fault_suite.machines import CLIENTS, Machines, start_orchestrator
-from fault_suite.workload import Workload, list_volume_specs
+from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, Workload, list_volume_specs
 
 pytestmark = pytest.mark.root
 FAULT_SECONDS = 3
@@ -226,7 +226,7 @@ def move_volumes(workload, source, destination):
         names = [name for name, volume in workload.scan_volumes().items()
                  if destination not in volume["complete_copies"] or source in (volume["owner"], volume["mirror"])]
         for move in [workload.cluster.spawn("move", name, "--from", source, "--to", destination) for name in names]:
-            move.wait()
+            move.wait(RECOVERY_TIMEOUT_SECONDS)
         return names
 
     workload.wait_for_volumes(list_unmoved, f"the moves from {source} to {destination}")
