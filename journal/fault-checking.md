@@ -1,0 +1,47 @@
+# Checking the promises on real processes
+
+## Problem
+
+The simulation runs the protocol, but not the gateways, the kernel's TCP, the disk store or the command line. The promises
+had to be checked from outside, with stock clients, on histories of some 100,000 requests.
+
+## Choices
+
+- **Distinct values instead of a search.** A general linearizability search is exponential. With distinct values, the zone
+  test decides a register in O(n log n). Deletions would repeat the value "empty", so each key is deleted at most once.
+  Appends and conditional puts need no search either, because the final state spells out their order. A test compares the
+  zone test with an exhaustive search on 1,000 random histories.
+- **Progress is required during a fault only if every volume was redundant before it.** Half of the faults do not wait for
+  that, so that they hit recoveries in progress.
+
+## What it found
+
+| symptom | cause | fix |
+|---|---|---|
+| A volume stayed without I/O after its mirror was cut off | Its witness was retired but had restarted with its disk. It answered scans, so it counted as confirmed and was never replaced | Scans treat a retired id as silent |
+| 65 MB were sent for a 32 MiB copy whose destination crashed at 90% | The cursor is a log record, and a node without tenant writes never synced its log | One sync per second |
+| Seed 108: a bucket had no I/O for minutes while its owner could reach clients but no peer | The owner had sealed itself before any request was late. Clients got refusals, not silence, and never told the mirror | Clients also report an owner in recovery |
+| Seed 105: one EIO for a retrying NBD client when the owner's disk failed | The owner gave its copy up, but answered `corrupt` first | It waits for the failover. The window is about 3 ms, and the dedicated test also passed before the fix |
+| Three volumes written faster than an 8 Mbit/s link had not moved after 2 minutes | Each live stream could queue 8 MiB on one shared connection, so a converging stream stalled, broke and reseeded | The backlog limit halves on a reply slower than 250 ms. Switching to the 128 KiB limit only above 1 MiB of backlog was tried first, and the prepare still timed out |
+| A drain attached a volume that had just been detached | Its move had been admitted before the detach | Automatic moves no longer attach |
+
+Still open: false failovers in S2. The first runs had 31 (loaded machine) and 65 (idle machine) at 2 Mbit/s, and 20 at
+10 Mbit/s with four times the data. With a slower start of transfers it was 23. The logs show TCP timeouts between healthy
+nodes. Each of the 10 rack nodes serves 80 moves and about a dozen full scans per 3 s through a queue of 16 frames; how
+much each contributes was not measured.
+
+## Can the checks fail?
+
+| rule removed | result |
+|---|---|
+| Both fsyncs before the acknowledgement (R7) | The test of total power loss reports a lost write |
+| Deduplication (R10) | One of the four small campaigns reports a conditional put that conflicted with itself |
+| Read confirmation (R8) | The first version of the deposed-owner test **passed**: a mount's session renewal had told the old owner of its replacement. Without a mount it fails |
+| The client's memory of an unknown attempt (R10) | The small campaigns **pass**; only the simulation is expected to catch this |
+
+## Wrong guesses
+
+An ext4 "Structure needs cleaning" after a power loss looked like a kernel bug, and an EIO at start like a store bug. Both
+came from the harness: `umount` succeeds while another mount namespace still holds the file system, so the image was
+copied, formatted or remounted while in use. The harness now waits for the loop device to be released. The same mistake
+left a retired node's disk unerased, which is how the first bug above was found.
