@@ -113,10 +113,14 @@ def flip_stored_bits(machines, workload, node_name):
             os.fsync(segment.fileno())
 
 
-def assert_repair(machines, workload, node_name, other_copy):
-    """Waits until the damaged ranges are stored anew, and then makes that copy the only one."""
+def wait_for_repair(machines, workload, node_name):
     expected_count = len(DAMAGED_KEYS) * len(workload.clients)
     wait_until(lambda: len(find_stored_keys(machines, workload, node_name)) == expected_count, "the repair", 120, 1)
+
+
+def assert_repair(machines, workload, node_name, other_copy):
+    """Waits until the damaged ranges are stored anew, and then makes that copy the only one."""
+    wait_for_repair(machines, workload, node_name)
     machines.kill(other_copy)
     machines.disks[other_copy].erase()
     machines.start(other_copy)
@@ -147,4 +151,12 @@ def test_damaged_log_is_not_taken_for_a_torn_tail(create_machines, node_name):
     machines.start(node_name)
     time.sleep(3)
     machines.start("n1" if node_name == "n0" else "n0")
+    workload.wait_until_healthy()
+    assert all(clients[0].read(key).outcome == OK for clients in workload.clients.values() for key in DAMAGED_KEYS)
+
+    # Recovery does not read what precedes the checkpoint, which a node first takes a second after its start. Only the
+    # scrub finds damage there, and it repairs nothing but checksum failures, so it cannot hide a lost write.
+    machines.kill(node_name)
+    machines.cluster.start_all(len(machines.names), arguments=["--scrub-period", "2s"])
+    wait_for_repair(machines, workload, node_name)
     workload.assert_promises()
