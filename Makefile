@@ -5,6 +5,8 @@ CORE_COUNT := $(shell nproc)
 JOBS ?= $(shell awk '/MemAvailable/ { n = int($$2 / 1572864); print (n < 1 ? 1 : n < $(CORE_COUNT) ? n : $(CORE_COUNT)) }' /proc/meminfo)
 PYTEST_ARGS ?=
 FUZZ_SECONDS ?= 10
+# 0 selects a random seed.
+FUZZ_SEED ?= 0
 PYTHON := /usr/bin/python3
 
 # $(call compile,DIRECTORY,SANITIZERS,TARGET)
@@ -45,7 +47,7 @@ test-asan test-tsan: test-%: build-%
 fuzz: SANITIZERS := address,undefined,fuzzer-no-link
 fuzz: dependencies-build dependencies-test
 	$(call compile,build-fuzz,$(SANITIZERS),fuzz_targets)
-	scripts/run-fuzzers build-fuzz $(FUZZ_SECONDS) $(JOBS)
+	scripts/run-fuzzers build-fuzz $(FUZZ_SECONDS) $(FUZZ_SEED) $(JOBS)
 
 # clang-tidy needs the compilation database and the generated headers.
 lint: dependencies-lint dependencies-test build
