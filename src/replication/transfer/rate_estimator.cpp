@@ -17,6 +17,9 @@ constexpr double kInitialProbeGrowth = 0.004;
 constexpr double kMaximumGrowth = 0.3;
 constexpr double kMaximumSlowLinkGrowth = 0.15;
 constexpr double kSlowLinkRate = 30e6;
+// Below this rate an interval is long and few bytes are in flight, so the first growth takes larger steps.
+constexpr double kStartRateLimit = 2e6;
+constexpr double kStartGrowth = 0.5;
 constexpr double kMaximumBurstSeconds = 0.1;
 constexpr Duration kInterval = 15ms;
 constexpr int kMinimumSampleCount = 4;
@@ -72,11 +75,12 @@ void RateEstimator::add_delivery(Instant now, const Delivery& delivery) {
 void RateEstimator::handle_clear_interval(Instant now) {
   busy_period_.reset();
   drain_factor_ = 1;
-  const bool is_limiting =
-      compute_rate(interval_.byte_count, now - interval_.start) >= rate_ * (rate_ < kSlowLinkRate ? 0.85 : 0.7);
+  const bool is_starting = capacities_.empty() && rate_ < kStartRateLimit;
+  const bool is_slow = !is_starting && rate_ < kSlowLinkRate;
+  const bool is_limiting = compute_rate(interval_.byte_count, now - interval_.start) >= rate_ * (is_slow ? 0.8 : 0.7);
   if (!is_limiting || now < hold_end_) return;
-  rate_ = std::min(rate_ * (1 + (rate_ < kSlowLinkRate ? std::min(growth_, kMaximumSlowLinkGrowth) : growth_)),
-                   kMaximumRate);
+  const double growth = is_starting ? kStartGrowth : std::min(growth_, is_slow ? kMaximumSlowLinkGrowth : growth_);
+  rate_ = std::min(rate_ * (1 + growth), kMaximumRate);
   growth_ = std::min(growth_ * 1.15, kMaximumGrowth);
 }
 

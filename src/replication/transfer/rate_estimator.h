@@ -14,7 +14,7 @@ namespace fhv {
 // delivers is its capacity. The rate then holds below that, and probes upwards now and then.
 class RateEstimator {
  public:
-  static constexpr double kInitialRate = 100e3;
+  static constexpr double kInitialRate = 200e3;
 
   // Bytes per second, for all traffic on the link.
   double get_rate() const { return rate_ * drain_factor_; }
