@@ -200,7 +200,6 @@ Task<> Destination::run_transfer() {
   const bool replaces_owner = plan.source == configuration.owner.id;
   job_.sources = {{replaces_owner ? configuration.mirror : configuration.owner, JobSource::Kind::staying},
                   {replaces_owner ? configuration.owner : configuration.mirror, JobSource::Kind::leaving}};
-  if (std::getenv("FHV_SOURCE_ONLY") != nullptr) job_.sources = {{job_.sources.back().member}};
   if (!volume_.get_copy().gaps.empty()) {
     TaskScope limit_updates;
     if (!plan.is_repair) {

@@ -8,7 +8,7 @@ namespace fhv {
 namespace {
 
 // Many concurrent sources keep the incoming link full while each of them also serves others. This bounds the memory.
-const std::size_t kMaxRunningJobs = std::getenv("FHV_FEW_TRANSFERS") != nullptr ? 2 : 32;
+constexpr std::size_t kMaxRunningJobs = 32;
 // The store batches merges for up to 20 ms, so the limit must cover more than that.
 constexpr double kMergingSeconds = 0.06;
 constexpr double kMinMergingBytes = kMiB;
