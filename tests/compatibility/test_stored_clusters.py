@@ -1,0 +1,124 @@
+"""The clusters that earlier releases stored open with this program, with all their contents.
+
+The credentials in the samples are throwaway test data. create_sample.py adds a sample; never replace or remove one.
+"""
+
+import json
+import os
+import random
+import re
+import stat
+import tarfile
+from pathlib import Path
+
+import pytest
+
+import sample_contents as contents
+from harness import wait_until
+from harness.block_writer import connect_nbd
+from harness.nbd_client import connect_export, list_allocated_ranges
+from harness.nfs_client import LOOKUP, OK, NfsClient
+from harness.s3 import S3Endpoint, expect_s3_error
+
+SAMPLES = sorted(Path(__file__).parent.glob("cluster_*.tar.xz"))
+assert SAMPLES
+
+
+def extract_sample(sample, directory):
+    """Gives the cluster a new loopback address, so that concurrent tests do not compete for its ports."""
+    with tarfile.open(sample) as archive:
+        archive.extractall(directory)
+    host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+    for path in (directory / "cluster.toml", directory / "local.json", directory / "tenant" / "cluster.toml"):
+        path.write_text(re.sub(r"127(\.\d+){3}", host, path.read_text()))
+
+
+@pytest.fixture(params=SAMPLES, ids=lambda sample: sample.name)
+def cluster(request, create_cluster):
+    cluster = create_cluster(None)
+    extract_sample(request.param, cluster.directory)
+    cluster.start_all()
+    for name in ("disk", "tree", "bucket", "tenant_keys.acme"):
+        cluster.wait_until_healthy(name)
+    return cluster
+
+
+@pytest.fixture
+def manifest(cluster):
+    return json.loads((cluster.directory / "manifest.json").read_text())
+
+
+def test_records_keep_history_intent_and_pending_move(cluster, manifest):
+    wait_until(lambda: cluster.get_volume("detached")["state"] == "detached", "the recovery of the detached volume")
+    volumes = {volume["name"]: volume for volume in cluster.scan()["volumes"]}
+    assert sorted(volumes) == ["bucket", "detached", "disk", "tenant_keys.acme", "tree"]
+    for name, stored_history in manifest["histories"].items():
+        history = cluster.run_json("volume", "history", name)["history"]
+        assert len(history) > len(stored_history)
+        assert all(stored.items() <= entry.items() for stored, entry in zip(stored_history, history))
+    assert (volumes["disk"]["iops_limit"], volumes["tree"]["size"]) == (5000, 1 << 30)
+    assert volumes["detached"]["move"]["id"] == "pending"
+    nodes = cluster.run_json("node", "list")["nodes"]
+    assert [node["name"] for node in nodes if node["cordoned"]] == [manifest["cordoned_node"]]
+    assert {volume["result"] for volume in cluster.run_json("verify")["volumes"]} == {"equal"}
+
+
+def test_disk_opens_with_the_stored_tenant_credential(cluster):
+    assert cluster.run_json("attachment", "show", "disk")["holder"] == "host17"
+    gateway = cluster.start_gateway("nbd", "--cluster", cluster.directory / "tenant", "--exclusive", "host17",
+                                    "--retry-timeout", "30s")
+    expected = bytearray(contents.DISK_SIZE)
+    for offset, data in contents.EARLY_DISK_WRITES + contents.LATE_DISK_WRITES:
+        expected[offset:offset + len(data)] = data
+    handle = connect_export(gateway, "disk")
+    assert handle.get_size() == contents.DISK_SIZE
+    for offset in range(0, contents.DISK_SIZE, contents.MIB):
+        assert handle.pread(contents.MIB, offset) == expected[offset:offset + contents.MIB], offset
+    assert list_allocated_ranges(handle) == [(0, 65536), (131072, 131072), (contents.DISK_SIZE - 4096, 4096)]
+    connect_nbd(gateway, "disk").pwrite(b"new", 1)
+    assert handle.pread(5, 0) == expected[:1] + b"new" + expected[4:5]
+
+
+@pytest.mark.root
+def test_tree_opens_through_a_mount(cluster):
+    root = cluster.mount("tree", "--retry-timeout", "30s")
+    assert {str(path.relative_to(root)) for path in root.rglob("*")} == {
+        *contents.FILES, "directory", "sparse", "hard_link", "symbolic_link", "fifo"}
+    assert {name: (root / name).read_bytes() for name in contents.FILES} == contents.FILES
+    status = os.stat(root / "hard_link")
+    assert status.st_ino == os.stat(root / "inline").st_ino
+    assert (stat.filemode(status.st_mode), status.st_nlink, status.st_uid, status.st_gid, status.st_mtime_ns) == (
+        "-rw-r-----", 2, 1001, 1002, contents.MODIFY_TIME_NS)
+    assert os.getxattr(root / "inline", "user.name") == b"value"
+    assert os.readlink(root / "symbolic_link") == "directory/large"
+    assert (root / "fifo").is_fifo()
+    with open(root / "sparse", "rb") as file:
+        assert os.pread(file.fileno(), 10, contents.SPARSE_FILE_OFFSET - 2) == b"\0\0end"
+    (root / "directory" / "new").write_bytes(b"new")
+    assert len(os.listdir(root / "directory")) == 3
+
+
+def test_tree_keeps_its_export_rules_and_nfs_handles(cluster, manifest):
+    assert cluster.run("export", "show", "tree").stdout.split() == contents.EXPORT_RULES
+    client = NfsClient(cluster.start_gateway("nfs", "--retry-timeout", "30s"))
+    assert client.call(LOOKUP, bytes.fromhex(manifest["nfs_handle"]), b"inline")[0] == OK
+
+
+def test_bucket_opens_with_the_stored_access_keys(cluster, manifest):
+    endpoint = S3Endpoint(cluster, "--retry-timeout", "30s")
+    clients = {name: endpoint.create_client(key) for name, key in manifest["keys"].items()}
+    with expect_s3_error("InvalidAccessKeyId"):
+        clients["revoked"].list_objects_v2(Bucket="bucket")
+    client = clients["bucket"]
+    upload = {"Bucket": "bucket", "Key": "open", "UploadId": manifest["upload_id"]}
+    parts = [{"PartNumber": part["PartNumber"], "ETag": part["ETag"]} for part in client.list_parts(**upload)["Parts"]]
+    client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+
+    expected = {**contents.OBJECTS, "multipart": b"".join(contents.PARTS), "open": contents.OPEN_PART}
+    listing = clients["tenant"].list_objects_v2(Bucket="bucket")["Contents"]
+    assert [entry["Key"] for entry in listing] == sorted(expected)
+    for name, data in expected.items():
+        response = client.get_object(Bucket="bucket", Key=name)
+        assert response["Body"].read() == data, name
+        assert name not in contents.OBJECTS or contents.OBJECT_HEADERS.items() <= response.items()
+    assert client.get_object(Bucket="bucket", Key="multipart", PartNumber=2)["Body"].read() == contents.PARTS[1]
