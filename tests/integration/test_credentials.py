@@ -2,6 +2,7 @@
 
 import time
 import urllib.request
+from pathlib import Path
 
 import nbd
 import pytest
@@ -95,3 +96,9 @@ def test_rotation_over_tls_interrupts_no_write(cluster):
     with pytest.raises(nbd.Error):
         connect_nbd(outdated_gateway, "disk")
     wait_until(lambda: "root key is retired" in outdated_gateway.log_file.read_text(), "the cause in the log")
+
+
+def test_other_users_cannot_read_a_data_directory(cluster):
+    data_directory = Path(cluster.get_process("n0")["data_directory"])
+    for path in [data_directory / "index", *(data_directory / "segments").iterdir()]:
+        assert path.stat().st_mode & 0o077 == 0, path
