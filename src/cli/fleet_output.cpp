@@ -16,8 +16,11 @@ namespace fhv {
 std::string get_initiator() {
   std::array<char, 256> host_name{};
   gethostname(host_name.data(), host_name.size() - 1);
-  const passwd* user = getpwuid(getuid());
-  return fmt::format("{}@{}", user != nullptr ? user->pw_name : std::to_string(getuid()), host_name.data());
+  const char* user_name = std::getenv("USER");
+  if (user_name == nullptr) {
+    if (const passwd* user = getpwuid(getuid())) user_name = user->pw_name;
+  }
+  return fmt::format("{}@{}", user_name != nullptr ? user_name : std::to_string(getuid()), host_name.data());
 }
 
 std::string join_names(const std::vector<std::string>& names, std::size_t max_count) {

@@ -15,6 +15,7 @@ def shared_cluster(create_module_cluster):
 
 def test_volume_is_created_resized_limited_and_deleted(shared_cluster):
     cluster = shared_cluster
+    cluster.environment.pop("USER", None)  # As in a service: the initiator then comes from the user database.
     cluster.run("volume", "create", "disk", "--kind", "block", "--size", "1G", "--owner", "n0", "--mirror", "n1")
     refusal = cluster.run_json("volume", "create", "disk", "--kind", "bucket", expected_status=3)
     assert (refusal["error"], refusal["generation"], refusal["state"]) == ("exists", 1, "attached")
