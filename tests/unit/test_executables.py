@@ -16,8 +16,9 @@ def test_every_unit_test_directory_is_built():
     assert expected_names <= set(NAMES)
 
 
-@pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
+# A worker receives consecutive tests, so this order gives the shards of one executable to different workers.
 @pytest.mark.parametrize("name", NAMES)
+@pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
 def test_executable(name, shard_index):
     if os.environ.get("FHV_SANITIZER") == "thread" and name in ("model_test", "simulation_test"):
         pytest.skip(f"{name} runs no product code on more than one thread")
