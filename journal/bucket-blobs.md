@@ -17,7 +17,7 @@ passes a revision, so the completing transaction reads no part record. These wer
 
 ## Keeping a replaced version readable
 
-| option | cost | verdict |
+| option | cost | decision |
 |---|---|---|
 | Punch at once | A get that overlaps an overwrite fails. The AWS CLI's downloads are many such gets. | No |
 | Every large get writes a lease | A replicated write per get; gets depend on free disk space. | No |

@@ -39,7 +39,7 @@ to building, printing and destroying one JSON tree. Printing volume by volume, t
 | per volume | 1.28 | 2.17 | 1.76 |
 
 I expected a third and got 7 to 28%: formatting each volume, not the tree's size, is most of that cost. Peak memory
-stayed at 400 MB, because the 300,000 decoded records set it. Writing the JSON text by hand would gain more, but would
+stayed at 400 MB, because the 300,000 decoded records set it. Writing the JSON text directly would gain more, but would
 define the document twice. At 1,000 nodes the next run took 3.51, 3.18 and 3.38 s, and 4.03, 4.38 and 5.16 s with 50
 frozen; the other jobs' load differed, so that gain is not this change's alone.
 
@@ -48,7 +48,7 @@ frozen; the other jobs' load differed, so that gain is not this change's alone.
 A name query for a large batch would send every name to every node: 100,000 names to 1,000 nodes is about 1 GB. Above
 256 names the creator reads all records instead. 100,000 volumes on 1,000 nodes took 19.4 s.
 
-Racing creators that see each other both cancel and retry. The first version cancelled a rival's claim from its seventh
+Racing creators that see each other both cancel and retry. The first version cancelled the other's claim from its seventh
 attempt on, to get past claims of dead creators. Under load that hit live creators, which then reported `wrong_state`
 instead of `exists`. Now only a claim seen for 3 s is cancelled, its creator retries, and the backoff follows the
 measured time of an attempt.

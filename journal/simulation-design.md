@@ -5,7 +5,7 @@ fsync is invisible unless the power fails within that millisecond, and a deleted
 disk then dies.
 
 So the checks run in two places. Client histories are checked for linearizability, which needs no knowledge of the
-code. A ledger also follows every store, and each reply is checked against it as it is sent. With the ledger, each of
+code. An oracle also follows every store, and each reply is checked against it as it is sent. With the oracle, each of
 the three mutations of R7, and deleting a superseded copy early, fails on seed 1. Its cost is that it knows two
 formats: the metadata key of a record, and the key and value of a request slot.
 

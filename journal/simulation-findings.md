@@ -16,7 +16,7 @@ any change to the code or the scenario changes the random stream.
 | 3287 | CPU limit | Two nodes in maintenance and no spare rotated each other in: 1,656 generations in one run. | A planned failover needs a node that can host the mirror. |
 | 501 | I/O does not resume | The owner had a corrupt block and the mirror was incomplete. The backfill retried the owner first every time and never reached the superseded copy, and the repair needed a complete mirror. | After a checksum error the backfill tries the other sources. |
 | 8904 | I/O does not resume | As before, but the mirror waited out the maintenance grace period of up to 30 minutes. | A refused takeover ends the grace period. |
-| 16003 | no convergence | The destination lost its move with its disk. The owner listed it for good, which blocked swaps and hid the node from repair. | The owner asks a destination that has stopped subscribing, and aborts. |
+| 16003 | no convergence | The destination lost its move with its disk. The owner listed it permanently, which blocked swaps and hid the node from repair. | The owner asks a destination that has stopped subscribing, and aborts. |
 | 6673, 39017 | no convergence | A delayed reply from the witness's listed boot overwrote its new boot at the owner, so the generation was never bumped. | The listed boot never replaces another. |
 | 6842 | no convergence | The owner's old disk had no record of an idle volume, and the orchestrator informed only witnesses without a record. | It informs any such member. |
 | 29126 | copy deleted early | A new owner logged its gap before its record. After a crash between the two it learned an intermediate generation, seemed to be ahead of it, and dropped its copy. With the old owner's disk gone, that copy is the only base of the merge. | The gap follows the record. |
@@ -34,7 +34,7 @@ no simulated generation under faults lasted long enough to remove one, which the
 
 A successor's start sequence includes the survivor's unacknowledged tail, because a surviving mirror cannot tell which
 part of its tail was acknowledged. Until the new mirror has logged it, that tail is on one disk, so one lost disk
-stopped the volume for good although no acknowledged write was missing. The options:
+stopped the volume permanently although no acknowledged write was missing. The options:
 
 - Lower the start sequence in the next successor. Every returning copy cuts its tail by the history of start sequences,
   and an owner that has recorded a gap cannot move its applied sequence back. Both would need new cases.

@@ -119,7 +119,7 @@ class BatchCreator {
     const Items failed_items = select_items(items, false);
     const Items claimed_items = select_items(items, true);
     co_await resolve_claims(claimed_items, true);
-    // A rival, or the members' timer, cancelled these claims first.
+    // A competing creator, or the members' timer, cancelled these claims first.
     for (Item* item : select_items(claimed_items, false)) {
       if (item->result->error().code == ErrorCode::wrong_state) item->result->error().code = ErrorCode::busy;
     }
@@ -168,19 +168,20 @@ class BatchCreator {
   }
 
   Status report_conflict(const VolumeView& volume) {
-    const Configuration& rival = volume.configuration;
-    if (rival.generation == 0) {
-      if (get_time() >= rival_claim_times_.try_emplace(rival.volume, get_time()).first->second + kAbandonedClaimAge) {
-        static_cast<void>(transport_.call(rival.owner.name, ResolveClaimsRequest{{rival.volume}, false, initiator_}));
+    const Configuration& other = volume.configuration;
+    if (other.generation == 0) {
+      if (get_time() >=
+          competing_claim_times_.try_emplace(other.volume, get_time()).first->second + kAbandonedClaimAge) {
+        static_cast<void>(transport_.call(other.owner.name, ResolveClaimsRequest{{other.volume}, false, initiator_}));
       }
       return make_error(ErrorCode::busy, "name '{}' is claimed by another creator; the claim expires within a minute",
-                        rival.properties.name);
+                        other.properties.name);
     }
     if (volume.state == VolumeState::unknown) {
       return make_error(ErrorCode::unreachable, "name '{}' may be in use on the unreachable nodes {}",
-                        rival.properties.name, fmt::join(volume.needed_nodes, ", "));
+                        other.properties.name, fmt::join(volume.needed_nodes, ", "));
     }
-    return make_refusal(ErrorCode::exists, volume, fmt::format("volume '{}' already exists", rival.properties.name));
+    return make_refusal(ErrorCode::exists, volume, fmt::format("volume '{}' already exists", other.properties.name));
   }
 
   Task<> send_claims(const Items& items) {
@@ -239,7 +240,7 @@ class BatchCreator {
   Transport& transport_;
   std::string initiator_;
   std::unordered_set<VolumeId> own_claims_;
-  std::unordered_map<VolumeId, Instant> rival_claim_times_;  // When each was first seen.
+  std::unordered_map<VolumeId, Instant> competing_claim_times_;  // When each was first seen.
 };
 
 }  // namespace

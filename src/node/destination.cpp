@@ -135,7 +135,7 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
   return needs_sync;
 }
 
-// A destination gives up only on the word of a serving owner, never on a timeout (R4).
+// A destination ends a move only on a serving owner's refusal, never on a timeout (R4).
 Task<> Destination::run_move() {
   if (job_.last_progress == Instant()) job_.last_progress = get_time();
   const Member& owner = volume_.get_configuration().owner;

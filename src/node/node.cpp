@@ -18,7 +18,7 @@ class StorageNode final : public Node {
                  .self = {metadata.node->id, draw_id<BootId>(), metadata.node->name},
                  .intent = metadata.node->intent,
                  .monitor = {store, transport,
-                             [this](NodeId peer, std::optional<BootId> boot) { handle_verdict(peer, boot); }},
+                             [this](NodeId peer, std::optional<BootId> boot) { handle_probe_result(peer, boot); }},
                  .transfers = {store, transport}} {
     add_client_handlers(dispatcher_, handlers_);
     add_peer_handlers(dispatcher_, handlers_);
@@ -31,8 +31,8 @@ class StorageNode final : public Node {
   const Dispatcher& get_dispatcher() const override { return dispatcher_; }
 
  private:
-  // One verdict covers every volume whose other copy is on `peer`.
-  void handle_verdict(NodeId peer, std::optional<BootId> boot) {
+  // One probe result covers every volume whose other copy is on `peer`.
+  void handle_probe_result(NodeId peer, std::optional<BootId> boot) {
     for (const auto& [id, volume] : volumes_.get_volumes()) {
       if (!is_copy(volume->get_role()) || volume->get_other_copy().id != peer) continue;
       if (!boot) {

@@ -6,7 +6,7 @@
 namespace fhv {
 namespace {
 
-// A rival move replaces one whose destination has been silent for this long.
+// A competing move replaces one whose destination has been silent for this long.
 constexpr Duration kAbandonedMoveAge = 60s;
 // A destination subscribes every two seconds. After this long without that, the owner asks it for the move.
 constexpr Duration kMoveCheckInterval = 10s;

@@ -32,7 +32,7 @@ Task<> PeerMonitor::run_check(Member peer) {
   const std::optional<BootId> boot = co_await probe_peer(peer);
   checks_in_progress_.erase(peer.id);
   if (!boot) log_message(LogLevel::debug, "node {} is silent", peer.name);
-  on_verdict_(peer.id, boot);
+  on_result_(peer.id, boot);
 }
 
 Task<std::optional<BootId>> PeerMonitor::probe_peer(const Member& peer) {

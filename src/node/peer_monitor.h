@@ -11,10 +11,10 @@ namespace fhv {
 // Decides whether a peer is silent. There are no heartbeats: a peer is probed only on suspicion, once for all volumes.
 class PeerMonitor {
  public:
-  // `on_verdict(peer, boot)` gets the peer's current boot, or nullopt if it is silent or its log has stopped.
-  using VerdictHandler = std::function<void(NodeId, std::optional<BootId>)>;
-  PeerMonitor(Store& store, Transport& transport, VerdictHandler on_verdict)
-      : store_(store), transport_(transport), on_verdict_(std::move(on_verdict)) {}
+  // `on_result(peer, boot)` gets the peer's current boot, or nullopt if it is silent or its log has stopped.
+  using ResultHandler = std::function<void(NodeId, std::optional<BootId>)>;
+  PeerMonitor(Store& store, Transport& transport, ResultHandler on_result)
+      : store_(store), transport_(transport), on_result_(std::move(on_result)) {}
 
   // Starts a probe unless one is in progress. The handler is never called before this returns.
   void suspect_peer(const Member& peer);
@@ -25,7 +25,7 @@ class PeerMonitor {
 
   Store& store_;
   Transport& transport_;
-  VerdictHandler on_verdict_;
+  ResultHandler on_result_;
   std::set<NodeId> checks_in_progress_;
   TaskScope scope_;
 };

@@ -150,7 +150,7 @@ Task<> wait_until_settled(Volume& volume, Verb verb) {
   }
 }
 
-// Waits until `result` is known or the generation ends, and judges the verb by the successor's history.
+// Waits until `result` is known or the generation ends, and derives the verb's outcome from the successor's history.
 Task<Result<VolumeStatus>> await_verb(Volume& volume, const VerbRequest& request, Future<Status> result) {
   const Instant deadline = get_time() + kVerbTimeout;
   while (volume.get_configuration().generation == request.target.generation) {

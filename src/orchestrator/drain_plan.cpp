@@ -45,7 +45,8 @@ void plan_witness(Planner& planner, const VolumeView& volume) {
 
 void plan_copy(Planner& planner, const VolumeView& volume, Role role) {
   if (volume.state == VolumeState::detached) {
-    return planner.add_pending(volume, "it is detached, and a handoff would attach it: attach it or move it by hand");
+    return planner.add_pending(volume,
+                               "it is detached, and a handoff would attach it: attach it or move it with fhv move");
   }
   if (role == Role::owner && volume.complete_copies.size() < 2) {
     return planner.add_pending(volume,

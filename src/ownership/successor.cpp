@@ -26,13 +26,13 @@ void keep_both_copies(Configuration& successor, RecoveryCandidate owner, Recover
   if (mirror.copy.complete_through >= successor.start_sequence) successor.backfill_sources.clear();
 }
 
-// Replaces the silent copy with `newcomer`. If that was the witness, the silent node becomes witness.
-void rotate_out(Configuration& successor, const Member& survivor, const Member& newcomer, Role newcomer_role) {
+// Replaces the silent copy with `replacement`. If that was the witness, the silent node becomes witness.
+void rotate_out(Configuration& successor, const Member& survivor, const Member& replacement, Role replacement_role) {
   const Role silent_role = survivor.id == successor.owner.id ? Role::mirror : Role::owner;
   const Member silent = get_member(successor, silent_role);
-  if (newcomer.id == successor.witness.id) successor.witness = silent;
-  successor.owner = newcomer_role == Role::owner ? newcomer : survivor;
-  successor.mirror = newcomer_role == Role::owner ? survivor : newcomer;
+  if (replacement.id == successor.witness.id) successor.witness = silent;
+  successor.owner = replacement_role == Role::owner ? replacement : survivor;
+  successor.mirror = replacement_role == Role::owner ? survivor : replacement;
   add_backfill_source(successor, silent);
   if (!successor.displacement) successor.displacement = Displacement{silent.id, silent_role};
 }

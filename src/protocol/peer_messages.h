@@ -177,7 +177,7 @@ struct FetchFragmentReply {
   std::uint64_t fragment_size = 0;  // The largest fragment that suits the source's link.
 };
 
-// On Channel::bulk. The source replies when its link has room.
+// On Channel::bulk. The source replies when its link has capacity.
 struct FetchFragmentRequest {
   static constexpr Method kMethod = Method::fetch_fragment;
   using Reply = FetchFragmentReply;

@@ -22,7 +22,7 @@ def format_options(**options):
 
 
 class Cluster:
-    """`directory` is the cluster directory. `root` contains it, has room for a test's files, and is removed by close.
+    """`directory` is the cluster directory. `root` contains it, holds a test's files, and is removed by close.
 
     With `user`, which needs root, every fhv process runs as that user.
     """

@@ -18,7 +18,7 @@ import pytest
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
-AWKWARD_KEYS = ["plain", "with space", "plus+sign", "percent%20and%", "a//b", "a/../c", "../up", "./dot", "/leading",
+SPECIAL_KEYS = ["plain", "with space", "plus+sign", "percent%20and%", "a//b", "a/../c", "../up", "./dot", "/leading",
                 "xml<&>\"'", "query?a=b#c", "ünïcödé/日本語/🙂", " padded ", "line\nfeed\r", "tilde~star*", "x" * 1024]
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.s3 import AWKWARD_KEYS, S3Endpoint, move_continuously
+from harness.s3 import SPECIAL_KEYS, S3Endpoint, move_continuously
 
 MIB = 1 << 20
 FILE_NAMES = ["with space", "plus+sign", "percent%20and%", "xml<&>\"'", "dots..", "ünïcödé/日本語/🙂", "query?a=b#c"]
@@ -64,14 +64,14 @@ def exercise_aws_cli(workspace):
 
 def exercise_boto3(workspace):
     client, source = workspace.client, workspace.directory / "source/large"
-    for name in AWKWARD_KEYS:
+    for name in SPECIAL_KEYS:
         client.put_object(Bucket="data", Key=name, Body=name.encode(), ChecksumAlgorithm="CRC32")
         assert client.get_object(Bucket="data", Key=name, ChecksumMode="ENABLED")["Body"].read() == name.encode()
     client.upload_file(str(source), "data", "plain", {"ChecksumAlgorithm": "SHA256"})
     client.copy({"Bucket": "data", "Key": "plain"}, "data", "a//b")
     client.download_file("data", "a//b", str(workspace.directory / "copy"))
     assert filecmp.cmp(source, workspace.directory / "copy", shallow=False)
-    client.delete_objects(Bucket="data", Delete={"Objects": [{"Key": name} for name in AWKWARD_KEYS]})
+    client.delete_objects(Bucket="data", Delete={"Objects": [{"Key": name} for name in SPECIAL_KEYS]})
 
 
 def exercise_rclone(workspace):
@@ -104,7 +104,7 @@ def exercise_javascript_sdk(workspace):
     if not project.exists():
         shutil.copytree(Path(__file__).with_name("s3_sdk"), project)
         subprocess.run(["npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit"], cwd=project, check=True)
-    workspace.run("node", project / "exercise.js", workspace.endpoint.url, "data", json.dumps(AWKWARD_KEYS))
+    workspace.run("node", project / "exercise.js", workspace.endpoint.url, "data", json.dumps(SPECIAL_KEYS))
 
 
 @pytest.mark.parametrize("is_secure", [False, True], ids=["http", "https"])

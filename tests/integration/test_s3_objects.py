@@ -12,7 +12,7 @@ import zlib
 import botocore.exceptions
 import pytest
 
-from harness.s3 import AWKWARD_KEYS, S3Endpoint, expect_s3_error
+from harness.s3 import SPECIAL_KEYS, S3Endpoint, expect_s3_error
 
 MIB = 1 << 20
 
@@ -126,8 +126,8 @@ def test_one_of_many_conditional_puts_wins(endpoint, key, client, bucket, size):
 
 
 @pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])
-def test_awkward_keys_are_listed_copied_and_deleted(client, bucket, operation):
-    for name in AWKWARD_KEYS:
+def test_keys_with_special_characters_are_listed_copied_and_deleted(client, bucket, operation):
+    for name in SPECIAL_KEYS:
         client.put_object(Bucket=bucket, Key=name, Body=name.encode())
         client.copy_object(Bucket=bucket, Key="copy", CopySource={"Bucket": bucket, "Key": name})
         assert read_object(client, bucket, "copy") == name.encode()
@@ -138,11 +138,11 @@ def test_awkward_keys_are_listed_copied_and_deleted(client, bucket, operation):
         return sorted(entry.get("Key") or entry["Prefix"] for page in pages
                       for entry in page.get("Contents", []) + page.get("CommonPrefixes", []))
 
-    assert list_names() == sorted(AWKWARD_KEYS)
-    assert list_names(Delimiter="/") == sorted({"".join(name.partition("/")[:2]) for name in AWKWARD_KEYS})
+    assert list_names() == sorted(SPECIAL_KEYS)
+    assert list_names(Delimiter="/") == sorted({"".join(name.partition("/")[:2]) for name in SPECIAL_KEYS})
     assert list_names(Prefix="a/", Delimiter="/") == ["a/../", "a//"]
-    result = client.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": name} for name in AWKWARD_KEYS]})
-    assert [entry["Key"] for entry in result["Deleted"]] == AWKWARD_KEYS
+    result = client.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": name} for name in SPECIAL_KEYS]})
+    assert [entry["Key"] for entry in result["Deleted"]] == SPECIAL_KEYS
     assert list_names() == []
 
 

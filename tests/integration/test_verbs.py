@@ -28,7 +28,7 @@ class Volume:
         record = cluster.wait_until_healthy(self.name)
         self.owner, self.mirror, self.witness = record["owner"], record["mirror"], record["witness"]
         self.generation = record["generation"]
-        self.destination, self.bystander = sorted({f"n{index}" for index in range(5)} - set(self.list_members()))
+        self.destination, self.non_member = sorted({f"n{index}" for index in range(5)} - set(self.list_members()))
 
     def list_members(self):
         return [self.owner, self.mirror, self.witness]
@@ -129,7 +129,7 @@ def test_ended_move_never_restarts(volume, ending_verb):
     volume.seed()
     volume.send(ending_verb)
     generation = volume.cluster.wait_until_healthy(volume.name)["generation"]
-    refusal = volume.send("seed", node=volume.bystander, generation=generation, expected_status=3)
+    refusal = volume.send("seed", node=volume.non_member, generation=generation, expected_status=3)
     assert refusal["error"] in ("wrong_state", "not_found")
     assert volume.get_record()["move"] is None
 
@@ -160,8 +160,8 @@ def test_wrong_state_seeded(volume):
     volume.check_refusal("wrong_state", "attach")
     for verb in ("handoff", "abort"):
         volume.check_refusal("wrong_state", verb, move_id="second")
-    volume.check_refusal("wrong_state", "handoff", "--to", volume.bystander)
-    for node in (volume.destination, volume.bystander):
+    volume.check_refusal("wrong_state", "handoff", "--to", volume.non_member)
+    for node in (volume.destination, volume.non_member):
         volume.check_refusal("busy", "seed", node=node, move_id="second")
     volume.check_refusal("busy", "handoff", "--to", volume.mirror)
     volume.check_data()
@@ -179,12 +179,12 @@ def test_wrong_state_still_seeding(isolated_volume):
 
 
 @pytest.mark.parametrize("verb, receiver", [
-    *itertools.product(["detach", "attach"], ["mirror", "witness", "bystander"]),
-    *itertools.product(["handoff", "abort", "failover"], ["witness", "bystander"]),
+    *itertools.product(["detach", "attach"], ["mirror", "witness", "non_member"]),
+    *itertools.product(["handoff", "abort", "failover"], ["witness", "non_member"]),
     ("handoff", "destination")])
 def test_wrong_receiver(volume, verb, receiver):
     volume.prepare_for(verb)
-    expected_error = "not_found" if receiver == "bystander" else "wrong_state"
+    expected_error = "not_found" if receiver == "non_member" else "wrong_state"
     volume.check_refusal(expected_error, verb, node=getattr(volume, receiver))
 
 
@@ -194,7 +194,7 @@ def test_superseded_owner_refuses_every_verb(volume):
     generation = volume.cluster.wait_until_healthy(volume.name)["generation"]
     for verb in VERBS:
         options = {"node": volume.owner, "move_id": "second"}
-        volume.check_refusal("stale_generation", verb, "--to", volume.bystander, **options)
+        volume.check_refusal("stale_generation", verb, "--to", volume.non_member, **options)
         if verb != "seed":
             assert volume.check_refusal("wrong_state", verb, generation=generation, **options)["state"] == "superseded"
     volume.check_data()
@@ -202,7 +202,7 @@ def test_superseded_owner_refuses_every_verb(volume):
 
 def check_owner_refuses_every_verb(volume, expected_states):
     def send_verb(verb):
-        arguments = ("--to", volume.bystander) if verb == "seed" else ()
+        arguments = ("--to", volume.non_member) if verb == "seed" else ()
         return volume.send(verb, *arguments, node=volume.owner, expected_status=3)
 
     with ThreadPoolExecutor(len(VERBS)) as pool:

@@ -13,10 +13,10 @@ Request decode_request(const ReceivedCall& call) {
 
 }  // namespace
 
-CallChecker::CallChecker(SimulatedCluster& cluster, Ledger& ledger, Report& report)
-    : cluster_(cluster), ledger_(ledger), report_(report) {
+CallChecker::CallChecker(SimulatedCluster& cluster, Oracle& oracle, Report& report)
+    : cluster_(cluster), oracle_(oracle), report_(report) {
   cluster.network.set_call_observer([this](const ReceivedCall& call) { return observe_call(call); });
-  ledger.mutation_listener = [this](VolumeId volume, const Mutation& mutation) { observe_mutation(volume, mutation); };
+  oracle.mutation_listener = [this](VolumeId volume, const Mutation& mutation) { observe_mutation(volume, mutation); };
 }
 
 ReplyObserver CallChecker::observe_call(const ReceivedCall& call) {
@@ -52,9 +52,9 @@ ReplyObserver CallChecker::observe_call(const ReceivedCall& call) {
 
 CallChecker::Arrival CallChecker::capture_arrival(const SimulatedHost& host, const Target& target) {
   Arrival arrival{&host, target, cluster_.simulator.get_time()};
-  const auto record = ledger_.find_record(host, target.volume);
+  const auto record = oracle_.find_record(host, target.volume);
   if (!record) return arrival;
-  const VolumeHistory& history = ledger_.get_volumes().at(target.volume);
+  const VolumeHistory& history = oracle_.get_volumes().at(target.volume);
   arrival.is_current = record->configuration.generation == target.generation && host.get_member()->id == target.node;
   arrival.is_superseded = history.get_latest().generation > target.generation;
   arrival.is_detached =
@@ -81,7 +81,7 @@ ReplyObserver CallChecker::observe_io(const SimulatedHost& host, const IoRequest
     } else if (reply && arrival.is_superseded) {
       report_.record_violation("read from a superseded owner: {} at generation {}", name, generation);
     } else if (reply && cluster_.simulator.draw_chance(0.05)) {
-      ledger_.check_content(*arrival.host, arrival.target.volume);
+      oracle_.check_content(*arrival.host, arrival.target.volume);
     }
   };
 }
@@ -92,13 +92,13 @@ void CallChecker::observe_mutation(VolumeId volume, const Mutation& mutation) {
     const std::uint64_t number = decode<SlotValue>(operation.data).value().number;
     if (request_sequences_.try_emplace({operation.key, number}, mutation.sequence).second) continue;
     report_.record_violation("request executed twice: sequence {} of {}", mutation.sequence,
-                             format_configuration(ledger_.get_volumes().at(volume).get_latest()));
+                             format_configuration(oracle_.get_volumes().at(volume).get_latest()));
   }
 }
 
 // P1. A repeated request may be answered for a mutation that the generation started with.
 void CallChecker::check_acknowledgement(const Arrival& arrival, const RequestId& id) {
-  VolumeHistory& history = ledger_.get_volumes().at(arrival.target.volume);
+  VolumeHistory& history = oracle_.get_volumes().at(arrival.target.volume);
   const Configuration& configuration = history.configurations.at(arrival.target.generation);
   const auto executed = request_sequences_.find({make_slot_key(id.client, id.slot), id.number});
   if (executed == request_sequences_.end()) {
@@ -137,7 +137,7 @@ ReplyObserver CallChecker::observe_verb(const SimulatedHost& host, const VerbReq
                                std::to_underlying(request.verb), request.initiator, generation);
     }
     if (request.verb != Verb::detach) return;
-    VolumeHistory& history = ledger_.get_volumes().at(request.target.volume);
+    VolumeHistory& history = oracle_.get_volumes().at(request.target.volume);
     history.detached_generations.insert(generation);
     history.held_generations.insert(generation);
   };
@@ -146,7 +146,7 @@ ReplyObserver CallChecker::observe_verb(const SimulatedHost& host, const VerbReq
 // P4, as a scan reports it.
 ReplyObserver CallChecker::observe_scan(const SimulatedHost& host) {
   std::map<VolumeId, Generation> generations;
-  for (const auto& [id, history] : ledger_.get_volumes()) generations[id] = history.get_latest().generation;
+  for (const auto& [id, history] : oracle_.get_volumes()) generations[id] = history.get_latest().generation;
   return [this, &host, generations = std::move(generations)](const Result<Bytes>& reply) mutable {
     if (!reply) return;
     const ScanReply scan = decode<ScanReply>(*reply).value();
@@ -161,7 +161,7 @@ ReplyObserver CallChecker::observe_scan(const SimulatedHost& host) {
 
 // F22: a promise or a vote is on stable storage before any other node hears of it.
 void CallChecker::check_durable_promise(const SimulatedHost& host, const ExchangeRequest& request) {
-  const auto record = ledger_.find_durable_record(host, request.configuration.volume);
+  const auto record = oracle_.find_durable_record(host, request.configuration.volume);
   const Generation generation = request.configuration.generation;
   if (record && record->configuration.generation > generation) return;
   // R13: a member whose old disk lacks a vote of a majority has adopted it from the other voter.
@@ -197,17 +197,17 @@ ReplyObserver CallChecker::observe_exchange(const SimulatedHost& host, const Exc
 ReplyObserver CallChecker::observe_forward(const SimulatedHost& host, const ForwardRequest& request) {
   if (!request.final_sequence) return nullptr;
   const VolumeId volume = request.target.volume;
-  ledger_.get_volumes().at(volume).detached_generations.insert(request.target.generation);
+  oracle_.get_volumes().at(volume).detached_generations.insert(request.target.generation);
   return [this, &host, volume, generation = request.target.generation, move = request.move,
           final_sequence = *request.final_sequence](const Result<Bytes>& reply) {
-    const auto record = ledger_.find_record(host, volume);
+    const auto record = oracle_.find_record(host, volume);
     if (record && record->configuration.generation != generation) return;  // The owner has stopped waiting.
     if (!reply || !record->incoming_move || record->incoming_move->id != move) return;
     const CopyState& copy = host.get_durable_image().get_copy(volume).state;
     if (copy.get_last_sequence() < final_sequence || (!copy.gaps.empty() && copy.gaps.front().after < final_sequence)) {
       report_.record_violation("prepared without the data: {} lacks sequence {}", host.get_name(), final_sequence);
     }
-    ledger_.check_content(host, volume);
+    oracle_.check_content(host, volume);
   };
 }
 

@@ -3,14 +3,14 @@
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 #include "protocol/peer_messages.h"
-#include "simulation/ledger.h"
+#include "simulation/oracle.h"
 
 namespace fhv::simulation {
 
-// Checks each reply of a node, at the moment at which it is sent, against the ledger and the stores.
+// Checks each reply of a node, at the moment at which it is sent, against the oracle and the stores.
 class CallChecker {
  public:
-  CallChecker(SimulatedCluster& cluster, Ledger& ledger, Report& report);
+  CallChecker(SimulatedCluster& cluster, Oracle& oracle, Report& report);
 
  private:
   // What was true when a request arrived.
@@ -35,7 +35,7 @@ class CallChecker {
   void check_durable_promise(const SimulatedHost& host, const ExchangeRequest& request);
 
   SimulatedCluster& cluster_;
-  Ledger& ledger_;
+  Oracle& oracle_;
   Report& report_;
   std::map<std::pair<std::string, std::uint64_t>, Sequence> request_sequences_;  // By slot key and request number.
   std::map<std::pair<ClientId, Generation>, std::uint64_t> served_epochs_;

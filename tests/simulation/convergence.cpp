@@ -3,8 +3,8 @@
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
+#include "simulation/operators.h"
 #include "simulation/reconciler.h"
-#include "simulation/rivals.h"
 
 namespace fhv::simulation {
 namespace {
@@ -17,21 +17,21 @@ constexpr Duration kFailoverTimeout = 30s;
 constexpr Duration kQuietTimeout = 15min;
 constexpr Duration kQuietPeriod = 5min;
 
-// Undoes what the rivals left to an operator: intents, detached volumes, and moves that wait for a handoff.
-Task<> run_operator(SimulatedCluster& cluster, Ledger& ledger, Transport& transport) {
+// Undoes what the operators left to an operator: intents, detached volumes, and moves that wait for a handoff.
+Task<> run_operator(SimulatedCluster& cluster, Oracle& oracle, Transport& transport) {
   for (Duration interval = 1s;; interval = std::min<Duration>(interval * 2, 30s)) {
     co_await set_intent(transport, transport.list_nodes(), {.is_draining = false, .is_in_maintenance = false});
-    for (const auto& [id, history] : ledger.get_volumes()) {
+    for (const auto& [id, history] : oracle.get_volumes()) {
       const Configuration latest = history.get_latest();
       VerbRequest request{.target = get_owner_target(latest), .verb = Verb::handoff};
       for (const SimulatedHost& host : cluster.hosts) {
-        const auto record = ledger.find_record(host, id);
+        const auto record = oracle.find_record(host, id);
         if (!record || !record->incoming_move || record->incoming_move->hands_off_when_ready) continue;
         request.move = record->incoming_move->id;
         co_await transport.call(latest.owner.name, request);
       }
       request.verb = Verb::attach;
-      const auto record = ledger.find_record(cluster.get_host(latest.owner.name), id);
+      const auto record = oracle.find_record(cluster.get_host(latest.owner.name), id);
       if (record && record->is_detached) co_await transport.call(latest.owner.name, request);
     }
     co_await sleep_for(interval);
@@ -39,9 +39,9 @@ Task<> run_operator(SimulatedCluster& cluster, Ledger& ledger, Transport& transp
 }
 
 // Returns what `host` has yet to do for the volume, or nothing.
-std::string_view find_pending_work(Ledger& ledger, const SimulatedHost& host, const VolumeHistory& history) {
+std::string_view find_pending_work(Oracle& oracle, const SimulatedHost& host, const VolumeHistory& history) {
   const Configuration& latest = history.get_latest();
-  const auto record = ledger.find_durable_record(host, latest.volume);
+  const auto record = oracle.find_durable_record(host, latest.volume);
   const CopyState& copy = host.get_durable_image().get_copy(latest.volume).state;
   if (record && record->incoming_move) return "a move is unresolved";
   Role role = Role::none;
@@ -62,10 +62,10 @@ std::string_view find_pending_work(Ledger& ledger, const SimulatedHost& host, co
   return copy.get_last_sequence() < history.mutation_hashes.size() ? "a copy is behind" : "";
 }
 
-std::string describe_pending_work(SimulatedCluster& cluster, Ledger& ledger, const DiskLoss& disk_loss) {
-  for (const auto& [id, history] : ledger.get_volumes()) {
+std::string describe_pending_work(SimulatedCluster& cluster, Oracle& oracle, const DiskLoss& disk_loss) {
+  for (const auto& [id, history] : oracle.get_volumes()) {
     for (const SimulatedHost& host : cluster.hosts) {
-      const std::string_view work = find_pending_work(ledger, host, history);
+      const std::string_view work = find_pending_work(oracle, host, history);
       if (!work.empty())
         return fmt::format("{}: on {} for {}", work, host.get_name(), format_configuration(history.get_latest()));
     }
@@ -73,12 +73,12 @@ std::string describe_pending_work(SimulatedCluster& cluster, Ledger& ledger, con
   return disk_loss.has_corruption() ? "corruption remains: the scrub did not repair it" : "";
 }
 
-void check_redundancy(SimulatedCluster& cluster, Ledger& ledger, Report& report, const DiskLoss& disk_loss) {
+void check_redundancy(SimulatedCluster& cluster, Oracle& oracle, Report& report, const DiskLoss& disk_loss) {
   const Instant deadline = cluster.simulator.get_time() + kRedundancyTimeout;
   std::string pending_work;
   do {
     cluster.simulator.run_for(1s);
-    pending_work = describe_pending_work(cluster, ledger, disk_loss);
+    pending_work = describe_pending_work(cluster, oracle, disk_loss);
   } while (!pending_work.empty() && cluster.simulator.get_time() < deadline && report.violation.empty());
   if (!pending_work.empty()) report.record_violation("no convergence, {}", pending_work);
 }
@@ -95,10 +95,10 @@ void check_quiescence(SimulatedCluster& cluster, Report& report) {
   }
 }
 
-void check_scan(SimulatedCluster& cluster, Ledger& ledger, Report& report) {
+void check_scan(SimulatedCluster& cluster, Oracle& oracle, Report& report) {
   const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
   FleetView view = caller->run_task(scan_fleet(caller->get_transport(), {.confirms_authority = true}));
-  for (const auto& [id, history] : ledger.get_volumes()) {
+  for (const auto& [id, history] : oracle.get_volumes()) {
     if (!history.is_live()) continue;
     const Configuration& latest = history.get_latest();
     const VolumeView& volume = view.volumes[id];
@@ -107,15 +107,15 @@ void check_scan(SimulatedCluster& cluster, Ledger& ledger, Report& report) {
       report.record_violation("wrong scan: {} is {}{}", format_configuration(latest), get_state_name(volume.state),
                               volume.move ? " with a move" : "");
     }
-    for (const Member* copy : {&latest.owner, &latest.mirror}) ledger.check_content(cluster.get_host(copy->name), id);
+    for (const Member* copy : {&latest.owner, &latest.mirror}) oracle.check_content(cluster.get_host(copy->name), id);
   }
 }
 
 // Returns two hosts that do not hold both copies of any volume, if the draw finds them and three others remain.
-std::vector<std::string> draw_dispensable_pair(SimulatedCluster& cluster, Ledger& ledger) {
+std::vector<std::string> draw_dispensable_pair(SimulatedCluster& cluster, Oracle& oracle) {
   const std::string& first = cluster.simulator.draw_element(cluster.hosts).get_name();
   const std::string& second = cluster.simulator.draw_element(cluster.hosts).get_name();
-  const bool holds_both_copies = std::ranges::any_of(ledger.get_volumes(), [&](const auto& entry) {
+  const bool holds_both_copies = std::ranges::any_of(oracle.get_volumes(), [&](const auto& entry) {
     const Configuration& latest = entry.second.get_latest();
     // The third member of a deleted volume may have lost its record of the deletion.
     const auto is_needed = [&](const std::string& name) {
@@ -127,7 +127,7 @@ std::vector<std::string> draw_dispensable_pair(SimulatedCluster& cluster, Ledger
   return {first, second};
 }
 
-// Two hosts fail for good, and the operator runs `fhv node retire`.
+// Two hosts fail permanently, and the operator runs `fhv node retire`.
 void check_retirement(SimulatedCluster& cluster, Report& report, Workload& workload,
                       const std::vector<std::string>& names) {
   log_message(LogLevel::info, "PHASE retirement of {} and {}", names.front(), names.back());
@@ -141,7 +141,7 @@ void check_retirement(SimulatedCluster& cluster, Report& report, Workload& workl
   workload.check_availability(kFailoverTimeout);
 }
 
-// One host fails for good. The members must restore I/O with no orchestrator and no operator.
+// One host fails permanently. The members must restore I/O with no orchestrator and no operator.
 void check_failover(SimulatedCluster& cluster, Workload& workload) {
   SimulatedHost& host = cluster.simulator.draw_element(cluster.hosts);
   const std::uint64_t fault_index = cluster.simulator.draw_below(4);
@@ -158,28 +158,28 @@ void check_failover(SimulatedCluster& cluster, Workload& workload) {
 
 }  // namespace
 
-void check_convergence(SimulatedCluster& cluster, Ledger& ledger, Report& report, Workload& workload,
+void check_convergence(SimulatedCluster& cluster, Oracle& oracle, Report& report, Workload& workload,
                        DiskLoss& disk_loss) {
   log_message(LogLevel::info, "PHASE availability");
   std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
   if (!disk_loss.get_erased_ids().empty())
     caller->run_task(retire_nodes(caller->get_transport(), disk_loss.get_erased_ids()));
-  caller->spawn(run_operator(cluster, ledger, caller->get_transport()));
+  caller->spawn(run_operator(cluster, oracle, caller->get_transport()));
   workload.check_availability(kAvailabilityTimeout);
   if (!report.violation.empty()) return;
 
   cluster.simulator.run_for(kDelayedMessageTimeout);
   log_message(LogLevel::info, "PHASE redundancy");
   caller->spawn(run_production_reconciler(caller->get_transport()));
-  check_redundancy(cluster, ledger, report, disk_loss);
+  check_redundancy(cluster, oracle, report, disk_loss);
   if (!report.violation.empty()) return;
 
   log_message(LogLevel::info, "PHASE quiescence");
   caller.reset();
   check_quiescence(cluster, report);
-  check_scan(cluster, ledger, report);
+  check_scan(cluster, oracle, report);
   if (!report.violation.empty()) return;
-  const std::vector<std::string> pair = draw_dispensable_pair(cluster, ledger);
+  const std::vector<std::string> pair = draw_dispensable_pair(cluster, oracle);
   pair.empty() ? check_failover(cluster, workload) : check_retirement(cluster, report, workload, pair);
 }
 

@@ -27,9 +27,9 @@ bool DiskLoss::has_corruption() const {
 
 bool DiskLoss::is_redundant(const VolumeHistory& history) {
   const Configuration& latest = history.get_latest();
-  if (ledger_.damaged_host != nullptr) {
-    const auto record = ledger_.find_durable_record(*ledger_.damaged_host, latest.volume);
-    const std::optional<Member> member = ledger_.damaged_host->get_member();
+  if (oracle_.damaged_host != nullptr) {
+    const auto record = oracle_.find_durable_record(*oracle_.damaged_host, latest.volume);
+    const std::optional<Member> member = oracle_.damaged_host->get_member();
     if (!member) return false;
     const bool is_member =
         record && !record->configuration.is_deleted && find_role(record->configuration, member->id) != Role::none;
@@ -38,17 +38,17 @@ bool DiskLoss::is_redundant(const VolumeHistory& history) {
   return std::ranges::all_of(std::array{Role::owner, Role::mirror, Role::witness}, [&](Role role) {
     const Member& member = get_member(latest, role);
     const SimulatedHost& host = cluster_.get_host(member.name);
-    const auto record = ledger_.find_durable_record(host, latest.volume);
+    const auto record = oracle_.find_durable_record(host, latest.volume);
     if (!history.is_live()) return !record || record->configuration.is_deleted;
     const CopyState& copy = host.get_durable_image().get_copy(latest.volume).state;
     return record && record->configuration.generation == latest.generation && host.get_member() == member &&
-           !is_sealed(*ledger_.find_record(host, latest.volume)) &&
+           !is_sealed(*oracle_.find_record(host, latest.volume)) &&
            (role == Role::witness || (copy.gaps.empty() && copy.get_last_sequence() >= latest.start_sequence));
   });
 }
 
 bool DiskLoss::is_redundancy_restored() {
-  return std::ranges::all_of(ledger_.get_volumes(), [&](const auto& entry) { return is_redundant(entry.second); }) &&
+  return std::ranges::all_of(oracle_.get_volumes(), [&](const auto& entry) { return is_redundant(entry.second); }) &&
          !has_corruption();
 }
 
@@ -59,14 +59,14 @@ bool DiskLoss::is_deletion_redundant(const VolumeHistory& history, const Simulat
   const std::set<std::string> names{latest.owner.name, latest.mirror.name, latest.witness.name};
   return !names.contains(host.get_name()) || std::ranges::all_of(names, [&](const std::string& name) {
     return name == host.get_name() ||
-           has_deletion(ledger_.find_durable_record(cluster_.get_host(name), latest.volume).get());
+           has_deletion(oracle_.find_durable_record(cluster_.get_host(name), latest.volume).get());
   });
 }
 
 bool DiskLoss::has_budget(const SimulatedHost& host) {
-  if (ledger_.damaged_host != nullptr && abandoned_host_ == nullptr && is_redundancy_restored())
-    ledger_.damaged_host = nullptr;
-  return ledger_.damaged_host == nullptr && std::ranges::all_of(ledger_.get_volumes(), [&](const auto& entry) {
+  if (oracle_.damaged_host != nullptr && abandoned_host_ == nullptr && is_redundancy_restored())
+    oracle_.damaged_host = nullptr;
+  return oracle_.damaged_host == nullptr && std::ranges::all_of(oracle_.get_volumes(), [&](const auto& entry) {
            return is_deletion_redundant(entry.second, host);
          });
 }
@@ -84,12 +84,12 @@ bool DiskLoss::is_within_budget(const SimulatedHost& host, const StoreImage& sna
   MemoryStore store({}, {.metadata = snapshot.metadata});
   return std::ranges::all_of(load_node_metadata(store).value().records, [&](const Record& record) {
     const Configuration& revived = record.configuration;
-    if (revived.generation == ledger_.get_volumes().at(revived.volume).get_latest().generation) return true;
+    if (revived.generation == oracle_.get_volumes().at(revived.volume).get_latest().generation) return true;
     bool has_other_loss = false;
     for (const Member* member : {&revived.owner, &revived.mirror, &revived.witness}) {
       if (member->name == host.get_name()) continue;
       const SimulatedHost& other = cluster_.get_host(member->name);
-      const auto known = ledger_.find_durable_record(other, revived.volume);
+      const auto known = oracle_.find_durable_record(other, revived.volume);
       const bool is_erased = std::ranges::count(erased_ids_, member->id) != 0;
       if (!is_erased && known && known->configuration.generation > revived.generation) return true;
       has_other_loss |= ever_damaged_hosts_.contains(member->name);
@@ -104,7 +104,7 @@ void DiskLoss::restore_old_disk(SimulatedHost& host) {
   const StoreImage& snapshot =
       cluster_.simulator.draw_chance(0.5) ? snapshots.back() : cluster_.simulator.draw_element(snapshots);
   if (!is_within_budget(host, snapshot)) return;
-  ledger_.damaged_host = &host;
+  oracle_.damaged_host = &host;
   ever_damaged_hosts_.insert(host.get_name());
   host.replace_disk(snapshot);
   report_.increment_counter("disk_loss.old_disk");
@@ -114,7 +114,7 @@ void DiskLoss::record_erasure(SimulatedHost& host) {
   MemoryStore store({}, host.get_image());
   if (const LoadedMetadata metadata = load_node_metadata(store).value(); metadata.node)
     erased_ids_.push_back(metadata.node->id);
-  ledger_.damaged_host = &host;
+  oracle_.damaged_host = &host;
   ever_damaged_hosts_.insert(host.get_name());
   snapshots_.erase(host.get_name());
 }
@@ -146,7 +146,7 @@ void DiskLoss::inject_corruption(SimulatedHost& host) {
     if (entry.change.operation.type == Operation::Type::write_extent) addresses.push_back(address);
   }
   if (addresses.empty()) return;
-  ledger_.damaged_host = &host;
+  oracle_.damaged_host = &host;
   const ProcessContext context(host.get_process());
   host.get_store().inject_corruption(volume, cluster_.simulator.draw_element(addresses));
   report_.increment_counter("disk_loss.corruption");

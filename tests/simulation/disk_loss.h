@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/ledger.h"
+#include "simulation/oracle.h"
 
 namespace fhv::simulation {
 
@@ -8,8 +8,8 @@ namespace fhv::simulation {
 // volume has three up-to-date members and two complete copies again.
 class DiskLoss {
  public:
-  DiskLoss(SimulatedCluster& cluster, Ledger& ledger, Report& report)
-      : cluster_(cluster), ledger_(ledger), report_(report) {}
+  DiskLoss(SimulatedCluster& cluster, Oracle& oracle, Report& report)
+      : cluster_(cluster), oracle_(oracle), report_(report) {}
 
   bool has_budget(const SimulatedHost& host);
   // Keeps the host's durable state as a candidate for restore_old_disk.
@@ -36,7 +36,7 @@ class DiskLoss {
   bool is_within_budget(const SimulatedHost& host, const StoreImage& snapshot);
 
   SimulatedCluster& cluster_;
-  Ledger& ledger_;
+  Oracle& oracle_;
   Report& report_;
   std::map<std::string, std::vector<StoreImage>> snapshots_;
   std::set<std::string> ever_damaged_hosts_;

@@ -8,26 +8,26 @@ constexpr std::size_t kMaxConcurrentFaultCount = 3;
 
 }  // namespace
 
-FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario, Ledger& ledger, Report& report,
-                             Workload& workload, Rivals& rivals)
+FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
+                             Workload& workload, Operators& operators)
     : cluster_(cluster),
       random_(cluster.simulator),
       scenario_(scenario),
-      ledger_(ledger),
+      oracle_(oracle),
       report_(report),
       workload_(workload),
-      rivals_(rivals),
-      disk_loss_(cluster, ledger, report),
-      move_tracker_(cluster, ledger, report) {
+      operators_(operators),
+      disk_loss_(cluster, oracle, report),
+      move_tracker_(cluster, oracle, report) {
   for (SimulatedHost& host : cluster.hosts) {
     host.node_options.step_observer = [this, &host](std::string_view step) { handle_step(host, step); };
     machine_names_.push_back(host.get_name());
   }
   for (std::size_t index = 0; index < scenario.client_count; ++index)
     machine_names_.push_back(fmt::format("c{}", index));
-  for (std::size_t index = 0; index < scenario.rival_count; ++index)
+  for (std::size_t index = 0; index < scenario.operator_count; ++index)
     machine_names_.push_back(fmt::format("r{}", index));
-  ledger.record_listener = [this](SimulatedHost& host, VolumeId) { handle_record_change(host); };
+  oracle.record_listener = [this](SimulatedHost& host, VolumeId) { handle_record_change(host); };
 }
 
 void FaultInjector::start() {
@@ -54,7 +54,7 @@ void FaultInjector::schedule_recovery(Duration delay, Simulator::Callback recove
 
 // An owner whose mirror still backfills is the most valuable victim: its loss needs the merge of R12.
 SimulatedHost& FaultInjector::draw_victim() {
-  const VolumeHistory& history = random_.draw_element(ledger_.get_volumes()).second;
+  const VolumeHistory& history = random_.draw_element(oracle_.get_volumes()).second;
   const bool targets_owner = random_.draw_chance(history.get_latest().backfill_sources.empty() ? 0.2 : 0.6);
   return targets_owner ? cluster_.get_host(history.get_latest().owner.name) : random_.draw_element(cluster_.hosts);
 }
@@ -122,7 +122,7 @@ void FaultInjector::apply_fault(FaultType type, SimulatedHost& host) {
     case FaultType::isolation:
       return partition_network(side, duration);
     case FaultType::volume_isolation: {
-      const Configuration& latest = random_.draw_element(ledger_.get_volumes()).second.get_latest();
+      const Configuration& latest = random_.draw_element(oracle_.get_volumes()).second.get_latest();
       return partition_network({latest.owner.name, latest.mirror.name, latest.witness.name}, duration);
     }
     case FaultType::link_failure:
@@ -136,7 +136,7 @@ void FaultInjector::apply_fault(FaultType type, SimulatedHost& host) {
     case FaultType::caller_crash:
       return random_.schedule({}, [this] {
         workload_.restart_client(random_.draw_below(scenario_.client_count));
-        rivals_.restart_rival(random_.draw_below(scenario_.rival_count));
+        operators_.restart_operator(random_.draw_below(scenario_.operator_count));
       });
   }
 }
@@ -147,7 +147,7 @@ void FaultInjector::crash_host(SimulatedHost& host, FaultType type, Duration dur
     if (type < FaultType::old_disk || !disk_loss_.has_budget(host)) return;
     if (type == FaultType::old_disk) return disk_loss_.restore_old_disk(host);
     type == FaultType::empty_disk ? disk_loss_.erase_disk(host) : disk_loss_.abandon_disk(host);
-    rivals_.request_retirement(disk_loss_.get_erased_ids(), type == FaultType::empty_disk ? "" : host.get_name());
+    operators_.request_retirement(disk_loss_.get_erased_ids(), type == FaultType::empty_disk ? "" : host.get_name());
   });
   schedule_recovery(duration, [&host] { host.start(); });
 }

@@ -2,7 +2,7 @@
 
 #include "simulation/disk_loss.h"
 #include "simulation/move_tracker.h"
-#include "simulation/rivals.h"
+#include "simulation/operators.h"
 #include "simulation/workload.h"
 
 namespace fhv::simulation {
@@ -11,8 +11,8 @@ namespace fhv::simulation {
 class FaultInjector {
  public:
   // Precondition: the hosts have not started.
-  FaultInjector(SimulatedCluster& cluster, const Scenario& scenario, Ledger& ledger, Report& report, Workload& workload,
-                Rivals& rivals);
+  FaultInjector(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report, Workload& workload,
+                Operators& operators);
 
   void start();
   // Ends every fault, and starts every host. Lost data stays lost.
@@ -38,10 +38,10 @@ class FaultInjector {
   SimulatedCluster& cluster_;
   Simulator& random_;
   const Scenario& scenario_;
-  Ledger& ledger_;
+  Oracle& oracle_;
   Report& report_;
   Workload& workload_;
-  Rivals& rivals_;
+  Operators& operators_;
   DiskLoss disk_loss_;
   MoveTracker move_tracker_;
   std::vector<std::string> machine_names_;

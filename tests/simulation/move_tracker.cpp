@@ -16,7 +16,7 @@ std::string_view MoveTracker::find_step(const VolumeHistory& history, MoveId mov
   if (latest.is_deleted || std::ranges::count(latest.ended_moves, move) != 0) return {};
   int vote_count = 0;
   for (const SimulatedHost& host : cluster_.hosts) {
-    const auto record = ledger_.find_record(host, latest.volume);
+    const auto record = oracle_.find_record(host, latest.volume);
     if (!record) continue;
     if (std::ranges::count(record->aborted_moves, move) != 0) return {};
     vote_count += record->vote && is_completed_by(record->vote->successor, move) ? 1 : 0;
@@ -26,13 +26,13 @@ std::string_view MoveTracker::find_step(const VolumeHistory& history, MoveId mov
 }
 
 void MoveTracker::record_fault(const std::string& host_name) {
-  for (const auto& [id, history] : ledger_.get_volumes()) {
+  for (const auto& [id, history] : oracle_.get_volumes()) {
     const Configuration& latest = history.get_latest();
-    const bool strikes_member =
+    const bool affects_member =
         host_name == latest.owner.name || host_name == latest.mirror.name || host_name == latest.witness.name;
     for (const SimulatedHost& destination : cluster_.hosts) {
-      if (!strikes_member && destination.get_name() != host_name) continue;
-      const auto record = ledger_.find_record(destination, id);
+      if (!affects_member && destination.get_name() != host_name) continue;
+      const auto record = oracle_.find_record(destination, id);
       if (!record || !record->incoming_move) continue;
       const std::string_view step = find_step(history, record->incoming_move->id);
       if (step.empty() || !interrupted_moves_.emplace(record->incoming_move->id, id).second) continue;
@@ -44,7 +44,7 @@ void MoveTracker::record_fault(const std::string& host_name) {
 
 void MoveTracker::count_outcomes() {
   for (const auto& [move, volume] : interrupted_moves_) {
-    const bool is_done = std::ranges::any_of(ledger_.get_volumes().at(volume).configurations,
+    const bool is_done = std::ranges::any_of(oracle_.get_volumes().at(volume).configurations,
                                              [&](const auto& entry) { return is_completed_by(entry.second, move); });
     report_.increment_counter(is_done ? "interrupted_moves.ended_done" : "interrupted_moves.ended_rolled_back");
   }

@@ -61,7 +61,7 @@ void draw_faults(Simulator& random, Scenario& scenario) {
 }
 
 void draw_workload(Simulator& random, Scenario& scenario) {
-  scenario.rival_count = 1 + random.draw_below(3);
+  scenario.operator_count = 1 + random.draw_below(3);
   scenario.action_weights = draw_weights(random, kActionWeights);
   scenario.action_weights[std::to_underlying(OperatorAction::move)] += 24;
   scenario.action_weights[std::to_underlying(OperatorAction::attach)] += 2;

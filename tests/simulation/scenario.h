@@ -74,13 +74,13 @@ struct Scenario {
   double sync_fault_probability = 0;  // Of a fault between each record change and its sync.
   std::vector<unsigned> fault_weights;
 
-  std::size_t rival_count = 0;
+  std::size_t operator_count = 0;
   Duration action_interval{};
   std::vector<unsigned> action_weights;
   bool runs_reconciler = false;  // During the faults. It always runs after them.
 
   std::vector<VolumeProperties> volumes;
-  std::vector<VolumeProperties> temporary_volumes;  // The rivals create and delete these.
+  std::vector<VolumeProperties> temporary_volumes;  // The operators create and delete these.
   std::size_t client_count = 0;
   std::size_t workers_per_client = 0;
   Duration think_time{};

@@ -24,26 +24,26 @@ Report run_simulation(std::uint64_t seed) {
   const Scenario scenario = draw_scenario(seed);
   Report report;
   SimulatedCluster cluster(scenario.cluster);
-  Ledger ledger(cluster, report);
-  const CallChecker call_checker(cluster, ledger, report);
-  Workload workload(cluster, scenario, ledger, report);
-  Rivals rivals(cluster, scenario, ledger, report);
-  FaultInjector injector(cluster, scenario, ledger, report, workload, rivals);
+  Oracle oracle(cluster, report);
+  const CallChecker call_checker(cluster, oracle, report);
+  Workload workload(cluster, scenario, oracle, report);
+  Operators operators(cluster, scenario, oracle, report);
+  FaultInjector injector(cluster, scenario, oracle, report, workload, operators);
   cluster.start_hosts();
   create_initial_volumes(cluster, scenario, report);
 
   if (report.violation.empty()) {
     for (std::size_t index = 0; index < scenario.client_count; ++index) workload.restart_client(index);
-    for (std::size_t index = 0; index < scenario.rival_count; ++index) rivals.restart_rival(index);
+    for (std::size_t index = 0; index < scenario.operator_count; ++index) operators.restart_operator(index);
     injector.start();
     cluster.simulator.run_until([&] { return !report.violation.empty(); }, scenario.fault_phase_duration);
   }
   if (report.violation.empty()) {
     injector.stop();
-    rivals.stop_rivals();
+    operators.stop_operators();
     cluster.simulator.run_for(scenario.think_time);
     workload.stop_clients();
-    check_convergence(cluster, ledger, report, workload, injector.get_disk_loss());
+    check_convergence(cluster, oracle, report, workload, injector.get_disk_loss());
   }
   workload.check_histories();
   injector.get_move_tracker().count_outcomes();

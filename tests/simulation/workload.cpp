@@ -33,8 +33,8 @@ struct Workload::ClientProcess {
   std::map<VolumeId, std::vector<std::pair<CellKey, std::size_t>>> unknown_mutations;
 };
 
-Workload::Workload(SimulatedCluster& cluster, const Scenario& scenario, Ledger& ledger, Report& report)
-    : cluster_(cluster), scenario_(scenario), ledger_(ledger), report_(report), clients_(scenario.client_count) {}
+Workload::Workload(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report)
+    : cluster_(cluster), scenario_(scenario), oracle_(oracle), report_(report), clients_(scenario.client_count) {}
 
 Workload::~Workload() = default;
 
@@ -55,8 +55,8 @@ SimulatedCaller& Workload::get_caller(std::size_t index) { return *clients_[inde
 Task<std::shared_ptr<VolumeClient>> Workload::open_volume(ClientProcess& process, std::string name) {
   const auto must_be_found = [&] {
     return name != scenario_.temporary_volumes.front().name &&
-           std::ranges::any_of(ledger_.get_volumes(), [&](const auto& entry) {
-             return entry.second.get_latest().properties.name == name && !ledger_.has_damaged_member(entry.second);
+           std::ranges::any_of(oracle_.get_volumes(), [&](const auto& entry) {
+             return entry.second.get_latest().properties.name == name && !oracle_.has_damaged_member(entry.second);
            });
   };
   const bool had_to_be_found = must_be_found();
@@ -142,14 +142,14 @@ Task<bool> Workload::run_request(ClientProcess& process, VolumeClient& volume, C
         histories_[entry.first][entry.second].end_time = ++event_count_;
     }
   }
-  if (!results && results.error().code == ErrorCode::not_found && ledger_.get_volumes().at(id).is_live()) {
+  if (!results && results.error().code == ErrorCode::not_found && oracle_.get_volumes().at(id).is_live()) {
     report_.record_violation("silence taken for absence: {}", results.error().message);
   }
   co_return results.has_value();
 }
 
 Task<> Workload::access_all_cells(ClientProcess& process, VolumeId id) {
-  const std::string volume_name = ledger_.get_volumes().at(id).get_latest().properties.name;
+  const std::string volume_name = oracle_.get_volumes().at(id).get_latest().properties.name;
   std::shared_ptr<VolumeClient> volume;
   while (!(volume = co_await open_volume(process, volume_name))) co_await sleep_for(1s);
   for (std::size_t cell = 0; cell < scenario_.cell_count; ++cell) {
@@ -165,26 +165,26 @@ Task<> Workload::access_all_cells(ClientProcess& process, VolumeId id) {
 
 void Workload::check_availability(Duration timeout) {
   ClientProcess process(cluster_, "c9", 1s);
-  for (const auto& [id, history] : ledger_.get_volumes()) {
+  for (const auto& [id, history] : oracle_.get_volumes()) {
     if (!history.is_live()) continue;
     unavailable_volumes_.insert(id);
     process.caller->spawn(access_all_cells(process, id));
   }
   const auto is_finished = [&] {
     // A deletion can be chosen only now.
-    std::erase_if(unavailable_volumes_, [&](VolumeId id) { return !ledger_.get_volumes().at(id).is_live(); });
+    std::erase_if(unavailable_volumes_, [&](VolumeId id) { return !oracle_.get_volumes().at(id).is_live(); });
     return unavailable_volumes_.empty() || !report_.violation.empty();
   };
   if (cluster_.simulator.run_until(is_finished, timeout)) return;
   report_.record_violation("I/O does not resume: {}",
-                           format_configuration(ledger_.get_volumes().at(*unavailable_volumes_.begin()).get_latest()));
+                           format_configuration(oracle_.get_volumes().at(*unavailable_volumes_.begin()).get_latest()));
 }
 
 void Workload::check_histories() {
   for (const auto& [key, history] : histories_) {
     if (const std::optional<std::size_t> index = find_nonlinearizable_operation(history)) {
       report_.record_violation("not linearizable: cell {} of {}: {}", key.second,
-                               ledger_.get_volumes().at(key.first).get_latest().properties.name,
+                               oracle_.get_volumes().at(key.first).get_latest().properties.name,
                                format_operation(history[*index]));
     }
   }

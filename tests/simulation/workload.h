@@ -1,7 +1,7 @@
 #pragma once
 
 #include "simulation/cell_access.h"
-#include "simulation/ledger.h"
+#include "simulation/oracle.h"
 #include "simulation/scenario.h"
 
 namespace fhv::simulation {
@@ -9,7 +9,7 @@ namespace fhv::simulation {
 // Runs production clients against the volumes, and records what they send and get back.
 class Workload {
  public:
-  Workload(SimulatedCluster& cluster, const Scenario& scenario, Ledger& ledger, Report& report);
+  Workload(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report);
   ~Workload();
 
   // Starts the client, or crashes and restarts it.
@@ -35,7 +35,7 @@ class Workload {
 
   SimulatedCluster& cluster_;
   const Scenario& scenario_;
-  Ledger& ledger_;
+  Oracle& oracle_;
   Report& report_;
   std::map<CellKey, std::vector<RegisterOperation>> histories_;
   std::uint64_t event_count_ = 0;

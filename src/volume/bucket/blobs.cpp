@@ -65,7 +65,7 @@ void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, State state, std:
 
 Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   if (command.size > kMaxBlobSize) return bucket.reject("blob size {} exceeds {}", command.size, kMaxBlobSize);
-  if (!bucket.has_room(get_charge(command.size))) return std::unexpected(Outcome::quota_exceeded);
+  if (!bucket.fits_quota(get_charge(command.size))) return std::unexpected(Outcome::quota_exceeded);
   const auto range =
       command.upload != 0 ? allocate_part_range(bucket, command) : allocate_object_range(bucket, command);
   if (!range) return std::unexpected(range.error());

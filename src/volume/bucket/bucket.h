@@ -35,7 +35,7 @@ class Bucket {
   bool has_grown() const { return state_ && state_->used_bytes > loaded_state_.used_bytes; }
 
   // True if the quota allows `added_bytes` to replace `freed_bytes`. Shrinking is allowed above the quota too.
-  bool has_room(std::uint64_t added_bytes, std::uint64_t freed_bytes = 0) {
+  bool fits_quota(std::uint64_t added_bytes, std::uint64_t freed_bytes = 0) {
     const std::uint64_t quota = transaction_.get_properties().size_bytes;
     return quota == 0 || added_bytes <= freed_bytes || get_state().used_bytes + added_bytes - freed_bytes <= quota;
   }

@@ -128,7 +128,7 @@ class Campaign:
         self.orchestrator = start_orchestrator(self.machines.cluster, "--grace", GRACE)
 
     def run_fault(self, fault):
-        """Half of the faults strike while the cluster still recovers from the previous one."""
+        """Half of the faults occur while the cluster still recovers from the previous one."""
         names = self.generator.sample(self.machines.names, len(self.machines.names))
         seconds = self.generator.choice([0, 0.3, 1, 2.5, 4])
         starts_redundant = self.generator.random() < 0.5 or fault in DESTRUCTIVE_FAULTS

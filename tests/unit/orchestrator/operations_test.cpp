@@ -47,7 +47,7 @@ TEST_F(SimulatedFleet, RacingCreatorsCreateEachNameOnce) {
   EXPECT_EQ(list_live_volumes(scan()).size(), specs.size());
 }
 
-TEST_F(SimulatedFleet, CreatorWhoseClaimWasCancelledByRivalReportsExists) {
+TEST_F(SimulatedFleet, CreatorWhoseClaimWasCancelledByCompetitorReportsExists) {
   start_cluster(4, 4, 0);
   const auto creator = cluster->create_caller("creator");
   const Future<Status> result = start_on(*creator, create_volume(creator->get_transport(), make_spec("v"), "test"));

@@ -1,24 +1,24 @@
 #pragma once
 
 #include "protocol/admin_messages.h"
-#include "simulation/ledger.h"
+#include "simulation/oracle.h"
 #include "simulation/scenario.h"
 
 namespace fhv::simulation {
 
 // Operators and third-party orchestrators that send verbs without coordination, at times from an outdated view.
-class Rivals {
+class Operators {
  public:
-  Rivals(SimulatedCluster& cluster, const Scenario& scenario, Ledger& ledger, Report& report);
+  Operators(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report);
 
-  // Starts the rival, or crashes and restarts it.
-  void restart_rival(std::size_t index);
-  void stop_rivals() { callers_.clear(); }
-  // Retires `ids` after a random delay, unless the rivals stop first.
+  // Starts the operator, or crashes and restarts it.
+  void restart_operator(std::size_t index);
+  void stop_operators() { callers_.clear(); }
+  // Retires `ids` after a random delay, unless the operators stop first.
   void request_retirement(std::vector<NodeId> ids, std::string skipped_name);
 
  private:
-  Task<> run_rival(SimulatedCaller& caller);
+  Task<> run_operator(SimulatedCaller& caller);
   Task<> run_action(Transport& transport, OperatorAction action, Configuration configuration, std::string initiator);
   Task<> run_move(Transport& transport, OperatorAction action, Configuration configuration, std::string initiator);
   Task<> run_intent(Transport& transport, std::optional<bool> SetIntentRequest::* intent);
@@ -29,7 +29,7 @@ class Rivals {
   SimulatedCluster& cluster_;
   Simulator& random_;
   const Scenario& scenario_;
-  Ledger& ledger_;
+  Oracle& oracle_;
   Report& report_;
   std::uint64_t action_count_ = 0;
   std::vector<std::unique_ptr<SimulatedCaller>> callers_;

@@ -1,4 +1,4 @@
-#include "simulation/ledger.h"
+#include "simulation/oracle.h"
 
 namespace fhv::simulation {
 namespace {
@@ -30,34 +30,34 @@ std::map<Address, std::string> flatten_content(const StampedContent& content) {
 
 }  // namespace
 
-class Ledger::HostObserver final : public StoreObserver {
+class Oracle::HostObserver final : public StoreObserver {
  public:
-  HostObserver(Ledger& ledger, SimulatedHost& host) : ledger_(ledger), host_(host) { host.store_observer = this; }
+  HostObserver(Oracle& oracle, SimulatedHost& host) : oracle_(oracle), host_(host) { host.store_observer = this; }
 
   void observe_metadata(const std::string& key) override {
-    if (const std::optional<VolumeId> volume = parse_record_key(key)) ledger_.observe_record(host_, *volume);
+    if (const std::optional<VolumeId> volume = parse_record_key(key)) oracle_.observe_record(host_, *volume);
   }
   void observe_apply(VolumeId volume, const Mutation& mutation) override {
-    ledger_.observe_apply(host_, volume, mutation);
+    oracle_.observe_apply(host_, volume, mutation);
   }
-  void observe_drop(VolumeId volume) override { ledger_.check_drop(host_, volume); }
+  void observe_drop(VolumeId volume) override { oracle_.check_drop(host_, volume); }
   void observe_durable_metadata(const std::string& key) override {
-    if (const std::optional<VolumeId> volume = parse_record_key(key)) ledger_.observe_durable_copy(host_, *volume);
+    if (const std::optional<VolumeId> volume = parse_record_key(key)) oracle_.observe_durable_copy(host_, *volume);
   }
-  void observe_durable_copy(VolumeId volume) override { ledger_.observe_durable_copy(host_, volume); }
+  void observe_durable_copy(VolumeId volume) override { oracle_.observe_durable_copy(host_, volume); }
 
  private:
-  Ledger& ledger_;
+  Oracle& oracle_;
   SimulatedHost& host_;
 };
 
-Ledger::Ledger(SimulatedCluster& cluster, Report& report) : cluster_(cluster), report_(report) {
+Oracle::Oracle(SimulatedCluster& cluster, Report& report) : cluster_(cluster), report_(report) {
   for (SimulatedHost& host : cluster.hosts) observers_.push_back(std::make_unique<HostObserver>(*this, host));
 }
 
-Ledger::~Ledger() = default;
+Oracle::~Oracle() = default;
 
-std::shared_ptr<const Record> Ledger::decode_record(const StoreImage& image, VolumeId volume) {
+std::shared_ptr<const Record> Oracle::decode_record(const StoreImage& image, VolumeId volume) {
   const auto stored = image.metadata.find(make_record_key(volume));
   if (stored == image.metadata.end()) return nullptr;
   auto& [bytes, record] = decoded_records_[{&image, volume}];
@@ -68,15 +68,15 @@ std::shared_ptr<const Record> Ledger::decode_record(const StoreImage& image, Vol
   return record;
 }
 
-std::shared_ptr<const Record> Ledger::find_record(const SimulatedHost& host, VolumeId volume) {
+std::shared_ptr<const Record> Oracle::find_record(const SimulatedHost& host, VolumeId volume) {
   return decode_record(host.get_image(), volume);
 }
 
-std::shared_ptr<const Record> Ledger::find_durable_record(const SimulatedHost& host, VolumeId volume) {
+std::shared_ptr<const Record> Oracle::find_durable_record(const SimulatedHost& host, VolumeId volume) {
   return decode_record(host.get_durable_image(), volume);
 }
 
-void Ledger::observe_record(SimulatedHost& host, VolumeId volume) {
+void Oracle::observe_record(SimulatedHost& host, VolumeId volume) {
   const auto record = find_record(host, volume);
   if (is_log_enabled(LogLevel::debug)) {
     const CopyState& copy = host.get_image().get_copy(volume).state;
@@ -92,7 +92,7 @@ void Ledger::observe_record(SimulatedHost& host, VolumeId volume) {
   if (record_listener) record_listener(host, volume);
 }
 
-void Ledger::observe_configuration(VolumeHistory& history, const Configuration& configuration) {
+void Oracle::observe_configuration(VolumeHistory& history, const Configuration& configuration) {
   const auto [known, is_new] = history.configurations.try_emplace(configuration.generation, configuration);
   if (known->second != configuration) {
     report_.record_violation("two successors: {} and {}", format_configuration(known->second),
@@ -126,13 +126,13 @@ void Ledger::observe_configuration(VolumeHistory& history, const Configuration& 
   }
 }
 
-bool Ledger::has_damaged_member(const VolumeHistory& history) const {
+bool Oracle::has_damaged_member(const VolumeHistory& history) const {
   const Configuration& latest = history.get_latest();
   return damaged_host != nullptr &&
          std::set{latest.owner.name, latest.mirror.name, latest.witness.name}.contains(damaged_host->get_name());
 }
 
-void Ledger::check_name(const Configuration& configuration) {
+void Oracle::check_name(const Configuration& configuration) {
   for (const auto& [id, other] : volumes_) {
     if (id == configuration.volume || !other.is_live()) continue;
     if (other.get_latest().properties.name != configuration.properties.name) continue;
@@ -142,7 +142,7 @@ void Ledger::check_name(const Configuration& configuration) {
   }
 }
 
-bool Ledger::is_unsealed_in_listed_boot(const Member& member, const Configuration& configuration) {
+bool Oracle::is_unsealed_in_listed_boot(const Member& member, const Configuration& configuration) {
   const SimulatedHost& host = cluster_.get_host(member.name);
   const auto record = find_record(host, configuration.volume);
   return record && record->configuration.generation == configuration.generation && !is_sealed(*record) &&
@@ -150,7 +150,7 @@ bool Ledger::is_unsealed_in_listed_boot(const Member& member, const Configuratio
 }
 
 // The definition of R15. Only a record change can make a copy authoritative.
-void Ledger::check_authority(VolumeId volume) {
+void Oracle::check_authority(VolumeId volume) {
   std::set<Generation> generations;
   for (const SimulatedHost& host : cluster_.hosts) {
     const auto record = find_record(host, volume);
@@ -168,7 +168,7 @@ void Ledger::check_authority(VolumeId volume) {
   }
 }
 
-void Ledger::observe_apply(const SimulatedHost& host, VolumeId volume, const Mutation& mutation) {
+void Oracle::observe_apply(const SimulatedHost& host, VolumeId volume, const Mutation& mutation) {
   VolumeHistory& history = volumes_[volume];
   const std::size_t hash = hash_mutation(mutation);
   // A retired node that still runs can apply a tail that the others have discarded. Nobody reads from it.
@@ -187,7 +187,7 @@ void Ledger::observe_apply(const SimulatedHost& host, VolumeId volume, const Mut
   }
 }
 
-void Ledger::observe_durable_copy(const SimulatedHost& host, VolumeId volume) {
+void Oracle::observe_durable_copy(const SimulatedHost& host, VolumeId volume) {
   const auto record = find_durable_record(host, volume);
   if (!record) return;
   VolumeHistory& history = volumes_[volume];
@@ -207,7 +207,7 @@ void Ledger::observe_durable_copy(const SimulatedHost& host, VolumeId volume) {
 }
 
 // R6: while a node is listed as a backfill source, its data stays until both copies have been complete.
-void Ledger::check_drop(const SimulatedHost& host, VolumeId volume) {
+void Oracle::check_drop(const SimulatedHost& host, VolumeId volume) {
   VolumeHistory& history = volumes_[volume];
   const std::optional<Member> member = host.get_member();
   if (!member || host.get_image().get_copy(volume).state.get_last_sequence() == 0 || !history.is_live()) return;
@@ -235,7 +235,7 @@ void Ledger::check_drop(const SimulatedHost& host, VolumeId volume) {
   }
 }
 
-void Ledger::check_content(const SimulatedHost& host, VolumeId volume) {
+void Oracle::check_content(const SimulatedHost& host, VolumeId volume) {
   const VolumeHistory& history = volumes_[volume];
   const MemoryCopy& copy = host.get_image().get_copy(volume);
   if (!copy.state.gaps.empty() || copy.state.applied != history.mutation_hashes.size()) return;

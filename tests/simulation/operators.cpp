@@ -1,4 +1,4 @@
-#include "simulation/rivals.h"
+#include "simulation/operators.h"
 
 #include "fleet/intent.h"
 #include "fleet/scan.h"
@@ -38,54 +38,54 @@ Task<> send_verb(Transport& transport, const Member& receiver, VerbRequest reque
 
 }  // namespace
 
-Rivals::Rivals(SimulatedCluster& cluster, const Scenario& scenario, Ledger& ledger, Report& report)
+Operators::Operators(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report)
     : cluster_(cluster),
       random_(cluster.simulator),
       scenario_(scenario),
-      ledger_(ledger),
+      oracle_(oracle),
       report_(report),
-      callers_(scenario.rival_count) {}
+      callers_(scenario.operator_count) {}
 
-void Rivals::restart_rival(std::size_t index) {
+void Operators::restart_operator(std::size_t index) {
   callers_[index] = cluster_.create_caller(fmt::format("r{}", index));
-  callers_[index]->spawn(run_rival(*callers_[index]));
+  callers_[index]->spawn(run_operator(*callers_[index]));
   if (scenario_.runs_reconciler && index < 2)
     callers_[index]->spawn(run_production_reconciler(callers_[index]->get_transport()));
 }
 
-void Rivals::request_retirement(std::vector<NodeId> ids, std::string skipped_name) {
+void Operators::request_retirement(std::vector<NodeId> ids, std::string skipped_name) {
   callers_.front()->spawn(
       run_delayed_retirement(callers_.front()->get_transport(), std::move(ids), std::move(skipped_name)));
 }
 
-Task<> Rivals::run_delayed_retirement(Transport& transport, std::vector<NodeId> ids, std::string skipped_name) {
+Task<> Operators::run_delayed_retirement(Transport& transport, std::vector<NodeId> ids, std::string skipped_name) {
   co_await sleep_for(random_.draw_duration(100ms, 60s));
   co_await retire_nodes(transport, std::move(ids), std::move(skipped_name));
   report_.increment_counter("retirements_during_faults");
 }
 
-const Configuration& Rivals::draw_configuration() {
+const Configuration& Operators::draw_configuration() {
   const VolumeHistory* history = nullptr;
   while (history == nullptr || (!history->is_live() && random_.draw_chance(0.9))) {
-    history = &random_.draw_element(ledger_.get_volumes()).second;
+    history = &random_.draw_element(oracle_.get_volumes()).second;
   }
   auto entry = history->configurations.rbegin();
   while (std::next(entry) != history->configurations.rend() && random_.draw_chance(0.1)) ++entry;
   return entry->second;
 }
 
-Task<> Rivals::run_rival(SimulatedCaller& caller) {
+Task<> Operators::run_operator(SimulatedCaller& caller) {
   TaskScope actions;
   while (true) {
-    co_await sleep_for(Duration(random_.draw_below(2 * scenario_.rival_count * scenario_.action_interval.count())));
+    co_await sleep_for(Duration(random_.draw_below(2 * scenario_.operator_count * scenario_.action_interval.count())));
     const auto action = static_cast<OperatorAction>(draw_weighted_index(random_, scenario_.action_weights));
     actions.spawn(run_action(caller.get_transport(), action, draw_configuration(),
                              fmt::format("{}{}", kUniqueInitiatorPrefix, ++action_count_)));
   }
 }
 
-Task<> Rivals::run_action(Transport& transport, OperatorAction action, Configuration configuration,
-                          std::string initiator) {
+Task<> Operators::run_action(Transport& transport, OperatorAction action, Configuration configuration,
+                             std::string initiator) {
   const VolumeProperties& temporary = random_.draw_element(scenario_.temporary_volumes);
   switch (action) {
     case OperatorAction::move:
@@ -132,8 +132,8 @@ Task<> Rivals::run_action(Transport& transport, OperatorAction action, Configura
   co_await send_verb(transport, is_for_mirror ? configuration.mirror : configuration.owner, request);
 }
 
-Task<> Rivals::run_move(Transport& transport, OperatorAction action, Configuration configuration,
-                        std::string initiator) {
+Task<> Operators::run_move(Transport& transport, OperatorAction action, Configuration configuration,
+                           std::string initiator) {
   const Member& source = random_.draw_chance(0.6) ? configuration.owner : configuration.mirror;
   MovePlan plan{.id = draw_id<MoveId>(),
                 .source = source.id,
@@ -153,13 +153,13 @@ Task<> Rivals::run_move(Transport& transport, OperatorAction action, Configurati
   if (action != OperatorAction::manual_move || (!seeded && !is_outcome_unknown(seeded.error().code))) co_return;
   for (int attempt = 0; attempt < 3; ++attempt) {
     co_await sleep_for(random_.draw_duration(1ms, 4 * scenario_.action_interval));
-    const Configuration latest = ledger_.get_volumes().at(configuration.volume).get_latest();
+    const Configuration latest = oracle_.get_volumes().at(configuration.volume).get_latest();
     const Verb verb = random_.draw_chance(0.7) ? Verb::handoff : Verb::abort;
     co_await send_verb(transport, latest.owner, {get_owner_target(latest), verb, plan.id, {}, {}, initiator});
   }
 }
 
-Task<> Rivals::run_intent(Transport& transport, std::optional<bool> SetIntentRequest::* intent) {
+Task<> Operators::run_intent(Transport& transport, std::optional<bool> SetIntentRequest::* intent) {
   const std::string& node_name = draw_node_name();
   for (const bool is_set : {true, false}) {
     SetIntentRequest request;

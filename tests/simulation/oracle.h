@@ -25,11 +25,11 @@ struct VolumeHistory {
 };
 
 // Follows every store, and checks the invariants on records and copies at each modification.
-class Ledger {
+class Oracle {
  public:
-  // Precondition: the hosts have not started. They must be stopped before the ledger is destroyed.
-  Ledger(SimulatedCluster& cluster, Report& report);
-  ~Ledger();
+  // Precondition: the hosts have not started. They must be stopped before the oracle is destroyed.
+  Oracle(SimulatedCluster& cluster, Report& report);
+  ~Oracle();
 
   std::map<VolumeId, VolumeHistory>& get_volumes() { return volumes_; }
   // Both return nullptr if the host has no record of `volume`.
