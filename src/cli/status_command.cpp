@@ -37,6 +37,7 @@ void print_summary(const FleetView& view) {
         fmt::format("{} {}", summary.volume_counts[index], get_state_name(static_cast<VolumeState>(index))));
   }
   rows.push_back({"Volumes", fmt::format("{}", fmt::join(volume_counts, ", "))});
+  if (view.nodes.can_hide_volume()) rows.push_back({"", "the unreachable nodes may hold volumes that are not counted"});
   rows.push_back({"Space", fmt::format("{} allocated of {}", format_size(summary.allocated_bytes),
                                        format_size(summary.capacity_bytes))});
   rows.push_back(

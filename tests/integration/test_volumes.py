@@ -116,3 +116,10 @@ def test_silent_members_make_volume_unknown_until_they_are_retired(create_cluste
         {"name": "disk", "generation": 1, "surviving_copies": ["n1"], "cross_checked": False}]
     assert cluster.wait_until_healthy("disk")["owner"] == "n1"
     assert connect_nbd(gateway, "disk").pread(4096, 0) == b"x" * 4096
+
+
+def test_status_warns_when_unreachable_nodes_may_hide_volumes(cluster):
+    cluster.create_volume("disk")
+    assert "not counted" not in cluster.run("status").stdout
+    cluster.run("cluster", "down")
+    assert "may hold volumes that are not counted" in cluster.run("status").stdout
