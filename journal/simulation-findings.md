@@ -50,6 +50,13 @@ during the 60 s before a new mirror's backfill, that mirror declared the whole o
 as an `attached` volume. A gap from sequence 0 is now kept if two backfill sources are retired, so the volume stops until
 the operator deletes it.
 
+A review of this rule found one way for a single lost disk to lose an acknowledged write. A mirror applies a write only when
+it learns the commit, so after a crash its last acknowledged writes are in its tail. On its return it cuts that tail by the
+history entry that follows its record. If 32 generations had passed, that entry was gone and it cut the whole tail. With the
+new mirror still incomplete and the owner's disk lost, no node held those writes, and the rule declared them empty. No seed
+had reached this; `SimulatedFleet.ReplacedMirrorKeepsItsAcknowledgedTailAfterManyGenerations` does. The history now keeps two
+entries for each backfill source. A longer history would only have moved the limit, and no limit would let the record grow.
+
 ## Errors in the checks
 
 - The linearizability search exceeded its CPU limit on about one seed in 1,200 (455, 587). Pending writes with unknown

@@ -84,8 +84,9 @@ struct Configuration {
   // Superseded copies that hold data which a current copy may lack (R12). Empty if both copies started complete.
   std::vector<Member> backfill_sources;
   std::optional<Displacement> displacement;
-  std::vector<MoveId> ended_moves;    // The most recent completed or aborted moves, which never restart.
-  std::vector<HistoryEntry> history;  // Oldest first, ending with this generation; at most kHistoryLimit entries.
+  std::vector<MoveId> ended_moves;  // The most recent completed or aborted moves, which never restart.
+  // Oldest first, ending with this generation. Of its kHistoryLimit entries, two are kept for each backfill source.
+  std::vector<HistoryEntry> history;
   bool operator==(const Configuration&) const = default;
 };
 

@@ -1,6 +1,7 @@
 #include "ownership/successor.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace fhv {
@@ -14,6 +15,21 @@ void keep_last(std::vector<T>& elements, std::size_t count) {
 void add_backfill_source(Configuration& successor, const Member& source) {
   if (std::ranges::count(successor.backfill_sources, source.id, &Member::id) == 0) {
     successor.backfill_sources.push_back(source);
+  }
+}
+
+// A backfill source cuts its tail by the entry that follows its record, and without that entry drops acknowledged
+// writes (R9, R12). Its record is of its last generation as a copy, or of the one before.
+void trim_history(std::vector<HistoryEntry>& history, const std::vector<Member>& backfill_sources) {
+  std::set<Generation> kept_generations{history.back().generation};
+  for (const Member& source : backfill_sources) {
+    const auto last = std::find_if(history.rbegin(), history.rend(), [&](const HistoryEntry& entry) {
+      return entry.owner == source.name || entry.mirror == source.name;
+    });
+    if (last != history.rend()) kept_generations.insert({last->generation, last->generation + 1});
+  }
+  for (auto entry = history.begin(); history.size() > kHistoryLimit && entry != history.end();) {
+    entry = kept_generations.contains(entry->generation) ? entry + 1 : history.erase(entry);
   }
 }
 
@@ -62,7 +78,7 @@ void finish_successor(Configuration& successor, const Provenance& provenance) {
                                .mirror = successor.mirror.name,
                                .witness = successor.witness.name,
                                .move = provenance.move});
-  keep_last(successor.history, kHistoryLimit);
+  trim_history(successor.history, successor.backfill_sources);
   keep_last(successor.ended_moves, kHistoryLimit);
 }
 

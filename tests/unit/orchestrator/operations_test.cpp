@@ -244,6 +244,37 @@ TEST_F(SimulatedFleet, RetireListsUncheckedVolumesFirstAndLetsSurvivorsContinue)
   expect_redundant_data();
 }
 
+TEST_F(SimulatedFleet, ReplacedMirrorKeepsItsAcknowledgedTailAfterManyGenerations) {
+  for (const std::size_t update_count : {1UL, 2 * kHistoryLimit}) {
+    SCOPED_TRACE(testing::Message() << update_count << " updates");
+    start_cluster(5, 5, 1);
+    const Configuration first = scan().volumes.begin()->second.configuration;
+    SimulatedHost& mirror = cluster->get_host(first.mirror.name);
+    ASSERT_FALSE(mirror.get_store().get_copy(first.volume).tail.empty());
+    mirror.crash(false);
+    ASSERT_OK(caller->call_node(first.owner.name, ReportSilentRequest{get_owner_target(first)}));
+    cluster->simulator.run_for(1s);
+    for (std::size_t index = 1; index <= update_count; ++index) {
+      ASSERT_OK(caller->call_node(first.owner.name,
+                                  VerbRequest{.target = {first.volume, first.owner.id, first.generation + index},
+                                              .verb = Verb::update,
+                                              .properties = first.properties}));
+      cluster->simulator.run_for(10ms);
+    }
+
+    // The new mirror is still in its grace period, so the replaced mirror's tail becomes the write's only copy.
+    cluster->get_host(first.owner.name).crash(false);
+    mirror.start();
+    cluster->simulator.run_for(1s);
+    const Retirement retirement =
+        caller->run_task(prepare_retirement(get_transport(), {first.owner.name}, false)).value();
+    ASSERT_OK(caller->run_task(commit_retirement(get_transport(), retirement)));
+    const auto orchestrator = start_orchestrator("orchestrator");
+    cluster->simulator.run_for(120s);
+    expect_redundant_data();
+  }
+}
+
 class LostVolume : public SimulatedFleet {
  protected:
   void SetUp() override {
