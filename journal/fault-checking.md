@@ -39,6 +39,10 @@ much each contributes was not measured.
 | Read confirmation (R8) | The first version of the deposed-owner test **passed**: a mount's session renewal had told the old owner of its replacement. Without a mount it fails |
 | The client's memory of an unknown attempt (R10) | The small campaigns **pass**; only the simulation is expected to catch this |
 
+The check of detachments at first skipped any that was followed by a move's handoff, or whose volume's history could not be
+read. That hid a drain that attaches a volume, and detachments during a fault. It now waits for the history, and skips only a
+handoff that a user's `fhv move` started.
+
 ## Wrong guesses
 
 An ext4 "Structure needs cleaning" after a power loss looked like a kernel bug, and an EIO at start like a store bug. Both

@@ -7,7 +7,7 @@ import pytest
 
 from fault_suite.history import EMPTY, OK
 from fault_suite.machines import CLIENTS, Machines, start_orchestrator
-from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, Workload, list_volume_specs
+from fault_suite.workload import KINDS, RECOVERY_TIMEOUT_SECONDS, Workload, list_volume_specs
 
 pytestmark = pytest.mark.root
 FAULT_SECONDS = 3
@@ -30,9 +30,13 @@ def assert_promises_without(machines, workload, node_name):
     workload.assert_promises()
 
 
-def test_deposed_owner_serves_no_read(create_machines):
-    """n0 gets no write, not even a mount's session renewal, so only the read can reveal its replacement."""
-    machines, workload = create_machines(kinds=["block", "bucket"])
+@pytest.mark.parametrize("kind", KINDS)
+def test_deposed_owner_serves_no_read(create_machines, kind):
+    """Without a mount, n0 gets no write, not even a session renewal, so only the read can reveal its replacement.
+
+    With a mount, this checks that the kernel's cache does not answer either.
+    """
+    machines, workload = create_machines(kinds=[kind])
     assert all(clients[0].read("0").outcome == OK for clients in workload.clients.values())
     workload.wait_until_healthy()
     machines.isolate("n0")

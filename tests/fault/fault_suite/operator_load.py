@@ -4,6 +4,9 @@ import json
 import random
 import time
 
+from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS
+from harness import wait_until
+
 
 class OperatorLoad:
     """Issues one command at a time on the volumes `names`, which no other OperatorLoad may have."""
@@ -25,18 +28,23 @@ class OperatorLoad:
         name = "move_done" if result.returncode == 0 else "move_not_done"
         self.workload.history.add_event(name, start, time.monotonic(), volume=volume["name"], detail=result.stderr)
 
-    def may_have_moved(self, volume):
-        """The handoff of a move that a drain or a repair had started also ends a detachment."""
-        result = self.workload.cluster.run("volume", "history", volume["name"], "--json", expected_status=None)
-        return result.returncode != 0 or any(entry["generation"] > volume["generation"] and entry["move_id"]
-                                             for entry in json.loads(result.stdout)["history"])
+    def has_manual_handoff(self, volume):
+        """An earlier `fhv move` that outlived its command ends a detachment. A drain or a repair must not."""
+        def fetch_history():
+            result = self.workload.cluster.run("volume", "history", volume["name"], "--json", expected_status=None)
+            return result.returncode == 0 and json.loads(result.stdout)["history"]
+
+        history = wait_until(fetch_history, f"the history of {volume['name']}", RECOVERY_TIMEOUT_SECONDS, interval=0.2)
+        # The initiator of a command is USER@HOST, and that of an automatic move a planner or a node.
+        return any(entry["generation"] > volume["generation"] and entry["move_id"] and "@" in entry["initiator"]
+                   for entry in history)
 
     def detach_briefly(self, volume):
         if self.send_verb("detach", volume, volume["generation"]) == 0:
             start = time.monotonic()
             time.sleep(0.3)
             end = time.monotonic()
-            event_type = "detached_until_handoff" if self.may_have_moved(volume) else "detached"
+            event_type = "detached_until_handoff" if self.has_manual_handoff(volume) else "detached"
             self.workload.history.add_event(event_type, start, end, volume=volume["name"])
         self.attach_volume(volume["name"])
 
