@@ -11,6 +11,8 @@ namespace beast = boost::beast;
 // Each header costs about 64 bytes beyond its text.
 constexpr std::size_t kMaxHeaderCount = 1024;
 constexpr std::size_t kTypicalHeaderCount = 12;
+// The size of "0\r\n\r\n". Beast asserts that a repeated attempt to parse the last chunk has this much input.
+constexpr std::size_t kMinLastChunkSize = 5;
 
 }  // namespace
 
@@ -85,7 +87,9 @@ Task<Result<std::size_t>> RequestReader::advance_parser(std::size_t max_size) {
     if (!next) co_return std::unexpected(next.error());
     if (next->empty() && input.size() < max_size)
       co_return make_error(ErrorCode::io_error, "connection closed within a request");
-    input = input.empty() ? *next : Bytes::concatenate(ByteChain{input, *next});
+    const bool is_retry = !input.empty();
+    input = is_retry ? Bytes::concatenate(ByteChain{input, *next}) : *next;
+    if (is_retry && parser_->is_header_done() && input.size() < std::min(kMinLastChunkSize, max_size)) continue;
     beast::error_code error;
     const std::size_t consumed_size = parser_->put(boost::asio::const_buffer(input.data(), input.size()), error);
     const bool needs_more = error == beast::http::error::need_more;

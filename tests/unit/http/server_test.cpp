@@ -44,6 +44,13 @@ class HttpTest : public testing::Test {
 
   void send_text(std::string_view text) { ASSERT_TRUE(loop_.run(client_->write_all({Bytes::copy_from(text)}))); }
 
+  void send_bytewise(std::string_view text) {
+    for (const char byte : text) {
+      send_text({&byte, 1});
+      loop_.run(write_failure_.wait_for(200us));
+    }
+  }
+
   // Returns the input up to `ending`, or else to the end of the stream, without Date headers.
   std::string receive_text(std::string_view ending = {}) {
     std::string text;
@@ -82,13 +89,15 @@ TEST_F(HttpTest, AnswersPipelinedRequestsAndSkipsUnreadBodies) {
                 "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n3\r\ncde\r\n0\r\n\r\n");
 }
 
+TEST_F(HttpTest, ParsesAnEmptyChunkedBodyThatArrivesOneByteAtATime) {
+  send_bytewise("PUT /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\nGET / HTTP/1.1\r\n\r\n");
+  EXPECT_EQ(receive_text("ok"), "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n" + std::string(kOk));
+}
+
 TEST_F(HttpTest, ParsesChunksThatArriveOneByteAtATime) {
   const std::string request =
       "PUT /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n3;a=b\r\nabc\r\n2\r\nde\r\n0\r\nX-Trailer: 1\r\n\r\n";
-  for (const char byte : request + "GET / HTTP/1.1\r\n\r\n") {
-    send_text({&byte, 1});
-    loop_.run(write_failure_.wait_for(200us));
-  }
+  send_bytewise(request + "GET / HTTP/1.1\r\n\r\n");
   EXPECT_EQ(receive_text("ok"), "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nabcde" + std::string(kOk));
   EXPECT_FALSE(requests_.at(0).find_header("x-trailer"));
 }
