@@ -67,12 +67,17 @@ void Primary::stop_seed_stream() {
 }
 
 Task<bool> Primary::converge_seed_stream() {
-  while (!is_stopped_ && seed_stream_ && !seed_stream_->is_broken()) {
+  const auto has_stream = [this] { return !is_stopped_ && seed_stream_ && !seed_stream_->is_broken(); };
+  is_converging_ = true;
+  while (has_stream()) {
     seed_stream_->set_converging(true);
-    if (!seed_stream_->is_congested()) co_return true;
+    // The uncommitted mutations join the backlog before the prepare, which must not time out behind them.
+    if (!seed_stream_->is_congested(uncommitted_bytes_)) break;
     co_await progress_.wait();
   }
-  co_return false;
+  is_converging_ = false;
+  progress_.notify_all();
+  co_return has_stream();
 }
 
 Future<bool> Primary::confirm_generation() {

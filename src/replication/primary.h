@@ -88,6 +88,7 @@ class Primary {
   PrimaryEvents events_;
   bool is_active_ = false;
   bool is_paused_ = false;
+  bool is_converging_ = false;  // Mutations wait while converge_seed_stream does.
   bool is_stopped_ = false;
   bool is_mirror_complete_ = false;
   std::uint64_t mirror_free_bytes_ = 0;

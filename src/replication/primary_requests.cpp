@@ -60,7 +60,7 @@ Task<Result<IoReply>> Primary::execute(IoRequest request) {
 bool Primary::must_wait(bool is_mutation) const {
   if (!is_mutation) return reading_bytes_ >= kMaxReadingBytes;
   return uncommitted_bytes_ >= kMaxUncommittedBytes || get_copy().tail.size() >= kMaxUncommittedCount ||
-         (seed_stream_ && seed_stream_->is_congested());
+         is_converging_ || (seed_stream_ && seed_stream_->is_congested());
 }
 
 Status Primary::check_admission(const IoRequest& request) {

@@ -38,9 +38,9 @@ void SeedStream::forward_mutation(const Mutation& mutation) {
   if (!std::exchange(is_flush_scheduled_, true)) scope_.spawn(run_flush());
 }
 
-bool SeedStream::is_congested() const {
-  return !is_broken() &&
-         backlog_bytes_ > std::min(backlog_limit_, is_converging_ ? kConvergingBacklogLimit : kBacklogLimit);
+bool SeedStream::is_congested(std::size_t pending_bytes) const {
+  return !is_broken() && backlog_bytes_ + pending_bytes >
+                             std::min(backlog_limit_, is_converging_ ? kConvergingBacklogLimit : kBacklogLimit);
 }
 
 // All streams to a node share one connection. If writers outpace its link, a limit in bytes alone lets one stream queue

@@ -18,8 +18,8 @@ class SeedStream {
   void forward_mutation(const Mutation& mutation);
   // Lowers the backlog limit, so that the tail left at the detach is short (F31).
   void set_converging(bool is_converging) { is_converging_ = is_converging; }
-  // True while writers must wait.
-  bool is_congested() const;
+  // True while writers must wait. `pending_bytes` count as if they had been forwarded.
+  bool is_congested(std::size_t pending_bytes = 0) const;
   bool is_broken() const { return error_.has_value(); }
   // True if the destination answered that it has no such move.
   bool is_rejected() const { return error_ && error_->code == ErrorCode::not_found; }
