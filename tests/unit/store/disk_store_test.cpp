@@ -177,7 +177,9 @@ TEST_F(DiskStoreTest, RelocatesWhatRemainsOnlyAfterASeriesOfDrops) {
     ASSERT_TRUE(wait_until([&] { return get_counter("fhv_store_checkpoints_total") > checkpoint_count; }));
   }
   EXPECT_EQ(get_counter("fhv_store_relocated_bytes_total"), relocated_before);
-  EXPECT_TRUE(wait_until([&] { return get_disk_bytes(get_segment_directory()) < 3 * kVolumeSize; }));
+  // The remaining volume takes three segments and the log one. Either stream may have allocated its next segment.
+  EXPECT_TRUE(wait_until([&] { return get_disk_bytes(get_segment_directory()) <= 6 * options_.segment_bytes; }));
+  EXPECT_LE(get_counter("fhv_store_relocated_bytes_total") - relocated_before, std::int64_t{kVolumeSize});
 }
 
 TEST_F(DiskStoreTest, SustainsOverwritesOfMoreThanHalfItsCapacity) {
