@@ -20,8 +20,8 @@ NON_PATH_KEYS = ["a//b", "a/../c"]  # A file system would normalize these.
 class Workspace:
     """A bucket named "data", a source tree, and an environment that points the clients at the gateway alone."""
 
-    def __init__(self, cluster, is_secure):
-        self.endpoint = S3Endpoint(cluster, is_secure=is_secure)
+    def __init__(self, cluster, *gateway_arguments, is_secure):
+        self.endpoint = S3Endpoint(cluster, *gateway_arguments, is_secure=is_secure)
         self.key = self.endpoint.create_bucket("data")
         self.client = self.endpoint.create_client(self.key, attempt_count=None)
         self.directory = cluster.root / "workspace"
@@ -111,7 +111,9 @@ def exercise_javascript_sdk(workspace):
 @pytest.mark.parametrize(
     "exercise", [exercise_aws_cli, exercise_boto3, exercise_rclone, exercise_s3cmd, exercise_javascript_sdk])
 def test_client_works_while_the_bucket_moves(cluster, exercise, is_secure):
-    workspace = Workspace(cluster, is_secure)
+    # s3cmd 2.3 does not retry a download that is answered with 503, so its gateway must.
+    gateway_arguments = ["--retry-timeout", "30s"] if exercise is exercise_s3cmd else []
+    workspace = Workspace(cluster, *gateway_arguments, is_secure=is_secure)
     deadline = time.monotonic() + 300
     with move_continuously(cluster, "data") as moves:
         while len(moves) < 3 and time.monotonic() < deadline:
