@@ -7,6 +7,8 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 
+#include <thread>
+
 #include "base/codec.h"
 #include "store/index_schema.h"
 
@@ -165,6 +167,19 @@ rocksdb::ColumnFamilyOptions make_family_options(Family family) {
   return options;
 }
 
+// Once RocksDB 7.8 has been resumed after an error, Flush returns without waiting. An empty write returns the error of
+// a flush that has failed.
+rocksdb::Status wait_for_flush(rocksdb::DB& database, const rocksdb::WriteOptions& options) {
+  for (std::uint64_t unflushed_count = 0;; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+    if (!database.GetAggregatedIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &unflushed_count)) {
+      return rocksdb::Status::NotSupported("the number of immutable memtables is unknown");
+    }
+    if (unflushed_count == 0) return {};
+    rocksdb::WriteBatch empty_batch;
+    if (rocksdb::Status status = database.Write(options, &empty_batch); !status.ok()) return status;
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& path, bool should_create) {
@@ -216,6 +231,7 @@ Status Database::commit(const WriteBuffers& buffers) {
   rocksdb::FlushOptions flush_options;
   flush_options.allow_write_stall = true;
   if (status.ok()) status = database_->Flush(flush_options, handles_);
+  if (status.ok()) status = wait_for_flush(*database_, options);
   needs_resume_ = status.IsNoSpace();
   return convert_status(status);
 }
