@@ -132,7 +132,9 @@ rocksdb::DBOptions make_database_options(bool should_create) {
   options.max_background_jobs = 3;
   options.max_bgerror_resume_count = 0;  // A failed fsync is never retried (R14).
   options.max_file_opening_threads = 1;
-  options.max_manifest_file_size = 4 * kMiB;
+  // Each change writes a new manifest and renames CURRENT. An append could be torn by a power loss, and RocksDB refuses
+  // to open a manifest whose last record fails its checksum.
+  options.max_manifest_file_size = 1;
   options.max_open_files = kMaxOpenFiles;
   options.table_cache_numshardbits = 2;
   options.skip_stats_update_on_db_open = true;
