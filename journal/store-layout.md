@@ -79,3 +79,13 @@ costs 4.5 disk bytes per byte until segments are recycled: 8 KiB with header and
   that size: an unlink of one segment takes 6.5 to 21 ms under the `discard` mount option, and garbage collection moved
   data that was dropped next.
 - With the durable flag removed from log writes, the power-loss test fails on both ext4 and XFS.
+
+## Two faults of the index, found by repeating the tests
+
+- **Torn manifest.** `PowerLossTest` on ext4 failed in 2 of 60 runs under load: RocksDB refused a manifest whose last
+  record failed its checksum. Its `best_efforts_recovery` was rejected without a trial, since it would also accept real
+  damage as an older checkpoint. Each change now writes a new manifest. 64 further runs passed. The cost, a file and two
+  more syncs per flush or compaction, was not measured.
+- **Flush that does not wait.** That change slowed flushes, and `FullDiskTest` then lost acknowledged metadata in 6 of
+  48 runs. The first guess, a fault of the new manifests, was wrong: with either setting, every `Flush` after a `Resume`
+  returned while its memtables were unwritten. The commit now waits for them. 100 further runs passed.
