@@ -25,13 +25,16 @@ constexpr Duration kInterval = 15ms;
 constexpr int kMinimumSampleCount = 4;
 constexpr Duration kMeasurementTime = 80ms;
 constexpr Duration kUrgentMeasurementTime = 30ms;  // While a long queue grows.
+constexpr Duration kLastingDropTime = 1s;
+constexpr double kPlausibleShare = 0.6;
+constexpr double kDrainRecovery = 1.5;
 constexpr double kQueueDrainFactor = 0.85;
 constexpr std::size_t kMeasurementCount = 3;
 constexpr Duration kIdleGap = 2s;
 constexpr Duration kBaseThreshold = 1ms;
 constexpr Duration kMinimumHold = 200ms;
-constexpr Duration kConfirmedHold = 2s;
-constexpr Duration kMaximumHold = 16s;
+constexpr Duration kConfirmedHold = 1s;
+constexpr Duration kMaximumHold = 4s;
 constexpr double kMinimumFragmentBytes = 1300;
 constexpr double kSlowLinkFragmentSeconds = 8e-3;
 constexpr double kFragmentSeconds = 1e-3;
@@ -74,7 +77,7 @@ void RateEstimator::add_delivery(Instant now, const Delivery& delivery) {
 
 void RateEstimator::handle_clear_interval(Instant now) {
   busy_period_.reset();
-  drain_factor_ = 1;
+  drain_factor_ = std::min(1.0, drain_factor_ * kDrainRecovery);
   const bool is_starting = capacities_.empty() && rate_ < kStartRateLimit;
   const bool is_slow = !is_starting && rate_ < kSlowLinkRate;
   const bool is_limiting = compute_rate(interval_.byte_count, now - interval_.start) >= rate_ * (is_slow ? 0.8 : 0.7);
@@ -87,20 +90,34 @@ void RateEstimator::handle_clear_interval(Instant now) {
 void RateEstimator::handle_busy_interval(Instant now, Duration threshold) {
   if (!busy_period_) {
     busy_period_ = {now};
+    busy_start_ = now;
+    has_measured_period_ = false;
     return;
   }
   busy_period_->byte_count += interval_.byte_count;
   const bool is_urgent = interval_.minimum_delay > std::max(previous_minimum_delay_, 2 * threshold);
   if (now - busy_period_->start < (is_urgent ? kUrgentMeasurementTime : kMeasurementTime)) return;
-  adopt_capacity(now, compute_rate(busy_period_->byte_count, now - busy_period_->start));
+  const double measured = compute_rate(busy_period_->byte_count, now - busy_period_->start);
   busy_period_ = {now};
+  // A link that delivers far less than its rate has either become slower, or the queue is at another node. The second
+  // is common and brief, so the capacity is kept unless that lasts. One busy period counts once: backing off does not
+  // shorten another node's queue, and repeated measurements would lower the rate without limit.
+  if (measured < rate_ / 2 && now - busy_start_ > kLastingDropTime) {
+    capacities_.clear();
+    adopt_capacity(now, measured);
+  } else if ((capacities_.empty() || measured >= kPlausibleShare * rate_) &&
+             !std::exchange(has_measured_period_, true)) {
+    adopt_capacity(now, std::max(measured, rate_ / 2));
+  } else {
+    drain_factor_ = std::min(kQueueDrainFactor, 1.2 * measured / rate_);
+  }
 }
 
 void RateEstimator::adopt_capacity(Instant now, double measured) {
   // The link has just delivered more, so much lower measurements are wrong or outdated.
   std::erase_if(capacities_, [&](double earlier) { return earlier < 0.75 * measured; });
   if (capacities_.size() == kMeasurementCount) capacities_.erase(capacities_.begin());
-  capacities_.push_back(std::max(measured, rate_ / 2));
+  capacities_.push_back(measured);
   // The median, or the higher of two: a queue at another node makes a measurement too low.
   std::vector<double> sorted = capacities_;
   std::ranges::sort(sorted);

@@ -46,7 +46,9 @@ class RateEstimator {
   double unsent_foreground_bytes_ = 0;  // A burst is reported at once, but occupies the link for a while.
   Duration previous_minimum_delay_{};
   Interval interval_;
-  std::optional<Interval> busy_period_;
+  std::optional<Interval> busy_period_;  // Since the last measurement.
+  Instant busy_start_;
+  bool has_measured_period_ = false;
 };
 
 }  // namespace fhv

@@ -72,6 +72,12 @@ TEST_F(RateEstimatorTest, IgnoresSchedulingNoise) {
   EXPECT_GT(link_.run(12.5e6, 30, 0.3).utilization, 0.92);
 }
 
+TEST_F(RateEstimatorTest, KeepsItsRateAfterAQueueAtAnotherNode) {
+  link_.run(12.5e6, 10);
+  link_.run(12.5e6, 2, 1);
+  EXPECT_GT(link_.run(12.5e6, 1).utilization, 0.8);
+}
+
 TEST_F(RateEstimatorTest, FollowsAChangeOfTheLinkRate) {
   link_.run(125e6, 10);
   link_.run(12.5e6, 3);
