@@ -83,7 +83,21 @@ entries for each backfill source. A longer history would only have moved the lim
 
 ## Campaigns
 
-| commit | seeds | interrupted moves | time on 10 shared cores | failed seeds |
+| commit | seeds | interrupted moves | time on 10 shared cores, unless stated | failed seeds |
 |---|---|---|---|---|
 | `f79e6cd` | 52,155 | 1,000,289 | 1,451 s | 6673, 6842, 29126, 29509, 39017, all in the table above |
 | `5f1d488` | 13,185 | 250,840 | 266 s | 10491, 11944 |
+| `b8a504d` | 53,051 | 1,004,756 | 55 s on 160 vCPUs | 1300326, 1502229, 1900767, all open |
+
+## Open failures
+
+These replay at `b8a504d`.
+
+- **1502229 and 1900767: name owned twice.** The owner of a claim voted to activate it, but reached no majority, and its
+  witness came back with an empty disk. While both copies were down, a second creator saw no record and created the name.
+  Later the copies recovered the vote and activated the first volume too. This is the case of seeds 3078 and 4505: two silent
+  members and a lost disk. The check exempts it only when the volume with the lost disk is activated first. It was left
+  unchanged, so the seeds still fail. Refusing every creation while two nodes are silent would close the case, at the cost of
+  availability; that was not tried.
+- **1300326: no convergence.** The owner of a claim lost its disk, and its mirror was retired while still running. The witness
+  cannot propose, so its record of generation 0 never expires. The volume was never active and held no data.
