@@ -42,3 +42,17 @@ A continuous 4 KiB writer at 1 ms per write sends 4 MB/s, a third of a link, and
 the whole fleet's bandwidth. The probes are therefore paced at 2 ms and limited to 2% of the fleet's link rate, and move
 on when their volume has left. At 100 nodes that gives only 21 to 23 samples, so the reported p99 is the maximum. A real
 p99 needs several seeds or a higher `--probe-count`.
+
+## The baseline commit
+
+The tag `baseline` is be85e26b4c2e. It has the first transfer code: four transfers per node, two 256 KiB pulls per source,
+and no pacing. On a machine with no other job, `bench/drain --link-rate 50mbit --data-size 10800M --before 8s` (roofline
+20.1 s) gave:
+
+| seed | ratio | p99 during / before: moved; unmoved | interruption: median; maximum |
+|---|---|---|---|
+| 11 | 2.09 | 19.6; 5.6 | 254; 1,166 ms |
+| 12 | 2.25 | 23.4; 4.5 | 258; 1,418 ms |
+| 13 | 2.20 | 13.6; 4.7 | 275; 1,703 ms |
+
+No run had a tenant error, a failover or a wrong block. `transfer-pacing.md` continues from here.
