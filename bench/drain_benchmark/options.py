@@ -41,6 +41,7 @@ class Options(ClusterOptions):
     copies: int
     data_size: int
     shape: str
+    spread: bool
     kinds: list[str]
     faults: list[str]
     before: float
@@ -100,6 +101,8 @@ def create_parser() -> argparse.ArgumentParser:
     add("--data-size", type=parse_size, default="8G", help="the data in the rack; three times this must fit on disk")
     add("--shape", choices=("fleet-bound", "largest-volume-bound"), default="fleet-bound",
         help="which term sets the roofline")
+    add("--spread", action=argparse.BooleanOptionalAction, default=True,
+        help="run 'fhv rebalance --spread' once the volumes are written")
     add("--kinds", type=parse_kinds, default=",".join(KINDS), help="the kinds of volume")
     add("--fault", dest="faults", choices=FAULTS, action="append", default=[], help="may be repeated")
     add("--before", type=parse_duration, default="10s", help="how long to measure the tenants before the drain")

@@ -224,10 +224,20 @@ class DrainRun:
         except BenchmarkError as error:
             self.add_violation(str(error))
 
+    def spread_copies(self) -> Document:
+        """The gateways then learn the new routes, so that the latency before the drain includes no redirection."""
+        holder_limit = self.find_holder_limit(list(self.scan_volumes().values()))
+        log_progress("Running rebalance --spread")
+        result = self.cluster.run_command("rebalance", "--spread")
+        self.tenants.broadcast_command("locate")
+        return {"holder_limit_seconds_before": holder_limit,
+                **{field: result[field] for field in ("volume_count", "moved_bytes", "seconds")}}
+
     def run_phases(self) -> Document:
         log_progress(f"Writing {sum(volume.data_bytes for volume in self.volumes) >> 20} MiB to "
                      f"{len(self.volumes)} volumes ({', '.join(self.options.kinds)})")
         self.tenants.fill_volumes()
+        spread = self.spread_copies() if self.options.spread else None
         entries = list(self.scan_volumes().values())
         population = self.describe_population(entries)
         roofline, source_limit = self.compute_limits(population)
@@ -257,6 +267,7 @@ class DrainRun:
         return {
             "parameters": json.loads(json.dumps(dataclasses.asdict(self.options), default=str)),
             "population": population,
+            "spread": spread,
             "tenant_latency_ms": summarize_latencies(self.volumes, samples, before, during),
             "interruption_ms": {
                 "method": f"longest gap between the acknowledgements of a 4 KiB writer that sends at most once per "

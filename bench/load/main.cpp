@@ -42,6 +42,8 @@ class LoadGenerator {
     if (name == "fill") {
       for (const VolumeSpecification volume : command.at("volumes")) tenants_.try_emplace(volume.name, volume, totals_);
       co_await process_segments(&Tenant::fill_segment);
+    } else if (name == "locate") {
+      co_await process_segments(&Tenant::verify_segment, 1);
     } else if (name == "start") {
       for (auto& [volume_name, tenant] : tenants_) tenant.start_load();
     } else if (name == "probe") {
@@ -80,8 +82,8 @@ class LoadGenerator {
     co_return samples;
   }
 
-  // Connects every volume anew, then applies `operation` to all segments, interleaving the volumes.
-  Task<> process_segments(SegmentOperation operation) {
+  // Connects every volume anew, then applies `operation` to the first `segment_limit` segments of each, interleaved.
+  Task<> process_segments(SegmentOperation operation, std::size_t segment_limit = SIZE_MAX) {
     std::vector<std::pair<std::size_t, Tenant*>> queue;
     for (auto next = tenants_.begin(); next != tenants_.end();) {
       auto entry = next;
@@ -91,7 +93,8 @@ class LoadGenerator {
       }
       for (const bool is_connected : co_await await_all(std::move(connections))) {
         Tenant& tenant = entry++->second;
-        for (std::size_t index = 0; is_connected && index < tenant.get_segment_count(); ++index)
+        for (std::size_t index = 0; is_connected && index < std::min(tenant.get_segment_count(), segment_limit);
+             ++index)
           queue.emplace_back(index, &tenant);
       }
     }

@@ -158,12 +158,13 @@ Task<Status> run_drain(const Arguments& arguments, Transport& transport) {
 }
 
 Task<Status> run_rebalance(const Arguments& arguments, Transport& transport) {
+  const RebalanceGoal goal = arguments.has_value("--spread") ? RebalanceGoal::spread : RebalanceGoal::fill;
   if (arguments.has_value("--dry-run")) {
-    print_dry_run(co_await preview_rebalance(transport), arguments.is_json);
+    print_dry_run(co_await preview_rebalance(transport, goal), arguments.is_json);
     co_return Status();
   }
   ProgressPrinter printer;
-  const Status status = co_await rebalance_fleet(transport, printer.make_observer());
+  const Status status = co_await rebalance_fleet(transport, goal, printer.make_observer());
   co_return printer.print_outcome(arguments, status, "Rebalanced");
 }
 
@@ -190,7 +191,11 @@ const CommandRegistration kDrain({
 const CommandRegistration kRebalance({
     .name = "rebalance",
     .summary = "Move copies from the fullest nodes to the emptiest, and wait",
-    .parameters = {kDryRunParameter},
+    .parameters = {kDryRunParameter,
+                   {.name = "--spread",
+                    .help = "Instead, even out within each rack the bytes that its hosts share with each other rack, "
+                            "which shortens every rack's drain and repair",
+                    .type = ValueType::flag}},
     .run = run_with_transport<run_rebalance>,
 });
 

@@ -6,6 +6,17 @@
 namespace fhv {
 namespace {
 
+constexpr int kHostCostFactor = 4;
+
+std::string_view get_host_name(const NodeEntry& entry) {
+  const std::string_view address = entry.address;
+  const bool is_loopback =
+      address.starts_with("127.") || address.starts_with("localhost:") || address.starts_with("[::1]");
+  // The whole address is unique, and the name of a host has no port.
+  if (is_loopback) return address;
+  return address.contains(':') ? address.substr(0, address.rfind(':')) : entry.name;
+}
+
 // Returns a pseudo-random number in [0, 1) that depends only on the volume and the node.
 double hash_pair(VolumeId volume, const Candidate& candidate) {
   std::uint64_t hash = (volume.value * 0x9e3779b97f4a7c15) ^ candidate.node->status->node.id.value;
@@ -22,10 +33,12 @@ Placement::Placement(const NodeTable& nodes, const std::set<std::string>& exclud
   for (const NodeView& node : nodes) {
     const std::size_t rack_index = rack_indexes.try_emplace(node.entry.rack, rack_indexes.size()).first->second;
     rack_by_node_name_.emplace(node.entry.name, rack_index);
+    Host* host = host_by_node_name_[node.entry.name] = &hosts_[get_host_name(node.entry)];
     if (!is_schedulable(node) || excluded_nodes.contains(node.entry.name)) continue;
     const NodeStatus& status = *node.status;
     index_by_name_.emplace(node.entry.name, candidates_.size());
     candidates_.push_back({.node = &node,
+                           .host = host,
                            .rack_index = rack_index,
                            .allocated_bytes = status.allocated_bytes,
                            .free_bytes = status.free_bytes,
@@ -43,11 +56,13 @@ template <typename ScoreFunction>
 Candidate* Placement::choose_candidate(std::span<const Separation> separations, ScoreFunction get_score) {
   struct Constraint {
     const Candidate* candidate;
+    const Host* host;
     std::optional<std::size_t> rack_index;
     int rack_cost;
   };
   std::vector<Constraint> constraints;
-  for (const auto& [name, cost] : separations) constraints.push_back({find_candidate(name), find_rack(name), cost});
+  for (const auto& [name, cost] : separations)
+    constraints.push_back({find_candidate(name), find_host(name), find_rack(name), cost});
 
   Candidate* best = nullptr;
   std::pair<int, typename std::invoke_result_t<ScoreFunction, Candidate&>::value_type> best_rank;
@@ -57,6 +72,7 @@ Candidate* Placement::choose_candidate(std::span<const Separation> separations, 
     for (const Constraint& constraint : constraints) {
       is_excluded |= constraint.candidate == &candidate;
       if (constraint.rack_index == candidate.rack_index) rack_cost += constraint.rack_cost;
+      if (constraint.host == candidate.host) rack_cost += kHostCostFactor * constraint.rack_cost;
     }
     const auto score = is_excluded ? std::nullopt : get_score(candidate);
     if (!score || (best != nullptr && std::pair(rack_cost, *score) >= best_rank)) continue;
@@ -76,12 +92,12 @@ Candidate* Placement::choose_copy(VolumeId volume, std::span<const Separation> s
 
 Candidate* Placement::choose_destination(VolumeId volume, std::uint64_t byte_count,
                                          std::span<const Separation> separations) {
-  using Score = std::tuple<bool, std::uint64_t, std::uint32_t, double>;
+  using Score = std::tuple<bool, std::uint64_t, std::uint64_t, std::uint32_t, double>;
   return choose_candidate(separations, [&](const Candidate& candidate) -> std::optional<Score> {
     if (candidate.free_bytes <= byte_count) return std::nullopt;
     // Allocated bytes change with every write, so they would make two planners choose differently.
-    return Score(!has_headroom(candidate, byte_count), candidate.incoming_bytes, candidate.copy_count,
-                 hash_pair(volume, candidate));
+    return Score(!has_headroom(candidate, byte_count), candidate.host->incoming_bytes, candidate.incoming_bytes,
+                 candidate.copy_count, hash_pair(volume, candidate));
   });
 }
 
@@ -96,8 +112,13 @@ Candidate* Placement::choose_witness(VolumeId volume, std::string_view owner_nam
 void Placement::assign_copy(Candidate& candidate, std::uint64_t byte_count) {
   ++candidate.copy_count;
   candidate.allocated_bytes += byte_count;
-  candidate.incoming_bytes += byte_count;
+  add_incoming_bytes(candidate, byte_count);
   candidate.free_bytes -= std::min(candidate.free_bytes, byte_count);
+}
+
+void Placement::add_incoming_bytes(Candidate& candidate, std::uint64_t byte_count) {
+  candidate.incoming_bytes += byte_count;
+  candidate.host->incoming_bytes += byte_count;
 }
 
 Candidate* Placement::find_candidate(std::string_view name) {
@@ -113,6 +134,18 @@ std::optional<std::size_t> Placement::find_rack(std::string_view node_name) cons
 bool Placement::is_same_rack(std::string_view first_name, std::string_view second_name) const {
   const std::optional<std::size_t> rack = find_rack(first_name);
   return rack && rack == find_rack(second_name);
+}
+
+const Host* Placement::find_host(std::string_view node_name) const {
+  const auto found = host_by_node_name_.find(node_name);
+  return found == host_by_node_name_.end() ? nullptr : found->second;
+}
+
+Proximity Placement::get_proximity(std::string_view first_name, std::string_view second_name) const {
+  if (first_name == second_name) return Proximity::same_node;
+  const Host* host = find_host(first_name);
+  if (host != nullptr && host == find_host(second_name)) return Proximity::same_host;
+  return is_same_rack(first_name, second_name) ? Proximity::same_rack : Proximity::different_racks;
 }
 
 double Placement::get_fill(const Candidate& candidate, double extra_bytes) const {

@@ -9,9 +9,18 @@
 
 namespace fhv {
 
+// The nodes whose addresses differ only in the port. They share one link, and fail together. A node on a loopback
+// address counts as a host of its own.
+struct Host {
+  std::uint64_t incoming_bytes = 0;
+};
+
+enum class Proximity : std::uint8_t { different_racks, same_rack, same_host, same_node };
+
 // A node that accepts new roles, including what has been assigned to it so far.
 struct Candidate {
   const NodeView* node = nullptr;
+  Host* host = nullptr;
   std::size_t rack_index = 0;
   std::uint64_t allocated_bytes = 0;
   std::uint64_t free_bytes = 0;
@@ -24,30 +33,39 @@ struct Candidate {
 };
 
 // A node to choose another node apart from. The choice is never that node, and shares its rack only if every candidate
-// shares a rack that is as costly.
+// shares a rack that is as costly. Sharing its host costs more than sharing the racks of all separations.
 struct Separation {
   std::string_view node_name;
   int rack_cost = 1;
 };
+
 class Placement {
  public:
   // The candidates are the schedulable nodes that are not in `excluded_nodes`. `nodes` must outlive this object.
   explicit Placement(const NodeTable& nodes, const std::set<std::string>& excluded_nodes = {});
+  Placement(const Placement&) = delete;
+  Placement& operator=(const Placement&) = delete;
 
   // The choose methods return nullptr if no candidate qualifies, and do not record the choice.
   // For a new copy: the lowest fill. Equal nodes are chosen by a hash of `volume`, which spreads the node pairs.
   Candidate* choose_copy(VolumeId volume, std::span<const Separation> separations);
-  // For a move of `byte_count` bytes: the fewest incoming bytes, so that all links finish together.
+  // For a move of `byte_count` bytes: the host with the fewest incoming bytes, so that all links finish together.
   Candidate* choose_destination(VolumeId volume, std::uint64_t byte_count, std::span<const Separation> separations);
   Candidate* choose_witness(VolumeId volume, std::string_view owner_name, std::string_view mirror_name,
                             std::string_view excluded_name = {});
 
   static void assign_copy(Candidate& candidate, std::uint64_t byte_count);
+  static void add_incoming_bytes(Candidate& candidate, std::uint64_t byte_count);
   Candidate* find_candidate(std::string_view name);
   std::span<Candidate> get_candidates() { return candidates_; }
   // The number of racks that have a candidate.
   std::size_t get_rack_count() const { return candidate_racks_.size(); }
+  // Returns nullopt if the node is not in the inventory.
+  std::optional<std::size_t> find_rack(std::string_view node_name) const;
   bool is_same_rack(std::string_view first_name, std::string_view second_name) const;
+  Proximity get_proximity(std::string_view first_name, std::string_view second_name) const;
+  // Returns nullptr if the node is not in the inventory.
+  const Host* find_host(std::string_view node_name) const;
 
   // True if the candidate keeps a twentieth of its capacity free after it receives `byte_count` bytes.
   static bool has_headroom(const Candidate& candidate, std::uint64_t byte_count);
@@ -58,11 +76,12 @@ class Placement {
   Candidate* choose_candidate(std::span<const Separation> separations, ScoreFunction get_score);
   // The candidate's allocated bytes and copy overheads, as a fraction of its capacity.
   double get_fill(const Candidate& candidate, double extra_bytes) const;
-  std::optional<std::size_t> find_rack(std::string_view node_name) const;
 
   std::vector<Candidate> candidates_;
   std::unordered_map<std::string_view, std::size_t> index_by_name_;
   std::unordered_map<std::string_view, std::size_t> rack_by_node_name_;
+  std::unordered_map<std::string_view, Host> hosts_;
+  std::unordered_map<std::string_view, Host*> host_by_node_name_;
   std::set<std::size_t> candidate_racks_;
   std::uint64_t copy_overhead_ = kMiB;  // What a copy counts for beyond its allocated bytes, since thin volumes grow.
 };

@@ -7,7 +7,6 @@
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
-#include "orchestrator/planners.h"
 
 namespace fhv {
 namespace {
@@ -177,13 +176,13 @@ Task<Result<std::size_t>> cancel_drain(Transport& transport, std::vector<NodeEnt
   co_return aborted_moves.size();
 }
 
-Task<Status> rebalance_fleet(Transport& transport, ProgressObserver observer) {
+Task<Status> rebalance_fleet(Transport& transport, RebalanceGoal goal, ProgressObserver observer) {
   Reconciler reconciler(transport, {});
   ProgressTracker tracker(std::move(observer));
   MoveLog moves;
   while (true) {
     const bool is_full_scan = co_await reconciler.update_view();
-    const Plan& plan = reconciler.update_plan([&](Planner& planner) { plan_rebalance(planner, moves); });
+    const Plan& plan = reconciler.update_plan([&](Planner& planner) { plan_rebalance(planner, goal, moves); });
     reconciler.send_actions();
 
     for (const PlannedAction& action : plan.actions) {
@@ -213,8 +212,8 @@ Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes) {
   });
 }
 
-Task<DryRun> preview_rebalance(Transport& transport) {
-  return preview_plan(transport, {}, [](Planner& planner) { plan_rebalance(planner, {}); });
+Task<DryRun> preview_rebalance(Transport& transport, RebalanceGoal goal) {
+  return preview_plan(transport, {}, [goal](Planner& planner) { plan_rebalance(planner, goal, {}); });
 }
 
 Task<> run_orchestrator(Reconciler& reconciler) {

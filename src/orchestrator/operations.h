@@ -3,6 +3,7 @@
 // Drains and rebalancing, driven by the caller's process, so that they need no running orchestrator. Cancelling one of
 // these tasks cancels nothing on the nodes.
 
+#include "orchestrator/planners.h"
 #include "orchestrator/reconciler.h"
 
 namespace fhv {
@@ -30,7 +31,7 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
 // Clears the intent and the cordon, and aborts the drain's moves off `nodes`. Yields the number of aborted moves.
 Task<Result<std::size_t>> cancel_drain(Transport& transport, std::vector<NodeEntry> nodes);
 // Moves each copy at most once.
-Task<Status> rebalance_fleet(Transport& transport, ProgressObserver observer);
+Task<Status> rebalance_fleet(Transport& transport, RebalanceGoal goal, ProgressObserver observer);
 
 struct DryRun {
   FleetView view;
@@ -38,7 +39,7 @@ struct DryRun {
 };
 // These plan the first pass, and change nothing.
 Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes);
-Task<DryRun> preview_rebalance(Transport& transport);
+Task<DryRun> preview_rebalance(Transport& transport, RebalanceGoal goal);
 
 // Finishes the drains that the nodes' intents name, and repairs the fleet. Never yields.
 Task<> run_orchestrator(Reconciler& reconciler);

@@ -15,19 +15,15 @@ constexpr Duration kDestinationTimeout = 1500ms;
 constexpr std::uint64_t kCopiedBytesPerTimeoutSecond = 256 * kMiB;
 constexpr std::uint64_t kReadyTimeoutMs = 10'000;
 
-const Member& get_other_copy(const Configuration& configuration, Role role) {
-  return role == Role::owner ? configuration.mirror : configuration.owner;
-}
-
 std::uint64_t get_uncopied_bytes(const VolumeView& volume) {
   const std::uint64_t planned_bytes = get_planned_bytes(volume);
   return planned_bytes - std::min(planned_bytes, volume.move ? volume.move->copied_bytes : 0);
 }
 
-Transfer make_transfer(const VolumeView& volume, const MovePlan& plan) {
+Transfer make_transfer(const Placement& placement, const VolumeView& volume, const MovePlan& plan) {
   const Configuration& configuration = volume.configuration;
-  return {.source_name = plan.source_name,
-          .other_name = get_other_copy(configuration, find_role(configuration, plan.source)).name,
+  return {.source_host = placement.find_host(plan.source_name),
+          .other_host = placement.find_host(get_other_copy(configuration, find_role(configuration, plan.source)).name),
           .byte_count = get_uncopied_bytes(volume),
           .source_share_permille = plan.source_share_permille.value_or(500),
           .is_fixed = static_cast<bool>(plan.id) || volume.complete_copies.size() < 2};
@@ -50,7 +46,7 @@ Planner::Planner(const PlanInput& input)
     }
     if (!volume.move) continue;
     if (Candidate* destination = placement_.find_candidate(volume.move->plan.destination_name)) {
-      destination->incoming_bytes += get_uncopied_bytes(volume);
+      Placement::add_incoming_bytes(*destination, get_uncopied_bytes(volume));
     }
   }
 }
@@ -61,12 +57,12 @@ Plan Planner::finish() && {
   for (PlannedAction& action : plan_.actions) {
     if (auto* seed = std::get_if<SeedRequest>(&action.request)) {
       new_plans.push_back(&seed->plan);
-      transfers.push_back(make_transfer(input_.view.volumes.at(action.volume), seed->plan));
+      transfers.push_back(make_transfer(placement_, input_.view.volumes.at(action.volume), seed->plan));
     }
   }
   if (new_plans.empty()) return std::move(plan_);
   for (const auto& [id, volume] : input_.view.volumes) {
-    if (volume.move) transfers.push_back(make_transfer(volume, volume.move->plan));
+    if (volume.move) transfers.push_back(make_transfer(placement_, volume, volume.move->plan));
   }
   balance_senders(transfers);
   for (std::size_t index = 0; index < new_plans.size(); ++index) {
@@ -215,6 +211,10 @@ void Planner::add_verb(const VolumeView& volume, VerbRequest request, std::strin
   const Configuration& configuration = volume.configuration;
   request.target = get_owner_target(configuration);
   plan_.actions.push_back({configuration.volume, configuration.owner.name, std::move(request), std::move(description)});
+}
+
+const Member& get_other_copy(const Configuration& configuration, Role role) {
+  return role == Role::owner ? configuration.mirror : configuration.owner;
 }
 
 std::uint64_t get_planned_bytes(const VolumeView& volume) {

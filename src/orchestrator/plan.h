@@ -74,7 +74,8 @@ class Planner {
   int count_shared_racks(std::string_view witness_name, std::string_view first_name,
                          std::string_view second_name) const;
 
-  // Returns the node with the fewest incoming bytes, in another rack than the copy that stays if there is one.
+  // Returns a node on the host with the fewest incoming bytes, in another rack than the copy that stays if there is
+  // one.
   Candidate* choose_destination(const VolumeView& volume, Role source_role);
   // The handoff also replaces a witness that is the destination, is draining, or shares a rack needlessly.
   bool add_move(const VolumeView& volume, Role source_role, Candidate* destination, std::string_view initiator);
@@ -99,6 +100,7 @@ class Planner {
   Plan plan_;
 };
 
+const Member& get_other_copy(const Configuration& configuration, Role role);
 // The size by which moves are ordered and balanced. It is rounded up, so that live writes seldom change a plan and an
 // empty volume still counts.
 std::uint64_t get_planned_bytes(const VolumeView& volume);

@@ -15,10 +15,17 @@ void plan_drain(Planner& planner, std::set<VolumeId>& tracked);
 // its owner is moved only if the volume is in `overdue`. Returns the volumes with such a mirror.
 std::set<VolumeId> plan_repair(Planner& planner, const std::set<VolumeId>& skipped, const std::set<VolumeId>& overdue);
 
-// Moves copies from the fullest nodes to the emptiest, until each is within a twentieth of the mean or no move helps.
+enum class RebalanceGoal : std::uint8_t {
+  fill,  // Equal fill of all nodes.
+  // The hosts of a rack share equally many bytes, relative to their capacities, with each other rack. They then send
+  // equal parts when that rack is drained or lost (journal/drain-balance.md). No copy changes its rack.
+  spread,
+};
+
+// Moves copies from the highest loads to the lowest, until each is within a twentieth of the mean or no move helps.
 // Plans one move per volume, and nothing new while a rebalancing move is in progress. `moves` holds the earlier moves
 // of this run. A copy on the source or the destination of one of them stays, so that a run ends whatever tenants write.
 using MoveLog = std::multimap<VolumeId, MovePlan>;
-void plan_rebalance(Planner& planner, const MoveLog& moves);
+void plan_rebalance(Planner& planner, RebalanceGoal goal, const MoveLog& moves);
 
 }  // namespace fhv

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "orchestrator/planners.h"
 
@@ -13,14 +14,18 @@ struct Copy {
   Role role;
 };
 
-struct NodeLoad {
-  Candidate* candidate = nullptr;
+// The copies that count towards the load of one node, or of one host.
+struct Bin {
+  std::vector<Candidate*> nodes;
+  double capacity_bytes = 0;
   double bytes = 0;
   std::vector<Copy> movable_copies;
 
-  double get_capacity() const { return static_cast<double>(std::max(candidate->node->status->capacity_bytes, kMiB)); }
-  double get_fill() const { return bytes / get_capacity(); }
+  double get_fill(double extra_bytes = 0) const { return (bytes + extra_bytes) / capacity_bytes; }
 };
+
+// Bins whose fills are to be equal. Copies move only within a group.
+using BinGroup = std::vector<Bin>;
 
 bool was_moved(const MoveLog& moves, VolumeId volume, std::string_view node_name) {
   const auto [first, last] = moves.equal_range(volume);
@@ -32,71 +37,102 @@ bool was_moved(const MoveLog& moves, VolumeId volume, std::string_view node_name
 class RebalancePlanner {
  public:
   // Loads are summed from the volumes, since a node's own figure includes superseded copies until they are deleted.
-  RebalancePlanner(Planner& planner, const MoveLog& moves) : planner_(planner) {
-    std::map<std::string_view, NodeLoad> loads;
-    for (Candidate& candidate : planner.get_placement().get_candidates())
-      loads[candidate.get_name()].candidate = &candidate;
+  RebalancePlanner(Planner& planner, RebalanceGoal goal, const MoveLog& moves)
+      : planner_(planner), placement_(planner.get_placement()), spreads_(goal == RebalanceGoal::spread) {
+    std::map<std::pair<std::size_t, const Host*>, std::size_t> index_by_host;
+    for (Candidate& candidate : placement_.get_candidates()) {
+      BinGroup& bins = empty_groups_[get_group_rack(candidate)];
+      const std::size_t index =
+          spreads_ ? index_by_host.try_emplace({candidate.rack_index, candidate.host}, bins.size()).first->second
+                   : bins.size();
+      Bin& bin = index == bins.size() ? bins.emplace_back() : bins[index];
+      bin.nodes.push_back(&candidate);
+      bin.capacity_bytes += static_cast<double>(std::max(candidate.node->status->capacity_bytes, kMiB));
+      bin_indexes_.emplace(&candidate, index);
+    }
     for (const auto& [id, volume] : planner.get_input().view.volumes) {
       if (!is_live(volume)) continue;
-      const bool is_movable = volume.state == VolumeState::attached && is_redundant(volume) && !volume.move;
-      for (const Role role : {Role::mirror, Role::owner}) {
-        const auto found = loads.find(get_member(volume.configuration, role).name);
-        if (found == loads.end()) continue;
-        found->second.bytes += static_cast<double>(get_planned_bytes(volume));
-        if (is_movable && !was_moved(moves, id, found->first)) found->second.movable_copies.push_back({&volume, role});
+      for (const Role role : {Role::mirror, Role::owner}) add_copy({&volume, role}, moves);
+    }
+  }
+
+  void add_moves() {
+    for (auto& [racks, bins] : groups_) {
+      while (planned_.size() < kMaxMoveCount && add_next_move(bins)) {
       }
     }
-    double total_bytes = 0;
-    double total_capacity = 1;
-    for (auto& [name, load] : loads) {
-      total_bytes += load.bytes;
-      total_capacity += load.get_capacity();
-      loads_.push_back(std::move(load));
+  }
+
+ private:
+  std::size_t get_group_rack(const Candidate& candidate) const { return spreads_ ? candidate.rack_index : 0; }
+
+  void add_copy(Copy copy, const MoveLog& moves) {
+    const VolumeView& volume = *copy.volume;
+    const Candidate* node = placement_.find_candidate(get_member(volume.configuration, copy.role).name);
+    if (node == nullptr) return;
+    const std::size_t rack = get_group_rack(*node);
+    const std::optional<std::size_t> other_rack =
+        spreads_ ? placement_.find_rack(get_other_copy(volume.configuration, copy.role).name) : std::nullopt;
+    if (spreads_ && other_rack.value_or(rack) == rack) return;
+    BinGroup& bins = groups_.try_emplace({rack, other_rack.value_or(0)}, empty_groups_.at(rack)).first->second;
+    Bin& bin = bins[bin_indexes_.at(node)];
+    bin.bytes += static_cast<double>(get_planned_bytes(volume));
+    if (volume.state == VolumeState::attached && is_redundant(volume) && !volume.move &&
+        !was_moved(moves, volume.configuration.volume, node->get_name())) {
+      bin.movable_copies.push_back(copy);
     }
-    mean_fill_ = total_bytes / total_capacity;
   }
 
   // Returns false if no move helps.
-  bool add_next_move() {
-    std::ranges::sort(loads_, {}, [](const NodeLoad& load) { return std::pair(load.get_fill(), load.candidate); });
-    for (auto source = loads_.rbegin(); source != loads_.rend() && source->get_fill() > mean_fill_; ++source) {
-      const bool is_overfull = source->get_fill() > mean_fill_ * (1 + kTolerance);
-      for (NodeLoad& destination : loads_) {
-        if (source->movable_copies.empty() || destination.get_fill() >= mean_fill_ * (is_overfull ? 1 : 1 - kTolerance))
+  bool add_next_move(BinGroup& bins) {
+    double total_bytes = 0;
+    double total_capacity = 0;
+    for (const Bin& bin : bins) {
+      total_bytes += bin.bytes;
+      total_capacity += bin.capacity_bytes;
+    }
+    const double mean_fill = total_bytes / total_capacity;
+    std::ranges::sort(bins, {}, [](const Bin& bin) { return std::pair(bin.get_fill(), bin.nodes.front()); });
+    for (Bin& source : std::views::reverse(bins)) {
+      // Only the busiest sender matters to a drain, so a spread does not fill a bin for its own sake.
+      const bool is_overfull = source.get_fill() > mean_fill * (1 + kTolerance);
+      if (spreads_ ? !is_overfull : source.get_fill() <= mean_fill) break;
+      for (Bin& destination : bins) {
+        if (source.movable_copies.empty() || destination.get_fill() >= mean_fill * (is_overfull ? 1 : 1 - kTolerance))
           break;
-        if (add_best_move(*source, destination)) return true;
+        if (add_best_move(source, destination)) return true;
       }
-      if (is_overfull) source->movable_copies.clear();
+      if (is_overfull && !spreads_) source.movable_copies.clear();
     }
     return false;
   }
 
- private:
-  // Moves the copy that leaves the two nodes closest to equal, if it takes away at least a tenth of its size from the
+  // True if the copy would be as far from the volume's other copy on `destination` as it is now.
+  bool keeps_separation(const Copy& copy, const Candidate& destination) const {
+    const Configuration& configuration = copy.volume->configuration;
+    const std::string& staying_name = get_other_copy(configuration, copy.role).name;
+    return placement_.get_proximity(staying_name, destination.get_name()) <=
+           placement_.get_proximity(staying_name, get_member(configuration, copy.role).name);
+  }
+
+  // Moves the copy that leaves the two bins closest to equal, if it takes away at least a tenth of its size from the
   // higher of their fills.
-  bool add_best_move(NodeLoad& source, NodeLoad& destination) {
-    const std::string& destination_name = destination.candidate->get_name();
-    const Placement& placement = planner_.get_placement();
+  bool add_best_move(Bin& source, Bin& destination) {
+    Candidate* node = std::ranges::max(destination.nodes, {}, &Candidate::free_bytes);
     const Copy* best = nullptr;
     double best_fill = source.get_fill();
     for (const Copy& copy : source.movable_copies) {
-      const Configuration& configuration = copy.volume->configuration;
-      const std::string& staying_name = (copy.role == Role::owner ? configuration.mirror : configuration.owner).name;
-      const bool loses_rack = placement.is_same_rack(staying_name, destination_name) &&
-                              !placement.is_same_rack(staying_name, source.candidate->get_name());
       const auto bytes = static_cast<double>(get_planned_bytes(*copy.volume));
-      const double fill = std::max((source.bytes - bytes) / source.get_capacity(),
-                                   (destination.bytes + bytes) / destination.get_capacity());
-      if (fill >= best_fill || (source.get_fill() - fill) * source.get_capacity() < bytes / 10 || loses_rack ||
-          staying_name == destination_name || planned_.contains(copy.volume) ||
-          !Placement::has_headroom(*destination.candidate, copy.volume->allocated_bytes)) {
+      const double fill = std::max(source.get_fill(-bytes), destination.get_fill(bytes));
+      if (fill >= best_fill || (source.get_fill() - fill) * source.capacity_bytes < bytes / 10 ||
+          planned_.contains(copy.volume) || !Placement::has_headroom(*node, copy.volume->allocated_bytes) ||
+          !keeps_separation(copy, *node)) {
         continue;
       }
       best = &copy;
       best_fill = fill;
     }
-    if (best == nullptr || !planner_.add_move(*best->volume, best->role, destination.candidate, kRebalanceInitiator))
-      return false;
+    if (best == nullptr || !planner_.add_move(*best->volume, best->role, node, kRebalanceInitiator)) return false;
     planner_.add_pending(*best->volume);
     planned_.insert(best->volume);
     source.bytes -= static_cast<double>(get_planned_bytes(*best->volume));
@@ -105,14 +141,18 @@ class RebalancePlanner {
   }
 
   Planner& planner_;
-  std::vector<NodeLoad> loads_;
+  Placement& placement_;
+  const bool spreads_;
+  // A spread has one group for each rack and each rack of the other copies. Otherwise both rack indexes are 0.
+  std::map<std::pair<std::size_t, std::size_t>, BinGroup> groups_;
+  std::map<std::size_t, BinGroup> empty_groups_;         // By the first rack index.
+  std::map<const Candidate*, std::size_t> bin_indexes_;  // Valid until a group is sorted.
   std::set<const VolumeView*> planned_;
-  double mean_fill_ = 0;
 };
 
 }  // namespace
 
-void plan_rebalance(Planner& planner, const MoveLog& moves) {
+void plan_rebalance(Planner& planner, RebalanceGoal goal, const MoveLog& moves) {
   bool is_in_progress = false;
   for (const auto& [id, volume] : planner.get_input().view.volumes) {
     const bool is_busy =
@@ -121,10 +161,7 @@ void plan_rebalance(Planner& planner, const MoveLog& moves) {
     planner.add_pending(volume, is_busy ? "" : planner.supervise_move(volume));
     is_in_progress = true;
   }
-  if (is_in_progress) return;
-  RebalancePlanner rebalance(planner, moves);
-  for (std::size_t count = 0; count < kMaxMoveCount && rebalance.add_next_move(); ++count) {
-  }
+  if (!is_in_progress) RebalancePlanner(planner, goal, moves).add_moves();
 }
 
 }  // namespace fhv

@@ -15,11 +15,11 @@ void balance_senders(std::span<Transfer> transfers) {
     double* other_load;
     double source_bytes;
   };
-  std::map<std::string_view, double> loads;
+  std::map<const Host*, double> loads;
   std::vector<Split> splits;
   for (const Transfer& transfer : transfers) {
     const auto byte_count = static_cast<double>(transfer.byte_count);
-    const Split& split = splits.emplace_back(Split{&loads[transfer.source_name], &loads[transfer.other_name],
+    const Split& split = splits.emplace_back(Split{&loads[transfer.source_host], &loads[transfer.other_host],
                                                    byte_count * transfer.source_share_permille / 1000});
     *split.source_load += split.source_bytes;
     *split.other_load += byte_count - split.source_bytes;

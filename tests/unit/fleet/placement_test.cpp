@@ -47,6 +47,19 @@ TEST(Placement, SpreadsEmptyVolumesOverNodesAndNodePairs) {
   }
 }
 
+TEST(Placement, UsesThreeHostsInOneRack) {
+  FakeFleet fleet(12, 1);
+  for (std::size_t index = 0; index < 12; ++index)
+    fleet.nodes[index].entry.address = fmt::format("host{}:{}", index / 4, index);
+  const FleetView view = fleet.scan();
+  Placement placement(view.nodes);
+  for (std::uint64_t id = 1; id <= 100; ++id) {
+    std::set<char> hosts;
+    for (const Candidate* member : place_volume(placement, VolumeId{id})) hosts.insert(member->node->entry.address[4]);
+    EXPECT_EQ(hosts.size(), 3);
+  }
+}
+
 TEST(Placement, AvoidsFullerCordonedAndSilentNodes) {
   FakeFleet fleet(7, 7);
   fleet.add_volume(0, 1, 2, kGiB);
