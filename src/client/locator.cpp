@@ -29,6 +29,7 @@ struct Locator::Search {
   std::map<std::string, std::string> unanswered;  // Maps each node that was asked and has not answered to its rack.
   std::map<VolumeId, VolumeStatus> latest;        // The highest generation of each volume that has had the name.
   std::optional<Result<VolumeStatus>> result;
+  bool may_lack_records = false;  // Some node that answered may have lost the record with its disk.
   Signal changed;
 
   const VolumeStatus* find_live_status() const {
@@ -125,6 +126,7 @@ Task<Done> Locator::query_node(NodeEntry node, Searches searches) {
           statuses.emplace(status.configuration.properties.name, &status);
       }
       for (const auto& search : searches) {
+        search->may_lack_records |= reply && reply->node.may_lack_records;
         for (auto [entry, end] = statuses.equal_range(search->name); entry != end; ++entry) {
           record_status(search, *entry->second);
         }
@@ -145,6 +147,8 @@ Task<> Locator::query_single(std::string node_name, std::shared_ptr<Search> sear
   const Result<VolumeStatus> status =
       co_await transport_.call(node_name, LocateRequest{.name = search->name, .volume = volume});
   if (status) record_status(search, *status);
+  search->may_lack_records |=
+      status ? status->may_lack_records : get_refusal_status(status.error()).value_or(VolumeStatus()).may_lack_records;
   search->finish_request(node_name, status ? nullptr : &status.error());
 }
 
@@ -172,7 +176,8 @@ bool Locator::can_hide_volume(const Search& search) const {
     const Configuration& configuration = status.configuration;
     if (configuration.generation == 0 && search.unanswered.contains(configuration.owner.name)) return true;
   }
-  if (search.unanswered.size() < std::min(kMemberCount, nodes_.size())) return false;
+  const std::size_t lost_record_count = search.may_lack_records && !search.unanswered.empty() ? 1 : 0;
+  if (search.unanswered.size() + lost_record_count < std::min(kMemberCount, nodes_.size())) return false;
   // With three or more racks, placement never puts all three members into one.
   std::set<std::string_view> silent_racks;
   for (const auto& [node_name, rack] : search.unanswered) silent_racks.insert(rack);

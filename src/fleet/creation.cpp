@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "fleet/placement.h"
+#include "fleet/record_audit.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
 
@@ -112,10 +113,12 @@ class BatchCreator {
 
  private:
   Task<> run_attempt(Items items) {
-    place_items(items, co_await check_names(items));
+    const NodeTable nodes = co_await check_names(items, false);
+    if (!std::exchange(has_audited_, true)) co_await audit_records(transport_, nodes);
+    place_items(items, nodes);
     items = select_items(items, true);
     co_await send_claims(items);
-    co_await check_names(select_items(items, true));
+    co_await check_names(select_items(items, true), true);
     const Items failed_items = select_items(items, false);
     const Items claimed_items = select_items(items, true);
     co_await resolve_claims(claimed_items, true);
@@ -140,7 +143,7 @@ class BatchCreator {
   }
 
   // Fails each item whose name is, or may be, used by another volume or claim.
-  Task<NodeTable> check_names(Items items) {
+  Task<NodeTable> check_names(Items items, bool has_claimed) {
     if (items.empty()) co_return NodeTable();
     ScanOptions options;
     std::unordered_map<std::string_view, Item*> items_by_name;
@@ -148,6 +151,8 @@ class BatchCreator {
       options.names.push_back(item->spec->properties.name);
       options.required_nodes.insert({item->spec->owner_name, item->spec->mirror_name});
       items_by_name.emplace(item->spec->properties.name, item);
+      if (has_claimed)
+        options.required_nodes.insert({item->claim.owner.name, item->claim.mirror.name, item->claim.witness.name});
     }
     FleetView view = co_await scan_fleet(transport_, std::move(options));
     for (const auto& [id, volume] : view.volumes) {
@@ -164,7 +169,20 @@ class BatchCreator {
                                    item->spec->properties.name, fmt::join(silent_nodes, ", "));
       }
     }
+    if (has_claimed) check_own_claims(select_items(items, true), view);
     co_return std::move(view.nodes);
+  }
+
+  // A member that lost its claim before the others stored theirs could have passed an audit without it.
+  static void check_own_claims(const Items& items, const FleetView& view) {
+    for (Item* item : items) {
+      const auto volume = view.volumes.find(item->claim.volume);
+      for (const Member* member : {&item->claim.owner, &item->claim.mirror, &item->claim.witness}) {
+        if (volume != view.volumes.end() && find_record(volume->second, member->id) != nullptr) continue;
+        *item->result = make_error(ErrorCode::busy, "node '{}' did not report its claim of name '{}'", member->name,
+                                   item->spec->properties.name);
+      }
+    }
   }
 
   Status report_conflict(const VolumeView& volume) {
@@ -239,6 +257,7 @@ class BatchCreator {
 
   Transport& transport_;
   std::string initiator_;
+  bool has_audited_ = false;
   std::unordered_set<VolumeId> own_claims_;
   std::unordered_map<VolumeId, Instant> competing_claim_times_;  // When each was first seen.
 };

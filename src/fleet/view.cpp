@@ -43,18 +43,24 @@ std::vector<std::string> NodeTable::list_unreachable() const {
 }
 
 bool NodeTable::can_hide_volume() const {
+  constexpr std::size_t kMemberCount = 3;
   std::size_t silent_count = 0;
+  std::size_t lost_record_count = 0;
   std::set<std::string_view> silent_racks;
   for (const NodeView& node : nodes_) {
+    if (node.status && node.status->may_lack_records) lost_record_count = 1;
     if (node.status) continue;
     ++silent_count;
     silent_racks.insert(node.entry.rack);
-    if (silent_racks.size() >= 3) return true;
   }
-  // Placement spans as many racks as it can, up to three, so it uses a schedulable rack beyond two silent ones.
-  return silent_count >= 3 && std::ranges::none_of(nodes_, [&](const NodeView& node) {
-           return is_schedulable(node) && !silent_racks.contains(node.entry.rack);
-         });
+  if (silent_count + lost_record_count < kMemberCount) return false;
+  if (silent_racks.size() + lost_record_count >= kMemberCount) return true;
+  // Placement spans as many racks as it can, up to three, so it uses the schedulable racks beyond the silent ones.
+  std::set<std::string_view> other_racks;
+  for (const NodeView& node : nodes_) {
+    if (is_schedulable(node) && !silent_racks.contains(node.entry.rack)) other_racks.insert(node.entry.rack);
+  }
+  return other_racks.size() <= lost_record_count;
 }
 
 bool is_live(const VolumeView& volume) {

@@ -62,7 +62,8 @@ class NodeTable {
   // Fails with `not_found` if `name` is not in the inventory, and with `unreachable` if the node did not answer.
   Result<NodeStatus> get_status(const std::string& name) const;
   std::vector<std::string> list_unreachable() const;
-  // True if all three members of a volume may be among the nodes that did not answer (R16).
+  // True if no record of some volume may be on the nodes that answered (R16). One of those that may lack records is
+  // assumed to lack it.
   bool can_hide_volume() const;
 
   auto begin() const { return nodes_.begin(); }

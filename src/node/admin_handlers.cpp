@@ -181,6 +181,14 @@ Task<Result<VolumeStatus>> handle_inform(HandlerContext& context, InformRequest 
   co_return volume.get_status();
 }
 
+Task<Result<EmptyReply>> handle_confirm_records(HandlerContext& context, ConfirmRecordsRequest request) {
+  if (request.node != context.node.self) {
+    co_return make_error(ErrorCode::wrong_node, "node {} restarted during the audit", context.node.self.name);
+  }
+  context.node.may_lack_records = false;
+  co_return EmptyReply{};
+}
+
 Task<Result<MetricsReply>> handle_get_metrics(HandlerContext&, GetMetricsRequest) {
   co_return MetricsReply{format_metrics()};
 }
@@ -196,6 +204,7 @@ void add_admin_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_administrator_handler<ResolveClaimsRequest>(dispatcher, context, handle_resolve_claims);
   add_administrator_handler<VerifyRequest>(dispatcher, context, handle_verify);
   add_administrator_handler<InformRequest>(dispatcher, context, handle_inform);
+  add_administrator_handler<ConfirmRecordsRequest>(dispatcher, context, handle_confirm_records);
   add_administrator_handler<GetMetricsRequest>(dispatcher, context, handle_get_metrics);
 }
 

@@ -57,8 +57,11 @@ Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest 
   Volume* volume =
       request.volume ? context.volumes.find_volume(request.volume) : find_best_record(context, request.name);
   if (volume == nullptr) {
-    co_return make_error(ErrorCode::not_found, "node {} has no record of volume {:?}", context.node.self.name,
-                         request.name.substr(0, kMaxVolumeNameLength));
+    auto absence = make_error(ErrorCode::not_found, "node {} has no record of volume {:?}", context.node.self.name,
+                              request.name.substr(0, kMaxVolumeNameLength));
+    if (!request.volume && context.node.may_lack_records)
+      absence.error().detail = encode(VolumeStatus{.may_lack_records = true});
+    co_return absence;
   }
   if (!identity.may_access(volume->get_name())) co_return deny_access(identity);
   const auto has_answer = [&] {
@@ -69,7 +72,9 @@ Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest 
   const Instant deadline = get_time() + std::min(request.wait_ms, kMaxLocateWaitMs) * 1ms;
   while (request.wait_ms > 0 && !has_answer() && co_await volume->get_change_signal().wait_until(deadline)) {
   }
-  co_return volume->get_status(request.includes_history);
+  VolumeStatus status = volume->get_status(request.includes_history);
+  status.may_lack_records = context.node.may_lack_records;
+  co_return status;
 }
 
 Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportSilentRequest request,

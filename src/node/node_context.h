@@ -18,6 +18,7 @@ struct NodeContext {
   PeerMonitor monitor;
   TransferEngine transfers;
   std::uint64_t failover_count = 0;
+  bool may_lack_records = true;
 
   bool is_banned(NodeId node) const { return std::ranges::count(intent.banned_nodes, node) > 0; }
   bool is_retired(NodeId node) const { return std::ranges::count(intent.retired_nodes, node) > 0; }

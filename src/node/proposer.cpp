@@ -2,6 +2,8 @@
 
 #include "node/proposer.h"
 
+#include "base/log.h"
+#include "node/fleet_query.h"
 #include "node/owner_role.h"
 
 namespace fhv {
@@ -57,6 +59,8 @@ Task<> Proposer::run_catch_up() {
   TaskScope queries;
   for (const Member& peer : list_other_members()) queries.spawn(catch_up_from(peer));
   co_await queries.join();
+  if (!volume_.get_record().is_relearned) ++original_record_count_;
+  if (original_record_count_ < 2) co_await query_fleet_for_successor(volume_);
   has_caught_up_ = true;
   volume_.get_change_signal().notify_all();
   if (volume_.get_role() == Role::witness) {
@@ -74,6 +78,7 @@ Task<> Proposer::catch_up_from(Member peer) {
     if (reply) {
       volume_.update_record([&](Record& record) { adopt_votes(record, reply->promise, reply->vote); });
       adopt_reply(*reply);
+      if (!reply->is_relearned) ++original_record_count_;
       if (is_copy(find_role(volume_.get_configuration(), peer.id))) adopted_sequence_ = reply->copy.last_sequence;
       co_return;
     }
@@ -98,6 +103,11 @@ Task<> Proposer::run_claim_expiry() {
   start_recovery();
   // A creator that died can have reached the witness alone, which cannot propose.
   while (volume_.get_role() == Role::witness) {
+    if (are_copies_retired(volume_.get_configuration(), node_.intent)) {
+      log_message(LogLevel::warning, "volume '{}': cancelling the claim, because both copies are retired",
+                  volume_.get_name());
+      co_await volume_.learn(make_lost_volume_deletion(volume_.get_record(), node_.self.name, get_unix_milliseconds()));
+    }
     for (const Member& peer : list_other_members()) co_await volume_.notify_peer(peer);
     co_await sleep_for(kClaimLifetime);
   }

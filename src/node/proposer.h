@@ -58,6 +58,7 @@ class Proposer {
   bool is_other_copy_silent_ = false;
   std::optional<ForcedFailover> forced_failover_;
   Sequence adopted_sequence_ = 0;
+  int original_record_count_ = 0;  // The members that the catch-up found with a record that is not relearned.
   Ballot highest_ballot_;
   std::map<NodeId, Signal> contacts_;
   Signal retry_;

@@ -208,13 +208,9 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
   co_return co_await await_verb(volume, request, {});
 }
 
-// Only copies propose, so a volume whose copies are both retired can have no other successor than its deletion.
 Task<Result<VolumeStatus>> erase_lost_volume(Volume& volume, const VerbRequest& request) {
   if (volume.get_configuration().is_deleted) co_return volume.refuse_in_state("delete");
-  Configuration deletion = draft_successor(volume.get_record(), volume.get_configuration().start_sequence);
-  deletion.is_deleted = true;
-  finish_successor(deletion, {Cause::deletion, request.initiator, get_unix_milliseconds()});
-  volume.install(deletion);
+  volume.install(make_lost_volume_deletion(volume.get_record(), request.initiator, get_unix_milliseconds()));
   co_await volume.get_node().store.sync();
   co_return volume.get_status();
 }

@@ -51,6 +51,7 @@ void Volume::install(const Configuration& next) {
   settle_copy(node_.store, next, find_role(next, node_.self.id), find_decided_sequence(get_configuration(), next));
   if (next.displacement != get_configuration().displacement) displacement_time_ = get_time();
   record_ = make_installed_record(record_, next, node_.self.id);
+  record_.is_relearned = !is_in_listed_boot();
   handle_record_change();
   static Metric& installed_count =
       get_metric(MetricType::counter, "fhv_generations_installed_total", "Configurations that this node installed.");

@@ -58,6 +58,7 @@ Task<Result<ExchangeReply>> Volume::handle_exchange(ExchangeRequest request) {
     reply.is_detached = record_.is_detached;
     reply.can_host_copy = node_.can_host_copy();
     reply.aborted_moves = record_.aborted_moves;
+    reply.is_relearned = record_.is_relearned;
   }
   const bool is_move_vote = reply.is_granted && request.action == Action::accept && request.ballot == kHandoffBallot &&
                             is_copy(get_role()) && request.successor->history.back().move;

@@ -1,7 +1,6 @@
 #include "node/volume_table.h"
 
 #include "node/destination.h"
-#include "node/metadata.h"
 
 namespace fhv {
 
@@ -16,7 +15,7 @@ Volume& VolumeTable::install(const Configuration& configuration) {
         &add_volume({is_claim ? configuration
                               : Configuration{.volume = configuration.volume, .properties = configuration.properties}});
     if (is_claim) {
-      save_record(node_.store, volume->get_record());
+      volume->update_record([&](Record& record) { record.is_relearned = !volume->is_in_listed_boot(); });
       volume->start();
     }
   }
@@ -63,7 +62,8 @@ NodeStatus VolumeTable::get_node_status() const {
                     .free_bytes = usage.free_bytes,
                     .transfer_bytes_sent = node_.transfers.get_source().get_sent_bytes(),
                     .transfer_bytes_received = node_.transfers.get_received_bytes(),
-                    .failover_count = node_.failover_count};
+                    .failover_count = node_.failover_count,
+                    .may_lack_records = node_.may_lack_records};
   for (const auto& [id, volume] : volumes_) {
     status.allocated_bytes += volume->get_copy().allocated_bytes;
     status.free_bytes -= std::min(status.free_bytes, volume->get_destination().get_reserved_bytes());

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "fleet/record_audit.h"
 #include "fleet/scan.h"
 
 namespace fhv {
@@ -78,13 +79,16 @@ Task<> Reconciler::run_scan() {
   is_scan_requested_ = false;
   outdated_volumes_.clear();
   ScanOptions scan_options;
+  std::vector<Member> running_boots;
   for (const auto& [name, health] : monitor_.get_nodes()) {
+    if (health.last_status) running_boots.push_back(health.last_status->node);
     if (health.silent_since) scan_options.skipped_nodes.insert(name);
   }
   const Instant start_time = get_time();
   is_scanning_ = true;
   view_ = co_await scan_fleet(transport_, std::move(scan_options));
   is_scanning_ = false;
+  if (options_.is_background) actions_.spawn(send_record_audit(transport_, plan_record_audit(view_, running_boots)));
   plan_ = {};
   scan_time_ = get_time();
   scan_duration_ = *scan_time_ - start_time;

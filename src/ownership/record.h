@@ -46,6 +46,8 @@ struct Record {
   bool is_detached = false;
   std::optional<MovePlan> incoming_move;
   std::vector<MoveId> aborted_moves;  // Aborted under this generation; a successor inherits them.
+  // Installed in another boot than the listed one, so it may replace the lost record of a later generation (R13).
+  bool is_relearned = false;
 };
 
 inline bool is_sealed(const Record& record) { return record.promise.round != 0; }

@@ -130,6 +130,13 @@ std::optional<Configuration> draft_recovery_successor(const Record& record, cons
   return successor;
 }
 
+Configuration make_lost_volume_deletion(const Record& record, std::string initiator, std::uint64_t unix_ms) {
+  Configuration deletion = draft_successor(record, record.configuration.start_sequence);
+  deletion.is_deleted = true;
+  finish_successor(deletion, {Cause::deletion, std::move(initiator), unix_ms});
+  return deletion;
+}
+
 int count_failovers(const Configuration& configuration, const std::string& node_name, std::uint64_t since_unix_ms) {
   int count = 0;
   bool was_copy = false;

@@ -51,6 +51,9 @@ Sequence get_final_sequence(const Configuration& current, const RecoveryInput& i
 // Returns an unfinished successor, or nullopt if the nodes that answered do not hold every acknowledged write (R3).
 std::optional<Configuration> draft_recovery_successor(const Record& record, const RecoveryInput& input);
 
+// Only copies propose, so a volume whose copies are both retired can have no other successor than this deletion.
+Configuration make_lost_volume_deletion(const Record& record, std::string initiator, std::uint64_t unix_ms);
+
 // Counts the failovers since `since_unix_ms` that removed the copy of the node `node_name`.
 int count_failovers(const Configuration& configuration, const std::string& node_name, std::uint64_t since_unix_ms);
 

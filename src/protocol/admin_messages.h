@@ -125,6 +125,13 @@ struct InformRequest {
   Member source;
 };
 
+// Clears NodeStatus::may_lack_records, if the receiver is still in the boot of `node`.
+struct ConfirmRecordsRequest {
+  static constexpr Method kMethod = Method::confirm_records;
+  using Reply = EmptyReply;
+  Member node;
+};
+
 struct MetricsReply {
   std::string text;  // Prometheus text exposition format.
 };

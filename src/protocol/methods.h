@@ -34,6 +34,7 @@ enum class Method : std::uint16_t {
   digest,
   fetch_fragment,
   hold_flows,
+  confirm_records,
 };
 
 // Names what a request is meant for. The receiver checks all three fields (F06).

@@ -45,6 +45,7 @@ struct ExchangeReply {
   bool is_detached = false;
   bool can_host_copy = false;
   std::vector<MoveId> aborted_moves;
+  bool is_relearned = false;
 };
 
 // Every step of the ownership protocol. Whichever side has the earlier generation learns the other's. Everything that

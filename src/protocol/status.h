@@ -42,6 +42,7 @@ struct VolumeStatus {
   std::optional<MoveStatus> move;     // Reported by the destination and by the owner.
   std::uint64_t written_bytes = 0;    // Accepted by this owner under this generation.
   std::vector<MoveId> aborted_moves;  // Under this generation. Set only together with the history.
+  bool may_lack_records = false;  // As in NodeStatus. Set only for a LocateRequest, also in the detail of `not_found`.
 };
 
 // Operator intent, stored on the node that it concerns.
@@ -68,6 +69,7 @@ struct NodeStatus {
   std::uint32_t witness_count = 0;
   std::uint32_t incoming_move_count = 0;
   std::uint64_t failover_count = 0;  // Failovers that this node decided in this boot.
+  bool may_lack_records = false;     // From its start until an audit confirms its records (R16).
 };
 
 std::string_view get_state_name(LocalState state);

@@ -126,17 +126,10 @@ void Oracle::observe_configuration(VolumeHistory& history, const Configuration& 
   }
 }
 
-bool Oracle::has_damaged_member(const VolumeHistory& history) const {
-  const Configuration& latest = history.get_latest();
-  return damaged_host != nullptr &&
-         std::set{latest.owner.name, latest.mirror.name, latest.witness.name}.contains(damaged_host->get_name());
-}
-
 void Oracle::check_name(const Configuration& configuration) {
   for (const auto& [id, other] : volumes_) {
     if (id == configuration.volume || !other.is_live()) continue;
     if (other.get_latest().properties.name != configuration.properties.name) continue;
-    if (has_damaged_member(other)) return report_.increment_counter("names_reused_beyond_the_fault_budget");
     report_.record_violation("name owned twice: {} and {}", format_configuration(other.get_latest()),
                              format_configuration(configuration));
   }

@@ -38,9 +38,6 @@ class Oracle {
   // Checks the copy on `host` against the history, if it has no gaps and has applied all of it.
   void check_content(const SimulatedHost& host, VolumeId volume);
 
-  // True if a member of the volume has lost durable state. A query by name then tolerates one silent node less (R16).
-  bool has_damaged_member(const VolumeHistory& history) const;
-
   const SimulatedHost* damaged_host = nullptr;  // From a loss of durable state until redundancy is restored.
   // Called in the host's process, after the checks.
   std::function<void(SimulatedHost&, VolumeId)> record_listener;

@@ -55,9 +55,8 @@ SimulatedCaller& Workload::get_caller(std::size_t index) { return *clients_[inde
 Task<std::shared_ptr<VolumeClient>> Workload::open_volume(ClientProcess& process, std::string name) {
   const auto must_be_found = [&] {
     return name != scenario_.temporary_volumes.front().name &&
-           std::ranges::any_of(oracle_.get_volumes(), [&](const auto& entry) {
-             return entry.second.get_latest().properties.name == name && !oracle_.has_damaged_member(entry.second);
-           });
+           std::ranges::any_of(oracle_.get_volumes(),
+                               [&](const auto& entry) { return entry.second.get_latest().properties.name == name; });
   };
   const bool had_to_be_found = must_be_found();
   const Result<std::shared_ptr<VolumeClient>> volume = co_await process.client->open_volume(name);

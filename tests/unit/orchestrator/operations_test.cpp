@@ -323,6 +323,9 @@ TEST_F(LostVolume, IsKeptWhileAnotherNodeIsSilent) {
   other->crash(false);
   EXPECT_EQ(delete_lost_volume().error().code, ErrorCode::unreachable);
   other->start();
+  // Beside two silent nodes, the restarted one could not prove that the name is free.
+  cluster->get_host(configuration.mirror.name).replace_disk({});
+  cluster->get_host(configuration.mirror.name).start();
   cluster->simulator.run_for(1s);
   expect_deletion_frees_name_and_witness();
 }

@@ -1,0 +1,91 @@
+#include "fleet/record_audit.h"
+
+#include <algorithm>
+
+#include "fleet/scan.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kRecordCount = 3;
+constexpr std::size_t kMaxDeletionCopyCount = 1000;  // Per audit.
+constexpr CallOptions kAuditCall{.timeout = 5s};
+
+// Adds requests until three nodes store the deletion. A silent member counts, unless it is retired.
+void plan_deletion_copies(const VolumeView& volume, const NodeTable& nodes, RecordAudit& audit) {
+  const Configuration& deletion = volume.configuration;
+  if (std::cmp_greater_equal(std::ranges::count(volume.records, LocalState::deleted, &RecordSummary::state),
+                             kRecordCount)) {
+    return;
+  }
+  const auto source = std::ranges::find(volume.records, LocalState::deleted, &RecordSummary::state);
+  const NodeStatus* source_node = source == volume.records.end() ? nullptr : nodes.find_status(source->node);
+  if (source_node == nullptr) return;
+  std::set<std::string> holders;
+  for (const RecordSummary& record : volume.records) {
+    if (record.state == LocalState::deleted) holders.insert(record.node.name);
+  }
+  const auto add_holder = [&](const NodeView& node) {
+    if (node.status && holders.size() < kRecordCount && holders.insert(node.entry.name).second) {
+      audit.deletion_copies.emplace_back(node.entry.name, InformRequest{deletion.volume, source->node});
+    }
+  };
+  for (const Member* member : {&deletion.owner, &deletion.mirror, &deletion.witness}) {
+    const NodeView* node = nodes.find_node(member->name);
+    if (node == nullptr) continue;
+    add_holder(*node);
+    if (!node->status && std::ranges::count(source_node->intent.retired_nodes, member->id) == 0) {
+      holders.insert(member->name);
+    }
+  }
+  for (std::size_t offset = 0; offset < nodes.size() && holders.size() < kRecordCount; ++offset) {
+    add_holder(nodes.begin()[static_cast<std::ptrdiff_t>((deletion.volume.value + offset) % nodes.size())]);
+  }
+}
+
+template <typename Request>
+void start_calls(Transport& transport, const std::vector<std::pair<std::string, Request>>& requests, TaskScope& calls) {
+  for (const auto& [name, request] : requests) {
+    static_cast<void>(start_task(calls, transport.call(name, request, kAuditCall)));
+  }
+}
+
+}  // namespace
+
+RecordAudit plan_record_audit(const FleetView& view, const std::vector<Member>& running_boots) {
+  RecordAudit audit;
+  bool has_all_records = !view.nodes.can_hide_volume();
+  for (const auto& [id, volume] : view.volumes) {
+    if (!volume.configuration.is_deleted) {
+      has_all_records &= volume.records.size() >= kRecordCount;
+    } else if (audit.deletion_copies.size() < kMaxDeletionCopyCount) {
+      plan_deletion_copies(volume, view.nodes, audit);
+    }
+  }
+  for (const Member& boot : running_boots) {
+    const NodeStatus* status = view.nodes.find_status(boot);
+    if (has_all_records && status != nullptr && status->may_lack_records) {
+      audit.confirmations.emplace_back(boot.name, ConfirmRecordsRequest{boot});
+    }
+  }
+  return audit;
+}
+
+Task<> send_record_audit(Transport& transport, RecordAudit audit) {
+  TaskScope calls;
+  start_calls(transport, audit.deletion_copies, calls);
+  start_calls(transport, audit.confirmations, calls);
+  co_await calls.join();
+}
+
+Task<> audit_records(Transport& transport, NodeTable nodes) {
+  std::vector<Member> running_boots;
+  for (const NodeView& node : nodes) {
+    if (!node.status) co_return;
+    if (node.status->may_lack_records) running_boots.push_back(node.status->node);
+  }
+  if (running_boots.empty()) co_return;
+  co_await send_record_audit(transport, plan_record_audit(co_await scan_fleet(transport), running_boots));
+}
+
+}  // namespace fhv

@@ -1,0 +1,24 @@
+#pragma once
+
+// A node that starts may have an old or empty disk, and so may lack the record of a volume that nothing reminds it of.
+// Until an audit has found three records of every volume, the absence of a name on that node proves nothing (R16).
+
+#include "fleet/view.h"
+#include "protocol/admin_messages.h"
+
+namespace fhv {
+
+// Requests, each with the name of its receiver.
+struct RecordAudit {
+  std::vector<std::pair<std::string, InformRequest>> deletion_copies;  // Replace the lost records of deletions (R13).
+  std::vector<std::pair<std::string, ConfirmRecordsRequest>> confirmations;
+};
+
+// `view` is a scan of all records, which began after each of `running_boots` had answered some request.
+RecordAudit plan_record_audit(const FleetView& view, const std::vector<Member>& running_boots);
+Task<> send_record_audit(Transport& transport, RecordAudit audit);
+
+// Scans the fleet and sends the audit, if all of `nodes` answered and one of them may lack records.
+Task<> audit_records(Transport& transport, NodeTable nodes);
+
+}  // namespace fhv

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "../orchestrator/simulated_fleet.h"
+
+namespace fhv {
+
+// Six nodes in six racks with the volume v0, and the means to replace their disks.
+class LostDiskFixture : public SimulatedFleet {
+ protected:
+  void SetUp() override {
+    start_cluster(6, 6, 0);
+    initial_disks = copy_disks();
+    specs.push_back(make_spec("v0"));
+    ASSERT_TRUE(create_first_volume());
+    cluster->simulator.run_for(1s);
+    configuration = scan().volumes.begin()->second.configuration;
+  }
+
+  Status create_first_volume() { return caller->run_task(create_volume(get_transport(), specs.front(), "test")); }
+
+  std::map<std::string, StoreImage> copy_disks() const {
+    std::map<std::string, StoreImage> disks;
+    for (const SimulatedHost& host : cluster->hosts) disks[host.get_name()] = host.get_durable_image();
+    return disks;
+  }
+
+  void stop_node(const Member& member) {
+    if (SimulatedHost& host = cluster->get_host(member.name); host.is_running()) host.crash(false);
+  }
+
+  void start_node(const Member& member) {
+    cluster->get_host(member.name).start();
+    cluster->simulator.run_for(100ms);
+  }
+
+  void restart_with_disk(const Member& member, StoreImage disk) {
+    stop_node(member);
+    cluster->get_host(member.name).replace_disk(std::move(disk));
+    start_node(member);
+  }
+
+  void retire_members(const std::vector<Member>& members) {
+    std::vector<std::string> names;
+    for (const Member& member : members) {
+      stop_node(member);
+      names.push_back(member.name);
+    }
+    const Retirement retirement = caller->run_task(prepare_retirement(get_transport(), names, false)).value();
+    ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
+  }
+
+  std::map<std::string, StoreImage> initial_disks;  // From before v0.
+  Configuration configuration;                      // Generation 1 of v0.
+};
+
+}  // namespace fhv

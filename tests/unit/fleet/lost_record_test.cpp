@@ -1,0 +1,103 @@
+// Names and deletions, when nodes lose their records with their disks.
+
+#include "lost_disk_fixture.h"
+
+namespace fhv {
+namespace {
+
+class LostRecord : public LostDiskFixture {
+ protected:
+  Task<ErrorCode> get_open_error(std::string name) {
+    const std::unique_ptr<Client> client = create_client(get_transport(), {});
+    co_return (co_await client->open_volume(name)).error().code;
+  }
+
+  void expect_hidden_name() {
+    stop_node(configuration.owner);
+    stop_node(configuration.mirror);
+    const Status status = create_first_volume();
+    ASSERT_FALSE(status);
+    EXPECT_EQ(status.error().code, ErrorCode::unreachable);
+    EXPECT_EQ(caller->run_task(find_volume(get_transport(), "v0")).error().code, ErrorCode::unreachable);
+    EXPECT_EQ(caller->run_task(get_open_error("v0")), ErrorCode::unreachable);
+  }
+
+  // Returns the disk that the owner had while v0 existed.
+  StoreImage delete_first_volume() {
+    StoreImage old_disk = copy_disks()[configuration.owner.name];
+    EXPECT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test")));
+    cluster->simulator.run_for(5s);
+    return old_disk;
+  }
+};
+
+TEST_F(LostRecord, NameIsRefusedWhileBothCopiesAreDownAndTheWitnessHasAnEmptyDisk) {
+  restart_with_disk(configuration.witness, {});
+  expect_hidden_name();
+}
+
+TEST_F(LostRecord, AuditDoesNotConfirmAWitnessWithAnOldDisk) {
+  restart_with_disk(configuration.witness, initial_disks[configuration.witness.name]);
+  ASSERT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("other"), "test")));
+  expect_hidden_name();
+}
+
+TEST_F(LostRecord, NewNameIsCreatedWithTwoSilentNodesOnceTheOrchestratorHasRestoredTheRecords) {
+  const auto orchestrator = start_orchestrator("orchestrator");
+  restart_with_disk(configuration.witness, {});
+  cluster->simulator.run_for(120s);
+  stop_node(configuration.owner);
+  stop_node(configuration.mirror);
+  EXPECT_EQ(caller->run_task(get_open_error("other")), ErrorCode::not_found);
+  EXPECT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("other"), "test")));
+  EXPECT_FALSE(create_first_volume());
+}
+
+TEST_F(LostRecord, WitnessCancelsAClaimWhoseCopiesAreRetired) {
+  Configuration claim = configuration;
+  claim.volume = VolumeId{7};
+  claim.generation = 0;
+  claim.properties.name = "claimed";
+  ASSERT_TRUE(caller->call_node(claim.witness.name, ClaimRequest{{claim}}));
+  stop_node(claim.owner);
+  stop_node(claim.mirror);
+  cluster->simulator.run_for(300s);
+  EXPECT_FALSE(scan().volumes.at(claim.volume).configuration.is_deleted);
+  retire_members({claim.owner, claim.mirror});
+  cluster->simulator.run_for(70s);
+  EXPECT_TRUE(scan().volumes.at(claim.volume).configuration.is_deleted);
+  EXPECT_FALSE(scan().volumes.at(configuration.volume).configuration.is_deleted);
+}
+
+TEST_F(LostRecord, SuccessiveOldDisksDoNotReviveADeletedVolume) {
+  const auto orchestrator = start_orchestrator("orchestrator");
+  const StoreImage old_disk = delete_first_volume();
+  for (const Member& member : {configuration.mirror, configuration.witness}) {
+    restart_with_disk(member, initial_disks[member.name]);
+    cluster->simulator.run_for(10s);
+  }
+  restart_with_disk(configuration.owner, old_disk);
+  cluster->simulator.run_for(60s);
+  EXPECT_TRUE(list_live_volumes(scan()).empty());
+}
+
+TEST_F(LostRecord, SuccessiveOldDisksDoNotReviveAGenerationWhoseMembersWereAllReplaced) {
+  const StoreImage old_disk = copy_disks()[configuration.owner.name];
+  const std::vector<std::string> names{configuration.owner.name, configuration.mirror.name, configuration.witness.name};
+  ASSERT_TRUE(caller->run_task(drain_nodes(get_transport(), select_nodes(get_transport(), "", names).value(), {}, {})));
+  cluster->simulator.run_for(10s);
+  const Generation generation = scan().volumes.begin()->second.configuration.generation;
+  for (const Member& member : {configuration.mirror, configuration.witness}) {
+    restart_with_disk(member, initial_disks[member.name]);
+  }
+  restart_with_disk(configuration.owner, old_disk);
+  cluster->simulator.run_for(60s);
+  const VolumeView volume = scan().volumes.begin()->second;
+  for (const Member& member : {configuration.owner, configuration.mirror, configuration.witness}) {
+    EXPECT_EQ(find_record(volume, member.id)->generation, generation) << member.name;
+    EXPECT_EQ(find_record(volume, member.id)->state, LocalState::superseded) << member.name;
+  }
+}
+
+}  // namespace
+}  // namespace fhv
