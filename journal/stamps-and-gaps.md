@@ -37,3 +37,21 @@ start sequences of the last 32 generations, by which a returning copy cuts it.
 
 Finding a gap's changes scans the index of the volume. That would make a failover's duration depend on the volume's size,
 so the unacknowledged tail is sent to the new mirror as log entries, from memory, and only the rest becomes a gap.
+
+## When tombstones expire
+
+The owner raised the horizon on a 10-minute timer that each generation restarted, so a volume that moved, swapped or failed
+over more often than that never removed a tombstone. The timing decides only whether a returning copy can resynchronize.
+Safety comes from the two conditions for raising it: the mirror is complete, and no seed is running.
+
+| option | problem |
+|---|---|
+| Keep the timer in the node | A move takes the volume to a node that has none. |
+| Store the pending horizon in the configuration or in a reserved key | A new stored field for something that is already stored. |
+| Take it from the history, which has each generation's start sequence and time (chosen) | The history has 32 entries, so the retention is 10 minutes or 32 generations, whichever is shorter. |
+
+The first draft raised the inherited horizon at the first commit. Reading it against `join_stream` showed a regression: a
+destination whose move the new generation interrupted has not subscribed again by then, and a gap of its own from an
+earlier interruption would make it drop hours of copying. The owner therefore waits 30 s, unless the generation came from
+a move or a swap, which exclude another move. A volume that fails over more often than every 30 s, and never moves, still
+keeps its tombstones until that stops.

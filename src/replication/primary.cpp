@@ -21,14 +21,15 @@ Primary::Primary(Store& store, Transport& transport, Configuration configuration
     : store_(store),
       transport_(transport),
       configuration_(std::move(configuration)),
-      tombstone_retention_(tombstone_retention),
-      events_(std::move(events)) {}
+      events_(std::move(events)),
+      tombstone_schedule_(tombstone_retention) {}
 
 void Primary::start() {
   iops_limiter_.set_rate(configuration_.properties.iops_limit);
   bandwidth_limiter_.set_rate(configuration_.properties.bandwidth_limit);
-  committed_ = sent_ = announced_commit_ = next_tombstone_horizon_ = get_copy().applied;
-  next_tombstone_horizon_time_ = get_time() + tombstone_retention_;
+  committed_ = sent_ = announced_commit_ = get_copy().applied;
+  tombstone_schedule_.start_generation(configuration_, committed_, get_copy().tombstone_horizon, get_time(),
+                                       get_unix_milliseconds());
   for (const Mutation& mutation : get_copy().tail) uncommitted_bytes_ += get_payload_size(mutation.operations);
   const StartGenerationRequest request{
       configuration_.mirror.id, configuration_, {committed_, get_copy().tombstone_horizon}};
@@ -195,9 +196,10 @@ void Primary::commit(Sequence through) {
 
 void Primary::advance_tombstone_horizon() {
   // An incomplete mirror or a seed can still need any tombstone.
-  if (!is_mirror_complete_ || seed_stream_ || last_mirror_reply_ < next_tombstone_horizon_time_) return;
-  store_.raise_tombstone_horizon(configuration_.volume, std::exchange(next_tombstone_horizon_, committed_));
-  next_tombstone_horizon_time_ = last_mirror_reply_ + tombstone_retention_;
+  if (!is_mirror_complete_ || seed_stream_) return;
+  if (const auto horizon = tombstone_schedule_.take_due_horizon(committed_, last_mirror_reply_)) {
+    store_.raise_tombstone_horizon(configuration_.volume, *horizon);
+  }
 }
 
 }  // namespace fhv

@@ -9,6 +9,7 @@
 #include "replication/owner_transaction.h"
 #include "replication/rate_limiter.h"
 #include "replication/seed_stream.h"
+#include "replication/tombstone_schedule.h"
 
 namespace fhv {
 
@@ -84,7 +85,6 @@ class Primary {
   Store& store_;
   Transport& transport_;
   const Configuration configuration_;
-  const Duration tombstone_retention_;
   PrimaryEvents events_;
   bool is_active_ = false;
   bool is_paused_ = false;
@@ -112,8 +112,7 @@ class Primary {
   std::unordered_map<ClientId, std::uint64_t> client_epochs_;
   RateLimiter iops_limiter_;
   RateLimiter bandwidth_limiter_;
-  Sequence next_tombstone_horizon_ = 0;
-  Instant next_tombstone_horizon_time_;
+  TombstoneSchedule tombstone_schedule_;
 
   Signal progress_;
   std::unique_ptr<SeedStream> seed_stream_;
