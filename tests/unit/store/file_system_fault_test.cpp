@@ -18,17 +18,11 @@ namespace fs = std::filesystem;
 constexpr unsigned long kShutdownRequest = _IOR('X', 125, std::uint32_t);
 constexpr std::uint32_t kShutdownWithoutFlush = 2;
 
-// A private mount namespace releases the mounts however the process ends. Only later threads inherit it, so it is
-// entered before main.
-const bool kCanMount = ::unshare(CLONE_NEWNS) == 0 && ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0;
-
 class FileSystemFaultTest : public RandomWorkloadTest {
  protected:
   void SetUp() override {
-    if (!kCanMount) {
-      ASSERT_STRNE(std::getenv("CI"), "true") << "CI must run this test as root";
-      GTEST_SKIP() << "mounting a file system needs root";
-    }
+    require_mount_namespace();
+    if (IsSkipped() || HasFatalFailure()) return;
 
     fs::create_directory(mount_point_);
     options_.directory = mount_point_ / "data";

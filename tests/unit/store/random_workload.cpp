@@ -23,6 +23,11 @@ bool join_changes(Change& previous, const Change& next) {
 
 }  // namespace
 
+int get_seed_count() {
+  const char* count = std::getenv("FHV_STORE_SEEDS");
+  return count == nullptr ? 5 : std::stoi(count);
+}
+
 std::string RandomWorkloadTest::draw_key() {
   std::string key(draw_below(4), '\0');
   for (char& byte : key) byte = "\x00\x01\x61\x62\xff"[draw_below(5)];
@@ -52,7 +57,16 @@ Operation RandomWorkloadTest::draw_operation() {
   return choice < 4 ? make_punch(range) : make_write(range.offset, make_random_bytes(range.length), range.object);
 }
 
-std::function<void(Store&)> RandomWorkloadTest::draw_modification() {
+RandomWorkloadTest::Modification RandomWorkloadTest::make_merge(VolumeId volume, const std::vector<Change>& changes) {
+  Modification merge = [=, this](Store& store) { wait_for_result(store.merge(volume, changes)); };
+  if (changes.size() > 1) {
+    merge.steps.clear();
+    for (const Change& change : changes) merge.steps.push_back(make_merge(volume, {change}).call);
+  }
+  return merge;
+}
+
+RandomWorkloadTest::Modification RandomWorkloadTest::draw_modification() {
   const VolumeId volume = draw_volume();
   const CopyState& copy = reference_->get_copy(volume);
   const Sequence in_tail = copy.applied + draw_below(copy.tail.size() + 1);
@@ -73,7 +87,7 @@ std::function<void(Store&)> RandomWorkloadTest::draw_modification() {
     std::vector<Change> changes(draw_below(8));
     const Sequence horizon = copy.tombstone_horizon;
     for (Change& change : changes) change = {horizon + 1 + draw_below(in_tail - horizon + 5), draw_operation()};
-    return [=, this](Store& store) { wait_for_result(store.merge(volume, changes)); };
+    return make_merge(volume, changes);
   }
   if (choice < 500) return [=](Store& store) { store.apply(volume, in_tail); };
   Mutation mutation{copy.get_last_sequence() + 1, std::vector<Operation>(draw_below(4))};
@@ -81,10 +95,9 @@ std::function<void(Store&)> RandomWorkloadTest::draw_modification() {
   return [=](Store& store) { store.append(volume, mutation); };
 }
 
-void RandomWorkloadTest::modify_stores() {
-  const auto modification = draw_modification();
-  modification(*reference_);
-  modification(*store_);
+void RandomWorkloadTest::execute_modification(const Modification& modification) {
+  modification.call(*reference_);
+  modification.call(*store_);
   std::ignore = reference_->sync();
 }
 

@@ -5,18 +5,33 @@
 
 namespace fhv {
 
+// Returns $FHV_STORE_SEEDS, or a small default.
+int get_seed_count();
+
 // Applies one seeded sequence of modifications to the disk store and to the reference implementation.
 class RandomWorkloadTest : public DiskStoreTest {
  protected:
   static constexpr std::uint64_t kVolumeCount = 3;
+
+  struct Modification {
+    using Call = std::function<void(Store&)>;
+    template <std::invocable<Store&> Function>
+    Modification(const Function& function) : call(function), steps{call} {}
+
+    Call call;
+    std::deque<Call> steps;  // Together they equal `call`. A crash can keep any prefix of them.
+  };
 
   std::uint64_t draw_below(std::uint64_t limit) { return random_() % limit; }
   VolumeId draw_volume() { return VolumeId{1 + draw_below(kVolumeCount)}; }
   std::string draw_key();
   ExtentRange draw_range();
   Address draw_address();
+  // The result depends only on random_ and the reference's state.
+  Modification draw_modification();
   // Makes one call on each store.
-  void modify_stores();
+  void execute_modification(const Modification& modification);
+  void modify_stores() { execute_modification(draw_modification()); }
 
   // Returns the changes in a form that does not depend on the layout, without the tombstones that may be missing.
   std::vector<Bytes> collect_changes(Store& store, VolumeId volume, ChangeRange range, std::size_t max_bytes);
@@ -29,7 +44,7 @@ class RandomWorkloadTest : public DiskStoreTest {
 
  private:
   Operation draw_operation();
-  std::function<void(Store&)> draw_modification();
+  Modification make_merge(VolumeId volume, const std::vector<Change>& changes);
 };
 
 }  // namespace fhv

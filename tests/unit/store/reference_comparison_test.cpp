@@ -84,11 +84,6 @@ TEST_P(ReferenceComparisonTest, AgreesAcrossCheckpointsCollectionAndRestarts) {
   EXPECT_TRUE(wait_until([&] { return get_disk_bytes(get_segment_directory()) < options_.segment_bytes / 2; }));
 }
 
-int get_seed_count() {
-  const char* count = std::getenv("FHV_STORE_SEEDS");
-  return count == nullptr ? 5 : std::stoi(count);
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, ReferenceComparisonTest, testing::Range(0, get_seed_count()));
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "store_fixture.h"
 
+#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <cstring>
@@ -10,6 +11,14 @@
 namespace fhv {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+// A private mount namespace releases the mounts however the process ends. Only later threads inherit it, so it is
+// entered before main.
+const bool kCanMount = ::unshare(CLONE_NEWNS) == 0 && ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0;
+
+}  // namespace
 
 DiskStoreTest::DiskStoreTest() {
   std::string pattern = fs::temp_directory_path() / "fhv-store-test-XXXXXX";
@@ -25,6 +34,12 @@ DiskStoreTest::DiskStoreTest() {
 DiskStoreTest::~DiskStoreTest() {
   store_.reset();
   fs::remove_all(root_);
+}
+
+void DiskStoreTest::require_mount_namespace() {
+  if (kCanMount) return;
+  ASSERT_STRNE(std::getenv("CI"), "true") << "CI must run this test as root";
+  GTEST_SKIP() << "mounting a file system needs root";
 }
 
 void DiskStoreTest::open_store() {

@@ -18,6 +18,9 @@ class DiskStoreTest : public testing::Test {
   DiskStoreTest();
   ~DiskStoreTest() override;
 
+  // Skips the test unless it can mount file systems.
+  static void require_mount_namespace();
+
   // Closes the store first. Throws on failure.
   void open_store();
   ErrorCode get_open_error();

@@ -1,0 +1,46 @@
+# Testing the disk store's crash behaviour
+
+**Problem.** The simulation uses an in-memory store. The disk store had one power-loss test, which shuts down a
+loop-mounted file system. That drops the page cache, but it keeps every direct write, tears nothing, never strikes during
+recovery, and injects no error at a chosen request.
+
+| option | verdict |
+|---|---|
+| A file interface inside the store, replaced in tests | Misses RocksDB and io_uring, where both earlier bugs were |
+| A block device that drops unflushed writes | Not tried. ext4 orders more than POSIX promises, so a missing directory sync would pass |
+| An in-memory FUSE file system | Chosen: it sees every request by file name, whatever issues it |
+
+The store runs in another process, because it exits after `EIO`, and a process that exits while it serves its own FUSE
+requests can deadlock.
+
+## What it detects
+
+Each line removes one safeguard. The counts are failing seeds of the first five, and failing file systems of the older test.
+
+| removed | crash test | older test |
+|---|---|---|
+| The durable flag of segment writes | 5 | 2 |
+| The sync of the segment directory | 5 | 0 |
+| The sync of relocated data | 2 | 0 |
+| A new manifest for each change | 0; two seeds that seemed to detect it had met the hang below | 0 |
+| Freeing segments only after the checkpoint | 1 | 1 |
+| Completing writes in stream order | 1 | 0 |
+| The sync of the log before a checkpoint | 0; with one stalled request per round 1, and 3 of 20 | 0 |
+| The sync of a segment before its replay | 0: every segment write is already durable, unless it failed | 0 |
+
+## What it found
+
+One `ENOSPC` stopped the store for good in 4 of about 60 seeds. `Resume` waited for a flush that no thread was running.
+RocksDB 7.8 does not roll back an atomic flush that has written its tables and then sees a background error
+(facebook/rocksdb pull request 11872). The error came from a compaction, which is the usual case on a full disk, since a
+compaction needs more space than a flush.
+
+| option | verdict |
+|---|---|
+| Commit by ingesting table files, with no memtable | Not built: ingested files lose the mark that compacts deletions early |
+| A file system wrapper that waits for space | Not built: a waiting compaction keeps the space that the log needs |
+| Exit after any `ENOSPC` of the index | The node might not start again, and could not be drained |
+| Keep a compaction's `ENOSPC` from becoming a background error; exit if a flush is abandoned anyway | Chosen. 150 seeds pass |
+
+The first two regression tests for it passed without the fix: the table that they failed was a flush's, because the
+first compaction moved its input without rewriting it.

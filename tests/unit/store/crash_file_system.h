@@ -1,0 +1,82 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <random>
+#include <set>
+#include <string>
+#include <vector>
+
+struct fuse_req;
+struct fuse_session;
+
+namespace fhv {
+
+// A file or directory with the weakest durability that the store may assume. A sync of a file persists only its data,
+// and a sync of a directory only its entries.
+struct CrashInode {
+  using Entries = std::map<std::string, std::uint64_t>;
+
+  void write_data(std::uint64_t offset, std::string_view bytes);
+  void resize_data(std::uint64_t size);
+  // Persists the sectors that intersect the range, as a write with O_DSYNC does.
+  void sync_range(std::uint64_t offset, std::uint64_t length);
+  void sync_all();
+  // Keeps a random subset of the unsynced sectors, a random size, and a random prefix of the directory's changes.
+  void lose_unsynced_state(std::mt19937_64& random);
+
+  bool is_directory = false;
+  std::string name;
+  std::string data, durable_data;
+  std::set<std::uint64_t> dirty_sectors;
+  std::vector<Entries> entry_versions{1};  // The first is durable, and the last is visible.
+};
+
+// An in-memory FUSE file system that injects errors and power loss. The process that uses it must be another one.
+class CrashFileSystem {
+ public:
+  struct Request {
+    enum class Kind : std::uint8_t { write, sync, create, rename, unlink };
+    Kind kind = Kind::write;
+    std::string_view name;  // Of the file or directory, without a path.
+  };
+  struct Response {
+    int error_number = 0;
+    // Until the reply, a sync has no effect, so later requests can become durable first.
+    std::chrono::microseconds delay{};
+  };
+  using Policy = std::function<Response(const Request&)>;
+
+  explicit CrashFileSystem(std::uint64_t seed);
+  ~CrashFileSystem() { unmount(); }
+
+  // `policy` is called for each request that changes state. Throws on failure.
+  void mount(const std::filesystem::path& path, Policy policy);
+  void unmount();
+  // Serves requests for up to a millisecond.
+  void serve_requests();
+  // From now until unmount, no request succeeds and nothing more becomes durable.
+  void fail_requests() { is_failed_ = true; }
+  // Precondition: it is not mounted.
+  void lose_power();
+
+ private:
+  struct Handlers;
+  using Clock = std::chrono::steady_clock;
+
+  // Calls `complete` with the policy's error number, after the policy's delay.
+  void schedule_request(const Request& request, std::function<void(int)> complete);
+  void complete_requests(Clock::time_point limit);
+
+  std::mt19937_64 random_;
+  std::map<std::uint64_t, CrashInode> inodes_;
+  fuse_session* session_ = nullptr;
+  Policy policy_;
+  std::multimap<Clock::time_point, std::function<void()>> completions_;
+  bool is_failed_ = false;
+};
+
+}  // namespace fhv
