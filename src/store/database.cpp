@@ -40,9 +40,14 @@ class DiscardingLogger final : public rocksdb::Logger {
   void Logv(const char*, va_list) override {}
 };
 
-// RocksDB's own recovery from a full disk waits for more free space than the reserve has, and blocks Resume meanwhile.
-class RecoveryDisabler final : public rocksdb::EventListener {
+class FullDiskListener final : public rocksdb::EventListener {
  public:
+  // RocksDB repeats a failed compaction by itself. As a background error, it would make a concurrent flush unresumable.
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && error->IsNoSpace()) *error = rocksdb::Status::OK();
+  }
+
+  // RocksDB's own recovery waits for more free space than the reserve has, and blocks Resume meanwhile.
   void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status, bool* is_automatic) override {
     *is_automatic = false;
   }
@@ -128,7 +133,7 @@ rocksdb::DBOptions make_database_options(bool should_create) {
   options.allow_concurrent_memtable_write = false;
   options.bytes_per_sync = kMiB;  // Spreads writeback, so that no burst delays the log.
   options.info_log = std::make_shared<DiscardingLogger>();
-  options.listeners = {std::make_shared<RecoveryDisabler>()};
+  options.listeners = {std::make_shared<FullDiskListener>()};
   options.max_background_jobs = 3;
   options.max_bgerror_resume_count = 0;  // A failed fsync is never retried (R14).
   options.max_file_opening_threads = 1;
@@ -167,6 +172,26 @@ rocksdb::ColumnFamilyOptions make_family_options(Family family) {
       std::make_shared<StampCollectorFactory>(),
       rocksdb::NewCompactOnDeletionCollectorFactory(kDeletionWindow, kDeletionTrigger)};
   return options;
+}
+
+// RocksDB 7.8 does not roll back a flush that fails after it has written its tables, and Resume would wait for it for
+// ever. Only a restart recovers from that.
+rocksdb::Status resume_database(rocksdb::DB& database, const std::vector<rocksdb::ColumnFamilyHandle*>& families) {
+  using Properties = rocksdb::DB::Properties;
+  const auto has_property = [&](rocksdb::ColumnFamilyHandle* family, const std::string& name) {
+    std::uint64_t value = 0;
+    return database.GetIntProperty(family, name, &value) && value > 0;
+  };
+  while (has_property(families.front(), Properties::kNumRunningFlushes)) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  for (rocksdb::ColumnFamilyHandle* family : families) {
+    if (has_property(family, Properties::kNumImmutableMemTable) &&
+        !has_property(family, Properties::kMemTableFlushPending)) {
+      return rocksdb::Status::IOError("a flush that met a full file system cannot be repeated without a restart");
+    }
+  }
+  return database.Resume();
 }
 
 // Once RocksDB 7.8 has been resumed after an error, Flush returns without waiting. An empty write returns the error of
@@ -227,7 +252,7 @@ Status Database::commit(const WriteBuffers& buffers) {
   }
   rocksdb::WriteOptions options;
   options.disableWAL = true;
-  rocksdb::Status status = needs_resume_ ? database_->Resume() : rocksdb::Status();
+  rocksdb::Status status = needs_resume_ ? resume_database(*database_, handles_) : rocksdb::Status();
 
   if (status.ok()) status = database_->Write(options, &batch);
   rocksdb::FlushOptions flush_options;
