@@ -165,8 +165,11 @@ Task<Result<VerifyReply>> handle_verify(HandlerContext& context, VerifyRequest r
     co_return volume.refuse(ErrorCode::wrong_state, "mirror {} of volume '{}' is incomplete",
                             volume.get_other_copy().name, volume.get_name());
   }
-  Result<VerifyReply> reply = co_await verify_chunk(context.node.store, context.node.transport,
-                                                    volume.get_configuration(), std::move(request.cursor));
+  const auto report_damage = [&](const Address& start) {
+    context.scrubber.report_damage(request.target.volume, start);
+  };
+  Result<VerifyReply> reply = co_await verify_chunk(
+      context.node.store, context.node.transport, volume.get_configuration(), std::move(request.cursor), report_damage);
   if (!primary->is_active()) co_return volume.refuse_in_state("verify");
   if (!reply) co_return volume.attach_status(std::move(reply.error()));
   co_return reply;

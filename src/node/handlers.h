@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/scrubber.h"
 #include "node/volume_table.h"
 
 namespace fhv {
@@ -7,6 +8,7 @@ namespace fhv {
 struct HandlerContext {
   NodeContext& node;
   VolumeTable& volumes;
+  Scrubber& scrubber;
   // The moves off this node that share its drain rate limit, with the time of their last probe.
   std::map<MoveId, Instant> active_moves;
 };

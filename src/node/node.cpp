@@ -25,7 +25,6 @@ class StorageNode final : public Node {
     add_admin_handlers(dispatcher_, handlers_);
     add_verb_handlers(dispatcher_, handlers_);
     for (Record& record : metadata.records) volumes_.load_record(std::move(record));
-    if (context_.options.scrub_period > 0s) scope_.spawn(run_scrubber(context_, volumes_));
   }
 
   const Dispatcher& get_dispatcher() const override { return dispatcher_; }
@@ -45,9 +44,9 @@ class StorageNode final : public Node {
 
   NodeContext context_;
   VolumeTable volumes_{context_};
-  HandlerContext handlers_{context_, volumes_};
+  Scrubber scrubber_{context_, volumes_};
+  HandlerContext handlers_{context_, volumes_, scrubber_};
   Dispatcher dispatcher_;
-  TaskScope scope_;
 };
 
 }  // namespace

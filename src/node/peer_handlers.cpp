@@ -86,7 +86,10 @@ Task<Result<DigestReply>> handle_digest(HandlerContext& context, DigestRequest r
   const Result<Volume*> volume = find_mirror(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
   apply_committed(context.node.store, request.target.volume, request.range.through);
-  co_return co_await compute_digest(context.node.store, request.target.volume, std::move(request.range));
+  Result<DigestReply> reply = co_await compute_digest(context.node.store, request.target.volume, request.range);
+  if (!reply && reply.error().code == ErrorCode::corrupt)
+    context.scrubber.report_damage(request.target.volume, request.range.start);
+  co_return reply;
 }
 
 Task<Result<SubscribeReply>> handle_subscribe(HandlerContext& context, SubscribeRequest request) {

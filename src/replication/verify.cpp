@@ -53,7 +53,8 @@ Task<Result<DigestReply>> compute_digest(Store& store, VolumeId volume, ChangeRa
   co_return reply;
 }
 
-Task<Result<VerifyReply>> verify_chunk(Store& store, Transport& transport, Configuration configuration, Bytes cursor) {
+Task<Result<VerifyReply>> verify_chunk(Store& store, Transport& transport, Configuration configuration, Bytes cursor,
+                                       std::function<void(const Address&)> report_local_damage) {
   const VolumeId volume = configuration.volume;
   const Result<Address> start = cursor.empty() ? Address{} : decode<Address>(cursor);
   if (!start || start->space >= Address::Space::end)
@@ -70,13 +71,15 @@ Task<Result<VerifyReply>> verify_chunk(Store& store, Transport& transport, Confi
                                       DigestRequest{{volume, configuration.mirror.id, configuration.generation}, range},
                                       {Channel::data, 30s});
     const Result<DigestReply> local = co_await compute_digest(store, volume, range);
+    if (!local && local.error().code == ErrorCode::corrupt) report_local_damage(range.start);
     const Result<DigestReply> remote = co_await remote_call;
     if (!local || !remote) {
       const Error& error = local ? remote.error() : local.error();
       if (error.code == ErrorCode::busy) continue;
       if (error.code != ErrorCode::corrupt) co_return make_error(ErrorCode::wrong_state, "{}", error.message);
       const std::string& node_name = (local ? configuration.mirror : configuration.owner).name;
-      co_return VerifyReply{.difference = fmt::format("the copy on {} is corrupt: {}", node_name, error.message)};
+      co_return VerifyReply{
+          .difference = fmt::format("the copy on {} is corrupt: {}; its repair has started", node_name, error.message)};
     }
     if (local->next != remote->next) {
       range.end = std::min(local->next, remote->next);

@@ -168,6 +168,9 @@ Task<Status> Reclaimer::relocate_damaged_extents(std::span<const LiveExtent> ext
                 range.offset, range.object);
     components_.index.get_extent_index().relocate_extent(parts[0].copy, parts[0].extent, Extent::kLost);
     require_success(components_.index.take_status());
+    for (const auto& [volume, copy] : components_.catalog.get_copies()) {
+      if (damage_observer_ && copy.content.id == parts[0].copy) damage_observer_(volume, range);
+    }
   }
   co_return Status();
 }

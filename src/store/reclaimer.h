@@ -9,6 +9,7 @@ namespace fhv::store {
 class Reclaimer {
  public:
   Reclaimer(Components components, Checkpointer& checkpointer);
+  void set_damage_observer(const Store::DamageObserver& observer) { damage_observer_ = observer; }
 
  private:
   struct LiveExtent {
@@ -28,6 +29,7 @@ class Reclaimer {
 
   Components components_;
   Checkpointer& checkpointer_;
+  Store::DamageObserver damage_observer_;
   TaskScope scope_;
 };
 

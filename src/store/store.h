@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <limits>
 #include <map>
 #include <optional>
@@ -120,6 +121,10 @@ class Store {
   // Yields once every earlier modification is on stable storage. Syncs complete in call order and share disk writes.
   virtual Future<Done> sync() = 0;
   virtual StoreUsage get_usage() = 0;
+  // `observer` is called with content that fails its checksum in the background, where no caller gets the error. It
+  // must not modify the store. An empty function removes it.
+  using DamageObserver = std::function<void(VolumeId, ExtentRange)>;
+  virtual void set_damage_observer(const DamageObserver& /*observer*/) {}
 
   // Small node-level values, such as ownership records. These can be written on a full disk.
   virtual std::map<std::string, Bytes> load_metadata() = 0;
