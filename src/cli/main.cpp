@@ -92,8 +92,9 @@ Status run_command_line(std::vector<std::string> words) {
         print_line("fhv " FHV_VERSION);
         return {};
       }
-      std::fputs(help.c_str(), stderr);
-      if (words.empty()) return make_error(ErrorCode::invalid_argument, "'{}' needs a subcommand", full_name);
+      if (std::ranges::count(words, "--json") == 0) std::fputs(help.c_str(), stderr);
+      if (words.empty() || word.starts_with("-"))
+        return make_error(ErrorCode::invalid_argument, "'{}' needs a subcommand", full_name);
       return make_error(ErrorCode::invalid_argument, "'{}' has no subcommand '{}'", full_name, word);
     }
     CLI::App leaf(command->second->summary, full_name);

@@ -81,8 +81,11 @@ def test_usage_error_names_its_cause_and_changes_nothing(empty_cluster, words, e
     assert os.listdir(empty_cluster.directory) == ["logs"]
 
 
-def test_usage_error_is_a_json_document(empty_cluster):
-    assert empty_cluster.run_json("scan", "--colour", expected_status=2)["error"] == "invalid_argument"
+@pytest.mark.parametrize("words", ["scan --colour", "volumes", "volume", "volume sideways", ""])
+def test_usage_error_is_a_json_document(empty_cluster, words):
+    result = empty_cluster.run(*words.split(), "--json", expected_status=2)
+    assert json.loads(result.stdout)["error"] == "invalid_argument"
+    assert len(result.stderr.splitlines()) == 1
 
 
 def test_cluster_option_overrides_the_environment(shared_cluster):
