@@ -40,3 +40,20 @@ that of both ends.
 
 A TLS handshake costs more than expected from the two X25519 operations alone. The profile shows `strcmp`, `do_name` and
 read-write locks beside them, which is OpenSSL 3.0 looking algorithms up by name.
+
+## Revoking each kind of credential
+
+A review of what an operator could do about each leak found three holes: an API token and an S3 gateway's `cluster.secret`
+could be replaced only by stopping every gateway and invalidating every S3 key at once, and each operator's workstation
+held the root key. The options were compared on paper.
+
+| question | chosen | rejected |
+|---|---|---|
+| A key per node | No. A leak is answered by the three-step rotation. | A node would hold `HMAC(root, node)` instead of the root, so every client needs one key per node, and adding a host means reissuing every credential. A compromised node could still send any verb. |
+| Operators and gateways | An issued credential with the administrator role and no root key, revoked by name | |
+| API tokens | A name in the token's text and MAC, and a deny list in `cluster.secret` | Rotation alone: one leaked token would cost every tenant's S3 key |
+| `cluster.secret` | The same three steps. A gateway tries both secrets when a signature is not in its cache. | The secret's id inside the access key: issued keys have no room for it |
+| NFS handles | Their key is kept | Rotating it makes every mount stale. The export rules are checked on every call, and an admitted client already chooses its uid, so the tag protects little. |
+
+Nothing told an operator whether a step had reached every node, and a node two steps behind is cut off. Nodes now report
+a digest of their files, and a step is refused while one differs.

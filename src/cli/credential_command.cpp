@@ -2,81 +2,141 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
+#include "base/try.h"
 #include "cli/command.h"
+#include "cli/local/local_cluster.h"
 #include "cli/output.h"
+#include "fleet/file_comparison.h"
+#include "rpc/cluster_secret.h"
 #include "rpc/credential.h"
 
 namespace fhv {
 namespace {
 
-struct RotationStepEntry {
-  std::string name;
-  RotationStep step;
-  std::string_view next_action;
-};
-
-const std::array<RotationStepEntry, 3> kRotationSteps{{
-    {"add", RotationStep::add, "run 'fhv credential rotate activate'"},
-    {"activate", RotationStep::activate,
-     "create every tenant credential again, and run 'fhv credential rotate retire'"},
-    {"retire", RotationStep::retire, "the previous key and its tenant credentials are refused"},
-}};
-
 Status create_credential(const Arguments& arguments) {
   const std::string name = arguments.get_text("NAME");
   const std::string directory = arguments.get_text("--output");
   const std::vector<std::string>& volumes = arguments.get_list("--volume");
-  if (Status status = issue_tenant_credential(arguments.cluster_directory, name, volumes, directory); !status) {
-    return status;
-  }
-  print_result(arguments.is_json, {{"name", name}, {"role", "tenant"}, {"volumes", volumes}, {"directory", directory}},
-               fmt::format("Wrote credential {} for {} to {}. Use that directory as --cluster.", name,
-                           fmt::join(volumes, ", "), directory));
+  const bool is_operator = arguments.has_value("--operator");
+  if (is_operator != volumes.empty())
+    return make_error(ErrorCode::invalid_argument, "pass either --volume or --operator");
+  const Grant grant{is_operator ? Identity::Role::administrator : Identity::Role::tenant, name, volumes};
+  FHV_TRY(return, issue_credential(arguments.cluster_directory, grant, directory));
+  print_result(
+      arguments.is_json,
+      {{"name", name}, {"role", is_operator ? "operator" : "tenant"}, {"volumes", volumes}, {"directory", directory}},
+      fmt::format("Wrote credential {} for {} to {}. Use that directory as --cluster.", name,
+                  is_operator ? "an operator" : fmt::to_string(fmt::join(volumes, ", ")), directory));
   return {};
 }
 
-Status revoke_credential(const Arguments& arguments) {
+Status run_revoke(const Arguments& arguments) {
   const std::string name = arguments.get_text("NAME");
-  if (Status status = revoke_tenant_credential(arguments.cluster_directory, name); !status) return status;
+  if (name == "administrator") {
+    log_message(LogLevel::warning, "only 'fhv credential rotate' replaces the administrator's own credential");
+  }
+  FHV_TRY_VALUE(return, lock, lock_cluster_directory(arguments.cluster_directory));
+  FHV_TRY(return, revoke_credential(arguments.cluster_directory, name));
   print_result(arguments.is_json, {{"name", name}, {"revoked", true}},
-               fmt::format("Revoked {}. Each node refuses it once it has the updated {}.", name, kCredentialFileName));
+               fmt::format("Revoked {}. Each node refuses it once it has the updated {}: see 'fhv cluster check'.",
+                           name, kCredentialFileName));
   return {};
 }
 
-Status rotate_credential(const Arguments& arguments) {
-  const auto& entry = *std::ranges::find(kRotationSteps, arguments.get_text("STEP"), &RotationStepEntry::name);
-  if (Status status = rotate_root_key(arguments.cluster_directory, entry.step); !status) return status;
-  print_result(arguments.is_json, {{"step", entry.name}},
-               fmt::format("Step {} is done. Copy {} to every node and administrator host; then {}.", entry.name,
-                           kCredentialFileName, entry.next_action));
+RotationStep get_rotation_step(const Arguments& arguments) {
+  return static_cast<RotationStep>(std::ranges::find(kRotationStepNames, arguments.get_text("STEP")) -
+                                   kRotationStepNames.begin());
+}
+
+// `next_actions` has one element per step.
+void print_rotation_step(const Arguments& arguments, std::string_view distribution,
+                         std::array<std::string_view, 3> next_actions) {
+  const std::string step = arguments.get_text("STEP");
+  print_result(arguments.is_json, {{"step", step}},
+               fmt::format("Step {} is done. Copy {}; then {}.", step, distribution,
+                           next_actions.at(std::to_underlying(get_rotation_step(arguments)))));
+}
+
+// A node that is two steps behind another cannot connect to it. One that does not answer needs the file before it
+// starts.
+Task<Status> check_distribution(Transport& transport) {
+  std::vector<std::string> outdated_names;
+  for (const FileComparison& node : co_await compare_cluster_files(transport)) {
+    if (node.has_other_credential) outdated_names.push_back(node.node_name);
+    if (node.error) log_message(LogLevel::warning, "cannot check node {}: {}", node.node_name, node.error->message);
+  }
+  if (outdated_names.empty()) co_return Status();
+  co_return make_error(ErrorCode::wrong_state,
+                       "the {} of {} differs from this one: copy it there first, or pass --force", kCredentialFileName,
+                       fmt::join(outdated_names, ", "));
+}
+
+Task<Status> rotate_credential(const Arguments& arguments, Transport& transport) {
+  FHV_TRY(co_return, load_administrator_credential(arguments.cluster_directory));
+  FHV_TRY_VALUE(co_return, lock, lock_cluster_directory(arguments.cluster_directory));
+  if (!arguments.has_value("--force")) {
+    FHV_TRY(co_return, co_await check_distribution(transport));
+  }
+  FHV_TRY(co_return, rotate_root_key(arguments.cluster_directory, get_rotation_step(arguments)));
+  print_rotation_step(arguments, "credential.toml to every host that has the administrator's",
+                      {"run 'fhv credential rotate activate'",
+                       "create each tenant's and operator's credential again, and run 'fhv credential rotate retire'",
+                       "the previous key and the credentials issued under it are refused"});
+  co_return Status();
+}
+
+Status rotate_secret(const Arguments& arguments) {
+  FHV_TRY_VALUE(return, lock, lock_cluster_directory(arguments.cluster_directory));
+  FHV_TRY(return, rotate_cluster_secret(arguments.cluster_directory, get_rotation_step(arguments)));
+  print_rotation_step(
+      arguments, "cluster.secret to every host that has one",
+      {"run 'fhv credential rotate-secret activate'",
+       "replace every S3 key and API token with a new one, and run 'fhv credential rotate-secret retire'",
+       "the S3 keys and API tokens of the previous secret are refused"});
   return {};
 }
+
+const Parameter kStepParameter{.name = "STEP",
+                               .help = "The next step; distribute the file after each",
+                               .is_required = true,
+                               .choices = {kRotationStepNames.begin(), kRotationStepNames.end()}};
 
 const CommandRegistration kCreate({
     .name = "credential create",
-    .summary = "Write a cluster directory that allows I/O on the given volumes and nothing else",
+    .summary = "Write a cluster directory with a revocable credential for a tenant or an operator",
     .parameters =
         {{.name = "NAME", .help = "The holder, such as a hypervisor's host name", .is_required = true},
-         {.name = "--volume", .help = "A volume that it may use", .is_required = true, .is_repeated = true},
+         {.name = "--volume", .help = "A volume on which the tenant may do I/O", .is_repeated = true},
+         {.name = "--operator",
+          .help = "Allow every request, but not issuing credentials or running a node",
+          .type = ValueType::flag},
          {.name = "--output", .help = "The directory to write", .type = ValueType::path, .is_required = true}},
     .run = create_credential,
 });
 
 const CommandRegistration kRevoke({
     .name = "credential revoke",
-    .summary = "Refuse every tenant credential with a name",
+    .summary = "Refuse every tenant's and operator's credential with a name",
     .parameters = {{.name = "NAME", .help = "The name given to 'credential create'", .is_required = true}},
-    .run = revoke_credential,
+    .run = run_revoke,
 });
 
 const CommandRegistration kRotate({
     .name = "credential rotate",
     .summary = "Replace the cluster's root key in three steps, without downtime",
-    .parameters = {{.name = "STEP",
-                    .help = "The next step; distribute credential.toml after each",
-                    .is_required = true,
-                    .choices = {"add", "activate", "retire"}}},
-    .run = rotate_credential,
+    .parameters = {kStepParameter,
+                   {.name = "--force",
+                    .help = "Proceed although a node has another credential.toml",
+                    .type = ValueType::flag}},
+    .run = run_with_transport<rotate_credential>,
+});
+
+const CommandRegistration kRotateSecret({
+    .name = "credential rotate-secret",
+    .summary = "Replace cluster.secret, and so every S3 key and API token, in three steps",
+    .parameters = {kStepParameter},
+    .run = rotate_secret,
 });
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "gateway/fuse/mount.h"
 #include "gateway/nfs/server.h"
 #include "http/server.h"
+#include "rpc/cluster_secret.h"
 #include "volume/file/export_rules.h"
 
 namespace fhv {
@@ -53,7 +54,7 @@ Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
   if (address.starts_with("unix:")) {
     co_return make_error(ErrorCode::invalid_argument, "--listen {} is a Unix socket; NFS needs HOST:PORT", address);
   }
-  const Result<std::string> secret = load_cluster_secret(arguments.cluster_directory);
+  const Result<ClusterSecret> secret = load_cluster_secret(arguments.cluster_directory);
   if (!secret) co_return make_failure(secret.error());
   const auto metrics = start_requested_metrics(arguments);
   if (!metrics) co_return make_failure(metrics.error());
@@ -61,7 +62,7 @@ Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
   if (!listener) co_return std::unexpected(listener.error());
 
   const std::unique_ptr<Client> client = create_client(transport, {arguments.get_duration("--retry-timeout")});
-  const file::NfsService service{*client, file::FileHandleCodec(*secret)};
+  const file::NfsService service{*client, file::FileHandleCodec(secret->nfs_secret)};
   TaskScope scope;
   scope.spawn(file::serve_nfs(service, **listener));
   print_result(arguments.is_json, {{"address", (*listener)->get_address()}},

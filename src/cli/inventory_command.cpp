@@ -1,11 +1,19 @@
 // The commands that create and edit the cluster directory of a cluster on real hosts.
 
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "cli/command.h"
 #include "cli/local/local_cluster.h"
 #include "cli/output.h"
+#include "fleet/file_comparison.h"
+#include "fleet/scan.h"
 #include "io/socket_address.h"
+#include "rpc/credential.h"
 
 namespace fhv {
 namespace {
@@ -16,6 +24,17 @@ Status print_inventory(const Arguments& arguments, const Inventory& inventory, c
     nodes.push_back({{"name", node.name}, {"rack", node.rack}, {"address", node.address}});
   }
   print_result(arguments.is_json, {{"nodes", nodes}}, line);
+  return {};
+}
+
+// Lets root initialize the directory of a service that runs as another user.
+Status assign_files_to_directory_owner(const std::filesystem::path& directory) {
+  struct stat status{};
+  if (::geteuid() != 0 || ::stat(directory.c_str(), &status) != 0) return {};
+  for (const std::string_view name : {kInventoryFileName, kCredentialFileName, kClusterSecretFileName}) {
+    if (::lchown((directory / name).c_str(), status.st_uid, status.st_gid) == 0) continue;
+    return make_system_error(errno, fmt::format("cannot change the owner of '{}'", (directory / name).string()));
+  }
   return {};
 }
 
@@ -34,6 +53,7 @@ Status initialize_cluster(const Arguments& arguments) {
   }
   Status created = create_credentials(directory);
   if (created) created = save_inventory(directory, inventory);
+  if (created) created = assign_files_to_directory_owner(directory);
   if (!created) return make_failure(created.error());
   return print_inventory(arguments, inventory, "Created " + directory.string());
 }
@@ -78,15 +98,79 @@ Status update_node(const Arguments& arguments) {
   });
 }
 
+bool is_retired(const NodeTable& nodes, NodeId id) {
+  return std::ranges::any_of(nodes, [id](const NodeView& node) {
+    return node.status && std::ranges::count(node.status->intent.retired_nodes, id) > 0;
+  });
+}
+
+bool depends_on_node(const VolumeView& volume, const NodeTable& nodes, const std::string& name) {
+  const Configuration& configuration = volume.configuration;
+  std::vector<Member> members{configuration.owner, configuration.mirror, configuration.witness};
+  if (volume.complete_copies.size() < 2) std::ranges::copy(configuration.backfill_sources, std::back_inserter(members));
+  const auto is_needed = [&](const Member& member) { return member.name == name && !is_retired(nodes, member.id); };
+  return std::ranges::any_of(members, is_needed) || (volume.move && volume.move->plan.destination_name == name);
+}
+
+// A node that leaves the inventory is cut off from its peers, so its volumes would fail over or stop.
+Task<Status> check_node_is_unused(const Arguments& arguments, Transport& transport) {
+  const std::string name = arguments.get_text("NAME");
+  const FleetView view = co_await scan_fleet(transport);
+  if (view.nodes.find_node(name) == nullptr) co_return refuse_unknown_node(arguments);
+  std::vector<const VolumeView*> volumes = list_live_volumes(view);
+  std::erase_if(volumes, [&](const VolumeView* volume) { return !depends_on_node(*volume, view.nodes, name); });
+  if (!volumes.empty()) {
+    co_return make_error(
+        ErrorCode::wrong_state,
+        "node {0} has a role in {1} of the volumes, such as '{2}': run 'fhv drain --node {0}' first, or pass --force",
+        name, volumes.size(), volumes.front()->configuration.properties.name);
+  }
+  if (view.nodes.get_status(name) || !view.nodes.can_hide_volume()) co_return Status();
+  co_return make_error(ErrorCode::unreachable,
+                       "node {} may have a role in a volume whose members are all among the {} unreachable nodes: "
+                       "start them, or pass --force",
+                       name, view.nodes.list_unreachable().size());
+}
+
 Status remove_node(const Arguments& arguments) {
   if (LocalCluster::exists(arguments.cluster_directory)) {
     return make_error(ErrorCode::unsupported, "a node's index in a local cluster is fixed: use 'fhv cluster stop'");
+  }
+  if (!arguments.has_value("--force")) {
+    FHV_TRY(return, run_with_transport<check_node_is_unused>(arguments));
   }
   return edit_inventory(arguments, "Removed", [&](std::vector<NodeEntry>& nodes, auto entry) -> Status {
     if (entry == nodes.end()) return refuse_unknown_node(arguments);
     nodes.erase(entry);
     return {};
   });
+}
+
+Task<Status> check_cluster_files(const Arguments& arguments, Transport& transport) {
+  FHV_TRY(co_return, load_administrator_credential(arguments.cluster_directory));
+  const std::vector<FileComparison> comparisons = co_await compare_cluster_files(transport);
+  Json nodes = Json::array();
+  std::vector<TableRow> rows;
+  for (const FileComparison& node : comparisons) {
+    std::vector<std::string_view> files;
+    if (node.has_other_inventory) files.push_back(kInventoryFileName);
+    if (node.has_other_credential) files.push_back(kCredentialFileName);
+    nodes.push_back({{"name", node.node_name},
+                     {"different_files", files},
+                     {"error", node.error ? Json(node.error->message) : Json()}});
+    if (node.error) rows.push_back({node.node_name, node.error->message});
+    if (!files.empty()) rows.push_back({node.node_name, fmt::format("has another {}", fmt::join(files, " and "))});
+  }
+  if (arguments.is_json || rows.empty()) {
+    print_result(
+        arguments.is_json, {{"nodes", nodes}},
+        fmt::format("All {} nodes use this {} and {}.", comparisons.size(), kInventoryFileName, kCredentialFileName));
+  } else {
+    print_table({"NODE", "PROBLEM"}, rows);
+  }
+  if (rows.empty()) co_return Status();
+  co_return make_error(ErrorCode::io_error, "{} of {} nodes have other files or did not answer", rows.size(),
+                       comparisons.size());
 }
 
 const Parameter kNodeName{.name = "NAME", .help = "The node's name", .is_required = true};
@@ -121,8 +205,14 @@ const CommandRegistration kUpdateNode({
 const CommandRegistration kRemoveNode({
     .name = "cluster remove-node",
     .summary = "Remove a drained or retired node from the inventory",
-    .parameters = {kNodeName},
+    .parameters = {kNodeName,
+                   {.name = "--force", .help = "Do not check that the node has no role", .type = ValueType::flag}},
     .run = remove_node,
+});
+const CommandRegistration kCheck({
+    .name = "cluster check",
+    .summary = "Check that every node uses this cluster.toml and credential.toml; exit 1 otherwise",
+    .run = run_with_transport<check_cluster_files>,
 });
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "gateway/s3/key_management.h"
 #include "gateway/s3/s3_error.h"
 #include "gateway/s3/text.h"
+#include "rpc/cluster_secret.h"
 
 namespace fhv {
 namespace {
@@ -28,12 +29,12 @@ const char* get_scope_name(const AccessKey& key) { return key.scope == AccessKey
 Task<Status> create_key(const Arguments& arguments, Transport& transport) {
   FHV_TRY_VALUE(co_return, scope, parse_scope(arguments));
   if (scope.name.empty()) co_return make_error(ErrorCode::invalid_argument, "--volume or --tenant is required");
-  const Result<std::string> cluster_secret = load_cluster_secret(arguments.cluster_directory);
+  const Result<ClusterSecret> cluster_secret = load_cluster_secret(arguments.cluster_directory);
   if (!cluster_secret) co_return make_failure(cluster_secret.error());
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
   FHV_TRY_VALUE(co_return, key, co_await s3::create_access_key(transport, *client, scope));
   const std::string access_key = s3::format_access_key(key);
-  const std::string secret_key = s3::derive_secret_key(*cluster_secret, access_key);
+  const std::string secret_key = s3::derive_secret_key(cluster_secret->get_active(), access_key);
   if (arguments.is_json) {
     print_json({{"access_key", access_key}, {"secret_key", secret_key}});
   } else {

@@ -1,7 +1,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "base/try.h"
 #include "cli/command.h"
+#include "cli/local/local_cluster.h"
 #include "cli/output.h"
 #include "io/socket_address.h"
 #include "orchestrator/api.h"
@@ -50,7 +52,7 @@ Result<ApiServer> start_api_server(const Arguments& arguments, Transport& transp
         "and --tls-key, or set encrypt = false in cluster.toml",
         options->address);
   }
-  Result<std::string> secret = load_cluster_secret(arguments.cluster_directory);
+  Result<ClusterSecretFile> secret = ClusterSecretFile::load(arguments.cluster_directory);
   if (!secret) return make_failure(secret.error());
   auto handler = std::make_unique<ApiHandler>(transport, reconciler, std::move(*secret), *is_local);
   auto server = start_http_server(*options, std::bind_front(&ApiHandler::handle_request, handler.get()));
@@ -75,11 +77,27 @@ Task<Status> run_process(const Arguments& arguments, Transport& transport) {
 }
 
 Status print_token(const Arguments& arguments) {
-  const Result<std::string> secret = load_cluster_secret(arguments.cluster_directory);
+  const std::string name = arguments.get_text("--name");
+  FHV_TRY(return, validate_token_name(name));
+  const Result<ClusterSecret> secret = load_cluster_secret(arguments.cluster_directory);
   if (!secret) return make_failure(secret.error());
+  if (std::ranges::count(secret->revoked_token_names, name) > 0) {
+    return make_error(ErrorCode::invalid_argument, "token name '{}' is revoked; choose another with --name", name);
+  }
   const std::string token =
-      derive_api_token(*secret, arguments.has_value("--read-only") ? Access::read : Access::write);
+      derive_api_token(secret->get_active(), name, arguments.has_value("--read-only") ? Access::read : Access::write);
   print_result(arguments.is_json, {{"token", token}}, token);
+  return {};
+}
+
+Status revoke_token(const Arguments& arguments) {
+  const std::string name = arguments.get_text("NAME");
+  FHV_TRY(return, validate_token_name(name));
+  FHV_TRY_VALUE(return, lock, lock_cluster_directory(arguments.cluster_directory));
+  if (Status status = revoke_api_token(arguments.cluster_directory, name); !status) return make_failure(status.error());
+  print_result(arguments.is_json, {{"name", name}, {"revoked", true}},
+               fmt::format("Revoked token {}. Each orchestrator refuses it once it has the updated {}.", name,
+                           kClusterSecretFileName));
   return {};
 }
 
@@ -100,8 +118,18 @@ const CommandRegistration kRun({
 const CommandRegistration kToken({
     .name = "orchestrator token",
     .summary = "Print the bearer token of the HTTP API",
-    .parameters = {{.name = "--read-only", .help = "The token that can send no verb", .type = ValueType::flag}},
+    .parameters = {{.name = "--name",
+                    .help = "The token's holder, by which it can be revoked",
+                    .default_value = std::string(kDefaultTokenName)},
+                   {.name = "--read-only", .help = "The token that can send no verb", .type = ValueType::flag}},
     .run = print_token,
+});
+
+const CommandRegistration kRevokeToken({
+    .name = "orchestrator revoke-token",
+    .summary = "Refuse the API tokens with a name",
+    .parameters = {{.name = "NAME", .help = "The name given to 'orchestrator token'", .is_required = true}},
+    .run = revoke_token,
 });
 
 }  // namespace

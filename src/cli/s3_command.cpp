@@ -71,7 +71,7 @@ Status run_s3_gateway(const Arguments& arguments) {
   plan.http.is_shared = plan.thread_count > 1;
   plan.http.max_connection_count = kMaxConnectionCount / plan.thread_count;
 
-  Result<std::string> secret = load_cluster_secret(arguments.cluster_directory);
+  Result<ClusterSecretFile> secret = ClusterSecretFile::load(arguments.cluster_directory);
   if (!secret) return make_failure(secret.error());
   plan.gateway = {std::move(*secret),
                   {},

@@ -196,6 +196,10 @@ Task<Result<MetricsReply>> handle_get_metrics(HandlerContext&, GetMetricsRequest
   co_return MetricsReply{format_metrics()};
 }
 
+Task<Result<ClusterFileDigests>> handle_get_file_digests(HandlerContext& context, GetFileDigestsRequest) {
+  co_return context.node.transport.compute_file_digests();
+}
+
 }  // namespace
 
 void add_admin_handlers(Dispatcher& dispatcher, HandlerContext& context) {
@@ -209,6 +213,7 @@ void add_admin_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_administrator_handler<InformRequest>(dispatcher, context, handle_inform);
   add_administrator_handler<ConfirmRecordsRequest>(dispatcher, context, handle_confirm_records);
   add_administrator_handler<GetMetricsRequest>(dispatcher, context, handle_get_metrics);
+  add_administrator_handler<GetFileDigestsRequest>(dispatcher, context, handle_get_file_digests);
 }
 
 }  // namespace fhv

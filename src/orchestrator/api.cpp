@@ -123,7 +123,8 @@ Task<> ApiHandler::handle_request(HttpExchange& exchange) {
   const HttpRequest& request = exchange.get_request();
   std::vector<std::string> parameters;
   const Route* route = find_route(request.get_path(), parameters);
-  const Access access = authenticate_request(request, cluster_secret_, is_local_listener_);
+  cluster_secret_.refresh_if_due();
+  const Access access = authenticate_request(request, cluster_secret_.get_secret(), is_local_listener_);
   const bool is_post = route != nullptr && route->access == Access::write;
   if (route == nullptr) {
     co_await send_error(exchange, {404},

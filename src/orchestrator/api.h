@@ -9,7 +9,8 @@ namespace fhv {
 // metrics and the dashboard show the reconciler's view. `transport` and `reconciler` must outlive it.
 class ApiHandler {
  public:
-  ApiHandler(Transport& transport, const Reconciler& reconciler, std::string cluster_secret, bool is_local_listener)
+  ApiHandler(Transport& transport, const Reconciler& reconciler, ClusterSecretFile cluster_secret,
+             bool is_local_listener)
       : transport_(transport),
         reconciler_(reconciler),
         cluster_secret_(std::move(cluster_secret)),
@@ -37,7 +38,7 @@ class ApiHandler {
 
   Transport& transport_;
   const Reconciler& reconciler_;
-  std::string cluster_secret_;
+  ClusterSecretFile cluster_secret_;
   bool is_local_listener_;
   std::size_t scan_count_ = 0;
 };

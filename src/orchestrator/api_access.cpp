@@ -2,6 +2,8 @@
 
 #include <strings.h>
 
+#include <algorithm>
+
 #include "io/socket_address.h"
 #include "rpc/crypto.h"
 
@@ -17,21 +19,40 @@ bool is_loopback_host(std::string_view host) {
   return addresses && !addresses->front().is_unix() && addresses->front().is_local();
 }
 
-}  // namespace
-
-std::string derive_api_token(const std::string& cluster_secret, Access access) {
-  return format_secret(compute_mac(compute_digest(cluster_secret), "orchestrator api token",
-                                   access == Access::write ? "write" : "read"));
+Access authenticate_token(std::string_view token, const ClusterSecret& cluster_secret) {
+  const std::string_view name = token.contains('.') ? token.substr(0, token.find('.')) : kDefaultTokenName;
+  if (std::ranges::count(cluster_secret.revoked_token_names, name) > 0) return Access::anonymous;
+  const Block256 digest = compute_digest(token);
+  for (const std::string& secret : cluster_secret.secrets) {
+    for (const Access access : {Access::write, Access::read}) {
+      if (is_same_secret(digest, compute_digest(derive_api_token(secret, name, access)))) return access;
+    }
+  }
+  return Access::anonymous;
 }
 
-Access authenticate_request(const HttpRequest& request, const std::string& cluster_secret, bool is_local_listener) {
+}  // namespace
+
+Status validate_token_name(std::string_view name) {
+  constexpr std::size_t kMaxLength = 64;
+  const auto is_allowed = [](unsigned char byte) { return std::isalnum(byte) != 0 || byte == '_' || byte == '-'; };
+  if (!name.empty() && name.size() <= kMaxLength && std::ranges::all_of(name, is_allowed)) return {};
+  return make_error(ErrorCode::invalid_argument, "token name '{}' must have 1 to {} ASCII letters, digits, '_' and '-'",
+                    name, kMaxLength);
+}
+
+std::string derive_api_token(const std::string& secret, std::string_view name, Access access) {
+  const std::string prefix = name == kDefaultTokenName ? "" : fmt::format("{}.", name);
+  return prefix + format_secret(compute_mac(compute_digest(secret), "orchestrator api token",
+                                            prefix + (access == Access::write ? "write" : "read")));
+}
+
+Access authenticate_request(const HttpRequest& request, const ClusterSecret& cluster_secret, bool is_local_listener) {
   constexpr std::string_view kScheme = "Bearer ";
   const std::string authorization(request.find_header("authorization").value_or(""));
   if (strncasecmp(authorization.c_str(), kScheme.data(), kScheme.size()) == 0) {
-    const Block256 digest = compute_digest(authorization.substr(kScheme.size()));
-    for (const Access access : {Access::write, Access::read}) {
-      if (is_same_secret(digest, compute_digest(derive_api_token(cluster_secret, access)))) return access;
-    }
+    const Access access = authenticate_token(authorization.substr(kScheme.size()), cluster_secret);
+    if (access != Access::anonymous) return access;
   }
   return is_local_listener && is_loopback_host(request.find_header("host").value_or("")) ? Access::monitor
                                                                                          : Access::anonymous;

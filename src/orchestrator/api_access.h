@@ -3,6 +3,7 @@
 // Who may call what on the orchestrator's HTTP server.
 
 #include "http/server.h"
+#include "rpc/cluster_secret.h"
 
 namespace fhv {
 
@@ -14,9 +15,14 @@ enum class Access : std::uint8_t {
   write,
 };
 
-// Returns the bearer token for `read` or `write`. Every orchestrator of a cluster derives the same one.
-std::string derive_api_token(const std::string& cluster_secret, Access access);
+// The name of a token that was created without one. It is not part of that token's text.
+inline constexpr std::string_view kDefaultTokenName = "default";
+
+// A name has 1 to 64 ASCII letters, digits, '_' and '-'.
+Status validate_token_name(std::string_view name);
+// Returns the bearer token `name` for `read` or `write`. Every orchestrator of a cluster derives the same one.
+std::string derive_api_token(const std::string& secret, std::string_view name, Access access);
 // `is_local_listener` says that the server listens only on loopback or a Unix socket.
-Access authenticate_request(const HttpRequest& request, const std::string& cluster_secret, bool is_local_listener);
+Access authenticate_request(const HttpRequest& request, const ClusterSecret& cluster_secret, bool is_local_listener);
 
 }  // namespace fhv

@@ -4,6 +4,7 @@
 
 #include "protocol/methods.h"
 #include "protocol/status.h"
+#include "rpc/transport.h"
 
 namespace fhv {
 
@@ -134,6 +135,11 @@ struct ConfirmRecordsRequest {
 
 struct MetricsReply {
   std::string text;  // Prometheus text exposition format.
+};
+
+struct GetFileDigestsRequest {
+  static constexpr Method kMethod = Method::get_file_digests;
+  using Reply = ClusterFileDigests;
 };
 
 struct GetMetricsRequest {

@@ -35,6 +35,7 @@ enum class Method : std::uint16_t {
   fetch_fragment,
   hold_flows,
   confirm_records,
+  get_file_digests,
 };
 
 // Names what a request is meant for. The receiver checks all three fields (F06).

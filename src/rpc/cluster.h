@@ -24,8 +24,6 @@ Result<Inventory> load_inventory(const std::filesystem::path& cluster_directory)
 Status save_inventory(const std::filesystem::path& cluster_directory, const Inventory& inventory);
 // Creates the administrator credential and the cluster secret, unless they exist.
 Status create_credentials(const std::filesystem::path& cluster_directory);
-// 32 random bytes shared by the administrator's processes, from which gateways derive keys.
-Result<std::string> load_cluster_secret(const std::filesystem::path& cluster_directory);
 // Fails with `permission_denied` if the administrator role is required and the directory's credential is a tenant's.
 Status check_role(const std::filesystem::path& cluster_directory, Identity::Role required_role);
 

@@ -5,20 +5,10 @@
 #include "base/log.h"
 
 namespace fhv {
-namespace {
 
 bool report_reload(const Status& status) {
   if (!status) log_message(LogLevel::warning, "{}; the previous contents stay in use", status.error().message);
   return status.has_value();
-}
-
-}  // namespace
-
-bool ClusterFiles::WatchedFile::detect_change() {
-  struct stat status{};
-  ::stat(path.c_str(), &status);  // A missing file is a version too.
-  const decltype(version) current{status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
-  return std::exchange(version, current) != current;
 }
 
 ClusterFiles::ClusterFiles(const std::filesystem::path& cluster_directory, Use use)
@@ -41,6 +31,13 @@ bool ClusterFiles::refresh_files() {
   const bool has_new_inventory = inventory_file_.detect_change() && report_reload(reload_inventory());
   const bool has_new_credential = credential_file_.detect_change() && report_reload(reload_credential());
   return has_new_inventory || has_new_credential;
+}
+
+ClusterFileDigests ClusterFiles::compute_digests() const {
+  std::string credential(view_as_bytes(credential_->reference));
+  for (const Block256& root_key : credential_->root_keys) credential += view_as_bytes(root_key);
+  credential += encode(credential_->revoked_names).view();
+  return {format_secret(compute_digest(encode(inventory_).view())), format_secret(compute_digest(credential))};
 }
 
 const NodeEntry* ClusterFiles::find_node(const std::string& name) const {

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <sys/stat.h>
-
-#include <tuple>
-
+#include "io/watched_file.h"
 #include "rpc/cluster.h"
 #include "rpc/credential.h"
 
@@ -11,6 +8,9 @@ namespace fhv {
 
 // A busy process notices a changed file within this time.
 inline constexpr Duration kFileCheckInterval = 1s;
+
+// Logs why a changed file is ignored, if `status` is an error. Returns true otherwise.
+bool report_reload(const Status& status);
 
 // The inventory and the credential of a cluster directory. They are checked for changes when they are used, so an idle
 // process needs neither a timer nor an inotify instance, of which a user gets only 128 by default.
@@ -28,20 +28,13 @@ class ClusterFiles {
   const Inventory& get_inventory() const { return inventory_; }
   // A reload replaces the pointer, so comparing pointers detects a change.
   const std::shared_ptr<const Credential>& get_credential() const { return credential_; }
+  ClusterFileDigests compute_digests() const;
   const NodeEntry* find_node(const std::string& name) const;
   bool requires_encryption(bool is_peer_local) const {
     return inventory_.encrypt && (!is_peer_local || inventory_.encrypt_loopback);
   }
 
  private:
-  struct WatchedFile {
-    // Returns true if the file differs from the one that the last call saw.
-    bool detect_change();
-
-    std::string path;
-    std::tuple<ino_t, off_t, time_t, long> version{};
-  };
-
   ClusterFiles(const std::filesystem::path& cluster_directory, Use use);
   Status reload_inventory();
   Status reload_credential();

@@ -1,15 +1,16 @@
 #include "rpc/credential.h"
 
 #include "base/log.h"
+#include "base/try.h"
 #include "io/file.h"
 #include "rpc/cluster.h"
+#include "rpc/cluster_secret.h"
 #include "rpc/toml_file.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::int64_t kFormatVersion = 1;
-constexpr mode_t kSecretMode = 0600;
 const Grant kAdministratorGrant{.role = Identity::Role::administrator, .name = "administrator"};
 
 Block256 compute_key_id(const Block256& root_key) { return compute_mac(root_key, "fhv root key id", {}); }
@@ -28,26 +29,14 @@ std::vector<Block256>::const_iterator find_root_key(const Credential& credential
   return std::ranges::find(credential.root_keys, root_key_id, compute_key_id);
 }
 
-// The message never contains `text`, which may be a secret.
-Block256 read_secret(TomlFile& file, std::string_view key, const std::string& text) {
-  const std::optional<Block256> secret = parse_secret(text);
-  const toml::node* location = file.get_root().get(key);
-  if (!secret && location != nullptr) file.add_error(*location, fmt::format("'{}' needs 64 hexadecimal digits", key));
-  return secret.value_or(Block256{});
-}
-
-Block256 read_secret(TomlFile& file, std::string_view key) {
-  return read_secret(file, key, file.get_string(file.get_root(), key));
-}
-
 Credential read_administrator_credential(TomlFile& file) {
   const toml::table& root = file.get_root();
   file.check_keys(root, {"version", "role", "root_key_id", "root_keys", "revoked"});
   Credential credential{.grant = kAdministratorGrant, .revoked_names = file.get_strings(root, "revoked")};
   for (const std::string& text : file.get_strings(root, "root_keys")) {
-    credential.root_keys.push_back(read_secret(file, "root_keys", text));
+    credential.root_keys.push_back(file.parse_secret_value("root_keys", text));
   }
-  if (const auto key = find_root_key(credential, read_secret(file, "root_key_id")); key != credential.root_keys.end()) {
+  if (const auto key = find_root_key(credential, file.get_secret("root_key_id")); key != credential.root_keys.end()) {
     bind_to_root_key(credential, *key);
   } else {
     file.add_error(root, "'root_key_id' matches none of 'root_keys'");
@@ -55,12 +44,12 @@ Credential read_administrator_credential(TomlFile& file) {
   return credential;
 }
 
-Credential read_tenant_credential(TomlFile& file) {
+Credential read_issued_credential(TomlFile& file, Identity::Role role) {
   const toml::table& root = file.get_root();
   file.check_keys(root, {"version", "role", "root_key_id", "name", "volumes", "salt", "key"});
-  const Grant grant{Identity::Role::tenant, file.get_string(root, "name"), file.get_strings(root, "volumes"),
+  const Grant grant{role, file.get_string(root, "name"), file.get_strings(root, "volumes"),
                     file.get_string(root, "salt")};
-  return {grant, {read_secret(file, "root_key_id"), compute_digest(encode(grant).view())}, read_secret(file, "key")};
+  return {grant, {file.get_secret("root_key_id"), compute_digest(encode(grant).view())}, file.get_secret("key")};
 }
 
 Status save_credential(const std::filesystem::path& directory, const Credential& credential,
@@ -68,15 +57,15 @@ Status save_credential(const std::filesystem::path& directory, const Credential&
   const Grant& grant = credential.grant;
   std::string text = fmt::format("# Secret. Written by fhv; do not edit.\nversion = {}\nroot_key_id = \"{}\"\n",
                                  kFormatVersion, format_secret(credential.reference.root_key_id));
-  if (grant.role == Identity::Role::administrator) {
+  if (!credential.root_keys.empty()) {
     std::vector<std::string> root_keys;
     std::ranges::transform(credential.root_keys, std::back_inserter(root_keys), format_secret);
     text += fmt::format("role = \"administrator\"\nroot_keys = {}\nrevoked = {}\n", format_toml_strings(root_keys),
                         format_toml_strings(credential.revoked_names));
   } else {
-    text += fmt::format("role = \"tenant\"\nname = {}\nvolumes = {}\nsalt = \"{}\"\nkey = \"{}\"\n",
-                        format_toml_string(grant.name), format_toml_strings(grant.volumes), grant.salt,
-                        format_secret(credential.key));
+    text += fmt::format("role = \"{}\"\nname = {}\nvolumes = {}\nsalt = \"{}\"\nkey = \"{}\"\n",
+                        get_role_name(credential), format_toml_string(grant.name), format_toml_strings(grant.volumes),
+                        grant.salt, format_secret(credential.key));
   }
   return write_file_atomically(directory / kCredentialFileName, text, kSecretMode, existing_file);
 }
@@ -110,18 +99,19 @@ Status create_directory_tree(const std::filesystem::path& directory) {
   return {};
 }
 
-Status prepare_tenant_directory(const std::filesystem::path& directory) {
+std::unexpected<Error> refuse_role(const std::filesystem::path& directory, const Credential& credential,
+                                   std::string_view required) {
+  return make_error(ErrorCode::permission_denied, "'{}' holds {} credential '{}', but this needs {}",
+                    directory.string(), get_role_name(credential), credential.grant.name, required);
+}
+
+Status prepare_output_directory(const std::filesystem::path& directory) {
   std::error_code error;
   if (!std::filesystem::exists(directory / kCredentialFileName, error)) return create_directory_tree(directory);
   if (const auto existing = load_credential(directory); existing && existing->root_keys.empty()) return {};
-  return make_error(ErrorCode::invalid_argument, "'{}' exists and is not a tenant credential, so it is not replaced",
+  return make_error(ErrorCode::invalid_argument,
+                    "'{}' exists and is not a tenant's or an operator's credential, so it is not replaced",
                     (directory / kCredentialFileName).string());
-}
-
-RotationStep get_next_rotation_step(const Credential& credential) {
-  if (credential.root_keys.size() == 1) return RotationStep::add;
-  const bool is_newest_active = compute_key_id(credential.root_keys.back()) == credential.reference.root_key_id;
-  return is_newest_active ? RotationStep::retire : RotationStep::activate;
 }
 
 }  // namespace
@@ -132,15 +122,21 @@ std::optional<Block256> Credential::derive_key(const KeyReference& other) const 
   return compute_credential_key(*root_key, other);
 }
 
+std::string_view get_role_name(const Credential& credential) {
+  if (!credential.root_keys.empty()) return "administrator";
+  return credential.grant.role == Identity::Role::tenant ? "tenant" : "operator";
+}
+
 Result<Credential> load_credential(const std::filesystem::path& cluster_directory) {
   const std::filesystem::path path = cluster_directory / kCredentialFileName;
   TomlFile file(path, kFormatVersion);
   const std::string role = file.get_string(file.get_root(), "role");
-  if (role != "administrator" && role != "tenant") {
-    file.add_error(file.get_root(), fmt::format("role '{}' is neither 'administrator' nor 'tenant'", role));
+  if (role != "administrator" && role != "operator" && role != "tenant") {
+    file.add_error(file.get_root(), fmt::format("role '{}' is not 'administrator', 'operator' or 'tenant'", role));
   }
-  auto credential =
-      file.make_result(role == "tenant" ? read_tenant_credential(file) : read_administrator_credential(file));
+  const Identity::Role granted_role = role == "tenant" ? Identity::Role::tenant : Identity::Role::administrator;
+  auto credential = file.make_result(role == "administrator" ? read_administrator_credential(file)
+                                                             : read_issued_credential(file, granted_role));
   std::error_code error;
   using std::filesystem::perms;
   if (credential && (std::filesystem::status(path, error).permissions() & perms::others_read) != perms::none) {
@@ -151,16 +147,15 @@ Result<Credential> load_credential(const std::filesystem::path& cluster_director
 
 Result<Credential> load_administrator_credential(const std::filesystem::path& cluster_directory) {
   Result<Credential> credential = load_credential(cluster_directory);
-  if (!credential || credential->grant.role == Identity::Role::administrator) return credential;
-  return make_error(ErrorCode::permission_denied,
-                    "'{}' holds tenant credential '{}', but this needs the administrator's", cluster_directory.string(),
-                    credential->grant.name);
+  if (!credential || !credential->root_keys.empty()) return credential;
+  return refuse_role(cluster_directory, *credential, "the administrator's");
 }
 
 Status check_role(const std::filesystem::path& cluster_directory, Identity::Role required_role) {
   if (required_role == Identity::Role::tenant) return {};
-  const Result<Credential> credential = load_administrator_credential(cluster_directory);
-  return credential ? Status{} : std::unexpected(credential.error());
+  FHV_TRY_VALUE(return, credential, load_credential(cluster_directory));
+  if (credential.grant.role == required_role) return {};
+  return refuse_role(cluster_directory, credential, "the administrator's or an operator's");
 }
 
 Status create_credentials(const std::filesystem::path& cluster_directory) {
@@ -169,34 +164,28 @@ Status create_credentials(const std::filesystem::path& cluster_directory) {
   bind_to_root_key(credential, credential.root_keys.front());
   if (Status status = save_credential(cluster_directory, credential, ExistingFile::keep); !status) return status;
   if (auto saved = load_administrator_credential(cluster_directory); !saved) return std::unexpected(saved.error());
-  const std::string text = fmt::format("version = {}\nsecret = \"{}\"\n", kFormatVersion, format_secret(draw_secret()));
-  return write_file_atomically(cluster_directory / kClusterSecretFileName, text, kSecretMode, ExistingFile::keep);
+  return create_cluster_secret(cluster_directory);
 }
 
-Result<std::string> load_cluster_secret(const std::filesystem::path& cluster_directory) {
-  TomlFile file(cluster_directory / kClusterSecretFileName, kFormatVersion);
-  const Block256 secret = read_secret(file, "secret");
-  return file.make_result(std::string(view_as_bytes(secret)));
-}
-
-Status issue_tenant_credential(const std::filesystem::path& cluster_directory, const std::string& name,
-                               const std::vector<std::string>& volumes, const std::filesystem::path& output_directory) {
+Status issue_credential(const std::filesystem::path& cluster_directory, Grant grant,
+                        const std::filesystem::path& output_directory) {
   const Result<Credential> issuer = load_administrator_credential(cluster_directory);
   if (!issuer) return std::unexpected(issuer.error());
-  if (std::ranges::find(issuer->revoked_names, name) != issuer->revoked_names.end()) {
-    return make_error(ErrorCode::invalid_argument, "credential name '{}' is revoked; choose another name", name);
+  if (std::ranges::find(issuer->revoked_names, grant.name) != issuer->revoked_names.end()) {
+    return make_error(ErrorCode::invalid_argument, "credential name '{}' is revoked; choose another name", grant.name);
   }
   const Result<Inventory> inventory = load_inventory(cluster_directory);
   if (!inventory) return std::unexpected(inventory.error());
-  Credential credential{.grant = {Identity::Role::tenant, name, volumes, format_secret(draw_secret())}};
+  grant.salt = format_secret(draw_secret());
+  Credential credential{.grant = std::move(grant)};
   if (Status status = validate_grant(credential.grant); !status) return status;
   bind_to_root_key(credential, *find_root_key(*issuer, issuer->reference.root_key_id));
-  if (Status status = prepare_tenant_directory(output_directory); !status) return status;
+  if (Status status = prepare_output_directory(output_directory); !status) return status;
   if (Status status = save_inventory(output_directory, *inventory); !status) return status;
   return save_credential(output_directory, credential);
 }
 
-Status revoke_tenant_credential(const std::filesystem::path& cluster_directory, const std::string& name) {
+Status revoke_credential(const std::filesystem::path& cluster_directory, const std::string& name) {
   if (Status status = validate_grant_text(name); !status) return status;
   Result<Credential> credential = load_administrator_credential(cluster_directory);
   if (!credential) return std::unexpected(credential.error());
@@ -206,14 +195,11 @@ Status revoke_tenant_credential(const std::filesystem::path& cluster_directory, 
 }
 
 Status rotate_root_key(const std::filesystem::path& cluster_directory, RotationStep step) {
-  static constexpr std::array kStepNames{"add", "activate", "retire"};
   Result<Credential> credential = load_administrator_credential(cluster_directory);
   if (!credential) return std::unexpected(credential.error());
-  if (const RotationStep next_step = get_next_rotation_step(*credential); step != next_step) {
-    return make_error(ErrorCode::wrong_state, "the next rotation step is '{}', not '{}'",
-                      kStepNames.at(std::to_underlying(next_step)), kStepNames.at(std::to_underlying(step)));
-  }
   std::vector<Block256>& root_keys = credential->root_keys;
+  const bool is_newest_active = compute_key_id(root_keys.back()) == credential->reference.root_key_id;
+  FHV_TRY(return, check_rotation_step(step, root_keys.size(), is_newest_active));
   if (step == RotationStep::add) root_keys.push_back(draw_secret());
   if (step == RotationStep::activate) bind_to_root_key(*credential, root_keys.back());
   if (step == RotationStep::retire) root_keys.erase(root_keys.begin(), root_keys.end() - 1);

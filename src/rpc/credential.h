@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "rpc/crypto.h"
+#include "rpc/rotation_step.h"
 #include "rpc/transport.h"
 
 namespace fhv {
@@ -36,7 +37,7 @@ struct Credential {
   KeyReference reference;
   Block256 key{};
 
-  // Administrators only.
+  // Empty in an issued credential, which is a tenant's or an operator's.
   std::vector<Block256> root_keys;  // Oldest first. Nodes accept all; `reference` names the active one.
   std::vector<std::string> revoked_names;
 
@@ -44,23 +45,21 @@ struct Credential {
   std::optional<Block256> derive_key(const KeyReference& other) const;
 };
 
+// "administrator", "operator" or "tenant".
+std::string_view get_role_name(const Credential& credential);
+
 Result<Credential> load_credential(const std::filesystem::path& cluster_directory);
-// The same, but fails with `permission_denied` for a tenant's.
+// The same, but fails with `permission_denied` for an issued one.
 Result<Credential> load_administrator_credential(const std::filesystem::path& cluster_directory);
 
-// Makes `output_directory` a cluster directory for a tenant, under the active root key. It replaces an earlier tenant
-// credential there, but never an administrator's.
-Status issue_tenant_credential(const std::filesystem::path& cluster_directory, const std::string& name,
-                               const std::vector<std::string>& volumes, const std::filesystem::path& output_directory);
-// Makes nodes that read this directory refuse every tenant credential with `name`.
-Status revoke_tenant_credential(const std::filesystem::path& cluster_directory, const std::string& name);
+// Makes `output_directory` a cluster directory for `grant`, under the active root key and with a new salt. A grant of
+// the administrator role makes an operator, who may send every request but holds no root key. It replaces an earlier
+// issued credential there, but never the administrator's.
+Status issue_credential(const std::filesystem::path& cluster_directory, Grant grant,
+                        const std::filesystem::path& output_directory);
+// Makes nodes that read this directory refuse every issued credential with `name`.
+Status revoke_credential(const std::filesystem::path& cluster_directory, const std::string& name);
 
-// The steps run in this order, and credential.toml must reach every administrator's directory between two steps.
-enum class RotationStep : std::uint8_t {
-  add,       // Nodes also accept a new root key.
-  activate,  // Administrators use it, and new tenant credentials derive from it.
-  retire,    // Nodes stop accepting the previous one.
-};
 Status rotate_root_key(const std::filesystem::path& cluster_directory, RotationStep step);
 
 }  // namespace fhv

@@ -152,7 +152,8 @@ Result<Authentication> verify_authentication(const Session& session, const Crede
 Status check_validity(const Authentication& authentication, const Credential& server_credential) {
   const Identity& identity = authentication.identity;
   const std::vector<std::string>& revoked = server_credential.revoked_names;
-  if (identity.role == Identity::Role::tenant && std::ranges::find(revoked, identity.name) != revoked.end()) {
+  const bool is_issued = authentication.reference.grant_digest != server_credential.reference.grant_digest;
+  if (is_issued && std::ranges::find(revoked, identity.name) != revoked.end()) {
     return make_error(ErrorCode::permission_denied, "credential '{}' is revoked", identity.name);
   }
   if (server_credential.derive_key(authentication.reference)) return {};

@@ -41,6 +41,11 @@ class SocketTransport final : public Transport {
     return files_.get_inventory().nodes;
   }
 
+  ClusterFileDigests compute_file_digests() override {
+    if (files_.refresh_files()) close_outdated_connections();
+    return files_.compute_digests();
+  }
+
  private:
   // Returns nullptr if the inventory has no such node.
   ClientConnection* open_connection(const std::string& node_name, Channel channel) {

@@ -57,6 +57,13 @@ bool TomlFile::get_boolean(const toml::table& table, std::string_view key, bool 
   return default_value;
 }
 
+Block256 TomlFile::parse_secret_value(std::string_view key, const std::string& text) {
+  const std::optional<Block256> secret = parse_secret(text);
+  const toml::node* location = root_.get(key);
+  if (!secret && location != nullptr) add_error(*location, fmt::format("'{}' needs 64 hexadecimal digits", key));
+  return secret.value_or(Block256{});
+}
+
 std::vector<std::string> TomlFile::get_strings(const toml::table& table, std::string_view key) {
   std::vector<std::string> texts;
   for (const toml::node& element : get_array(table, key, toml::node_type::string, "a list of quoted strings")) {

@@ -9,8 +9,11 @@
 #include <optional>
 
 #include "base/error.h"
+#include "rpc/crypto.h"
 
 namespace fhv {
+
+inline constexpr mode_t kSecretMode = 0600;
 
 // Every getter records the first error, with the file name and line, and then returns a default.
 class TomlFile {
@@ -24,6 +27,10 @@ class TomlFile {
   std::string get_string(const toml::table& table, std::string_view key,
                          std::optional<std::string_view> default_value = std::nullopt);
   bool get_boolean(const toml::table& table, std::string_view key, bool default_value);
+  // Reads 64 hexadecimal digits from `key` of the root table, or from `text`, which is an element of it. The error
+  // never contains the value.
+  Block256 get_secret(std::string_view key) { return parse_secret_value(key, get_string(root_, key)); }
+  Block256 parse_secret_value(std::string_view key, const std::string& text);
   // These two return an empty list if the key is absent.
   std::vector<std::string> get_strings(const toml::table& table, std::string_view key);
   std::vector<const toml::table*> get_tables(const toml::table& table, std::string_view key);

@@ -45,6 +45,12 @@ struct Identity {
   }
 };
 
+// Identifies the contents of cluster.toml and credential.toml, whatever their formatting.
+struct ClusterFileDigests {
+  std::string inventory;
+  std::string credential;
+};
+
 // Sends requests to nodes by inventory name. A request type has a `kMethod` number and a `Reply` type.
 //
 // Calls to one node on one channel reach its handlers in the order in which they started, or fail. A call is never
@@ -59,6 +65,8 @@ class Transport {
   virtual void disconnect(const std::string& node_name) = 0;
   // The current inventory, in file order.
   virtual std::vector<NodeEntry> list_nodes() = 0;
+  // Describes the files in use, after rereading those that changed.
+  virtual ClusterFileDigests compute_file_digests() { return {}; }
   // Counts the calls and the served requests of the current thread, so that bulk transfers can yield to them.
   virtual Traffic get_foreground_traffic() { return {}; }
 

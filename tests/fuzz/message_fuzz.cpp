@@ -31,9 +31,9 @@ constexpr auto list_checks() {
 constexpr auto kChecks =
     list_checks<IoRequest, LocateRequest, ReportSilentRequest, GetNodeRequest, SetIntentRequest, ScanRequest,
                 FindNamesRequest, ClaimRequest, ResolveClaimsRequest, SeedRequest, VerbRequest, VerifyRequest,
-                InformRequest, GetMetricsRequest, ProbeRequest, ExchangeRequest, StartGenerationRequest,
-                ReplicateRequest, ConfirmRequest, SubscribeRequest, ForwardRequest, SplitChangesRequest,
-                PullChangesRequest, DigestRequest>();
+                InformRequest, GetMetricsRequest, GetFileDigestsRequest, ProbeRequest, ExchangeRequest,
+                StartGenerationRequest, ReplicateRequest, ConfirmRequest, SubscribeRequest, ForwardRequest,
+                SplitChangesRequest, PullChangesRequest, DigestRequest>();
 
 }  // namespace
 }  // namespace fhv

@@ -1,6 +1,8 @@
-"""Tenant credentials, revocation, rotation and TLS on a running cluster."""
+"""Credentials, revocation, rotation and TLS on a running cluster."""
 
+import shutil
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -9,6 +11,8 @@ import pytest
 
 from harness import reserve_port, wait_until
 from harness.block_writer import BlockWriter, connect_nbd
+from harness.nfs_client import NfsClient
+from harness.s3 import S3Endpoint, expect_s3_error
 
 REFUSED = 3
 # A busy process rereads a changed credential within one second.
@@ -96,6 +100,91 @@ def test_rotation_over_tls_interrupts_no_write(cluster):
     with pytest.raises(nbd.Error):
         connect_nbd(outdated_gateway, "disk")
     wait_until(lambda: "root key is retired" in outdated_gateway.log_file.read_text(), "the cause in the log")
+
+
+def test_operator_administers_until_revoked_and_issues_nothing(cluster):
+    operator = cluster.root / "operator"
+    cluster.run("credential", "create", "operator", "--operator", "--output", operator)
+    assert "root_keys" not in (operator / "credential.toml").read_text()
+    cluster.run("volume", "create", "disk", "--kind", "block", "--size", "1M", "--owner", "n0", "--cluster", operator)
+    cluster.run("drain", "--node", "n0", "--cluster", operator)
+    for command in (["credential", "create", "other", "--operator", "--output", cluster.root / "other"],
+                    ["credential", "rotate", "add"], ["credential", "revoke", "other"]):
+        assert "administrator's" in cluster.run(*command, "--cluster", operator, expected_status=REFUSED).stderr
+    cluster.run("credential", "revoke", "operator")
+    assert "is revoked" in cluster.run("node", "cordon", "n1", "--cluster", operator, expected_status=None).stderr
+    assert [node["state"] for node in cluster.run_json("node", "list")["nodes"]].count("cordoned") == 0
+    cluster.run("volume", "delete", "disk")
+
+
+def test_rotation_waits_until_every_node_has_the_previous_step(cluster):
+    workstation = cluster.root / "workstation"
+    workstation.mkdir()
+    for name in ("cluster.toml", "credential.toml"):
+        shutil.copy(cluster.directory / name, workstation)
+    cluster.run("cluster", "check", "--cluster", workstation)
+    for step, next_step in (("add", "activate"), ("activate", "retire")):
+        cluster.run("credential", "rotate", step, "--cluster", workstation)
+        refusal = cluster.run("credential", "rotate", next_step, "--cluster", workstation, expected_status=REFUSED)
+        assert "n0, n1, n2, n3" in refusal.stderr
+        nodes = cluster.run_json("cluster", "check", "--cluster", workstation, expected_status=1)["nodes"]
+        assert [node["different_files"] for node in nodes] == [["credential.toml"]] * 4
+        shutil.copy(workstation / "credential.toml", cluster.root / "new")
+        (cluster.root / "new").replace(cluster.directory / "credential.toml")
+    cluster.run("cluster", "update-node", "n0", "--rack", "other", "--cluster", workstation)
+    assert "another cluster.toml" in cluster.run("cluster", "check", "--cluster", workstation, expected_status=1).stdout
+
+
+def get_api_status(cluster, token):
+    url = cluster.get_process("orchestrator")["url"]
+    request = urllib.request.Request(f"{url}/api/v1/nodes", headers={"Authorization": f"Bearer {token}"})
+    try:
+        with urllib.request.urlopen(request) as response:
+            return response.status
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+def create_token(cluster, *arguments):
+    return cluster.run_json("orchestrator", "token", *arguments)["token"]
+
+
+def test_revoked_api_token_is_refused_and_others_are_not(create_cluster):
+    cluster = create_cluster(3, orchestrator=True)
+    tokens = {name: create_token(cluster, "--name", name) for name in ("default", "leaked", "kept")}
+    assert tokens["default"] == create_token(cluster)
+    assert [get_api_status(cluster, token) for token in tokens.values()] == [200, 200, 200]
+    for name in ("default", "leaked"):
+        cluster.run("orchestrator", "revoke-token", name)
+        wait_until(lambda: get_api_status(cluster, tokens[name]) == 401, f"the revocation of {name}")
+        cluster.run("orchestrator", "token", "--name", name, expected_status=2)
+    assert get_api_status(cluster, tokens["leaked"].replace("leaked", "kept")) == 401
+    assert get_api_status(cluster, tokens["kept"]) == 200
+
+
+def test_secret_rotation_replaces_s3_keys_and_api_tokens_and_keeps_nfs_handles(create_cluster):
+    cluster = create_cluster(3, orchestrator=True)
+    endpoint = S3Endpoint(cluster)
+    old_client, old_token = endpoint.create_client(endpoint.create_bucket("bucket")), create_token(cluster)
+    cluster.create_volume("tree", kind="file")
+    root_handle = NfsClient(cluster.start_gateway("nfs")).mount("tree")
+    cluster.run("credential", "rotate-secret", "activate", expected_status=REFUSED)
+    for step in ("add", "activate"):
+        cluster.run("credential", "rotate-secret", step)
+        time.sleep(RELOAD_SECONDS)
+        old_client.put_object(Bucket="bucket", Key="key", Body=b"data")
+        assert get_api_status(cluster, old_token) == 200
+    new_client = endpoint.create_client(cluster.run_json("key", "create", "--volume", "bucket"))
+    new_token = create_token(cluster)
+    new_client.head_object(Bucket="bucket", Key="key")
+
+    cluster.run("credential", "rotate-secret", "retire")
+    time.sleep(RELOAD_SECONDS)
+    with expect_s3_error("SignatureDoesNotMatch"):
+        old_client.get_object(Bucket="bucket", Key="key")
+    assert new_client.get_object(Bucket="bucket", Key="key")["Body"].read() == b"data"
+    assert (get_api_status(cluster, old_token), get_api_status(cluster, new_token)) == (401, 200)
+    assert NfsClient(cluster.start_gateway("nfs")).mount("tree") == root_handle
 
 
 def test_other_users_cannot_read_a_data_directory(cluster):

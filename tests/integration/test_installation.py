@@ -21,7 +21,8 @@ for name in etc usr var; do
 done
 mount -t tmpfs tmpfs /run
 dpkg --no-triggers --install "$2"
-runuser -u fhv -- /usr/bin/fhv cluster init --cluster /etc/fhv
+/usr/bin/fhv cluster init --cluster /etc/fhv
+runuser -u fhv -- /usr/bin/fhv cluster check --cluster /etc/fhv
 runuser -u fhv -- touch /var/lib/fhv/data
 dpkg --no-triggers --install "$2"
 dpkg --no-triggers --purge fhv
@@ -73,6 +74,7 @@ def check_drain_on_hosts(create_cluster, package_file):
         cluster.run("cluster", "update-node", "b", "--address", f"127.0.0.1:{reserve_port()}")
         hosts["b"].start()
         writer.wait_for_progress()
+        assert "'disk'" in cluster.run("cluster", "remove-node", "a", expected_status=3).stderr
         cluster.run("drain", "--node", "a")
         assert hosts["a"].stop() == 0
         shutil.rmtree(cluster.root / "a")
@@ -116,6 +118,28 @@ def test_inventory_edits_refuse_bad_input_and_change_nothing(create_cluster):
     ]:
         assert expected_text in cluster.run("cluster", *words.split(), expected_status=expected_status).stderr
     assert (cluster.directory / "cluster.toml").read_text() == inventory
+
+
+def test_node_is_removed_only_if_no_volume_can_depend_on_it(cluster):
+    cluster.run("node", "cordon", "n3")
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    workstation = cluster.root / "workstation"
+    shutil.copytree(cluster.directory, workstation, ignore=shutil.ignore_patterns("data", "local.json"))
+
+    def remove_node(*arguments, expected_status):
+        shutil.copy(cluster.directory / "cluster.toml", workstation)
+        cluster.run("cluster", "remove-node", *arguments, "--cluster", workstation, expected_status=expected_status)
+        assert (f'"{arguments[0]}"' in (workstation / "cluster.toml").read_text()) == (expected_status != 0)
+
+    cluster.kill("n2")
+    for name, expected_status in (("n0", 3), ("n1", 3), ("n2", 3), ("n3", 0)):
+        remove_node(name, expected_status=expected_status)
+    cluster.run("node", "retire", "n2")
+    remove_node("n2", expected_status=0)
+    cluster.kill("n0")
+    cluster.kill("n1")
+    remove_node("n0", expected_status=1)
+    remove_node("n0", "--force", expected_status=0)
 
 
 @pytest.mark.large

@@ -7,7 +7,7 @@
 namespace fhv::s3 {
 
 struct GatewayOptions {
-  std::string cluster_secret;
+  ClusterSecretFile cluster_secret;
   std::vector<std::string> domains;    // In lower case. A Host of BUCKET.DOMAIN names a bucket.
   std::uint64_t default_quota = 0;     // For buckets that tenants create; 0 is unlimited.
   std::shared_ptr<ObjectCache> cache;  // Shared by the threads. Never null.

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/try.h"
 #include "http/server.h"
 #include "volume/bucket/commands.h"
 
@@ -79,12 +80,3 @@ std::unexpected<S3Error> translate_error(const Error& error, std::string_view bu
 std::unexpected<S3Error> translate_outcome(bucket::Outcome outcome, std::string_view bucket_name);
 
 }  // namespace fhv::s3
-
-// Evaluate `expression`, a std::expected, and leave the function with its error. `exit` is `return` or `co_return`.
-#define FHV_TRY(exit, expression) \
-  if (auto try_result = (expression); !try_result) exit std::unexpected(std::move(try_result.error()))
-// Also declares `name` as a reference to the value.
-#define FHV_TRY_VALUE(exit, name, expression)                                 \
-  auto name##_result = (expression);                                          \
-  if (!name##_result) exit std::unexpected(std::move(name##_result.error())); \
-  auto& name = *name##_result  // NOLINT(bugprone-macro-parentheses)

@@ -137,6 +137,18 @@ std::string sign_text(Signer& signer, std::string_view algorithm_suffix, std::st
   return signer.previous_signature = encode_hex(signer.key.sign(message));
 }
 
+// Returns the signer of the request's chunks, or nullopt if `signing_key` did not sign the request.
+std::optional<Signer> verify_signature(const S3Request& request, const SignatureFields& fields,
+                                       const Hmac& signing_key) {
+  Signer signer{signing_key, fields.timestamp, std::string(fields.get_scope())};
+  const auto matches_path = [&](std::string_view encoded_path) {
+    return are_secrets_equal(signer.sign_request(request, fields, encoded_path), fields.signature);
+  };
+  // Clients sign either the path as they send it or its canonical encoding. Both name the same key.
+  if (!matches_path(request.http->get_path()) && !matches_path(encode_percent(request.path, true))) return std::nullopt;
+  return signer;
+}
+
 }  // namespace
 
 S3Result<SignatureFields> parse_signature_fields(const S3Request& request) {
@@ -195,36 +207,29 @@ Hmac derive_signing_key(std::string_view secret_key, std::string_view scope) {
   return key;
 }
 
-S3Result<Authenticator::Credential> Authenticator::derive_credential(const SignatureFields& fields) const {
-  const std::string_view access_key = fields.get_access_key();
-  auto key = parse_access_key(access_key);
-  if (!key) return make_s3_error(kInvalidAccessKeyId, "The access key '{}' does not exist.", access_key);
-  return Credential{std::move(*key),
-                    derive_signing_key(derive_secret_key(cluster_secret_, access_key), fields.get_scope())};
-}
-
 S3Result<Authentication> Authenticator::authenticate_request(const S3Request& request, std::int64_t unix_seconds) {
   FHV_TRY_VALUE(return, fields, parse_signature_fields(request));
   FHV_TRY(return, check_time(fields, unix_seconds));
+  if (cluster_secret_.refresh_if_due()) verified_credentials_.clear();
   std::string cache_key(fields.credential);
-  const auto cached = verified_credentials_.find(cache_key);
-  const bool is_cached = cached != verified_credentials_.end();
-  FHV_TRY_VALUE(return, credential, is_cached ? cached->second : derive_credential(fields));
-
-  Signer signer{credential.signing_key, fields.timestamp, std::string(fields.get_scope())};
-  const auto matches_path = [&](std::string_view encoded_path) {
-    return are_secrets_equal(signer.sign_request(request, fields, encoded_path), fields.signature);
-  };
-  // Clients sign either the path as they send it or its canonical encoding. Both name the same key.
-  if (!matches_path(request.http->get_path()) && !matches_path(encode_percent(request.path, true))) {
-    return make_s3_error(kSignatureDoesNotMatch, "The signature does not match the request and the secret key of '{}'.",
-                         fields.get_access_key());
+  if (const auto cached = verified_credentials_.find(cache_key); cached != verified_credentials_.end()) {
+    if (auto signer = verify_signature(request, fields, cached->second.signing_key)) {
+      return Authentication{cached->second.key, fields.payload_hash, std::move(*signer)};
+    }
   }
-  if (!is_cached) {
+  const std::string_view access_key = fields.get_access_key();
+  auto key = parse_access_key(access_key);
+  if (!key) return make_s3_error(kInvalidAccessKeyId, "The access key '{}' does not exist.", access_key);
+  for (const std::string& secret : cluster_secret_.get_secret().secrets) {
+    auto signer = verify_signature(request, fields,
+                                   derive_signing_key(derive_secret_key(secret, access_key), fields.get_scope()));
+    if (!signer) continue;
     if (verified_credentials_.size() == kMaxCachedCredentialCount) verified_credentials_.clear();
-    verified_credentials_.emplace(std::move(cache_key), credential);
+    verified_credentials_.insert_or_assign(std::move(cache_key), Credential{*key, signer->key});
+    return Authentication{std::move(*key), fields.payload_hash, std::move(*signer)};
   }
-  return Authentication{std::move(credential.key), fields.payload_hash, std::move(signer)};
+  return make_s3_error(kSignatureDoesNotMatch, "The signature does not match the request and the secret key of '{}'.",
+                       access_key);
 }
 
 }  // namespace fhv::s3

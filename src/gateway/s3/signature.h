@@ -7,6 +7,7 @@
 #include "gateway/s3/access_key.h"
 #include "gateway/s3/digest.h"
 #include "gateway/s3/request.h"
+#include "rpc/cluster_secret.h"
 
 namespace fhv::s3 {
 
@@ -54,7 +55,7 @@ struct Authentication {
 // Verifies signatures. It says who signed, not whether the key is still valid. Not thread-safe.
 class Authenticator {
  public:
-  explicit Authenticator(std::string cluster_secret) : cluster_secret_(std::move(cluster_secret)) {}
+  explicit Authenticator(ClusterSecretFile cluster_secret) : cluster_secret_(std::move(cluster_secret)) {}
   S3Result<Authentication> authenticate_request(const S3Request& request, std::int64_t unix_seconds);
 
  private:
@@ -62,9 +63,8 @@ class Authenticator {
     AccessKey key;
     Hmac signing_key;
   };
-  S3Result<Credential> derive_credential(const SignatureFields& fields) const;
 
-  std::string cluster_secret_;
+  ClusterSecretFile cluster_secret_;
   std::unordered_map<std::string, Credential> verified_credentials_;  // By SignatureFields::credential.
 };
 

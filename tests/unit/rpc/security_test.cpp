@@ -1,6 +1,7 @@
 #include <regex>
 
 #include "io/file.h"
+#include "rpc/cluster_secret.h"
 #include "rpc/frame.h"
 #include "rpc/handshake.h"
 #include "unit/rpc/rpc_fixture.h"
@@ -13,7 +14,7 @@ namespace fs = std::filesystem;
 class SecurityTest : public RpcTest {
  protected:
   std::unique_ptr<Transport> open_tenant_transport(const std::string& name) {
-    EXPECT_TRUE(issue_tenant_credential(directory_, name, {"disk"}, root_ / name));
+    EXPECT_TRUE(issue_credential(directory_, {.name = name, .volumes = {"disk"}}, root_ / name));
     return open_transport(root_ / name).value();
   }
 
@@ -57,11 +58,11 @@ class SecurityTest : public RpcTest {
 
 TEST_F(SecurityTest, SecretsArePrivateAndSurviveASecondCreate) {
   const Block256 key = load_credential(directory_)->key;
-  const std::string secret = load_cluster_secret(directory_).value();
+  const std::string secret = load_cluster_secret(directory_)->get_active();
   ASSERT_TRUE(create_credentials(directory_));
-  EXPECT_FALSE(issue_tenant_credential(directory_, "host", {"disk"}, directory_));
+  EXPECT_FALSE(issue_credential(directory_, {.name = "host", .volumes = {"disk"}}, directory_));
   EXPECT_EQ(load_credential(directory_)->key, key);
-  EXPECT_EQ(load_cluster_secret(directory_), secret);
+  EXPECT_EQ(load_cluster_secret(directory_)->get_active(), secret);
   open_tenant_transport("host");
   for (const fs::path& path :
        {directory_ / kCredentialFileName, directory_ / kClusterSecretFileName, root_ / "host" / kCredentialFileName}) {
@@ -75,7 +76,7 @@ TEST_F(SecurityTest, TenantCannotAdministerServeOrIssue) {
   EXPECT_EQ(call_echo(*tenant).value().caller, "host");
   EXPECT_EQ(loop_.run(tenant->call("n0", RefuseRequest{})).error().code, ErrorCode::permission_denied);
   EXPECT_FALSE(start_rpc_server(root_ / "host", "127.0.0.1:0", dispatcher_));
-  EXPECT_FALSE(issue_tenant_credential(root_ / "host", "other", {"disk"}, root_ / "other"));
+  EXPECT_FALSE(issue_credential(root_ / "host", {.name = "other", .volumes = {"disk"}}, root_ / "other"));
 }
 
 TEST_F(SecurityTest, ForeignAndEditedCredentialsAreDenied) {
@@ -198,7 +199,7 @@ TEST_F(SecurityTest, RevocationReachesOpenConnections) {
   const auto revoked = open_tenant_transport("revoked");
   const auto other = open_tenant_transport("other");
   ASSERT_TRUE(call_echo(*revoked));
-  ASSERT_TRUE(revoke_tenant_credential(directory_, "revoked"));
+  ASSERT_TRUE(revoke_credential(directory_, "revoked"));
   run_for(kFileCheckInterval);
   for (int attempt = 0; attempt < 2; ++attempt) {
     EXPECT_EQ(call_echo(*revoked).error().message, "credential 'revoked' is revoked");
