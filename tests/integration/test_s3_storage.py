@@ -87,6 +87,28 @@ def test_cache_never_serves_an_outdated_object(cluster):
         assert b"fhv_s3_cache_hits_total 4" in metrics.read()
 
 
+def test_concurrent_cached_gets_follow_every_put(cluster):
+    """The readers outnumber the gateway's threads, so their version checks share commands."""
+    reader, writer = S3Endpoint(cluster), S3Endpoint(cluster)
+    key = writer.create_bucket("shared")
+
+    def replace_and_read(index):
+        path = f"/shared/{index}"
+        for version in range(12):
+            data = os.urandom(100 if version % 4 == 3 else 2000)
+            headers = {"x-amz-meta-version": str(version)}
+            assert writer.send_signed(key, "PUT", path, headers, data).status == 200
+            for _ in range(4):
+                response = reader.send_signed(key, "GET", path)
+                assert (response.body, response.headers["x-amz-meta-version"]) == (data, str(version))
+            if version % 4 == 1:
+                assert writer.send_signed(key, "DELETE", path).status == 204
+                assert reader.send_signed(key, "GET", path).status == 404
+
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        list(pool.map(replace_and_read, range(8)))
+
+
 def test_conditional_increments_run_once_across_moves(endpoint):
     key = endpoint.create_bucket("counter")
     endpoint.send_signed(key, "PUT", "/counter/a", body=b"0")

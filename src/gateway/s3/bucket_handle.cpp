@@ -50,6 +50,20 @@ Task<S3Status> BucketHandle::open_volume() {
   co_return volume ? translate_outcome(Outcome::key_unknown, name_) : translate_error(volume.error(), name_, false);
 }
 
+Task<S3Result<bool>> BucketHandle::check_version(const std::string& object_key, bucket::ContentVersion version) {
+  if (!volume_) {
+    FHV_TRY(co_return, co_await open_volume());
+  }
+  const Configuration& configuration = volume_->get_configuration();
+  if (configuration.volume != version.volume || !bucket::allows_version_checks(configuration.properties))
+    co_return false;
+  const Result<bool> is_current =
+      co_await gateway_.version_checker.check_version(volume_, key_.id, {object_key, version.blob});
+  if (!is_current && is_retryable(is_current.error())) co_return translate_error(is_current.error(), name_, false);
+  // An owner of release 0.1 refuses the command.
+  co_return is_current.value_or(false);
+}
+
 Task<S3Status> BucketHandle::recover_from_outcome(Outcome outcome, Attempts& attempts) {
   if (outcome == Outcome::bucket_closed) is_closed_ = is_confirmed_ = true;
   if (outcome != Outcome::key_unknown || key_.scope != AccessKey::Scope::tenant ||

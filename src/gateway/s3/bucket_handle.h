@@ -38,6 +38,10 @@ class BucketHandle {
     }
   }
 
+  // Yields true if the owner confirms that the key may read `object_key`, and that `version` is its current version.
+  // False calls for a GetObject, which finds the cause.
+  Task<S3Result<bool>> check_version(const std::string& object_key, bucket::ContentVersion version);
+
   Gateway& get_gateway() const { return gateway_; }
   // True if the volume exists, and answered that the bucket is being deleted.
   bool is_closed() const { return is_closed_; }

@@ -3,6 +3,7 @@
 #include "gateway/s3/object_cache.h"
 #include "gateway/s3/reclaimer.h"
 #include "gateway/s3/signature.h"
+#include "gateway/s3/version_checker.h"
 
 namespace fhv::s3 {
 
@@ -26,6 +27,7 @@ struct Gateway {
   // Every transfer may have one chunk in progress. Those beyond that come from this pool, which bounds memory.
   std::size_t spare_chunk_count = 96;
   Reclaimer reclaimer;
+  VersionChecker version_checker;
 };
 
 Task<> serve_request(Gateway& gateway, HttpExchange& exchange);

@@ -22,21 +22,30 @@ S3Result<bucket::GetObject> parse_get_command(const S3Request& request) {
   return command;
 }
 
+ObjectResult make_cached_result(const ObjectCache::Entry& entry, bucket::ObjectReply reply) {
+  static Metric& hit_count = get_metric(MetricType::counter, "fhv_s3_cache_hits_total", "Gets whose data was cached");
+  hit_count.fetch_add(1, std::memory_order_relaxed);
+  Bytes data = entry.data.slice(reply.selection.offset, reply.selection.length);
+  return {{.reply = std::move(reply)}, std::move(data)};
+}
+
 // Runs `command`, and takes the data from the cache if the owner confirms that the cached version is current.
 Task<S3Result<ObjectResult>> fetch_object(Context& context, bucket::GetObject command) {
-  static Metric& hit_count = get_metric(MetricType::counter, "fhv_s3_cache_hits_total", "Gets whose data was cached");
   ObjectCache& cache = *context.gateway.options.cache;
   const std::string name = context.request.bucket + '/' + context.request.key;
-  const ObjectCache::Entry cached = cache.find_entry(name);
-  command.cached_version = cached.version;
+  const std::shared_ptr<const ObjectCache::Entry> cached = cache.find_entry(name);
+  if (cached) command.cached_version = {cached->volume, cached->info.blob};
+  const bool selects_all_data = command.includes_data && !command.range && command.part_number == 0;
+  if (cached && selects_all_data) {
+    FHV_TRY_VALUE(co_return, is_current, co_await context.bucket.check_version(command.key, command.cached_version));
+    if (is_current) co_return make_cached_result(*cached, {.info = cached->info, .selection = {0, cached->info.size}});
+  }
   S3Result<ObjectResult> object = co_await context.bucket.execute(std::move(command));
-  if (!object) co_return object;
-  const bucket::ObjectReply& reply = object->reply;
-  if (reply.is_cached) {
-    hit_count.fetch_add(1, std::memory_order_relaxed);
-    object->data = cached.data.slice(reply.selection.offset, reply.selection.length);
-  } else if (reply.info.blob != 0 && object->data.size() == reply.info.size) {
-    cache.store_entry(name, {{context.bucket.get_volume()->get_configuration().volume, reply.info.blob}, object->data});
+  if (object && cached && object->reply.is_cached) co_return make_cached_result(*cached, std::move(object->reply));
+  if (cached && selects_all_data) cache.erase_entry(name);
+  if (object && object->reply.info.blob != 0 && object->data.size() == object->reply.info.size) {
+    cache.store_entry(name,
+                      {context.bucket.get_volume()->get_configuration().volume, object->reply.info, object->data});
   }
   co_return object;
 }

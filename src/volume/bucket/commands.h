@@ -13,6 +13,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "ownership/configuration.h"
 
 namespace fhv::bucket {
 
@@ -24,6 +25,7 @@ inline constexpr std::uint64_t kMaxBlobSize = 5 * kGiB;  // One put or one part.
 inline constexpr std::uint32_t kMaxPartCount = 10'000;
 inline constexpr std::uint32_t kMaxPageSize = 1000;
 inline constexpr std::size_t kMaxDeleteCount = 100;
+inline constexpr std::size_t kMaxCheckCount = 128;
 inline constexpr std::uint64_t kMinimumCharge = kKiB;  // An object, part or upload uses at least this much quota.
 
 // The lifetimes of blobs that no object refers to.
@@ -157,6 +159,25 @@ struct GetObject {
   std::uint32_t part_number = 0;  // If not 0, selects that part instead of `range`.
   ContentVersion cached_version;
 };
+
+// Compares at most kMaxCheckCount objects of the caller's cache with the current ones. A blob id fixes the whole
+// ObjectInfo. No object is reported as current unless allows_version_checks.
+struct CheckVersions {
+  static constexpr bool kIsMutation = false;
+  struct Object {
+    std::string key;
+    BlobId blob = 0;
+  };
+  struct Reply {
+    std::vector<std::uint8_t> is_current;  // One boolean per object. A missing element is false.
+  };
+  std::vector<Object> objects;
+};
+
+// A limit counts the owner's commands and the bytes that it sends, which a check of many cached objects would bypass.
+inline bool allows_version_checks(const VolumeProperties& properties) {
+  return properties.iops_limit == 0 && properties.bandwidth_limit == 0;
+}
 
 // Deletes at most kMaxDeleteCount objects; a missing one is no error. `condition` requires exactly one key.
 struct DeleteObjects {
@@ -344,7 +365,7 @@ struct Command {
   std::optional<KeyId> key;
   std::variant<GetBucket, CloseBucket, PutObject, GetObject, DeleteObjects, ListEntries, StageBlob, WriteChunk,
                ReadChunk, RenewBlob, DiscardBlob, ReclaimSpace, CreateUpload, PutPart, ListParts, CompleteUpload,
-               AbortUpload, PutKey, ListKeys>
+               AbortUpload, PutKey, ListKeys, CheckVersions>
       operation;
 };
 

@@ -33,7 +33,7 @@ Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, std::opt
     if (auto access = check_access_key(bucket, *key); !access) return std::unexpected(access.error());
   }
   // A closed bucket has no objects, so a GetObject that finds one need not read the state.
-  if (!kManagesKeys && !kIsOneOf<Operation, CloseBucket, GetObject> && bucket.get_state().is_closed) {
+  if (!kManagesKeys && !kIsOneOf<Operation, CloseBucket, GetObject, CheckVersions> && bucket.get_state().is_closed) {
     return std::unexpected(Outcome::bucket_closed);
   }
   return handle_command(bucket, operation);

@@ -168,6 +168,21 @@ Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
   return reply;
 }
 
+Handled<CheckVersions::Reply> handle_command(Bucket& bucket, CheckVersions& command) {
+  if (command.objects.size() > kMaxCheckCount) {
+    return bucket.reject("cannot check {} objects at once; the limit is {}", command.objects.size(), kMaxCheckCount);
+  }
+  CheckVersions::Reply reply;
+  if (!allows_version_checks(bucket.get_transaction().get_properties())) return reply;
+  reply.is_current.reserve(command.objects.size());
+  for (const auto& [key, blob] : command.objects) {
+    if (auto valid = check_object_key(bucket, key); !valid) return std::unexpected(valid.error());
+    const auto record = bucket.load<ObjectRecord>(make_key(Table::objects, key));
+    reply.is_current.push_back(record && blob != 0 && record->info.blob == blob ? 1 : 0);
+  }
+  return reply;
+}
+
 Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command) {
   const bool is_conditional = command.condition.requires_absence || command.condition.if_match;
   const std::size_t max_count = is_conditional ? 1 : kMaxDeleteCount;

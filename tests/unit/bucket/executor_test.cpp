@@ -62,6 +62,20 @@ class BucketTest : public testing::Test {
   MemoryBucket bucket_{kQuota};
 };
 
+TEST_F(BucketTest, ConfirmsOnlyCurrentVersions) {
+  const auto put_object = [&](const std::string& key, std::size_t size) {
+    execute_ok(PutObject{key}, make_data(size, 'a'));
+    return CheckVersions::Object{key, execute_ok(GetObject{key}).reply.info.blob};
+  };
+  const CheckVersions command{{put_object("replaced", 4 * kKiB), put_object("replaced", 4 * kKiB),
+                               put_object("deleted", 4 * kKiB), put_object("inline", 1)}};
+  execute_ok(DeleteObjects{{"deleted"}});
+  EXPECT_EQ(execute_ok(command).reply.is_current, (std::vector<std::uint8_t>{0, 1, 0, 0}));
+  EXPECT_EQ(get_outcome(command, {}, KeyId{1}), Outcome::key_unknown);
+  EXPECT_EQ(execute(CheckVersions{std::vector(kMaxCheckCount + 1, command.objects[0])}).error().code,
+            ErrorCode::invalid_argument);
+}
+
 TEST_F(BucketTest, StoresAndFreesEverySizeClass) {
   for (const std::size_t size : {0UL, 1UL, kMaxInlineSize, kMaxInlineSize + 1, kChunkSize}) {
     execute_ok(PutObject{"key"}, make_data(size, 'a'));

@@ -118,16 +118,20 @@ TEST(Xml, KeepsKeysIntact) {
 
 TEST(ObjectCache, KeepsRecentEntriesWithinItsCapacity) {
   ObjectCache cache(kMiB);
-  const ObjectCache::Entry entry{{VolumeId{1}, 1}, Bytes::allocate_zeroed(4 * kKiB)};
+  const ObjectCache::Entry entry{VolumeId{1}, {.blob = 1}, Bytes::allocate_zeroed(4 * kKiB)};
   cache.store_entry("busy", entry);
   for (int index = 0; index < 1000; ++index) {
     cache.store_entry(std::to_string(index), entry);
-    ASSERT_EQ(cache.find_entry("busy").version, entry.version);
+    ASSERT_NE(cache.find_entry("busy"), nullptr);
   }
   std::size_t cached_bytes = 0;
-  for (int index = 0; index < 1000; ++index) cached_bytes += cache.find_entry(std::to_string(index)).data.size();
+  for (int index = 0; index < 1000; ++index) {
+    if (const auto found = cache.find_entry(std::to_string(index))) cached_bytes += found->data.size();
+  }
   EXPECT_GT(cached_bytes, kMiB / 2);
   EXPECT_LE(cached_bytes, kMiB);
+  cache.erase_entry("busy");
+  EXPECT_EQ(cache.find_entry("busy"), nullptr);
 }
 
 TEST(Dates, FormatAndParseAgree) {
