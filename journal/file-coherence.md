@@ -42,3 +42,17 @@ The comparison with ext4 under random system calls found the rest:
 
 Direct I/O forbids shared mappings unless the server sets `FUSE_DIRECT_IO_ALLOW_MMAP` (Linux 6.6). libfuse 3.14 does not
 know the flag, so the mount adds it to the INIT reply through `fuse_session_custom_io`.
+
+## NFS replies need the previous attributes
+
+The gateway left the optional `before` half of `wcc_data` out of every reply. Reading the replies for round trips to remove
+showed what Linux does then: it attributes the whole change of a file's times to its own WRITE. In a QEMU guest with two
+mounts that have separate caches, one mount cached a page, the other overwrote it, and the first wrote another page, closed
+the file and opened it again. It read the old bytes, which breaks close-to-open consistency. That is now a test.
+
+The owner now returns the size and times of each inode from before the command, in the same transaction, so a resent call
+gets the same values. The untar of 200 files in the guest also fell from 2,029 calls to 1,827, because its ACCESS calls fell
+from 208 to 7.
+
+The same guest showed that the manual promised too much for `noac`. While a file is open for writing, Linux 6.1 defers the
+invalidation of its pages, with or without these attributes.

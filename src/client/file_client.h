@@ -15,25 +15,30 @@ class FileClient {
   explicit FileClient(std::shared_ptr<VolumeClient> volume) : volume_(std::move(volume)) {}
 
   // `payload` is the data of a Write. `request_id` is as in IoCall. The arguments are encoded before this returns.
+  // `previous_attributes`, if given, receives that field of FileResponse and must outlive the task.
   template <typename Request>
-  Task<FileResult<typename Request::Reply>> execute(const Caller& caller, Request command, Bytes payload = {},
-                                                    std::optional<RequestId> request_id = {}) const {
+  Task<FileResult<typename Request::Reply>> execute(
+      const Caller& caller, Request command, Bytes payload = {}, std::optional<RequestId> request_id = {},
+      std::vector<PreviousAttributes>* previous_attributes = nullptr) const {
     if (!Request::kIsMutation) request_id.reset();
     return send<typename Request::Reply>(
-        volume_, {encode_request({caller, std::move(command)}), std::move(payload), Request::kIsMutation, request_id});
+        volume_, {encode_request({caller, std::move(command)}), std::move(payload), Request::kIsMutation, request_id},
+        previous_attributes);
   }
 
   VolumeClient& get_volume() const { return *volume_; }
 
  private:
   template <typename Reply>
-  static Task<FileResult<Reply>> send(std::shared_ptr<VolumeClient> volume, IoCall call) {
+  static Task<FileResult<Reply>> send(std::shared_ptr<VolumeClient> volume, IoCall call,
+                                      std::vector<PreviousAttributes>* previous_attributes) {
     const bool is_mutation = call.is_mutation;
     const Result<IoReply> reply = co_await volume->execute(std::move(call));
     if (!reply) co_return std::unexpected(convert_error(*volume, reply.error(), is_mutation));
     Result<FileResponse<Reply>> response = decode<FileResponse<Reply>>(reply->result);
     if (!response) co_return std::unexpected(convert_error(*volume, response.error(), is_mutation));
     if (!response->reply) co_return std::unexpected(static_cast<int>(response->error_number));
+    if (previous_attributes != nullptr) *previous_attributes = std::move(response->previous_attributes);
     if constexpr (std::is_same_v<Reply, Read::Reply>) {
       if (!reply->data.empty()) response->reply->data = reply->data.front();
     }

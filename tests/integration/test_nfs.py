@@ -14,12 +14,14 @@ from harness.files import RETRY_OPTIONS, Mover, create_tree, move_owner, send_ve
 from harness.guest import HOST_ADDRESS, Guest
 from harness.nfs_client import NfsClient
 
-GUEST_SCRIPT = """
+MOUNT_SCRIPT = """
 set -x
 options=vers=3,proto=tcp,port={port},mountport={port},mountproto=tcp,nolock,addr={host}
 mkdir /strict
 mount -t nfs -o $options {host}:/{name} /mnt
 mount -t nfs -o $options,noac,lookupcache=none,nosharecache {host}:/{name} /strict
+"""
+GUEST_SCRIPT = MOUNT_SCRIPT + """
 cd /mnt
 mkdir -p a/b many && echo text > a/b/file && ln a/b/file hard && ln -s a/b/file soft && mkfifo fifo
 mv a/b a/c && chmod 640 hard && truncate -s 2 hard && touch -d '2001-02-03 04:05:06' hard
@@ -44,6 +46,20 @@ while [ ! -e /strict/stop ]; do
 done
 cmp /tmp/data - <&4
 echo "wrote $count lines"
+"""
+# The two mounts have separate caches. One writes the first page while the other has it cached and writes the second.
+INTERLEAVED_WRITES_SCRIPT = MOUNT_SCRIPT + """
+interleave_writes() {{
+  dd if=/dev/zero of=$1/$3 bs=4096 count=2
+  exec 3<>$1/$3
+  cat $1/$3 > /dev/null
+  echo other | dd of=$2/$3 conv=notrunc
+  dd if=/dev/zero bs=4096 seek=1 count=1 conv=notrunc >&3
+  exec 3>&-
+  test "$(head -c 5 $1/$3)" = other
+}}
+interleave_writes /mnt /strict default
+interleave_writes /strict /mnt uncached
 """
 
 
@@ -121,6 +137,13 @@ def test_linux_client_keeps_files_open_across_moves_failover_and_gateway_restart
         count = int(re.search(r"wrote (\d+) lines", guest.wait_for_success())[1])
     assert (path / "log").read_text().split() == [str(index) for index in range(count)]
     assert len(list(path.glob("directory-*"))) == count
+
+
+@pytest.mark.root
+def test_linux_client_sees_a_write_that_preceded_its_own(shared_cluster, gateway, tree):
+    script = INTERLEAVED_WRITES_SCRIPT.format(host=HOST_ADDRESS, port=gateway.port, name=tree)
+    with Guest(shared_cluster.root, script, modules=["nfsv3"], has_network=True) as guest:
+        guest.wait_for_success()
 
 
 def test_resent_calls_run_once_across_a_move_and_another_gateway(shared_cluster, gateway, tree):

@@ -34,13 +34,18 @@ class NfsCall {
     while (true) {
       const FileResult<FileClient> tree = co_await open_tree();
       FileResult<typename Request::Reply> reply = std::unexpected(tree ? 0 : tree.error());
-      if (tree) reply = co_await tree->execute(caller, command, payload, id_);
+      if (tree) reply = co_await tree->execute(caller, command, payload, id_, &previous_attributes_);
       if (reply) co_return reply;
       may_have_run |= reply.error() == kOutcomeUnknown;
       if (!may_have_run || (reply.error() != kRefused && reply.error() != kOutcomeUnknown)) co_return reply;
       if (get_time() - start_time_ > kUnknownOutcomeTimeout) co_return std::unexpected(kOutcomeUnknown);
       co_await sleep_for(kRepeatInterval);
     }
+  }
+
+  // Describes the last command's effect on the inode that now has `attributes`.
+  wcc_data describe_change(const Attributes& attributes) const {
+    return make_wcc_data(volume, previous_attributes_, attributes);
   }
 
   template <typename T>
@@ -66,6 +71,7 @@ class NfsCall {
 
   const RequestId id_;
   const Instant start_time_ = get_time();
+  std::vector<PreviousAttributes> previous_attributes_;
 };
 
 struct Procedure {

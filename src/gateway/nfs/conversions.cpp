@@ -73,6 +73,15 @@ fattr3 make_fattr(VolumeId volume, const Attributes& attributes) {
           .ctime = make_nfs_time(attributes.change_time)};
 }
 
+wcc_data make_wcc_data(VolumeId volume, const std::vector<PreviousAttributes>& previous, const Attributes& attributes) {
+  wcc_data data{.after = make_post_op_attr(volume, attributes)};
+  if (const auto before = std::ranges::find(previous, attributes.inode, &PreviousAttributes::inode);
+      before != previous.end()) {
+    data.before = {TRUE, {{before->size, make_nfs_time(before->modify_time), make_nfs_time(before->change_time)}}};
+  }
+  return data;
+}
+
 Timestamp convert_nfs_time(nfstime3 time) { return time.seconds * kNanosecondsPerSecond + time.nseconds; }
 
 AttributeChanges convert_sattr(const sattr3& attributes) {

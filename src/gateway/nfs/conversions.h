@@ -18,9 +18,8 @@ fattr3 make_fattr(VolumeId volume, const Attributes& attributes);
 inline post_op_attr make_post_op_attr(VolumeId volume, const Attributes& attributes) {
   return {TRUE, {make_fattr(volume, attributes)}};
 }
-inline wcc_data make_wcc_data(VolumeId volume, const Attributes& attributes) {
-  return {FALSE, make_post_op_attr(volume, attributes)};
-}
+// Without the previous attributes, Linux takes another client's change to a file for part of its own write.
+wcc_data make_wcc_data(VolumeId volume, const std::vector<PreviousAttributes>& previous, const Attributes& attributes);
 
 Timestamp convert_nfs_time(nfstime3 time);
 AttributeChanges convert_sattr(const sattr3& attributes);

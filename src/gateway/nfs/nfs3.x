@@ -107,8 +107,19 @@ union post_op_fh3 switch (bool follows) {
   case FALSE: void;
 };
 
+struct wcc_attr {
+  unsigned hyper size;
+  nfstime3 mtime;
+  nfstime3 ctime;
+};
+
+union pre_op_attr switch (bool follows) {
+  case TRUE: wcc_attr attributes;
+  case FALSE: void;
+};
+
 struct wcc_data {
-  bool before_follows; /* Always false here. */
+  pre_op_attr before;
   post_op_attr after;
 };
 

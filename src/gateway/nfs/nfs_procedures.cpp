@@ -38,7 +38,7 @@ Outcome set_attributes(NfsCall& call, const SETATTR3args& arguments) {
   if (arguments.guard != nullptr) command.expected_change_time = convert_nfs_time(*arguments.guard);
   const auto reply = co_await call.execute(command);
   FHV_CO_RETURN_IF_ERROR(reply);
-  co_return call.add_result(xdr_wcc_data, make_wcc_data(call.volume, *reply));
+  co_return call.add_result(xdr_wcc_data, call.describe_change(*reply));
 }
 
 Outcome look_up_entry(NfsCall& call, const diropargs3& arguments) {
@@ -94,8 +94,7 @@ Outcome write_file(NfsCall& call, const WRITE3args& arguments) {
   const auto reply = co_await call.execute(Write{*inode, arguments.offset, DataAccess::by_mode_or_owner},
                                            call.trailing_arguments.slice(0, arguments.count));
   FHV_CO_RETURN_IF_ERROR(reply);
-  co_return call.add_result(xdr_WRITE3resok,
-                            {make_wcc_data(call.volume, *reply), arguments.count, FILE_SYNC, kVerifier});
+  co_return call.add_result(xdr_WRITE3resok, {call.describe_change(*reply), arguments.count, FILE_SYNC, kVerifier});
 }
 
 // `command.mode` holds the file type.
@@ -112,7 +111,7 @@ Outcome create_entry(NfsCall& call, const diropargs3& where, sattr3 attributes, 
   const std::string handle = call.make_handle(reply->attributes.inode);
   co_return call.add_result(xdr_CREATE3resok, {{TRUE, {make_opaque<nfs_fh3>(handle)}},
                                                make_post_op_attr(call.volume, reply->attributes),
-                                               make_wcc_data(call.volume, reply->directory)});
+                                               call.describe_change(reply->directory)});
 }
 
 Outcome create_file(NfsCall& call, const CREATE3args& arguments) {
@@ -151,7 +150,7 @@ Outcome remove_entry(NfsCall& call, const diropargs3& arguments) {
   FHV_CO_RETURN_IF_ERROR(entry);
   const auto reply = co_await call.execute(Remove{*entry, kIsDirectory});
   FHV_CO_RETURN_IF_ERROR(reply);
-  co_return call.add_result(xdr_wcc_data, make_wcc_data(call.volume, reply->directory));
+  co_return call.add_result(xdr_wcc_data, call.describe_change(reply->directory));
 }
 
 Outcome rename_entry(NfsCall& call, const RENAME3args& arguments) {
@@ -161,8 +160,8 @@ Outcome rename_entry(NfsCall& call, const RENAME3args& arguments) {
   FHV_CO_RETURN_IF_ERROR(target);
   const auto reply = co_await call.execute(Rename{*source, *target});
   FHV_CO_RETURN_IF_ERROR(reply);
-  co_return call.add_result(xdr_RENAME3resok, {make_wcc_data(call.volume, reply->source_directory),
-                                               make_wcc_data(call.volume, reply->target_directory)});
+  co_return call.add_result(
+      xdr_RENAME3resok, {call.describe_change(reply->source_directory), call.describe_change(reply->target_directory)});
 }
 
 Outcome create_link(NfsCall& call, const LINK3args& arguments) {
@@ -172,8 +171,8 @@ Outcome create_link(NfsCall& call, const LINK3args& arguments) {
   FHV_CO_RETURN_IF_ERROR(entry);
   const auto reply = co_await call.execute(Link{*inode, *entry});
   FHV_CO_RETURN_IF_ERROR(reply);
-  co_return call.add_result(xdr_LINK3resok, {make_post_op_attr(call.volume, reply->attributes),
-                                             make_wcc_data(call.volume, reply->directory)});
+  co_return call.add_result(
+      xdr_LINK3resok, {make_post_op_attr(call.volume, reply->attributes), call.describe_change(reply->directory)});
 }
 
 void append_entry(NfsCall& call, const ListDirectory::Entry& entry, bool is_plus) {
@@ -253,7 +252,7 @@ Outcome get_name_limits(NfsCall& call, const nfs_fh3& handle) {
 Outcome commit_file(NfsCall& call, const READ3args& arguments) {
   const auto reply = co_await fetch_attributes(call, arguments.file);
   FHV_CO_RETURN_IF_ERROR(reply);
-  co_return call.add_result(xdr_COMMIT3resok, {make_wcc_data(call.volume, reply->attributes), kVerifier});
+  co_return call.add_result(xdr_COMMIT3resok, {call.describe_change(reply->attributes), kVerifier});
 }
 
 constexpr auto kProcedures = std::to_array<Procedure>({

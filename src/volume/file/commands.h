@@ -371,11 +371,21 @@ struct FileRequest {
   Command command;
 };
 
+// What an NFS client compares with its cache, to learn whether its own change was the only one (RFC 1813, section 2.6).
+struct PreviousAttributes {
+  InodeNumber inode = 0;
+  std::uint64_t size = 0;
+  Timestamp modify_time = 0;
+  Timestamp change_time = 0;
+};
+
 // The encoding of IoReply::result.
 template <typename Reply>
 struct FileResponse {
   std::uint32_t error_number = 0;
   std::optional<Reply> reply;
+  // For a caller with an export_address: the existing inodes that the command changed, as they were before it.
+  std::vector<PreviousAttributes> previous_attributes;
 };
 
 }  // namespace fhv::file

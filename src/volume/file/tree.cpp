@@ -46,12 +46,22 @@ Tree::Tree(Transaction& transaction, Caller caller, const Bytes& payload)
       current_time(static_cast<Timestamp>(transaction.get_unix_nanoseconds())) {}
 
 FileResult<Inode> Tree::load_inode(InodeNumber number) {
-  if (const std::optional<Inode> inode = load_record<Inode>(make_key(KeyType::inode, number))) return *inode;
-  if (number == kRootInode) return make_initial_root(transaction.get_properties());
-  return std::unexpected(ESTALE);
+  std::optional<Inode> inode = load_record<Inode>(make_key(KeyType::inode, number));
+  if (!inode && number == kRootInode) inode = make_initial_root(transaction.get_properties());
+  if (!inode) return std::unexpected(ESTALE);
+  if (!caller.export_address.empty() && !transaction.is_read_only()) {
+    const Attributes& attributes = inode->attributes;
+    loaded_attributes_.push_back({number, attributes.size, attributes.modify_time, attributes.change_time});
+  }
+  return *inode;
 }
 
-void Tree::store_inode(const Inode& inode) { store_record(make_key(KeyType::inode, inode.attributes.inode), inode); }
+void Tree::store_inode(const Inode& inode) {
+  const InodeNumber number = inode.attributes.inode;
+  const auto loaded = std::ranges::find(loaded_attributes_, number, &PreviousAttributes::inode);
+  if (loaded != loaded_attributes_.end()) previous_attributes.push_back(*loaded);
+  store_record(make_key(KeyType::inode, number), inode);
+}
 
 void Tree::free_inode(const Inode& inode) {
   const InodeNumber number = inode.attributes.inode;

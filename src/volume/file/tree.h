@@ -99,6 +99,7 @@ class Tree {
   const Bytes& payload;
   const Timestamp current_time;
   std::optional<Error> format_error;
+  std::vector<PreviousAttributes> previous_attributes;  // See FileResponse.
 
  private:
   template <typename Record>
@@ -110,6 +111,8 @@ class Tree {
     return std::nullopt;
   }
   void report_format_error(const std::string& key, const Bytes& value);
+
+  std::vector<PreviousAttributes> loaded_attributes_;  // In load order.
 };
 
 // Sets the size, discarding the data beyond it. The caller stores `inode`.
