@@ -5,6 +5,10 @@ namespace {
 
 // Bounds one call's time on the event loop. A value costs one unit more per KiB.
 constexpr std::int64_t kScanBudget = 4096;
+// A chunk is read, encoded and compressed without a pause, at about 1 µs of the event loop per key.
+constexpr std::size_t kMaxChunkKeyCount = 1024;
+// Small values share buffers of this size.
+constexpr std::size_t kValueBufferSize = 16 * kKiB;
 // An entry that is selected through the filter needs a second lookup.
 constexpr std::int64_t kVerifiedEntryCost = 8;
 
@@ -124,14 +128,24 @@ struct PlanBuilder {
   std::uint64_t remaining_bytes = 0;
   ChangePlan plan;
   Status status;
+  Bytes value_buffer;  // Its unused part.
 
   std::uint64_t get_remaining_bytes() const { return remaining_bytes; }
 
   void add_key(Sequence stamp, std::string_view key, std::optional<std::string_view> value) {
     const auto type = value ? Operation::Type::put_key : Operation::Type::delete_key;
-    const Operation operation{.type = type, .key = std::string(key), .data = Bytes::copy_from(value.value_or(""))};
-    remaining_bytes -= std::min<std::uint64_t>(remaining_bytes, get_payload_size(operation));
-    plan.batch.changes.push_back({stamp, operation});
+    const Change& change = plan.batch.changes.emplace_back(
+        stamp, Operation{.type = type, .key = std::string(key), .data = copy_value(value.value_or(""))});
+    remaining_bytes -= std::min<std::uint64_t>(remaining_bytes, get_payload_size(change.operation));
+  }
+
+  Bytes copy_value(std::string_view value) {
+    if (value.size() > kValueBufferSize / 8) return Bytes::copy_from(value);
+    if (value.size() > value_buffer.size()) value_buffer = Bytes::allocate(kValueBufferSize);
+    Bytes copy = value_buffer.slice(0, value.size());
+    std::ranges::copy(value, copy.mutable_data());
+    value_buffer = value_buffer.slice(value.size());
+    return copy;
   }
 
   void add_extent(const Extent& extent) {
@@ -150,20 +164,23 @@ struct ChunkBuilder {
   std::uint64_t chunk_bytes = 0;
   std::size_t max_count = 0;
   std::vector<ChangeChunk> chunks{1};
+  std::size_t key_count = 0;  // Of the last chunk.
+
+  bool is_chunk_full() const { return chunks.back().byte_count >= chunk_bytes || key_count >= kMaxChunkKeyCount; }
 
   std::uint64_t get_remaining_bytes() const {
-    const std::uint64_t used = chunks.back().byte_count;
-    if (used < chunk_bytes) return chunk_bytes - used;
+    if (!is_chunk_full()) return chunk_bytes - chunks.back().byte_count;
     return chunks.size() < max_count ? chunk_bytes : 0;
   }
 
   void add_key(Sequence, std::string_view key, std::optional<std::string_view> value) {
-    if (chunks.back().byte_count >= chunk_bytes) start_chunk({.key = std::string(key)});
+    if (is_chunk_full()) start_chunk({.key = std::string(key)});
     chunks.back().byte_count += key.size() + value.value_or("").size();
+    ++key_count;
   }
 
   void add_extent(const Extent& extent) {
-    if (chunks.back().byte_count >= chunk_bytes) {
+    if (is_chunk_full()) {
       start_chunk({Address::Space::extents, {}, extent.range.object, extent.range.offset});
     }
     if (extent.is_allocated()) chunks.back().byte_count += extent.range.length;
@@ -172,6 +189,7 @@ struct ChunkBuilder {
   void start_chunk(Address start) {
     chunks.back().end = std::move(start);
     chunks.emplace_back();
+    key_count = 0;
   }
 };
 

@@ -166,6 +166,7 @@ class Store {
   virtual Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range,
                                                    std::size_t max_bytes) = 0;
   // Splits a prefix of `range` into 1 to `max_count` chunks of about `chunk_bytes` each, without reading extent data.
+  // A chunk of small keys can be smaller.
   virtual Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range,
                                                          std::size_t chunk_bytes, std::size_t max_count) = 0;
 };

@@ -29,6 +29,13 @@ ByteChain encode_changes(const std::vector<Change>& changes) {
   return encode_chain(Payload{CompressedChanges{static_cast<std::uint32_t>(size), block.slice(0, block_size)}});
 }
 
+std::size_t estimate_plain_size(const std::vector<Change>& changes) {
+  constexpr std::size_t kFramingSize = 18;
+  std::size_t size = 0;
+  for (const Change& change : changes) size += kFramingSize + get_payload_size(change.operation);
+  return size;
+}
+
 Result<std::vector<Change>> decode_changes(const Bytes& input) {
   Result<Payload> payload = decode<Payload>(input);
   if (!payload) return std::unexpected(std::move(payload.error()));

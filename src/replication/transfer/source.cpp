@@ -44,7 +44,7 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
   Result<ChangeBatch> batch = co_await store_.read_changes(request.target.volume, range, max_bytes);
   if (!batch) co_return std::unexpected(std::move(batch.error()));
   reply.batch = std::move(*batch);
-  const std::size_t inline_size = get_total_size(encode_chain(reply.batch.changes));
+  const std::size_t inline_size = estimate_plain_size(reply.batch.changes);
   if (!request.may_stage || inline_size <= kMaxInlineBytes) {
     sent_bytes_ += inline_size;
     co_return reply;
