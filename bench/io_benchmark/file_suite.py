@@ -18,23 +18,30 @@ from io_benchmark.gluster import open_gluster
 from io_benchmark.suite import Context, Figures, Load, Suite, measure_servers
 
 SMALL_FILE_SIZE = 4096
-VISITED_FILE_COUNT = 10_000
+VISITED_FILE_COUNT = 2048
 # About 1,600 real source files, from the packages that the build needs.
 ARCHIVE_DIRECTORIES = ["/usr/include/c++", "/usr/include/linux"]
 
 
-def create_files(directory: Path, duration: float, max_count: int) -> list[float]:
-    """Creates, writes and fsyncs new files, and returns the latency of each."""
-    directory.mkdir()
+def time_calls(action: Callable[[int], object], duration: float, max_count: int = 1 << 30) -> list[float]:
+    """Calls `action` with consecutive indexes, and returns the latency of each call."""
     latencies: list[float] = []
     deadline = time.monotonic() + duration
     while (start_time := time.monotonic()) < deadline and len(latencies) < max_count:
-        descriptor = os.open(f"{directory}/{len(latencies)}", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+        action(len(latencies))
+        latencies.append(time.monotonic() - start_time)
+    return latencies
+
+
+def create_files(directory: Path, duration: float, max_count: int) -> list[float]:
+    def create_file(index: int) -> None:
+        descriptor = os.open(f"{directory}/{index}", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
         os.write(descriptor, random.randbytes(SMALL_FILE_SIZE))
         os.fsync(descriptor)
         os.close(descriptor)
-        latencies.append(time.monotonic() - start_time)
-    return latencies
+
+    directory.mkdir()
+    return time_calls(create_file, duration, max_count)
 
 
 def stat_file(directory: int, name: str) -> int:
@@ -48,15 +55,18 @@ def read_file(directory: int, name: str) -> int:
     return size
 
 
+def time_visits(get_size: Callable[[str], int], duration: float, file_count: int) -> list[float]:
+    """Calls `get_size` on random names below `file_count`."""
+    def visit_file(_: int) -> None:
+        if (size := get_size(str(random.randrange(file_count)))) != SMALL_FILE_SIZE:
+            raise BenchmarkError(f"a file has {size} bytes; expected {SMALL_FILE_SIZE}")
+
+    return time_calls(visit_file, duration)
+
+
 def visit_files(directory: Path, duration: float, file_count: int, get_size: Callable[[int, str], int]) -> list[float]:
-    """Calls `get_size` on random names of `directory`, relative to it, and returns the latency of each call."""
     descriptor = os.open(directory, os.O_DIRECTORY)
-    latencies = []
-    deadline = time.monotonic() + duration
-    while (start_time := time.monotonic()) < deadline:
-        if get_size(descriptor, str(random.randrange(file_count))) != SMALL_FILE_SIZE:
-            raise BenchmarkError(f"a file in {directory} does not have {SMALL_FILE_SIZE} bytes")
-        latencies.append(time.monotonic() - start_time)
+    latencies = time_visits(functools.partial(get_size, descriptor), duration, file_count)
     os.close(descriptor)
     return latencies
 
@@ -76,19 +86,28 @@ def prepare_create(context: Context, directory: Path, process_count: int) -> Cal
     return functools.partial(run_processes, worker, directory, process_count)
 
 
+def count_visited_files(context: Context, process_count: int) -> int:
+    return min(VISITED_FILE_COUNT, context.data_size >> 18) // process_count
+
+
 def prepare_visits(context: Context, directory: Path, process_count: int,
                    get_size: Callable[[int, str], int]) -> Callable[[], Load]:
-    file_count = min(VISITED_FILE_COUNT, context.data_size >> 18) // process_count
+    file_count = count_visited_files(context, process_count)
     creator = functools.partial(create_files, duration=float("inf"), max_count=file_count)
     run_processes(creator, directory, process_count)
     worker = functools.partial(visit_files, duration=context.duration, file_count=file_count, get_size=get_size)
     return functools.partial(run_processes, worker, directory, process_count)
 
 
-def prepare_untar(context: Context, directory: Path) -> Callable[[], Load]:
+def create_archive(context: Context) -> tuple[Path, int]:
+    """Returns the archive and its number of entries."""
     archive = context.cluster.root / "sources.tar"
     names = subprocess.check_output(["tar", "-cvf", archive, "-C", "/", *(path[1:] for path in ARCHIVE_DIRECTORIES)])
-    entry_count = len(names.splitlines())
+    return archive, len(names.splitlines())
+
+
+def prepare_untar(context: Context, directory: Path) -> Callable[[], Load]:
+    archive, entry_count = create_archive(context)
 
     def extract_archive() -> Load:
         start_time = time.monotonic()
@@ -106,7 +125,7 @@ def prepare_stream(context: Context, directory: Path, file_count: int, is_write:
                  "--fallocate=none", "--verify=crc32c", f"--numjobs={file_count}", "--name=stream"]
     write_arguments = ["--rw=write", "--sync=dsync", "--do_verify=0", *arguments]
     if is_write:
-        return functools.partial(run_fio, write_arguments)
+        return functools.partial(run_fio, [f"--runtime={round(context.duration * 1000)}ms", *write_arguments])
     run_fio(write_arguments)
     return functools.partial(run_fio, ["--rw=read", *arguments])
 

@@ -3,7 +3,6 @@
 import json
 import os
 import random
-import socket
 import subprocess
 from pathlib import Path
 
@@ -11,19 +10,16 @@ import boto3  # type: ignore[import]
 
 from drain_benchmark.cluster import BenchmarkError, LocalCluster
 from drain_benchmark.options import ClusterOptions
-from io_benchmark.suite import Load
+from io_benchmark.suite import Load, start_gateway
 
 MAX_THREAD_COUNT = 8
 SAMPLE_COUNT = 200
 POOL_SIZE = 64 << 20  # Bodies are slices of this much random data, far more than a compressor's window.
 
 
-def start_gateway(cluster: LocalCluster[ClusterOptions]) -> str:
+def start_s3_gateway(cluster: LocalCluster[ClusterOptions]) -> str:
     """Returns the gateway's URL."""
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
-    cluster.start_gateway("s3", port)
-    return f"http://127.0.0.1:{port}"
+    return f"http://127.0.0.1:{start_gateway(cluster, 's3')}"
 
 
 class Bucket:

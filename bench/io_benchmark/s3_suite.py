@@ -4,7 +4,7 @@ import dataclasses
 import functools
 from collections.abc import Iterator
 
-from io_benchmark.s3_load import Bucket, start_gateway
+from io_benchmark.s3_load import Bucket, start_s3_gateway
 from io_benchmark.suite import Context, Figures, Suite, measure_servers
 
 CACHED_SIZE = 64 << 20  # The working set of the cached gets, and the least of the other reads.
@@ -29,7 +29,7 @@ JOBS = {
 
 
 def run_jobs(context: Context) -> Iterator[tuple[str, Figures]]:
-    url = start_gateway(context.cluster)
+    url = start_s3_gateway(context.cluster)
     buckets = {size: Bucket(context.cluster, url, f"objects-{size}", size)
                for size in {JOBS[name].object_size for name in context.job_names}}
     for name in context.job_names:

@@ -2,6 +2,7 @@
 
 import dataclasses
 import os
+import socket
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -37,6 +38,14 @@ class Load:
     operation_count: int
     written_bytes: int
     figures: Figures
+
+
+def start_gateway(cluster: LocalCluster[ClusterOptions], protocol: str) -> int:
+    """Returns the gateway's port."""
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port: int = probe.getsockname()[1]
+    cluster.start_gateway(protocol, port)
+    return port
 
 
 def read_cpu_seconds(pid: int) -> float:
