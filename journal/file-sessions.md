@@ -28,3 +28,8 @@ change too.
 refused call was itself a resend of one that had run, it would run twice. A stateless gateway cannot know which calls are
 resends, but they arrive right after a reconnect, so changes in the first 5 s of a connection that has not mounted are
 retried by the gateway and never refused.
+
+The slot of a call was first the low 12 bits of its transaction id. Linux sends its counter without converting the byte
+order (`xprt_alloc_xid`), so on x86 a slot was reused after 256 calls. The test client counted in network order and hid
+that. Taking only the swapped id would have moved the fault to other clients, and one ring per address would let a busy
+connection of an `nconnect` mount overwrite the slots of one that reconnects. The low 12 bits of both orders are used.

@@ -162,6 +162,21 @@ def test_resent_calls_run_once_across_a_move_and_another_gateway(shared_cluster,
     assert client.call(nfs.REMOVE, root, b"another name", xid=3)[0] == nfs.NOENT
 
 
+@pytest.mark.parametrize("byte_order", ["big", "little"])
+def test_resent_call_is_recognized_after_4095_others(gateway, tree, byte_order):
+    """Linux sends its counter in the host's byte order, and other clients in that of the network."""
+    client = NfsClient(gateway)
+    root = client.mount(tree)
+    xids = [int.from_bytes((0x12FFF800 + index).to_bytes(4, byte_order), "big") for index in range(4096)]
+    call = (nfs.MKDIR, root, b"d", *nfs.NO_ATTRIBUTES)
+    reply = client.call(*call, xid=xids[0])
+    for start in range(1, len(xids), 63):
+        for xid in xids[start:start + 63]:
+            client.send_call(*call, xid=xid)
+        assert [client.receive_result()[0] for _ in range(63)] == [nfs.EXIST] * 63
+    assert client.call(*call, xid=xids[0]) == reply
+
+
 def test_detached_tree_gives_jukebox_except_to_a_possible_resend(shared_cluster, tree):
     metrics_address = f"127.0.0.1:{reserve_port()}"
     gateway = shared_cluster.start_gateway("nfs", "--metrics-listen", metrics_address)

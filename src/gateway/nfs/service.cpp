@@ -24,15 +24,15 @@ std::optional<Caller> authenticate_caller(const authentication& credential, cons
   return Caller{system->uid, system->gid, {groups.begin(), groups.end()}, 0, address};
 }
 
-// A resent call has the same id on every gateway. A client numbers its calls consecutively from a random start, so the
-// low bits of the XID reuse a slot as late as possible, and the high bits separate the clients that share an address.
+// A resent call has the same id on every gateway. A client numbers its calls consecutively from a random start, in
+// either byte order: Linux uses the host's. The low 12 bits in both orders therefore select the slot. One of the two
+// delays its reuse by 4,096 calls, and the other separates the clients that share an address.
 RequestId derive_request_id(const Caller& caller, const call_header& header, std::string_view arguments) {
-  constexpr int kXidStreamShift = 24;
   const std::string& address = caller.export_address;
-  const std::uint64_t client = XXH3_64bits_withSeed(address.data(), address.size(), header.xid >> kXidStreamShift);
+  const std::uint64_t client = XXH3_64bits_withSeed(address.data(), address.size(), header.xid % kMaxSlotCount);
   const std::array<std::uint32_t, 3> fields{header.xid, header.procedure, caller.uid};
   const std::uint64_t seed = XXH3_64bits(fields.data(), sizeof fields);
-  return {ClientId{client | 1}, header.xid % kMaxSlotCount,
+  return {ClientId{client | 1}, std::byteswap(header.xid) % kMaxSlotCount,
           XXH3_64bits_withSeed(arguments.data(), arguments.size(), seed), false};
 }
 
