@@ -16,6 +16,13 @@ Task<Result<Reply>> execute_command(VolumeClient& volume, Command command) {
 }
 
 Task<Result<DiskDescription>> describe_disk(VolumeClient& volume, Duration attach_timeout) {
+  // A slow owner's answer to a command is awaited, whereas the timeout is for one that refuses.
+  if (volume.get_configuration().properties.kind == VolumeKind::block) {
+    const Instant deadline = get_time() + attach_timeout;
+    Result<DiskDescription> description = co_await execute_command<DiskDescription>(volume, Describe{});
+    if (description || !is_retryable(description.error()) || get_time() >= deadline) co_return description;
+    attach_timeout = deadline - get_time();
+  }
   // The kind is checked after the owner has confirmed that the cached volume still exists.
   if (Status status = co_await volume.wait_until_attached(attach_timeout); !status) {
     co_return std::unexpected(std::move(status.error()));

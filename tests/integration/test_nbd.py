@@ -227,9 +227,7 @@ def test_bad_options_are_usage_errors(cluster, arguments, expected_text):
 def test_clients_that_take_no_replies_use_bounded_memory_and_starve_nobody(cluster, name):
     cluster.create_volume(name)
     metrics_address = f"127.0.0.1:{reserve_port()}"
-    # Without --retry-timeout a handshake gets one second, which a slow machine spends on the 256 MiB of replies.
-    gateway = cluster.start_gateway("nbd", "--threads", "1", "--metrics-listen", metrics_address,
-                                    "--retry-timeout", "60s")
+    gateway = cluster.start_gateway("nbd", "--threads", "1", "--metrics-listen", metrics_address)
     handshake = struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name.encode()
     read_request = struct.pack(">IHHQQI", 0x25609513, 0, 0, 1, 0, 8 * MIB)
     stalled_sockets = [socket.create_connection((gateway.host, gateway.port)) for _ in range(8)]

@@ -92,6 +92,16 @@ TEST_F(RoutingTest, DetachedVolumeRefusesAtOnceWithoutARetryTimeout) {
   EXPECT_EQ(caller_->run_task(volume_->wait_until_attached(1s)).error().code, ErrorCode::wrong_state);
 }
 
+TEST_F(RoutingTest, OpensADiskWhoseOwnerAnswersLaterThanTheAttachTimeout) {
+  open_disk(0s);
+  cluster_.get_host("n0").get_process().freeze(false);
+  caller_->spawn([](SimulatedCluster& cluster) -> Task<> {
+    co_await sleep_for(1500ms);
+    cluster.get_host("n0").get_process().resume();
+  }(cluster_));
+  EXPECT_TRUE(caller_->run_task(DiskClient::open_disk(*client_, "disk", "", 1s)));
+}
+
 TEST_F(RoutingTest, ResumesAfterACrashOfTheOwner) {
   open_disk(0s);
   cluster_.get_host("n0").crash(false);
