@@ -37,6 +37,7 @@ much each contributes was not measured.
 | Both fsyncs before the acknowledgement (R7) | The test of total power loss reports a lost write |
 | Deduplication (R10) | One of the four small campaigns reports a conditional put that conflicted with itself |
 | Read confirmation (R8) | The first version of the deposed-owner test **passed**: a mount's session renewal had told the old owner of its replacement. Without a mount it fails |
+| Deduplication of NFS calls | A campaign of 12 kills, freezes, partitions and power losses fails: a rename ran twice |
 | The client's memory of an unknown attempt (R10) | The small campaigns **pass**; only the simulation is expected to catch this |
 
 The check of detachments at first skipped any that was followed by a move's handoff, or whose volume's history could not be

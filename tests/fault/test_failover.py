@@ -37,7 +37,8 @@ def test_deposed_owner_serves_no_read(create_machines, kind):
     With a mount, this checks that the kernel's cache does not answer either.
     """
     machines, workload = create_machines(kinds=[kind])
-    assert all(clients[0].read("0").outcome == OK for clients in workload.clients.values())
+    readers = [clients[0] for clients in [*workload.clients.values(), *workload.nfs_tenants.values()]]
+    assert all(reader.read("0").outcome == OK for reader in readers)
     workload.wait_until_healthy()
     machines.isolate("n0")
     send_failovers(workload, "n1")
@@ -46,7 +47,7 @@ def test_deposed_owner_serves_no_read(create_machines, kind):
         assert new_client.write("0").outcome == OK
     machines.partition(["n0", CLIENTS], ["n1", "n2", "n3"], replaces_others=True)
     with ThreadPoolExecutor() as executor:
-        reads = [executor.submit(clients[0].read, "0") for clients in workload.clients.values()]
+        reads = [executor.submit(reader.read, "0") for reader in readers]
         time.sleep(FAULT_SECONDS)
         served_reads = [read.result() for read in reads if read.done() and read.result().outcome == OK]
         machines.heal()

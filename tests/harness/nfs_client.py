@@ -6,7 +6,7 @@ import struct
 
 NFS_PROGRAM, MOUNT_PROGRAM = 100003, 100005
 GETATTR, LOOKUP, READ, WRITE, CREATE, MKDIR, REMOVE, RENAME, READDIR, FSINFO = 1, 3, 6, 7, 8, 9, 12, 14, 16, 19
-OK, NOENT, ACCES, EXIST, XDEV, ROFS, STALE, BADHANDLE, JUKEBOX = 0, 2, 13, 17, 18, 30, 70, 10001, 10008
+OK, NOENT, ACCES, EXIST, XDEV, NOSPC, ROFS, STALE, BADHANDLE, JUKEBOX = 0, 2, 13, 17, 18, 28, 30, 70, 10001, 10008
 GUARDED, FILE_SYNC = 1, 2
 NO_ATTRIBUTES = (0,) * 6
 LAST_FRAGMENT = 1 << 31
@@ -38,9 +38,19 @@ class NfsClient:
         record = encode(xid, 0, 2, program, version, procedure, 1, credential, 0, b"", *fields)
         self.socket.sendall(encode(LAST_FRAGMENT | len(record)) + record)
 
+    def close(self):
+        self.reader.close()
+        self.socket.close()
+
+    def read_exactly(self, size):
+        data = self.reader.read(size)
+        if len(data) < size:
+            raise ConnectionResetError(f"the connection ended after {len(data)} of {size} bytes")
+        return data
+
     def receive_reply(self):
         """Returns the accept status and the bytes after it."""
-        record = self.reader.read(int.from_bytes(self.reader.read(4), "big") - LAST_FRAGMENT)
+        record = self.read_exactly(int.from_bytes(self.read_exactly(4), "big") - LAST_FRAGMENT)
         self.reply_xid = int.from_bytes(record[:4], "big")
         assert record[4:20] == encode(1, 0, 0, b"")
         return int.from_bytes(record[20:24], "big"), record[24:]

@@ -14,6 +14,7 @@ from pathlib import Path
 from fault_suite.checker import check_history
 from fault_suite.clients import BlockClient, BucketClient, FileClient
 from fault_suite.history import CHAIN_KEY, CONFLICT, EMPTY, LOG_KEY, OK, History
+from fault_suite.nfs_tenant import NfsTenant
 from harness import Cluster, wait_until
 from harness.s3 import S3Endpoint
 
@@ -23,6 +24,7 @@ HOT_KEY_COUNT = 4
 RECOVERY_TIMEOUT_SECONDS = 240
 # One gateway of each kind passes refusals on, and the other retries.
 RETRY_TIMEOUTS = ("0", "120s")
+GATEWAY_ARGUMENTS = {"block": ("nbd", "--threads", 2), "file": ("nfs",)}
 START_TIME = time.monotonic()
 
 
@@ -64,8 +66,8 @@ def is_redundant(volume):
 class Workload:
     """Creates and fills the volumes of `specs`. Keys are 512 bytes to 64 KiB.
 
-    Inside `with`, which may be repeated, the first `tenant_count` volumes have one tenant thread per retry timeout,
-    which pauses for a mean of `interval` seconds between requests.
+    Inside `with`, which may be repeated, the first `tenant_count` volumes have one tenant thread per retry timeout and
+    protocol, which pauses for a mean of `interval` seconds between requests.
     """
 
     def __init__(self, cluster, specs, seed=0, key_count=32, interval=0.02, retry_timeouts=RETRY_TIMEOUTS,
@@ -83,6 +85,8 @@ class Workload:
         self.clients = {spec["name"]: self.create_clients(spec, retry_timeouts) for spec in specs}
         self.scan_interval = scan_interval
         self.active_names = list(self.clients)[:tenant_count]
+        self.nfs_tenants = {name: self.create_nfs_tenants(name, retry_timeouts) for name in self.active_names
+                            if self.clients[name][0].kind == "file"}
         # Each key is deleted at most once, which keeps EMPTY a distinct value.
         self.deletable_keys = {client: self.keys[index::len(clients)] for clients in self.clients.values()
                                for index, client in enumerate(clients)}
@@ -91,10 +95,11 @@ class Workload:
     def get_endpoint(self, kind, retry_timeout):
         if (kind, retry_timeout) not in self.endpoints:
             arguments = ("--retry-timeout", retry_timeout)
-            is_block = kind == "block"
-            endpoint = (self.cluster.start_gateway("nbd", "--threads", 2, *arguments) if is_block
-                        else S3Endpoint(self.cluster, *arguments))
-            self.servers.append(endpoint if is_block else endpoint.gateway)
+            if kind == "bucket":
+                endpoint = S3Endpoint(self.cluster, *arguments)
+            else:
+                endpoint = self.cluster.start_gateway(*GATEWAY_ARGUMENTS[kind], *arguments)
+            self.servers.append(endpoint.gateway if kind == "bucket" else endpoint)
             self.endpoints[kind, retry_timeout] = endpoint
         return self.endpoints[kind, retry_timeout]
 
@@ -113,19 +118,32 @@ class Workload:
                 clients.append(FileClient(*identity, self.servers[-1]))
         return clients
 
+    def create_nfs_tenants(self, name, retry_timeouts):
+        self.cluster.run("export", "set", name, "127.0.0.1,no_root_squash")
+        return [NfsTenant(self.history, f"nfs{index}", name, self.get_endpoint("file", retry_timeout))
+                for index, retry_timeout in enumerate(retry_timeouts)]
+
+    def list_tenants(self, name):
+        return self.clients[name] + self.nfs_tenants.get(name, [])
+
     def fill_volume(self, name):
-        client = self.clients[name][-1]
-        for key in self.list_keys(client):
+        for client, key in self.list_keys(name):
             wait_until(lambda: (client.append() if key == LOG_KEY else client.write(key)).outcome == OK,
                        f"the first write of key {key} of {name}", RECOVERY_TIMEOUT_SECONDS)
 
-    def list_keys(self, client):
-        return self.keys + {"block": [], "file": [LOG_KEY], "bucket": [CHAIN_KEY]}[client.kind]
+    def list_keys(self, name):
+        """Returns each key of the volume with a client that can access it."""
+        client = self.clients[name][-1]
+        keys = self.keys + {"block": [], "file": [LOG_KEY], "bucket": [CHAIN_KEY]}[client.kind]
+        name_keys = [(tenant, tenant.name_key) for tenant in self.nfs_tenants.get(name, [])]
+        return [(client, key) for key in keys] + name_keys
 
     def execute_random_operation(self, client, generator, deletable_keys):
         """Half of the requests contend for a few keys. The others are seldom rewritten, so a lost write stays lost."""
         key = generator.choice(self.keys[:HOT_KEY_COUNT] if generator.random() < 0.5 else self.keys)
         choice = generator.random()
+        if choice < 0.3 and isinstance(client, NfsTenant):
+            return client.write(client.name_key)
         if choice < 0.3 and client.kind == "file":
             return client.append() if choice < 0.25 else client.read(LOG_KEY)
         if choice < 0.3 and client.kind == "bucket":
@@ -137,12 +155,12 @@ class Workload:
 
     def run_tenant(self, client):
         generator = random.Random(f"{self.seed}/{client.volume}/{client.name}/{client.create_value()}")
-        deletable_keys = self.deletable_keys[client]
+        deletable_keys = self.deletable_keys.get(client, [])
         generator.shuffle(deletable_keys)
         while not self.stop_requested.wait(generator.uniform(0, 2 * self.interval)):
             operation = self.execute_random_operation(client, generator, deletable_keys)
             if operation.outcome == OK and not operation.is_read():
-                self.success_times[client.volume] = operation.start
+                self.success_times[client.volume, type(client)] = operation.start
 
     def scan_volumes(self):
         start = time.monotonic()
@@ -173,7 +191,7 @@ class Workload:
         self.scan_volumes()
         self.start_thread(self.run_scanner)
         for name in self.active_names:
-            for client in self.clients[name]:
+            for client in self.list_tenants(name):
                 self.start_thread(self.run_tenant, client)
         self.wait_for_progress()
         return self
@@ -204,9 +222,13 @@ class Workload:
             raise AssertionError(f"{error}; {len(pending)} volumes are pending, such as {states}") from None
 
     def wait_for_progress(self):
-        """Returns once every volume has acknowledged a mutation that was sent after this call."""
+        """Returns once every volume has acknowledged, through each protocol, a mutation sent after this call."""
         start = time.monotonic()
-        self.wait_for_volumes(lambda: [name for name in self.active_names if self.success_times.get(name, 0) < start],
+
+        def is_stalled(name):
+            return any(self.success_times.get((name, type(client)), 0) < start for client in self.list_tenants(name))
+
+        self.wait_for_volumes(lambda: list(filter(is_stalled, self.active_names)),
                               "an acknowledged write on every volume")
 
     def wait_until_healthy(self):
@@ -228,8 +250,7 @@ class Workload:
         self.wait_for_volumes(list_pending, "two complete copies and a witness of every volume")
 
     def read_volume(self, name):
-        client = self.clients[name][-1]
-        for key in self.list_keys(client):
+        for client, key in self.list_keys(name):
             with contextlib.suppress(AssertionError):  # The checker reports the key.
                 wait_until(lambda: client.read(key, "read_final").outcome == OK, timeout=10)
         for client in self.clients[name]:

@@ -1,0 +1,90 @@
+"""A tenant that uses a file tree as Linux does on a hard NFS mount without caches."""
+
+import random
+import time
+
+from fault_suite.clients import Client
+from fault_suite.history import FAILED, REFUSED, UNKNOWN
+from harness import nfs_client as nfs
+
+RESEND_TIMEOUT_SECONDS = 240
+READ_SIZE = 1 << 17
+READ_DATA_OFFSET = 96  # After the optional attributes, the count and the end-of-file flag.
+
+
+class NfsError(Exception):
+    """`status` is None if the call was never answered."""
+
+    def __init__(self, status):
+        super().__init__(f"NFS status {status}")
+        self.status = status
+
+
+class NfsTenant(Client):
+    """Resends a call until it is answered, so each outcome is definite.
+
+    It shares the register keys with the FUSE clients. Its own key, `name_key`, is stored as the name of a file, and a
+    write renames that. A rename that runs twice, or after its refusal, therefore leads to NFS3ERR_NOENT.
+    """
+
+    kind = "file"
+    error_types = NfsError
+    OUTCOMES = {nfs.JUKEBOX: REFUSED, nfs.NOSPC: REFUSED, None: UNKNOWN}
+
+    def __init__(self, history, name, volume, gateway):
+        super().__init__(history, name, volume)
+        self.gateway = gateway
+        self.connection = nfs.NfsClient(gateway, uid=0)
+        self.root = self.connection.mount(volume)
+        self.call_number = random.getrandbits(31)
+        self.handles = {}
+        self.name_key = f"name-{name}"
+        self.name_value = None
+
+    def classify_error(self, error, _is_sent):
+        return self.OUTCOMES.get(error.status, FAILED)
+
+    def exchange(self, xid, *fields):
+        deadline = time.monotonic() + RESEND_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            try:
+                self.connection = self.connection or nfs.NfsClient(self.gateway, uid=0)
+                return self.connection.call(*fields, xid=xid)
+            except OSError:
+                if self.connection:
+                    self.connection.close()
+                self.connection = None
+                time.sleep(0.05)
+        return None, b""
+
+    def call(self, *fields):
+        self.call_number += 1
+        status, result = self.exchange(int.from_bytes(self.call_number.to_bytes(4, "little"), "big"), *fields)
+        if status != nfs.OK:
+            raise NfsError(status)
+        return result
+
+    def look_up(self, name):
+        return nfs.decode_opaque(self.call(nfs.LOOKUP, self.root, name))
+
+    def find_handle(self, key):
+        if key not in self.handles:
+            self.handles[key] = self.look_up(key.encode())
+        return self.handles[key]
+
+    def read_bytes(self, key):
+        if key == self.name_key:
+            self.look_up(self.name_value.encode())
+            return self.encode(key, self.name_value)
+        return nfs.decode_opaque(self.call(nfs.READ, self.find_handle(key), 0, 0, READ_SIZE)[READ_DATA_OFFSET:])
+
+    def write_bytes(self, key, data):
+        if key != self.name_key:
+            self.call(nfs.WRITE, self.find_handle(key), 0, 0, len(data), nfs.FILE_SYNC, data)
+            return
+        value = self.decode(key, data)
+        if self.name_value is None:
+            self.call(nfs.CREATE, self.root, value.encode(), nfs.GUARDED, *nfs.NO_ATTRIBUTES)
+        else:
+            self.call(nfs.RENAME, self.root, self.name_value.encode(), self.root, value.encode())
+        self.name_value = value
