@@ -40,6 +40,7 @@ Task<Status> run_show(const Arguments& arguments, Transport& transport) {
                  {"witness", configuration.witness.name + (volume.is_witness_confirmed ? "" : " (unconfirmed)")},
                  {"complete copies", join_names(volume.complete_copies)}});
   }
+  if (volume.lost_mutation_count > 0) rows.push_back({"lost writes", std::to_string(volume.lost_mutation_count)});
   if (!properties.tenant.empty()) rows.push_back({"tenant", properties.tenant});
   if (volume.move) rows.push_back({"move", describe_move(*volume.move)});
   print_table({}, rows);
@@ -96,6 +97,14 @@ Task<Status> run_delete(const Arguments& arguments, Transport& transport) {
   co_return Status();
 }
 
+Task<Status> run_accept_loss(const Arguments& arguments, Transport& transport) {
+  const Result<VolumeStatus> status =
+      co_await accept_volume_loss(transport, arguments.get_text("NAME"), get_initiator());
+  if (!status) co_return std::unexpected(status.error());
+  print_result(arguments.is_json, format_record(*status), "Resumed " + describe_configuration(status->configuration));
+  co_return Status();
+}
+
 const CommandRegistration kShow({
     .name = "volume show",
     .summary = "Show a volume's state, members and move",
@@ -125,6 +134,13 @@ const CommandRegistration kLimit({
                    {.name = "--iops", .help = "Requests per second; 0 is unlimited", .type = ValueType::integer},
                    {.name = "--bandwidth", .help = "Bytes per second; 0 is unlimited", .type = ValueType::size}},
     .run = run_with_transport<run_limit>,
+});
+
+const CommandRegistration kAcceptLoss({
+    .name = "volume accept-loss",
+    .summary = "Resume a volume without the writes that both of its copies lost; irreversible",
+    .parameters = {kVolumeParameter},
+    .run = run_with_transport<run_accept_loss>,
 });
 
 const CommandRegistration kDelete({

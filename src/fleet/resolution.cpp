@@ -54,6 +54,7 @@ bool is_generation_current(const Answers& answers) {
 VolumeState derive_state(const Answers& answers) {
   const auto& [owner, mirror, witness] = answers;
   if (!is_generation_current(answers)) return VolumeState::unknown;
+  if (owner.report != nullptr && owner.report->lost_mutation_count > 0) return VolumeState::degraded;
   if (owner.is_in(LocalState::moving) || mirror.is_in(LocalState::moving)) return VolumeState::moving;
   if (owner.is_in(LocalState::detached)) return VolumeState::detached;
   const bool is_healthy = owner.is_in(LocalState::attached) && owner.report->is_complete &&
@@ -115,6 +116,7 @@ VolumeView resolve_volume(const Configuration& latest, const std::vector<VolumeS
   if (volume.state == VolumeState::unknown) volume.needed_nodes = list_needed_nodes(answers);
   volume.move = select_move(latest, reports);
   volume.is_witness_confirmed = witness.report != nullptr;
+  if (owner.report != nullptr) volume.lost_mutation_count = owner.report->lost_mutation_count;
   return volume;
 }
 

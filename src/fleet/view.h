@@ -45,8 +45,9 @@ struct VolumeView {
   std::vector<std::string> needed_nodes;     // For `unknown`, the nodes whose answers would resolve it.
   std::optional<MoveStatus> move;
   std::vector<RecordSummary> records;
-  bool is_witness_confirmed = false;  // The witness answered with this generation.
-  bool has_disagreement = false;      // The nodes that answered differ, so a repeated query may change the result.
+  bool is_witness_confirmed = false;      // The witness answered with this generation.
+  bool has_disagreement = false;          // The nodes that answered differ, so a repeated query may change the result.
+  std::uint64_t lost_mutation_count = 0;  // As the owner reports it.
 };
 
 class NodeTable {

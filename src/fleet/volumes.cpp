@@ -203,6 +203,15 @@ Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name,
   });
 }
 
+Task<Result<VolumeStatus>> accept_volume_loss(Transport& transport, std::string name, std::string initiator) {
+  const Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
+  if (!located) co_return std::unexpected(located.error());
+  const Configuration& configuration = located->get_configuration();
+  const VerbRequest request{
+      .target = get_owner_target(configuration), .verb = Verb::accept_loss, .initiator = std::move(initiator)};
+  co_return co_await transport.call(configuration.owner.name, request, kVerbCall);
+}
+
 Task<Result<VerifyReply>> verify_volume(Transport& transport, Configuration configuration) {
   const VolumeId id = configuration.volume;
   LocatedVolume located{.view = {.nodes = NodeTable(transport.list_nodes())}, .id = id};

@@ -55,6 +55,9 @@ struct PropertyChange {
 Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name, PropertyChange change,
                                          std::string initiator);
 
+// Lets a volume resume without the writes that both of its copies lost (R18). Fails with `wrong_state` if none is lost.
+Task<Result<VolumeStatus>> accept_volume_loss(Transport& transport, std::string name, std::string initiator);
+
 // Compares the two copies in full. The result's `difference` is empty if they are equal.
 Task<Result<VerifyReply>> verify_volume(Transport& transport, Configuration configuration);
 

@@ -33,6 +33,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, cons
   } else if (volume.get_owner() == nullptr || !volume.get_owner()->is_serving()) {
     reply = volume.refuse_in_state("serve");
   } else {
+    if (request.request_id) volume.get_owner()->schedule_commit_report();
     const std::shared_ptr<Primary> primary = volume.get_owner()->get_primary();
     reply = co_await primary->execute(std::move(request));
     if (!reply) reply = volume.attach_status(std::move(reply.error()));

@@ -7,15 +7,27 @@ namespace fhv {
 namespace {
 
 constexpr CallOptions kQueryCall{.timeout = 2s};
-constexpr std::size_t kMaxSilentNodeCount = 2;
+// A later generation has three records, and the disk that revived this one may have lost one of them.
+constexpr std::size_t kMaxSilentNodeCount = 1;
+
+// A retirement scans the fleet and informs the survivors first, which makes the query unnecessary.
+bool has_newly_retired_member(const Volume& volume) {
+  return std::ranges::any_of(std::array{Role::owner, Role::mirror, Role::witness}, [&](Role role) {
+    return volume.get_node().retired_in_this_boot.contains(get_member(volume.get_configuration(), role).id);
+  });
+}
 
 }  // namespace
 
 Task<> query_fleet_for_successor(Volume& volume) {
   NodeContext& node = volume.get_node();
   const LocateRequest request{.volume = volume.get_configuration().volume, .includes_history = true};
-  std::set<std::string> answered_names{node.self.name};
-  for (Backoff backoff(100ms, 10s);;) {
+  std::set<std::string> answered_names;  // The catch-up has asked the members that are not retired.
+  for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
+    const Member& member = get_member(volume.get_configuration(), role);
+    if (!node.is_retired(member.id)) answered_names.insert(member.name);
+  }
+  for (Backoff backoff(100ms, 10s); !has_newly_retired_member(volume);) {
     std::vector<std::pair<std::string, Task<Result<VolumeStatus>>>> calls;
     for (const NodeEntry& entry : node.transport.list_nodes()) {
       if (answered_names.contains(entry.name)) continue;
@@ -33,8 +45,7 @@ Task<> query_fleet_for_successor(Volume& volume) {
         co_await volume.learn(std::move(status->configuration));
       }
     }
-    // Retired nodes can remain in the inventory, which does not list ids.
-    if (silent_count <= kMaxSilentNodeCount + node.intent.retired_nodes.size()) co_return;
+    if (silent_count <= kMaxSilentNodeCount) co_return;
     log_message(LogLevel::warning, "volume '{}': {} silent nodes may know a successor of generation {}",
                 volume.get_name(), silent_count, volume.get_configuration().generation);
     co_await sleep_for(backoff.draw_delay());

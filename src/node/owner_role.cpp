@@ -9,6 +9,12 @@
 
 namespace fhv {
 
+namespace {
+
+constexpr Duration kCommitReportInterval = 5s;
+
+}  // namespace
+
 OwnerRole::OwnerRole(Volume& volume)
     : volume_(volume), node_(volume.get_node()), witness_(volume.get_configuration().witness) {
   PrimaryEvents events{.on_active = [this] { handle_activation(); },
@@ -69,6 +75,25 @@ Task<> OwnerRole::run_evacuation() {
   if (std::exchange(is_evacuating_, true)) co_return;
   co_await evacuate_copy(volume_, false);
   is_evacuating_ = false;
+}
+
+void OwnerRole::schedule_commit_report() {
+  if (!std::exchange(is_reporting_commits_, true)) volume_.spawn(run_commit_reports());
+}
+
+Task<> OwnerRole::run_commit_reports() {
+  const Configuration& configuration = volume_.get_configuration();
+  const Target witness{configuration.volume, configuration.witness.id, configuration.generation};
+  Sequence reported = 0;
+  do {
+    co_await sleep_for(draw_jitter(kCommitReportInterval));
+    const ReportCommitRequest request{witness, volume_.get_copy().applied};
+    const Result<EmptyReply> reply = co_await node_.transport.call(configuration.witness.name, request);
+    // A witness of version 0.1.0 does not know the request.
+    if (reply || reply.error().code == ErrorCode::unsupported) reported = request.committed;
+  } while (reported < (is_active() ? volume_.get_copy().get_last_sequence() : volume_.get_copy().applied) &&
+           !node_.is_banned(witness.node));
+  is_reporting_commits_ = false;
 }
 
 void OwnerRole::observe_witness(const Member& witness) {

@@ -24,6 +24,8 @@ class OwnerRole {
   bool is_serving() const { return primary_->is_serving(); }
   const std::shared_ptr<Primary>& get_primary() const { return primary_; }
   void describe(VolumeStatus& status) const;
+  // Called for each mutation. The witness then learns the committed sequence within seconds (R18).
+  void schedule_commit_report();
 
   void mark_mirror_complete() { primary_->mark_mirror_complete(); }
   // Bumps the generation if the witness restarted, so that it can vote without a catch-up (R13).
@@ -48,6 +50,7 @@ class OwnerRole {
   void handle_activation();
   void handle_primary_failure(const Error& error);
   Task<> run_evacuation();
+  Task<> run_commit_reports();
   void update_witness_boot();
 
   Task<Status> run_verb(VerbRequest request);
@@ -78,6 +81,7 @@ class OwnerRole {
   bool is_witness_confirmed_ = false;
   bool is_operation_running_ = false;
   bool is_evacuating_ = false;
+  bool is_reporting_commits_ = false;
   std::optional<OutgoingMove> outgoing_move_;
   Signal move_changed_;
 };

@@ -52,6 +52,16 @@ Task<Result<ExchangeReply>> handle_exchange(HandlerContext& context, ExchangeReq
   co_return co_await volume.handle_exchange(std::move(request));
 }
 
+Task<Result<EmptyReply>> handle_report_commit(HandlerContext& context, ReportCommitRequest request) {
+  const Result<Volume*> volume = find_current_volume(context, request.target);
+  if (!volume) co_return std::unexpected(volume.error());
+  if (request.committed > (*volume)->get_record().committed_sequence) {
+    (*volume)->update_record([&](Record& record) { record.committed_sequence = request.committed; });
+  }
+  co_await context.node.store.sync();
+  co_return EmptyReply{};
+}
+
 Task<Result<ReplicateReply>> handle_start_generation(HandlerContext& context, StartGenerationRequest request) {
   const Configuration& configuration = request.configuration;
   if (Status checked = check_peers(context, request.receiver, configuration.owner); !checked) {
@@ -159,6 +169,7 @@ Task<Result<EmptyReply>> handle_hold_flows(HandlerContext& context, HoldFlowsReq
 void add_peer_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_administrator_handler<ProbeRequest>(dispatcher, context, handle_probe);
   add_administrator_handler<ExchangeRequest>(dispatcher, context, handle_exchange);
+  add_administrator_handler<ReportCommitRequest>(dispatcher, context, handle_report_commit);
   add_administrator_handler<StartGenerationRequest>(dispatcher, context, handle_start_generation);
   add_administrator_handler<ReplicateRequest>(dispatcher, context, handle_replicate);
   add_administrator_handler<ConfirmRequest>(dispatcher, context, handle_confirm);

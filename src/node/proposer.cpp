@@ -60,7 +60,9 @@ Task<> Proposer::run_catch_up() {
   for (const Member& peer : list_other_members()) queries.spawn(catch_up_from(peer));
   co_await queries.join();
   if (!volume_.get_record().is_relearned) ++original_record_count_;
-  if (original_record_count_ < 2) co_await query_fleet_for_successor(volume_);
+  // Otherwise two disks, or one, could have revived this generation after the rest lost their later records.
+  const bool is_generation_confirmed = original_record_count_ >= (has_peer_in_listed_boot_ ? 2 : 3);
+  if (!is_generation_confirmed) co_await query_fleet_for_successor(volume_);
   has_caught_up_ = true;
   volume_.get_change_signal().notify_all();
   if (volume_.get_role() == Role::witness) {
@@ -79,6 +81,7 @@ Task<> Proposer::catch_up_from(Member peer) {
       volume_.update_record([&](Record& record) { adopt_votes(record, reply->promise, reply->vote); });
       adopt_reply(*reply);
       if (!reply->is_relearned) ++original_record_count_;
+      has_peer_in_listed_boot_ |= reply->node == peer;
       if (is_copy(find_role(volume_.get_configuration(), peer.id))) adopted_sequence_ = reply->copy.last_sequence;
       co_return;
     }
@@ -89,6 +92,7 @@ Task<> Proposer::catch_up_from(Member peer) {
 // Takes over the state that a successor inherits.
 void Proposer::adopt_reply(const ExchangeReply& reply) {
   highest_ballot_ = std::max(highest_ballot_, reply.promise);
+  committed_sequence_ = std::max(committed_sequence_, reply.committed_sequence);
   if (!reply.is_detached && reply.aborted_moves.empty()) return;
   volume_.update_record([&](Record& record) {
     record.is_detached |= reply.is_detached;

@@ -2,6 +2,7 @@
 
 #include "node/destination.h"
 #include "node/handlers.h"
+#include "node/lost_tail.h"
 #include "node/owner_role.h"
 #include "node/proposer.h"
 #include "node/spare.h"
@@ -227,6 +228,7 @@ Task<Result<VolumeStatus>> handle_verb(HandlerContext& context, VerbRequest requ
   if (!found) co_return std::unexpected(found.error());
   Volume& volume = **found;
   if (request.verb == Verb::failover) co_return co_await run_failover(volume, request);
+  if (request.verb == Verb::accept_loss) co_return co_await accept_data_loss(volume, request.initiator);
   if (request.verb == Verb::erase && are_copies_retired(volume.get_configuration(), context.node.intent)) {
     co_return co_await erase_lost_volume(volume, request);
   }

@@ -46,12 +46,15 @@ void Volume::install(const Configuration& next) {
   mirror_.reset();
   proposer_.reset();
   destination_->stop();
+  data_loss_ = {};
 
   // The tail is cut first: a record of `next` must never be durable beside mutations that `next` excludes.
   settle_copy(node_.store, next, find_role(next, node_.self.id), find_decided_sequence(get_configuration(), next));
   if (next.displacement != get_configuration().displacement) displacement_time_ = get_time();
+  const bool is_expected =
+      expects_successor(record_, node_.self.id) && next.generation == get_configuration().generation + 1;
   record_ = make_installed_record(record_, next, node_.self.id);
-  record_.is_relearned = !is_in_listed_boot();
+  record_.is_relearned = !is_expected && !is_in_listed_boot();
   handle_record_change();
   static Metric& installed_count =
       get_metric(MetricType::counter, "fhv_generations_installed_total", "Configurations that this node installed.");
@@ -122,6 +125,12 @@ bool Volume::is_complete() const {
   return get_copy().gaps.empty() && get_copy().get_last_sequence() >= get_configuration().start_sequence;
 }
 
+Sequence Volume::get_committed_sequence() const {
+  // Up to the start sequence, a node also applies a tail that was decided but never committed.
+  const Sequence applied = get_copy().applied;
+  return std::max(record_.committed_sequence, applied > get_configuration().start_sequence ? applied : 0);
+}
+
 LocalState Volume::get_state() const {
   const Configuration& configuration = get_configuration();
   if (configuration.is_deleted) return LocalState::deleted;
@@ -133,7 +142,7 @@ LocalState Volume::get_state() const {
   }
   if (configuration.generation == 0) return LocalState::claimed;
   if (get_role() == Role::witness) return LocalState::attached;
-  if (!is_in_listed_boot()) return LocalState::recovering;
+  if (!is_in_listed_boot() || data_loss_.mutation_count > 0) return LocalState::recovering;
   if (!(owner_ ? owner_->is_active() : mirror_->is_started())) {
     return is_planned_generation(configuration) ? LocalState::moving : LocalState::recovering;
   }
@@ -150,13 +159,20 @@ VolumeStatus Volume::get_status(bool includes_history) const {
                       .is_complete = is_copy(get_role()) && is_in_listed_boot() && is_complete(),
                       .allocated_bytes = get_copy().allocated_bytes,
                       .last_sequence = get_copy().get_last_sequence(),
-                      .move = destination_->get_move_status()};
+                      .move = destination_->get_move_status(),
+                      .lost_mutation_count = data_loss_.mutation_count};
   if (includes_history) status.aborted_moves = record_.aborted_moves;
   if (owner_) owner_->describe(status);
   return status;
 }
 
 std::unexpected<Error> Volume::refuse_in_state(std::string_view action) const {
+  if (data_loss_.mutation_count > 0) {
+    return refuse(ErrorCode::wrong_state,
+                  "cannot {} volume '{}': both copies of {} writes are lost; restore a disk that has them, or run `fhv "
+                  "volume accept-loss`",
+                  action, get_name(), data_loss_.mutation_count);
+  }
   return refuse(ErrorCode::wrong_state,
                 "cannot {} volume '{}' on node {}: at generation {} its role is {} and its state {}", action,
                 get_name(), node_.self.name, get_configuration().generation, get_role_name(get_role()),
@@ -199,6 +215,7 @@ Task<> Volume::backfill_copy() {
     // The job now avoids the damaged source, so a second attempt reaches the superseded copies.
     if (!filled && filled.error().code == ErrorCode::corrupt) filled = co_await node_.transfers.fill_gaps(job);
     if (filled) break;
+
     // A source serves only once it knows this generation.
     for (JobSource& source : job.sources) {
       const Result<ExchangeReply> reply = co_await notify_peer(source.member);
@@ -213,6 +230,7 @@ Task<> Volume::backfill_copy() {
     if (co_await discard_lost_tail(*this)) continue;
     co_await sleep_for(backoff.draw_delay());
   }
+  data_loss_.mutation_count = 0;
   co_await node_.store.sync();
 }
 

@@ -11,6 +11,12 @@ class MirrorRole;
 class OwnerRole;
 class Proposer;
 
+// What an owner lacks under the current generation and cannot discard by itself (R18).
+struct DataLoss {
+  std::uint64_t mutation_count = 0;
+  bool is_accepted = false;
+};
+
 // One node's state for one volume. It holds the record, and the objects that act on it under the current generation.
 //
 // Installing a later generation destroys those objects and cancels every task started with spawn, so such a task never
@@ -43,6 +49,9 @@ class Volume {
   // An unsealed copy in its listed boot, which is the only kind that takes part in I/O.
   bool is_active_copy() const { return is_copy(get_role()) && is_in_listed_boot() && !is_sealed(record_); }
   bool is_complete() const;
+  // The highest sequence that this node knows to be committed under the current generation, or 0.
+  Sequence get_committed_sequence() const;
+  DataLoss& get_data_loss() { return data_loss_; }
 
   // Changes the record in memory and logs it. It is durable after the next sync of the store.
   template <typename Function>
@@ -93,6 +102,7 @@ class Volume {
   NodeContext& node_;
   Record record_;
   Instant displacement_time_;
+  DataLoss data_loss_;
   std::vector<Member> pending_announcements_;
   Signal changed_;
   std::unique_ptr<Destination> destination_;

@@ -59,6 +59,8 @@ Task<Result<ExchangeReply>> Volume::handle_exchange(ExchangeRequest request) {
     reply.can_host_copy = node_.can_host_copy();
     reply.aborted_moves = record_.aborted_moves;
     reply.is_relearned = record_.is_relearned;
+    reply.committed_sequence = get_committed_sequence();
+    reply.gaps = get_copy().gaps;
   }
   const bool is_move_vote = reply.is_granted && request.action == Action::accept && request.ballot == kHandoffBallot &&
                             is_copy(get_role()) && request.successor->history.back().move;

@@ -125,6 +125,7 @@ Json format_volume(const VolumeView& volume) {
   document["complete_copies"] = volume.state == VolumeState::unknown ? Json::array() : Json(volume.complete_copies);
   document["witness_confirmed"] = volume.is_witness_confirmed;
   document["needed_nodes"] = volume.needed_nodes;
+  document["lost_writes"] = volume.lost_mutation_count;
   document["move"] = volume.move ? format_move(*volume.move) : Json();
   return document;
 }

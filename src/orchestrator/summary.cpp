@@ -14,6 +14,10 @@ namespace {
 std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
   const Configuration& configuration = volume.configuration;
   if (volume.state == VolumeState::moving) return {};
+  if (volume.lost_mutation_count > 0) {
+    return fmt::format("STOPPED: both copies of {} writes are lost; see `fhv volume accept-loss`",
+                       volume.lost_mutation_count);
+  }
   if (volume.state == VolumeState::unknown)
     return fmt::format("unknown without {}", fmt::join(volume.needed_nodes, ", "));
   for (const Role role : {Role::owner, Role::mirror, Role::witness}) {

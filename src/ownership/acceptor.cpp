@@ -38,6 +38,10 @@ Record make_installed_record(const Record& previous, Configuration next, NodeId 
   return record;
 }
 
+bool expects_successor(const Record& record, NodeId node) {
+  return record.incoming_move || (!record.is_relearned && find_role(record.configuration, node) != Role::none);
+}
+
 Sequence find_decided_sequence(const Configuration& previous, const Configuration& next) {
   const auto successor = std::ranges::find(next.history, previous.generation + 1, &HistoryEntry::generation);
   return successor != next.history.end() ? successor->start_sequence : previous.start_sequence;

@@ -46,8 +46,10 @@ struct Record {
   bool is_detached = false;
   std::optional<MovePlan> incoming_move;
   std::vector<MoveId> aborted_moves;  // Aborted under this generation; a successor inherits them.
-  // Installed in another boot than the listed one, so it may replace the lost record of a later generation (R13).
+  // Installed in another boot than the listed one, and not from the preceding record. It may thus replace the lost
+  // record of a later generation (R13).
   bool is_relearned = false;
+  Sequence committed_sequence = 0;  // On a witness, the latest that the owner reported under this generation (R18).
 };
 
 inline bool is_sealed(const Record& record) { return record.promise.round != 0; }

@@ -53,12 +53,28 @@ void rotate_out(Configuration& successor, const Member& survivor, const Member& 
   if (!successor.displacement) successor.displacement = Displacement{silent.id, silent_role};
 }
 
+// Separates what was committed from a tail that may have been on one copy only (R18).
+void set_committed_sequence(Configuration& successor, const Configuration& current, const RecoveryInput& input) {
+  successor.committed_sequence = std::max(current.committed_sequence, input.committed_sequence);
+  successor.unreported_copy = current.unreported_copy;
+  if (successor.start_sequence == current.start_sequence) return;
+  // The generation logged mutations, so its owner was active.
+  const Sequence own_sequence = input.proposer.copy.last_sequence;
+  const Sequence other_sequence = input.other_copy ? input.other_copy->copy.last_sequence : input.adopted_sequence;
+  successor.committed_sequence =
+      std::max({successor.committed_sequence, current.start_sequence, std::min(own_sequence, other_sequence)});
+  const NodeId other_copy = input.proposer.member.id == current.owner.id ? current.mirror.id : current.owner.id;
+  successor.unreported_copy = input.other_copy || other_sequence > own_sequence ? NodeId() : other_copy;
+}
+
 }  // namespace
 
 Configuration draft_successor(const Record& record, Sequence final_sequence) {
   Configuration successor = record.configuration;
   ++successor.generation;
   successor.start_sequence = final_sequence;
+  successor.committed_sequence = final_sequence;
+  successor.unreported_copy = {};
   successor.is_detached = record.is_detached;
   std::ranges::copy(record.aborted_moves, std::back_inserter(successor.ended_moves));
   return successor;
@@ -101,12 +117,13 @@ void apply_move(Configuration& successor, const MovePlan& plan, const Member& de
 
 Sequence get_final_sequence(const Configuration& current, const RecoveryInput& input) {
   return std::max({current.start_sequence, input.proposer.copy.last_sequence, input.adopted_sequence,
-                   input.other_copy ? input.other_copy->copy.last_sequence : 0});
+                   input.committed_sequence, input.other_copy ? input.other_copy->copy.last_sequence : 0});
 }
 
 std::optional<Configuration> draft_recovery_successor(const Record& record, const RecoveryInput& input) {
   const Sequence final_sequence = get_final_sequence(record.configuration, input);
   Configuration successor = draft_successor(record, final_sequence);
+  set_committed_sequence(successor, record.configuration, input);
   if (input.witness) successor.witness = *input.witness;
   if (record.configuration.generation == 0) {
     successor.is_deleted = true;  // Only the handoff ballot activates a claim (R16).

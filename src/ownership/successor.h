@@ -44,6 +44,7 @@ struct RecoveryInput {
   std::optional<Member> spare;                   // Becomes mirror instead of the witness.
   std::optional<RecoveryCandidate> base_holder;  // The most complete backfill source that answered.
   bool is_other_copy_retired = false;            // Waiting for it cannot help, whatever the others hold.
+  Sequence committed_sequence = 0;               // The highest that a member knows to be committed.
 };
 
 Sequence get_final_sequence(const Configuration& current, const RecoveryInput& input);

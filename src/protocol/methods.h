@@ -36,6 +36,7 @@ enum class Method : std::uint16_t {
   hold_flows,
   confirm_records,
   get_file_digests,
+  report_commit,
 };
 
 // Names what a request is meant for. The receiver checks all three fields (F06).

@@ -46,6 +46,8 @@ struct ExchangeReply {
   bool can_host_copy = false;
   std::vector<MoveId> aborted_moves;
   bool is_relearned = false;
+  Sequence committed_sequence = 0;  // The highest that this node knows to be committed under this generation, or 0.
+  std::vector<Gap> gaps;
 };
 
 // Every step of the ownership protocol. Whichever side has the earlier generation learns the other's. Everything that
@@ -61,6 +63,14 @@ struct ExchangeRequest {
   std::optional<Configuration> successor;  // For accept.
   bool is_sender_complete = false;         // For notify, from the mirror.
   MoveId aborted_move;                     // For notify, from the owner to a destination.
+};
+
+// From the owner to the witness, which can then tell if both copies lose committed mutations (R18).
+struct ReportCommitRequest {
+  static constexpr Method kMethod = Method::report_commit;
+  using Reply = EmptyReply;
+  Target target;
+  Sequence committed = 0;
 };
 
 // Where a stream of mutations begins. A receiver that is behind records a gap up to `base`.

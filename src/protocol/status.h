@@ -43,6 +43,7 @@ struct VolumeStatus {
   std::uint64_t written_bytes = 0;    // Accepted by this owner under this generation.
   std::vector<MoveId> aborted_moves;  // Under this generation. Set only together with the history.
   bool may_lack_records = false;  // As in NodeStatus. Set only for a LocateRequest, also in the detail of `not_found`.
+  std::uint64_t lost_mutation_count = 0;  // If not 0, the owner refuses I/O until an operator accepts the loss (R18).
 };
 
 // Operator intent, stored on the node that it concerns.

@@ -70,6 +70,10 @@ std::string describe_pending_work(SimulatedCluster& cluster, Oracle& oracle, con
         return fmt::format("{}: on {} for {}", work, host.get_name(), format_configuration(history.get_latest()));
     }
   }
+  for (const auto& [id, history] : oracle.get_volumes()) {
+    if (history.get_latest().is_deleted && history.get_latest().generation > 1 && oracle.count_deletion_records(id) < 3)
+      return "a deletion lacks records: " + format_configuration(history.get_latest());
+  }
   return disk_loss.has_corruption() ? "corruption remains: the scrub did not repair it" : "";
 }
 
@@ -117,11 +121,7 @@ std::vector<std::string> draw_dispensable_pair(SimulatedCluster& cluster, Oracle
   const std::string& second = cluster.simulator.draw_element(cluster.hosts).get_name();
   const bool holds_both_copies = std::ranges::any_of(oracle.get_volumes(), [&](const auto& entry) {
     const Configuration& latest = entry.second.get_latest();
-    // The third member of a deleted volume may have lost its record of the deletion.
-    const auto is_needed = [&](const std::string& name) {
-      return has_copy_on(latest, name) || (latest.is_deleted && latest.witness.name == name);
-    };
-    return is_needed(first) && is_needed(second);
+    return entry.second.is_live() && has_copy_on(latest, first) && has_copy_on(latest, second);
   });
   if (first == second || holds_both_copies || cluster.hosts.size() < 5) return {};
   return {first, second};
@@ -156,6 +156,34 @@ void check_failover(SimulatedCluster& cluster, Workload& workload) {
   workload.check_availability(kFailoverTimeout);
 }
 
+// Both copies of a volume return with old disks, which exceeds the fault budget. Each volume must then serve all its
+// acknowledged writes or report their loss (R18).
+void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& report, Workload& workload,
+                           DiskLoss& disk_loss) {
+  const Configuration latest = cluster.simulator.draw_element(oracle.get_volumes()).second.get_latest();
+  log_message(LogLevel::info, "PHASE rollback of {} and {}", latest.owner.name, latest.mirror.name);
+  for (const Member* copy : {&latest.owner, &latest.mirror}) {
+    SimulatedHost& host = cluster.get_host(copy->name);
+    host.crash(false);
+    disk_loss.restore_old_disk(host);
+  }
+  cluster.start_hosts();
+  const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
+  caller->spawn(run_operator(cluster, oracle, caller->get_transport()));
+  caller->spawn(run_production_reconciler(caller->get_transport()));
+  cluster.simulator.run_for(kFailoverTimeout);
+  if (!disk_loss.get_erased_ids().empty())
+    caller->run_task(retire_nodes(caller->get_transport(), disk_loss.get_erased_ids()));
+  cluster.simulator.run_for(kAvailabilityTimeout);
+  std::set<VolumeId> stopped_volumes;
+  const FleetView view = caller->run_task(scan_fleet(caller->get_transport()));
+  for (const auto& [id, volume] : view.volumes) {
+    if (volume.lost_mutation_count > 0) stopped_volumes.insert(id);
+  }
+  report.increment_counter(stopped_volumes.empty() ? "double_rollbacks.harmless" : "double_rollbacks.reported");
+  workload.check_availability(kAvailabilityTimeout, stopped_volumes);
+}
+
 }  // namespace
 
 void check_convergence(SimulatedCluster& cluster, Oracle& oracle, Report& report, Workload& workload,
@@ -179,6 +207,7 @@ void check_convergence(SimulatedCluster& cluster, Oracle& oracle, Report& report
   check_quiescence(cluster, report);
   check_scan(cluster, oracle, report);
   if (!report.violation.empty()) return;
+  if (cluster.simulator.draw_chance(0.25)) return check_double_rollback(cluster, oracle, report, workload, disk_loss);
   const std::vector<std::string> pair = draw_dispensable_pair(cluster, oracle);
   pair.empty() ? check_failover(cluster, workload) : check_retirement(cluster, report, workload, pair);
 }

@@ -5,16 +5,16 @@
 namespace fhv::simulation {
 
 // Destroys durable state within the design's fault budget: after one host has lost some, no other does until every
-// volume has three up-to-date members and two complete copies again.
+// volume has three up-to-date members and two complete copies again, or three records of its deletion.
 class DiskLoss {
  public:
   DiskLoss(SimulatedCluster& cluster, Oracle& oracle, Report& report)
       : cluster_(cluster), oracle_(oracle), report_(report) {}
 
-  bool has_budget(const SimulatedHost& host);
+  bool has_budget();
   // Keeps the host's durable state as a candidate for restore_old_disk.
   void take_snapshot(const SimulatedHost& host);
-  // Precondition for these three: has_budget(host), and `host` is not running.
+  // Precondition for these three: has_budget(), and `host` is not running.
   void restore_old_disk(SimulatedHost& host);
   void erase_disk(SimulatedHost& host);
   // Counts the host's id as erased, but leaves its disk in place until erase_abandoned_disk.
@@ -31,15 +31,12 @@ class DiskLoss {
  private:
   bool is_redundant(const VolumeHistory& history);
   bool is_redundancy_restored();
-  bool is_deletion_redundant(const VolumeHistory& history, const SimulatedHost& host);
   void record_erasure(SimulatedHost& host);
-  bool is_within_budget(const SimulatedHost& host, const StoreImage& snapshot);
 
   SimulatedCluster& cluster_;
   Oracle& oracle_;
   Report& report_;
   std::map<std::string, std::vector<StoreImage>> snapshots_;
-  std::set<std::string> ever_damaged_hosts_;
   std::vector<NodeId> erased_ids_;
   SimulatedHost* abandoned_host_ = nullptr;
 };

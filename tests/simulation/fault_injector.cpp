@@ -86,8 +86,7 @@ void FaultInjector::handle_record_change(SimulatedHost& host) {
 void FaultInjector::inject_fault(SimulatedHost& host) {
   if (!host.is_running() || host.is_crashing() || pending_recoveries_.size() >= kMaxConcurrentFaultCount) return;
   auto type = static_cast<FaultType>(draw_weighted_index(random_, scenario_.fault_weights));
-  if (type >= FaultType::old_disk && type <= FaultType::corruption && !disk_loss_.has_budget(host))
-    type = FaultType::crash;
+  if (type >= FaultType::old_disk && type <= FaultType::corruption && !disk_loss_.has_budget()) type = FaultType::crash;
   report_.increment_counter(fmt::format("fault.{}", kFaultNames[std::to_underlying(type)]));
   if (type < FaultType::corruption && type != FaultType::volume_isolation) move_tracker_.record_fault(host.get_name());
   workload_.trigger_burst();
@@ -144,7 +143,7 @@ void FaultInjector::apply_fault(FaultType type, SimulatedHost& host) {
 void FaultInjector::crash_host(SimulatedHost& host, FaultType type, Duration duration) {
   host.crash_after_step(type == FaultType::power_loss || (type != FaultType::crash && random_.draw_chance(0.5)));
   random_.schedule({}, [this, &host, type] {
-    if (type < FaultType::old_disk || !disk_loss_.has_budget(host)) return;
+    if (type < FaultType::old_disk || !disk_loss_.has_budget()) return;
     if (type == FaultType::old_disk) return disk_loss_.restore_old_disk(host);
     type == FaultType::empty_disk ? disk_loss_.erase_disk(host) : disk_loss_.abandon_disk(host);
     operators_.request_retirement(disk_loss_.get_erased_ids(), type == FaultType::empty_disk ? "" : host.get_name());

@@ -76,6 +76,13 @@ std::shared_ptr<const Record> Oracle::find_durable_record(const SimulatedHost& h
   return decode_record(host.get_durable_image(), volume);
 }
 
+std::size_t Oracle::count_deletion_records(VolumeId volume) {
+  return std::ranges::count_if(cluster_.hosts, [&](const SimulatedHost& host) {
+    const auto record = find_durable_record(host, volume);
+    return record && record->configuration.is_deleted;
+  });
+}
+
 void Oracle::observe_record(SimulatedHost& host, VolumeId volume) {
   const auto record = find_record(host, volume);
   if (is_log_enabled(LogLevel::debug)) {

@@ -35,6 +35,7 @@ class Oracle {
   // Both return nullptr if the host has no record of `volume`.
   std::shared_ptr<const Record> find_record(const SimulatedHost& host, VolumeId volume);
   std::shared_ptr<const Record> find_durable_record(const SimulatedHost& host, VolumeId volume);
+  std::size_t count_deletion_records(VolumeId volume);  // The durable ones.
   // Checks the copy on `host` against the history, if it has no gaps and has applied all of it.
   void check_content(const SimulatedHost& host, VolumeId volume);
 

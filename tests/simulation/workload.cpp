@@ -162,10 +162,10 @@ Task<> Workload::access_all_cells(ClientProcess& process, VolumeId id) {
   unavailable_volumes_.erase(id);
 }
 
-void Workload::check_availability(Duration timeout) {
+void Workload::check_availability(Duration timeout, const std::set<VolumeId>& stopped_volumes) {
   ClientProcess process(cluster_, "c9", 1s);
   for (const auto& [id, history] : oracle_.get_volumes()) {
-    if (!history.is_live()) continue;
+    if (!history.is_live() || stopped_volumes.contains(id)) continue;
     unavailable_volumes_.insert(id);
     process.caller->spawn(access_all_cells(process, id));
   }

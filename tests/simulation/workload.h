@@ -20,7 +20,7 @@ class Workload {
   SimulatedCaller& get_caller(std::size_t index);
 
   // Reads every cell of every live volume and then writes one, through a new client. Checks that this succeeds.
-  void check_availability(Duration timeout);
+  void check_availability(Duration timeout, const std::set<VolumeId>& stopped_volumes = {});
   void check_histories();
 
  private:

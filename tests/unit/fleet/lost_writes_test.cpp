@@ -1,0 +1,159 @@
+// A volume whose two copies lose acknowledged writes stops until an operator accepts the loss (R18).
+
+#include "lost_disk_fixture.h"
+#include "orchestrator/summary.h"
+#include "protocol/peer_messages.h"
+
+namespace fhv {
+namespace {
+
+class LostWrites : public LostDiskFixture {
+ protected:
+  static constexpr std::uint64_t kBlockSize = 4 * kKiB;
+
+  void SetUp() override {
+    LostDiskFixture::SetUp();
+    write_block(0, 'a');
+    cluster->simulator.run_for(10s);
+    old_disks = copy_disks();
+  }
+
+  Task<Result<IoReply>> execute_command(block::Command command, Bytes data) {
+    const std::unique_ptr<Client> client = create_client(get_transport(), {10s});
+    const auto volume = co_await client->open_volume("v0");
+    if (!volume) co_return std::unexpected(volume.error());
+    co_return co_await (*volume)->execute({encode(command), data, !data.empty()});
+  }
+
+  void write_block(std::uint64_t index, char fill) {
+    const Bytes data = Bytes::copy_from(std::string(kBlockSize, fill));
+    ASSERT_TRUE(caller->run_task(execute_command(block::Write{.offset = index * kBlockSize}, data)));
+  }
+
+  Result<char> read_block(std::uint64_t index) {
+    const Result<IoReply> reply =
+        caller->run_task(execute_command(block::Read{.offset = index * kBlockSize, .length = kBlockSize}, {}));
+    if (!reply) return std::unexpected(reply.error());
+    return Bytes::concatenate(reply->data).view().front();
+  }
+
+  void roll_back_copies() {
+    for (const Member& copy : {configuration.owner, configuration.mirror}) stop_node(copy);
+    for (const Member& copy : {configuration.owner, configuration.mirror})
+      restart_with_disk(copy, old_disks[copy.name]);
+  }
+
+  void fail_over_to_mirror(const std::function<bool()>& is_interrupted = [] { return false; }) {
+    stop_node(configuration.owner);
+    const Target mirror{configuration.volume, configuration.mirror.id, configuration.generation};
+    ASSERT_TRUE(caller->call_node(configuration.mirror.name, ReportSilentRequest{mirror}));
+    cluster->simulator.run_until(is_interrupted, 1s);
+  }
+
+  Result<VolumeStatus> accept_loss() { return caller->run_task(accept_volume_loss(get_transport(), "v0", "test")); }
+
+  void expect_refusal(std::uint64_t lost_count) {
+    cluster->simulator.run_for(120s);
+    const Result<char> block = read_block(0);
+    ASSERT_FALSE(block);
+    EXPECT_TRUE(block.error().message.contains("accept-loss")) << block.error().message;
+    const FleetView view = scan();
+    EXPECT_EQ(view.volumes.at(configuration.volume).lost_mutation_count, lost_count);
+    EXPECT_TRUE(summarize_fleet(view).volumes_at_risk.at(0).cause.contains("accept-loss"));
+  }
+
+  // `expected_fills` has the first byte of each block.
+  void expect_resumption(std::string_view expected_fills) {
+    ASSERT_TRUE(accept_loss());
+    for (std::size_t index = 0; index < expected_fills.size(); ++index) {
+      EXPECT_EQ(read_block(index).value(), expected_fills[index]) << "block " << index;
+    }
+    write_block(9, 'z');
+    cluster->simulator.run_for(120s);
+    const VolumeView volume = scan().volumes.at(configuration.volume);
+    EXPECT_EQ(volume.lost_mutation_count, 0);
+    EXPECT_EQ(caller->run_task(verify_volume(get_transport(), volume.configuration)).value().difference, "");
+  }
+
+  std::map<std::string, StoreImage> old_disks;  // With block 0 only.
+};
+
+TEST_F(LostWrites, HealthyVolumeHasNoLossToAccept) {
+  EXPECT_EQ(accept_loss().error().code, ErrorCode::wrong_state);
+  roll_back_copies();
+  EXPECT_EQ(read_block(0).value(), 'a');
+}
+
+TEST_F(LostWrites, WitnessRevealsThatBothCopiesWereRolledBackWithinAGeneration) {
+  write_block(1, 'b');
+  cluster->simulator.run_for(10s);
+  roll_back_copies();
+  expect_refusal(1);
+  expect_resumption({"a\0", 2});
+}
+
+TEST_F(LostWrites, StartSequenceRevealsThatBothCopiesWereRolledBackToAnEarlierGeneration) {
+  write_block(1, 'b');
+  write_block(0, 'c');
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.iops_limit = 1000}, "test")));
+  cluster->simulator.run_for(100ms);
+  roll_back_copies();
+  expect_refusal(2);
+  expect_resumption({"a\0", 2});
+}
+
+TEST_F(LostWrites, RefusalSurvivesRestartsAndEndsWhenTheRightDiskReturns) {
+  write_block(1, 'b');
+  cluster->simulator.run_for(10s);
+  const StoreImage current_disk = copy_disks()[configuration.mirror.name];
+  roll_back_copies();
+  expect_refusal(1);
+  for (SimulatedHost& host : cluster->hosts) host.crash(true);
+  cluster->start_hosts();
+  expect_refusal(1);
+  restart_with_disk(configuration.mirror, current_disk);
+  EXPECT_EQ(read_block(1).value(), 'b');
+}
+
+TEST_F(LostWrites, RetirementOfOneCopyDoesNotHideTheOldDiskOfTheOther) {
+  write_block(1, 'b');
+  cluster->simulator.run_for(10s);
+  stop_node(configuration.owner);
+  restart_with_disk(configuration.mirror, old_disks[configuration.mirror.name]);
+  retire_members({configuration.owner});
+  expect_refusal(1);
+  expect_resumption({"a\0", 2});
+}
+
+// The mirror never learned that the write was committed, so it reports it as a tail.
+TEST_F(LostWrites, TailIsKeptIfBothCopiesThatMayHaveHeldItAreLost) {
+  write_block(1, 'b');
+  bool has_witness_voted = false;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) {
+    has_witness_voted |= call.method == std::to_underlying(Method::exchange) &&
+                         decode<ExchangeRequest>(call.body).value().action == Action::accept;
+    return ReplyObserver();
+  });
+  fail_over_to_mirror([&] { return has_witness_voted; });
+  ASSERT_TRUE(has_witness_voted);
+  cluster->network.set_call_observer({});
+  restart_with_disk(configuration.mirror, old_disks[configuration.mirror.name]);
+  retire_members({configuration.owner});
+  expect_refusal(1);
+  expect_resumption({"a\0", 2});
+}
+
+TEST_F(LostWrites, NewerWritesSurviveTheAcceptedLossOfOlderOnes) {
+  write_block(1, 'b');
+  cluster->simulator.run_for(1s);
+  fail_over_to_mirror();
+  write_block(2, 'c');
+  stop_node(configuration.mirror);
+  restart_with_disk(configuration.owner, old_disks[configuration.owner.name]);
+  retire_members({configuration.mirror});
+  expect_refusal(1);
+  expect_resumption({"a\0c", 3});
+}
+
+}  // namespace
+}  // namespace fhv
