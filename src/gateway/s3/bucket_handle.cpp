@@ -58,7 +58,7 @@ Task<S3Result<bool>> BucketHandle::check_version(const std::string& object_key, 
   if (configuration.volume != version.volume || !bucket::allows_version_checks(configuration.properties))
     co_return false;
   const Result<bool> is_current =
-      co_await gateway_.version_checker.check_version(volume_, key_.id, {object_key, version.blob});
+      co_await gateway_.version_checker.check_version(volume_, key_.id, {object_key, version});
   if (!is_current && is_retryable(is_current.error())) co_return translate_error(is_current.error(), name_, false);
   // An owner of release 0.1 refuses the command.
   co_return is_current.value_or(false);

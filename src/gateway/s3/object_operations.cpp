@@ -34,7 +34,7 @@ Task<S3Result<ObjectResult>> fetch_object(Context& context, bucket::GetObject co
   ObjectCache& cache = *context.gateway.options.cache;
   const std::string name = context.request.bucket + '/' + context.request.key;
   const std::shared_ptr<const ObjectCache::Entry> cached = cache.find_entry(name);
-  if (cached) command.cached_version = {cached->volume, cached->info.blob};
+  if (cached) command.cached_version = bucket::get_content_version(cached->volume, cached->info);
   const bool selects_all_data = command.includes_data && !command.range && command.part_number == 0;
   if (cached && selects_all_data) {
     FHV_TRY_VALUE(co_return, is_current, co_await context.bucket.check_version(command.key, command.cached_version));

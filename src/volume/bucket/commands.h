@@ -137,8 +137,13 @@ struct ByteRange {
 struct ContentVersion {
   VolumeId volume;
   BlobId blob = 0;
+  std::uint64_t modified_unix_ms = 0;  // A retirement that discards writes lets the volume issue their ids again.
   bool operator==(const ContentVersion&) const = default;
 };
+
+inline ContentVersion get_content_version(VolumeId volume, const ObjectInfo& info) {
+  return {volume, info.blob, info.modified_unix_ms};
+}
 
 struct ObjectReply {
   ObjectInfo info;
@@ -160,13 +165,13 @@ struct GetObject {
   ContentVersion cached_version;
 };
 
-// Compares at most kMaxCheckCount objects of the caller's cache with the current ones. A blob id fixes the whole
+// Compares at most kMaxCheckCount objects of the caller's cache with the current ones. A version fixes the whole
 // ObjectInfo. No object is reported as current unless allows_version_checks.
 struct CheckVersions {
   static constexpr bool kIsMutation = false;
   struct Object {
     std::string key;
-    BlobId blob = 0;
+    ContentVersion version;
   };
   struct Reply {
     std::vector<std::uint8_t> is_current;  // One boolean per object. A missing element is false.

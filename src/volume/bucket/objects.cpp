@@ -56,10 +56,13 @@ std::vector<Segment> map_selection(const std::vector<Segment>& layout, Segment s
   return segments;
 }
 
+bool is_current_version(const Transaction& transaction, const ContentVersion& version, const ObjectInfo& info) {
+  return info.blob != 0 && version == get_content_version(transaction.get_volume_id(), info);
+}
+
 // A bandwidth limit counts the bytes that the owner sends, so it rules out the caller's cache.
-bool can_use_cache(const Transaction& transaction, const ContentVersion& cached_version, BlobId blob) {
-  return cached_version == ContentVersion{transaction.get_volume_id(), blob} &&
-         transaction.get_properties().bandwidth_limit == 0;
+bool can_use_cache(const Transaction& transaction, const ContentVersion& cached_version, const ObjectInfo& info) {
+  return is_current_version(transaction, cached_version, info) && transaction.get_properties().bandwidth_limit == 0;
 }
 
 void attach_first_chunk(Bucket& bucket, ObjectReply& reply) {
@@ -159,7 +162,7 @@ Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
   if (!command.includes_data) return reply;
   if (reply.info.blob == 0) {
     reply.inline_data = record->inline_data.slice(reply.selection.offset, reply.selection.length);
-  } else if (can_use_cache(bucket.get_transaction(), command.cached_version, reply.info.blob)) {
+  } else if (can_use_cache(bucket.get_transaction(), command.cached_version, reply.info)) {
     reply.is_cached = true;
   } else {
     reply.remainder = map_selection(layout, reply.selection);
@@ -175,10 +178,10 @@ Handled<CheckVersions::Reply> handle_command(Bucket& bucket, CheckVersions& comm
   CheckVersions::Reply reply;
   if (!allows_version_checks(bucket.get_transaction().get_properties())) return reply;
   reply.is_current.reserve(command.objects.size());
-  for (const auto& [key, blob] : command.objects) {
+  for (const auto& [key, version] : command.objects) {
     if (auto valid = check_object_key(bucket, key); !valid) return std::unexpected(valid.error());
     const auto record = bucket.load<ObjectRecord>(make_key(Table::objects, key));
-    reply.is_current.push_back(record && blob != 0 && record->info.blob == blob ? 1 : 0);
+    reply.is_current.push_back(record && is_current_version(bucket.get_transaction(), version, record->info) ? 1 : 0);
   }
   return reply;
 }

@@ -65,7 +65,8 @@ class BucketTest : public testing::Test {
 TEST_F(BucketTest, ConfirmsOnlyCurrentVersions) {
   const auto put_object = [&](const std::string& key, std::size_t size) {
     execute_ok(PutObject{key}, make_data(size, 'a'));
-    return CheckVersions::Object{key, execute_ok(GetObject{key}).reply.info.blob};
+    return CheckVersions::Object{
+        key, get_content_version(bucket_.get_configuration().volume, execute_ok(GetObject{key}).reply.info)};
   };
   const CheckVersions command{{put_object("replaced", 4 * kKiB), put_object("replaced", 4 * kKiB),
                                put_object("deleted", 4 * kKiB), put_object("inline", 1)}};
@@ -89,12 +90,14 @@ TEST_F(BucketTest, StoresAndFreesEverySizeClass) {
 
 TEST_F(BucketTest, OmitsDataOnlyForTheCurrentVersionOfThisVolume) {
   execute_ok(PutObject{"key"}, make_data(kMaxInlineSize + 1, 'a'));
-  const ContentVersion version{bucket_.get_configuration().volume, execute_ok(GetObject{"key"}).reply.info.blob};
+  const ContentVersion version =
+      get_content_version(bucket_.get_configuration().volume, execute_ok(GetObject{"key"}).reply.info);
   const auto is_omitted = [&](ContentVersion cached) {
     return read_object({.key = "key", .cached_version = cached}).empty();
   };
   EXPECT_TRUE(is_omitted(version));
-  EXPECT_FALSE(is_omitted({VolumeId{version.volume.value + 1}, version.blob}));
+  EXPECT_FALSE(is_omitted({VolumeId{version.volume.value + 1}, version.blob, version.modified_unix_ms}));
+  EXPECT_FALSE(is_omitted({version.volume, version.blob, version.modified_unix_ms + 1}));
   execute_ok(PutObject{"key"}, make_data(kMaxInlineSize + 1, 'b'));
   EXPECT_FALSE(is_omitted(version));
 }
