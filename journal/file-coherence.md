@@ -56,3 +56,10 @@ from 208 to 7.
 
 The same guest showed that the manual promised too much for `noac`. While a file is open for writing, Linux 6.1 defers the
 invalidation of its pages, with or without these attributes.
+
+## The page cache cannot be refused
+
+A refusal reached the kernel as `EAGAIN` whatever had caused the request. For the writeback of a shared mapping, the
+kernel then marked the page clean: `msync` failed once, and the stores were gone. For a page fault it sent `SIGBUS`, which
+would end any program that runs from the mount during a handoff. Both were found by review and reproduced with a detached
+tree. These two requests are now repeated without a limit. A limit would only make the same loss rarer.

@@ -10,6 +10,7 @@ import signal
 import struct
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -169,6 +170,37 @@ def test_shared_mapping_is_visible_after_msync(mounts):
         assert (mounts[1] / "file").read_bytes() == bytes(9000) + b"first" + bytes(10_995)
         os.pwrite(file.fileno(), b"later", 9000)
         assert mapping[9000:9005] == b"later"
+
+
+MAPPING_PROGRAM = """
+import mmap, os, sys
+file = open(sys.argv[1], "r+b", 0)
+mapping = mmap.mmap(file.fileno(), 0)
+mapping[:6] = b"stored"
+print(flush=True)
+input()
+{}
+input()
+mapping.flush()
+"""
+
+
+@pytest.mark.parametrize("statement", ["os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)",
+                                       "assert mapping[-1] == 7"], ids=["writeback", "page_fault"])
+def test_mapping_waits_for_a_detached_tree(shared_cluster, tree, statement):
+    """A program cannot repeat these: the kernel drops a page whose write failed, and sends SIGBUS after a read."""
+    path = shared_cluster.mount(tree) / "file"
+    path.write_bytes(b"\7" * 16 * MIB)
+    with subprocess.Popen([sys.executable, "-c", MAPPING_PROGRAM.format(statement), path], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, bufsize=0) as program:
+        program.stdout.readline()
+        send_verb(shared_cluster, "detach", tree)
+        program.stdin.write(b"\n")
+        time.sleep(0.5)
+        send_verb(shared_cluster, "attach", tree)
+        shared_cluster.wait_until_healthy(tree)
+        program.communicate(b"\n")
+    assert (program.returncode, path.read_bytes()[:6]) == (0, b"stored")
 
 
 def test_detached_tree_refuses_with_eagain(shared_cluster, tree):

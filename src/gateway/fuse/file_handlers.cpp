@@ -13,6 +13,8 @@ namespace {
 constexpr int kExecuteFlag = 040;  // The kernel's __FMODE_EXEC, which marks an open by execve.
 constexpr Duration kMinLockPollInterval = 500us;
 constexpr Duration kMaxLockPollInterval = 50ms;
+constexpr Duration kMinPageRetryDelay = 2ms;
+constexpr Duration kMaxPageRetryDelay = 200ms;
 // A smaller write is copied, so that it does not keep a whole message buffer allocated.
 constexpr std::size_t kMinSharedWriteSize = kMaxFuseWriteSize / 4;
 
@@ -75,15 +77,31 @@ Task<> release_file(FuseRequest request, InodeNumber inode, fuse_file_info file)
   request.reply_status(0);
 }
 
-Task<> read_file(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset, fuse_file_info) {
-  const auto reply = co_await request.mount.session.execute({}, Read{inode, offset, length, DataAccess::opened});
+// No program can repeat a request of the page cache: the kernel discards a dirty page whose write failed, and sends
+// SIGBUS after a failed read. Such a request is idempotent, and is repeated until the tree answers.
+template <typename Request>
+Task<FileResult<typename Request::Reply>> execute_io(MountSession& session, bool is_for_page_cache, Caller caller,
+                                                     Request command, Bytes data = {}) {
+  for (Duration delay = kMinPageRetryDelay;; delay = std::min(2 * delay, kMaxPageRetryDelay)) {
+    auto reply = co_await session.execute(caller, command, data);
+    if (reply || !is_for_page_cache || (reply.error() != kRefused && reply.error() != kOutcomeUnknown)) co_return reply;
+    co_await sleep_for(draw_jitter(delay));
+  }
+}
+
+Task<> read_file(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset,
+                 fuse_file_info file) {
+  // Only the read of a system call names its lock owner.
+  const auto reply = co_await execute_io(request.mount.session, /*is_for_page_cache=*/file.lock_owner == 0, {},
+                                         Read{inode, offset, length, DataAccess::opened});
   if (!reply) co_return request.reply_status(reply);
   fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
 }
 
-Task<> send_write(FuseRequest request, Write command, Bytes data) {
+Task<> send_write(FuseRequest request, Write command, Bytes data, bool is_writeback) {
   const fuse_ctx& context = *fuse_req_ctx(request.get());
-  const auto reply = co_await request.mount.session.execute({context.uid, context.gid}, command, data);
+  const auto reply =
+      co_await execute_io(request.mount.session, is_writeback, {context.uid, context.gid}, command, data);
   if (!reply) co_return request.reply_status(reply);
   fuse_reply_write(request.release(), data.size());
 }
@@ -98,7 +116,7 @@ void write_file(fuse_req_t raw_request, InodeNumber inode, const char* data, std
   mount.is_message_shared = size >= kMinSharedWriteSize;
   Bytes payload =
       mount.is_message_shared ? mount.message.slice(data - mount.message.data(), size) : Bytes::copy_from({data, size});
-  mount.handlers.spawn(send_write(std::move(request), command, std::move(payload)));
+  mount.handlers.spawn(send_write(std::move(request), command, std::move(payload), file->writepage != 0));
 }
 
 Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uint64_t offset, std::uint64_t length,
