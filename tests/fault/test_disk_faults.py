@@ -91,7 +91,7 @@ def test_full_disk_refuses_writes_and_can_be_drained(create_machines):
 
 def find_stored_keys(machines, workload, node_name):
     """Maps each (volume, key) of DAMAGED_KEYS whose middle is stored intact to a segment file and an offset."""
-    segments = {path: path.read_bytes() for path in (machines.get_data_directory(node_name) / "segments").iterdir()}
+    segments = machines.cluster.read_segments(node_name)
     locations = {}
     for write in workload.history.operations:
         if write.action == "write" and write.key in DAMAGED_KEYS:

@@ -1,5 +1,6 @@
 """A local cluster, driven through the command line."""
 
+import contextlib
 import json
 import os
 import re
@@ -107,6 +108,14 @@ class Cluster:
         """Returns the entry of a node, or of "orchestrator", in `cluster ps`."""
         document = self.run_json("cluster", "ps")
         return {"orchestrator": document["orchestrator"], **{node["name"]: node for node in document["nodes"]}}[name]
+
+    def read_segments(self, name):
+        """Maps each segment file of node `name` to its contents. Omits one that the node deletes meanwhile."""
+        segments = {}
+        for path in Path(self.get_process(name)["data_directory"], "segments").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                segments[path] = path.read_bytes()
+        return segments
 
     def get_pid(self, name):
         return self.get_process(name)["pid"]

@@ -2,7 +2,6 @@
 
 import os
 import random
-from pathlib import Path
 
 import pytest
 
@@ -25,11 +24,7 @@ def cluster(create_cluster):
 def find_stored_samples(cluster, node_name):
     """Returns the segment file and the position of each intact sample of DAMAGED_OFFSETS."""
     locations = []
-    for path in Path(cluster.get_process(node_name)["data_directory"], "segments").iterdir():
-        try:
-            content = path.read_bytes()
-        except FileNotFoundError:
-            continue
+    for path, content in cluster.read_segments(node_name).items():
         positions = (content.find(CONTENTS[offset:offset + 16]) for offset in DAMAGED_OFFSETS)
         locations += [(path, position) for position in positions if position >= 0]
     return locations

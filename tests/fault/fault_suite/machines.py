@@ -5,7 +5,6 @@ import os
 import shlex
 import signal
 import subprocess
-from pathlib import Path
 
 from fault_suite.disks import LoopDisk
 from fault_suite.workload import map_in_parallel
@@ -120,9 +119,6 @@ class Machines:
         """Returns the bytes of all Ethernet frames that the router has sent to the node."""
         link = json.loads(self.run_in_router("ip", "-json", "-stats", "link", "show", self.get_port(name)))[0]
         return link["stats64"]["tx"]["bytes"]
-
-    def get_data_directory(self, name):
-        return Path(self.nodes[name]["data_directory"])
 
 
 class RemoteMachines:
