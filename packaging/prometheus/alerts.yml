@@ -9,6 +9,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} volumes lack a majority. fhv scan names the nodes that they need."
+      - alert: FhvWritesLost
+        expr: max(fhv_fleet_volumes_with_lost_writes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes refuse I/O because both copies lost writes. See fhv status."
       - alert: FhvVolumeDegraded
         expr: max(fhv_fleet_volumes{state="degraded"}) > 0
         for: 30m

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/metrics.h"
 #include "orchestrator/json.h"
@@ -128,7 +129,7 @@ FleetSummary summarize_fleet(const FleetView& view) {
   std::ranges::sort(summary.volumes_at_risk, {}, get_severity);
   std::ranges::sort(summary.stalled_moves, {}, get_severity);
   std::ranges::sort(summary.fullest_nodes, std::greater(), [](const NodeView* node) {
-    return std::pair(static_cast<int>(100 * get_used_fraction(*node->status)), node->status->allocated_bytes);
+    return std::pair(std::lround(100 * get_used_fraction(*node->status)), node->status->allocated_bytes);
   });
   return summary;
 }
@@ -152,6 +153,9 @@ std::string format_fleet_metrics(const FleetView& view) {
   }
   writer.add_gauge("fhv_fleet_volumes_at_risk", "Volumes with a member that is unreachable, outdated or incomplete",
                    summary.volumes_at_risk.size());
+  const auto has_lost_writes = [](const VolumeProblem& problem) { return problem.volume->lost_mutation_count > 0; };
+  writer.add_gauge("fhv_fleet_volumes_with_lost_writes", "Volumes that refuse I/O because both copies lost writes",
+                   std::ranges::count_if(summary.volumes_at_risk, has_lost_writes));
   writer.add_gauge("fhv_fleet_moves", "Moves in progress", summary.move_count);
   writer.add_gauge("fhv_fleet_stalled_moves", "Moves that make no progress", summary.stalled_moves.size());
   writer.add_gauge("fhv_fleet_move_remaining_bytes", "Bytes that the moves in progress have yet to copy",

@@ -10,6 +10,7 @@ tests:
       - {series: 'fhv_fleet_node_up{node="n1", instance="b"}', values: 1x60}
       - {series: 'fhv_fleet_node_free_bytes{node="n1"}', values: 50x10 5x50}
       - {series: 'fhv_fleet_node_capacity_bytes{node="n1"}', values: 100x60}
+      - {series: 'fhv_fleet_volumes_with_lost_writes', values: 0x10 1x50}
       - {series: 'fhv_fleet_stalled_moves', values: 0x10 1x50}
       - {series: 'fhv_fleet_node_draining{node="n2"}', values: 1x60}
       - {series: 'fhv_fleet_node_roles{node="n2"}', values: 4x60}
@@ -22,6 +23,7 @@ tests:
         eval_time: 50m
         exp_samples:
           - {labels: '{alertname="FhvVolumeStateUnknown"}', value: 1}
+          - {labels: '{alertname="FhvWritesLost"}', value: 1}
           - {labels: '{alertname="FhvVolumeDegraded"}', value: 1}
           - {labels: '{alertname="FhvNodeUnreachable", node="n0"}', value: 1}
           - {labels: '{alertname="FhvNodeAlmostFull", node="n1"}', value: 1}
