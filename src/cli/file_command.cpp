@@ -1,11 +1,12 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "cli/metrics_server.h"
 #include "cli/output.h"
+#include "cli/service_manager.h"
 #include "cli/units.h"
 #include "gateway/fuse/mount.h"
 #include "gateway/nfs/server.h"
-#include "http/server.h"
 #include "rpc/cluster_secret.h"
 #include "volume/file/export_rules.h"
 
@@ -13,19 +14,12 @@ namespace fhv {
 namespace {
 
 const Parameter kTreeParameter{.name = "NAME", .help = "The file tree", .is_required = true};
-const Parameter kMetricsParameter{.name = "--metrics-listen", .help = "Serve Prometheus metrics on HOST:PORT"};
 
 Parameter make_retry_parameter(std::string_view failure) {
   return {.name = "--retry-timeout",
           .help = fmt::format("Retry refused requests for this long before failing them with {}", failure),
           .type = ValueType::duration,
           .default_value = "0"};
-}
-
-// The result is null if --metrics-listen is not set.
-Result<std::unique_ptr<HttpServer>> start_requested_metrics(const Arguments& arguments) {
-  if (!arguments.has_value("--metrics-listen")) return nullptr;
-  return start_metrics_server(arguments.get_text("--metrics-listen"));
 }
 
 Task<Status> run_mount(const Arguments& arguments, Transport& transport) {
@@ -37,7 +31,7 @@ Task<Status> run_mount(const Arguments& arguments, Transport& transport) {
                          arguments.get_text("--session-timeout"), format_duration(file::kMinSessionTimeoutMs * 1ms),
                          format_duration(file::kMaxSessionTimeoutMs * 1ms));
   }
-  const auto metrics = start_requested_metrics(arguments);
+  const auto metrics = start_metrics_server(arguments);
   if (!metrics) co_return make_failure(metrics.error());
   const std::unique_ptr<Client> client = create_client(transport, {arguments.get_duration("--retry-timeout")});
   const Result<file::FileClient> tree = co_await file::open_file_tree(*client, arguments.get_text("NAME"));
@@ -56,7 +50,7 @@ Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
   }
   const Result<ClusterSecret> secret = load_cluster_secret(arguments.cluster_directory);
   if (!secret) co_return make_failure(secret.error());
-  const auto metrics = start_requested_metrics(arguments);
+  const auto metrics = start_metrics_server(arguments);
   if (!metrics) co_return make_failure(metrics.error());
   const Result<std::unique_ptr<Listener>> listener = open_listener(address);
   if (!listener) co_return std::unexpected(listener.error());
@@ -67,6 +61,7 @@ Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
   scope.spawn(file::serve_nfs(service, **listener));
   print_result(arguments.is_json, {{"address", (*listener)->get_address()}},
                "Serving NFS on " + (*listener)->get_address());
+  notify_readiness();
   co_await EventLoop::get_current().wait_for_termination();
   co_return Status{};
 }
@@ -132,7 +127,8 @@ const CommandRegistration kMount({
                     .help = "Cache names and attributes for this long; other mounts' changes to them appear that late",
                     .type = ValueType::duration,
                     .default_value = "0"},
-                   kMetricsParameter},
+                   kMetricsListenParameter,
+                   kMetricsAllowParameter},
     .run = run_server<run_mount>,
 });
 
@@ -141,7 +137,8 @@ const CommandRegistration kNfsGateway({
     .summary = "Serve each file tree as /NAME over NFSv3, to the clients that its export rules admit",
     .parameters = {{.name = "--listen", .help = "HOST:PORT, for both MOUNT and NFS", .is_required = true},
                    make_retry_parameter("NFS3ERR_JUKEBOX"),
-                   kMetricsParameter},
+                   kMetricsListenParameter,
+                   kMetricsAllowParameter},
     .run = run_server<run_nfs_gateway>,
 });
 

@@ -80,6 +80,10 @@ Status run_command_line(std::vector<std::string> words) {
   root.set_version_flag("--version", FHV_VERSION, "Print the version and exit");
   root.require_subcommand(1);
   const std::map<const CLI::App*, const Command*> commands = add_commands(root);
+  if (words.size() > 1 && words.front() == "help") {
+    words.erase(words.begin());
+    words.emplace_back("--help");
+  }
   std::string full_name = "fhv";
   CLI::App* parser = select_parser(root, words, full_name);
   const std::string help = parser->get_formatter()->make_help(parser, full_name, CLI::AppFormatMode::Normal);

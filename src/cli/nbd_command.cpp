@@ -1,7 +1,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "cli/metrics_server.h"
 #include "cli/output.h"
+#include "cli/service_manager.h"
 #include "gateway/nbd/server.h"
 #include "io/threads.h"
 
@@ -21,7 +23,7 @@ Status run_nbd_gateway(const Arguments& arguments) {
   const nbd::ServerOptions options{
       .cluster_directory = arguments.cluster_directory,
       .address = arguments.get_text("--listen"),
-      .metrics_address = arguments.get_text("--metrics-listen"),
+      .start_metrics_server = [&] { return start_metrics_server(arguments); },
       .allowed_networks = std::move(allowed_networks),
       .exports = {.volume_names = arguments.get_list("--export"),
                   .holder = arguments.get_text("--exclusive"),
@@ -42,6 +44,7 @@ Status run_nbd_gateway(const Arguments& arguments) {
   block_termination_signals();
   const Status status = nbd::run_server(options, [&](const std::string& address) {
     print_result(arguments.is_json, {{"address", address}}, "Serving NBD on " + address);
+    notify_readiness();
   });
   return status || status.error().code == ErrorCode::invalid_argument ? status : make_failure(status.error());
 }
@@ -66,7 +69,8 @@ const CommandRegistration kNbdGateway({
           .help = "Close connections beyond this number",
           .type = ValueType::integer,
           .default_value = "4096"},
-         {.name = "--metrics-listen", .help = "Serve Prometheus metrics on HOST:PORT"}},
+         kMetricsListenParameter,
+         kMetricsAllowParameter},
     .run = run_nbd_gateway,
 });
 

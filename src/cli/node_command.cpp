@@ -6,7 +6,8 @@
 #include <cstdlib>
 
 #include "base/log.h"
-#include "http/server.h"
+#include "cli/metrics_server.h"
+#include "cli/service_manager.h"
 #include "node/node.h"
 #include "store/disk_store.h"
 
@@ -67,14 +68,12 @@ Task<Status> run_node(const Arguments& arguments, Transport& transport) {
     return start_rpc_server(arguments.cluster_directory, address, (*node)->get_dispatcher());
   });
   if (!server) co_return make_failure(server.error());
-  Result<std::unique_ptr<HttpServer>> metrics_server;
-  if (arguments.has_value("--metrics-listen")) {
-    metrics_server = co_await open_with_retry(
-        ErrorCode::io_error, [&] { return start_metrics_server(arguments.get_text("--metrics-listen")); });
-    if (!metrics_server) co_return make_failure(metrics_server.error());
-  }
+  const auto metrics_server =
+      co_await open_with_retry(ErrorCode::io_error, [&] { return start_metrics_server(arguments); });
+  if (!metrics_server) co_return make_failure(metrics_server.error());
 
   log_message(LogLevel::info, "node {} listens on {}", name, address);
+  notify_readiness();
   co_await EventLoop::get_current().wait_for_termination();
   log_message(LogLevel::info, "node {} stops", name);
   co_return Status{};
@@ -88,7 +87,8 @@ std::vector<Parameter> list_run_parameters() {
        .type = ValueType::path,
        .is_required = true},
       {.name = "--listen", .help = "HOST:PORT to listen on (default: the node's address in cluster.toml)"},
-      {.name = "--metrics-listen", .help = "HOST:PORT on which to serve Prometheus metrics"},
+      kMetricsListenParameter,
+      kMetricsAllowParameter,
   };
   std::ranges::copy(list_node_tuning_parameters(), std::back_inserter(parameters));
   return parameters;

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/local/local_cluster.h"
 #include "cli/output.h"
+#include "cli/service_manager.h"
 #include "io/socket_address.h"
 #include "orchestrator/api.h"
 #include "orchestrator/operations.h"
@@ -72,6 +73,7 @@ Task<Status> run_process(const Arguments& arguments, Transport& transport) {
   if (!server) co_return std::unexpected(server.error());
   TaskScope scope;
   scope.spawn(run_orchestrator(reconciler));
+  notify_readiness();
   co_await EventLoop::get_current().wait_for_termination();
   co_return Status();
 }

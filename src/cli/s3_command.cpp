@@ -1,7 +1,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "cli/metrics_server.h"
 #include "cli/output.h"
+#include "cli/service_manager.h"
 #include "gateway/s3/gateway.h"
 #include "gateway/s3/text.h"
 #include "io/stream.h"
@@ -35,9 +37,7 @@ Task<Status> serve_s3(GatewayPlan& plan, std::size_t thread_index) {
   std::unique_ptr<HttpServer> metrics_server;
   if (thread_index == 0) {
     FHV_TRY(co_return, reserve_address(plan.http));
-  }
-  if (thread_index == 0 && arguments.has_value("--metrics-listen")) {
-    FHV_TRY_VALUE(co_return, server, start_metrics_server(arguments.get_text("--metrics-listen")));
+    FHV_TRY_VALUE(co_return, server, start_metrics_server(arguments));
     metrics_server = std::move(server);
   }
   FHV_TRY_VALUE(co_return, transport, open_transport(arguments.cluster_directory));
@@ -48,6 +48,7 @@ Task<Status> serve_s3(GatewayPlan& plan, std::size_t thread_index) {
   if (thread_index + 1 == plan.thread_count) {
     const std::string url = (plan.http.key_file.empty() ? "http://" : "https://") + server->get_address();
     print_result(arguments.is_json, {{"address", server->get_address()}, {"url", url}}, "Serving S3 on " + url);
+    notify_readiness();
   }
   co_await sleep_until(Instant::max());
   co_return Status();
@@ -111,7 +112,8 @@ const CommandRegistration kGatewayS3({
                    {.name = "--threads",
                     .help = "The number of threads (default: one per CPU, at most 8)",
                     .type = ValueType::integer},
-                   {.name = "--metrics-listen", .help = "HOST:PORT on which to serve Prometheus metrics"}},
+                   kMetricsListenParameter,
+                   kMetricsAllowParameter},
     .run = run_s3_gateway,
 });
 

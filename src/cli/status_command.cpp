@@ -30,6 +30,8 @@ void print_summary(const FleetView& view) {
     if (state != "active")
       rows.push_back({"", fmt::format("{} {}: {}", names.size(), state, join_names(names, kMaxNameCount))});
   }
+  const auto silent_node = std::ranges::find_if(view.nodes, [](const NodeView& node) { return !node.status; });
+  if (silent_node != view.nodes.end()) rows.push_back({"", silent_node->error});
   std::vector<std::string> volume_counts;
   for (std::size_t index = 0; index < summary.volume_counts.size(); ++index) {
     if (index > 0 && summary.volume_counts[index] == 0) continue;

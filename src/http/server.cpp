@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/metrics.h"
 #include "http/connection.h"
 
 namespace fhv {
@@ -48,15 +47,6 @@ class SocketHttpServer final : public HttpServer {
   TaskScope scope_;
 };
 
-Task<> route_metrics_request(HttpExchange& exchange) {
-  const HttpRequest& request = exchange.get_request();
-  if (request.get_path() == "/metrics" && (request.method == "GET" || request.method == "HEAD")) {
-    co_await send_metrics(exchange);
-  } else {
-    std::ignore = co_await exchange.send_text(404, "text/plain", "only GET /metrics is served here\n");
-  }
-}
-
 }  // namespace
 
 std::optional<std::string_view> HttpRequest::find_header(std::string_view lower_case_name) const {
@@ -98,14 +88,6 @@ Result<std::unique_ptr<HttpServer>> start_http_server(const HttpServerOptions& o
   Result<std::unique_ptr<Listener>> listener = open_listener(options.address, options.is_shared);
   if (!listener) return std::unexpected(std::move(listener.error()));
   return std::make_unique<SocketHttpServer>(options, std::move(handler), std::move(*tls_context), std::move(*listener));
-}
-
-Task<> send_metrics(HttpExchange& exchange) {
-  std::ignore = co_await exchange.send_text(200, "text/plain; version=0.0.4; charset=utf-8", format_metrics());
-}
-
-Result<std::unique_ptr<HttpServer>> start_metrics_server(const std::string& address) {
-  return start_http_server({.address = address, .max_connection_count = 64}, route_metrics_request);
 }
 
 }  // namespace fhv

@@ -98,9 +98,4 @@ class HttpServer {
 
 Result<std::unique_ptr<HttpServer>> start_http_server(const HttpServerOptions& options, HttpHandler handler);
 
-// Responds with format_metrics() from base/metrics.h.
-Task<> send_metrics(HttpExchange& exchange);
-// Serves GET /metrics on `address`, and 404 for any other path.
-Result<std::unique_ptr<HttpServer>> start_metrics_server(const std::string& address);
-
 }  // namespace fhv

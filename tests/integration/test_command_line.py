@@ -37,6 +37,7 @@ def test_binary_needs_only_glibc():
 def test_version_and_help_need_no_cluster(empty_cluster):
     assert re.fullmatch(r"fhv \d+\.\d+\.\d+\n", empty_cluster.run("--version", env={}).stdout)
     assert "volume" in empty_cluster.run("--help", env={}).stdout
+    assert "--rate-limit" in empty_cluster.run("help", "drain", env={}).stdout
     assert "create" in empty_cluster.run("volume", "--help", env={}).stdout
 
 

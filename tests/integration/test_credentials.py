@@ -113,6 +113,7 @@ def test_operator_administers_until_revoked_and_issues_nothing(cluster):
         assert "administrator's" in cluster.run(*command, "--cluster", operator, expected_status=REFUSED).stderr
     cluster.run("credential", "revoke", "operator")
     assert "is revoked" in cluster.run("node", "cordon", "n1", "--cluster", operator, expected_status=None).stderr
+    assert "is revoked" in cluster.run("status", "--cluster", operator).stdout
     assert [node["state"] for node in cluster.run_json("node", "list")["nodes"]].count("cordoned") == 0
     cluster.run("volume", "delete", "disk")
 

@@ -250,7 +250,7 @@ def test_clients_that_take_no_replies_use_bounded_memory_and_starve_nobody(clust
 
 
 @pytest.mark.root
-def test_allow_list_admits_only_the_named_hosts(create_cluster):
+def test_allow_lists_admit_only_the_named_hosts(create_cluster):
     """The clients run in the network namespaces of the cluster's nodes."""
     cluster = create_cluster(3, link_rate="1gbit")
     cluster.create_volume("disk")
@@ -258,13 +258,16 @@ def test_allow_list_admits_only_the_named_hosts(create_cluster):
     allowed_host, node_port = nodes[0]["address"].split(":")
     with socket.create_connection((allowed_host, node_port)) as connection:
         gateway_host = connection.getsockname()[0]
-    process = cluster.spawn("gateway", "nbd", "--listen", f"{gateway_host}:0", "--allow", f"{allowed_host}/32")
+    metrics_address = f"{gateway_host}:{reserve_port()}"
+    process = cluster.spawn("gateway", "nbd", "--listen", f"{gateway_host}:0", "--allow", f"{allowed_host}/32",
+                            "--metrics-listen", metrics_address, "--metrics-allow", allowed_host)
     uri = f"nbd://{process.stdout.readline().split()[-1]}/disk"
 
-    statuses = [subprocess.run(["ip", "netns", "exec", node["network_namespace"], "nbdinfo", "--size", uri]).returncode
-                for node in nodes]
-
-    assert statuses == [0, 1]
+    for command in (["nbdinfo", "--size", uri],
+                    ["busybox", "wget", "-Y", "off", "-O", "-", f"http://{metrics_address}/metrics"]):
+        statuses = [subprocess.run(["ip", "netns", "exec", node["network_namespace"], *command]).returncode
+                    for node in nodes]
+        assert statuses == [0, 1], command
 
 
 def test_tenant_credential_reaches_only_its_volumes(cluster, name):

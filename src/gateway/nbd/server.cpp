@@ -116,8 +116,7 @@ Task<Status> accept_connections(const ServerOptions& options, std::deque<Worker>
   }
   const Result<std::unique_ptr<Listener>> listener = open_listener(options.address);
   if (!listener) co_return std::unexpected(listener.error());
-  Result<std::unique_ptr<HttpServer>> metrics_server;
-  if (!options.metrics_address.empty()) metrics_server = start_metrics_server(options.metrics_address);
+  const Result<std::unique_ptr<HttpServer>> metrics_server = options.start_metrics_server();
   if (!metrics_server) co_return std::unexpected(metrics_server.error());
   report_address((*listener)->get_address());
   while (true) dispatch_connection(options, workers, *co_await (*listener)->accept_stream());

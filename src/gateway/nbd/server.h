@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "gateway/nbd/session.h"
+#include "http/server.h"
 #include "volume/file/export_rules.h"
 
 namespace fhv::nbd {
@@ -10,8 +11,8 @@ namespace fhv::nbd {
 struct ServerOptions {
   std::filesystem::path cluster_directory;
   std::string address;
-  std::string metrics_address;                     // Empty serves no metrics.
-  std::vector<file::ExportRule> allowed_networks;  // Local peers are always admitted.
+  std::function<Result<std::unique_ptr<HttpServer>>()> start_metrics_server;  // Called on the listening thread.
+  std::vector<file::ExportRule> allowed_networks;                             // Local peers are always admitted.
   ExportOptions exports;
   ClientOptions client;
   std::size_t thread_count = 1;

@@ -4,7 +4,6 @@
 
 #include <regex>
 
-#include "base/metrics.h"
 #include "io/event_loop.h"
 #include "io/stream.h"
 
@@ -153,14 +152,6 @@ TEST_F(HttpTest, ClosesIdleConnectionsAndThoseThatDoNotRead) {
   start_server({.stall_timeout = 50ms});
   send_text("GET /endless HTTP/1.1\r\n\r\n");
   EXPECT_TRUE(loop_.run(write_failure_.wait_for(20s)));
-}
-
-TEST_F(HttpTest, ServesMetrics) {
-  get_metric(MetricType::counter, "fhv_test_total", "Test") = 7;
-  server_ = start_metrics_server("127.0.0.1:0").value();
-  client_ = loop_.run(connect_stream(server_->get_address())).value();
-  send_text("GET /metrics HTTP/1.0\r\n\r\n");
-  EXPECT_TRUE(receive_text().contains("\nfhv_test_total 7\n"));
 }
 
 TEST_F(HttpTest, NamesAMissingCertificate) {

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "cli/command.h"
+#include "http/server.h"
+
+namespace fhv {
+
+inline const Parameter kMetricsListenParameter{.name = "--metrics-listen",
+                                               .help = "Serve Prometheus metrics on HOST:PORT"};
+inline const Parameter kMetricsAllowParameter{
+    .name = "--metrics-allow",
+    .help = "An address or network, such as 10.1.0.0/16, that may read the metrics; loopback always may",
+    .is_repeated = true};
+
+// Serves GET /metrics on the current EventLoop. The result is null if --metrics-listen is not set.
+Result<std::unique_ptr<HttpServer>> start_metrics_server(const Arguments& arguments);
+
+}  // namespace fhv
