@@ -24,7 +24,7 @@ test: dependencies-build dependencies-test
 	$(call compile,build,,all)
 	$(call run_tests,build)
 
-test-large: dependencies-build dependencies-test dependencies-package
+test-large: dependencies-build dependencies-test dependencies-test-large dependencies-package
 	$(call compile,build,,all)
 	$(call run_tests,build) --numprocesses 0 -m large
 

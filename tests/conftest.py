@@ -3,12 +3,14 @@
 import contextlib
 import faulthandler
 import os
+import shutil
+import subprocess
 
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import Cluster  # noqa: E402
+from harness import BINARY, REPOSITORY, Cluster  # noqa: E402
 
 TEST_TIMEOUT_SECONDS = 900
 UNCAPTURED_STDERR = pytest.StashKey[int]()
@@ -75,3 +77,11 @@ def create_module_cluster(request):
 def cluster(create_cluster):
     """Four nodes in four racks, with no orchestrator."""
     return create_cluster(4)
+
+
+@pytest.fixture(scope="session")
+def package_file(tmp_path_factory):
+    """The path of a Debian package of the binary under test."""
+    output_directory = tmp_path_factory.mktemp("package")
+    yield subprocess.check_output([REPOSITORY / "packaging/build-package", BINARY, output_directory], text=True).strip()
+    shutil.rmtree(output_directory)

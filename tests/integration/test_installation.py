@@ -3,13 +3,15 @@
 import os
 import shlex
 import shutil
+import socket
 import subprocess
 import sys
 
 import pytest
 
-from harness import BINARY, REPOSITORY, reserve_port, wait_until
+from harness import REPOSITORY, reserve_port, wait_until
 from harness.block_writer import BlockWriter
+from harness.environment import accepts_connections
 from harness.gateway import Server
 
 # Runs in a private mount namespace, on overlays, so the machine's own package database and users stay unchanged.
@@ -42,13 +44,6 @@ class HostNode(Server):
 
     def is_ready(self):
         return self.name not in self.cluster.scan()["unreachable"]
-
-
-@pytest.fixture(scope="module")
-def package_file(tmp_path_factory):
-    output_directory = tmp_path_factory.mktemp("package")
-    yield subprocess.check_output([REPOSITORY / "packaging/build-package", BINARY, output_directory], text=True).strip()
-    shutil.rmtree(output_directory)
 
 
 def check_drain_on_hosts(create_cluster, package_file):
@@ -85,6 +80,23 @@ def check_drain_on_hosts(create_cluster, package_file):
     cluster.run("verify")
 
 
+@pytest.mark.parametrize("words", ["node run --name a --data-directory data", "orchestrator run --listen",
+                                   "gateway nbd --listen", "gateway nfs --listen", "gateway s3 --listen"])
+def test_server_notifies_systemd_once_it_accepts_connections(create_cluster, words):
+    cluster = create_cluster(None)
+    port = reserve_port()
+    cluster.run("cluster", "init")
+    is_node = words.startswith("node")
+    cluster.run("cluster", "add-node", "a", "--address", f"127.0.0.1:{port if is_node else reserve_port()}", "--rack=r")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(str(cluster.root / "notify"))
+        manager.settimeout(60)
+        cluster.spawn(*words.split(), *([] if is_node else [f"127.0.0.1:{port}"]), cwd=cluster.root,
+                      env={**cluster.environment, "NOTIFY_SOCKET": manager.getsockname()})
+        assert manager.recv(100) == b"READY=1"
+    assert accepts_connections("127.0.0.1", port)
+
+
 def test_unpacked_package_drains_a_host(create_cluster, package_file):
     check_drain_on_hosts(create_cluster, package_file)
 
@@ -94,9 +106,10 @@ def test_package_installs_upgrades_and_keeps_data_on_purge(package_file, tmp_pat
     subprocess.run(["unshare", "--mount", "sh", "-euxc", INSTALL_SCRIPT, "install", tmp_path, package_file], check=True)
 
 
-def test_package_has_manual_page_and_completion(package_file):
+def test_package_has_documentation_and_completion(package_file):
     listing = subprocess.check_output(["dpkg-deb", "--contents", package_file], text=True)
-    for path in ("man/man1/fhv.1.gz", "bash-completion/completions/fhv", "doc/fhv/docs/install.md"):
+    for path in ("man/man1/fhv.1.gz", "bash-completion/completions/fhv", "doc/fhv/docs/install.md",
+                 "doc/fhv/copyright"):
         assert f"./usr/share/{path}\n" in listing
 
 
@@ -140,6 +153,11 @@ def test_node_is_removed_only_if_no_volume_can_depend_on_it(cluster):
     cluster.kill("n1")
     remove_node("n0", expected_status=1)
     remove_node("n0", "--force", expected_status=0)
+
+
+@pytest.mark.large
+def test_package_passes_lintian(package_file):
+    subprocess.run(["lintian", "--fail-on", "error,warning", package_file], check=True)
 
 
 @pytest.mark.large
