@@ -15,6 +15,8 @@ constexpr Duration kLimitUpdateInterval = 2s;
 constexpr Duration kLimitTimeout = 300ms;
 // Forwarded mutations are synced at this interval, which bounds both their memory and the work of the prepare step.
 constexpr std::size_t kForwardSyncBytes = 256 * kKiB;
+// The stream is suspended once it has cost this share of the volume's size.
+constexpr double kMaxForwardedShare = 1.0 / 64;
 
 bool is_final_refusal(const Error& error) {
   return !error.detail.empty() && (error.code == ErrorCode::not_found || error.code == ErrorCode::busy);
@@ -30,7 +32,7 @@ void Destination::start() {
 void Destination::stop() {
   scope_.cancel();
   transfer_scope_.cancel();
-  has_stream_ = false;
+  stream_state_ = StreamState::absent;
 }
 
 Task<> Destination::run_tasks() {
@@ -42,12 +44,13 @@ Task<> Destination::run_tasks() {
 void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
   job_ = {.total_bytes = total_bytes, .last_progress = get_time()};
   last_error_.clear();
+  forwarded_bytes_ = 0;
   volume_.update_record([&](Record& record) { record.incoming_move = plan; });
 }
 
 void Destination::clear_move() {
   transfer_scope_.cancel();
-  has_stream_ = false;
+  stream_state_ = StreamState::absent;
   volume_.update_record([](Record& record) { record.incoming_move.reset(); });
   static_cast<void>(node_.store.sync());
 }
@@ -81,10 +84,23 @@ Task<Status> Destination::admit_move(MovePlan plan, std::uint64_t total_bytes) {
 
 SubscribeRequest Destination::make_subscription() const {
   const Configuration& configuration = volume_.get_configuration();
-  return {{configuration.volume, configuration.owner.id, configuration.generation}, node_.self, *get_move_status()};
+  SubscribeRequest request{
+      {configuration.volume, configuration.owner.id, configuration.generation}, node_.self, *get_move_status()};
+  if (stream_state_ == StreamState::suspended) request.stream_action = StreamAction::suspend;
+  if (stream_state_ == StreamState::restarting) request.stream_action = StreamAction::restart;
+  return request;
 }
 
-bool Destination::is_ready() const { return has_stream_ && volume_.get_copy().gaps.empty(); }
+bool Destination::is_ready() const { return stream_state_ == StreamState::live && volume_.get_copy().gaps.empty(); }
+
+void Destination::count_forwarded_bytes(std::size_t byte_count) {
+  unsynced_bytes_ += byte_count;
+  forwarded_bytes_ += byte_count;
+  if (stream_state_ != StreamState::live || job_.is_catching_up || volume_.get_copy().gaps.empty()) return;
+  if (static_cast<double>(forwarded_bytes_) <= kMaxForwardedShare * static_cast<double>(job_.total_bytes)) return;
+  stream_state_ = StreamState::suspended;
+  changed_.notify_all();
+}
 
 std::optional<MoveStatus> Destination::get_move_status() const {
   const std::optional<MovePlan>& plan = volume_.get_record().incoming_move;
@@ -110,14 +126,16 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
   if (!plan || plan->id != request.move) {
     return volume_.refuse(ErrorCode::not_found, "node {} has no move {:016x}", node_.self.name, request.move.value);
   }
-  if (request.boot != node_.self.boot || (!has_stream_ && !request.start)) return volume_.refuse_in_state("forward to");
+  if (request.boot != node_.self.boot || (stream_state_ == StreamState::absent && !request.start)) {
+    return volume_.refuse_in_state("forward to");
+  }
   const VolumeId volume = request.target.volume;
   if (request.start) {
     if (join_stream(node_.store, volume, *request.start)) transfer_scope_.cancel();
-    has_stream_ = true;
+    stream_state_ = StreamState::live;
     if (transfer_scope_.is_empty()) transfer_scope_.spawn(run_transfer());
   }
-  for (const Mutation& mutation : request.mutations) unsynced_bytes_ += get_payload_size(mutation.operations);
+  for (const Mutation& mutation : request.mutations) count_forwarded_bytes(get_payload_size(mutation.operations));
   if (unsynced_bytes_ > node_.store.get_usage().free_bytes && !request.mutations.empty()) {
     unsynced_bytes_ = 0;
     return volume_.refuse(ErrorCode::no_space, "destination {} is full", node_.self.name);
@@ -154,7 +172,8 @@ Task<> Destination::run_move() {
     if (request.move.phase == MovePhase::ready && request.move.plan.hands_off_when_ready) {
       co_await request_handoff();
       co_await sleep_for(backoff.draw_delay());
-    } else if (is_ready() == (request.move.phase == MovePhase::ready)) {
+    } else if (is_ready() == (request.move.phase == MovePhase::ready) &&
+               make_subscription().stream_action == request.stream_action) {
       co_await changed_.wait_for(draw_jitter(kSubscribeInterval));
     }
   }
@@ -203,7 +222,7 @@ Task<> Destination::run_transfer() {
   if (!volume_.get_copy().gaps.empty()) {
     TaskScope limit_updates;
     if (!plan.is_repair) {
-      co_await fetch_limits();
+      if (!job_.is_catching_up) co_await fetch_limits();
       limit_updates.spawn(run_limit_updates());
     }
     for (Backoff backoff(20ms, 2s);; co_await sleep_for(backoff.draw_delay())) {
@@ -213,6 +232,12 @@ Task<> Destination::run_transfer() {
     }
   }
   last_error_.clear();
+  job_.is_catching_up = true;
+  if (stream_state_ != StreamState::live) {
+    stream_state_ = StreamState::restarting;
+    changed_.notify_all();
+    co_return;
+  }
   // A stream that restarts during the sync can add a gap.
   co_await node_.store.sync();
   if (!is_ready()) co_return co_await run_transfer();

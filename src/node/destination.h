@@ -25,10 +25,15 @@ class Destination {
   std::uint64_t get_reserved_bytes() const;
 
  private:
+  // A busy volume's stream is suspended once per move, until the old data has arrived. Its overwrites are then sent
+  // once, and paced with the other bulk data, which costs less than forwarding each of them.
+  enum class StreamState : std::uint8_t { absent, live, suspended, restarting };
+
   void begin_move(const MovePlan& plan, std::uint64_t total_bytes);
   void clear_move();
   SubscribeRequest make_subscription() const;
   bool is_ready() const;
+  void count_forwarded_bytes(std::size_t byte_count);
 
   Task<> run_tasks();
   Task<> run_move();
@@ -44,7 +49,8 @@ class Destination {
   NodeContext& node_;
   TransferJob job_;
   std::string last_error_;
-  bool has_stream_ = false;
+  StreamState stream_state_ = StreamState::absent;
+  std::uint64_t forwarded_bytes_ = 0;
   std::size_t unsynced_bytes_ = 0;
   Signal changed_;
   TaskScope transfer_scope_;

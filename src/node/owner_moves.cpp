@@ -48,7 +48,7 @@ Result<SubscribeReply> OwnerRole::handle_subscribe(const SubscribeRequest& reque
     return volume_.refuse(ErrorCode::not_found, "move {:016x} of volume '{}' has ended", plan.id.value,
                           volume_.get_name());
   }
-  const SeedStream* stream = primary_->get_seed_stream();
+  SeedStream* stream = primary_->get_seed_stream();
   const bool is_current = outgoing_move_ && outgoing_move_->status.plan.id == plan.id &&
                           outgoing_move_->destination.id == request.destination.id;
   if (outgoing_move_ && !is_current) {
@@ -66,11 +66,12 @@ Result<SubscribeReply> OwnerRole::handle_subscribe(const SubscribeRequest& reque
   const bool must_detach = plan.is_offline && !volume_.get_record().is_detached;
   if (must_detach && is_operation_running_) return volume_.refuse_in_state("seed");
 
-  const bool has_stream =
-      is_current && stream && !stream->is_broken() && outgoing_move_->destination == request.destination;
+  const bool has_stream = is_current && stream && outgoing_move_->destination == request.destination;
   outgoing_move_ = {request.move, request.destination, get_time()};
   if (!is_current) volume_.spawn(run_move_watch(plan.id));
-  if (!has_stream) {
+  if (has_stream && request.stream_action == StreamAction::suspend) {
+    stream->suspend();
+  } else if (!has_stream || stream->is_broken() || request.stream_action == StreamAction::restart) {
     outgoing_move_->status.phase = std::min(request.move.phase, MovePhase::seeding);
     primary_->start_seed_stream(request.destination, plan.id);
   }

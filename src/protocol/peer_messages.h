@@ -114,6 +114,13 @@ struct SubscribeReply {
   std::uint64_t allocated_bytes = 0;
 };
 
+// What a destination needs from its stream of live mutations. The values are part of the wire format: append only.
+enum class StreamAction : std::uint8_t {
+  keep,     // Restarts it only if it is broken.
+  suspend,  // Until a later subscription. What is missed meanwhile becomes a gap.
+  restart,
+};
+
 // From a destination to the owner, repeated until the move ends. It registers the move and keeps its stream of live
 // mutations running. `not_found` means that the move has ended, and `busy` that the volume has another move.
 struct SubscribeRequest {
@@ -122,6 +129,7 @@ struct SubscribeRequest {
   Target target;
   Member destination;
   MoveStatus move;
+  StreamAction stream_action = StreamAction::keep;
 };
 
 // Committed mutations from the owner to a destination, on Channel::data.
@@ -174,11 +182,12 @@ struct TransferFlow {
   std::uint64_t id = 0;
   std::uint64_t remaining_bytes = 0;
   bool is_repair = false;
+  bool is_catching_up = false;
 };
 
 struct Delivery {
   std::uint64_t byte_count = 0;
-  std::uint64_t queueing_delay_us = 0;  // Of the last of those fragments.
+  std::optional<std::uint64_t> queueing_delay_us;  // Of the last of those fragments, if that is recent.
 };
 
 struct FetchFragmentReply {

@@ -38,6 +38,12 @@ void SeedStream::forward_mutation(const Mutation& mutation) {
   if (!std::exchange(is_flush_scheduled_, true)) scope_.spawn(run_flush());
 }
 
+void SeedStream::suspend() {
+  if (!is_broken()) error_ = Error{ErrorCode::wrong_state};
+  queued_.clear();
+  progress_.notify_all();
+}
+
 bool SeedStream::is_congested(std::size_t pending_bytes) const {
   return !is_broken() && backlog_bytes_ + pending_bytes >
                              std::min(backlog_limit_, is_converging_ ? kConvergingBacklogLimit : kBacklogLimit);

@@ -16,6 +16,8 @@ class SeedStream {
   SeedStream(Transport& transport, Target target, Member destination, MoveId move, StreamStart start, Signal& progress);
 
   void forward_mutation(const Mutation& mutation);
+  // Breaks the stream at the destination's request.
+  void suspend();
   // Lowers the backlog limit, so that the tail left at the detach is short (F31).
   void set_converging(bool is_converging) { is_converging_ = is_converging; }
   // True while writers must wait. `pending_bytes` count as if they had been forwarded.

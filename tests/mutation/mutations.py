@@ -37,7 +37,7 @@ MUTATIONS = [
              "current.start_sequence, input.proposer.copy.last_sequence,", "current.start_sequence,"),
     Mutation("R3-incomplete-owner-serves", "node/owner_role.cpp", "co_await volume_.backfill_copy();", ""),
     Mutation("R3-destination-ready-with-gaps", "node/destination.cpp",
-             "has_stream_ && volume_.get_copy().gaps.empty();", "has_stream_;"),
+             "StreamState::live && volume_.get_copy().gaps.empty();", "StreamState::live;"),
     Mutation("R4-timeout-decides-vote", "node/proposer_ballots.cpp", "if (!has_majority(round)) co_return;", ""),
     Mutation("R4-detach-is-not-inherited", "ownership/successor.cpp", "successor.is_detached = record.is_detached;",
              "successor.is_detached = false;"),

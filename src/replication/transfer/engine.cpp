@@ -15,7 +15,9 @@ constexpr double kMinMergingBytes = kMiB;
 constexpr double kMaxMergingBytes = 64 * kMiB;
 constexpr Duration kPausePollInterval = 200ms;
 
-std::tuple<bool, std::uint64_t> get_priority(const TransferJob& job) { return {job.is_repair, job.total_bytes}; }
+std::tuple<bool, bool, std::uint64_t> get_priority(const TransferJob& job) {
+  return {job.is_repair, job.is_catching_up, job.total_bytes};
+}
 
 }  // namespace
 
@@ -42,7 +44,7 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
   co_return Status{};
 }
 
-bool TransferEngine::is_disk_congested() const {
+bool TransferEngine::is_disk_congested() {
   return static_cast<double>(merging_bytes_) >=
          std::clamp(fetcher_.get_rate() * kMergingSeconds, kMinMergingBytes, kMaxMergingBytes);
 }

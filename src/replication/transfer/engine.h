@@ -31,6 +31,7 @@ struct TransferJob {
   Generation generation = 0;
   std::vector<JobSource> sources;  // In order of preference.
   bool is_repair = false;
+  bool is_catching_up = false;  // Only what was written during the first pass remains.
   std::uint64_t total_bytes = 0;
   // Shifts towards the source with the shorter backlog, which evens out the senders of the whole fleet.
   double leaving_share = 0.5;
@@ -58,7 +59,7 @@ class TransferEngine {
   friend class GapFill;
   bool may_run(const TransferJob& job) const;
   // Bulk writes wait here and not in the disk's queue, where tenants' writes would wait behind them.
-  bool is_disk_congested() const;
+  bool is_disk_congested();
 
   Store& store_;
   Transport& transport_;

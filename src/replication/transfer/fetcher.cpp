@@ -8,8 +8,10 @@ namespace {
 constexpr Duration kMinimumPeriod = 10s;
 constexpr CallOptions kFragmentOptions{Channel::bulk, 30s};
 // Requests beyond the round trip's worth, shared by all flows. They wait at the sources so that those links never idle.
-constexpr double kSpareFragmentCount = 3;
+constexpr double kSpareFragmentCount = 8;
 constexpr int kMaxWindow = 64;
+// An older delay says nothing about the source's queue now.
+constexpr Duration kMaxDelayAge = 20ms;
 
 }  // namespace
 
@@ -66,7 +68,7 @@ void Fetcher::hold_sources(Duration duration) {
   }
 }
 
-std::size_t Fetcher::get_fragment_size(const Path& path) const {
+std::size_t Fetcher::get_fragment_size(const Path& path) {
   return std::clamp(path.source_fragment_size, kKiB, pacer_.get_estimator().get_fragment_size());
 }
 
@@ -93,8 +95,9 @@ Task<Result<Bytes>> Fetcher::fetch_staged(std::string source_name, std::uint64_t
     const std::size_t length = size - offset < fragment_size + fragment_size / 4 ? size - offset : fragment_size;
     co_await pacer_.acquire(flow, length);
     ++fetch.outstanding_count;
-    fragments.spawn(fetch_fragment(fetch, {staged_id, offset, length, flow, std::exchange(fetch.path.unreported, {})},
-                                   std::move(slot)));
+    Delivery delivery = std::exchange(fetch.path.unreported, {});
+    if (get_time() - fetch.path.last_delivery_time > kMaxDelayAge) delivery.queueing_delay_us.reset();
+    fragments.spawn(fetch_fragment(fetch, {staged_id, offset, length, flow, delivery}, std::move(slot)));
     offset += length;
   }
   while (fetch.outstanding_count > 0 && !fetch.error) co_await fetch.path.changed.wait();
@@ -121,6 +124,7 @@ Task<> Fetcher::fetch_fragment(Fetch& fetch, FetchFragmentRequest request, Windo
   pacer_.charge_foreground();
   pacer_.add_delivery(delivery);
   path.unreported = {path.unreported.byte_count + delivery.byte_count, delivery.queueing_delay_us};
+  path.last_delivery_time = now;
   path.minimum_round_trip = path.round_trip.add_sample(now - start);
   path.source_fragment_size = reply->fragment_size;
   if (request.length == fetch.size) {

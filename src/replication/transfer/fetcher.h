@@ -24,7 +24,7 @@ class Fetcher {
 
   Task<Result<Bytes>> fetch_staged(std::string source_name, std::uint64_t staged_id, std::size_t size,
                                    FetchObserver& observer);
-  double get_rate() const { return pacer_.get_estimator().get_rate(); }
+  double get_rate() { return pacer_.get_estimator().get_rate(); }
 
  private:
   // The minimum over the last one to two periods, so that it follows clock drift and route changes.
@@ -43,6 +43,7 @@ class Fetcher {
     WindowedMinimum round_trip;
     Duration minimum_round_trip{};
     Delivery unreported;
+    Instant last_delivery_time;
     std::map<std::uint64_t, int> outstanding_counts;  // By flow id.
     Signal changed;
     std::size_t source_fragment_size = kKiB;
@@ -52,7 +53,7 @@ class Fetcher {
 
   Task<> fetch_fragment(Fetch& fetch, FetchFragmentRequest request, WindowSlot slot);
   void hold_sources(Duration duration);
-  std::size_t get_fragment_size(const Path& path) const;
+  std::size_t get_fragment_size(const Path& path);
   int get_window(const Path& path, const TransferFlow& flow);
 
   Transport& transport_;

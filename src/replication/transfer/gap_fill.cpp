@@ -18,6 +18,8 @@ constexpr int kWorkersPerSource = 4;
 constexpr Duration kFastChunkTime = 150ms;
 // A worker with nothing to do takes over a chunk that another source has held for this long.
 constexpr Duration kTakeoverAge = 1s;
+// A source that loses its share gives up a chunk of which it has sent less than this part.
+constexpr std::uint64_t kAbandonedChunkDivisor = 4;
 constexpr Duration kStallTime = 2s;
 constexpr Duration kSourceRetryDelay = 3s;
 constexpr Duration kPollInterval = 250ms;
@@ -39,13 +41,16 @@ class GapFill::Worker final : public FetchObserver {
     source.backlog_ms = reply.backlog_ms;
     fetched_bytes += reply.data.size();
     fill_.unmerged_bytes_ += reply.data.size();
-    fill_.job_.last_progress = fill_.last_fragment_time_ = get_time();
+    fill_.record_progress(source);
     fill_.rebalance_sources();
+    if (!fill_.is_preferred(source) && fetched_bytes < chunk->byte_count / kAbandonedChunkDivisor) {
+      fill_.release_chunk(*chunk, *this);
+    }
     return chunk->worker == this;
   }
 
   JobSource& source;
-  const Chunk* chunk = nullptr;
+  Chunk* chunk = nullptr;
   std::size_t fetched_bytes = 0;  // Of the pull in progress.
 
  private:
@@ -58,17 +63,18 @@ GapFill::GapFill(TransferEngine& engine, TransferJob& job)
       job_(job),
       gap_(store_.get_copy(job.volume).gaps.front()),
       planned_end_(gap_.cursor),
-      last_fragment_time_(get_time()) {}
+      last_staying_time_(get_time()) {}
 
 Task<Status> GapFill::run() {
   for (JobSource& source : job_.sources) {
     for (int index = 0; index < kWorkersPerSource; ++index) scope_.spawn(run_worker(source, index));
   }
   const auto is_unclaimed = [](const auto& chunk) { return chunk->worker == nullptr && !chunk->is_received(); };
+  const auto is_merging = [](const auto& chunk) { return chunk->merge_count > 0; };
   while (!is_finished_ && !job_.is_paused) {
     const bool has_failed =
         std::ranges::none_of(job_.sources, [&](const JobSource& source) { return is_usable(source); });
-    if (has_failed && merging_bytes_ == 0) co_return std::unexpected(last_error_);
+    if (has_failed && std::ranges::none_of(chunks_, is_merging)) co_return std::unexpected(last_error_);
     const std::size_t unclaimed_count = std::ranges::count_if(chunks_, is_unclaimed);
     if (has_failed || planned_end_.space == Address::Space::end || unclaimed_count >= kPlannedChunkCount / 2) {
       co_await changed_.wait_for(kPollInterval);
@@ -119,8 +125,18 @@ bool GapFill::is_usable(const JobSource& source) const { return source.retry_tim
 
 bool GapFill::is_preferred(const JobSource& source) const {
   if (source.kind == JobSource::Kind::staying) return true;
-  if (source.kind == JobSource::Kind::leaving && job_.leaving_share >= kMinimumShare) return true;
-  return !is_usable(job_.sources.front()) || get_time() - last_fragment_time_ > kStallTime;
+  if (source.kind == JobSource::Kind::leaving && (job_.leaving_share >= kMinimumShare || !is_shared())) return true;
+  return !is_usable(job_.sources.front()) || get_time() - last_staying_time_ > kStallTime;
+}
+
+bool GapFill::is_shared() const {
+  const auto is_working = [&](const JobSource& source) { return is_usable(source) && !source.has_failed_pull; };
+  return job_.sources.back().kind == JobSource::Kind::leaving && std::ranges::all_of(job_.sources, is_working);
+}
+
+void GapFill::record_progress(const JobSource& source) {
+  job_.last_progress = get_time();
+  if (source.kind == JobSource::Kind::staying) last_staying_time_ = job_.last_progress;
 }
 
 Task<> GapFill::run_worker(JobSource& source, int index) {
@@ -129,7 +145,7 @@ Task<> GapFill::run_worker(JobSource& source, int index) {
     limiter_.set_rate(job_.rate_limit);
     if (limiter_.get_next_start() > get_time()) {
       co_await sleep_until(std::min(limiter_.get_next_start(), get_time() + kPollInterval));
-      last_fragment_time_ = get_time();
+      last_staying_time_ = get_time();
       continue;
     }
     const bool may_pull =
@@ -171,6 +187,12 @@ std::shared_ptr<GapFill::Chunk> GapFill::claim_chunk(const Worker& worker) {
   return *chunk;
 }
 
+void GapFill::release_chunk(Chunk& chunk, const Worker& worker) {
+  if (chunk.worker != &worker) return;
+  chunk.worker = nullptr;
+  changed_.notify_all();
+}
+
 Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
   const Member& source = worker.source.member;
   worker.chunk = chunk.get();
@@ -189,7 +211,7 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
     }
     while (engine_.is_disk_congested()) co_await engine_.merge_finished_.wait();
     if (chunk->worker != &worker) break;
-    std::size_t byte_count = 1;
+    std::size_t byte_count = 0;
     for (const Change& change : reply->batch.changes) byte_count += get_payload_size(change.operation);
     if (byte_count + merging_bytes_ > store_.get_usage().free_bytes) {
       co_return make_error(ErrorCode::no_space, "the destination has no space for {} more bytes", byte_count);
@@ -198,7 +220,7 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
         horizon > store_.get_copy(job_.volume).tombstone_horizon) {
       store_.raise_tombstone_horizon(job_.volume, horizon);
     }
-    job_.last_progress = last_fragment_time_ = get_time();
+    record_progress(worker.source);
     unmerged_bytes_ -= std::exchange(worker.fetched_bytes, 0);
     chunk->range.start = std::move(reply->batch.next);
     scope_.spawn(merge_changes(chunk, std::move(reply->batch.changes), byte_count));
@@ -249,19 +271,17 @@ TransferFlow GapFill::get_flow(const JobSource& source) const {
   const std::uint64_t held_bytes = store_.get_copy(job_.volume).allocated_bytes + merging_bytes_ + unmerged_bytes_;
   const auto remaining_bytes =
       static_cast<double>(job_.total_bytes - std::min(job_.total_bytes, held_bytes) + kMinChunkBytes);
-  const bool is_shared = job_.sources.back().kind == JobSource::Kind::leaving && is_usable(job_.sources.front()) &&
-                         is_usable(job_.sources.back());
   const double share = source.kind == JobSource::Kind::leaving ? job_.leaving_share : 1 - job_.leaving_share;
   return {job_.volume.value ^ source.member.id.value,
-          static_cast<std::uint64_t>(remaining_bytes * (is_shared ? share : 1)), job_.is_repair};
+          static_cast<std::uint64_t>(remaining_bytes * (is_shared() ? share : 1)), job_.is_repair, job_.is_catching_up};
 }
 
 // Every destination takes the same small gradient step, so the fleet's senders converge on one finishing time.
 void GapFill::rebalance_sources() {
   const JobSource& staying = job_.sources.front();
   const JobSource& leaving = job_.sources.back();
-  if (last_fragment_time_ < next_rebalance_ || leaving.kind != JobSource::Kind::leaving) return;
-  next_rebalance_ = last_fragment_time_ + kRebalanceInterval;
+  if (job_.last_progress < next_rebalance_ || !is_shared()) return;
+  next_rebalance_ = job_.last_progress + kRebalanceInterval;
   if (!staying.backlog_ms || !leaving.backlog_ms) return;
   const auto staying_ms = static_cast<double>(*staying.backlog_ms);
   const auto leaving_ms = static_cast<double>(*leaving.backlog_ms);

@@ -31,7 +31,11 @@ class GapFill {
   Task<> run_worker(JobSource& source, int index);
   bool is_usable(const JobSource& source) const;
   bool is_preferred(const JobSource& source) const;
+  // True if a staying and a leaving source both work, and so divide the bytes.
+  bool is_shared() const;
+  void record_progress(const JobSource& source);
   std::shared_ptr<Chunk> claim_chunk(const Worker& worker);
+  void release_chunk(Chunk& chunk, const Worker& worker);
   Task<Status> pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk);
   Task<> merge_changes(std::shared_ptr<Chunk> chunk, std::vector<Change> changes, std::size_t byte_count);
   void advance_cursor();
@@ -49,7 +53,7 @@ class GapFill {
   bool is_finished_ = false;
   std::size_t merging_bytes_ = 0;
   std::size_t unmerged_bytes_ = 0;  // Received, and not yet part of the copy's allocated bytes.
-  Instant last_fragment_time_;
+  Instant last_staying_time_;       // When a staying source last made progress.
   Instant next_rebalance_;
   RateLimiter limiter_;
   Error last_error_{ErrorCode::wrong_state, "no reachable node holds the missing data"};

@@ -13,7 +13,7 @@ constexpr Duration kMaximumYield = 100ms;
 constexpr double kMaximumYieldShare = 0.6;
 constexpr Duration kForegroundAveragingTime = 2s;
 // TCP's slow start stretches a burst beyond its transmission time.
-constexpr double kForegroundFactor = 1.3;
+constexpr double kBurstFactor = 1.3;
 constexpr Duration kMinimumBurst = 4ms;
 constexpr Duration kRefreshInterval = 50ms;
 constexpr Duration kFlowLifetime = 500ms;
@@ -22,6 +22,8 @@ constexpr Duration kFlowLifetime = 500ms;
 constexpr std::uint64_t kMaximumWeightRatio = 64;
 constexpr double kMaximumCreditFragments = 4;
 constexpr std::uint64_t kRepairWeightFactor = 16;
+
+Duration convert_seconds(double seconds) { return Duration(static_cast<std::int64_t>(std::min(1e9 * seconds, 1e18))); }
 
 }  // namespace
 
@@ -39,9 +41,7 @@ Task<> LinkPacer::acquire(TransferFlow flow, std::size_t byte_count) {
   const Registration registration{state};
   state.remaining_bytes = flow.remaining_bytes;
   largest_flow_bytes_ = std::max({largest_flow_bytes_, flow.remaining_bytes, kMaximumWeightRatio});
-  const std::uint64_t weight = flow.is_repair
-                                   ? kRepairWeightFactor * largest_flow_bytes_
-                                   : std::max(flow.remaining_bytes, largest_flow_bytes_ / kMaximumWeightRatio);
+  const std::uint64_t weight = get_weight(flow);
   // Tags count bytes of the largest flow, so they keep their precision whatever the weights are.
   const double scale = static_cast<double>(largest_flow_bytes_) / static_cast<double>(weight);
   const double cost = static_cast<double>(byte_count) * scale;
@@ -57,15 +57,27 @@ Task<> LinkPacer::acquire(TransferFlow flow, std::size_t byte_count) {
   while (request.is_linked()) co_await request.released.wait();
 }
 
+std::uint64_t LinkPacer::get_weight(const TransferFlow& flow) const {
+  if (flow.is_repair) return kRepairWeightFactor * largest_flow_bytes_;
+  // Every write is forwarded until such a flow ends.
+  if (flow.is_catching_up) return largest_flow_bytes_;
+  return std::max(flow.remaining_bytes, largest_flow_bytes_ / kMaximumWeightRatio);
+}
+
 void LinkPacer::hold_flow(std::uint64_t flow_id, Duration duration) {
   if (const auto flow = flows_.find(flow_id); flow != flows_.end())
     flow->second.hold_end = get_time() + std::min(duration, kMaximumYield);
 }
 
+const RateEstimator& LinkPacer::get_estimator() {
+  refresh_flows();
+  return estimator_;
+}
+
 Duration LinkPacer::get_backlog() {
   refresh_flows();
-  return get_cost(static_cast<std::uint64_t>(static_cast<double>(backlog_bytes_) /
-                                             (1 - std::min(foreground_share_, kMaximumYieldShare))));
+  const double rate = estimator_.get_capacity() * (1 - std::min(foreground_share_, kMaximumYieldShare));
+  return convert_seconds(static_cast<double>(backlog_bytes_) / rate);
 }
 
 double LinkPacer::get_share(const TransferFlow& flow) {
@@ -85,12 +97,13 @@ void LinkPacer::refresh_flows() {
     backlog_bytes_ += state.remaining_bytes;
     largest_flow_bytes_ = std::max(largest_flow_bytes_, state.remaining_bytes);
   }
-  if (flows_.empty()) virtual_time_ = 0;
+  if (!flows_.empty()) return;
+  virtual_time_ = 0;
+  estimator_.restart_if_idle(now);
 }
 
 Duration LinkPacer::get_cost(std::size_t byte_count) const {
-  return Duration(
-      static_cast<std::int64_t>(std::min(1e9 * static_cast<double>(byte_count) / estimator_.get_rate(), 1e18)));
+  return convert_seconds(static_cast<double>(byte_count) / estimator_.get_rate());
 }
 
 void LinkPacer::charge_foreground() {
@@ -100,8 +113,9 @@ void LinkPacer::charge_foreground() {
   const Instant previous = std::exchange(last_charge_, now);
   yield_budget_ = std::min(kMaximumYield,
                            yield_budget_ + std::chrono::duration_cast<Duration>((now - previous) * kMaximumYieldShare));
-  const Duration cost = std::min(
-      get_cost(static_cast<std::uint64_t>(static_cast<double>(byte_count) * kForegroundFactor)), yield_budget_);
+  Duration cost = get_cost(byte_count);
+  if (cost >= kMinimumBurst) cost = std::chrono::duration_cast<Duration>(cost * kBurstFactor);
+  cost = std::min(cost, yield_budget_);
   yield_budget_ -= cost;
   const double decay = std::min(1.0, std::chrono::duration<double>(now - previous) / kForegroundAveragingTime);
   foreground_share_ = foreground_share_ * (1 - decay) + std::chrono::duration<double>(cost) / kForegroundAveragingTime;

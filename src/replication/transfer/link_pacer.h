@@ -27,7 +27,7 @@ class LinkPacer {
   // Charges the foreground traffic so far. Releases do this themselves.
   void charge_foreground();
   void add_delivery(const Delivery& delivery) { estimator_.add_delivery(get_time(), delivery); }
-  const RateEstimator& get_estimator() const { return estimator_; }
+  const RateEstimator& get_estimator();
   // The time that the active flows need for their remaining bytes.
   Duration get_backlog();
   // The part of all remaining bytes that belongs to `flow`, from 0 to 1.
@@ -50,6 +50,7 @@ class LinkPacer {
   };
 
   void refresh_flows();
+  std::uint64_t get_weight(const TransferFlow& flow) const;
   Duration get_cost(std::size_t byte_count) const;
   Task<> run_dispatcher();
 

@@ -1,54 +1,57 @@
 #pragma once
 
-#include <vector>
-
 #include "io/scheduler.h"
 #include "protocol/peer_messages.h"
 
 namespace fhv {
 
-// Finds the rate at which one direction of a node's link stays just below its capacity, without being told it.
+// Finds the rate that keeps one direction of a node's link full and its queue short, without being told its capacity.
 //
-// The input is the queueing delay of bulk fragments. Scheduling noise, and queues at other nodes, raise only some
-// samples, so only the minimum over an interval counts. While that stays high the link is busy throughout, and what it
-// delivers is its capacity. The rate then holds below that, and probes upwards now and then.
+// The capacity is a rate that the link has delivered. The sending rate is that times a gain, which falls as the
+// queueing delay of bulk fragments rises. Scheduling noise, and queues at other nodes, raise only some samples, so only
+// the minimum delay over an interval counts.
 class RateEstimator {
  public:
   static constexpr double kInitialRate = 200e3;
 
-  // Bytes per second, for all traffic on the link.
-  double get_rate() const { return rate_ * drain_factor_; }
+  // Both are in bytes per second, for all traffic on the link.
+  double get_capacity() const { return capacity_; }
+  double get_rate() const { return capacity_ * gain_; }
   // The unit of pacing: about a millisecond of the link.
   std::size_t get_fragment_size() const;
 
   void add_foreground_bytes(std::uint64_t byte_count) { unsent_foreground_bytes_ += static_cast<double>(byte_count); }
   void add_delivery(Instant now, const Delivery& delivery);
+  // Forgets the link after seconds without a delivery, since its capacity may have changed.
+  void restart_if_idle(Instant now);
 
  private:
+  // One measurement of the delay.
   struct Interval {
     Instant start;
-    std::uint64_t byte_count = 0;
     int sample_count = 0;
     Duration minimum_delay = Duration::max();
   };
+  // One measurement of the delivered rate, over whole intervals.
+  struct Period {
+    Instant start;
+    int sample_count = 0;
+    double delivered_bytes = 0;
+    double allowed_bytes = 0;
+    bool is_congested = true;  // In every interval.
+  };
 
-  void handle_clear_interval(Instant now);
-  void handle_busy_interval(Instant now, Duration threshold);
-  void adopt_capacity(Instant now, double measured);
+  void finish_interval(Instant now);
+  void finish_period(Instant now);
 
-  double rate_ = kInitialRate;
-  double drain_factor_ = 1;         // Below 1 from a measurement until its queue is gone.
-  double growth_ = 0.3;             // The next relative increase of the rate.
-  std::vector<double> capacities_;  // The last measurements.
-  Duration hold_{};
-  Instant hold_end_;
+  double capacity_ = kInitialRate;
+  double minimum_capacity_ = 0;
+  double gain_ = 1;
+  double probe_gain_ = 1;  // Added to the gain while there is no queue and the capacity has been growing.
   Instant last_sample_time_;
   double unsent_foreground_bytes_ = 0;  // A burst is reported at once, but occupies the link for a while.
-  Duration previous_minimum_delay_{};
   Interval interval_;
-  std::optional<Interval> busy_period_;  // Since the last measurement.
-  Instant busy_start_;
-  bool has_measured_period_ = false;
+  Period period_;
 };
 
 }  // namespace fhv

@@ -15,6 +15,7 @@ class PacedLink {
   struct Measurement {
     double utilization = 0;
     double mean_queue_seconds = 0;
+    double capacity_ratio = 0;  // The estimate at the end, over the true value.
   };
 
   // `noise_probability` is the share of the samples that a stalled receiver inflates by 20 ms.
@@ -35,7 +36,12 @@ class PacedLink {
       byte_count += size;
       queue_sum += queue_seconds;
     }
-    return {byte_count / seconds / capacity, queue_sum / fragment_count};
+    return {byte_count / seconds / capacity, queue_sum / fragment_count, estimator_.get_capacity() / capacity};
+  }
+
+  void stay_idle(double seconds) {
+    now_ += seconds;
+    estimator_.restart_if_idle(Instant(Duration(static_cast<std::int64_t>(now_ * 1e9))));
   }
 
  private:
@@ -51,15 +57,27 @@ class RateEstimatorTest : public testing::Test {
   PacedLink link_;
 };
 
-TEST_F(RateEstimatorTest, FillsALinkOfUnknownRateWithoutAStandingQueue) {
+TEST_F(RateEstimatorTest, FillsALinkOfUnknownRateWithAShortQueue) {
   for (const double capacity : {6.25e6, 12.5e6, 125e6, 3e9}) {
     SCOPED_TRACE(capacity);
     PacedLink link;
     link.run(capacity, 3);
     const PacedLink::Measurement measurement = link.run(capacity, 30);
-    EXPECT_GT(measurement.utilization, 0.92);
-    EXPECT_LT(measurement.mean_queue_seconds, 0.001);
+    EXPECT_GT(measurement.utilization, 0.99);
+    EXPECT_LT(measurement.mean_queue_seconds, 0.005);
+    EXPECT_NEAR(measurement.capacity_ratio, 1, 0.05);
   }
+}
+
+TEST_F(RateEstimatorTest, FillsALinkWithinHalfASecond) {
+  link_.run(12.5e6, 0.5);
+  EXPECT_GT(link_.run(12.5e6, 0.5).utilization, 0.95);
+}
+
+TEST_F(RateEstimatorTest, ForgetsTheCapacityOfAnIdleLink) {
+  link_.run(1.25e9, 3);
+  link_.stay_idle(10);
+  EXPECT_LT(link_.run(6.25e6, 1).mean_queue_seconds, 0.008);
 }
 
 TEST_F(RateEstimatorTest, DoesNotFloodASlowLinkAtTheStart) {
@@ -81,8 +99,8 @@ TEST_F(RateEstimatorTest, KeepsItsRateAfterAQueueAtAnotherNode) {
 TEST_F(RateEstimatorTest, FollowsAChangeOfTheLinkRate) {
   link_.run(125e6, 10);
   link_.run(12.5e6, 3);
-  EXPECT_LT(link_.run(12.5e6, 10).mean_queue_seconds, 0.001);
-  link_.run(125e6, 20);
+  EXPECT_LT(link_.run(12.5e6, 10).mean_queue_seconds, 0.005);
+  link_.run(125e6, 2);
   EXPECT_GT(link_.run(125e6, 10).utilization, 0.92);
 }
 
