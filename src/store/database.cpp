@@ -243,10 +243,11 @@ std::uint64_t Database::get_file_bytes() const {
 Status Database::commit(const WriteBuffers& buffers) {
   rocksdb::WriteBatch batch;
   for (std::size_t family = 0; family < kFamilyCount; ++family) {
-    for (const auto& [key, entry] : buffers[family]->entries) {
-      entry.is_deleted ? batch.Delete(handles_[family], key) : batch.Put(handles_[family], key, entry.get_value());
+    for (auto next = buffers[family]->find_lower_bound({}); const auto* entry = next.get_entry(); next.advance()) {
+      entry->is_deleted ? batch.Delete(handles_[family], entry->key)
+                        : batch.Put(handles_[family], entry->key, entry->get_value());
     }
-    for (const KeyRange& range : buffers[family]->deleted_ranges) {
+    for (const KeyRange& range : buffers[family]->get_deleted_ranges()) {
       batch.DeleteRange(handles_[family], range.start, range.end);
     }
   }

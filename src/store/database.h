@@ -3,11 +3,12 @@
 #include <array>
 #include <filesystem>
 #include <map>
-#include <memory_resource>
+#include <memory>
 #include <optional>
 #include <utility>
 
 #include "store/result.h"
+#include "store/write_buffer.h"
 
 namespace rocksdb {
 class ColumnFamilyHandle;
@@ -20,28 +21,6 @@ namespace fhv::store {
 enum class Family : std::uint8_t { extents, keys };
 inline constexpr std::size_t kFamilyCount = 2;
 
-// The keys from `start` up to, and excluding, `end`.
-struct KeyRange {
-  std::string start;
-  std::string end;
-};
-
-// The changes to one family since a checkpoint.
-struct WriteBuffer {
-  struct Entry {
-    char* data = nullptr;
-    std::uint32_t size = 0;
-    std::uint32_t capacity = 0;
-    bool is_deleted = false;
-    std::string_view get_value() const { return {data, size}; }
-  };
-  using Entries = std::pmr::map<std::string_view, Entry>;
-
-  std::pmr::monotonic_buffer_resource arena;  // Holds the map's nodes, keys and values.
-  Entries entries{&arena};
-  std::vector<KeyRange> deleted_ranges;
-  std::uint64_t byte_count = 0;
-};
 using WriteBuffers = std::array<std::shared_ptr<const WriteBuffer>, kFamilyCount>;
 
 // Selects the index entries of one copy that are stamped above `after`.

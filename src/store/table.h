@@ -28,9 +28,6 @@ class Table {
     void advance();
 
    private:
-    struct BufferPosition {
-      WriteBuffer::Entries::const_iterator next, end;
-    };
     void select_entry();
     // Moves every source past key_.
     void skip_key();
@@ -42,7 +39,7 @@ class Table {
     std::string end_;
     std::unique_ptr<DatabaseIterator> iterator_;
     bool has_database_entry_;
-    std::array<BufferPosition, 2> buffers_;  // Oldest first.
+    std::array<WriteBuffer::Iterator, 2> buffers_;  // Oldest first.
     std::string_view key_, value_;
     bool is_valid_ = false;
   };
@@ -55,17 +52,19 @@ class Table {
   // for the keys that follow. It costs about two lookups.
   void probe_absent_range(std::string_view key);
   // The value is the concatenation of `value` and `suffix`.
-  void put_value(std::string_view key, std::string_view value, std::string_view suffix = {});
-  void delete_key(std::string_view key);
+  void put_value(std::string_view key, std::string_view value, std::string_view suffix = {}) {
+    active_->put_value(key, value, suffix);
+  }
+  void delete_key(std::string_view key) { active_->delete_key(key); }
   // Takes effect at the next checkpoint. Precondition: `range` is never read or written again.
-  void discard_range(KeyRange range) { active_->deleted_ranges.push_back(std::move(range)); }
+  void discard_range(KeyRange range) { active_->delete_range(std::move(range)); }
   // Returns the first database error since the last call.
   Status take_status() { return std::exchange(status_, {}); }
 
   bool has_error() const { return !status_; }
 
   // The size of the changes since the last call to freeze.
-  std::uint64_t get_buffered_bytes() const { return active_->byte_count; }
+  std::uint64_t get_buffered_bytes() const { return active_->get_byte_count(); }
   // How many deletions cursors have stepped over since the last call to freeze.
   std::uint64_t get_skipped_count() const { return skipped_count_; }
   // Returns the changes for Database::commit. They overlay the database until release_frozen.
@@ -76,16 +75,12 @@ class Table {
 
  private:
   bool is_known_absent(std::string_view key) const;
-  WriteBuffer::Entry& find_or_add_entry(std::string_view key);
-  WriteBuffer::Entries::iterator find_lower_bound(std::string_view key);
-  char* allocate_bytes(std::size_t size);
 
   const Database& database_;
   Family family_;
   std::shared_ptr<WriteBuffer> active_ = std::make_shared<WriteBuffer>();
   std::shared_ptr<const WriteBuffer> frozen_ = std::make_shared<WriteBuffer>();
   std::vector<std::unique_ptr<DatabaseIterator>> idle_iterators_;
-  WriteBuffer::Entries::iterator last_entry_ = active_->entries.end();  // The one that was changed last.
   std::map<char, KeyRange> absent_ranges_;  // By KeyKind. Valid until the next release_frozen.
   std::string database_value_;
   std::uint64_t skipped_count_ = 0;
