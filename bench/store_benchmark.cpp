@@ -114,9 +114,14 @@ class Benchmark {
     co_return kSize;
   }
 
+  // Overwrites the next block of the first volume.
+  Task<std::uint64_t> fragment_volume() { return write_extent(VolumeId{1}, remaining_count_ * kBlockSize, kBlockSize); }
+
+  // The first request punches the first volume. The others write to the second, and show how long that delays them.
   Task<std::uint64_t> punch_volume() {
+    if (!latencies_.empty()) co_return co_await write_extent(VolumeId{2}, draw_offset(), kBlockSize);
     co_await commit(VolumeId{1}, {.type = Operation::Type::punch_extent, .length = kMaxObjectSize});
-    co_return kVolumeSize;
+    co_return 0;
   }
 
   Task<std::uint64_t> put_small_key() { return put_key(100); }
@@ -221,7 +226,8 @@ constexpr Job kJobs[] = {
     {"read_4k_d32", &Benchmark::read_small_extent, 32},
     {"read_changes", &Benchmark::read_changes, 4},
     {"merge_256k", &Benchmark::merge_extent, 32},
-    {"punch", &Benchmark::punch_volume, 1, 1},
+    {"fragment", &Benchmark::fragment_volume, 128, kVolumeSize / kBlockSize},
+    {"punch", &Benchmark::punch_volume, 1, 2000},
     {"put_100k", &Benchmark::put_small_key, 64, 100'000},
     {"put_3m", &Benchmark::put_small_key, 256, 3'000'000},
     {"put_4k_values", &Benchmark::put_large_key, 64},

@@ -17,6 +17,7 @@ constexpr std::size_t kMaxReadingBytes = 32 * kMiB;
 // Checksums cover up to this many bytes, so damage can extend this far beyond a read.
 constexpr std::uint64_t kRepairMargin = 4 * kKiB;
 constexpr Duration kEvacuationTimeout = 5s;
+constexpr Duration kPunchPollInterval = 1ms;
 
 std::unexpected<Error> make_detached_error(const Configuration& configuration) {
   return make_error(ErrorCode::wrong_state, "volume '{}' is not attached at generation {}",
@@ -92,6 +93,7 @@ Task<Result<IoReply>> Primary::execute_mutation(const IoRequest& request) {
     if (!co_await confirm_generation() || !co_await committed) co_return make_detached_error(configuration_);
     co_return std::unexpected(std::move(result.error()));
   }
+  const bool has_punch = std::ranges::count(mutation.operations, Operation::Type::punch_extent, &Operation::type) > 0;
   if (!mutation.operations.empty()) {
     charge_limits(request.data.size());
     uncommitted_bytes_ += payload_bytes;
@@ -104,6 +106,8 @@ Task<Result<IoReply>> Primary::execute_mutation(const IoRequest& request) {
     co_return make_error(ErrorCode::unknown, "generation {} of volume '{}' ended before the write was on both copies",
                          configuration_.generation, configuration_.properties.name);
   }
+  // The reply waits for the store's background work, so that a client cannot send punches faster than they complete.
+  while (has_punch && is_active() && get_copy().is_punching) co_await sleep_for(kPunchPollInterval);
   co_return IoReply{.result = std::move(*result)};
 }
 

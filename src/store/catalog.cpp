@@ -1,5 +1,7 @@
 #include "store/catalog.h"
 
+#include "base/log.h"
+
 namespace fhv::store {
 namespace {
 
@@ -36,7 +38,7 @@ bool is_valid_operation(const Operation& operation) {
 
 bool has_expired_tombstones(const Copy& copy) {
   const Sequence lowest = copy.content.lowest_queued_stamp;
-  return copy.state.gaps.empty() && lowest <= copy.state.tombstone_horizon &&
+  return copy.state.gaps.empty() && !copy.state.is_punching && lowest <= copy.state.tombstone_horizon &&
          lowest != std::numeric_limits<Sequence>::max();
 }
 
@@ -75,6 +77,7 @@ Status Catalog::load_copies() {
 }
 
 std::uint64_t Catalog::save(Position replay_start, SegmentId next_bulk_segment) {
+  FHV_CHECK(!has_deferred_punches());
   for (auto& [volume, copy] : copies_) {
     if (!std::exchange(copy.is_dirty, false)) continue;
     table_.put_value(IndexKey(KeyKind::copy, {volume.value}), encode_copy(copy).view());
@@ -104,6 +107,18 @@ Copy& Catalog::modify_copy(VolumeId volume) {
 void Catalog::push_mutation(Copy& copy, Mutation mutation, Position data_position) {
   copy.tail_data.emplace_back(index_.get_segment_usage(), StreamRange{data_position, get_extent_size(mutation)});
   copy.state.tail.push_back(std::move(mutation));
+}
+
+void Catalog::update_state(VolumeId volume, Copy& copy) {
+  copy.state.allocated_bytes = copy.content.allocated_bytes;
+  if (copy.state.is_punching != copy.punches.is_empty()) return;
+  copy.state.is_punching = !copy.punches.is_empty();
+  if (copy.state.is_punching) {
+    punching_volumes_.push_back(volume);
+    punch_deferred_.notify_all();
+  } else {
+    std::erase(punching_volumes_, volume);
+  }
 }
 
 Status Catalog::execute_record(LogRecord&& record, Position data_position) {
@@ -138,13 +153,13 @@ bool Catalog::execute(const ApplyRecord& record) {
   for (; state.applied < record.through; ++state.applied) {
     Position position = copy.tail_data.front().get_range().position;
     for (const Operation& operation : state.tail.front().operations) {
-      index_.store_operation(copy.content, operation, state.applied + 1, position);
+      index_.store_operation(copy.content, copy.punches, operation, state.applied + 1, position);
       position += get_extent_size(operation);
     }
     state.tail.pop_front();
     copy.tail_data.pop_front();
   }
-  state.allocated_bytes = copy.content.allocated_bytes;
+  update_state(record.volume, copy);
   return true;
 }
 
@@ -191,16 +206,17 @@ bool Catalog::execute(const MergeRecord& record) {
     if (change.operation.type == Operation::Type::put_key && key_count++ % kProbeInterval == 0) {
       index_.expect_new_keys(copy.content, change.operation.key);
     }
-    index_.store_operation(copy.content, change.operation, change.sequence, position);
+    index_.store_operation(copy.content, copy.punches, change.operation, change.sequence, position);
     position += get_extent_size(change.operation);
   }
-  copy.state.allocated_bytes = copy.content.allocated_bytes;
+  update_state(record.volume, copy);
   return true;
 }
 
 bool Catalog::execute(const DropRecord& record) {
   const CopyId copy = modify_copy(record.volume).content.id;
   copies_.erase(record.volume);
+  std::erase(punching_volumes_, record.volume);
   live_copies_.erase(copy);
   dropped_copies_.emplace(copy, checkpoint_.number + 1);
   table_.delete_key(IndexKey(KeyKind::copy, {record.volume.value}));
@@ -239,6 +255,30 @@ std::shared_ptr<const MergeToken> Catalog::start_merge(VolumeId volume) {
 
 void Catalog::discard_merges(VolumeId volume) {
   if (const auto node = merge_tokens_.extract(volume)) node.mapped()->is_discarded = true;
+}
+
+Status Catalog::run_punch_step() {
+  const VolumeId volume = punching_volumes_.front();
+  punching_volumes_.pop_front();
+  punching_volumes_.push_back(volume);
+  Copy& copy = modify_copy(volume);
+  copy.content.allocated_bytes += copy.punches.run_step(index_.get_extent_index(), copy.content.id);
+  update_state(volume, copy);
+  return index_.take_status();
+}
+
+Status Catalog::complete_punches(VolumeId volume, std::optional<ExtentRange> range) {
+  if (!has_deferred_punches() || !get_copy(volume).state.is_punching) return {};
+  Copy& copy = modify_copy(volume);
+  copy.content.allocated_bytes += copy.punches.complete_range(index_.get_extent_index(), copy.content.id, range);
+  update_state(volume, copy);
+  return index_.take_status();
+}
+
+Status Catalog::complete_all_punches() {
+  Status status;
+  while (status && has_deferred_punches()) status = run_punch_step();
+  return status;
 }
 
 std::vector<VolumeId> Catalog::find_expired_tombstones() const {

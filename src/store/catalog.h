@@ -9,6 +9,7 @@ struct Copy {
   CopyState state;
   ContentSummary content;
   std::deque<SegmentUsage::Pin> tail_data;  // Where the extent data of each mutation of state.tail is.
+  DeferredPunches punches;
   bool is_dirty = false;
 };
 
@@ -32,7 +33,8 @@ class Catalog {
 
   // Loads the committed checkpoint. Its tails have no extent data yet.
   Result<CheckpointRecord> load();
-  // Writes the state to the tables as the next checkpoint, and returns its number.
+  // Writes the state to the tables as the next checkpoint, and returns its number. Precondition:
+  // !has_deferred_punches().
   std::uint64_t save(Position replay_start, SegmentId next_bulk_segment);
 
   // `data_position` is where an AppendRecord's extent data is. Fails with `invalid_argument` if `record` violates a
@@ -56,6 +58,15 @@ class Catalog {
   std::shared_ptr<const MergeToken> start_merge(VolumeId volume);
   void discard_merges(VolumeId volume);
 
+  bool has_deferred_punches() const { return !punching_volumes_.empty(); }
+  // Notified when a punch is deferred.
+  Signal& get_punch_signal() { return punch_deferred_; }
+  // Advances the deferred punches of one volume by a bounded step. Precondition: has_deferred_punches().
+  Status run_punch_step();
+  // Must precede each read of the extents of `volume` in `range`, or of all its extents.
+  Status complete_punches(VolumeId volume, std::optional<ExtentRange> range);
+  Status complete_all_punches();
+
   // Returns the volumes that may have removable tombstones.
   std::vector<VolumeId> find_expired_tombstones() const;
   // Removes a bounded number of tombstones. Returns false if none was left to remove.
@@ -65,6 +76,8 @@ class Catalog {
   Copy& modify_copy(VolumeId volume);
   void push_mutation(Copy& copy, Mutation mutation, Position data_position);
   Status load_copies();
+  // To be called after a change to the content of `copy`.
+  void update_state(VolumeId volume, Copy& copy);
 
   // Each returns whether the record's preconditions hold.
   bool execute(AppendRecord& record, Position data_position);
@@ -86,6 +99,8 @@ class Catalog {
   std::unordered_map<VolumeId, std::shared_ptr<MergeToken>> merge_tokens_;
   std::map<CopyId, std::uint64_t> dropped_copies_;  // With the first checkpoint that holds the drop.
   std::map<std::string, Bytes> metadata_;
+  std::deque<VolumeId> punching_volumes_;  // In the order of their next steps.
+  Signal punch_deferred_;
 };
 
 }  // namespace fhv::store

@@ -115,6 +115,9 @@ Task<> Checkpointer::handle_tick() {
 
 Task<> Checkpointer::take_checkpoint() {
   auto& [database, index, catalog, files, streams, worker] = components_;
+  // The index has no form for a deferred punch. At twice the limits, memory matters more than the event loop's latency.
+  while (catalog.has_deferred_punches() && !exceeds_limits(2)) co_await sleep_for(0s);
+  require_success(catalog.complete_all_punches());
   const std::vector<SegmentId> unreferenced = find_unreferenced_segments();
   for (const SegmentId segment : unreferenced) index.get_segment_usage().remove_segment(segment);
   require_success(index.take_status());

@@ -6,6 +6,7 @@ namespace fhv::store {
 namespace {
 
 constexpr std::size_t kTombstonesPerStep = 64;
+constexpr std::size_t kExaminedExtentsPerStep = 512;
 
 struct QueuedTombstone {
   bool is_key = false;
@@ -21,8 +22,8 @@ Status ContentIndex::take_status() {
   return extent_status ? key_status : extent_status;
 }
 
-void ContentIndex::store_operation(ContentSummary& copy, const Operation& operation, Sequence stamp,
-                                   Position data_position) {
+void ContentIndex::store_operation(ContentSummary& copy, DeferredPunches& punches, const Operation& operation,
+                                   Sequence stamp, Position data_position) {
   copy.highest_stamp = std::max(copy.highest_stamp, stamp);
   Extent extent{{operation.object, operation.offset, operation.length}, stamp};
   switch (operation.type) {
@@ -32,12 +33,14 @@ void ContentIndex::store_operation(ContentSummary& copy, const Operation& operat
     case Operation::Type::write_extent:
       extent.range.length = get_extent_size(operation);
       extent.position = data_position;
+      if (!punches.is_empty()) copy.allocated_bytes += punches.complete_range(extents_, copy.id, extent.range);
+      copy.allocated_bytes += extents_.store_extent(copy.id, extent);
       break;
     case Operation::Type::punch_extent:
       queue_tombstone(copy, operation, stamp);
+      copy.allocated_bytes += punches.start_punch(extents_, copy.id, extent);
       break;
   }
-  copy.allocated_bytes += extents_.store_extent(copy.id, extent);
 }
 
 void ContentIndex::expect_new_keys(const ContentSummary& copy, std::string_view key) {
@@ -92,11 +95,18 @@ void ContentIndex::remove_tombstones(ContentSummary& copy, Sequence horizon) {
     }
     copy.lowest_queued_stamp = get_next_stamp();
   }
+  std::size_t budget = kExaminedExtentsPerStep;
   for (const std::string& queue_key : queue_keys) {
+    const Sequence stamp = get_key_number(queue_key, 1);
+    if (budget == 0) {
+      copy.lowest_queued_stamp = std::min(copy.lowest_queued_stamp, stamp);
+      break;
+    }
     key_table_.delete_key(queue_key);
     const auto tombstone = decode<QueuedTombstone>(get_key_text(queue_key, 2)).value_or(QueuedTombstone{});
     if (!tombstone.is_key) {
-      extents_.remove_tombstones(copy.id, tombstone.range, horizon);
+      const auto [object, offset, length] = extents_.remove_tombstones(copy.id, tombstone.range, horizon, budget);
+      if (length > 0) queue_tombstone(copy, {Operation::Type::punch_extent, {}, object, offset, length}, stamp);
       continue;
     }
     const IndexKey key(KeyKind::deleted_key, {copy.id}, tombstone.key);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/extent_index.h"
+#include "store/deferred_punches.h"
 #include "store/value_cache.h"
 
 namespace fhv::store {
@@ -31,7 +31,8 @@ class ContentIndex {
 
   // Stores the effect of `operation` wherever the existing stamp is not above `stamp`. `data_position` is that of a
   // write_extent's data.
-  void store_operation(ContentSummary& copy, const Operation& operation, Sequence stamp, Position data_position);
+  void store_operation(ContentSummary& copy, DeferredPunches& punches, const Operation& operation, Sequence stamp,
+                       Position data_position);
   // Makes store_operation cheaper for the keys from `key` on that the copy does not have yet.
   void expect_new_keys(const ContentSummary& copy, std::string_view key);
   // Removes a bounded number of the tombstones that are stamped at or below `horizon`.

@@ -30,6 +30,14 @@ ExtentRange clamp_range(ExtentRange range) {
   return range;
 }
 
+// Returns the extents' part of `range`, or nullopt if that spans several objects.
+std::optional<ExtentRange> get_extent_range(const ChangeRange& range) {
+  if (range.end.space == Address::Space::keys || range.end <= range.start) return ExtentRange{};
+  if (range.start.space != range.end.space || range.start.object != range.end.object) return std::nullopt;
+  return clamp_range(
+      {range.start.object, range.start.offset, range.end.offset - std::min(range.start.offset, range.end.offset)});
+}
+
 class DiskStore final : public Store {
  public:
   DiskStore(Directory directory, std::unique_ptr<Database> database, std::uint64_t capacity_bytes)
@@ -125,22 +133,28 @@ class DiskStore final : public Store {
   }
 
   Result<std::vector<ExtentRange>> list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) override {
-    return index_.list_extents(get_content(volume).id, clamp_range(range), max_count);
+    return index_.list_extents(prepare_read(volume, clamp_range(range)).id, clamp_range(range), max_count);
   }
 
   Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
-    return start_task(scope_, read_planned_changes(plan_changes(index_, get_content(volume), range, max_bytes)));
+    return start_task(scope_, read_planned_changes(plan_changes(index_, prepare_read(volume, get_extent_range(range)),
+                                                                range, max_bytes)));
   }
 
   Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range, std::size_t chunk_bytes,
                                                  std::size_t max_count) override {
-    return store::split_changes(index_, get_content(volume), range, chunk_bytes, max_count);
+    return store::split_changes(index_, prepare_read(volume, get_extent_range(range)), range, chunk_bytes, max_count);
   }
 
  private:
   const ContentSummary& get_content(VolumeId volume) {
     checkpointer_->record_activity();
     return catalog_.get_copy(volume).content;
+  }
+
+  const ContentSummary& prepare_read(VolumeId volume, std::optional<ExtentRange> range) {
+    require_success(catalog_.complete_punches(volume, range));
+    return get_content(volume);
   }
 
   void modify(LogRecord record) {
@@ -177,7 +191,7 @@ class DiskStore final : public Store {
     std::uint64_t filled_size = 0;
     Status status;
     const ExtentRange clamped = clamp_range(range);
-    for (const Extent& whole : index_.get_extent_index().find_extents(get_content(volume).id, clamped)) {
+    for (const Extent& whole : index_.get_extent_index().find_extents(prepare_read(volume, clamped).id, clamped)) {
       const Extent extent = whole.clip(clamped.offset, clamped.offset + clamped.length);
       if (!extent.is_allocated()) continue;
       if (!extent.has_data()) status = make_lost_extent_error(extent.range);

@@ -26,22 +26,32 @@ std::size_t ExtentCache::Page::find_slot(std::uint32_t end) const {
   return std::ranges::lower_bound(ends, end) - ends.begin();
 }
 
-ExtentList ExtentCache::find_extents(CopyId copy, ExtentRange range) {
+ExtentList ExtentCache::find_extents(CopyId copy, ExtentRange range, std::size_t max_count) {
   ExtentList extents;
-  if (range.length == 0 || (range.length <= kMaxLookupLength && search_pages(copy, range, extents))) return extents;
+  if (range.length == 0 || search_pages(copy, range, /*may_load=*/true, extents)) return extents;
   extents.clear();
   visit_extents(table_, copy, range, [&](const Extent& extent) {
     extents.push_back(extent);
-    return true;
+    return extents.size() < max_count;
   });
   return extents;
 }
 
-bool ExtentCache::search_pages(CopyId copy, ExtentRange range, ExtentList& extents) {
+std::optional<ExtentList> ExtentCache::find_cached_extents(CopyId copy, ExtentRange range) {
+  std::optional<ExtentList> extents(std::in_place);
+  if (!search_pages(copy, range, /*may_load=*/false, *extents)) extents.reset();
+  return extents;
+}
+
+bool ExtentCache::search_pages(CopyId copy, ExtentRange range, bool may_load, ExtentList& extents) {
+  if (range.length > kMaxLookupLength) return false;
   const std::uint64_t end = range.offset + range.length;
   const std::uint64_t first = range.offset / kPageSpan;
   for (std::uint64_t index = first; index < first + kMaxLookupPages; ++index) {
-    const Page* page = find_or_load_page({copy, range.object, index});
+    const PageKey key{copy, range.object, index};
+    const auto found = pages_.find(key);
+    const Page* page = found != pages_.end() ? &found->second : nullptr;
+    if (page == nullptr && may_load) page = load_page(key);
     if (page == nullptr || page->is_overfull) return false;
     for (auto slot = index == first ? page->find_slot(range.offset % kPageSpan + 1) : 0; slot < page->ends.size();
          ++slot) {
@@ -53,8 +63,7 @@ bool ExtentCache::search_pages(CopyId copy, ExtentRange range, ExtentList& exten
   return false;
 }
 
-const ExtentCache::Page* ExtentCache::find_or_load_page(const PageKey& key) {
-  if (const auto found = pages_.find(key); found != pages_.end()) return &found->second;
+const ExtentCache::Page* ExtentCache::load_page(const PageKey& key) {
   if (extent_count_ >= kMaxExtentCount && ++miss_count_ % kAdmissionInterval != 0) return nullptr;
   Page page;
   const std::uint64_t start = key.index * kPageSpan;

@@ -13,8 +13,10 @@ class ExtentCache {
  public:
   explicit ExtentCache(Table& table) : table_(table) {}
 
-  // Returns the whole extents that intersect `range`.
-  ExtentList find_extents(CopyId copy, ExtentRange range);
+  // Returns the whole extents that intersect `range`. It may stop after `max_count` of them.
+  ExtentList find_extents(CopyId copy, ExtentRange range, std::size_t max_count);
+  // Returns all of them, or nullopt if that would need the table.
+  std::optional<ExtentList> find_cached_extents(CopyId copy, ExtentRange range);
   // These mirror each change to the table.
   void put_extent(CopyId copy, const Extent& extent);
   void delete_extent(CopyId copy, const Extent& extent);
@@ -38,8 +40,8 @@ class ExtentCache {
   };
 
   // Returns false if the cache cannot answer.
-  bool search_pages(CopyId copy, ExtentRange range, ExtentList& extents);
-  const Page* find_or_load_page(const PageKey& key);
+  bool search_pages(CopyId copy, ExtentRange range, bool may_load, ExtentList& extents);
+  const Page* load_page(const PageKey& key);
   Page* find_page(CopyId copy, const Extent& extent);
   void evict_pages();
 

@@ -13,7 +13,10 @@ IndexKey make_key(CopyId copy, const Extent& extent) {
 
 }  // namespace
 
-std::int64_t ExtentIndex::store_extent(CopyId copy, const Extent& extent) {
+std::int64_t ExtentIndex::store_prefix(CopyId copy, Extent& remainder, std::size_t max_count) {
+  const ExtentList covered = cache_.find_extents(copy, remainder.range, max_count);
+  const Extent extent = covered.size() < max_count ? remainder : remainder.clip(0, covered.back().get_end());
+  remainder = remainder.clip(extent.get_end(), kMaxObjectSize);
   std::int64_t growth = 0;
   std::uint64_t stored_end = extent.range.offset;
   std::size_t deletion_count = 0;
@@ -24,7 +27,7 @@ std::int64_t ExtentIndex::store_extent(CopyId copy, const Extent& extent) {
     stored_end = end;
     deletion_count = 0;
   };
-  for (const Extent& existing : find_extents(copy, extent.range)) {
+  for (const Extent& existing : covered) {
     if (existing.stamp > extent.stamp) {
       store_up_to(existing.range.offset);
       stored_end = existing.get_end();
@@ -52,10 +55,13 @@ void ExtentIndex::relocate_extent(CopyId copy, const Extent& source, Position ta
   }
 }
 
-void ExtentIndex::remove_tombstones(CopyId copy, ExtentRange range, Sequence horizon) {
-  for (const Extent& extent : find_extents(copy, range)) {
+ExtentRange ExtentIndex::remove_tombstones(CopyId copy, ExtentRange range, Sequence horizon, std::size_t& budget) {
+  const ExtentList extents = cache_.find_extents(copy, range, budget);
+  for (const Extent& extent : extents) {
     if (!extent.is_allocated() && extent.stamp <= horizon) delete_entry(copy, extent);
   }
+  budget -= std::min(budget, extents.size());
+  return budget > 0 ? ExtentRange{} : Extent{range}.clip(extents.back().get_end(), kMaxObjectSize).range;
 }
 
 void ExtentIndex::put_entry(CopyId copy, const Extent& extent) {

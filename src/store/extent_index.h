@@ -11,13 +11,19 @@ class ExtentIndex {
   ExtentIndex(Table& table, SegmentUsage& usage) : table_(table), usage_(usage) {}
 
   // Returns the whole extents that intersect `range`.
-  ExtentList find_extents(CopyId copy, ExtentRange range) { return cache_.find_extents(copy, range); }
+  ExtentList find_extents(CopyId copy, ExtentRange range) { return cache_.find_extents(copy, range, SIZE_MAX); }
+  std::optional<ExtentList> find_cached_extents(CopyId copy, ExtentRange range) {
+    return cache_.find_cached_extents(copy, range);
+  }
   // Stores `extent` wherever the existing stamp is not higher. Returns the change in allocated bytes.
-  std::int64_t store_extent(CopyId copy, const Extent& extent);
+  std::int64_t store_extent(CopyId copy, Extent extent) { return store_prefix(copy, extent, SIZE_MAX); }
+  // The same for a prefix of `remainder` that covers about `max_count` extents. Removes that prefix from `remainder`.
+  std::int64_t store_prefix(CopyId copy, Extent& remainder, std::size_t max_count);
   // Wherever the index still has the data of `source`, points it to the same offset from `target`, which may be kLost.
   void relocate_extent(CopyId copy, const Extent& source, Position target);
-  // Removes the tombstones that intersect `range` and are stamped at or below `horizon`.
-  void remove_tombstones(CopyId copy, ExtentRange range, Sequence horizon);
+  // Removes the tombstones that intersect `range` and are stamped at or below `horizon`. Subtracts the extents that it
+  // examines from `budget`, which must be positive, and returns the part of `range` that it did not reach.
+  ExtentRange remove_tombstones(CopyId copy, ExtentRange range, Sequence horizon, std::size_t& budget);
 
  private:
   void delete_entry(CopyId copy, const Extent& extent);

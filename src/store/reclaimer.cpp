@@ -52,6 +52,7 @@ Reclaimer::Reclaimer(Components components, Checkpointer& checkpointer)
   for (int count = 0; count < kCollectorCount; ++count) scope_.spawn(run_collector());
   scope_.spawn(run_copy_deletion());
   scope_.spawn(run_tombstone_removal());
+  scope_.spawn(run_deferred_punches());
 }
 
 // Searches the committed index, in which the result is a superset of what is live now. Runs on a worker thread.
@@ -216,6 +217,15 @@ Task<> Reclaimer::run_tombstone_removal() {
         co_await sleep_for(0s);
       }
     }
+  }
+}
+
+Task<> Reclaimer::run_deferred_punches() {
+  Catalog& catalog = components_.catalog;
+  for (;; co_await sleep_for(0s)) {
+    while (!catalog.has_deferred_punches()) co_await catalog.get_punch_signal().wait();
+    require_success(catalog.run_punch_step());
+    checkpointer_.record_activity();
   }
 }
 

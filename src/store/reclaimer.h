@@ -26,6 +26,7 @@ class Reclaimer {
   Task<Status> relocate_damaged_extents(std::span<const LiveExtent> extents);
   Task<> run_copy_deletion();
   Task<> run_tombstone_removal();
+  Task<> run_deferred_punches();
 
   Components components_;
   Checkpointer& checkpointer_;

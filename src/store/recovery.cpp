@@ -138,6 +138,7 @@ Result<RecoveryResult> recover_store(const Directory& directory, Database& datab
                         directory.is_new() ? 0 : usage.find_unused_id(start_segment + 1, kFirstBulkSegment)};
   const Position log_start = layout.get_segment_start(result.log_segment);
   Status status = directory.is_new() ? Status() : replay_log(directory, catalog, checkpoint->replay_start, log_start);
+  if (status) status = catalog.complete_all_punches();
   const SegmentSource source(directory);
   for (const auto& [volume, copy] : catalog.get_copies()) {
     if (status) status = load_tail_data(directory, source, catalog, volume);

@@ -87,6 +87,8 @@ struct CopyState {
   std::vector<Gap> gaps;              // In sequence order.
   Sequence tombstone_horizon = 0;     // Tombstones stamped at or below this may be missing.
   std::uint64_t allocated_bytes = 0;  // Live keys, values and extent bytes.
+  // A punch of many extents is finishing in the background. Reads see all of it, but allocated_bytes is too high.
+  bool is_punching = false;
 
   Sequence get_last_sequence() const { return applied + tail.size(); }
 };

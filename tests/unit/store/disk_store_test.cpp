@@ -142,6 +142,17 @@ TEST_F(DiskStoreTest, RemovesTombstonesBelowTheHorizonOnlyWithoutGaps) {
   EXPECT_TRUE(wait_until([&] { return count_changes() == 2; }));
 }
 
+TEST_F(DiskStoreTest, RemovesATombstoneThatManyWritesHaveSplit) {
+  open_store();
+  constexpr std::uint64_t kWriteCount = 1500;
+  commit({make_punch({0, 0, 2 * kWriteCount})});
+  for (std::uint64_t index = 0; index < kWriteCount; ++index) commit({make_write(2 * index, make_random_bytes(1))});
+  const auto count_changes = [&] { return wait_for_result(store_->read_changes(kVolume, {}, kMiB))->changes.size(); };
+  ASSERT_EQ(count_changes(), 2 * kWriteCount);
+  store_->raise_tombstone_horizon(kVolume, 1);
+  EXPECT_TRUE(wait_until([&] { return count_changes() == kWriteCount; }));
+}
+
 TEST_F(DiskStoreTest, ReturnsTheSpaceOfADroppedCopy) {
   options_.capacity_bytes = 256 * kMiB;
   open_store();

@@ -84,6 +84,44 @@ TEST_P(ReferenceComparisonTest, AgreesAcrossCheckpointsCollectionAndRestarts) {
   EXPECT_TRUE(wait_until([&] { return get_disk_bytes(get_segment_directory()) < options_.segment_bytes / 2; }));
 }
 
+TEST_P(ReferenceComparisonTest, AgreesWhilePunchesAreDeferred) {
+  random_.seed(GetParam());
+  open_store();
+  constexpr std::uint64_t kExtentCount = 4000, kStride = 128;
+  const auto commit_to_both = [&](const std::vector<Operation>& operations) {
+    commit(operations);
+    reference_->append(kVolume, {store_->get_copy(kVolume).applied, operations});
+    reference_->apply(kVolume, store_->get_copy(kVolume).applied);
+  };
+  for (int round = 0; round < 12; ++round) {
+    SCOPED_TRACE(round);
+    std::vector<Operation> writes;
+    for (std::uint64_t index = 0; index < kExtentCount; ++index) {
+      writes.push_back(make_write(index * kStride, make_random_bytes(1 + draw_below(kStride))));
+    }
+    commit_to_both(writes);
+    // The write follows the punch within one mutation, so both have the same stamp.
+    commit_to_both({make_punch({0, draw_below(1000), (kExtentCount - draw_below(1000)) * kStride}),
+                    make_write(draw_below(kExtentCount * kStride), make_random_bytes(300))});
+    ASSERT_TRUE(store_->get_copy(kVolume).is_punching);
+    for (auto count = draw_below(20); count > 0; --count) {
+      const ExtentRange range{0, draw_below(kExtentCount * kStride), draw_below(draw_below(4) == 0 ? 200'000 : 2000)};
+      commit_to_both({draw_below(3) == 0 ? make_punch(range) : make_write(range.offset, make_random_bytes(200))});
+      const ExtentRange probe{0, draw_below(kExtentCount * kStride), 3000};
+      ASSERT_TRUE(encode(store_->list_extents(kVolume, probe, 100).value()) ==
+                  encode(reference_->list_extents(kVolume, probe, 100).value()));
+      ASSERT_TRUE(read_extent(range).value() == wait_for_result(reference_->read_extent(kVolume, range)).value());
+    }
+    if (round % 4 == 0) compare_changes(kVolume);
+    if (round % 4 == 1) store_->raise_tombstone_horizon(kVolume, store_->get_copy(kVolume).applied);
+    reference_->raise_tombstone_horizon(kVolume, store_->get_copy(kVolume).tombstone_horizon);
+    sync_store();
+    if (round % 4 == 2) open_store();
+    ASSERT_TRUE(wait_until([&] { return !store_->get_copy(kVolume).is_punching; }));
+    ASSERT_EQ(hash_state(*store_), hash_state(*reference_));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ReferenceComparisonTest, testing::Range(0, get_seed_count()));
 
 }  // namespace
