@@ -36,15 +36,6 @@ Result<std::map<SegmentId, std::uint64_t>> sum_live_bytes(const Database& databa
   return make_result(table.take_status(), std::move(sums));
 }
 
-// Calls `visit` with the parts of `extent`, split where its data crosses a multiple of `unit`.
-template <typename Visitor>
-void split_extent(const Extent& extent, std::uint64_t unit, Visitor visit) {
-  split_range({extent.position, extent.range.length}, unit, [&](StreamRange part) {
-    const std::uint64_t start = extent.range.offset + (part.position - extent.position);
-    visit(extent.clip(start, start + part.length));
-  });
-}
-
 }  // namespace
 
 Reclaimer::Reclaimer(Components components, Checkpointer& checkpointer)
@@ -53,29 +44,6 @@ Reclaimer::Reclaimer(Components components, Checkpointer& checkpointer)
   scope_.spawn(run_copy_deletion());
   scope_.spawn(run_tombstone_removal());
   scope_.spawn(run_deferred_punches());
-}
-
-// Searches the committed index, in which the result is a superset of what is live now. Runs on a worker thread.
-Result<std::vector<Reclaimer::LiveExtent>> Reclaimer::find_live_extents(const Database& database, const Layout& layout,
-                                                                        SegmentId segment) {
-  Table table(database, Family::extents);
-  const auto summary = SegmentUsage::read_summary(table, segment);
-  if (!summary) return std::unexpected(summary.error());
-  std::map<Position, LiveExtent> found;  // Several entries of the summary can lead to one extent.
-  for (const SummaryEntry& entry : *summary) {
-    visit_extents(table, entry.copy, entry.range, [&](const Extent& extent) {
-      if (!extent.has_data()) return true;
-      split_extent(extent, layout.get_segment_payload_size(), [&](const Extent& part) {
-        if (layout.get_segment(part.position) == segment) found[part.position] = {entry.copy, part};
-      });
-      return true;
-    });
-  }
-  std::vector<LiveExtent> extents;
-  for (const auto& [position, live] : found) {
-    split_extent(live.extent, kRelocationBatchSize, [&](const Extent& part) { extents.push_back({live.copy, part}); });
-  }
-  return make_result(table.take_status(), std::move(extents));
 }
 
 double Reclaimer::get_max_live_fraction() const {
@@ -108,11 +76,8 @@ Task<> Reclaimer::run_collector() {
 }
 
 Task<Status> Reclaimer::collect_segment(SegmentId segment) {
-  auto extents =
-      co_await components_.worker.run([&database = components_.database, &layout = components_.files.get_layout(),
-                                       segment] { return find_live_extents(database, layout, segment); });
+  const auto extents = co_await find_live_extents(components_, segment, kRelocationBatchSize);
   if (!extents) co_return std::unexpected(extents.error());
-  std::erase_if(*extents, [this](const LiveExtent& live) { return !components_.catalog.is_live(live.copy); });
   for (std::span<const LiveExtent> remaining = *extents; !remaining.empty();) {
     std::size_t count = 0;
     for (std::uint64_t size = 0; count < remaining.size() && size < kRelocationBatchSize; ++count) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/checkpointer.h"
+#include "store/live_extents.h"
 
 namespace fhv::store {
 
@@ -12,13 +13,6 @@ class Reclaimer {
   void set_damage_observer(const Store::DamageObserver& observer) { damage_observer_ = observer; }
 
  private:
-  struct LiveExtent {
-    CopyId copy = 0;
-    Extent extent;
-  };
-  static Result<std::vector<LiveExtent>> find_live_extents(const Database& database, const Layout& layout,
-                                                           SegmentId segment);
-
   double get_max_live_fraction() const;
   Task<> run_collector();
   Task<Status> collect_segment(SegmentId segment);
