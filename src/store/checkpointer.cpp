@@ -6,6 +6,9 @@ namespace fhv::store {
 namespace {
 
 constexpr int kRecentDropTicks = 8;
+// A checkpoint takes several fsyncs, rewrites part of the index and deletes files, all of which delay the log. A store
+// that is being written and has free space therefore takes one just to free more only after this many ticks.
+constexpr int kBusyCheckpointTicks = 8;
 constexpr std::uint64_t kMaxBufferedBytes = 32 * kMiB;
 // A checkpoint lets RocksDB compact the deletions that scans keep stepping over.
 constexpr std::uint64_t kMaxSkippedDeletions = 1'000'000;
@@ -96,7 +99,10 @@ Task<> Checkpointer::handle_tick() {
   // the log makes a used store look new.
   const bool has_sealed_segment = log_.get_end() - checkpoint_position_ > files.get_layout().segment_size / 2;
   const bool is_space_low = usage.free_bytes < usage.capacity_bytes / 4;
-  if (is_requested_ || catalog.has_uncommitted_drop(committed_number_) || !find_unreferenced_segments().empty() ||
+  const bool may_free_space =
+      is_log_idle_ || is_space_low || get_time() >= checkpoint_time_ + kBusyCheckpointTicks * tick_interval_;
+  if ((may_free_space &&
+       (is_requested_ || catalog.has_uncommitted_drop(committed_number_) || !find_unreferenced_segments().empty())) ||
       (has_sealed_segment && (is_log_idle_ || is_space_low)) ||
       (is_log_idle_ && get_buffered_bytes(index) > kMaxIdleBufferedBytes) ||
       (!has_committed_metadata_ && !catalog.get_metadata().empty())) {
@@ -122,6 +128,7 @@ Task<> Checkpointer::take_checkpoint() {
   for (const SegmentId segment : unreferenced) index.get_segment_usage().remove_segment(segment);
   require_success(index.take_status());
   is_requested_ = false;
+  checkpoint_time_ = get_time();
   has_committed_metadata_ = !catalog.get_metadata().empty();
   checkpoint_position_ = log_.get_end();
   const Layout& layout = files.get_layout();

@@ -12,7 +12,7 @@ class Checkpointer {
 
   // To be called after each read and each change to the log or the tables.
   void record_activity();
-  // To be called when a dropped copy has left the tables. The next tick takes a checkpoint.
+  // To be called when a dropped copy has left the tables. A checkpoint follows within a few ticks.
   void record_copy_deletion();
   // Yields once the uncommitted changes are within their memory limit.
   Task<> wait_for_capacity();
@@ -40,6 +40,7 @@ class Checkpointer {
   std::uint64_t max_log_bytes_;
   Duration tick_interval_;
   Position checkpoint_position_;
+  Instant checkpoint_time_;
   Position tick_position_;
   Position marker_position_;
   bool has_committed_metadata_;

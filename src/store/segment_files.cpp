@@ -6,7 +6,9 @@ namespace fhv::store {
 namespace {
 
 constexpr std::size_t kMaxOpenFiles = 1024;
-constexpr std::size_t kMaxRecycledSegments = 32;
+constexpr std::size_t kMaxRecycledSegments = 64;
+// Segments are freed in bursts, by checkpoints, so the recycled files must last for several ticks.
+constexpr std::size_t kRecycledTickCount = 8;
 // Covers the next segment of each stream, and the log and relocations that lead to a deletion.
 constexpr std::uint64_t kReservedSegments = 4;
 constexpr std::uint64_t kReservedIndexBytes = 4 * kMiB;
@@ -60,7 +62,9 @@ void SegmentFiles::retire_segments(const std::vector<SegmentId>& segments) {
 }
 
 void SegmentFiles::trim_recycled_segments(bool is_idle) {
-  max_recycled_count_ = is_idle ? 0 : std::min(2 * created_count_ + 1, kMaxRecycledSegments);
+  const std::size_t decayed_count = max_recycled_count_ * (kRecycledTickCount - 1) / kRecycledTickCount;
+  const std::size_t needed_count = std::max(kRecycledTickCount * created_count_, decayed_count);
+  max_recycled_count_ = is_idle ? 0 : std::clamp<std::size_t>(needed_count, 1, kMaxRecycledSegments);
   created_count_ = 0;
   retire_segments(std::exchange(recycled_, {}));
 }

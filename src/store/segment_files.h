@@ -22,7 +22,7 @@ class SegmentFiles {
   Task<SegmentFile> create_segment(SegmentId segment);
   // Recycles or deletes the files. Precondition: neither memory nor the committed checkpoint refers to `segments`.
   void retire_segments(const std::vector<SegmentId>& segments);
-  // Keeps as many recycled files as were needed since the last call, or none if `is_idle`.
+  // Keeps recycled files in proportion to the recent need, or none if `is_idle`.
   void trim_recycled_segments(bool is_idle);
 
   // `unused_bytes` is the part of the existing segments that the streams have not reached. Leaves sync_stall zero.
