@@ -20,6 +20,7 @@ Result<ReplicateReply> MirrorRole::handle_start(const StreamStart& start) {
 Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
   if (!is_started_) return volume_.refuse_in_state("replicate");
   const VolumeId volume = request.target.volume;
+  if (!request.mutations.empty()) node_.neighbours.record_request(volume);
   if (Status appended = append_mutations(node_.store, volume, std::move(request.mutations)); !appended) {
     return volume_.attach_status(std::move(appended.error()));
   }
@@ -30,7 +31,10 @@ Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
   return make_reply();
 }
 
-ReplicateReply MirrorRole::make_reply() const { return {volume_.is_complete(), node_.store.get_usage().free_bytes}; }
+ReplicateReply MirrorRole::make_reply() const {
+  return {volume_.is_complete(), node_.store.get_usage().free_bytes,
+          node_.neighbours.has_active_neighbour(volume_.get_configuration().volume)};
+}
 
 // The node that declared this generation can have failed before it told the owner, or the owner can be gone.
 Task<> MirrorRole::run_owner_watch() {

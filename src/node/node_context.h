@@ -5,6 +5,7 @@
 
 #include "node/node.h"
 #include "node/peer_monitor.h"
+#include "replication/fair_share.h"
 #include "replication/transfer/engine.h"
 
 namespace fhv {
@@ -19,6 +20,7 @@ struct NodeContext {
   PeerMonitor monitor;
   TransferEngine transfers;
   std::uint64_t failover_count = 0;
+  NeighbourTracker neighbours;
   bool may_lack_records = true;
   std::set<NodeId> retired_in_this_boot;
 

@@ -21,7 +21,7 @@ OwnerRole::OwnerRole(Volume& volume)
                        .on_mirror_slow = [this] { node_.monitor.suspect_peer(volume_.get_other_copy()); },
                        .on_failure = [this](const Error& error) { handle_primary_failure(error); },
                        .on_unrepairable_corruption = [this] { volume_.spawn(run_evacuation()); }};
-  primary_ = std::make_shared<Primary>(node_.store, node_.transport, volume.get_configuration(),
+  primary_ = std::make_shared<Primary>(node_.store, node_.transport, node_.neighbours, volume.get_configuration(),
                                        node_.options.tombstone_retention, std::move(events));
 }
 

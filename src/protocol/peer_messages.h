@@ -82,6 +82,7 @@ struct StreamStart {
 struct ReplicateReply {
   bool is_complete = false;
   std::uint64_t free_bytes = 0;
+  bool has_active_neighbour = false;  // Another volume has just used the mirror's node.
 };
 
 // The owner's first request to the mirror in a generation, on Channel::data.

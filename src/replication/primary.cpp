@@ -16,10 +16,11 @@ constexpr CallOptions kReplicateOptions{Channel::data, Duration::max()};
 
 }  // namespace
 
-Primary::Primary(Store& store, Transport& transport, Configuration configuration, Duration tombstone_retention,
-                 PrimaryEvents events)
+Primary::Primary(Store& store, Transport& transport, NeighbourTracker& neighbours, Configuration configuration,
+                 Duration tombstone_retention, PrimaryEvents events)
     : store_(store),
       transport_(transport),
+      neighbours_(neighbours),
       configuration_(std::move(configuration)),
       events_(std::move(events)),
       tombstone_schedule_(tombstone_retention) {}
@@ -148,6 +149,7 @@ void Primary::send_mutations() {
 }
 
 Task<> Primary::track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync) {
+  const Instant send_time = get_time();
   const Future<Done> synced = needs_sync ? store_.sync() : Future<Done>::make_ready({});
   if (!co_await wait_for_mirror(reply)) co_return;
   co_await synced;
@@ -156,6 +158,8 @@ Task<> Primary::track_replication(Future<Result<Bytes>> reply, Sequence through,
   if (!mirror) co_return events_.on_failure(mirror.error());
   is_mirror_complete_ |= mirror->is_complete;
   mirror_free_bytes_ = mirror->free_bytes;
+  has_mirror_neighbour_ = mirror->has_active_neighbour;
+  if (through > committed_) shared_window_.record_commit_time(get_time() - send_time);
   commit(through);
   if (committed_ >= configuration_.start_sequence && !std::exchange(is_active_, true)) events_.on_active();
 }

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "protocol/client_messages.h"
+#include "replication/fair_share.h"
 #include "replication/owner_transaction.h"
 #include "replication/rate_limiter.h"
 #include "replication/seed_stream.h"
@@ -24,8 +25,8 @@ struct PrimaryEvents {
 // The owner's read and write path for one generation (R7 to R11). Precondition: the local copy has no gaps.
 class Primary {
  public:
-  Primary(Store& store, Transport& transport, Configuration configuration, Duration tombstone_retention,
-          PrimaryEvents events);
+  Primary(Store& store, Transport& transport, NeighbourTracker& neighbours, Configuration configuration,
+          Duration tombstone_retention, PrimaryEvents events);
 
   // Starts the generation on the mirror and sends it the unapplied tail (R12).
   void start();
@@ -59,6 +60,7 @@ class Primary {
 
  private:
   bool must_wait(bool is_mutation) const;
+  bool exceeds_fair_share(bool is_mutation) const;
   Status check_admission(const IoRequest& request);
   Task<Result<IoReply>> execute_mutation(const IoRequest& request);
   Task<Result<IoReply>> execute_read(const IoRequest& request);
@@ -84,6 +86,7 @@ class Primary {
 
   Store& store_;
   Transport& transport_;
+  NeighbourTracker& neighbours_;
   const Configuration configuration_;
   PrimaryEvents events_;
   bool is_active_ = false;
@@ -100,6 +103,7 @@ class Primary {
   Sequence announced_commit_ = 0;
   std::size_t uncommitted_bytes_ = 0;
   std::size_t reading_bytes_ = 0;
+  std::size_t reading_count_ = 0;
   std::uint64_t written_bytes_ = 0;
   bool is_flush_scheduled_ = false;
   bool is_commit_notice_scheduled_ = false;
@@ -110,6 +114,8 @@ class Primary {
 
   // Requests of earlier generations are refused anyway, so epochs need not outlive this one.
   std::unordered_map<ClientId, std::uint64_t> client_epochs_;
+  SharedWindow shared_window_;
+  bool has_mirror_neighbour_ = false;
   RateLimiter iops_limiter_;
   RateLimiter bandwidth_limiter_;
   TombstoneSchedule tombstone_schedule_;

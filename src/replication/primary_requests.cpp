@@ -44,11 +44,12 @@ bool is_corrupt(const Result<IoReply>& reply) { return !reply && reply.error().c
 
 Task<Result<IoReply>> Primary::execute(IoRequest request) {
   const bool is_mutation = request.request_id.has_value();
+  neighbours_.record_request(configuration_.volume);
   while (is_serving()) {
     const Instant start = std::max(iops_limiter_.get_next_start(), bandwidth_limiter_.get_next_start());
     if (start != Instant::min() && start > get_time()) {
       co_await progress_.wait_until(start);
-    } else if (must_wait(is_mutation)) {
+    } else if (must_wait(is_mutation) || exceeds_fair_share(is_mutation)) {
       co_await progress_.wait();
     } else {
       break;
@@ -62,6 +63,12 @@ bool Primary::must_wait(bool is_mutation) const {
   if (!is_mutation) return reading_bytes_ >= kMaxReadingBytes;
   return uncommitted_bytes_ >= kMaxUncommittedBytes || get_copy().tail.size() >= kMaxUncommittedCount ||
          is_converging_ || (seed_stream_ && seed_stream_->is_congested());
+}
+
+bool Primary::exceeds_fair_share(bool is_mutation) const {
+  const bool is_full = is_mutation ? shared_window_.is_full(get_copy().tail.size(), uncommitted_bytes_)
+                                   : shared_window_.is_full(reading_count_, reading_bytes_);
+  return is_full && ((is_mutation && has_mirror_neighbour_) || neighbours_.has_active_neighbour(configuration_.volume));
 }
 
 Status Primary::check_admission(const IoRequest& request) {
@@ -129,7 +136,7 @@ Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
       byte_count += range.length;
     }
     charge_limits(byte_count);
-    const ScopedAmount reading(reading_bytes_, byte_count, progress_);
+    const ScopedAmount reading(reading_bytes_, byte_count, progress_), counted(reading_count_, 1, progress_);
     reply = IoReply{.result = std::move(*result)};
     for (const Future<Result<Bytes>>& read : reads) {
       Result<Bytes> data = co_await read;

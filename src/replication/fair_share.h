@@ -1,0 +1,50 @@
+#pragma once
+
+// Keeps a volume with a deep queue from delaying its neighbours. They share a node's event loop, log and connections in
+// arrival order, so the excess requests wait at the volume's owner instead. See journal/fair-share.md.
+
+#include <algorithm>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "io/scheduler.h"
+
+namespace fhv {
+
+// Tells whether more than one volume uses a node, as owner or as mirror.
+class NeighbourTracker {
+ public:
+  void record_request(VolumeId volume) {
+    if (volume != std::exchange(last_volume_, volume)) other_volume_time_ = last_volume_time_;
+    last_volume_time_ = get_time();
+  }
+  bool has_active_neighbour(VolumeId volume) const {
+    return (volume == last_volume_ ? other_volume_time_ : last_volume_time_) > get_time() - kActiveDuration;
+  }
+
+ private:
+  static constexpr Duration kActiveDuration = 100ms;
+  VolumeId last_volume_;
+  Instant last_volume_time_ = Instant::min();
+  Instant other_volume_time_ = Instant::min();  // Of the last request for any other volume.
+};
+
+// How much a volume may have in progress while it has an active neighbour. The window grows with the volume's shortest
+// commit time, so that a slow disk or a distant mirror does not lower the rate that it allows.
+class SharedWindow {
+ public:
+  void record_commit_time(Duration duration) { shortest_commit_time_ = std::min(shortest_commit_time_, duration); }
+  bool is_full(std::size_t request_count, std::size_t byte_count) const {
+    const auto limit = std::max<std::size_t>(kMinRequestCount, shortest_commit_time_ / kTimePerRequest);
+    return request_count >= limit || byte_count >= limit * kBytesPerRequest;
+  }
+
+ private:
+  static constexpr std::size_t kMinRequestCount = 32;
+  static constexpr Duration kTimePerRequest = 32us;
+  static constexpr std::size_t kBytesPerRequest = 48 * kKiB;
+  Duration shortest_commit_time_ = 1s;
+};
+
+}  // namespace fhv
