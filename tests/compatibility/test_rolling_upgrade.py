@@ -1,0 +1,85 @@
+"""The upgrade runbook, from the previous release to this build, under load on all three kinds of volume."""
+
+import contextlib
+import os
+import random
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import BINARY, REPOSITORY
+from harness.block_writer import BlockWriter
+from harness.files import RETRY_OPTIONS
+from harness.s3 import S3Endpoint
+
+pytestmark = [pytest.mark.large, pytest.mark.root]
+PREVIOUS_RELEASE_COMMIT = "8c7a3bb"
+NODE_NAMES = ("n0", "n1", "n2", "n3")
+VOLUME_NAMES = ("disk", "tree", "bucket")
+
+
+@pytest.fixture(scope="module")
+def previous_binary(tmp_path_factory):
+    """$FHV_PREVIOUS_BINARY, or else a build of PREVIOUS_RELEASE_COMMIT."""
+    if path := os.environ.get("FHV_PREVIOUS_BINARY"):
+        return Path(path).resolve()
+    checkout = tmp_path_factory.mktemp("previous")
+    subprocess.run(["git", "clone", "--no-checkout", REPOSITORY, checkout], check=True)
+    subprocess.run(["git", "-C", checkout, "checkout", "--detach", PREVIOUS_RELEASE_COMMIT], check=True)
+    subprocess.run(["make", "-C", checkout, "build"], check=True, stdout=sys.stderr)
+    return checkout / "build/fhv"
+
+
+class Tenant:
+    """Uses each volume through its own gateways, which run the cluster's current binary."""
+
+    def __init__(self, cluster, bucket_key, contents):
+        self.contents = contents
+        self.block_gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
+        self.tree = cluster.mount("tree", *RETRY_OPTIONS)
+        self.s3_client = S3Endpoint(cluster, *RETRY_OPTIONS).create_client(bucket_key)
+
+    def write_and_check(self):
+        for size in (100, 50_000, 1_500_000):
+            name = f"item-{len(self.contents)}"
+            self.contents[name] = random.Random(name).randbytes(size)
+            (self.tree / name).write_bytes(self.contents[name])
+            self.s3_client.put_object(Bucket="bucket", Key=name, Body=self.contents[name])
+        for name, expected in self.contents.items():
+            assert (self.tree / name).read_bytes() == expected, name
+            assert self.s3_client.get_object(Bucket="bucket", Key=name)["Body"].read() == expected, name
+
+
+def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_binary):
+    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary, orchestrator=True)
+    for name, kind in zip(VOLUME_NAMES, ("block", "file", "bucket")):
+        cluster.create_volume(name, kind=kind, owner="n0", mirror="n1")
+    cluster.create_volume("second-disk", owner="n1", mirror="n2")
+    key, contents = cluster.run_json("key", "create", "--volume", "bucket"), {}
+    tenants = [Tenant(cluster, key, contents)]
+    # The package replaces the command line everywhere, and a gateway may restart, before the first node does.
+    cluster.binary = BINARY
+    tenants.append(Tenant(cluster, key, contents))
+
+    with contextlib.ExitStack() as writers:
+        for tenant, name in zip(tenants, ("disk", "second-disk")):
+            writers.enter_context(BlockWriter(tenant.block_gateway, name))
+        for node_name in NODE_NAMES:
+            cluster.run("node", "maintenance", node_name)
+            cluster.run("cluster", "stop", node_name)
+            for tenant in tenants:
+                tenant.write_and_check()
+            cluster.start(node_name)
+            cluster.run("node", "maintenance", node_name, "--end")
+            for name in VOLUME_NAMES:
+                volume = cluster.wait_until_healthy(name)
+                (spare,) = set(NODE_NAMES) - {volume["owner"], volume["mirror"], volume["witness"]}
+                cluster.run("move", name, "--to", spare)
+                cluster.run("move", name, "--to", volume["owner"])
+            cluster.create_volume(f"created-after-{node_name}")
+            cluster.run("verify")
+        cluster.restart("orchestrator")
+        for tenant in tenants:
+            tenant.write_and_check()
