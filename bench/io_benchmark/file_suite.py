@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from drain_benchmark.cluster import BenchmarkError, wait_until
-from io_benchmark.fio import run_fio
+from io_benchmark.fio import format_duration_arguments, run_fio
 from io_benchmark.gluster import open_gluster
 from io_benchmark.suite import Context, Figures, Load, Suite, measure_servers
 
@@ -130,6 +130,14 @@ def prepare_stream(context: Context, directory: Path, file_count: int, is_write:
     return functools.partial(run_fio, ["--rw=read", *arguments])
 
 
+def prepare_shared_file(context: Context, directory: Path) -> Callable[[], Load]:
+    """16 threads overwrite random 4 KiB blocks of one file, as a database does."""
+    target = [f"--size={min(context.data_size, 64 << 20)}", f"--filename={directory}/shared", "--name=shared"]
+    run_fio(["--rw=write", "--bs=1M", *target])
+    return functools.partial(run_fio, ["--rw=randwrite", "--bs=4k", "--sync=dsync", "--numjobs=16",
+                                       *format_duration_arguments(context.duration), *target])
+
+
 JOBS: dict[str, Callable[[Context, Path], Callable[[], Load]]] = {
     "create_fsync_1": functools.partial(prepare_create, process_count=1),
     "create_fsync_16": functools.partial(prepare_create, process_count=16),
@@ -137,6 +145,7 @@ JOBS: dict[str, Callable[[Context, Path], Callable[[], Load]]] = {
     "stat_16": functools.partial(prepare_visits, process_count=16, get_size=stat_file),
     "read_4k_1": functools.partial(prepare_visits, process_count=1, get_size=read_file),
     "untar": prepare_untar,
+    "write_4k_shared_16": prepare_shared_file,
     "write_1m_1": functools.partial(prepare_stream, file_count=1, is_write=True),
     "write_1m_8": functools.partial(prepare_stream, file_count=8, is_write=True),
     "read_1m_8": functools.partial(prepare_stream, file_count=8, is_write=False),

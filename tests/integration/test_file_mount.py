@@ -131,6 +131,23 @@ def test_unlinked_file_stays_open_across_a_move_and_is_freed_after_close(shared_
     wait_until(lambda: get_used_bytes(mounts[1]) < MIB, "the file to be freed")
 
 
+def test_parallel_overwrites_of_one_file_stay_atomic(mounts):
+    block_size, thread_count = 64 << 10, 8
+    (mounts[0] / "shared").write_bytes(bytes(block_size * (thread_count + 1)))
+
+    def overwrite_blocks(index):
+        with (mounts[0] / "shared").open("r+b", 0) as file:
+            for _ in range(20):
+                for block_index in (0, index):
+                    os.pwrite(file.fileno(), bytes([index]) * block_size, block_index * block_size)
+                assert len(set(os.pread(file.fileno(), block_size, 0))) == 1
+
+    with concurrent.futures.ThreadPoolExecutor(thread_count) as executor:
+        list(executor.map(overwrite_blocks, range(1, thread_count + 1)))
+    expected = b"".join(bytes([index]) * block_size for index in range(1, thread_count + 1))
+    assert (mounts[1] / "shared").read_bytes()[block_size:] == expected
+
+
 def test_sparse_file_reports_its_holes(mounts):
     with (mounts[0] / "file").open("wb", 0) as file:
         os.pwrite(file.fileno(), b"x" * 8192, 1 << 40)

@@ -24,9 +24,11 @@ std::uint32_t get_access_mask(int flags) {
   return (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY || (flags & O_TRUNC) != 0 ? W_OK : 0);
 }
 
+// The caller must reply with `file` before it suspends.
 void assign_handle(MountState& mount, fuse_file_info& file) {
   file.fh = ++mount.last_handle;
   file.direct_io = 1;
+  mount.is_next_reply_an_open = true;
 }
 
 Task<FileResult<void>> prepare_open(const FuseRequest& request, InodeNumber inode, int flags) {

@@ -18,6 +18,8 @@ constexpr unsigned kMaxBackgroundRequestCount = 256;
 constexpr int kMaxMessagesPerPass = 32;
 // FUSE_DIRECT_IO_ALLOW_MMAP, of Linux 6.6, as a bit of fuse_init_out::flags2. Older kernels ignore it.
 constexpr std::uint32_t kAllowSharedMappings = 1U << (36 - 32);
+// FOPEN_PARALLEL_DIRECT_WRITES, of Linux 6.2. Without it, a file has one write in progress at a time.
+constexpr std::uint32_t kParallelDirectWrites = 1U << 6;
 
 void configure_connection(void*, fuse_conn_info* connection) {
   connection->want &= ~FUSE_CAP_SPLICE_READ;
@@ -26,9 +28,14 @@ void configure_connection(void*, fuse_conn_info* connection) {
   connection->congestion_threshold = kMaxBackgroundRequestCount;
 }
 
-// libfuse 3.14 cannot request these capabilities, so they are added to its reply to FUSE_INIT.
+// libfuse 3.14 cannot request these capabilities, so they are added to its replies.
 ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* user_data) {
-  const MountState& mount = *static_cast<MountState*>(user_data);
+  MountState& mount = *static_cast<MountState*>(user_data);
+  if (std::exchange(mount.is_next_reply_an_open, false)) {
+    const iovec& body = parts[part_count - 1];
+    char* end = static_cast<char*>(body.iov_base) + body.iov_len;
+    reinterpret_cast<fuse_open_out*>(end - sizeof(fuse_open_out))->open_flags |= kParallelDirectWrites;
+  }
   if (mount.is_initializing && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
     reply.flags |= FUSE_INIT_EXT | FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS;

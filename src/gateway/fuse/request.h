@@ -26,7 +26,8 @@ struct MountState {
   std::unordered_map<InodeNumber, Attributes> removed_special_files;
   Bytes message;  // The kernel message that is being dispatched. A large write shares it.
   bool is_message_shared = false;
-  bool is_initializing = true;  // The first message is FUSE_INIT.
+  bool is_initializing = true;         // The first message is FUSE_INIT.
+  bool is_next_reply_an_open = false;  // It then ends with a fuse_open_out.
   TaskScope handlers;
 };
 
