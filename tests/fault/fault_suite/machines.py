@@ -13,6 +13,7 @@ from harness.environment import read_process_state
 
 CLIENTS = "clients"  # In a partition: the gateways, the commands and the orchestrator.
 FULL_LINK_RATE = "10gbit"
+SHARED_QUEUE_SIZES = "burst 4542 limit 24224"  # 3 and 16 frames, as on a node's own slow link.
 
 
 def start_orchestrator(cluster, *arguments):
@@ -114,6 +115,24 @@ class Machines:
 
     def throttle(self, names, rate):
         map_in_parallel(lambda name: self.cluster.run("cluster", "throttle", name, rate), names, 8)
+
+    def share_links(self, groups, rate):
+        """Passes the traffic of each list of node names through one more FIFO queue of `rate` in each direction."""
+        link_commands, queue_commands = [], []
+        for index, names in enumerate(groups):
+            queue_commands += [f"qdisc add dev {self.get_port(name)} clsact" for name in names]
+            for direction in ("ingress", "egress"):
+                device = f"{direction}{index}"
+                link_commands.append(f"link add {device} up type ifb")
+                queue_commands.append(f"qdisc add dev {device} root tbf rate {rate} {SHARED_QUEUE_SIZES}")
+                queue_commands += [f"filter add dev {self.get_port(name)} {direction} u32 match u32 0 0 "
+                                   f"action mirred egress redirect dev {device}" for name in names]
+        self.run_in_router("ip", "-batch", "-", input="\n".join(link_commands) + "\n")
+        self.run_in_router("tc", "-batch", "-", input="\n".join(queue_commands) + "\n")
+
+    def remove_shared_links(self):
+        commands = [f"qdisc delete dev {self.get_port(name)} clsact\n" for name in self.names]
+        self.run_in_router("tc", "-batch", "-", input="".join(commands))
 
     def read_received_bytes(self, name):
         """Returns the bytes of all Ethernet frames that the router has sent to the node."""

@@ -14,7 +14,18 @@ CALLER_TIMEOUT_SECONDS = 3
 
 def add_options(parser):
     add_rack_options(parser, node_count=100, rack_count=10, move_count=800)
-    parser.add_argument("--link-rate", default="2mbit", help="each node's link rate during the drain")
+    parser.add_argument("--link-rate", default="2mbit", help="each link's rate during the drain")
+    parser.add_argument("--nodes-per-link", type=int, default=1,
+                        help="how many local nodes of a rack share a link, as if they ran on one machine")
+
+
+def group_nodes(nodes, group_size):
+    """Returns lists of at most `group_size` node names, each from one rack."""
+    names_by_rack = collections.defaultdict(list)
+    for node in nodes:
+        names_by_rack[node["rack"]].append(node["name"])
+    return [names[start:start + group_size] for names in names_by_rack.values()
+            for start in range(0, len(names), group_size)]
 
 
 def send_colliding_moves(cluster, moves, destinations, generator):
@@ -52,12 +63,16 @@ def run_drain(cluster, rack, options):
 
 
 def run(cluster, options, history):
+    shares_links = options.nodes_per_link > 1
+    assert not (shares_links and options.cluster), f"--nodes-per-link {options.nodes_per_link} needs a local cluster"
     machines = open_machines(cluster, options, FULL_LINK_RATE)
     rack = Rack(cluster, options.rack)
     node_names = [node["name"] for node in rack.list_nodes()]
     workload = rack.create_workload(options, history)
     rack_bytes = rack.sum_allocated_bytes(workload.scan_volumes())
     machines.throttle(node_names, options.link_rate)
+    if shares_links:
+        machines.share_links(group_nodes(rack.list_nodes(), options.nodes_per_link), options.link_rate)
     with workload:
         sent_bytes, failover_count = rack.sum_field("transfer_bytes_sent"), rack.sum_field("failover_count")
         start = time.monotonic()
@@ -65,6 +80,8 @@ def run(cluster, options, history):
         sent_bytes = rack.sum_field("transfer_bytes_sent") - sent_bytes
         report["sent_bytes_per_moved_byte"] = round(sent_bytes / rack_bytes, 3)
         report["false_failovers"] = rack.sum_field("failover_count") - failover_count
+    if shares_links:
+        machines.remove_shared_links()
     machines.throttle(node_names, FULL_LINK_RATE)
     cluster.run("drain", "--rack", rack.name)
     rack.uncordon()
