@@ -201,13 +201,10 @@ Result<std::unique_ptr<Listener>> open_listener(const std::string& address, bool
 }
 
 Task<Result<std::unique_ptr<Stream>>> connect_stream(std::string address) {
-  const auto resolved = std::make_shared<Result<std::vector<SocketAddress>>>(resolve_address(address, false));
-  if (!*resolved) {
-    co_await EventLoop::get_current().run_blocking([resolved, address] { *resolved = resolve_address(address, true); });
-  }
-  if (!*resolved) co_return make_error(ErrorCode::unreachable, "{}", resolved->error().message);
+  const Result<std::vector<SocketAddress>> resolved = co_await look_up_address(address);
+  if (!resolved) co_return make_error(ErrorCode::unreachable, "{}", resolved.error().message);
   int error = 0;
-  for (const SocketAddress& candidate : **resolved) {
+  for (const SocketAddress& candidate : *resolved) {
     auto stream = co_await connect_socket(candidate);
     if (stream) co_return std::move(*stream);
     error = stream.error();

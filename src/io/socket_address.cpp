@@ -8,6 +8,8 @@
 #include <charconv>
 #include <cstring>
 
+#include "io/event_loop.h"
+
 namespace fhv {
 namespace {
 
@@ -97,6 +99,14 @@ Result<std::vector<SocketAddress>> resolve_address(const std::string& address, b
   }
   ::freeaddrinfo(entries);
   return addresses;
+}
+
+Task<Result<std::vector<SocketAddress>>> look_up_address(std::string address) {
+  const auto resolved = std::make_shared<Result<std::vector<SocketAddress>>>(resolve_address(address, false));
+  if (!*resolved) {
+    co_await EventLoop::get_current().run_blocking([resolved, address] { *resolved = resolve_address(address, true); });
+  }
+  co_return std::move(*resolved);
 }
 
 }  // namespace fhv

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "io/task.h"
 
 namespace fhv {
 
@@ -28,5 +29,7 @@ struct SocketAddress {
 Status validate_address(const std::string& address);
 // Returns at least one address. With `allows_lookup` it may block on DNS; without, a host name fails.
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address, bool allows_lookup);
+// The same on the current EventLoop, with any DNS query on a worker thread.
+Task<Result<std::vector<SocketAddress>>> look_up_address(std::string address);
 
 }  // namespace fhv

@@ -8,7 +8,10 @@ namespace {
 // Short, so that a new attempt replaces the kernel's growing pauses between SYNs after a partition ends.
 constexpr Duration kConnectTimeout = 4s;
 constexpr Duration kHandshakeTimeout = 10s;
-constexpr Duration kIdleTimeout = 2min;
+constexpr Duration kMinIdleTimeout = 5s;
+constexpr Duration kMaxIdleTimeout = 2min;
+constexpr Duration kFirstConnectRetryDelay = 100ms;
+constexpr int kMaxConnectAttemptCount = 4;
 // Each expiry scans all pending calls, so expiries that are closer together than this share one scan.
 constexpr Duration kTimeoutResolution = 1ms;
 constexpr std::size_t kMaxBacklogSize = 512 * kMiB;
@@ -21,11 +24,38 @@ void log_handshake_refusal(const Error& error) {
   log_message(LogLevel::warning, "{}", error.message);
 }
 
+Task<> run_connect_attempt(std::string address, Future<Result<std::unique_ptr<Stream>>> first_result) {
+  first_result.set_value(co_await connect_stream(std::move(address)));
+}
+
+// The kernel resends a lost SYN only after a second, so further attempts run beside a slow one.
+Task<Result<std::unique_ptr<Stream>>> connect_with_retries(std::string address) {
+  const Future<Result<std::unique_ptr<Stream>>> first_result;
+  TaskScope attempts;
+  for (int index = 0; index < kMaxConnectAttemptCount && !first_result.is_ready(); ++index) {
+    attempts.spawn(run_connect_attempt(address, first_result));
+    // In a busy process, the attempt may have completed in the same pass as the timer.
+    if (!co_await first_result.wait_for(kFirstConnectRetryDelay * (1 << index))) co_await defer_until_idle();
+  }
+  co_return co_await first_result;
+}
+
 }  // namespace
 
-ClientConnection::ClientConnection(NodeEntry node, const ClusterFiles& files) : node_(std::move(node)), files_(files) {}
+ClientConnection::ClientConnection(NodeEntry node, const ClusterFiles& files, const ClientConnection* predecessor)
+    : node_(std::move(node)), files_(files), first_use_time_(get_time()) {
+  if (predecessor != nullptr && first_use_time_ < predecessor->last_use_time_ + kMaxIdleTimeout) {
+    first_use_time_ = predecessor->first_use_time_;
+  }
+}
 
 ClientConnection::~ClientConnection() { close_connection("the transport was closed"); }
+
+const Future<Done>& ClientConnection::start_use(Instant now) {
+  last_use_time_ = now;
+  if (!std::exchange(is_started_, true)) scope_.spawn(run_connection());
+  return setup_ended_;
+}
 
 Future<Result<Bytes>> ClientConnection::start_call(std::uint16_t method, ByteChain body, Instant now,
                                                    CallOptions options) {
@@ -39,7 +69,6 @@ Future<Result<Bytes>> ClientConnection::start_call(std::uint16_t method, ByteCha
   const std::uint64_t call_id = ++last_call_id_;
   const Instant deadline = timeout < Instant::max() - now ? now + timeout : Instant::max();
   pending_.emplace(call_id, PendingCall{result, deadline});
-  last_call_time_ = now;
   if (deadline < timer_.get_deadline()) timer_.set_deadline(deadline);
   ByteChain frame = make_frame(
       {.kind = FrameKind::request, .channel = options.channel, .method = method, .call_id = call_id}, std::move(body));
@@ -47,8 +76,8 @@ Future<Result<Bytes>> ClientConnection::start_call(std::uint16_t method, ByteCha
     send_frame(std::move(frame));
   } else {
     unsent_.push_back({call_id, std::move(frame)});
-    if (call_id == 1) scope_.spawn(run_connection());
   }
+  std::ignore = start_use(now);
   return result;
 }
 
@@ -62,9 +91,9 @@ Task<> ClientConnection::run_connection() { fail_calls(co_await exchange_frames(
 Task<Error> ClientConnection::exchange_frames() {
   setup_deadline_ = get_time() + kConnectTimeout;
   timer_.set_deadline(std::min(timer_.get_deadline(), setup_deadline_));
-  const Result<std::unique_ptr<Stream>> socket = co_await connect_stream(node_.address);
+  const Result<std::unique_ptr<Stream>> socket = co_await connect_with_retries(node_.address);
   if (!socket) co_return socket.error();
-  enable_dead_peer_detection(**socket);
+  set_tcp_timeouts(**socket);
 
   setup_deadline_ = get_time() + kHandshakeTimeout;
   const std::shared_ptr<const Credential> credential = files_.get_credential();
@@ -77,6 +106,7 @@ Task<Error> ClientConnection::exchange_frames() {
   BatchWriter writer(session->get_stream());
   session_ = &*session;
   writer_ = &writer;
+  setup_ended_.set_value({});
   send_frame({});  // Authenticates even if every call has expired.
   for (UnsentCall& call : std::exchange(unsent_, {})) send_frame(std::move(call.frame));
   while (true) {
@@ -108,6 +138,12 @@ void ClientConnection::complete_call(const Frame& response) {
   pending_.erase(call);
 }
 
+// Most pairs of nodes exchange a few messages once, as for a creation, and would hold memory and send keepalives for
+// nothing. A path that is used again and again earns a timeout that outlasts its pauses.
+Duration ClientConnection::get_idle_timeout() const {
+  return std::clamp(2 * (last_use_time_ - first_use_time_), kMinIdleTimeout, kMaxIdleTimeout);
+}
+
 void ClientConnection::handle_deadline() {
   const Instant now = get_time();
   Instant next_deadline = setup_deadline_;
@@ -122,7 +158,7 @@ void ClientConnection::handle_deadline() {
     return true;
   });
   std::erase_if(unsent_, [this](const UnsentCall& call) { return !pending_.contains(call.call_id); });
-  const Instant idle_deadline = (pending_.empty() ? last_call_time_ : now) + kIdleTimeout;
+  const Instant idle_deadline = (pending_.empty() ? last_use_time_ : now) + get_idle_timeout();
   if (setup_deadline_ <= now || idle_deadline <= now) {
     close_connection("the connection attempt timed out");  // An idle connection has no call to report this to.
   } else {
@@ -139,6 +175,7 @@ void ClientConnection::fail_calls(const Error& cause) {
   }
   for (const auto& [call_id, call] : std::exchange(pending_, {})) call.result.set_value(std::unexpected(error));
   is_closed_ = true;
+  setup_ended_.set_value({});
   session_ = nullptr;
   writer_ = nullptr;
   unsent_.clear();

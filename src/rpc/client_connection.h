@@ -10,11 +10,14 @@ namespace fhv {
 // One connection to a node, from the connect to its end. Once closed it stays closed, and holds no socket.
 class ClientConnection {
  public:
-  // `files` must outlive the connection. It connects at the first call.
-  ClientConnection(NodeEntry node, const ClusterFiles& files);
+  // `files` must outlive the connection. It connects at its first use. `predecessor` is the closed connection that it
+  // replaces, or nullptr.
+  ClientConnection(NodeEntry node, const ClusterFiles& files, const ClientConnection* predecessor);
   ~ClientConnection();
 
-  // Precondition: !is_closed().
+  // Connects unless that has begun, and restarts the idle timeout. The result is ready once the set-up has ended.
+  // Precondition, also of start_call: !is_closed().
+  const Future<Done>& start_use(Instant now);
   Future<Result<Bytes>> start_call(std::uint16_t method, ByteChain body, Instant now, CallOptions options);
   // Fails the calls in progress. Must not be called from one of the connection's own coroutines.
   void close_connection(const std::string& reason);
@@ -37,16 +40,20 @@ class ClientConnection {
   Task<Error> exchange_frames();
   void send_frame(ByteChain frame);
   void complete_call(const Frame& response);
+  Duration get_idle_timeout() const;
   void handle_deadline();
   void fail_calls(const Error& cause);
 
   NodeEntry node_;
   const ClusterFiles& files_;
+  bool is_started_ = false;
   bool is_closed_ = false;
   std::uint64_t last_call_id_ = 0;
   boost::unordered_flat_map<std::uint64_t, PendingCall> pending_;
   std::vector<UnsentCall> unsent_;  // Until the handshake is complete.
-  Instant last_call_time_;
+  Instant first_use_time_;          // Inherited from a predecessor that was used recently.
+  Instant last_use_time_;
+  Future<Done> setup_ended_;
   Instant setup_deadline_;
 
   // Set while the connection is established. The objects live in exchange_frames.

@@ -13,6 +13,11 @@ namespace {
 constexpr int kKeepAliveIdleSeconds = 15;
 constexpr int kKeepAliveIntervalSeconds = 3;
 constexpr int kUnacknowledgedLimitMs = 25'000;
+// The last packet of a message is resent only by timeout, which is 200 ms at least by default and doubles up to 2 min.
+constexpr int kMinRetransmissionTimeoutUs = 20'000;
+constexpr int kMaxRetransmissionTimeoutMs = 1000;
+// TCP_RTO_MAX_MS and TCP_RTO_MIN_US. Kernels before Linux 6.15 refuse them and keep their defaults.
+constexpr int kMaxRetransmissionTimeoutOption = 44, kMinRetransmissionTimeoutOption = 45;
 
 // The start of an authenticate frame. The encoded Grant follows.
 struct AuthenticationPrefix {
@@ -160,7 +165,7 @@ Status check_validity(const Authentication& authentication, const Credential& se
   return make_error(ErrorCode::permission_denied, "the root key of credential '{}' is retired", identity.name);
 }
 
-void enable_dead_peer_detection(const Stream& socket) {
+void set_tcp_timeouts(const Stream& socket) {
   const auto set_option = [&socket](int level, int option, int value) {
     ::setsockopt(socket.get_descriptor(), level, option, &value, sizeof value);
   };
@@ -168,6 +173,8 @@ void enable_dead_peer_detection(const Stream& socket) {
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, kMinRetransmissionTimeoutOption, kMinRetransmissionTimeoutUs);
+  set_option(IPPROTO_TCP, kMaxRetransmissionTimeoutOption, kMaxRetransmissionTimeoutMs);
 }
 
 }  // namespace fhv

@@ -58,7 +58,7 @@ Result<Authentication> verify_authentication(const Session& session, const Crede
 // Fails if the root key of `authentication` has been retired or its name revoked.
 Status check_validity(const Authentication& authentication, const Credential& server_credential);
 
-// Makes the kernel end the connection when the peer's machine stops responding.
-void enable_dead_peer_detection(const Stream& socket);
+// Makes the kernel resend lost packets soon, and end the connection when the peer's machine stops responding.
+void set_tcp_timeouts(const Stream& socket);
 
 }  // namespace fhv

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "rpc/echo.h"
 #include "rpc/frame.h"
 #include "rpc/handshake.h"
 
@@ -131,6 +132,7 @@ class SocketServer final : public RpcServer {
   }
 
   Task<> serve_connection(std::unique_ptr<Stream> socket) {
+    set_tcp_timeouts(*socket);
     DeadlineTimer timer([&socket] { socket->shut_down(); });
     timer.set_timeout(kAuthenticationTimeout);
     UnauthenticatedPeer peer{.socket = socket.get()};
@@ -142,7 +144,6 @@ class SocketServer final : public RpcServer {
     remove_unauthenticated(peer);
     if (!status) co_return report_rejection(*socket, status.error());
     timer.clear_deadline();
-    enable_dead_peer_detection(*socket);
     ++connection_count_;
     co_await connection->serve_requests(timer);
     --connection_count_;
@@ -170,6 +171,7 @@ class SocketServer final : public RpcServer {
 
   ClusterFiles files_;
   std::unique_ptr<Listener> listener_;
+  EchoServer echo_server_{listener_->get_address(), files_};
   const Dispatcher& dispatcher_;
   boost::intrusive::list<UnauthenticatedPeer, boost::intrusive::constant_time_size<false>> unauthenticated_;
   std::size_t unauthenticated_count_ = 0;

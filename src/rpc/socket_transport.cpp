@@ -1,6 +1,7 @@
 // The Transport of a real process.
 
 #include "rpc/client_connection.h"
+#include "rpc/echo.h"
 
 namespace fhv {
 namespace {
@@ -23,6 +24,15 @@ class SocketTransport final : public Transport {
     if (connection != nullptr) return connection->start_call(method, std::move(body), now, options);
     return Future<Result<Bytes>>::make_ready(
         make_error(ErrorCode::unreachable, "node '{}' is not listed in {}", node_name, kInventoryFileName));
+  }
+
+  Future<Done> open_channel(const std::string& node_name, Channel channel) override {
+    ClientConnection* connection = open_connection(node_name, channel);
+    return connection != nullptr ? connection->start_use(get_time()) : Future<Done>::make_ready({});
+  }
+
+  void send_echo_request(const std::string& node_name, const Future<Done>& answered) override {
+    if (const NodeEntry* node = files_.find_node(node_name)) echo_client_.send_request(node->address, answered);
   }
 
   void disconnect(const std::string& node_name) override {
@@ -57,7 +67,7 @@ class SocketTransport final : public Transport {
     const NodeEntry* node = files_.find_node(node_name);
     if (node == nullptr) return nullptr;
     auto& connection = connections_[node_name].at(std::to_underlying(channel));
-    connection = std::make_unique<ClientConnection>(*node, files_);
+    connection = std::make_unique<ClientConnection>(*node, files_, connection.get());
     return connection.get();
   }
 
@@ -73,6 +83,7 @@ class SocketTransport final : public Transport {
   }
 
   ClusterFiles files_;
+  EchoClient echo_client_{files_};
   std::unordered_map<std::string, std::array<std::unique_ptr<ClientConnection>, kChannelCount>> connections_;
 };
 

@@ -61,6 +61,10 @@ class Transport {
 
   virtual Future<Result<Bytes>> start_call(const std::string& node_name, std::uint16_t method, ByteChain body,
                                            CallOptions options) = 0;
+  // Connects ahead of a call that must not wait for a handshake. Yields once the attempt has succeeded or failed.
+  virtual Future<Done> open_channel(const std::string& /*node_name*/, Channel) { return Future<Done>::make_ready({}); }
+  // Sends one datagram, and completes `answered` if the process at the node's address replies. Either may be lost.
+  virtual void send_echo_request(const std::string& /*node_name*/, const Future<Done>& /*answered*/) {}
   // Fails the calls in progress to `node_name` and closes its connections.
   virtual void disconnect(const std::string& node_name) = 0;
   // The current inventory, in file order.

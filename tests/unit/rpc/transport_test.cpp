@@ -1,3 +1,4 @@
+#include "base/metrics.h"
 #include "rpc/frame.h"
 #include "unit/rpc/rpc_fixture.h"
 
@@ -91,6 +92,17 @@ TEST_P(TransportTest, ServerStopsReadingABusyConnectionButNotOtherChannels) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Encryption, TransportTest, testing::Bool());
+
+TEST_F(RpcTest, ConnectionOpenedInAdvanceServesCallsAndClosesWhenIdle) {
+  const Metric& connection_count = get_metric(MetricType::gauge, "fhv_rpc_connections", "");
+  const std::int64_t initial_count = connection_count;
+  const Future<Done> opened = transport_->open_channel("n0", Channel::control);
+  run_until([&] { return opened.is_ready() && connection_count > initial_count; });
+  EXPECT_TRUE(received_.empty());
+  EXPECT_TRUE(call_echo(*transport_));
+  run_until([&] { return connection_count == initial_count; });
+  EXPECT_TRUE(call_echo(*transport_));
+}
 
 TEST_F(RpcTest, UnlistedNodeIsUnreachable) {
   const Error error = loop_.run(transport_->call("n9", EchoRequest{})).error();

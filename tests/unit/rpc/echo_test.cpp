@@ -1,0 +1,49 @@
+#include "rpc/echo.h"
+
+#include "unit/rpc/rpc_fixture.h"
+
+namespace fhv {
+namespace {
+
+class EchoTest : public RpcTest {
+ protected:
+  // Datagrams to one address stay in order on loopback, so the answer to a valid request ends the wait for `answered`.
+  bool is_answered_before_valid_request(const Future<Done>& answered) {
+    const Future<Done> valid_answer;
+    transport_->send_echo_request("n0", valid_answer);
+    run_until([&] { return valid_answer.is_ready(); });
+    run_for(10ms);
+    return answered.is_ready();
+  }
+};
+
+TEST_F(EchoTest, ServerAnswersItsOwnCluster) {
+  const Future<Done> answered;
+  transport_->send_echo_request("n0", answered);
+  EXPECT_TRUE(is_answered_before_valid_request(answered));
+}
+
+TEST_F(EchoTest, ServerIgnoresAnotherCluster) {
+  const std::filesystem::path foreign_directory = root_ / "foreign";
+  ASSERT_TRUE(create_credentials(foreign_directory) && save_inventory(foreign_directory, inventory_));
+  const std::unique_ptr<Transport> foreign_transport = open_transport(foreign_directory).value();
+  const Future<Done> answered;
+  foreign_transport->send_echo_request("n0", answered);
+  EXPECT_FALSE(is_answered_before_valid_request(answered));
+}
+
+TEST_F(EchoTest, ServerSendsNothingForMalformedDatagramsOrAnInvalidProof) {
+  const UniqueDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
+  const SocketAddress server = resolve_address(server_->get_address(), false).value().front();
+  const EchoDatagram unproven{.reference = load_credential(directory_).value().reference};
+  const std::string datagram(view_as_bytes(unproven));
+  for (const std::string& input : {std::string(), datagram.substr(0, 20), datagram, datagram + "x"}) {
+    ASSERT_EQ(::sendto(socket.get(), input.data(), input.size(), 0, server.get_pointer(), server.length), input.size());
+  }
+  std::ignore = is_answered_before_valid_request({});
+  char byte = 0;
+  EXPECT_EQ(::recv(socket.get(), &byte, 1, 0), -1);
+}
+
+}  // namespace
+}  // namespace fhv
