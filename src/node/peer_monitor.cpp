@@ -1,27 +1,37 @@
 #include "node/peer_monitor.h"
 
-#include <array>
-
 #include "base/log.h"
 
 namespace fhv {
 namespace {
 
-// The timeout is counted in several waits, so that a prober that was itself frozen loses only one of them.
-constexpr std::size_t kWaitCount = 7;
-constexpr Duration kWaitInterval = 250ms;
+// Silence is counted in ticks, so that a prober that was itself frozen loses only one of them.
+constexpr Duration kTickInterval = 50ms;
+constexpr int kSilentTickLimit = 35;
+// A probe that is answered sooner costs no echo request. They are sparse at first, since an answer may be on its way.
+constexpr int kEchoTickInterval = 4;
+constexpr int kDenseEchoTick = 16;
+// Where UDP is blocked, a connection that waits for a retransmission must not be the only path.
+constexpr int kDataProbeTick = 12, kBulkProbeTick = 16;
 constexpr Duration kSyncStallLimit = 3s;
 constexpr int kMaxSendCount = 3;
 
 Task<> send_probe(Transport& transport, std::string node_name, Channel channel, Future<Result<ProbeReply>> answer) {
-  // A lost connection does not show whether a new one is accepted.
   for (int attempt = 0; attempt < kMaxSendCount; ++attempt) {
+    const Instant send_time = get_time();
     Result<ProbeReply> reply = co_await transport.call(node_name, ProbeRequest{}, {channel, 1min});
-    if (reply || !is_outcome_unknown(reply.error().code)) co_return answer.set_value(std::move(reply));
+    if (reply || !is_transient_failure(reply.error(), get_time() - send_time)) {
+      co_return answer.set_value(std::move(reply));
+    }
   }
 }
 
 }  // namespace
+
+bool is_transient_failure(const Error& error, Duration call_duration) {
+  return is_outcome_unknown(error.code) ||
+         (error.code == ErrorCode::unreachable && call_duration > kSilentTickLimit * kTickInterval);
+}
 
 void PeerMonitor::suspect_peer(const Member& peer) {
   if (checks_in_progress_.insert(peer.id).second) scope_.spawn(run_check(peer));
@@ -35,15 +45,32 @@ Task<> PeerMonitor::run_check(Member peer) {
   on_result_(peer.id, boot);
 }
 
+// Only the probe's reply names the peer's boot and the state of its log. An echo merely restarts the timeout.
+Task<> PeerMonitor::wait_for_probe(const Member& peer, Future<Result<ProbeReply>> answer) {
+  TaskScope probes;
+  probes.spawn(send_probe(transport_, peer.name, Channel::control, answer));
+  Future<Done> echo;
+  int silent_tick_count = 0;
+  for (int tick_count = 0; tick_count < kSlowPeerTimeout / kTickInterval; ++tick_count) {
+    if (co_await answer.wait_for(kTickInterval)) break;
+    if (echo.is_ready()) {
+      echo = {};
+      silent_tick_count = 0;
+    }
+    if (++silent_tick_count == kSilentTickLimit) break;
+    if (silent_tick_count % kEchoTickInterval == 0 || silent_tick_count > kDenseEchoTick) {
+      transport_.send_echo_request(peer.name, echo);
+    }
+    if (silent_tick_count == kDataProbeTick || silent_tick_count == kBulkProbeTick) {
+      const Channel channel = silent_tick_count == kDataProbeTick ? Channel::data : Channel::bulk;
+      probes.spawn(send_probe(transport_, peer.name, channel, answer));
+    }
+  }
+}
+
 Task<std::optional<BootId>> PeerMonitor::probe_peer(const Member& peer) {
   const Future<Result<ProbeReply>> answer;
-  TaskScope probes;
-  // On a congested link, one connection can wait out several retransmission timeouts, so the others are tried too.
-  constexpr std::array kChannels{Channel::control, Channel::data, Channel::bulk};
-  for (std::size_t wait_index = 0; wait_index < kWaitCount && !answer.is_ready(); ++wait_index) {
-    if (wait_index < kChannels.size()) probes.spawn(send_probe(transport_, peer.name, kChannels[wait_index], answer));
-    co_await answer.wait_for(kWaitInterval);
-  }
+  co_await wait_for_probe(peer, answer);
   if (!answer.is_ready()) {
     // After a partition, new connections work sooner than the old ones' retransmissions.
     transport_.disconnect(peer.name);

@@ -8,6 +8,12 @@
 
 namespace fhv {
 
+// How long a peer that answers echo requests may leave a call unanswered before it counts as failed.
+inline constexpr Duration kSlowPeerTimeout = 20s;
+
+// True if a call that failed with `error` after `call_duration` does not show whether a new connection is accepted.
+bool is_transient_failure(const Error& error, Duration call_duration);
+
 // Decides whether a peer is silent. There are no heartbeats: a peer is probed only on suspicion, once for all volumes.
 class PeerMonitor {
  public:
@@ -22,6 +28,7 @@ class PeerMonitor {
  private:
   Task<> run_check(Member peer);
   Task<std::optional<BootId>> probe_peer(const Member& peer);
+  Task<> wait_for_probe(const Member& peer, Future<Result<ProbeReply>> answer);
 
   Store& store_;
   Transport& transport_;

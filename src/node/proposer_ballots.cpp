@@ -9,6 +9,7 @@ namespace fhv {
 namespace {
 
 constexpr Duration kBallotTimeout = 2s;
+constexpr Duration kSlowReplyTime = 250ms;
 
 }  // namespace
 
@@ -38,11 +39,16 @@ void Proposer::start_round(Round& round, Action action, const Ballot& ballot,
 }
 
 Task<> Proposer::collect_reply(Round& round, Member peer, ExchangeRequest request) {
-  Result<ExchangeReply> reply = co_await volume_.exchange(peer, request, kBallotTimeout);
-  // A lost connection alone is no reason to rotate a copy out.
-  if (!reply && reply.error().code == ErrorCode::unknown)
-    reply = co_await volume_.exchange(peer, request, kBallotTimeout);
   const bool is_witness = peer.id == volume_.get_configuration().witness.id;
+  // A copy that misses phase 1 is rotated out, for which neither a lost connection nor a slow link is a reason (F30).
+  const bool is_decisive = !is_witness && request.action == Action::prepare && !is_other_copy_silent_;
+  const Duration timeout = is_decisive ? kSlowPeerTimeout : kBallotTimeout;
+  const Instant send_time = get_time();
+  Result<ExchangeReply> reply = co_await volume_.exchange(peer, request, timeout);
+  if (!reply && reply.error().code != ErrorCode::timeout &&
+      is_transient_failure(reply.error(), get_time() - send_time)) {
+    reply = co_await volume_.exchange(peer, request, is_other_copy_silent_ ? kBallotTimeout : timeout);
+  }
   (is_witness ? round.is_witness_pending : round.is_copy_pending) = false;
   if (reply) {
     adopt_reply(*reply);
@@ -71,7 +77,10 @@ Task<> Proposer::run_recovery_ballot() {
     if (round.is_copy_pending && (!is_copy_excluded || !has_majority(round))) return true;
     return round.is_witness_pending && (!has_majority(round) || forced_failover_);
   };
-  while (must_wait()) co_await retry_.wait();
+  while (must_wait()) {
+    const bool is_slow = !co_await retry_.wait_for(kSlowReplyTime);
+    if (is_slow && round.is_copy_pending) node_.monitor.suspect_peer(volume_.get_other_copy());
+  }
   round.scope.cancel();
   if (!has_majority(round) || highest_ballot_ > ballot) co_return;
 

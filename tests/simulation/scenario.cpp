@@ -44,6 +44,8 @@ void draw_faults(Simulator& random, Scenario& scenario) {
   scenario.faulty_network.reset_probability = draw_choice(random, {0.0, 0.0, 0.0005, 0.005});
   scenario.faulty_network.duplicate_probability = draw_choice(random, {0.0, 0.01, 0.1});
   scenario.faulty_network.max_delay = random.draw_duration(100ms, 20s);
+  // In half of the runs. Not a draw of its own, so that the seeds of known failures keep their scenarios.
+  scenario.faulty_network.carries_datagrams = scenario.faulty_network.max_delay / 1us % 2 == 0;
   // One run in twenty has few, long faults, which outlast the timeouts.
   const int time_scale = random.draw_chance(0.05) ? 40 : 1;
   scenario.fault_phase_duration = 40s * time_scale;

@@ -29,6 +29,16 @@ void SimulatedNetwork::retry_blocked_deliveries() {
   }
 }
 
+bool SimulatedNetwork::is_link_up(const std::string& from, const std::string& to) const {
+  return !unpowered_hosts_.contains(from) && !unpowered_hosts_.contains(to) &&
+         (blocked_links_.empty() || !blocked_links_.contains({from, to}));
+}
+
+void SimulatedNetwork::send_datagram(const std::string& from, const std::string& to, Simulator::Callback deliver) {
+  if (!options_.carries_datagrams || !is_link_up(from, to)) return;
+  simulator_.schedule(simulator_.draw_duration(options_.min_latency, options_.max_latency), std::move(deliver));
+}
+
 void SimulatedNetwork::send_message(const std::shared_ptr<Connection>& connection, Direction direction,
                                     Message message) {
   if (connection->is_reset && message.type != Message::Type::reset) return;
@@ -56,8 +66,7 @@ void SimulatedNetwork::reset_connection(const std::shared_ptr<Connection>& conne
 void SimulatedNetwork::deliver_message(const std::shared_ptr<Connection>& connection, Direction direction) {
   const std::string& from = direction == kToServer ? connection->client_name : connection->server_name;
   const std::string& to = direction == kToServer ? connection->server_name : connection->client_name;
-  if (unpowered_hosts_.contains(from) || unpowered_hosts_.contains(to) ||
-      (!blocked_links_.empty() && blocked_links_.contains({from, to}))) {
+  if (!is_link_up(from, to)) {
     blocked_deliveries_.emplace_back(connection, direction);
     return;
   }

@@ -16,6 +16,7 @@ struct NetworkOptions {
       0;  // Resets the connection. Requests in transit are lost, or arrive up to max_delay later.
   double duplicate_probability = 0;  // Delivers a request on Channel::control again, up to max_delay later.
   Duration max_delay = 10s;
+  bool carries_datagrams = true;  // If not, a delayed connection looks like a failed node.
 };
 
 // One request, as the server receives it.
@@ -61,6 +62,9 @@ class SimulatedNetwork {
   void deliver_to_server(const std::shared_ptr<Connection>& connection, Message message);
   void reset_connection(const std::shared_ptr<Connection>& connection);
   void retry_blocked_deliveries();
+  bool is_link_up(const std::string& from, const std::string& to) const;
+  // Unlike a message on a connection, a datagram is lost on a blocked link.
+  void send_datagram(const std::string& from, const std::string& to, Simulator::Callback deliver);
 
   Simulator& simulator_;
   NetworkOptions options_;
@@ -82,6 +86,7 @@ class SimulatedTransport final : public Transport {
 
   Future<Result<Bytes>> start_call(const std::string& node_name, std::uint16_t method, ByteChain body,
                                    CallOptions options) override;
+  void send_echo_request(const std::string& node_name, const Future<Done>& answered) override;
   void disconnect(const std::string& node_name) override;
   std::vector<NodeEntry> list_nodes() override { return network_.inventory_; }
 

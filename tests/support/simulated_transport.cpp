@@ -67,6 +67,16 @@ Future<Result<Bytes>> SimulatedTransport::start_call(const std::string& node_nam
   return result;
 }
 
+void SimulatedTransport::send_echo_request(const std::string& node_name, const Future<Done>& answered) {
+  const auto reply = [&network = network_, client_name = process_.get_name(), node_name, answered] {
+    network.send_datagram(node_name, client_name, [answered] { answered.set_value({}); });
+  };
+  network_.send_datagram(process_.get_name(), node_name, [&network = network_, node_name, reply] {
+    const auto listener = network.listeners_.find(node_name);
+    if (listener != network.listeners_.end()) listener->second->process_.post(reply);
+  });
+}
+
 void SimulatedTransport::disconnect(const std::string& node_name) {
   for (const Channel channel : {Channel::control, Channel::data, Channel::bulk}) {
     if (const auto entry = connections_.find({node_name, channel}); entry != connections_.end()) {

@@ -98,10 +98,11 @@ class Machines:
     def drop_packets(self, senders, receivers):
         self.partition(senders, receivers, is_one_way=True)
 
-    def partition(self, side, other_side, is_one_way=False, replaces_others=False):
+    def partition(self, side, other_side, is_one_way=False, replaces_others=False, protocol=None):
         """Adds nftables rules, in one transaction, to the cluster's own router namespace."""
         sets = ["{" + ", ".join(f'"{self.get_port(name)}"' for name in names) + "}" for names in (side, other_side)]
-        rules = [f"iifname {source} oifname {destination} drop;"
+        protocol_match = f"ip protocol {protocol}" if protocol else ""
+        rules = [f"iifname {source} oifname {destination} {protocol_match} drop;"
                  for source, destination in ([sets] if is_one_way else [sets, sets[::-1]])]
         chain = f"chain forward {{ type filter hook forward priority 0; {' '.join(rules)} }}"
         flush = "flush ruleset" if replaces_others else ""
