@@ -19,13 +19,13 @@ void OwnerTracker::observe_status(const VolumeStatus& status) {
   if (status.configuration.generation > configuration_.generation) replace_configuration(status.configuration);
   if (status.move && status.configuration.generation == configuration_.generation) {
     const MovePlan& plan = status.move->plan;
-    if (plan.source == configuration_.owner.id || plan.makes_owner) destination_name_ = plan.destination_name;
+    next_owner_name_ = is_owner_changed(configuration_, plan) ? plan.destination_name : configuration_.owner.name;
   }
 }
 
 void OwnerTracker::replace_configuration(Configuration configuration) {
   configuration_ = std::move(configuration);
-  destination_name_.clear();
+  next_owner_name_.clear();
   failed_nodes_.clear();
   is_owner_suspected_ = false;
   stalled_since_.reset();
@@ -45,7 +45,9 @@ void OwnerTracker::start_polls() {
     is_owner_suspected_ = true;
   }
   start_poll(configuration_.owner.name, generation);
-  if (!destination_name_.empty()) start_poll(destination_name_, generation + 1);
+  if (!next_owner_name_.empty() && next_owner_name_ != configuration_.owner.name) {
+    start_poll(next_owner_name_, generation + 1);
+  }
   if (is_owner_suspected_ || stall > kLongPollDuration + kRecheckInterval) {
     start_poll(configuration_.mirror.name, generation + 1);
     start_poll(configuration_.witness.name, generation + 1);
@@ -73,8 +75,10 @@ void OwnerTracker::start_poll(const std::string& node_name, Generation generatio
 Task<> OwnerTracker::run_poll(PollKey key) {
   const auto& [node_name, generation] = key;
   const Generation initial_generation = configuration_.generation;
-  // Polling a move's destination on the data channel opens the connection that the resent requests need.
-  const CallOptions options{.channel = node_name == destination_name_ ? Channel::data : Channel::control};
+  // A handoff is awaited on the connections that carry the I/O, since any other one may need a handshake first.
+  const bool awaits_handoff = !next_owner_name_.empty() && !is_owner_suspected_ &&
+                              (node_name == next_owner_name_ || node_name == configuration_.owner.name);
+  const CallOptions options{.channel = awaits_handoff ? Channel::data : Channel::control};
   const LocateRequest request{.name = configuration_.properties.name,
                               .volume = configuration_.volume,
                               .generation = generation,

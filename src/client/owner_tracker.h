@@ -57,7 +57,7 @@ class OwnerTracker {
   bool is_serving_ = false;
 
   // These describe the current generation.
-  std::string destination_name_;  // Of the move in progress.
+  std::string next_owner_name_;  // After the move in progress; empty if there is none.
   std::set<std::string> failed_nodes_;
   bool is_owner_suspected_ = false;
   std::optional<Instant> stalled_since_;  // The first poll since the owner's last report.

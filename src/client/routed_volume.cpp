@@ -71,6 +71,7 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     Result<IoReply> reply = co_await send_attempt(request);
     if (reply) {
       if (guard) guard->mark_settled();
+      if (!reply->next_owner_name.empty()) std::ignore = transport_.open_channel(reply->next_owner_name, Channel::data);
       co_return reply;
     }
     error = std::move(reply.error());

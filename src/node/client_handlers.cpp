@@ -37,6 +37,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, cons
     const std::shared_ptr<Primary> primary = volume.get_owner()->get_primary();
     reply = co_await primary->execute(std::move(request));
     if (!reply) reply = volume.attach_status(std::move(reply.error()));
+    if (reply && volume.get_owner() != nullptr) reply->next_owner_name = volume.get_owner()->get_next_owner_name();
   }
   if (!reply) ++failure_count;
   co_return reply;

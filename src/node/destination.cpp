@@ -13,6 +13,7 @@ constexpr Duration kSubscribeTimeout = 3s;
 constexpr Duration kHandoffTimeout = 30s;
 constexpr Duration kLimitUpdateInterval = 2s;
 constexpr Duration kLimitTimeout = 300ms;
+
 // Forwarded mutations are synced at this interval, which bounds both their memory and the work of the prepare step.
 constexpr std::size_t kForwardSyncBytes = 256 * kKiB;
 // The stream is suspended once it has cost this share of the volume's size.
@@ -183,16 +184,15 @@ Task<> Destination::request_handoff() {
   const Configuration& configuration = volume_.get_configuration();
   const MovePlan& plan = *volume_.get_record().incoming_move;
   // Opens the connections that the handoff and the first writes need, while I/O is still served.
-  std::vector<Task<Result<ProbeReply>>> probes;
-  const Member& staying = plan.source == configuration.owner.id ? configuration.mirror : configuration.owner;
-  for (const Channel channel : {Channel::control, Channel::data}) {
-    probes.push_back(node_.transport.call(staying.name, ProbeRequest{}, {channel, kLimitTimeout}));
+  if (is_owner_changed(configuration, plan)) {
+    const Member& staying = plan.source == configuration.owner.id ? configuration.mirror : configuration.owner;
+    std::ignore = node_.transport.open_channel(staying.name, Channel::control);
+    co_await node_.transport.open_channel(staying.name, Channel::data).wait_for(kConnectWaitLimit);
   }
   const VerbRequest request{.target = {configuration.volume, configuration.owner.id, configuration.generation},
                             .verb = Verb::handoff,
                             .move = plan.id,
                             .initiator = plan.initiator};
-  co_await await_all(std::move(probes));
   const Result<VolumeStatus> reply =
       co_await node_.transport.call(configuration.owner.name, request, {.timeout = kHandoffTimeout});
   if (!reply) last_error_ = reply.error().message;

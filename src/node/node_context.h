@@ -10,6 +10,9 @@
 
 namespace fhv {
 
+// How long a handoff waits for the connections that it opens in advance.
+inline constexpr Duration kConnectWaitLimit = 1s;
+
 // What all volumes of a node share.
 struct NodeContext {
   NodeOptions options;

@@ -12,6 +12,7 @@ constexpr Duration kAbandonedMoveAge = 60s;
 constexpr Duration kMoveCheckInterval = 10s;
 constexpr Duration kReadyTimeout = 2s;
 constexpr Duration kAbortNoticeTimeout = 300ms;
+
 // I/O is refused meanwhile, so this keeps a rollback within the one-second limit on an interruption.
 constexpr Duration kPrepareTimeout = 600ms;
 
@@ -23,6 +24,11 @@ void OwnerRole::inherit_move(const OutgoingMove& move) {
   outgoing_move_ = move;
   outgoing_move_->status.phase = std::min(move.status.phase, MovePhase::seeding);
   volume_.spawn(run_move_watch(move.status.plan.id));
+}
+
+std::string_view OwnerRole::get_next_owner_name() const {
+  if (!outgoing_move_ || !is_owner_changed(volume_.get_configuration(), outgoing_move_->status.plan)) return {};
+  return outgoing_move_->destination.name;
 }
 
 // A destination loses its move in a crash before the move's record is synced, or with its disk, and then tells nobody.
@@ -109,6 +115,17 @@ Task<Status> OwnerRole::run_abort(MoveId move, Provenance provenance) {
   co_return co_await change_generation(std::move(provenance), [](Configuration& next) { next.is_detached = false; });
 }
 
+// Keeps handshakes out of the interruption. One reply decides the vote, so the witness is not awaited.
+Task<> OwnerRole::open_vote_channels() {
+  const Configuration& configuration = volume_.get_configuration();
+  std::ignore = node_.transport.open_channel(configuration.witness.name, Channel::control);
+  const Future<Done> mirror = node_.transport.open_channel(configuration.mirror.name, Channel::control);
+  const Future<Done> destination = node_.transport.open_channel(outgoing_move_->destination.name, Channel::control);
+  const Instant deadline = get_time() + kConnectWaitLimit;
+  co_await mirror.wait_until(deadline);
+  co_await destination.wait_until(deadline);
+}
+
 Task<Status> OwnerRole::run_handoff(VerbRequest request, Provenance provenance) {
   if (Status current = check_current_move(request.move); !current) co_return current;
   const MovePlan plan = outgoing_move_->status.plan;
@@ -116,6 +133,7 @@ Task<Status> OwnerRole::run_handoff(VerbRequest request, Provenance provenance) 
     co_return volume_.refuse(ErrorCode::wrong_state, "the move of volume '{}' is to {}, not to {}", volume_.get_name(),
                              plan.destination_name, request.node_name);
   }
+  co_await open_vote_channels();
   // A witness that cannot be resolved is left for the orchestrator to replace later.
   Result<Member> witness = make_error(ErrorCode::not_found, "no new witness");
   if (!plan.new_witness_name.empty()) witness = co_await resolve_witness(plan.new_witness_name);

@@ -34,6 +34,8 @@ class OwnerRole {
   bool is_witness_confirmed() const { return is_witness_confirmed_; }
 
   const std::optional<OutgoingMove>& get_outgoing_move() const { return outgoing_move_; }
+  // Empty unless a move in progress replaces the owner.
+  std::string_view get_next_owner_name() const;
   void inherit_move(const OutgoingMove& move);
   Result<SubscribeReply> handle_subscribe(const SubscribeRequest& request);
 
@@ -61,6 +63,7 @@ class OwnerRole {
   Task<Result<Member>> resolve_witness(std::string node_name);
 
   Task<Status> run_handoff(VerbRequest request, Provenance provenance);
+  Task<> open_vote_channels();
   Task<Status> run_abort(MoveId move, Provenance provenance);
   Task<> run_move_watch(MoveId move);
   Status check_current_move(MoveId move) const;

@@ -73,7 +73,8 @@ Task<Result<ReplicateReply>> handle_start_generation(HandlerContext& context, St
   if (!volume) co_return std::unexpected(volume.error());
   const Result<ReplicateReply> reply = (*volume)->get_mirror()->handle_start(request.start);
   const bool completes_move = static_cast<bool>(configuration.history.back().move);
-  co_await context.node.store.sync();
+  const Future<Done> synced = context.node.store.sync();
+  if (!follows_handoff(configuration)) co_await synced;
   if (completes_move) context.node.observe_step("mirror_activate");
   co_return reply;
 }

@@ -31,6 +31,12 @@ Configuration copy_without_history(const Configuration& configuration) {
           .displacement = configuration.displacement};
 }
 
+bool follows_handoff(const Configuration& configuration) {
+  if (configuration.history.empty()) return false;
+  const Cause cause = configuration.history.back().cause;
+  return cause == Cause::move || cause == Cause::swap;
+}
+
 Role find_role(const Configuration& configuration, NodeId node) {
   if (node == configuration.owner.id) return Role::owner;
   if (node == configuration.mirror.id) return Role::mirror;

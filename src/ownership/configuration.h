@@ -97,6 +97,10 @@ struct Configuration {
 // Omits `history` and `ended_moves`, which make up most of the size.
 Configuration copy_without_history(const Configuration& configuration);
 
+// True if a move or a swap chose `configuration`. Both copies then hold its start sequence or a gap up to it durably,
+// and the votes determine the generation, so its first sync can be that of its first write.
+bool follows_handoff(const Configuration& configuration);
+
 Role find_role(const Configuration& configuration, NodeId node);
 // Precondition: role != Role::none.
 const Member& get_member(const Configuration& configuration, Role role);

@@ -38,6 +38,11 @@ struct MovePlan {
   std::string id_text;          // The caller's own text from which `id` was derived, if any.
 };
 
+// Precondition: `plan` is a move of the volume of `configuration`.
+inline bool is_owner_changed(const Configuration& configuration, const MovePlan& plan) {
+  return plan.source == configuration.owner.id || plan.makes_owner;
+}
+
 // What one node stores about one volume. If the node is not a member of `configuration`, this is a tombstone.
 struct Record {
   Configuration configuration;

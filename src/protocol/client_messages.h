@@ -22,8 +22,9 @@ struct RequestId {
 };
 
 struct IoReply {
-  Bytes result;             // Encoded by the volume kind.
-  std::vector<Bytes> data;  // One element per Transaction::attach_extent call.
+  Bytes result;                 // Encoded by the volume kind.
+  std::vector<Bytes> data;      // One element per Transaction::attach_extent call.
+  std::string next_owner_name;  // During a move that replaces the owner, so that the client can connect in advance.
 };
 
 // Sent to the owner on Channel::data. Refused at once with `wrong_state` while the volume is not attached (P5).

@@ -35,7 +35,7 @@ void Primary::start() {
   const StartGenerationRequest request{
       configuration_.mirror.id, configuration_, {committed_, get_copy().tombstone_horizon}};
   const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
-  scope_.spawn(track_replication(reply, committed_, true));
+  scope_.spawn(track_replication(reply, committed_, !follows_handoff(configuration_)));
   if (!is_stopped_ && !get_copy().tail.empty()) send_mutations();
 }
 
