@@ -52,8 +52,8 @@ std::vector<Value> Protocol::list_recovery_values(int node, const Message& promi
   const Configuration current = get_own_configuration(node);
   const int other_copy = current.member[kMirror - get_role(state_, node)];
   const int witness = current.member[kWitness];
-  const WriteSet final_writes =
-      (options_.final_omits_start ? 0 : current.final_writes) | self.disk.writes | self.adopted_writes;
+  const WriteSet final_writes = (options_.final_omits_start ? 0 : current.final_writes) | self.disk.writes |
+                                self.adopted_writes | self.disk.committed_writes | promise.committed_writes;
   std::vector<Value> values;
   if (promise.type == MessageType::copy_promise) {
     values.push_back(make_value(node, other_copy, witness, final_writes | promise.writes));
@@ -76,6 +76,7 @@ std::vector<Value> Protocol::list_recovery_values(int node, const Message& promi
 void Protocol::add_handoff(const char* name, int node, Value value, int destination) {
   const Disk& disk = state_.nodes[node].disk;
   if (destination != kNoNode && state_.nodes[destination].disk.generation > disk.generation) return;
+  value = add_commit_fields(value, node, disk.writes);
   State& next = add_transition(name, node, -1, value);
   ++next.handoff_count;
   if (destination != kNoNode) {
@@ -139,8 +140,10 @@ void Protocol::expand_proposals(int node) {
     return;
   const bool has_handoff_ballot =
       is_in_listed_boot(state_, node) || options_.ballot_zero_after_restart || options_.generation_survives_restart;
+  // The code always commits before a handoff, but only the committed writes depend on that.
+  const bool is_drained = self.pending_write == 0 || !options_.discards;
   if (get_role(state_, node) == kOwner && has_handoff_ballot && self.disk.promise == 0 && covers_start(state_, node) &&
-      state_.handoff_count < options_.handoff_limit) {
+      is_tail_replicated(state_, node) && is_drained && state_.handoff_count < options_.handoff_limit) {
     expand_handoffs(node);
   }
   expand_removed_rules(node);
@@ -163,9 +166,10 @@ void Protocol::expand_acceptor(const Message& message) {
     if (message.type == MessageType::prepare) {
       State& next = add_transition("promise ballot", node, message.number);
       record_promise(next.nodes[node], message.number);
-      send_message(next, {role == kWitness ? MessageType::witness_promise : MessageType::copy_promise,
-                          message.generation, message.number, role == kWitness ? WriteSet{} : get_own_writes(node),
-                          disk.vote_value, disk.vote_ballot});
+      send_message(next,
+                   {role == kWitness ? MessageType::witness_promise : MessageType::copy_promise, message.generation,
+                    message.number, role == kWitness ? WriteSet{} : get_own_writes(node), disk.vote_value,
+                    disk.vote_ballot, options_.commits_not_adopted ? WriteSet{} : disk.committed_writes});
       continue;
     }
     State& next = add_transition("vote at ballot", node, message.number, message.value);
@@ -186,7 +190,9 @@ void Protocol::expand_reply(const Message& message) {
     return;
   }
   const Value reported = message.vote_ballot > self.disk.vote_ballot ? message.value : self.disk.vote_value;
-  for (const Value value : reported != 0 ? std::vector{reported} : list_recovery_values(node, message)) {
+  for (Value value : reported != 0 ? std::vector{reported} : list_recovery_values(node, message)) {
+    if (reported == 0)
+      value = add_commit_fields(value, node, get_recovery_commits(node, message, values_[value].final_writes));
     State& next = add_transition("propose at ballot", node, message.number, value);
     send_message(next, start_phase_two(next.nodes[node], message.number, value));
   }

@@ -1,20 +1,10 @@
 // Writes, reads and backfill (R7 to R9), and the invariants on them.
 
 #include <bit>
-#include <functional>
-#include <numeric>
 
 #include "protocol.h"
 
 namespace fhv::model {
-namespace {
-
-WriteSet get_acknowledged_writes(const State& state) {
-  return std::reduce(state.acknowledged.begin(), state.acknowledged.end(), 0, std::bit_or());
-}
-
-}  // namespace
-
 void Protocol::expand_owner_io(int node) {
   const Node& self = state_.nodes[node];
   const std::uint8_t generation = self.disk.generation;
@@ -36,7 +26,7 @@ void Protocol::expand_owner_io(int node) {
   }
   // A read changes no protocol state, so only one that would return stale data is tracked.
   const WriteSet visible_writes = self.disk.writes & ~self.pending_write;
-  if (state_.stale_read_generation == 0 && (get_acknowledged_writes(state_) & ~visible_writes) != 0) {
+  if (state_.stale_read_generation == 0 && (get_protected_writes(state_) & ~visible_writes) != 0) {
     State& next = add_transition("receive a read while lacking an acknowledged write", node);
     next.stale_read_generation = generation;
     if (options_.no_read_confirmation) next.violation = Violation::stale_read;
@@ -62,6 +52,7 @@ void Protocol::expand_replication(const Message& message) {
     return;
   State& next = add_transition("acknowledge write", owner, self.pending_write);
   next.acknowledged[message.generation] |= self.pending_write;
+  if (options_.discards) next.nodes[owner].disk.committed_writes |= self.pending_write;
   next.nodes[owner].pending_write = next.nodes[owner].pending_sequence = 0;
 }
 
@@ -76,12 +67,13 @@ void Protocol::expand_backfill(int node) {
 }
 
 void Protocol::check_invariants(State& state) const {
+  if ((state.discarded_writes & get_protected_writes(state)) != 0) state.violation = Violation::lost_write;
   WriteSet earlier_writes = 0;
   bool has_authoritative_copy = false;
   for (int generation = 1; generation <= options_.generation_limit && state.chosen[generation] != 0; ++generation) {
     const Configuration configuration = get_configuration(state, generation);
     if ((earlier_writes & ~configuration.final_writes) != 0) state.violation = Violation::lost_write;
-    earlier_writes |= state.acknowledged[generation];
+    earlier_writes |= state.acknowledged[generation] & get_protected_writes(state);
     const int owner = configuration.member[kOwner];
     const bool is_authoritative =
         is_active_copy(state, owner, generation, options_.r15_ignores_boot) &&
@@ -90,7 +82,7 @@ void Protocol::check_invariants(State& state) const {
     if (has_authoritative_copy) state.violation = Violation::two_authoritative;
     has_authoritative_copy = true;
     if (can_serve(state, owner, generation, kOwner) &&
-        (get_acknowledged_writes(state) & ~state.nodes[owner].disk.writes) != 0) {
+        (get_protected_writes(state) & ~state.nodes[owner].disk.writes) != 0) {
       state.violation = Violation::lost_write;
     }
   }

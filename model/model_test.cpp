@@ -6,12 +6,14 @@ namespace fhv::model {
 namespace {
 
 SearchResult run_search(const std::string& text) {
-  return search_states(parse_options(text + " table_bits=23").value());
+  return search_states(parse_options(text + " table_bits=24").value());
 }
 
 TEST(Model, SmallBoundsHaveNoViolation) {
   for (const char* bounds :
-       {"restarts=0 old_disk=0", "nodes=3 restarts=0 ballots=1", "generations=2 restarts=0 ballots=1"}) {
+       {"restarts=0 old_disk=0", "nodes=3 restarts=0 ballots=1", "generations=2 restarts=0 ballots=1",
+        "discards restarts=0 old_disk=0 data_losses=1 ballots=1",
+        "discards generations=2 restarts=0 old_disk=0 data_losses=2 ballots=1", "names nodes=5 restarts=0"}) {
     EXPECT_TRUE(run_search(bounds).is_exhaustive) << bounds;
   }
 }
@@ -52,6 +54,17 @@ const SwitchCase kSwitchCases[] = {
     {"catch_up_without_seal", "restarts=0 generations=2 handoffs=0", Violation::lost_write},
     {"ballot_zero_after_restart", "generations=2 restarts=0 handoffs=2 writes=0", Violation::two_successors},
     {"r15_ignores_boot", "nodes=5 restarts=0 writes=0 ballots=1", Violation::two_authoritative},
+    {"no_discard", "discards restarts=0 old_disk=0 data_losses=1 handoffs=0", Violation::stalled_owner},
+    {"discard_ignores_sources", "discards restarts=0 old_disk=0 data_losses=1 handoffs=0", Violation::lost_write},
+    {"discard_ignores_commits", "discards generations=2 restarts=0 old_disk=0 data_losses=2 handoffs=0",
+     Violation::lost_write},
+    {"commits_not_adopted", "discards generations=2 restarts=0 old_disk=0 data_losses=2 handoffs=0",
+     Violation::lost_write},
+    {"no_query_after_claim", "names nodes=5 restarts=0 old_disk=0", Violation::name_owned_twice},
+    {"no_audit", "names nodes=5 restarts=0", Violation::name_owned_twice},
+    {"audit_ignores_missing_records", "names nodes=5 restarts=0", Violation::name_owned_twice},
+    {"audit_confirms_later_boot", "names nodes=5 restarts=0", Violation::name_owned_twice},
+    {"no_own_claim_check", "names nodes=5 restarts=0", Violation::name_owned_twice},
 };
 
 INSTANTIATE_TEST_SUITE_P(, ModelSwitch, testing::ValuesIn(kSwitchCases),

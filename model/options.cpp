@@ -23,6 +23,9 @@ const std::map<std::string, OptionField> kFields = {
     {"ballots", {&Options::ballot_limit, 0, 7}},
     {"restarts", {&Options::restart_limit, 0, kMaxBoot}},
     {"old_disk", {&Options::old_disk_limit}},
+    {"discards", {&Options::discards}},
+    {"data_losses", {&Options::data_loss_limit, 0, 2}},
+    {"names", {&Options::names}},
     {"table_bits", {&Options::table_bits, 10, 34}},
     {"depth_first", {&Options::depth_first}},
     {"no_witness", {&Options::no_witness}},
@@ -40,6 +43,15 @@ const std::map<std::string, OptionField> kFields = {
     {"catch_up_without_seal", {&Options::catch_up_without_seal}},
     {"ballot_zero_after_restart", {&Options::ballot_zero_after_restart}},
     {"r15_ignores_boot", {&Options::r15_ignores_boot}},
+    {"no_discard", {&Options::no_discard}},
+    {"discard_ignores_sources", {&Options::discard_ignores_sources}},
+    {"discard_ignores_commits", {&Options::discard_ignores_commits}},
+    {"commits_not_adopted", {&Options::commits_not_adopted}},
+    {"no_query_after_claim", {&Options::no_query_after_claim}},
+    {"no_audit", {&Options::no_audit}},
+    {"audit_ignores_missing_records", {&Options::audit_ignores_missing_records}},
+    {"audit_confirms_later_boot", {&Options::audit_confirms_later_boot}},
+    {"no_own_claim_check", {&Options::no_own_claim_check}},
 };
 
 }  // namespace
@@ -60,8 +72,8 @@ std::expected<Options, std::string> parse_options(std::string_view text) {
                              std::to_string(maximum));
     }
   }
-  if (options.restart_limit + options.old_disk_limit > kMaxBoot) {
-    return std::unexpected("restarts + old_disk must not exceed " + std::to_string(kMaxBoot));
+  if (options.restart_limit + options.old_disk_limit + options.data_loss_limit > kMaxBoot) {
+    return std::unexpected("restarts + old_disk + data_losses must not exceed " + std::to_string(kMaxBoot));
   }
   return options;
 }

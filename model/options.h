@@ -14,8 +14,11 @@ struct Options {
   int ballot_limit = 2;   // Recovery ballots only.
   int restart_limit = 1;  // Without the restarts from an old disk.
   int old_disk_limit = 1;
-  int table_bits = 26;  // The table of visited states has 2^table_bits slots.
-  int depth_first = 0;  // Needs less memory, but gives no trace.
+  int discards = 0;         // Adds backfill sources, committed writes and the discard of a lost tail (R18).
+  int data_loss_limit = 0;  // Restarts that lose a node's writes but not its votes. Two losses exceed the fault budget.
+  int names = 0;            // Searches NameProtocol instead.
+  int table_bits = 26;      // The table of visited states has 2^table_bits slots.
+  int depth_first = 0;      // Needs less memory, but gives no trace.
 
   // Each switch removes one rule, to show that the search then finds a violation. docs/testing.md lists them.
   int no_witness = 0;
@@ -33,6 +36,15 @@ struct Options {
   int catch_up_without_seal = 0;
   int ballot_zero_after_restart = 0;
   int r15_ignores_boot = 0;
+  int no_discard = 0;
+  int discard_ignores_sources = 0;
+  int discard_ignores_commits = 0;
+  int commits_not_adopted = 0;
+  int no_query_after_claim = 0;
+  int no_audit = 0;
+  int audit_ignores_missing_records = 0;
+  int audit_confirms_later_boot = 0;
+  int no_own_claim_check = 0;
 };
 
 // `text` holds words of the form name=value, or name for name=1.

@@ -14,9 +14,7 @@ State Protocol::make_initial_state() {
 }
 
 Value Protocol::intern_configuration(const Configuration& configuration) {
-  std::uint64_t key = 0;
-  std::memcpy(&key, &configuration, sizeof configuration);
-  const auto [entry, is_new] = value_indexes_.try_emplace(key, values_.size());
+  const auto [entry, is_new] = value_indexes_.try_emplace(configuration, values_.size());
   if (is_new) values_.push_back(configuration);
   return entry->second;
 }
@@ -69,7 +67,7 @@ bool Protocol::is_active_copy(const State& state, int node, int generation, bool
 
 bool Protocol::can_serve(const State& state, int node, int generation, int role) const {
   return is_active_copy(state, node, generation) && get_role(state, node) == role &&
-         (role == kMirror || covers_start(state, node));
+         (role == kMirror || (covers_start(state, node) && is_tail_replicated(state, node)));
 }
 
 // The writes that the node has logged under its generation.
@@ -150,6 +148,10 @@ void Protocol::expand_node(int node) {
   expand_proposals(node);
   expand_owner_io(node);
   expand_backfill(node);
+  if (options_.discards && get_role(state_, node) == kOwner && is_active_copy(state_, node, generation)) {
+    expand_commit_report(node);
+    expand_discard(node);
+  }
 }
 
 const std::vector<Transition>& Protocol::expand_state(const State& state) {

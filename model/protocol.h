@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "options.h"
@@ -66,9 +66,17 @@ class Protocol {
   void expand_backfill(int node);
   void check_invariants(State& state) const;
 
+  // lost_tail.cpp
+  WriteSet get_protected_writes(const State& state) const;
+  Value add_commit_fields(Value value, int proposer, WriteSet committed_writes);
+  WriteSet get_recovery_commits(int node, const Message& promise, WriteSet final_writes) const;
+  bool is_tail_replicated(const State& state, int owner) const;
+  void expand_commit_report(int owner);
+  void expand_discard(int owner);
+
   const Options options_;
   std::vector<Configuration> values_{Configuration{}};
-  std::unordered_map<std::uint64_t, Value> value_indexes_;
+  std::map<Configuration, Value> value_indexes_;
   State state_{};  // The state that is being expanded.
   std::vector<Transition> transitions_;
 };

@@ -14,6 +14,12 @@ void Protocol::expand_restarts(int node) {
     ++next.restart_count;
     next.nodes[node] = {self.disk, next_boot};
   }
+  if (state_.data_loss_count < options_.data_loss_limit && self.disk.writes != 0) {
+    State& next = add_transition("restart without its writes", node);
+    ++next.data_loss_count;
+    next.nodes[node] = {self.disk, next_boot};
+    next.nodes[node].disk.writes = next.nodes[node].disk.committed_writes = 0;
+  }
   if (state_.old_disk_count < options_.old_disk_limit && state_.snapshot_node == kNoNode) {
     State& next = add_transition("snapshot the disk", node);
     next.snapshot_node = node;
@@ -45,6 +51,7 @@ void Protocol::expand_catch_up(int node) {
     if (peer_disk.generation < self.disk.generation) install_generation(next, peer, self.disk.generation);
     Disk& reported = next.nodes[peer].disk;
     updated.disk.promise = std::max(updated.disk.promise, reported.promise);
+    if (!options_.commits_not_adopted) updated.disk.committed_writes |= reported.committed_writes;
     if (reported.vote_ballot > updated.disk.vote_ballot) {
       updated.disk.vote_ballot = reported.vote_ballot;
       updated.disk.vote_value = reported.vote_value;

@@ -1,17 +1,18 @@
 #include "search.h"
 
 #include <algorithm>
-#include <cstddef>
 #include <deque>
 #include <ranges>
 
+#include "name_protocol.h"
 #include "protocol.h"
 
 namespace fhv::model {
 namespace {
 
-std::uint64_t compute_fingerprint(const State& state) {
-  const std::size_t length = offsetof(State, messages) + state.message_count * sizeof(Message);
+template <typename AnyState>
+std::uint64_t compute_fingerprint(const AnyState& state) {
+  const std::size_t length = get_used_size(state);
   return std::max<std::uint64_t>(1, std::hash<std::string_view>{}({reinterpret_cast<const char*>(&state), length}));
 }
 
@@ -56,33 +57,32 @@ class VisitedStates {
   std::size_t count_ = 0;
 };
 
-std::vector<std::string> format_trace(Protocol& protocol, const std::deque<std::uint64_t>& path) {
+template <typename AnyProtocol>
+std::vector<std::string> format_trace(AnyProtocol& protocol, const std::deque<std::uint64_t>& path) {
   std::vector<std::string> trace;
-  State state = protocol.make_initial_state();
+  auto state = protocol.make_initial_state();
   for (const std::uint64_t fingerprint : path) {
-    const Transition& transition =
-        *std::ranges::find(protocol.expand_state(state), fingerprint,
-                           [](const Transition& entry) { return compute_fingerprint(entry.state); });
+    const auto& transition = *std::ranges::find(protocol.expand_state(state), fingerprint,
+                                                [](const auto& entry) { return compute_fingerprint(entry.state); });
     trace.push_back(protocol.format_action(transition.action));
     state = transition.state;
   }
   return trace;
 }
 
-}  // namespace
-
-SearchResult search_states(const Options& options) {
-  Protocol protocol(options);
+template <typename AnyProtocol>
+SearchResult search_protocol(const Options& options) {
+  AnyProtocol protocol(options);
   VisitedStates visited(options);
-  std::deque<State> worklist{protocol.make_initial_state()};
+  std::deque worklist{protocol.make_initial_state()};
   visited.insert_state(compute_fingerprint(worklist.front()), 0);
   std::vector<std::uint64_t> fingerprints;
   while (!worklist.empty() && !visited.is_full()) {
-    const State state = options.depth_first ? worklist.back() : worklist.front();
+    const auto state = options.depth_first ? worklist.back() : worklist.front();
     options.depth_first ? worklist.pop_back() : worklist.pop_front();
-    const std::vector<Transition>& transitions = protocol.expand_state(state);
+    const auto& transitions = protocol.expand_state(state);
     fingerprints.clear();
-    for (const Transition& transition : transitions) {
+    for (const auto& transition : transitions) {
       visited.prefetch_slot(fingerprints.emplace_back(compute_fingerprint(transition.state)));
     }
     const std::uint64_t parent = compute_fingerprint(state);
@@ -94,6 +94,12 @@ SearchResult search_states(const Options& options) {
     }
   }
   return {Violation::none, worklist.empty(), visited.get_count()};
+}
+
+}  // namespace
+
+SearchResult search_states(const Options& options) {
+  return options.names ? search_protocol<NameProtocol>(options) : search_protocol<Protocol>(options);
 }
 
 }  // namespace fhv::model

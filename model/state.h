@@ -4,6 +4,7 @@
 
 #include <array>
 #include <compare>
+#include <cstddef>
 #include <cstdint>
 #include <type_traits>
 
@@ -26,12 +27,18 @@ struct Configuration {
   std::array<std::uint8_t, 3> member;  // By role.
   std::array<std::uint8_t, 3> boot;
   WriteSet final_writes;  // The writes up to the start sequence.
+  // With Options::discards only (R18).
+  WriteSet committed_writes;
+  std::uint8_t backfill_sources;  // One bit per node.
+  auto operator<=>(const Configuration&) const = default;
 };
 
 struct Disk {
   Value vote_value;
   std::uint8_t generation, promise, vote_ballot;
   WriteSet writes;
+  WriteSet committed_writes;  // Known to be committed under this generation.
+  std::uint8_t padding;
 };
 
 struct Node {
@@ -59,11 +66,20 @@ struct Message {
   std::uint8_t number;  // A ballot, or the sequence of a replicated write.
   WriteSet writes;      // The replicated write, or a promising copy's writes under this generation.
   Value value;
-  std::uint16_t vote_ballot;  // Of the vote that a promise reports.
+  std::uint8_t vote_ballot;   // Of the vote that a promise reports.
+  WriteSet committed_writes;  // Of the node that promises.
   auto operator<=>(const Message&) const = default;
 };
 
-enum class Violation : std::uint8_t { none, two_successors, two_authoritative, lost_write, stale_read };
+enum class Violation : std::uint8_t {
+  none,
+  two_successors,
+  two_authoritative,
+  lost_write,
+  stale_read,
+  stalled_owner,
+  name_owned_twice
+};
 
 // Delivery does not remove a message, which models arbitrary delay, loss and duplication.
 struct State {
@@ -73,11 +89,19 @@ struct State {
   std::array<WriteSet, kMaxGeneration + 1> acknowledged;
   std::uint8_t snapshot_node, write_count, handoff_count, ballot_count, restart_count, old_disk_count;
   std::uint8_t stale_read_generation;
+  std::uint8_t data_loss_count;
+  WriteSet reported_writes;  // Acknowledged, and known to a witness.
+  WriteSet discarded_writes;
+  std::uint8_t padding;
   Violation violation;
   std::uint8_t message_count;
   std::array<Message, kMaxMessages> messages;  // Sorted.
 };
 static_assert(std::has_unique_object_representations_v<State>);
+
+inline std::size_t get_used_size(const State& state) {
+  return offsetof(State, messages) + state.message_count * sizeof(Message);
+}
 
 struct Action {
   const char* name;

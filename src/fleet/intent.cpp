@@ -142,7 +142,8 @@ std::vector<std::pair<std::string, InformRequest>> list_inform_requests(const Vo
   if (source == volume.records.end() || configuration.generation == 0) return {};
   std::vector<std::pair<std::string, InformRequest>> requests;
   for (const RecordSummary& record : volume.records) {
-    const bool is_seed = volume.move && volume.move->plan.destination_name == record.node.name;
+    const bool is_seed =
+        record.state == LocalState::superseded && volume.move && volume.move->plan.destination_name == record.node.name;
     const bool is_tombstone =
         record.state == LocalState::deleted || (record.state == LocalState::superseded && !record.has_data &&
                                                 find_role(configuration, record.node.id) == Role::none);

@@ -38,7 +38,6 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   add_nodes(intent.banned_nodes, request.banned_nodes);
   add_nodes(intent.banned_nodes, request.retired_nodes);
   add_nodes(intent.retired_nodes, request.retired_nodes);
-  node.retired_in_this_boot.insert(request.retired_nodes.begin(), request.retired_nodes.end());
   save_node_metadata(node.store, {.id = node.self.id, .name = node.self.name, .intent = intent});
 
   for (const auto& [id, volume] : context.volumes.get_volumes()) {

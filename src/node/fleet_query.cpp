@@ -10,16 +10,9 @@ constexpr CallOptions kQueryCall{.timeout = 2s};
 // A later generation has three records, and the disk that revived this one may have lost one of them.
 constexpr std::size_t kMaxSilentNodeCount = 1;
 
-// A retirement scans the fleet and informs the survivors first, which makes the query unnecessary.
-bool has_newly_retired_member(const Volume& volume) {
-  return std::ranges::any_of(std::array{Role::owner, Role::mirror, Role::witness}, [&](Role role) {
-    return volume.get_node().retired_in_this_boot.contains(get_member(volume.get_configuration(), role).id);
-  });
-}
-
 }  // namespace
 
-Task<> query_fleet_for_successor(Volume& volume) {
+Task<> query_fleet_for_successor(Volume& volume, std::size_t initial_retired_count) {
   NodeContext& node = volume.get_node();
   const LocateRequest request{.volume = volume.get_configuration().volume, .includes_history = true};
   std::set<std::string> answered_names;  // The catch-up has asked the members that are not retired.
@@ -27,7 +20,7 @@ Task<> query_fleet_for_successor(Volume& volume) {
     const Member& member = get_member(volume.get_configuration(), role);
     if (!node.is_retired(member.id)) answered_names.insert(member.name);
   }
-  for (Backoff backoff(100ms, 10s); !has_newly_retired_member(volume);) {
+  for (Backoff backoff(100ms, 10s);;) {
     std::vector<std::pair<std::string, Task<Result<VolumeStatus>>>> calls;
     for (const NodeEntry& entry : node.transport.list_nodes()) {
       if (answered_names.contains(entry.name)) continue;
@@ -45,7 +38,9 @@ Task<> query_fleet_for_successor(Volume& volume) {
         co_await volume.learn(std::move(status->configuration));
       }
     }
-    if (silent_count <= kMaxSilentNodeCount) co_return;
+    // A retirement scans the fleet and informs this node first, and the nodes that it retires can stay in the
+    // inventory.
+    if (silent_count <= kMaxSilentNodeCount || node.intent.retired_nodes.size() > initial_retired_count) co_return;
     log_message(LogLevel::warning, "volume '{}': {} silent nodes may know a successor of generation {}",
                 volume.get_name(), silent_count, volume.get_configuration().generation);
     co_await sleep_for(backoff.draw_delay());

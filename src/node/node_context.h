@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <set>
 
 #include "node/node.h"
 #include "node/peer_monitor.h"
@@ -25,7 +24,6 @@ struct NodeContext {
   std::uint64_t failover_count = 0;
   NeighbourTracker neighbours;
   bool may_lack_records = true;
-  std::set<NodeId> retired_in_this_boot;
 
   bool is_banned(NodeId node) const { return std::ranges::count(intent.banned_nodes, node) > 0; }
   bool is_retired(NodeId node) const { return std::ranges::count(intent.retired_nodes, node) > 0; }

@@ -56,13 +56,14 @@ std::vector<Member> Proposer::list_other_members() const {
 }
 
 Task<> Proposer::run_catch_up() {
+  const std::size_t initial_retired_count = node_.intent.retired_nodes.size();
   TaskScope queries;
   for (const Member& peer : list_other_members()) queries.spawn(catch_up_from(peer));
   co_await queries.join();
   if (!volume_.get_record().is_relearned) ++original_record_count_;
   // Otherwise two disks, or one, could have revived this generation after the rest lost their later records.
   const bool is_generation_confirmed = original_record_count_ >= (has_peer_in_listed_boot_ ? 2 : 3);
-  if (!is_generation_confirmed) co_await query_fleet_for_successor(volume_);
+  if (!is_generation_confirmed) co_await query_fleet_for_successor(volume_, initial_retired_count);
   has_caught_up_ = true;
   volume_.get_change_signal().notify_all();
   if (volume_.get_role() == Role::witness) {
@@ -92,10 +93,11 @@ Task<> Proposer::catch_up_from(Member peer) {
 // Takes over the state that a successor inherits.
 void Proposer::adopt_reply(const ExchangeReply& reply) {
   highest_ballot_ = std::max(highest_ballot_, reply.promise);
-  committed_sequence_ = std::max(committed_sequence_, reply.committed_sequence);
-  if (!reply.is_detached && reply.aborted_moves.empty()) return;
+  const bool knows_later_commit = reply.committed_sequence > volume_.get_committed_sequence();
+  if (!knows_later_commit && !reply.is_detached && reply.aborted_moves.empty()) return;
   volume_.update_record([&](Record& record) {
     record.is_detached |= reply.is_detached;
+    if (knows_later_commit) record.committed_sequence = reply.committed_sequence;
     for (const MoveId move : reply.aborted_moves) {
       if (!has_move_ended(record, move)) record.aborted_moves.push_back(move);
     }

@@ -59,8 +59,7 @@ class Proposer {
   bool is_other_copy_silent_ = false;
   std::optional<ForcedFailover> forced_failover_;
   Sequence adopted_sequence_ = 0;
-  Sequence committed_sequence_ = 0;  // The highest that another member has reported.
-  int original_record_count_ = 0;    // The members that the catch-up found with a record that is not relearned.
+  int original_record_count_ = 0;  // The members that the catch-up found with a record that is not relearned.
   Ballot highest_ballot_;
   std::map<NodeId, Signal> contacts_;
   Signal retry_;

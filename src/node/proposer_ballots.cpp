@@ -103,7 +103,7 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
   RecoveryInput input{.proposer = {node_.self, get_copy_report(volume_.get_copy())},
                       .adopted_sequence = adopted_sequence_,
                       .is_other_copy_retired = node_.is_retired(volume_.get_other_copy().id),
-                      .committed_sequence = std::max(committed_sequence_, volume_.get_committed_sequence())};
+                      .committed_sequence = volume_.get_committed_sequence()};
   if (round.witness_reply) input.witness = round.witness_reply->node;
   // A forced failover without the witness would leave no second copy.
   const bool is_forced = forced_failover_ && input.witness;

@@ -54,7 +54,7 @@ struct Record {
   // Installed in another boot than the listed one, and not from the preceding record. It may thus replace the lost
   // record of a later generation (R13).
   bool is_relearned = false;
-  Sequence committed_sequence = 0;  // On a witness, the latest that the owner reported under this generation (R18).
+  Sequence committed_sequence = 0;  // The highest that another member has reported under this generation (R18).
 };
 
 inline bool is_sealed(const Record& record) { return record.promise.round != 0; }

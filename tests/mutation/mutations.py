@@ -89,7 +89,7 @@ MUTATIONS = [
     force_false("R18-committed-loss-discarded", "node/lost_tail.cpp", "range.after < configuration.committed_sequence"),
     force_false("R18-possible-loss-discarded", "node/lost_tail.cpp", "node.is_retired(configuration.unreported_copy)",
                 "fleet_test"),
-    Mutation("R18-witness-not-heard", "node/proposer.cpp", "std::max(committed_sequence_, reply.committed_sequence)",
-             "0"),
+    force_false("R18-witness-not-heard", "node/proposer.cpp",
+                "reply.committed_sequence > volume_.get_committed_sequence()"),
     Mutation("P5-served-while-detached", "replication/primary.cpp", "is_paused_ = true;", ""),
 ]
