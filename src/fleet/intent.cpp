@@ -122,6 +122,10 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
 Task<Status> commit_retirement(Transport& transport, const Retirement& retirement) {
   // A survivor that learns of a later generation only after it stops waiting for the retired nodes would fork.
   const FleetView view = co_await scan_fleet(transport);
+  for (const NodeEntry& survivor : retirement.survivors) {
+    if (const Result<NodeStatus> status = view.nodes.get_status(survivor.name); !status)
+      co_return std::unexpected(status.error());
+  }
   std::vector<Task<Result<VolumeStatus>>> calls;
   for (const auto& [id, volume] : view.volumes) {
     for (const auto& [name, request] : list_inform_requests(volume, view.nodes)) {

@@ -1,12 +1,10 @@
 #include "node/lost_tail.h"
 
 #include "base/log.h"
-#include "node/owner_role.h"
+#include "node/proposer.h"
 
 namespace fhv {
 namespace {
-
-constexpr Duration kResumptionTimeout = 20s;
 
 // A part of a mutation must never become visible without the rest.
 Task<bool> has_merged_changes(Store& store, VolumeId volume, ChangeRange range) {
@@ -18,10 +16,9 @@ Task<bool> has_merged_changes(Store& store, VolumeId volume, ChangeRange range) 
   co_return false;
 }
 
-// Returns the highest sequence such that `holder` has no mutation from `after` + 1 up to it.
-Sequence find_absence_end(const ExchangeReply& holder, Sequence after) {
-  if (holder.copy.highest_held <= after) return ~Sequence{0};
-  for (const Gap& gap : holder.gaps) {
+// Returns the highest sequence such that all mutations from `after` + 1 up to it are in `gaps`.
+Sequence skip_gaps(const std::vector<Gap>& gaps, Sequence after) {
+  for (const Gap& gap : gaps) {
     if (gap.after <= after) after = std::max(after, gap.through);
   }
   return after;
@@ -36,7 +33,8 @@ Task<std::optional<Gap>> find_lost_range(Volume& volume) {
   for (const Member& holder : holders) {
     const Result<ExchangeReply> reply = co_await volume.notify_peer(holder);
     if (!reply) co_return std::nullopt;
-    range.through = std::min(range.through, find_absence_end(*reply, range.after));
+    if (reply->copy.highest_held > range.after)
+      range.through = std::min(range.through, skip_gaps(reply->gaps, range.after));
     if (range.through == range.after) co_return std::nullopt;
   }
   co_return range;
@@ -53,48 +51,64 @@ bool may_be_acknowledged(const Volume& volume, const Gap& range) {
   return range.after == 0 && std::ranges::count_if(configuration.backfill_sources, is_retired) >= 2;
 }
 
+// Returns the end of the recorded discard that contains the first mutation after `after`, or `after`.
+Sequence find_discard_end(const Configuration& configuration, Sequence after) {
+  for (const DiscardedRange& range : configuration.discarded_ranges) {
+    if (range.after <= after && after < range.through) return range.through;
+  }
+  return after;
+}
+
+void close_gap_through(Volume& volume, Sequence through) {
+  std::vector<Gap> gaps = volume.get_copy().gaps;
+  gaps.front().after = through;
+  if (through == gaps.front().through) gaps.erase(gaps.begin());
+  volume.get_node().store.set_gaps(volume.get_configuration().volume, std::move(gaps));
+}
+
 }  // namespace
 
 Task<bool> discard_lost_tail(Volume& volume) {
-  Store& store = volume.get_node().store;
-  const VolumeId id = volume.get_configuration().volume;
   if (volume.get_role() != Role::owner || volume.get_copy().gaps.empty()) co_return false;
-  DataLoss& loss = volume.get_data_loss();
+  const Configuration& configuration = volume.get_configuration();
   const std::optional<Gap> range = co_await find_lost_range(volume);
-  const bool needs_acceptance =
-      range && !loss.is_accepted &&
-      (may_be_acknowledged(volume, *range) || co_await has_merged_changes(store, id, {range->after, range->through}));
-  if (needs_acceptance && loss.mutation_count == 0) {
+  if (!range) {
+    volume.get_lost_range().reset();
+  } else if (const Sequence end = find_discard_end(configuration, range->after); end > range->after) {
+    close_gap_through(volume, std::min(end, range->through));
+    co_return true;
+  } else if (!may_be_acknowledged(volume, *range) &&
+             !co_await has_merged_changes(volume.get_node().store, configuration.volume,
+                                          {range->after, range->through})) {
+    co_await propose_discard(volume, *range, volume.get_node().self.name);
+  } else if (!std::exchange(volume.get_lost_range(), range)) {
     log_message(LogLevel::error, "volume '{}': mutations {} to {} are lost and may have been acknowledged; I/O stops",
                 volume.get_name(), range->after + 1, range->through);
   }
-  loss.mutation_count = needs_acceptance ? range->through - range->after : 0;
-  if (!range || needs_acceptance) co_return false;
-  log_message(LogLevel::warning, "volume '{}': discarding mutations {} to {}, which no remaining node holds",
-              volume.get_name(), range->after + 1, range->through);
-  std::vector<Gap> gaps = volume.get_copy().gaps;
-  gaps.front().after = range->through;
-  if (gaps.front().after == gaps.front().through) gaps.erase(gaps.begin());
-  store.set_gaps(id, std::move(gaps));
-  co_return true;
+  co_return false;
 }
 
-Task<Result<VolumeStatus>> accept_data_loss(Volume& volume, std::string initiator) {
-  DataLoss& loss = volume.get_data_loss();
-  if (loss.mutation_count == 0 || loss.is_accepted || !volume.is_active_copy()) {
-    co_return volume.refuse(ErrorCode::wrong_state, "volume '{}' has no data loss to accept on node {}",
-                            volume.get_name(), volume.get_node().self.name);
+Task<> propose_discard(Volume& volume, Gap range, std::string initiator) {
+  if (!volume.is_active_copy()) co_return;
+  log_message(LogLevel::warning, "volume '{}': discarding mutations {} to {}, which no remaining node holds",
+              volume.get_name(), range.after + 1, range.through);
+  const Configuration& current = volume.get_configuration();
+  Configuration successor = draft_successor(volume.get_record(), current.start_sequence);
+  successor.committed_sequence = current.committed_sequence;
+  successor.unreported_copy = current.unreported_copy;
+  successor.discarded_ranges.push_back({successor.generation, range.after, range.through});
+  finish_successor(successor, {Cause::discard, std::move(initiator), get_unix_milliseconds()});
+  co_await volume.get_proposer()->propose_handoff(std::move(successor));
+}
+
+void remove_discarded_mutations(Store& store, Generation previous, const Configuration& next) {
+  for (const DiscardedRange& range : next.discarded_ranges) {
+    const CopyState& copy = store.get_copy(next.volume);
+    const bool holds_part = copy.get_last_sequence() > range.after &&
+                            skip_gaps(copy.gaps, range.after) < std::min(range.through, copy.get_last_sequence());
+    if (range.generation <= previous || !holds_part) continue;
+    copy.applied <= range.after ? store.truncate(next.volume, range.after) : store.drop(next.volume);
   }
-  log_message(LogLevel::warning, "volume '{}': {:?} accepts the loss of {} mutations", volume.get_name(), initiator,
-              loss.mutation_count);
-  loss.is_accepted = true;
-  const Instant deadline = get_time() + kResumptionTimeout;
-  while (volume.get_owner() == nullptr || !volume.get_owner()->is_active()) {
-    if (!co_await volume.get_change_signal().wait_until(deadline)) {
-      co_return volume.refuse(ErrorCode::timeout, "volume '{}' does not serve yet", volume.get_name());
-    }
-  }
-  co_return volume.get_status();
 }
 
 }  // namespace fhv

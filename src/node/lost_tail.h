@@ -9,10 +9,14 @@ namespace fhv {
 // disks, and the volume does not resume without them until an operator accepts the loss (R18).
 //
 // For a task spawned on an owner: finds the start of the copy's first gap of which the mirror and every backfill source
-// that is not retired answer that they hold no part. Closes it and yields true, or records it in the volume's DataLoss.
+// that is not retired answer that they hold no part. Yields true if the configuration has discarded that range, and the
+// gap has shrunk. Otherwise it proposes the discard, or stores the range as the volume's lost range.
 Task<bool> discard_lost_tail(Volume& volume);
 
-// Handles Verb::accept_loss. Replies once the owner serves.
-Task<Result<VolumeStatus>> accept_data_loss(Volume& volume, std::string initiator);
+// For a task spawned on an owner that lacks `range`. Resumes only if the successor is not chosen at once.
+Task<> propose_discard(Volume& volume, Gap range, std::string initiator);
+
+// A disk that held discarded mutations can return later. Removes those that were discarded after generation `previous`.
+void remove_discarded_mutations(Store& store, Generation previous, const Configuration& next);
 
 }  // namespace fhv

@@ -25,7 +25,7 @@ class Proposer {
   void handle_contact(const Member& sender);
 
   // Casts the owner's vote for `successor`. Resumes only if no majority answered, in which case recovery takes over.
-  // Precondition: the owner is an active copy and has committed every mutation.
+  // Precondition: the owner is an active copy and has committed every mutation of this generation.
   Task<> propose_handoff(Configuration successor);
 
  private:

@@ -125,6 +125,8 @@ bool is_caused_by(const HistoryEntry& entry, const VerbRequest& request) {
       return entry.cause == Cause::update;
     case Verb::erase:
       return entry.cause == Cause::deletion;
+    case Verb::accept_loss:
+      return entry.cause == Cause::discard;
     default:
       return false;
   }
@@ -209,6 +211,15 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
   co_return co_await await_verb(volume, request, {});
 }
 
+Task<Result<VolumeStatus>> accept_data_loss(Volume& volume, const VerbRequest& request) {
+  if (!volume.get_lost_range() || !volume.is_active_copy()) {
+    co_return volume.refuse(ErrorCode::wrong_state, "volume '{}' has no data loss to accept on node {}",
+                            volume.get_name(), volume.get_node().self.name);
+  }
+  volume.spawn(propose_discard(volume, *volume.get_lost_range(), request.initiator));
+  co_return co_await await_verb(volume, request, {});
+}
+
 Task<Result<VolumeStatus>> erase_lost_volume(Volume& volume, const VerbRequest& request) {
   if (volume.get_configuration().is_deleted) co_return volume.refuse_in_state("delete");
   volume.install(make_lost_volume_deletion(volume.get_record(), request.initiator, get_unix_milliseconds()));
@@ -228,7 +239,7 @@ Task<Result<VolumeStatus>> handle_verb(HandlerContext& context, VerbRequest requ
   if (!found) co_return std::unexpected(found.error());
   Volume& volume = **found;
   if (request.verb == Verb::failover) co_return co_await run_failover(volume, request);
-  if (request.verb == Verb::accept_loss) co_return co_await accept_data_loss(volume, request.initiator);
+  if (request.verb == Verb::accept_loss) co_return co_await accept_data_loss(volume, request);
   if (request.verb == Verb::erase && are_copies_retired(volume.get_configuration(), context.node.intent)) {
     co_return co_await erase_lost_volume(volume, request);
   }

@@ -23,7 +23,7 @@ constexpr int kPlannedGraceFactor = 30;
 bool is_planned_generation(const Configuration& configuration) {
   if (configuration.history.empty()) return false;
   const Cause cause = configuration.history.back().cause;
-  return cause != Cause::failover && cause != Cause::recovery;
+  return cause != Cause::failover && cause != Cause::recovery && cause != Cause::discard;
 }
 
 }  // namespace
@@ -46,9 +46,10 @@ void Volume::install(const Configuration& next) {
   mirror_.reset();
   proposer_.reset();
   destination_->stop();
-  data_loss_ = {};
+  lost_range_.reset();
 
   // The tail is cut first: a record of `next` must never be durable beside mutations that `next` excludes.
+  remove_discarded_mutations(node_.store, get_configuration().generation, next);
   settle_copy(node_.store, next, find_role(next, node_.self.id), find_decided_sequence(get_configuration(), next));
   if (next.displacement != get_configuration().displacement) displacement_time_ = get_time();
   const bool is_expected =
@@ -142,7 +143,7 @@ LocalState Volume::get_state() const {
   }
   if (configuration.generation == 0) return LocalState::claimed;
   if (get_role() == Role::witness) return LocalState::attached;
-  if (!is_in_listed_boot() || data_loss_.mutation_count > 0) return LocalState::recovering;
+  if (!is_in_listed_boot() || lost_range_) return LocalState::recovering;
   if (!(owner_ ? owner_->is_active() : mirror_->is_started())) {
     return is_planned_generation(configuration) ? LocalState::moving : LocalState::recovering;
   }
@@ -160,18 +161,18 @@ VolumeStatus Volume::get_status(bool includes_history) const {
                       .allocated_bytes = get_copy().allocated_bytes,
                       .last_sequence = get_copy().get_last_sequence(),
                       .move = destination_->get_move_status(),
-                      .lost_mutation_count = data_loss_.mutation_count};
+                      .lost_mutation_count = lost_range_ ? lost_range_->through - lost_range_->after : 0};
   if (includes_history) status.aborted_moves = record_.aborted_moves;
   if (owner_) owner_->describe(status);
   return status;
 }
 
 std::unexpected<Error> Volume::refuse_in_state(std::string_view action) const {
-  if (data_loss_.mutation_count > 0) {
+  if (lost_range_) {
     return refuse(ErrorCode::wrong_state,
                   "cannot {} volume '{}': both copies of {} writes are lost; restore a disk that has them, or run `fhv "
                   "volume accept-loss`",
-                  action, get_name(), data_loss_.mutation_count);
+                  action, get_name(), lost_range_->through - lost_range_->after);
   }
   return refuse(ErrorCode::wrong_state,
                 "cannot {} volume '{}' on node {}: at generation {} its role is {} and its state {}", action,
@@ -230,7 +231,7 @@ Task<> Volume::backfill_copy() {
     if (co_await discard_lost_tail(*this)) continue;
     co_await sleep_for(backoff.draw_delay());
   }
-  data_loss_.mutation_count = 0;
+  lost_range_.reset();
   co_await node_.store.sync();
 }
 

@@ -11,12 +11,6 @@ class MirrorRole;
 class OwnerRole;
 class Proposer;
 
-// What an owner lacks under the current generation and cannot discard by itself (R18).
-struct DataLoss {
-  std::uint64_t mutation_count = 0;
-  bool is_accepted = false;
-};
-
 // One node's state for one volume. It holds the record, and the objects that act on it under the current generation.
 //
 // Installing a later generation destroys those objects and cancels every task started with spawn, so such a task never
@@ -51,7 +45,8 @@ class Volume {
   bool is_complete() const;
   // The highest sequence that this node knows to be committed under the current generation, or 0.
   Sequence get_committed_sequence() const;
-  DataLoss& get_data_loss() { return data_loss_; }
+  // What an owner lacks under this generation, and may discard only if an operator accepts the loss (R18).
+  std::optional<Gap>& get_lost_range() { return lost_range_; }
 
   // Changes the record in memory and logs it. It is durable after the next sync of the store.
   template <typename Function>
@@ -102,7 +97,7 @@ class Volume {
   NodeContext& node_;
   Record record_;
   Instant displacement_time_;
-  DataLoss data_loss_;
+  std::optional<Gap> lost_range_;
   std::vector<Member> pending_announcements_;
   Signal changed_;
   std::unique_ptr<Destination> destination_;

@@ -59,7 +59,7 @@ std::string_view get_role_name(Role role) {
 
 std::string_view get_cause_name(Cause cause) {
   return get_name({"create", "move", "swap", "witness_change", "attach", "rollback", "restart", "failover",
-                   "maintenance", "update", "deletion", "recovery"},
+                   "maintenance", "update", "deletion", "recovery", "discard"},
                   std::to_underlying(cause));
 }
 

@@ -45,6 +45,7 @@ enum class Cause : std::uint8_t {
   update,
   deletion,
   recovery,
+  discard,
 };
 
 struct HistoryEntry {
@@ -66,6 +67,14 @@ struct Displacement {
   Role role = Role::mirror;
   bool is_planned = false;
   bool operator==(const Displacement&) const = default;
+};
+
+// Mutations that no node held, and that count as empty from `generation` on (R18).
+struct DiscardedRange {
+  Generation generation = 0;
+  Sequence after = 0;
+  Sequence through = 0;
+  bool operator==(const DiscardedRange&) const = default;
 };
 
 inline constexpr std::size_t kHistoryLimit = 32;
@@ -91,6 +100,7 @@ struct Configuration {
   // been, if `unreported_copy` is set: it was silent when the other copy reported them (R18).
   Sequence committed_sequence = 0;
   NodeId unreported_copy;
+  std::vector<DiscardedRange> discarded_ranges;  // The latest kHistoryLimit.
   bool operator==(const Configuration&) const = default;
 };
 

@@ -96,6 +96,7 @@ void finish_successor(Configuration& successor, const Provenance& provenance) {
                                .move = provenance.move});
   trim_history(successor.history, successor.backfill_sources);
   keep_last(successor.ended_moves, kHistoryLimit);
+  keep_last(successor.discarded_ranges, kHistoryLimit);
 }
 
 void apply_move(Configuration& successor, const MovePlan& plan, const Member& destination, bool is_mirror_complete) {

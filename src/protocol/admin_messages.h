@@ -88,7 +88,7 @@ enum class Verb : std::uint8_t {
   replace_witness,  // With `node_name`. Waits up to 2 s for the new witness to store its record.
   update,           // Replaces the size and the limits with those of `properties`. A disk cannot shrink.
   erase,            // If both copies are retired, sent to another node that has the latest record.
-  accept_loss,  // Resumes without the mutations that VolumeStatus::lost_mutation_count reports. Keeps the generation.
+  accept_loss,      // Resumes without the mutations that VolumeStatus::lost_mutation_count reports.
 };
 
 // Sent to the owner unless the verb says otherwise. Replies once the verb has taken effect.

@@ -91,5 +91,7 @@ MUTATIONS = [
                 "fleet_test"),
     force_false("R18-witness-not-heard", "node/proposer.cpp",
                 "reply.committed_sequence > volume_.get_committed_sequence()"),
+    Mutation("R18-discarded-mutations-return", "node/lost_tail.cpp", "|| !holds_part)", "|| holds_part || true)",
+             "fleet_test"),
     Mutation("P5-served-while-detached", "replication/primary.cpp", "is_paused_ = true;", ""),
 ]

@@ -36,6 +36,11 @@ ReplyObserver CallChecker::observe_call(const ReceivedCall& call) {
     case Method::exchange:
       check = observe_exchange(host, decode_request<ExchangeRequest>(call));
       break;
+    case Method::start_generation: {
+      const Configuration started = decode_request<StartGenerationRequest>(call).configuration;
+      oracle_.extend_history(started.volume, started.start_sequence);
+      break;
+    }
     case Method::forward:
       check = observe_forward(host, decode_request<ForwardRequest>(call));
       break;

@@ -30,6 +30,12 @@ std::map<Address, std::string> flatten_content(const StampedContent& content) {
 
 }  // namespace
 
+bool VolumeHistory::is_discarded(Sequence sequence) const {
+  return std::ranges::any_of(get_latest().discarded_ranges, [&](const DiscardedRange& range) {
+    return range.after < sequence && sequence <= range.through;
+  });
+}
+
 class Oracle::HostObserver final : public StoreObserver {
  public:
   HostObserver(Oracle& oracle, SimulatedHost& host) : oracle_(oracle), host_(host) { host.store_observer = this; }
@@ -124,6 +130,11 @@ void Oracle::observe_configuration(VolumeHistory& history, const Configuration& 
   } else if (!may_attach && history.held_generations.contains(configuration.generation - 1)) {
     report_.record_violation("attached without a verb: {}", format_configuration(configuration));
   }
+  for (const auto& [generation, sequence] : history.acknowledged_sequences) {
+    if (history.is_discarded(sequence))
+      report_.record_violation("acknowledged write discarded: {} omits sequence {}",
+                               format_configuration(configuration), sequence);
+  }
   if (configuration.generation == 1) check_name(configuration);
   const auto previous = history.configurations.find(configuration.generation - 1);
   if (previous != history.configurations.end() &&
@@ -170,20 +181,32 @@ void Oracle::check_authority(VolumeId volume) {
 
 void Oracle::observe_apply(const SimulatedHost& host, VolumeId volume, const Mutation& mutation) {
   VolumeHistory& history = volumes_[volume];
+  const Sequence sequence = mutation.sequence;
   const std::size_t hash = hash_mutation(mutation);
-  // A retired node that still runs can apply a tail that the others have discarded. Nobody reads from it.
-  if (&host == damaged_host && mutation.sequence <= history.mutation_hashes.size() &&
-      history.mutation_hashes[mutation.sequence - 1] == 0)
-    return;
-  if (mutation.sequence > history.mutation_hashes.size()) {
-    history.mutation_hashes.resize(mutation.sequence - 1);  // A retirement can discard an unacknowledged tail.
-    history.mutation_hashes.push_back(hash);
+  // A node that has not learned of a discard can still apply its tail. It drops that copy when it learns.
+  if (history.is_discarded(sequence)) return;
+  const auto undecided = history.undecided_mutations.find(sequence);
+  const bool is_known = sequence <= history.mutation_hashes.size();
+  if (is_known ? history.mutation_hashes[sequence - 1] != hash
+               : undecided != history.undecided_mutations.end() && hash_mutation(undecided->second) != hash) {
+    report_.record_violation("histories diverge: {} applies sequence {} of {} beside {} others", host.get_name(),
+                             sequence, format_configuration(history.get_latest()), history.mutation_hashes.size());
+  }
+  if (is_known) return;
+  history.undecided_mutations.emplace(sequence, mutation);
+  if (history.durable_holders[{sequence, hash}].size() >= 2) extend_history(volume, sequence);
+}
+
+void Oracle::extend_history(VolumeId volume, Sequence through) {
+  VolumeHistory& history = volumes_[volume];
+  while (!history.undecided_mutations.empty() && history.undecided_mutations.begin()->first <= through) {
+    const Mutation mutation =
+        std::move(history.undecided_mutations.extract(history.undecided_mutations.begin()).mapped());
+    if (history.is_discarded(mutation.sequence)) continue;
+    history.mutation_hashes.resize(mutation.sequence - 1);
+    history.mutation_hashes.push_back(hash_mutation(mutation));
     for (const Operation& operation : mutation.operations) history.content.store_change({mutation.sequence, operation});
     if (mutation_listener) mutation_listener(volume, mutation);
-  } else if (history.mutation_hashes[mutation.sequence - 1] != hash) {
-    report_.record_violation("histories diverge: {} applies sequence {} of {} beside {} others", host.get_name(),
-                             mutation.sequence, format_configuration(history.get_latest()),
-                             history.mutation_hashes.size());
   }
 }
 

@@ -11,6 +11,8 @@ struct VolumeHistory {
   std::map<Generation, Configuration> configurations;  // Each that some node has installed.
   std::vector<std::size_t> mutation_hashes;            // Of each mutation that some node has applied, by sequence - 1.
   StampedContent content;                              // The result of those mutations.
+  // Applied by the only node that holds them, so that a discard can still remove them. They are not part of the above.
+  std::map<Sequence, Mutation> undecided_mutations;
   // The hosts that have had a mutation, identified by sequence and hash, in their durable logs.
   std::map<std::pair<Sequence, std::size_t>, std::set<std::string>> durable_holders;
   std::map<Generation, std::set<std::string>> complete_copies;    // The hosts that have been durably complete.
@@ -22,6 +24,7 @@ struct VolumeHistory {
 
   const Configuration& get_latest() const { return configurations.rbegin()->second; }
   bool is_live() const { return get_latest().generation > 0 && !get_latest().is_deleted; }
+  bool is_discarded(Sequence sequence) const;
 };
 
 // Follows every store, and checks the invariants on records and copies at each modification.
@@ -38,6 +41,8 @@ class Oracle {
   std::size_t count_deletion_records(VolumeId volume);  // The durable ones.
   // Checks the copy on `host` against the history, if it has no gaps and has applied all of it.
   void check_content(const SimulatedHost& host, VolumeId volume);
+  // Moves the undecided mutations up to `through` into the history, because an owner holds them and is about to serve.
+  void extend_history(VolumeId volume, Sequence through);
 
   const SimulatedHost* damaged_host = nullptr;  // From a loss of durable state until redundancy is restored.
   // Called in the host's process, after the checks.

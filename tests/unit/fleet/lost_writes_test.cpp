@@ -62,9 +62,13 @@ class LostWrites : public LostDiskFixture {
     EXPECT_TRUE(summarize_fleet(view).volumes_at_risk.at(0).cause.contains("accept-loss"));
   }
 
-  // `expected_fills` has the first byte of each block.
   void expect_resumption(std::string_view expected_fills) {
     ASSERT_TRUE(accept_loss());
+    expect_content(expected_fills);
+  }
+
+  // `expected_fills` has the first byte of each block.
+  void expect_content(std::string_view expected_fills) {
     for (std::size_t index = 0; index < expected_fills.size(); ++index) {
       EXPECT_EQ(read_block(index).value(), expected_fills[index]) << "block " << index;
     }
@@ -113,6 +117,19 @@ TEST_F(LostWrites, RefusalSurvivesRestartsAndEndsWhenTheRightDiskReturns) {
   expect_refusal(1);
   restart_with_disk(configuration.mirror, current_disk);
   EXPECT_EQ(read_block(1).value(), 'b');
+}
+
+TEST_F(LostWrites, DiskThatReturnsAfterTheAcceptanceDoesNotBringTheWritesBackToOneCopy) {
+  write_block(1, 'b');
+  cluster->simulator.run_for(10s);
+  const StoreImage current_disk = copy_disks()[configuration.mirror.name];
+  roll_back_copies();
+  expect_refusal(1);
+  ASSERT_TRUE(accept_loss());
+  restart_with_disk(configuration.mirror, current_disk);
+  expect_content({"a\0", 2});
+  const Configuration latest = caller->run_task(fetch_history(get_transport(), scan().volumes.begin()->second)).value();
+  EXPECT_EQ(std::ranges::count(latest.history, Cause::discard, &HistoryEntry::cause), 1);
 }
 
 TEST_F(LostWrites, RetirementOfOneCopyDoesNotHideTheOldDiskOfTheOther) {
