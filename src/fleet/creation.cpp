@@ -79,8 +79,7 @@ Result<Configuration> place_volume(const VolumeSpec& spec, const NodeTable& node
                       spec.properties.name, candidate_count, nodes.size());
   }
   if (chooses_roles && mirror->owner_count < owner->owner_count) std::swap(owner, mirror);
-  Placement::assign_copy(*owner, 0);
-  Placement::assign_copy(*mirror, 0);
+  Placement::assign_new_volume(*owner, *mirror);
   ++owner->owner_count;
   ++witness->witness_count;
   Configuration claim{.volume = id,
@@ -145,7 +144,7 @@ class BatchCreator {
   // Fails each item whose name is, or may be, used by another volume or claim.
   Task<NodeTable> check_names(Items items, bool has_claimed) {
     if (items.empty()) co_return NodeTable();
-    ScanOptions options;
+    ScanOptions options{.includes_rack_shares = !has_claimed};
     std::unordered_map<std::string_view, Item*> items_by_name;
     for (Item* item : items) {
       options.names.push_back(item->spec->properties.name);

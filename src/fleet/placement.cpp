@@ -49,6 +49,12 @@ Placement::Placement(const NodeTable& nodes, const std::set<std::string>& exclud
     total_bytes += status.allocated_bytes;
     total_copy_count += candidates_.back().copy_count;
   }
+  for (Candidate& candidate : candidates_) {
+    for (const RackShare& share : candidate.node->status->rack_shares) {
+      const auto rack = rack_indexes.find(share.rack);
+      if (rack != rack_indexes.end()) candidate.rack_shares[rack->second] = {share.allocated_bytes, share.copy_count};
+    }
+  }
   copy_overhead_ = std::max(kMiB, total_bytes / std::max<std::uint64_t>(total_copy_count, 1) / 4);
 }
 
@@ -83,20 +89,26 @@ Candidate* Placement::choose_candidate(std::span<const Separation> separations, 
 }
 
 Candidate* Placement::choose_copy(VolumeId volume, std::span<const Separation> separations) {
+  const Candidate* other = separations.empty() ? nullptr : find_candidate(separations.front().node_name);
   return choose_candidate(separations, [&](const Candidate& candidate) -> std::optional<std::pair<bool, double>> {
     if (candidate.free_bytes == 0) return std::nullopt;
-    const double jitter_bytes = hash_pair(volume, candidate) * static_cast<double>(copy_overhead_);
-    return std::pair(!has_headroom(candidate, 0), get_fill(candidate, jitter_bytes));
+    const auto jitter_bytes =
+        static_cast<std::uint64_t>(hash_pair(volume, candidate) * static_cast<double>(copy_overhead_));
+    double fill = get_fill(candidate, {candidate.allocated_bytes + jitter_bytes, candidate.copy_count});
+    if (other != nullptr)
+      fill += get_shared_fill(candidate, other->rack_index) + get_shared_fill(*other, candidate.rack_index);
+    return std::pair(!has_headroom(candidate, 0), fill);
   });
 }
 
 Candidate* Placement::choose_destination(VolumeId volume, std::uint64_t byte_count,
                                          std::span<const Separation> separations) {
-  using Score = std::tuple<bool, std::uint64_t, std::uint64_t, std::uint32_t, double>;
+  using Score = std::tuple<bool, double, std::uint64_t, std::uint32_t, double>;
   return choose_candidate(separations, [&](const Candidate& candidate) -> std::optional<Score> {
     if (candidate.free_bytes <= byte_count) return std::nullopt;
     // Allocated bytes change with every write, so they would make two planners choose differently.
-    return Score(!has_headroom(candidate, byte_count), candidate.host->incoming_bytes, candidate.incoming_bytes,
+    return Score(!has_headroom(candidate, byte_count),
+                 candidate.host->get_receive_seconds(static_cast<double>(byte_count)), candidate.incoming_bytes,
                  candidate.copy_count, hash_pair(volume, candidate));
   });
 }
@@ -114,6 +126,13 @@ void Placement::assign_copy(Candidate& candidate, std::uint64_t byte_count) {
   candidate.allocated_bytes += byte_count;
   add_incoming_bytes(candidate, byte_count);
   candidate.free_bytes -= std::min(candidate.free_bytes, byte_count);
+}
+
+void Placement::assign_new_volume(Candidate& owner, Candidate& mirror) {
+  for (const auto& [copy, other] : {std::pair(&owner, &mirror), std::pair(&mirror, &owner)}) {
+    assign_copy(*copy, 0);
+    ++copy->rack_shares[other->rack_index].copy_count;
+  }
 }
 
 void Placement::add_incoming_bytes(Candidate& candidate, std::uint64_t byte_count) {
@@ -148,9 +167,14 @@ Proximity Placement::get_proximity(std::string_view first_name, std::string_view
   return is_same_rack(first_name, second_name) ? Proximity::same_rack : Proximity::different_racks;
 }
 
-double Placement::get_fill(const Candidate& candidate, double extra_bytes) const {
-  const auto load_bytes = static_cast<double>(candidate.allocated_bytes + candidate.copy_count * copy_overhead_);
-  return (load_bytes + extra_bytes) / static_cast<double>(std::max(candidate.node->status->capacity_bytes, kMiB));
+double Placement::get_fill(const Candidate& candidate, CopyLoad load) const {
+  return static_cast<double>(load.allocated_bytes + load.copy_count * copy_overhead_) /
+         static_cast<double>(std::max(candidate.node->status->capacity_bytes, kMiB));
+}
+
+double Placement::get_shared_fill(const Candidate& candidate, std::size_t rack_index) const {
+  const auto share = candidate.rack_shares.find(rack_index);
+  return share == candidate.rack_shares.end() ? 0 : get_fill(candidate, share->second);
 }
 
 bool Placement::has_headroom(const Candidate& candidate, std::uint64_t byte_count) {

@@ -13,9 +13,19 @@ namespace fhv {
 // address counts as a host of its own.
 struct Host {
   std::uint64_t incoming_bytes = 0;
+  double receive_rate = 1;  // Bytes per second for moves. It is equal for all hosts until it has been measured.
+
+  double get_receive_seconds(double extra_bytes = 0) const {
+    return (static_cast<double>(incoming_bytes) + extra_bytes) / receive_rate;
+  }
 };
 
 enum class Proximity : std::uint8_t { different_racks, same_rack, same_host, same_node };
+
+struct CopyLoad {
+  std::uint64_t allocated_bytes = 0;
+  std::uint32_t copy_count = 0;
+};
 
 // A node that accepts new roles, including what has been assigned to it so far.
 struct Candidate {
@@ -28,6 +38,7 @@ struct Candidate {
   std::uint32_t copy_count = 0;
   std::uint32_t owner_count = 0;
   std::uint32_t witness_count = 0;
+  std::map<std::size_t, CopyLoad> rack_shares;  // By the rack index of the other copies.
 
   const std::string& get_name() const { return node->entry.name; }
 };
@@ -47,14 +58,17 @@ class Placement {
   Placement& operator=(const Placement&) = delete;
 
   // The choose methods return nullptr if no candidate qualifies, and do not record the choice.
-  // For a new copy: the lowest fill. Equal nodes are chosen by a hash of `volume`, which spreads the node pairs.
+  // For a new copy: the lowest fill. If the first separation names the other copy, what each of the two nodes already
+  // shares with the other's rack counts twice, which evens out the senders of any rack's drain. Equal nodes are chosen
+  // by a hash of `volume`, which spreads the node pairs.
   Candidate* choose_copy(VolumeId volume, std::span<const Separation> separations);
-  // For a move of `byte_count` bytes: the host with the fewest incoming bytes, so that all links finish together.
+  // For a move of `byte_count` bytes: the host that would have them first, so that all links finish together.
   Candidate* choose_destination(VolumeId volume, std::uint64_t byte_count, std::span<const Separation> separations);
   Candidate* choose_witness(VolumeId volume, std::string_view owner_name, std::string_view mirror_name,
                             std::string_view excluded_name = {});
 
   static void assign_copy(Candidate& candidate, std::uint64_t byte_count);
+  static void assign_new_volume(Candidate& owner, Candidate& mirror);
   static void add_incoming_bytes(Candidate& candidate, std::uint64_t byte_count);
   Candidate* find_candidate(std::string_view name);
   std::span<Candidate> get_candidates() { return candidates_; }
@@ -74,8 +88,9 @@ class Placement {
   // `get_score(candidate)` returns nullopt for a candidate that does not qualify. The lowest score wins.
   template <typename ScoreFunction>
   Candidate* choose_candidate(std::span<const Separation> separations, ScoreFunction get_score);
-  // The candidate's allocated bytes and copy overheads, as a fraction of its capacity.
-  double get_fill(const Candidate& candidate, double extra_bytes) const;
+  // The allocated bytes and copy overheads of `load`, as a fraction of the candidate's capacity.
+  double get_fill(const Candidate& candidate, CopyLoad load) const;
+  double get_shared_fill(const Candidate& candidate, std::size_t rack_index) const;
 
   std::vector<Candidate> candidates_;
   std::unordered_map<std::string_view, std::size_t> index_by_name_;

@@ -27,6 +27,8 @@ bool record_status(NodeView& node, NodeStatus status) {
     record_failure(node, fmt::format("address {} belongs to node {:?}", node.entry.address, status.node.name));
     return false;
   }
+  // A repeated query about some volumes does not ask for them again.
+  if (node.status && status.rack_shares.empty()) status.rack_shares = std::move(node.status->rack_shares);
   node.status = std::move(status);
   node.error.clear();
   return true;
@@ -60,10 +62,11 @@ class RecordQuery {
       const std::string& name = node.entry.name;
       if (options_.skipped_nodes.contains(name)) continue;
       if (uses_names) {
-        send_request(name, FindNamesRequest{options_.names});
+        send_request(name, FindNamesRequest{options_.names, options_.includes_rack_shares});
       } else {
         send_request(name, ScanRequest{.confirms_authority = options_.confirms_authority,
-                                       .includes_tombstones = options_.includes_tombstones});
+                                       .includes_tombstones = options_.includes_tombstones,
+                                       .includes_rack_shares = options_.includes_rack_shares});
       }
     }
     co_await wait_for_replies(options_.timeout, !options_.names.empty());

@@ -82,6 +82,7 @@ Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request
   co_await checks.join();
 
   ScanReply reply{context.volumes.get_node_status()};
+  if (request.includes_rack_shares) reply.node.rack_shares = context.volumes.list_rack_shares();
   reply.volumes.reserve(entries.size());
   for (const Entry& entry : entries) {
     reply.volumes.push_back(entry.volume->get_status());
@@ -92,6 +93,7 @@ Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request
 
 Task<Result<ScanReply>> handle_find_names(HandlerContext& context, FindNamesRequest request) {
   ScanReply reply{context.volumes.get_node_status()};
+  if (request.includes_rack_shares) reply.node.rack_shares = context.volumes.list_rack_shares();
   for (const std::string& name : request.names) {
     for (const Volume* volume : context.volumes.find_by_name(name)) reply.volumes.push_back(volume->get_status());
   }

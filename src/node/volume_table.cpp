@@ -64,6 +64,9 @@ NodeStatus VolumeTable::get_node_status() const {
                     .transfer_bytes_received = node_.transfers.get_received_bytes(),
                     .failover_count = node_.failover_count,
                     .may_lack_records = node_.may_lack_records};
+  const Traffic traffic = node_.transport.get_foreground_traffic();
+  status.foreground_bytes_received = traffic.received_bytes;
+  status.bulk_bytes_received = traffic.bulk_received_bytes;
   for (const auto& [id, volume] : volumes_) {
     status.allocated_bytes += volume->get_copy().allocated_bytes;
     status.free_bytes -= std::min(status.free_bytes, volume->get_destination().get_reserved_bytes());
@@ -74,6 +77,22 @@ NodeStatus VolumeTable::get_node_status() const {
     status.incoming_move_count += volume->get_record().incoming_move ? 1 : 0;
   }
   return status;
+}
+
+std::vector<RackShare> VolumeTable::list_rack_shares() const {
+  const std::vector<NodeEntry> entries = node_.transport.list_nodes();
+  std::unordered_map<std::string_view, std::string_view> rack_by_node_name;
+  for (const NodeEntry& entry : entries) rack_by_node_name.emplace(entry.name, entry.rack);
+  std::vector<RackShare> shares;
+  for (const auto& [id, volume] : volumes_) {
+    if (!is_copy(volume->get_role())) continue;
+    const std::string_view rack = rack_by_node_name[volume->get_other_copy().name];
+    const auto found = std::ranges::find(shares, rack, &RackShare::rack);
+    RackShare& share = found == shares.end() ? shares.emplace_back(RackShare{std::string(rack)}) : *found;
+    share.allocated_bytes += volume->get_copy().allocated_bytes;
+    ++share.copy_count;
+  }
+  return shares;
 }
 
 }  // namespace fhv

@@ -23,6 +23,7 @@ class VolumeTable {
   const std::map<VolumeId, std::unique_ptr<Volume>>& get_volumes() const { return volumes_; }
 
   NodeStatus get_node_status() const;
+  std::vector<RackShare> list_rack_shares() const;
 
  private:
   Volume& add_volume(Record record);

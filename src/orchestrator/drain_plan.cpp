@@ -38,6 +38,16 @@ const Member* find_paused_member(const Planner& planner, const Configuration& co
   return nullptr;
 }
 
+// An incomplete mirror takes as much of its host's link as a move does.
+void count_backfill(Planner& planner, const VolumeView& volume) {
+  const Member& mirror = volume.configuration.mirror;
+  const RecordSummary* record = find_record(volume, mirror.id);
+  Candidate* receiver = planner.get_placement().find_candidate(mirror.name);
+  if (record == nullptr || receiver == nullptr || std::ranges::count(volume.complete_copies, mirror.name) > 0) return;
+  Placement::add_incoming_bytes(*receiver,
+                                volume.allocated_bytes - std::min(volume.allocated_bytes, record->allocated_bytes));
+}
+
 void plan_witness(Planner& planner, const VolumeView& volume) {
   if (planner.add_witness_change(volume, kDrainInitiator)) return planner.add_pending(volume);
   planner.add_pending(volume, "no reachable, uncordoned node is left to be its witness", true);
@@ -48,9 +58,10 @@ void plan_copy(Planner& planner, const VolumeView& volume, Role role) {
     return planner.add_pending(volume,
                                "it is detached, and a handoff would attach it: attach it or move it with fhv move");
   }
-  if (role == Role::owner && volume.complete_copies.size() < 2) {
+  // An incomplete mirror does not hold up the owner's move, because the old copy stays as a backfill source (R6).
+  if (role == Role::owner && !std::ranges::count(volume.complete_copies, volume.configuration.owner.name)) {
     return planner.add_pending(volume,
-                               fmt::format("its mirror {} is not complete yet", volume.configuration.mirror.name));
+                               fmt::format("its owner {} is not complete yet", volume.configuration.owner.name));
   }
   Candidate* destination = planner.choose_destination(volume, role);
   if (planner.add_move(volume, role, destination, kDrainInitiator)) return planner.add_pending(volume);
@@ -120,6 +131,7 @@ void plan_drain(Planner& planner, std::set<VolumeId>& tracked) {
     tracked.insert(id);
     if (volume.configuration.generation > 0) {
       volumes.push_back(&volume);
+      count_backfill(planner, volume);
     } else {
       planner.add_pending(volume, "it is being created");
     }

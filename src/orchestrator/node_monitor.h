@@ -2,13 +2,14 @@
 
 #include <map>
 
-#include "fleet/view.h"
+#include "orchestrator/receive_rate.h"
 
 namespace fhv {
 
 struct NodeHealth {
   std::optional<NodeStatus> last_status;  // Kept while the node is silent.
   std::optional<Instant> silent_since;    // When the first of the consecutive probes failed.
+  ReceiveRateMeter receive_meter;
   bool is_probing = false;
 };
 

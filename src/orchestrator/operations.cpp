@@ -123,11 +123,15 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
   co_await intent.store_intent(nodes);
   ProgressTracker tracker(std::move(observer));
   std::set<VolumeId> tracked;
+  RedirectBudget redirect_budget;
   Instant progress_time = get_time();
   while (true) {
     const bool is_full_scan = co_await reconciler.update_view();
     if (Status status = co_await intent.check_intent(reconciler); !status) co_return status;
-    const Plan& plan = reconciler.update_plan([&](Planner& planner) { plan_drain(planner, tracked); });
+    const Plan& plan = reconciler.update_plan([&](Planner& planner) {
+      plan_drain(planner, tracked);
+      plan_redirects(planner, redirect_budget);
+    });
     reconciler.send_actions();
     const Progress progress = tracker.report_progress(reconciler.get_view(), plan);
     if (plan.pending.empty()) {
@@ -218,6 +222,7 @@ Task<DryRun> preview_rebalance(Transport& transport, RebalanceGoal goal) {
 
 Task<> run_orchestrator(Reconciler& reconciler) {
   std::set<VolumeId> drained_volumes;
+  RedirectBudget redirect_budget;
   std::set<std::string> draining_nodes;
   std::map<VolumeId, Instant> shared_rack_times;
   while (true) {
@@ -231,6 +236,7 @@ Task<> run_orchestrator(Reconciler& reconciler) {
     }
     reconciler.update_plan([&](Planner& planner) {
       plan_drain(planner, drained_volumes);
+      plan_redirects(planner, redirect_budget);
       // An operator who puts both copies in one rack may be about to move the other one.
       std::set<VolumeId> overdue;
       for (const auto& [id, start_time] : shared_rack_times) {

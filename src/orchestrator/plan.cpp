@@ -5,7 +5,6 @@
 #include "fleet/intent.h"
 #include "fleet/move.h"
 #include "fleet/volumes.h"
-#include "orchestrator/sender_balance.h"
 
 namespace fhv {
 namespace {
@@ -15,18 +14,8 @@ constexpr Duration kDestinationTimeout = 1500ms;
 constexpr std::uint64_t kCopiedBytesPerTimeoutSecond = 256 * kMiB;
 constexpr std::uint64_t kReadyTimeoutMs = 10'000;
 
-std::uint64_t get_uncopied_bytes(const VolumeView& volume) {
-  const std::uint64_t planned_bytes = get_planned_bytes(volume);
-  return planned_bytes - std::min(planned_bytes, volume.move ? volume.move->copied_bytes : 0);
-}
-
-Transfer make_transfer(const Placement& placement, const VolumeView& volume, const MovePlan& plan) {
-  const Configuration& configuration = volume.configuration;
-  return {.source_host = placement.find_host(plan.source_name),
-          .other_host = placement.find_host(get_other_copy(configuration, find_role(configuration, plan.source)).name),
-          .byte_count = get_uncopied_bytes(volume),
-          .source_share_permille = plan.source_share_permille.value_or(500),
-          .is_fixed = static_cast<bool>(plan.id) || volume.complete_copies.size() < 2};
+std::string describe_move(const MovePlan& plan) {
+  return fmt::format("move {} to {}", format_id(plan.id.value), plan.destination_name);
 }
 
 }  // namespace
@@ -49,6 +38,7 @@ Planner::Planner(const PlanInput& input)
       Placement::add_incoming_bytes(*destination, get_uncopied_bytes(volume));
     }
   }
+  typical_rate_ = estimate_receive_rates(placement_, input.receive_rates);
 }
 
 Plan Planner::finish() && {
@@ -69,6 +59,11 @@ Plan Planner::finish() && {
     if (!transfers[index].is_fixed) new_plans[index]->source_share_permille = transfers[index].source_share_permille;
   }
   return std::move(plan_);
+}
+
+bool Planner::has_new_moves() const {
+  return std::ranges::any_of(
+      plan_.actions, [](const PlannedAction& action) { return std::holds_alternative<SeedRequest>(action.request); });
 }
 
 Duration Planner::get_silence(const Member& member) const {
@@ -109,7 +104,7 @@ bool Planner::add_move(const VolumeView& volume, Role source_role, Candidate* de
                 .source_name = source.name,
                 .destination_name = destination_name,
                 .hands_off_when_ready = true,
-                .is_repair = volume.complete_copies.size() < 2,
+                .is_repair = source_role == Role::mirror && volume.complete_copies.size() < 2,
                 .initiator = std::string(initiator),
                 .keeps_detached = true};
 
@@ -173,15 +168,18 @@ bool Planner::add_informs(const VolumeView& volume) {
   return !requests.empty();
 }
 
+void Planner::add_abort(const VolumeView& volume, std::string_view reason) {
+  const MovePlan& plan = volume.move->plan;
+  add_verb(volume, {.verb = Verb::abort, .move = plan.id, .initiator = "orchestrator"},
+           fmt::format("abort {}, {}", describe_move(plan), reason));
+}
+
 std::string Planner::supervise_move(const VolumeView& volume) {
   const MoveStatus& move = *volume.move;
   const MovePlan& plan = move.plan;
-  const std::string move_name = fmt::format("move {} to {}", format_id(plan.id.value), plan.destination_name);
-  const auto add_move_verb = [&](Verb verb, const std::string& description) {
-    add_verb(volume, {.verb = verb, .move = plan.id, .initiator = "orchestrator"}, description);
-  };
+  const std::string move_name = describe_move(plan);
   if (is_draining(plan.destination_name)) {
-    add_move_verb(Verb::abort, "abort " + move_name + ", which is draining");
+    add_abort(volume, "which is draining");
     return {};
   }
   const NodeView* destination = input_.view.nodes.find_node(plan.destination_name);
@@ -190,7 +188,7 @@ std::string Planner::supervise_move(const VolumeView& volume) {
         kDestinationTimeout + static_cast<std::int64_t>(move.copied_bytes / kCopiedBytesPerTimeoutSecond) * 1s;
     if (get_silence({.name = plan.destination_name}) >=
         (is_planned_move(plan) ? std::min(timeout, input_.grace) : input_.grace)) {
-      add_move_verb(Verb::abort, "abort " + move_name + ", which is unreachable");
+      add_abort(volume, "which is unreachable");
     }
     return "the destination of " + move_name + " is unreachable";
   }
@@ -198,7 +196,7 @@ std::string Planner::supervise_move(const VolumeView& volume) {
   if (!plan.hands_off_when_ready)
     return fmt::format("{}, seeded by {}, waits for a handoff or an abort", move_name, plan.initiator);
   if (is_planned_move(plan) && move.phase == MovePhase::ready && move.idle_ms >= kReadyTimeoutMs) {
-    add_move_verb(Verb::handoff, "commit " + move_name);
+    add_verb(volume, {.verb = Verb::handoff, .move = plan.id, .initiator = "orchestrator"}, "commit " + move_name);
   }
   return move.last_error.empty() || move.idle_ms < kReadyTimeoutMs ? "" : move_name + " is stalled: " + move.last_error;
 }
@@ -221,6 +219,21 @@ std::uint64_t get_planned_bytes(const VolumeView& volume) {
   // At most 1/64 of the size, or 256 KiB.
   const std::uint64_t unit = std::max(256 * kKiB, std::bit_floor(volume.allocated_bytes) / 64);
   return (volume.allocated_bytes / unit + 1) * unit;
+}
+
+std::uint64_t get_uncopied_bytes(const VolumeView& volume) {
+  const std::uint64_t planned_bytes = get_planned_bytes(volume);
+  return planned_bytes - std::min(planned_bytes, volume.move ? volume.move->copied_bytes : 0);
+}
+
+Transfer make_transfer(const Placement& placement, const VolumeView& volume, const MovePlan& plan) {
+  const Configuration& configuration = volume.configuration;
+  return {.source_host = placement.find_host(plan.source_name),
+          .other_host = placement.find_host(get_other_copy(configuration, find_role(configuration, plan.source)).name),
+          .byte_count = get_uncopied_bytes(volume),
+          .source_share_permille =
+              volume.complete_copies == std::vector{plan.source_name} ? 1000 : plan.source_share_permille.value_or(500),
+          .is_fixed = static_cast<bool>(plan.id) || volume.complete_copies.size() < 2};
 }
 
 void sort_largest_first(std::vector<const VolumeView*>& volumes) {

@@ -6,7 +6,8 @@
 #include <set>
 #include <variant>
 
-#include "fleet/placement.h"
+#include "orchestrator/receive_rate.h"
+#include "orchestrator/sender_balance.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 
@@ -49,6 +50,8 @@ struct PlanInput {
   std::set<std::string> maintenance_nodes;   // Includes nodes that were in maintenance when they last answered.
   std::map<std::string, Duration> silences;  // How long each unreachable node has been silent.
   std::map<VolumeId, AttemptHistory> attempts;
+  std::map<std::string, ReceiveRates> receive_rates;  // By node name.
+  std::set<MoveId> own_moves;                         // The moves that this planner started.
   Duration grace = 60s;  // How long a silent node may take to return before it loses its roles.
 };
 
@@ -62,6 +65,9 @@ class Planner {
 
   const PlanInput& get_input() const { return input_; }
   Placement& get_placement() { return placement_; }
+  // The bytes per second that a typical host's link receives, if that has been measured.
+  std::optional<double> get_typical_rate() const { return typical_rate_; }
+  bool has_new_moves() const;
   // Zero if the member answers. A node that was retired, removed or replaced by an empty disk is silent forever.
   Duration get_silence(const Member& member) const;
   bool is_silent(const Member& member) const { return input_.view.nodes.find_status(member) == nullptr; }
@@ -74,7 +80,7 @@ class Planner {
   int count_shared_racks(std::string_view witness_name, std::string_view first_name,
                          std::string_view second_name) const;
 
-  // Returns a node on the host with the fewest incoming bytes, in another rack than the copy that stays if there is
+  // Returns a node on the host that would finish first, in another rack than the copy that stays if there is
   // one.
   Candidate* choose_destination(const VolumeView& volume, Role source_role);
   // The handoff also replaces a witness that is the destination, is draining, or shares a rack needlessly.
@@ -84,8 +90,10 @@ class Planner {
   // Adds nothing unless exactly one copy is silent.
   bool add_silence_report(const VolumeView& volume);
   bool add_informs(const VolumeView& volume);
+  // `reason` is a relative clause about the destination.
+  void add_abort(const VolumeView& volume, std::string_view reason);
   // Aborts the move of `volume` if its destination is dead or draining, and commits a planner's move that stays ready.
-  // A move is never aborted for being slow (R4, F30). Returns why the move makes no progress, or an empty string.
+  // It never aborts a move for being slow (R4, F30). Returns why the move makes no progress, or an empty string.
   std::string supervise_move(const VolumeView& volume);
 
   void add_pending(const VolumeView& volume, std::string cause = {}, bool is_permanent = false);
@@ -97,6 +105,7 @@ class Planner {
   Placement placement_;
   std::set<std::string> maintenance_nodes_;
   std::set<NodeId> retired_nodes_;
+  std::optional<double> typical_rate_;
   Plan plan_;
 };
 
@@ -104,6 +113,9 @@ const Member& get_other_copy(const Configuration& configuration, Role role);
 // The size by which moves are ordered and balanced. It is rounded up, so that live writes seldom change a plan and an
 // empty volume still counts.
 std::uint64_t get_planned_bytes(const VolumeView& volume);
+// The planned bytes that the destination of the volume's move, if any, has yet to receive.
+std::uint64_t get_uncopied_bytes(const VolumeView& volume);
+Transfer make_transfer(const Placement& placement, const VolumeView& volume, const MovePlan& plan);
 void sort_largest_first(std::vector<const VolumeView*>& volumes);
 bool is_planned_move(const MovePlan& plan);
 

@@ -110,7 +110,9 @@ Task<> Reconciler::refresh_pending() {
       continue;
     }
     const VolumeView& volume = view_.volumes.at(pending.volume);
-    if (volume.move && volume.state == VolumeState::attached) {
+    // A backfill's progress shows only on the members.
+    const bool is_backfilling = volume.state == VolumeState::degraded && !includes_blocked;
+    if (volume.move && (volume.state == VolumeState::attached || is_backfilling)) {
       moving.push_back(pending.volume);
     } else {
       outdated.insert(pending.volume);
@@ -129,7 +131,10 @@ PlanInput Reconciler::make_input() {
     if (status && status->intent.is_in_maintenance) input.maintenance_nodes.insert(name);
     if (status && status->intent.is_draining && options_.draining_nodes.empty()) input.draining_nodes.insert(name);
     if (health.silent_since) input.silences[name] = get_time() - *health.silent_since;
+    input.receive_rates[name] = health.receive_meter.get_rates();
   }
+  std::erase_if(own_moves_, [&](const auto& entry) { return !view_.volumes.contains(entry.first); });
+  for (const auto& [id, move] : own_moves_) input.own_moves.insert(move);
   for (auto entry = attempts_.begin(); entry != attempts_.end();) {
     const auto& [id, attempts] = *entry;
     const auto volume = view_.volumes.find(id);
@@ -175,6 +180,7 @@ Task<> Reconciler::run_action(PlannedAction action) {
   auto* seed = std::get_if<SeedRequest>(&action.request);
   if (seed != nullptr) {
     seed->plan.id = draw_id<MoveId>();
+    own_moves_[action.volume] = seed->plan.id;
     attempts.unconfirmed_move = seed->plan;
     volume.move = MoveStatus{seed->plan};
   }

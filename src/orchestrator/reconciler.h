@@ -63,6 +63,7 @@ class Reconciler {
   FleetView view_;
   Plan plan_;
   std::map<VolumeId, Attempts> attempts_;
+  std::map<VolumeId, MoveId> own_moves_;  // The last seed that this reconciler sent for each volume.
   std::set<VolumeId> outdated_volumes_;
   bool is_scan_requested_ = true;
   bool is_scanning_ = false;

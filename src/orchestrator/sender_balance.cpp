@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
 #include <vector>
 
 namespace fhv {
 
 // Coordinate descent on the sum of the squared loads. Its minimum also minimizes the highest load.
-void balance_senders(std::span<Transfer> transfers) {
+std::vector<double> balance_senders(std::span<Transfer> transfers) {
   constexpr int kPassCount = 64;
   struct Split {
     double* source_load;
@@ -38,6 +39,8 @@ void balance_senders(std::span<Transfer> transfers) {
       transfer.source_share_permille = static_cast<std::uint32_t>(std::lround(1000 * split.source_bytes / byte_count));
     }
   }
+  const auto values = std::views::values(loads);
+  return {values.begin(), values.end()};
 }
 
 }  // namespace fhv

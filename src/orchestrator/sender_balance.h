@@ -16,7 +16,8 @@ struct Transfer {
   bool is_fixed = false;  // Its share counts as load, and is not changed.
 };
 
-// Sets the shares so that the host that sends most sends as little as possible.
-void balance_senders(std::span<Transfer> transfers);
+// Sets the shares so that the host that sends most sends as little as possible. Returns the bytes that each host then
+// sends.
+std::vector<double> balance_senders(std::span<Transfer> transfers);
 
 }  // namespace fhv

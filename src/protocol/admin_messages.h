@@ -38,6 +38,7 @@ struct ScanRequest {
   std::vector<VolumeId> volumes;    // Empty selects all.
   bool confirms_authority = true;   // Owners wait up to 1 s for their mirrors, to set is_authoritative.
   bool includes_tombstones = true;  // Records of deleted or superseded volumes that hold no data and no move.
+  bool includes_rack_shares = false;
 };
 
 // Returns every record, claim or tombstone with one of `names` (R16).
@@ -45,6 +46,7 @@ struct FindNamesRequest {
   static constexpr Method kMethod = Method::find_names;
   using Reply = ScanReply;
   std::vector<std::string> names;
+  bool includes_rack_shares = false;
 };
 
 struct BatchReply {

@@ -57,6 +57,13 @@ struct NodeIntent {
   std::vector<NodeId> retired_nodes;   // Banned on every node, so catch-up and ballots no longer wait for them.
 };
 
+// The copies on one node whose other copies are in `rack`.
+struct RackShare {
+  std::string rack;
+  std::uint64_t allocated_bytes = 0;
+  std::uint32_t copy_count = 0;
+};
+
 struct NodeStatus {
   Member node;
   NodeIntent intent;
@@ -69,8 +76,11 @@ struct NodeStatus {
   std::uint32_t mirror_count = 0;
   std::uint32_t witness_count = 0;
   std::uint32_t incoming_move_count = 0;
-  std::uint64_t failover_count = 0;  // Failovers that this node decided in this boot.
-  bool may_lack_records = false;     // From its start until an audit confirms its records (R16).
+  std::uint64_t failover_count = 0;             // Failovers that this node decided in this boot.
+  bool may_lack_records = false;                // From its start until an audit confirms its records (R16).
+  std::uint64_t foreground_bytes_received = 0;  // In this boot, on every channel except that of the transfers.
+  std::uint64_t bulk_bytes_received = 0;  // On that channel. Unlike transfer_bytes_received, it grows with each frame.
+  std::vector<RackShare> rack_shares;     // Only if the request asks for them.
 };
 
 std::string_view get_state_name(LocalState state);

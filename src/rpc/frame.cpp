@@ -35,7 +35,8 @@ Task<Result<Frame>> read_frame(BufferedReader& reader, std::size_t max_body_size
   if (body_size > max_body_size) {
     co_return make_error(ErrorCode::corrupt, "frame of {} bytes exceeds the limit of {}", body_size, max_body_size);
   }
-  if (frame.header.channel != Channel::bulk) foreground_traffic.received_bytes += body_size + kFrameOverhead;
+  const bool is_bulk = frame.header.channel == Channel::bulk;
+  (is_bulk ? foreground_traffic.bulk_received_bytes : foreground_traffic.received_bytes) += body_size + kFrameOverhead;
   if (std::optional<Bytes> body = reader.take_buffered(body_size)) {
     frame.body = std::move(*body);
     co_return frame;

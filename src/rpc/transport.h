@@ -24,6 +24,7 @@ struct CallOptions {
 struct Traffic {
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_bytes = 0;
+  std::uint64_t bulk_received_bytes = 0;  // On Channel::bulk only.
 };
 
 // One entry of the inventory.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "support/fake_fleet.h"
 
 namespace fhv {
@@ -12,8 +14,7 @@ std::array<Candidate*, 3> place_volume(Placement& placement, VolumeId volume) {
   const Separation separation{owner->get_name()};
   Candidate* mirror = placement.choose_copy(volume, {&separation, 1});
   Candidate* witness = placement.choose_witness(volume, owner->get_name(), mirror->get_name());
-  Placement::assign_copy(*owner, 0);
-  Placement::assign_copy(*mirror, 0);
+  Placement::assign_new_volume(*owner, *mirror);
   ++witness->witness_count;
   return {owner, mirror, witness};
 }
@@ -45,6 +46,32 @@ TEST(Placement, SpreadsEmptyVolumesOverNodesAndNodePairs) {
     EXPECT_NEAR(candidate.copy_count, 200, 2);
     EXPECT_NEAR(candidate.witness_count, 100, 3);
   }
+}
+
+// Each volume gets its data, of log-normal size, before the next one is placed.
+TEST(Placement, EvensTheBytesThatEachNodeSharesWithEachRack) {
+  const FleetView view = FakeFleet(100, 10).scan();
+  Placement placement(view.nodes);
+  std::mt19937_64 random(1);
+  std::lognormal_distribution<double> size_distribution(15, 1.5);
+  std::map<std::pair<Candidate*, std::size_t>, double> shares;
+  double total_bytes = 0;
+  for (std::uint64_t id = 1; id <= 4000; ++id) {
+    const auto [owner, mirror, witness] = place_volume(placement, VolumeId{id});
+    const auto size = std::min(static_cast<std::uint64_t>(size_distribution(random)), 64 * kMiB);
+    for (const auto& [copy, other] : {std::pair(owner, mirror), std::pair(mirror, owner)}) {
+      copy->allocated_bytes += size;
+      copy->rack_shares[other->rack_index].allocated_bytes += size;
+      shares[{copy, other->rack_index}] += static_cast<double>(size);
+      total_bytes += static_cast<double>(size);
+    }
+  }
+  EXPECT_EQ(shares.size(), 100 * 9);
+  const double mean_bytes = total_bytes / 900;
+  double excess_bytes = 0;
+  for (const auto& [key, bytes] : shares) excess_bytes += std::max(0.0, bytes - mean_bytes);
+  // A rack of a tenth of the nodes can send a ninth of its data while the others receive it.
+  EXPECT_LT(excess_bytes / total_bytes, 1.0 / 9);
 }
 
 TEST(Placement, UsesThreeHostsInOneRack) {

@@ -165,6 +165,102 @@ TEST_F(PlannerTest, F30AbortsMoveToDeadDestinationButNeverSlowMove) {
             Descriptions{"abort move 0000000000000001 to n3, which is unreachable"});
 }
 
+TEST_F(PlannerTest, DrainMovesOwnerDuringBackfillAndAvoidsTheBackfillsHost) {
+  FakeFleet fleet(5, 5);
+  const Configuration first = fleet.add_volume(0, 1, 2, kGiB);
+  fleet.get_record(1, first).is_complete = false;
+  fleet.get_record(1, first).allocated_bytes = 0;
+  for (int count = 0; count < 4; ++count) fleet.add_volume(0, 2, 3, kMiB);
+  input.draining_nodes = {"n0"};
+  const Plan plan = make_drain_plan(fleet);
+  ASSERT_EQ(plan.actions.size(), 5);
+  for (const PlannedAction& action : plan.actions) {
+    EXPECT_NE(action.node_name, "n1");
+    EXPECT_FALSE(std::get<SeedRequest>(action.request).plan.is_repair);
+  }
+}
+
+// Nodes n0 to n9 are drained. Each of the others sends ten volumes of 100 MiB and receives ten, at 100 MB/s.
+class RedirectTest : public PlannerTest {
+ protected:
+  RedirectTest() {
+    for (std::size_t index = 0; index < 200; ++index) {
+      const Configuration volume = fleet.add_volume(index % 10, 10 + index % 20, 10 + (index + 1) % 20, 100 * kMiB);
+      const std::string destination_name = fmt::format("n{}", 10 + (index + 2) % 20);
+      moves.push_back(&add_move(fleet, volume, destination_name));
+      moves.back()->plan.id = MoveId{index + 1};
+      input.own_moves.insert(MoveId{index + 1});
+      input.draining_nodes.insert(volume.owner.name);
+      input.receive_rates[destination_name] = {.transfer = 100e6, .is_measured = true};
+    }
+  }
+
+  // Returns the destinations of the aborted moves.
+  std::multiset<std::string> list_aborts() {
+    const Plan plan = make_plan(fleet, [&](Planner& planner) {
+      plan_drain(planner, tracked);
+      plan_redirects(planner, budget);
+    });
+    std::multiset<std::string> names;
+    for (const PlannedAction& action : plan.actions) {
+      EXPECT_EQ(std::get<VerbRequest>(action.request).verb, Verb::abort);
+      names.insert(view.volumes.at(action.volume).move->plan.destination_name);
+    }
+    return names;
+  }
+
+  FakeFleet fleet{30, 30};
+  std::vector<MoveStatus*> moves;
+  RedirectBudget budget;
+};
+
+TEST_F(RedirectTest, RelievesHostWithTenantTrafficOrSlowLinkButNotOneWithBusySenders) {
+  input.receive_rates["n10"].transfer = 60e6;
+  EXPECT_TRUE(list_aborts().empty());
+  input.receive_rates["n10"].foreground = 40e6;
+  EXPECT_EQ(list_aborts(), (std::multiset<std::string>{"n10", "n10", "n10"}));
+  input.receive_rates["n10"] = {.transfer = 10e6, .is_measured = true};
+  EXPECT_EQ(list_aborts().count("n10"), 9);
+}
+
+TEST_F(RedirectTest, LeavesAdoptedMovesAndLimitedDrainsAlone) {
+  input.receive_rates["n10"].transfer = 10e6;
+  fleet.nodes[0].status.intent.drain_rate_limit = kMiB;
+  EXPECT_TRUE(list_aborts().empty());
+  fleet.nodes[0].status.intent.drain_rate_limit = 0;
+  input.own_moves.clear();
+  EXPECT_TRUE(list_aborts().empty());
+}
+
+TEST_F(RedirectTest, F30DiscardsAtMostATwentiethOfTheBytes) {
+  for (MoveStatus* move : moves) move->copied_bytes = 50 * kMiB;
+  input.receive_rates["n10"].transfer = 1e6;
+  std::size_t abort_count = 0;
+  for (int pass = 0; pass < 100; ++pass) abort_count += list_aborts().size();
+  EXPECT_EQ(abort_count, 20);
+}
+
+TEST(ReceiveRateMeter, SkipsTheStartOfTransfersAndForgetsAnEarlierBoot) {
+  ReceiveRateMeter meter;
+  NodeStatus status{.node = {.id = NodeId{1}}, .incoming_move_count = 1};
+  Instant time;
+  const auto add_second = [&](std::uint64_t bulk_bytes) {
+    status.bulk_bytes_received += bulk_bytes;
+    status.foreground_bytes_received += 10;
+    meter.add_sample(status, time += 1s);
+  };
+  for (const std::uint64_t bulk_bytes : {0, 5, 90}) add_second(bulk_bytes);
+  EXPECT_FALSE(meter.get_rates().is_measured);
+  add_second(110);
+  EXPECT_TRUE(meter.get_rates().is_measured);
+  EXPECT_DOUBLE_EQ(meter.get_rates().transfer, 100);
+  EXPECT_DOUBLE_EQ(meter.get_rates().foreground, 10);
+  status = {.node = {.id = NodeId{1}, .boot = BootId{2}}};
+  add_second(1);
+  EXPECT_FALSE(meter.get_rates().is_measured);
+  EXPECT_EQ(meter.get_rates().transfer, 0);
+}
+
 TEST_F(PlannerTest, CommitsReadyMoveOnlyIfPlannerStartedIt) {
   FakeFleet fleet(4, 4);
   MoveStatus& move = add_move(fleet, fleet.add_volume(0, 1, 2), "n3");

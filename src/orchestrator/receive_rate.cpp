@@ -1,0 +1,66 @@
+#include "orchestrator/receive_rate.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fhv {
+namespace {
+
+constexpr int kStartSampleCount = 2;  // The first sample covers only part of its interval, and is discarded.
+constexpr int kMinSampleCount = 3;
+constexpr int kMinAveragedCount = 4;
+constexpr int kAveragedFraction = 8;  // Later, an eighth of the samples since the transfers began are averaged.
+// A host that receives more than this share of the typical rate is assumed to have a typical link, and busy senders.
+constexpr double kSlowLinkShare = 0.45;
+constexpr double kMinRateShare = 0.05;
+
+}  // namespace
+
+void ReceiveRateMeter::add_sample(const NodeStatus& status, Instant time) {
+  const bool is_same_boot = std::exchange(node_, status.node) == status.node;
+  const double seconds = std::chrono::duration<double>(time - std::exchange(time_, time)).count();
+  const auto get_rate = [&](std::uint64_t& previous, std::uint64_t current) {
+    return static_cast<double>(current - std::exchange(previous, current)) / std::max(seconds, 1e-3);
+  };
+  const double transfer = get_rate(transfer_bytes_, status.bulk_bytes_received);
+  const double foreground = get_rate(foreground_bytes_, status.foreground_bytes_received);
+  busy_sample_count_ = is_same_boot && status.incoming_move_count > 0 && transfer > 0 ? busy_sample_count_ + 1 : 0;
+  if (!is_same_boot) {
+    rates_ = {};
+    return;
+  }
+  const double weight = 1.0 / std::clamp(busy_sample_count_ - kStartSampleCount + 1, 1,
+                                         std::max(kMinAveragedCount, busy_sample_count_ / kAveragedFraction));
+  rates_ = {.transfer = std::lerp(rates_.transfer, transfer, weight),
+            .foreground = std::lerp(rates_.foreground, foreground, weight),
+            .is_measured = busy_sample_count_ >= kMinSampleCount};
+}
+
+std::optional<double> estimate_receive_rates(Placement& placement, const std::map<std::string, ReceiveRates>& rates) {
+  std::map<Host*, ReceiveRates> host_rates;
+  for (const Candidate& candidate : placement.get_candidates()) {
+    ReceiveRates& sum = host_rates[candidate.host];
+    const auto node = rates.find(candidate.get_name());
+    if (node == rates.end()) continue;
+    sum.transfer += node->second.transfer;
+    sum.foreground += node->second.foreground;
+    sum.is_measured |= node->second.is_measured;
+  }
+  std::vector<double> link_rates;
+  std::size_t receiving_count = 0;
+  for (const auto& [host, sum] : host_rates) {
+    if (sum.is_measured) link_rates.push_back(sum.transfer + sum.foreground);
+    if (host->incoming_bytes > 0) ++receiving_count;
+  }
+  if (2 * link_rates.size() <= receiving_count) return std::nullopt;
+  std::ranges::sort(link_rates);
+  const double typical_rate = link_rates[link_rates.size() * 3 / 4];
+  for (const auto& [host, sum] : host_rates) {
+    const bool is_slow = sum.is_measured && sum.transfer + sum.foreground < kSlowLinkShare * typical_rate;
+    host->receive_rate =
+        std::max({sum.transfer, is_slow ? 0 : typical_rate - sum.foreground, kMinRateShare * typical_rate});
+  }
+  return typical_rate;
+}
+
+}  // namespace fhv

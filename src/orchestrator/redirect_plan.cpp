@@ -1,0 +1,146 @@
+// Tenants' traffic, backfills and replanned moves make some hosts finish later than the plan expected. Their smaller
+// moves are aborted, and plan_drain then gives each to the host that finishes first (journal/drain-balance.md).
+
+#include <algorithm>
+#include <numeric>
+
+#include "orchestrator/planners.h"
+
+namespace fhv {
+namespace {
+
+constexpr double kMaxDiscardedShare = 0.05;  // Of the bytes of the planner's own moves.
+// An abort counts as discarding at least this share of its volume, so that the number of aborts is bounded too.
+constexpr double kMinAbortCostShare = 0.1;
+constexpr double kTolerance = 0.08;
+constexpr double kMinDelaySeconds = 0.5;  // Less would not pay for the abort and the new seed.
+
+bool is_late(const Host& host, double limit_seconds) {
+  return host.get_receive_seconds() > limit_seconds * (1 + kTolerance) + kMinDelaySeconds;
+}
+
+class RedirectPlanner {
+ public:
+  RedirectPlanner(Planner& planner, RedirectBudget& budget) : planner_(planner), budget_(budget) {}
+
+  void add_aborts() {
+    if (!collect_moves() || !planner_.get_typical_rate()) return;
+    const double mean_seconds = get_mean_seconds();
+    std::vector<const Candidate*> late_nodes;
+    for (const Candidate& candidate : planner_.get_placement().get_candidates()) {
+      if (own_moves_.contains(candidate.host) && is_late(*candidate.host, mean_seconds))
+        late_nodes.push_back(&candidate);
+    }
+    if (late_nodes.empty()) return;
+    std::ranges::sort(late_nodes, std::greater(),
+                      [](const Candidate* node) { return std::pair(node->host->get_receive_seconds(), node); });
+    const double limit_seconds = std::max(mean_seconds, get_sender_seconds());
+    for (const Candidate* node : late_nodes) {
+      while (is_late(*node->host, limit_seconds) && add_best_abort(*node->host, limit_seconds)) {
+      }
+    }
+  }
+
+ private:
+  Role get_source_role(const VolumeView& volume) const {
+    return find_role(volume.configuration, volume.move->plan.source);
+  }
+
+  // Returns false if the receivers' loads mean nothing now: the operator limits the drain, or moves are being replaced.
+  bool collect_moves() {
+    const PlanInput& input = planner_.get_input();
+    double own_bytes = 0;
+    bool is_settled = true;
+    for (const auto& [id, volume] : input.view.volumes) {
+      if (!volume.move) continue;
+      const MovePlan& plan = volume.move->plan;
+      transfers_.push_back(make_transfer(planner_.get_placement(), volume, plan));
+      transfers_.back().is_fixed = volume.complete_copies.size() < 2;
+      const Candidate* destination = planner_.get_placement().find_candidate(plan.destination_name);
+      if (plan.initiator != kDrainInitiator || !input.own_moves.contains(plan.id) || destination == nullptr) continue;
+      own_bytes += static_cast<double>(get_planned_bytes(volume));
+      const bool is_waiting = planner_.get_attempts(volume).is_waiting;
+      is_settled &= !is_waiting || !budget_.aborted_moves.contains(plan.id);
+      if (!is_waiting && volume.state == VolumeState::attached && volume.move->phase < MovePhase::ready) {
+        own_moves_[destination->host].push_back(&volume);
+      }
+    }
+    if (own_bytes == 0) budget_ = {};
+    budget_.limit_bytes = std::max(budget_.limit_bytes, kMaxDiscardedShare * own_bytes);
+    return is_settled && !planner_.has_new_moves() && std::ranges::none_of(input.view.nodes, [&](const NodeView& node) {
+             return node.status && planner_.is_draining(node.entry.name) &&
+                    (node.status->intent.is_drain_paused || node.status->intent.drain_rate_limit > 0);
+           });
+  }
+
+  // The time in which all hosts would finish together.
+  double get_mean_seconds() const {
+    std::set<const Host*> hosts;
+    double total_bytes = 0;
+    double total_rate = 0;
+    for (const Candidate& candidate : planner_.get_placement().get_candidates()) {
+      if (!hosts.insert(candidate.host).second) continue;
+      total_bytes += static_cast<double>(candidate.host->incoming_bytes);
+      total_rate += candidate.host->receive_rate;
+    }
+    return total_bytes / total_rate;
+  }
+
+  // No other destination helps a drain that its senders limit. One busy sender does not excuse the receivers of the
+  // others, so this is the time of the senders' upper quartile.
+  double get_sender_seconds() {
+    std::vector<double> loads = balance_senders(transfers_);
+    std::ranges::sort(loads);
+    return loads.empty() ? 0 : loads[loads.size() * 3 / 4] / *planner_.get_typical_rate();
+  }
+
+  // Aborts the move whose replacement lets the later of the two hosts finish first. Of those that reach
+  // `limit_seconds`, it takes the smallest.
+  bool add_best_abort(Host& host, double limit_seconds) {
+    std::vector<const VolumeView*>& volumes = own_moves_.at(&host);
+    const VolumeView* best = nullptr;
+    Candidate* best_destination = nullptr;
+    std::pair<double, std::uint64_t> best_rank{host.get_receive_seconds(), 0};
+    for (const VolumeView* volume : volumes) {
+      const std::uint64_t byte_count = get_planned_bytes(*volume);
+      Candidate* destination = planner_.choose_destination(*volume, get_source_role(*volume));
+      if (destination == nullptr || budget_.discarded_bytes + get_abort_cost(*volume) > budget_.limit_bytes) continue;
+      const double destination_seconds = destination->host->get_receive_seconds(static_cast<double>(byte_count));
+      const double own_seconds = host.get_receive_seconds(-static_cast<double>(get_uncopied_bytes(*volume)));
+      const std::pair rank(std::max({destination_seconds, own_seconds, limit_seconds}), byte_count);
+      // The estimates are noisy, so the new host must gain half of what this one is late by.
+      const bool is_clear_gain = destination_seconds < std::midpoint(host.get_receive_seconds(), limit_seconds);
+      // A move that is mostly copied costs the fleet more than it relieves this host.
+      if (rank >= best_rank || !is_clear_gain || volume->move->copied_bytes > byte_count * 2 / 3) {
+        continue;
+      }
+      best = volume;
+      best_destination = destination;
+      best_rank = rank;
+    }
+    if (best == nullptr) return false;
+    planner_.add_abort(*best, "whose host would finish late");
+    budget_.discarded_bytes += get_abort_cost(*best);
+    budget_.aborted_moves.insert(best->move->plan.id);
+    host.incoming_bytes -= get_uncopied_bytes(*best);
+    Placement::assign_copy(*best_destination, get_planned_bytes(*best));
+    std::erase(volumes, best);
+    return true;
+  }
+
+  static double get_abort_cost(const VolumeView& volume) {
+    return std::max(static_cast<double>(volume.move->copied_bytes),
+                    kMinAbortCostShare * static_cast<double>(get_planned_bytes(volume)));
+  }
+
+  Planner& planner_;
+  RedirectBudget& budget_;
+  std::vector<Transfer> transfers_;
+  std::map<const Host*, std::vector<const VolumeView*>> own_moves_;  // Those that may be aborted, by destination.
+};
+
+}  // namespace
+
+void plan_redirects(Planner& planner, RedirectBudget& budget) { RedirectPlanner(planner, budget).add_aborts(); }
+
+}  // namespace fhv
