@@ -10,7 +10,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 KINDS = ("block", "file", "bucket")
-FAULTS = ("kill-node", "replace-orchestrator", "duplicate-drain", "slow-host")
+FAULTS = ("kill-node", "replace-orchestrator", "duplicate-drain", "slow-host", "hot-volume")
 SIZE_UNITS = {"": 1, "k": 1 << 10, "m": 1 << 20, "g": 1 << 30, "t": 1 << 40}
 RATE_UNITS = {"kbit": 1e3, "mbit": 1e6, "gbit": 1e9}
 DURATION_UNITS = {"ms": 1e-3, "s": 1.0, "m": 60.0}
@@ -124,10 +124,10 @@ def parse_options(arguments: list[str]) -> Options:
     options = Options(**vars(parser.parse_args(arguments)))
     if not MIN_RACK_COUNT <= options.racks <= options.nodes:
         parser.error(f"--racks {options.racks} is not between {MIN_RACK_COUNT} and --nodes {options.nodes}")
-    if options.link_rate is None and "slow-host" in options.faults:
-        parser.error("--fault slow-host needs a --link-rate")
-    if options.cluster_directory and (not options.hook or set(options.faults) - {"duplicate-drain"}):
-        parser.error("--cluster needs --hook, and allows no --fault except duplicate-drain")
+    if options.link_rate is None and {"slow-host", "hot-volume"} & set(options.faults):
+        parser.error("--fault slow-host and --fault hot-volume need a --link-rate")
+    if options.cluster_directory and (not options.hook or set(options.faults) - {"duplicate-drain", "hot-volume"}):
+        parser.error("--cluster needs --hook, and allows no --fault except duplicate-drain and hot-volume")
     if options.link_rate is not None and not options.cluster_directory and os.geteuid() != 0:
         parser.error("throttled links need root; pass --link-rate none to run without them")
     if not os.access(options.fhv, os.X_OK):

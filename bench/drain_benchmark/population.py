@@ -22,6 +22,7 @@ UNTHROTTLED_IOPS_PER_NODE = 100
 BURSTING_FRACTION = 0.2
 BURST_FACTOR = 100
 MAX_TENANT_LINK_FRACTION = 0.2  # Beyond this, a tenant would measure its own queue.
+HOT_VOLUME_LINK_FRACTION = 0.8  # Three quarters of this are writes.
 LARGEST_VOLUME_FACTORS = {"fleet-bound": 0.8, "largest-volume-bound": 2.0}  # Of the data per destination node.
 
 
@@ -112,4 +113,8 @@ def assign_rates(volumes: list[Volume], options: Options, link_count: int, gener
         for volume, rate in zip(group, rates):
             volume.mean_iops = rate
             volume.burst_iops = min(limit, BURST_FACTOR * rate) if generator.random() < BURSTING_FRACTION else 0
+    if "hot-volume" in options.faults:
+        hot_volume = generator.choice([volume for volume in volumes if volume.is_moved and volume.kind == "block"])
+        total_iops += HOT_VOLUME_LINK_FRACTION * link_iops - hot_volume.mean_iops
+        hot_volume.mean_iops, hot_volume.burst_iops = HOT_VOLUME_LINK_FRACTION * link_iops, 0
     return total_iops
