@@ -8,6 +8,8 @@ import pytest
 from fault_suite.campaign import FAULTS
 from harness import BINARY, REPOSITORY
 
+pytestmark = pytest.mark.root  # Every scenario mounts a file tree.
+
 
 @pytest.fixture
 def run_scenario(tmp_path):
@@ -26,7 +28,6 @@ def choose_sizes(small_arguments, small_count, large_count):
         pytest.param("", large_count, id="large", marks=pytest.mark.large)])
 
 
-@pytest.mark.root
 @pytest.mark.parametrize("part", range(4))
 def test_campaign(run_scenario, part):
     faults = FAULTS[part::4]
@@ -34,7 +35,6 @@ def test_campaign(run_scenario, part):
     assert {*faults, "move_done"} <= set(report["events"])
 
 
-@pytest.mark.root
 @pytest.mark.large
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_long_campaign(run_scenario, seed):
@@ -46,7 +46,6 @@ def test_s1_frozen_owner(run_scenario, arguments, count):
     assert run_scenario(f"s1 {arguments}")["generation_changes"] >= count
 
 
-@pytest.mark.root
 @choose_sizes("--nodes 8 --racks 4 --moves 24 --tenants 3", 24, 800)
 def test_s2_saturated_drain(run_scenario, arguments, count):
     report = run_scenario(f"s2 {arguments}")
@@ -67,7 +66,6 @@ def test_recorder_uses_an_existing_cluster(run_scenario, create_cluster):
     assert len(cluster.scan()["volumes"]) == 3
 
 
-@pytest.mark.root
 def test_returning_node_receives_only_what_changed(run_scenario):
     report = run_scenario("recovery --nodes 5 --volumes 4 --large-volumes 1 --large-mib 32 --repeats 1 "
                           "--away-seconds 1 --grace-seconds 30")["resynchronization"]
