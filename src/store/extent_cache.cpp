@@ -26,9 +26,9 @@ std::size_t ExtentCache::Page::find_slot(std::uint32_t end) const {
   return std::ranges::lower_bound(ends, end) - ends.begin();
 }
 
-ExtentList ExtentCache::find_extents(CopyId copy, ExtentRange range, std::size_t max_count) {
+ExtentList ExtentCache::find_extents(CopyId copy, ExtentRange range, std::size_t max_count, bool may_load) {
   ExtentList extents;
-  if (range.length == 0 || search_pages(copy, range, /*may_load=*/true, extents)) return extents;
+  if (range.length == 0 || search_pages(copy, range, may_load, extents)) return extents;
   extents.clear();
   visit_extents(table_, copy, range, [&](const Extent& extent) {
     extents.push_back(extent);

@@ -13,8 +13,9 @@ class ExtentCache {
  public:
   explicit ExtentCache(Table& table) : table_(table) {}
 
-  // Returns the whole extents that intersect `range`. It may stop after `max_count` of them.
-  ExtentList find_extents(CopyId copy, ExtentRange range, std::size_t max_count);
+  // Returns the whole extents that intersect `range`. It may stop after `max_count` of them. Unless `may_load`, it
+  // adds no page to the cache.
+  ExtentList find_extents(CopyId copy, ExtentRange range, std::size_t max_count, bool may_load = true);
   // Returns all of them, or nullopt if that would need the table.
   std::optional<ExtentList> find_cached_extents(CopyId copy, ExtentRange range);
   // These mirror each change to the table.

@@ -14,7 +14,9 @@ IndexKey make_key(CopyId copy, const Extent& extent) {
 }  // namespace
 
 std::int64_t ExtentIndex::store_prefix(CopyId copy, Extent& remainder, std::size_t max_count) {
-  const ExtentList covered = cache_.find_extents(copy, remainder.range, max_count);
+  // A write at offset 0 usually creates a file or an object. Loading its empty pages would take four seeks, not one.
+  const ExtentList covered =
+      cache_.find_extents(copy, remainder.range, max_count, /*may_load=*/remainder.range.offset != 0);
   const Extent extent = covered.size() < max_count ? remainder : remainder.clip(0, covered.back().get_end());
   remainder = remainder.clip(extent.get_end(), kMaxObjectSize);
   std::int64_t growth = 0;
