@@ -133,7 +133,8 @@ class KernelMount final : public FuseMount {
         const fuse_buf buffer{.size = static_cast<std::size_t>(size), .mem = state_.message.mutable_data()};
         fuse_session_process_buf(session_, &buffer);
         state_.is_initializing = false;
-        if (count % kMaxMessagesPerPass == 0) co_await sleep_for(0s);
+        // A large write leaves before the next one is copied, so that the mount and the owner work at the same time.
+        if (state_.is_message_shared || count % kMaxMessagesPerPass == 0) co_await sleep_for(0s);
       } else if (errno == EAGAIN) {
         co_await readiness.readable.wait();
         count = 0;
