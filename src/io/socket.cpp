@@ -25,15 +25,26 @@ void enable_option(int descriptor, int level, int option) {
   ::setsockopt(descriptor, level, option, &value, sizeof value);
 }
 
+// Requests are bursts on mostly idle connections, which BBR delays with timers and a window sized for the shortest
+// round trip. It is replaced with CUBIC, or with Reno, which needs no privilege. Loopback has no congestion at all.
+void select_congestion_control(int descriptor, const SocketAddress& address) {
+  const auto set_algorithm = [&](std::string_view name) {
+    return ::setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+  };
+  std::array<char, 17> current{};
+  socklen_t size = current.size() - 1;
+  ::getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, current.data(), &size);
+  const bool is_bbr = std::string_view(current.data()).starts_with("bbr");
+  if (address.is_local() || (is_bbr && !set_algorithm("cubic"))) set_algorithm("reno");
+}
+
 UniqueDescriptor create_socket(const SocketAddress& address) {
   UniqueDescriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket && !address.is_unix()) {
     enable_option(socket.get(), IPPROTO_TCP, TCP_NODELAY);  // Accepted sockets inherit it.
     // On outgoing sockets too, so that an ephemeral port in TIME_WAIT does not block a listener.
     enable_option(socket.get(), SOL_SOCKET, SO_REUSEADDR);
-    // Loopback has no congestion, and a pacing algorithm such as BBR would only delay bursts with timers.
-    constexpr std::string_view kUnpaced = "reno";
-    if (address.is_local()) ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
+    select_congestion_control(socket.get(), address);
   }
   return socket;
 }

@@ -14,11 +14,11 @@ constexpr Duration kRestartGap = 5s;
 
 constexpr Duration kInterval = 10ms;
 constexpr int kIntervalSampleCount = 4;
-// The target delay is this plus the time of some fragments, since a fragment is also delayed by its own transmission.
+// The target delay is this plus part of the time of a fragment, which is also delayed by its own transmission.
 constexpr Duration kBaseTargetDelay = 1ms;
-constexpr double kTargetFragmentCount = 1.5;
+constexpr double kTargetFragmentCount = 0.5;
 // The gain is 1 at the target delay, and changes by this much per target delay.
-constexpr double kGainSlope = 0.075;
+constexpr double kGainSlope = 0.04;
 constexpr double kMinimumGain = 0.5;
 // Every node holds its own queue at the target, so a delay well above it is this link's.
 constexpr double kCongestedDelayRatio = 1.5;
