@@ -1,5 +1,7 @@
 // Decodes the input as the request, reply or record type that its first byte selects.
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/log.h"
 #include "ownership/record.h"
@@ -23,7 +25,7 @@ void check_round_trip(const Bytes& input) {
 
 template <typename... Requests>
 constexpr auto list_checks() {
-  static_assert(sizeof...(Requests) == std::to_underlying(Method::digest), "a method has no check");
+  static_assert(sizeof...(Requests) == std::to_underlying(std::max({Requests::kMethod...})), "a method has no check");
   return std::array{check_round_trip<Record>, check_round_trip<Error>, check_round_trip<Grant>,
                     check_round_trip<Requests>..., check_round_trip<typename Requests::Reply>...};
 }
@@ -33,7 +35,8 @@ constexpr auto kChecks =
                 FindNamesRequest, ClaimRequest, ResolveClaimsRequest, SeedRequest, VerbRequest, VerifyRequest,
                 InformRequest, GetMetricsRequest, GetFileDigestsRequest, ProbeRequest, ExchangeRequest,
                 StartGenerationRequest, ReplicateRequest, ConfirmRequest, SubscribeRequest, ForwardRequest,
-                SplitChangesRequest, PullChangesRequest, DigestRequest>();
+                SplitChangesRequest, PullChangesRequest, DigestRequest, FetchFragmentRequest, HoldFlowsRequest,
+                ConfirmRecordsRequest, ReportCommitRequest>();
 
 }  // namespace
 }  // namespace fhv
