@@ -170,6 +170,7 @@ Task<> Destination::run_move() {
       continue;
     }
     job_.total_bytes = reply->allocated_bytes;
+    if (reply->source) apply_limits(*reply->source);
     if (request.move.phase == MovePhase::ready && request.move.plan.hands_off_when_ready) {
       co_await request_handoff();
       co_await sleep_for(backoff.draw_delay());
@@ -223,7 +224,7 @@ Task<> Destination::run_transfer() {
     TaskScope limit_updates;
     if (!plan.is_repair) {
       if (!job_.is_catching_up) co_await fetch_limits();
-      limit_updates.spawn(run_limit_updates());
+      if (!replaces_owner) limit_updates.spawn(run_limit_updates());  // Each subscription brings the owner's.
     }
     for (Backoff backoff(20ms, 2s);; co_await sleep_for(backoff.draw_delay())) {
       const Status filled = co_await node_.transfers.fill_gaps(job_);
@@ -250,10 +251,15 @@ Task<> Destination::fetch_limits() {
   const MovePlan& plan = *volume_.get_record().incoming_move;
   const Result<ProbeReply> reply = co_await node_.transport.call(
       plan.source_name, ProbeRequest{job_.is_running ? plan.id : MoveId{}}, {.timeout = kLimitTimeout});
-  if (!reply) co_return;
-  job_.is_paused = reply->is_drain_paused;
-  job_.rate_limit = reply->move_rate_limit;
-  if (job_.sources.back().member.id == reply->node.id) job_.sources.back().backlog_ms = reply->backlog_ms;
+  if (reply) apply_limits(*reply);
+}
+
+void Destination::apply_limits(const ProbeReply& source) {
+  job_.is_paused = source.is_drain_paused;
+  job_.rate_limit = source.move_rate_limit;
+  if (!job_.sources.empty() && job_.sources.back().member.id == source.node.id) {
+    job_.sources.back().backlog_ms = source.backlog_ms;
+  }
 }
 
 Task<> Destination::run_limit_updates() {

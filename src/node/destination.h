@@ -33,6 +33,7 @@ class Destination {
   void clear_move();
   SubscribeRequest make_subscription() const;
   bool is_ready() const;
+  void apply_limits(const ProbeReply& source);
   void count_forwarded_bytes(std::size_t byte_count);
 
   Task<> run_tasks();

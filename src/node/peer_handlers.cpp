@@ -26,7 +26,7 @@ Result<Volume*> find_mirror(HandlerContext& context, const Target& target) {
   return volume;
 }
 
-Task<Result<ProbeReply>> handle_probe(HandlerContext& context, ProbeRequest request) {
+ProbeReply make_probe_reply(HandlerContext& context, const ProbeRequest& request) {
   NodeContext& node = context.node;
   ProbeReply reply{.node = node.self,
                    .sync_stall_ms = static_cast<std::uint64_t>(node.store.get_usage().sync_stall / 1ms),
@@ -41,7 +41,11 @@ Task<Result<ProbeReply>> handle_probe(HandlerContext& context, ProbeRequest requ
     const std::size_t share_count = context.active_moves.size() + (request.active_move ? 0 : 1);
     reply.move_rate_limit = std::max<std::uint64_t>(node.intent.drain_rate_limit / share_count, 1);
   }
-  co_return reply;
+  return reply;
+}
+
+Task<Result<ProbeReply>> handle_probe(HandlerContext& context, ProbeRequest request) {
+  co_return make_probe_reply(context, request);
 }
 
 Task<Result<ExchangeReply>> handle_exchange(HandlerContext& context, ExchangeRequest request) {
@@ -110,7 +114,10 @@ Task<Result<SubscribeReply>> handle_subscribe(HandlerContext& context, Subscribe
   const Result<Volume*> volume = find_current_volume(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
   if ((*volume)->get_owner() == nullptr) co_return (*volume)->refuse_in_state("seed");
-  const Result<SubscribeReply> reply = (*volume)->get_owner()->handle_subscribe(request);
+  Result<SubscribeReply> reply = (*volume)->get_owner()->handle_subscribe(request);
+  if (const MovePlan& plan = request.move.plan; reply && !plan.is_repair && plan.source == context.node.self.id) {
+    reply->source = make_probe_reply(context, {request.move.phase == MovePhase::seeding ? plan.id : MoveId{}});
+  }
   if (!reply) co_await context.node.store.sync();  // A destination acts only on a durable abort (R4).
   co_return reply;
 }
