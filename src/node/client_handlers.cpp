@@ -40,6 +40,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, cons
     if (reply && volume.get_owner() != nullptr) reply->next_owner_name = volume.get_owner()->get_next_owner_name();
   }
   if (!reply) ++failure_count;
+  if (!reply && volume.get_owner() != nullptr) volume.get_owner()->record_waiting_client();
   co_return reply;
 }
 
@@ -71,6 +72,10 @@ Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest 
     return volume->get_configuration().generation >= request.generation &&
            (volume->get_role() != Role::owner || volume->get_state() == LocalState::attached);
   };
+  if (request.wait_ms > 0 && request.generation <= volume->get_configuration().generation &&
+      volume->get_owner() != nullptr) {
+    volume->get_owner()->record_waiting_client();
+  }
   const Instant deadline = get_time() + std::min(request.wait_ms, kMaxLocateWaitMs) * 1ms;
   while (request.wait_ms > 0 && !has_answer() && co_await volume->get_change_signal().wait_until(deadline)) {
   }

@@ -13,8 +13,12 @@ constexpr Duration kMoveCheckInterval = 10s;
 constexpr Duration kReadyTimeout = 2s;
 constexpr Duration kAbortNoticeTimeout = 300ms;
 
-// I/O is refused meanwhile, so this keeps a rollback within the one-second limit on an interruption.
-constexpr Duration kPrepareTimeout = 600ms;
+constexpr Duration kPrepareTimeout = 5s;
+// Once a client waits, this keeps a rollback within the one-second limit on an interruption.
+constexpr Duration kClientWaitLimit = 600ms;
+// A rollback crosses the owner's link too, so on a slow path it would only add to the wait.
+constexpr int kAllowedReplyTimeCount = 3;
+constexpr Duration kClientCheckInterval = 50ms;
 
 }  // namespace
 
@@ -126,6 +130,20 @@ Task<> OwnerRole::open_vote_channels() {
   co_await destination.wait_until(deadline);
 }
 
+Task<Result<EmptyReply>> OwnerRole::prepare_destination() {
+  SeedStream& stream = *primary_->get_seed_stream();
+  const Duration wait_limit = kClientWaitLimit + kAllowedReplyTimeCount * stream.get_last_reply_time();
+  TaskScope scope;
+  const Future<Result<EmptyReply>> prepared =
+      start_task(scope, stream.prepare_destination(volume_.get_copy().get_last_sequence(), kPrepareTimeout));
+  while (!co_await prepared.wait_for(kClientCheckInterval)) {
+    if (client_wait_start_ && get_time() >= *client_wait_start_ + wait_limit) {
+      co_return make_error(ErrorCode::timeout, "a client has waited for {} ms", wait_limit / 1ms);
+    }
+  }
+  co_return co_await prepared;
+}
+
 Task<Status> OwnerRole::run_handoff(VerbRequest request, Provenance provenance) {
   if (Status current = check_current_move(request.move); !current) co_return current;
   const MovePlan plan = outgoing_move_->status.plan;
@@ -149,11 +167,10 @@ Task<Status> OwnerRole::run_handoff(VerbRequest request, Provenance provenance) 
 
   outgoing_move_->status.phase = MovePhase::handing_off;
   const Member destination = outgoing_move_->destination;
+  client_wait_start_.reset();
   if (!co_await detach_primary()) co_return volume_.refuse_in_state("hand off");
   node_.observe_step("detach");
-  const Sequence final_sequence = volume_.get_copy().get_last_sequence();
-  const Result<EmptyReply> prepared =
-      co_await primary_->get_seed_stream()->prepare_destination(final_sequence, kPrepareTimeout);
+  const Result<EmptyReply> prepared = co_await prepare_destination();
   if (!prepared) {
     log_message(LogLevel::info, "volume '{}': destination {} did not prepare: {}", volume_.get_name(), destination.name,
                 prepared.error().message);

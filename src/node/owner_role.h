@@ -34,6 +34,8 @@ class OwnerRole {
   bool is_witness_confirmed() const { return is_witness_confirmed_; }
 
   const std::optional<OutgoingMove>& get_outgoing_move() const { return outgoing_move_; }
+  // Called when a client is refused or waits for the attachment. Only then is a slow handoff rolled back early.
+  void record_waiting_client() { client_wait_start_ = client_wait_start_.value_or(get_time()); }
   // Empty unless a move in progress replaces the owner.
   std::string_view get_next_owner_name() const;
   void inherit_move(const OutgoingMove& move);
@@ -64,6 +66,7 @@ class OwnerRole {
 
   Task<Status> run_handoff(VerbRequest request, Provenance provenance);
   Task<> open_vote_channels();
+  Task<Result<EmptyReply>> prepare_destination();
   Task<Status> run_abort(MoveId move, Provenance provenance);
   Task<> run_move_watch(MoveId move);
   Status check_current_move(MoveId move) const;
@@ -86,6 +89,7 @@ class OwnerRole {
   bool is_evacuating_ = false;
   bool is_reporting_commits_ = false;
   std::optional<OutgoingMove> outgoing_move_;
+  std::optional<Instant> client_wait_start_;  // Since the latest handoff began.
   Signal move_changed_;
 };
 

@@ -12,6 +12,7 @@ constexpr Duration kMirrorSlowInterval = 400ms;
 constexpr Duration kMirrorStallLimit = 30s;
 // An idle mirror learns the last commit after this delay, and can then release its tail's memory.
 constexpr Duration kCommitNoticeDelay = 250ms;
+constexpr Duration kEmptyBacklogTimeout = 200ms;
 constexpr CallOptions kReplicateOptions{Channel::data, Duration::max()};
 
 }  // namespace
@@ -70,6 +71,9 @@ void Primary::stop_seed_stream() {
 
 Task<bool> Primary::converge_seed_stream() {
   const auto has_stream = [this] { return !is_stopped_ && seed_stream_ && !seed_stream_->is_broken(); };
+  // The backlog empties only while the path has no queue, which is also when a handoff is shortest.
+  const Instant deadline = get_time() + kEmptyBacklogTimeout;
+  while (has_stream() && seed_stream_->has_backlog() && get_time() < deadline) co_await progress_.wait_until(deadline);
   is_converging_ = true;
   while (has_stream()) {
     seed_stream_->set_converging(true);

@@ -98,7 +98,8 @@ Task<> SeedStream::track_request(Future<Result<Bytes>> reply, std::size_t byte_c
   }
   if (!is_broken() && !reply.get_value()) error_ = reply.get_value().error();
   if (is_broken()) queued_.clear();
-  adjust_backlog_limit(get_time() - send_time, byte_count);
+  last_reply_time_ = get_time() - send_time;
+  adjust_backlog_limit(last_reply_time_, byte_count);
   backlog_bytes_ -= byte_count;
   last_progress_ = get_time();
   progress_.notify_all();

@@ -22,6 +22,8 @@ class SeedStream {
   void set_converging(bool is_converging) { is_converging_ = is_converging; }
   // True while writers must wait. `pending_bytes` count as if they had been forwarded.
   bool is_congested(std::size_t pending_bytes = 0) const;
+  bool has_backlog() const { return backlog_bytes_ > 0; }
+  Duration get_last_reply_time() const { return last_reply_time_; }
   bool is_broken() const { return error_.has_value(); }
   // True if the destination answered that it has no such move.
   bool is_rejected() const { return error_ && error_->code == ErrorCode::not_found; }
@@ -45,6 +47,7 @@ class SeedStream {
   std::size_t backlog_bytes_ = 0;
   std::size_t backlog_limit_;
   Instant last_progress_;
+  Duration last_reply_time_{};
   bool is_flush_scheduled_ = false;
   bool is_converging_ = false;
   std::optional<Error> error_;

@@ -75,6 +75,44 @@ TEST_F(RoutingTest, HandoffsCostRoundTripsButNoTimer) {
   EXPECT_LT(std::ranges::max(latencies_) / 1us, 10'000);
 }
 
+// Moves the owner to a node whose syncs take 2 s, and returns the causes of the generations after the creation.
+class SlowDestinationTest : public RoutingTest {
+ protected:
+  std::vector<Cause> move_to_slow_node() {
+    const std::string witness_name = volume_->get_configuration().witness.name;
+    SimulatedHost& destination = cluster_.get_host(witness_name == "n7" ? "n6" : "n7");
+    destination.crash(false);
+    destination.store_options.sync_latency = 2s;
+    destination.start();
+    cluster_.simulator.run_for(10s);
+    const MoveRequest request{.volume_name = "disk", .destination_name = destination.get_name()};
+    operator_->spawn([](Transport& transport, MoveRequest move) -> Task<> {
+      co_await move_volume(transport, std::move(move));
+    }(operator_->get_transport(), request));
+    cluster_.simulator.run_for(30s);
+    const LocateRequest locate{.name = "disk", .includes_history = true};
+    const VolumeStatus status = operator_->call_node("n1", locate).value();
+    std::vector<Cause> causes;
+    for (const HistoryEntry& entry : status.configuration.history) {
+      if (entry.generation > 1) causes.push_back(entry.cause);
+    }
+    return causes;
+  }
+};
+
+TEST_F(SlowDestinationTest, HandoffOfAnIdleVolumeWaits) {
+  open_disk(1min);
+  EXPECT_EQ(move_to_slow_node(), std::vector{Cause::move});
+}
+
+TEST_F(SlowDestinationTest, HandoffRollsBackForAWaitingClient) {
+  open_disk(1min);
+  caller_->spawn(write_continuously());
+  const std::vector<Cause> causes = move_to_slow_node();
+  ASSERT_FALSE(causes.empty());
+  EXPECT_EQ(causes.front(), Cause::rollback);
+}
+
 TEST_F(RoutingTest, FollowsRedirectsWithoutARetryTimeout) {
   open_disk(0s);
   move_copy("n0", "n5");
