@@ -49,7 +49,8 @@ void Protocol::expand_commit_report(int owner) {
   if (state_.nodes[witness].disk.generation != disk.generation) return;
   State& next = add_transition("report commits to node", owner, witness);
   next.nodes[witness].disk.committed_writes |= disk.committed_writes;
-  next.reported_writes |= disk.committed_writes;
+  // A report that follows the witness's promise can miss the successor.
+  if (state_.nodes[witness].disk.promise == 0) next.reported_writes |= disk.committed_writes;
 }
 
 // The owner asks all holders in one step.
@@ -58,13 +59,16 @@ void Protocol::expand_discard(int owner) {
   const int holders =
       1 << configuration.member[kMirror] | (options_.discard_ignores_sources ? 0 : configuration.backfill_sources);
   WriteSet lost_writes = configuration.final_writes & ~state_.nodes[owner].disk.writes;
+  WriteSet committed_writes = configuration.committed_writes | state_.nodes[owner].disk.committed_writes;
   for (int node = 0; node < options_.node_count; ++node) {
+    if ((holders >> node & 1) == 0) continue;
     // The code appends a write before it sends it, and syncs before it answers.
     const Node& holder = state_.nodes[node];
-    if ((holders >> node & 1) != 0) lost_writes &= ~(holder.disk.writes | holder.pending_write);
+    lost_writes &= ~(holder.disk.writes | holder.pending_write);
+    committed_writes |= holder.disk.committed_writes;
   }
   if (lost_writes == 0) return;
-  const bool is_committed = (lost_writes & configuration.committed_writes) != 0 && !options_.discard_ignores_commits;
+  const bool is_committed = (lost_writes & committed_writes) != 0 && !options_.discard_ignores_commits;
   if (!is_committed && !options_.no_discard) {
     State& next = add_transition("discard writes", owner, lost_writes);
     next.nodes[owner].disk.writes |= lost_writes;

@@ -94,6 +94,7 @@ void Protocol::install_generation(State& state, int node, int generation) const 
   Node& self = state.nodes[node];
   Node installed{.disk = {.generation = static_cast<std::uint8_t>(generation), .writes = self.disk.writes},
                  .boot = self.boot};
+  installed.disk.committed_writes = self.disk.committed_writes & get_configuration(state, generation).final_writes;
   if (find_role(state, generation, node) <= kMirror)
     installed.disk.writes &= get_configuration(state, generation).final_writes;
   if (options_.catch_up_once && self.heard_roles == kAllRoles) installed.heard_roles = kAllRoles;

@@ -37,7 +37,7 @@ struct Disk {
   Value vote_value;
   std::uint8_t generation, promise, vote_ballot;
   WriteSet writes;
-  WriteSet committed_writes;  // Known to be committed under this generation.
+  WriteSet committed_writes;  // Known to be committed.
   std::uint8_t padding;
 };
 

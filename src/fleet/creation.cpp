@@ -45,6 +45,38 @@ Items select_items(const Items& items, bool is_successful) {
   return selected;
 }
 
+// No claim of `items` has been activated, so a failure is safe to retry with other nodes.
+void make_failures_retryable(const Items& items) {
+  for (Item* item : select_items(items, false)) {
+    Error& error = item->result->error();
+    if (error.code <= ErrorCode::wrong_state) error.code = ErrorCode::busy;
+  }
+}
+
+using NodesByRack = std::map<std::string_view, std::vector<const NodeView*>>;
+
+NodesByRack group_answering_nodes(const NodeTable& nodes) {
+  NodesByRack nodes_by_rack;
+  for (const NodeView& node : nodes) {
+    if (node.status) nodes_by_rack[node.entry.rack].push_back(&node);
+  }
+  return nodes_by_rack;
+}
+
+// Returns one node in each of enough further racks that the records of `claim` span three, as far as racks answer.
+std::vector<std::string> choose_record_holders(const Configuration& claim, const NodeTable& nodes,
+                                               const NodesByRack& nodes_by_rack) {
+  std::set<std::string_view> racks;
+  for (const Member* member : {&claim.owner, &claim.mirror, &claim.witness})
+    racks.insert(nodes.find_node(member->name)->entry.rack);
+  std::vector<std::string> names;
+  for (auto rack = nodes_by_rack.begin(); rack != nodes_by_rack.end() && racks.size() < 3; ++rack) {
+    if (racks.insert(rack->first).second)
+      names.push_back(rack->second[claim.volume.value % rack->second.size()]->entry.name);
+  }
+  return names;
+}
+
 Result<Candidate*> find_requested_node(const NodeTable& nodes, Placement& placement, const std::string& name) {
   if (const Result<NodeStatus> status = nodes.get_status(name); !status) return std::unexpected(status.error());
   if (Candidate* candidate = placement.find_candidate(name)) return candidate;
@@ -117,6 +149,7 @@ class BatchCreator {
     place_items(items, nodes);
     items = select_items(items, true);
     co_await send_claims(items);
+    co_await spread_claims(select_items(items, true), nodes);
     co_await check_names(select_items(items, true), true);
     const Items failed_items = select_items(items, false);
     const Items claimed_items = select_items(items, true);
@@ -161,7 +194,7 @@ class BatchCreator {
       Status& result = *found->second->result;
       if (result || result.error().code != ErrorCode::exists) result = report_conflict(volume);
     }
-    if (view.nodes.can_hide_volume()) {
+    if (view.nodes.can_hide_name()) {
       const std::vector<std::string> silent_nodes = view.nodes.list_unreachable();
       for (Item* item : select_items(items, true)) {
         *item->result = make_error(ErrorCode::unreachable, "name '{}' may be in use on the unreachable nodes {}",
@@ -209,11 +242,19 @@ class BatchCreator {
       }
     }
     co_await send_batches(items_by_node, ClaimRequest{});
-    // No claim has been activated, so a failure here is safe to retry with other nodes.
-    for (Item* item : select_items(items, false)) {
-      Error& error = item->result->error();
-      if (error.code <= ErrorCode::wrong_state) error.code = ErrorCode::busy;
+    make_failures_retryable(items);
+  }
+
+  // A query tolerates silent racks, so a claim whose members share a rack also needs records in other racks.
+  Task<> spread_claims(Items items, const NodeTable& nodes) {
+    std::map<std::string, Items> items_by_node;
+    const NodesByRack nodes_by_rack = group_answering_nodes(nodes);
+    for (Item* item : items) {
+      for (const std::string& name : choose_record_holders(item->claim, nodes, nodes_by_rack))
+        items_by_node[name].push_back(item);
     }
+    co_await send_batches(items_by_node, ClaimRequest{.is_for_name_only = true});
+    make_failures_retryable(items);
   }
 
   Task<> resolve_claims(Items items, bool activates) {

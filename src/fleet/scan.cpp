@@ -149,7 +149,7 @@ class RecordQuery {
   }
 
   bool is_absence_proven() {
-    return !view_.nodes.can_hide_volume() && std::ranges::none_of(reports_, [&](const auto& entry) {
+    return !view_.nodes.can_hide_name() && std::ranges::none_of(reports_, [&](const auto& entry) {
       const VolumeView& volume = resolve(entry.first);
       return is_live(volume) && volume.state == VolumeState::unknown;
     });

@@ -6,6 +6,12 @@
 
 namespace fhv {
 
+namespace {
+
+constexpr std::size_t kMemberCount = 3;
+
+}  // namespace
+
 NodeTable::NodeTable(std::vector<NodeEntry> entries) {
   for (NodeEntry& entry : entries) {
     index_by_name_.emplace(entry.name, nodes_.size());
@@ -43,7 +49,6 @@ std::vector<std::string> NodeTable::list_unreachable() const {
 }
 
 bool NodeTable::can_hide_volume() const {
-  constexpr std::size_t kMemberCount = 3;
   std::size_t silent_count = 0;
   std::size_t lost_record_count = 0;
   std::set<std::string_view> silent_racks;
@@ -61,6 +66,16 @@ bool NodeTable::can_hide_volume() const {
     if (is_schedulable(node) && !silent_racks.contains(node.entry.rack)) other_racks.insert(node.entry.rack);
   }
   return other_racks.size() <= lost_record_count;
+}
+
+bool NodeTable::can_hide_name() const {
+  std::set<std::string_view> racks;
+  std::set<std::string_view> silent_racks;
+  for (const NodeView& node : nodes_) {
+    racks.insert(node.entry.rack);
+    if (!node.status) silent_racks.insert(node.entry.rack);
+  }
+  return can_hide_volume() || (list_unreachable().size() >= kMemberCount && 2 * silent_racks.size() >= racks.size());
 }
 
 bool is_live(const VolumeView& volume) {

@@ -66,6 +66,9 @@ class NodeTable {
   // True if no record of some volume may be on the nodes that answered (R16). One of those that may lack records is
   // assumed to lack it.
   bool can_hide_volume() const;
+  // Stricter, for a creator. A claim that was made while racks were silent spans only the others, so beyond two silent
+  // nodes, the silent racks must be a minority.
+  bool can_hide_name() const;
 
   auto begin() const { return nodes_.begin(); }
   auto end() const { return nodes_.end(); }

@@ -48,8 +48,9 @@ Task<Status> delete_lost_volume(Transport& transport, LocatedVolume located, std
   const Configuration configuration = located.get_configuration();
   located.view = co_await scan_fleet(transport);
   // The record can be an outdated one of a volume that lives on silent nodes.
+  // The machine of a retired copy can have returned as a new node, so it counts towards hiding a volume.
   for (const std::string& name : located.view.nodes.list_unreachable()) {
-    if (has_copy_on(configuration, name) || name == configuration.witness.name) continue;
+    if (has_copy_on(configuration, name) && !located.view.nodes.can_hide_volume()) continue;
     co_return make_error(ErrorCode::unreachable,
                          "node '{}' is unreachable and may hold a later generation of volume '{}': start it, or remove "
                          "it from the inventory",

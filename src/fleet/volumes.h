@@ -43,7 +43,7 @@ Task<Result<VolumeView>> inspect_volume(Transport& transport, std::string name);
 Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView& volume);
 
 // The following operations are sent to the owner, and retried for up to 10 s while the generation changes.
-// A volume whose copies are both retired can be deleted too, if every node other than its members answers.
+// A volume whose copies are both retired can be deleted too, if every node other than its copies answers.
 // With `expected_id`, deletion fails with `not_found` if the name now belongs to another volume.
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id = {});
 

@@ -100,7 +100,7 @@ Task<Result<ScanReply>> handle_find_names(HandlerContext& context, FindNamesRequ
   co_return reply;
 }
 
-Status record_claim(HandlerContext& context, const Configuration& claim) {
+Status record_claim(HandlerContext& context, const Configuration& claim, bool is_for_name_only) {
   const Member& self = context.node.self;
   if (Status valid = validate_properties(claim.properties); !valid) return valid;
   const bool has_distinct_members =
@@ -110,6 +110,10 @@ Status record_claim(HandlerContext& context, const Configuration& claim) {
                       "the claim of '{}' needs an id, generation 0 and three distinct members", claim.properties.name);
   }
   const Role role = find_role(claim, self.id);
+  if (is_for_name_only && role == Role::none) {
+    context.volumes.install(claim);
+    return {};
+  }
   if (role == Role::none || get_member(claim, role) != self) {
     return make_error(ErrorCode::wrong_node, "the claim of '{}' does not list node {} in its current boot",
                       claim.properties.name, self.name);
@@ -124,7 +128,8 @@ std::optional<Error> get_error(const Status& status) { return status ? std::null
 
 Task<Result<BatchReply>> handle_claim(HandlerContext& context, ClaimRequest request) {
   BatchReply reply;
-  for (const Configuration& claim : request.claims) reply.errors.push_back(get_error(record_claim(context, claim)));
+  for (const Configuration& claim : request.claims)
+    reply.errors.push_back(get_error(record_claim(context, claim, request.is_for_name_only)));
   co_await context.node.store.sync();
   co_return reply;
 }

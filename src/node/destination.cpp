@@ -3,6 +3,7 @@
 #include "node/destination.h"
 
 #include "base/log.h"
+#include "node/lost_tail.h"
 #include "replication/copy.h"
 
 namespace fhv {
@@ -132,6 +133,7 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
   }
   const VolumeId volume = request.target.volume;
   if (request.start) {
+    if (drop_discarded_parts(volume_)) transfer_scope_.cancel();
     if (join_stream(node_.store, volume, *request.start)) transfer_scope_.cancel();
     stream_state_ = StreamState::live;
     if (transfer_scope_.is_empty()) transfer_scope_.spawn(run_transfer());

@@ -33,6 +33,7 @@ Task<std::optional<Gap>> find_lost_range(Volume& volume) {
   for (const Member& holder : holders) {
     const Result<ExchangeReply> reply = co_await volume.notify_peer(holder);
     if (!reply) co_return std::nullopt;
+    volume.learn_commit(reply->committed_sequence);
     if (reply->copy.highest_held > range.after)
       range.through = std::min(range.through, skip_gaps(reply->gaps, range.after));
     if (range.through == range.after) co_return std::nullopt;
@@ -43,7 +44,7 @@ Task<std::optional<Gap>> find_lost_range(Volume& volume) {
 bool may_be_acknowledged(const Volume& volume, const Gap& range) {
   const NodeContext& node = volume.get_node();
   const Configuration& configuration = volume.get_configuration();
-  if (range.after < configuration.committed_sequence) return true;
+  if (range.after < std::max(configuration.committed_sequence, volume.get_committed_sequence())) return true;
   // The copy that reported the tail has lost it, and the other can no longer say whether it held the tail too.
   if (configuration.unreported_copy && node.is_retired(configuration.unreported_copy)) return true;
   // For configurations that version 0.1.0 stored, which have neither field.
@@ -80,6 +81,7 @@ Task<bool> discard_lost_tail(Volume& volume) {
   } else if (!may_be_acknowledged(volume, *range) &&
              !co_await has_merged_changes(volume.get_node().store, configuration.volume,
                                           {range->after, range->through})) {
+    volume.get_lost_range().reset();
     co_await propose_discard(volume, *range, volume.get_node().self.name);
   } else if (!std::exchange(volume.get_lost_range(), range)) {
     log_message(LogLevel::error, "volume '{}': mutations {} to {} are lost and may have been acknowledged; I/O stops",
@@ -96,19 +98,33 @@ Task<> propose_discard(Volume& volume, Gap range, std::string initiator) {
   Configuration successor = draft_successor(volume.get_record(), current.start_sequence);
   successor.committed_sequence = current.committed_sequence;
   successor.unreported_copy = current.unreported_copy;
-  successor.discarded_ranges.push_back({successor.generation, range.after, range.through});
+  successor.discarded_ranges.push_back(
+      {successor.generation, range.after, range.through, volume.get_lost_range().has_value()});
   finish_successor(successor, {Cause::discard, std::move(initiator), get_unix_milliseconds()});
   co_await volume.get_proposer()->propose_handoff(std::move(successor));
 }
 
-void remove_discarded_mutations(Store& store, Generation previous, const Configuration& next) {
+bool remove_discarded_mutations(Store& store, Generation previous, const Configuration& next) {
+  bool may_hold_parts = false;
   for (const DiscardedRange& range : next.discarded_ranges) {
     const CopyState& copy = store.get_copy(next.volume);
-    const bool holds_part = copy.get_last_sequence() > range.after &&
-                            skip_gaps(copy.gaps, range.after) < std::min(range.through, copy.get_last_sequence());
-    if (range.generation <= previous || !holds_part) continue;
-    copy.applied <= range.after ? store.truncate(next.volume, range.after) : store.drop(next.volume);
+    if (range.generation <= previous || copy.get_last_sequence() <= range.after) continue;
+    if (skip_gaps(copy.gaps, range.after) >= std::min(range.through, copy.get_last_sequence())) {
+      may_hold_parts |= range.is_accepted_loss;
+    } else if (copy.applied <= range.after) {
+      store.truncate(next.volume, range.after);
+    } else {
+      store.drop(next.volume);
+    }
   }
+  return may_hold_parts;
+}
+
+bool drop_discarded_parts(Volume& volume) {
+  if (!volume.get_record().may_hold_discarded_parts) return false;
+  volume.get_node().store.drop(volume.get_configuration().volume);
+  volume.update_record([](Record& record) { record.may_hold_discarded_parts = false; });
+  return true;
 }
 
 }  // namespace fhv

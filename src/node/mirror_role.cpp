@@ -1,6 +1,7 @@
 #include "node/mirror_role.h"
 
 #include "base/log.h"
+#include "node/lost_tail.h"
 #include "replication/copy.h"
 
 namespace fhv {
@@ -11,6 +12,7 @@ void MirrorRole::start() {
 
 Result<ReplicateReply> MirrorRole::handle_start(const StreamStart& start) {
   if (std::exchange(is_started_, true)) return make_reply();
+  drop_discarded_parts(volume_);
   static_cast<void>(join_stream(node_.store, volume_.get_configuration().volume, start));
   if (!volume_.get_copy().gaps.empty()) volume_.spawn(run_backfill());
   volume_.get_change_signal().notify_all();

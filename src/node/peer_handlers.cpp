@@ -59,9 +59,9 @@ Task<Result<ExchangeReply>> handle_exchange(HandlerContext& context, ExchangeReq
 Task<Result<EmptyReply>> handle_report_commit(HandlerContext& context, ReportCommitRequest request) {
   const Result<Volume*> volume = find_current_volume(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
-  if (request.committed > (*volume)->get_record().committed_sequence) {
-    (*volume)->update_record([&](Record& record) { record.committed_sequence = request.committed; });
-  }
+  // Not learn_commit: what this node knows from a seed ends with that seed.
+  (*volume)->update_record(
+      [&](Record& record) { record.committed_sequence = std::max(record.committed_sequence, request.committed); });
   co_await context.node.store.sync();
   co_return EmptyReply{};
 }

@@ -93,11 +93,10 @@ Task<> Proposer::catch_up_from(Member peer) {
 // Takes over the state that a successor inherits.
 void Proposer::adopt_reply(const ExchangeReply& reply) {
   highest_ballot_ = std::max(highest_ballot_, reply.promise);
-  const bool knows_later_commit = reply.committed_sequence > volume_.get_committed_sequence();
-  if (!knows_later_commit && !reply.is_detached && reply.aborted_moves.empty()) return;
+  volume_.learn_commit(reply.committed_sequence);
+  if (!reply.is_detached && reply.aborted_moves.empty()) return;
   volume_.update_record([&](Record& record) {
     record.is_detached |= reply.is_detached;
-    if (knows_later_commit) record.committed_sequence = reply.committed_sequence;
     for (const MoveId move : reply.aborted_moves) {
       if (!has_move_ended(record, move)) record.aborted_moves.push_back(move);
     }

@@ -49,13 +49,17 @@ void Volume::install(const Configuration& next) {
   lost_range_.reset();
 
   // The tail is cut first: a record of `next` must never be durable beside mutations that `next` excludes.
-  remove_discarded_mutations(node_.store, get_configuration().generation, next);
+  const Sequence committed_sequence = std::min(get_committed_sequence(), next.start_sequence);
+  const bool may_hold_discarded_parts =
+      remove_discarded_mutations(node_.store, get_configuration().generation, next) || record_.may_hold_discarded_parts;
   settle_copy(node_.store, next, find_role(next, node_.self.id), find_decided_sequence(get_configuration(), next));
   if (next.displacement != get_configuration().displacement) displacement_time_ = get_time();
   const bool is_expected =
       expects_successor(record_, node_.self.id) && next.generation == get_configuration().generation + 1;
   record_ = make_installed_record(record_, next, node_.self.id);
   record_.is_relearned = !is_expected && !is_in_listed_boot();
+  record_.committed_sequence = committed_sequence;
+  record_.may_hold_discarded_parts = may_hold_discarded_parts;
   handle_record_change();
   static Metric& installed_count =
       get_metric(MetricType::counter, "fhv_generations_installed_total", "Configurations that this node installed.");
@@ -130,6 +134,11 @@ Sequence Volume::get_committed_sequence() const {
   // Up to the start sequence, a node also applies a tail that was decided but never committed.
   const Sequence applied = get_copy().applied;
   return std::max(record_.committed_sequence, applied > get_configuration().start_sequence ? applied : 0);
+}
+
+void Volume::learn_commit(Sequence committed) {
+  if (committed > get_committed_sequence())
+    update_record([&](Record& record) { record.committed_sequence = committed; });
 }
 
 LocalState Volume::get_state() const {

@@ -43,8 +43,9 @@ class Volume {
   // An unsealed copy in its listed boot, which is the only kind that takes part in I/O.
   bool is_active_copy() const { return is_copy(get_role()) && is_in_listed_boot() && !is_sealed(record_); }
   bool is_complete() const;
-  // The highest sequence that this node knows to be committed under the current generation, or 0.
+  // The highest sequence that this node knows to be committed, beyond what the configuration says.
   Sequence get_committed_sequence() const;
+  void learn_commit(Sequence committed);
   // What an owner lacks under this generation, and may discard only if an operator accepts the loss (R18).
   std::optional<Gap>& get_lost_range() { return lost_range_; }
 

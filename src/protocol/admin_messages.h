@@ -59,6 +59,7 @@ struct ClaimRequest {
   static constexpr Method kMethod = Method::claim;
   using Reply = BatchReply;
   std::vector<Configuration> claims;
+  bool is_for_name_only = false;  // The receiver is no member, and stores the claims only to answer for their names.
 };
 
 // Sent to the claims' owner. Success means that the volume serves at generation 1, or that the claim is cancelled.

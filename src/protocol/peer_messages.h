@@ -46,7 +46,7 @@ struct ExchangeReply {
   bool can_host_copy = false;
   std::vector<MoveId> aborted_moves;
   bool is_relearned = false;
-  Sequence committed_sequence = 0;  // The highest that this node knows to be committed under this generation, or 0.
+  Sequence committed_sequence = 0;  // The highest that this node knows to be committed.
   std::vector<Gap> gaps;
 };
 

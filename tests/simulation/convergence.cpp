@@ -20,7 +20,8 @@ constexpr Duration kQuietPeriod = 5min;
 // Undoes what the operators left to an operator: intents, detached volumes, and moves that wait for a handoff.
 Task<> run_operator(SimulatedCluster& cluster, Oracle& oracle, Transport& transport) {
   for (Duration interval = 1s;; interval = std::min<Duration>(interval * 2, 30s)) {
-    co_await set_intent(transport, transport.list_nodes(), {.is_draining = false, .is_in_maintenance = false});
+    co_await set_intent(transport, transport.list_nodes(),
+                        {.is_cordoned = false, .is_draining = false, .is_in_maintenance = false});
     for (const auto& [id, history] : oracle.get_volumes()) {
       const Configuration latest = history.get_latest();
       VerbRequest request{.target = get_owner_target(latest), .verb = Verb::handoff};
@@ -156,6 +157,25 @@ void check_failover(SimulatedCluster& cluster, Workload& workload) {
   workload.check_availability(kFailoverTimeout);
 }
 
+// After the operator accepts each reported loss, the volume must get two complete and equal copies.
+void check_accepted_loss(SimulatedCluster& cluster, Oracle& oracle, Report& report, SimulatedCaller& caller,
+                         VolumeId id) {
+  VolumeHistory& history = oracle.get_volumes().at(id);
+  history.is_loss_accepted = true;
+  const std::string name = history.get_latest().properties.name;
+  for (const Instant deadline = cluster.simulator.get_time() + kQuietTimeout;
+       cluster.simulator.get_time() < deadline;) {
+    caller.run_task(accept_volume_loss(caller.get_transport(), name, "operator"));
+    cluster.simulator.run_for(10s);
+    const Result<VerifyReply> verified = caller.run_task(verify_volume(caller.get_transport(), history.get_latest()));
+    if (!verified) continue;
+    if (!verified->difference.empty())
+      report.record_violation("copies differ after an accepted loss: {}: {}", name, verified->difference);
+    return report.increment_counter("accepted_losses");
+  }
+  report.record_violation("I/O does not resume after an accepted loss: {}", format_configuration(history.get_latest()));
+}
+
 // Both copies of a volume return with old disks, which exceeds the fault budget. Each volume must then serve all its
 // acknowledged writes or report their loss (R18).
 void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& report, Workload& workload,
@@ -182,6 +202,7 @@ void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& re
   }
   report.increment_counter(stopped_volumes.empty() ? "double_rollbacks.harmless" : "double_rollbacks.reported");
   workload.check_availability(kAvailabilityTimeout, stopped_volumes);
+  for (const VolumeId id : stopped_volumes) check_accepted_loss(cluster, oracle, report, *caller, id);
 }
 
 }  // namespace

@@ -1,12 +1,6 @@
 #include "simulation/fault_injector.h"
 
 namespace fhv::simulation {
-namespace {
-
-// Bounds the concurrent faults, so that the cluster gets far enough for the next one to matter.
-constexpr std::size_t kMaxConcurrentFaultCount = 3;
-
-}  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
                              Workload& workload, Operators& operators)
@@ -27,7 +21,10 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario
     machine_names_.push_back(fmt::format("c{}", index));
   for (std::size_t index = 0; index < scenario.operator_count; ++index)
     machine_names_.push_back(fmt::format("r{}", index));
-  oracle.record_listener = [this](SimulatedHost& host, VolumeId) { handle_record_change(host); };
+  oracle.record_listener = [this](SimulatedHost& host, VolumeId volume) {
+    handle_record_change(host);
+    handle_vote(host, volume);
+  };
 }
 
 void FaultInjector::start() {
@@ -83,8 +80,26 @@ void FaultInjector::handle_record_change(SimulatedHost& host) {
   });
 }
 
+// The loss of the only copy of a tail makes the next owner discard it (R18).
+void FaultInjector::handle_vote(SimulatedHost& host, VolumeId volume) {
+  const auto record = oracle_.find_record(host, volume);
+  if (!is_active_ || !record->vote ||
+      record->vote->successor.committed_sequence >= record->vote->successor.start_sequence ||
+      host.get_image().get_copy(volume).state.tail.empty() || !random_.draw_chance(scenario_.tail_loss_probability))
+    return;
+  const Duration round_trip = 2 * (scenario_.cluster.store.sync_latency + scenario_.cluster.network.max_latency);
+  random_.schedule(random_.draw_duration(round_trip / 8, round_trip), [this, &host] {
+    if (!is_active_ || !host.is_running() || host.is_crashing() || !disk_loss_.has_budget()) return;
+    static constexpr std::array kTypes{FaultType::old_disk, FaultType::empty_disk, FaultType::false_retirement};
+    const FaultType type = random_.draw_element(kTypes);
+    move_tracker_.record_fault(host.get_name());
+    apply_fault(type, host);
+  });
+}
+
 void FaultInjector::inject_fault(SimulatedHost& host) {
-  if (!host.is_running() || host.is_crashing() || pending_recoveries_.size() >= kMaxConcurrentFaultCount) return;
+  if (!host.is_running() || host.is_crashing() || pending_recoveries_.size() >= scenario_.max_concurrent_fault_count)
+    return;
   auto type = static_cast<FaultType>(draw_weighted_index(random_, scenario_.fault_weights));
   if (type >= FaultType::old_disk && type <= FaultType::corruption && !disk_loss_.has_budget()) type = FaultType::crash;
   report_.increment_counter(fmt::format("fault.{}", kFaultNames[std::to_underlying(type)]));
@@ -106,12 +121,10 @@ void FaultInjector::apply_fault(FaultType type, SimulatedHost& host) {
     case FaultType::false_retirement:
       return crash_host(host, type, duration);
     case FaultType::cluster_power_loss:
-      for (SimulatedHost& other : cluster_.hosts) {
-        if (!other.is_running() || other.is_crashing()) continue;
-        move_tracker_.record_fault(other.get_name());
-        crash_host(other, FaultType::power_loss, random_.draw_duration(duration / 4, duration));
-      }
-      return;
+      return cut_power({machine_names_.begin(), machine_names_.end()}, duration);
+    case FaultType::rack_failure:
+      side = list_rack_members(host);
+      return random_.draw_chance(0.5) ? cut_power(side, duration) : partition_network(side, duration);
     case FaultType::freeze:
       return freeze_process(host, duration);
     case FaultType::partition:
@@ -149,6 +162,24 @@ void FaultInjector::crash_host(SimulatedHost& host, FaultType type, Duration dur
     operators_.request_retirement(disk_loss_.get_erased_ids(), type == FaultType::empty_disk ? "" : host.get_name());
   });
   schedule_recovery(duration, [&host] { host.start(); });
+}
+
+void FaultInjector::cut_power(const std::set<std::string>& names, Duration duration) {
+  for (SimulatedHost& host : cluster_.hosts) {
+    if (!names.contains(host.get_name()) || !host.is_running() || host.is_crashing()) continue;
+    move_tracker_.record_fault(host.get_name());
+    crash_host(host, FaultType::power_loss, random_.draw_duration(duration / 4, duration));
+  }
+}
+
+std::set<std::string> FaultInjector::list_rack_members(const SimulatedHost& host) const {
+  const std::vector<NodeEntry>& inventory = cluster_.network.get_inventory();
+  const std::string& rack = std::ranges::find(inventory, host.get_name(), &NodeEntry::name)->rack;
+  std::set<std::string> names;
+  for (const NodeEntry& entry : inventory) {
+    if (entry.rack == rack) names.insert(entry.name);
+  }
+  return names;
 }
 
 void FaultInjector::freeze_process(SimulatedHost& host, Duration duration) {

@@ -24,10 +24,13 @@ class FaultInjector {
   void run_periodic_fault();
   void handle_step(SimulatedHost& host, std::string_view step);
   void handle_record_change(SimulatedHost& host);
+  void handle_vote(SimulatedHost& host, VolumeId volume);
   // Safe to call from inside any host's process.
   void inject_fault(SimulatedHost& host);
   void apply_fault(FaultType type, SimulatedHost& host);
   void crash_host(SimulatedHost& host, FaultType type, Duration duration);
+  void cut_power(const std::set<std::string>& names, Duration duration);
+  std::set<std::string> list_rack_members(const SimulatedHost& host) const;
   void freeze_process(SimulatedHost& host, Duration duration);
   void impair_disk(SimulatedHost& host, void (MemoryStore::*set_impaired)(bool), Duration duration);
   void partition_network(const std::set<std::string>& side, Duration duration);

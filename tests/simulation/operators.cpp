@@ -96,6 +96,11 @@ Task<> Operators::run_action(Transport& transport, OperatorAction action, Config
       co_return co_await run_intent(transport, &SetIntentRequest::is_in_maintenance);
     case OperatorAction::drain:
       co_return co_await run_intent(transport, &SetIntentRequest::is_draining);
+    case OperatorAction::cordon:
+      co_return co_await run_intent(transport, &SetIntentRequest::is_cordoned);
+    case OperatorAction::rebalance:
+      co_await await_with_timeout(rebalance_fleet(transport, {}, {}), 5s);
+      co_return;
     case OperatorAction::scan:
       co_await scan_fleet(transport, {.confirms_authority = true});
       co_return;
@@ -110,7 +115,9 @@ Task<> Operators::run_action(Transport& transport, OperatorAction action, Config
       for (std::size_t count = 1 + random_.draw_below(2); count > 0; --count) {
         const VolumeProperties& properties =
             random_.draw_chance(0.3) ? random_.draw_element(scenario_.volumes) : temporary;
-        creations.push_back(create_volume(transport, {properties}, initiator));
+        const VolumeSpec spec = random_.draw_chance(0.3) ? VolumeSpec{properties, draw_node_name(), draw_node_name()}
+                                                         : VolumeSpec{properties};
+        creations.push_back(create_volume(transport, spec, initiator));
       }
       co_await await_all(std::move(creations));
       co_return;

@@ -131,7 +131,7 @@ void Oracle::observe_configuration(VolumeHistory& history, const Configuration& 
     report_.record_violation("attached without a verb: {}", format_configuration(configuration));
   }
   for (const auto& [generation, sequence] : history.acknowledged_sequences) {
-    if (history.is_discarded(sequence))
+    if (history.is_discarded(sequence) && !history.is_loss_accepted)
       report_.record_violation("acknowledged write discarded: {} omits sequence {}",
                                format_configuration(configuration), sequence);
   }
@@ -233,7 +233,9 @@ void Oracle::observe_durable_copy(const SimulatedHost& host, VolumeId volume) {
 void Oracle::check_drop(const SimulatedHost& host, VolumeId volume) {
   VolumeHistory& history = volumes_[volume];
   const std::optional<Member> member = host.get_member();
-  if (!member || host.get_image().get_copy(volume).state.get_last_sequence() == 0 || !history.is_live()) return;
+  if (!member || host.get_image().get_copy(volume).state.get_last_sequence() == 0 || !history.is_live() ||
+      history.is_loss_accepted)
+    return;
   report_.increment_counter("dropped_copies");
   for (auto entry = history.configurations.rbegin(); entry != history.configurations.rend(); ++entry) {
     const auto& [generation, configuration] = *entry;
@@ -261,7 +263,8 @@ void Oracle::check_drop(const SimulatedHost& host, VolumeId volume) {
 void Oracle::check_content(const SimulatedHost& host, VolumeId volume) {
   const VolumeHistory& history = volumes_[volume];
   const MemoryCopy& copy = host.get_image().get_copy(volume);
-  if (!copy.state.gaps.empty() || copy.state.applied != history.mutation_hashes.size()) return;
+  if (history.is_loss_accepted || !copy.state.gaps.empty() || copy.state.applied != history.mutation_hashes.size())
+    return;
   report_.increment_counter("compared_copies");
   if (flatten_content(copy.content) == flatten_content(history.content)) return;
   report_.record_violation("wrong content: the copy on {} differs from the history of {} at sequence {}",

@@ -21,6 +21,7 @@ struct VolumeHistory {
   // Those whose owners have confirmed a detach, or begun to prepare a destination.
   std::set<Generation> detached_generations;
   std::set<Generation> held_generations;  // Detached until an operator attaches or moves the volume.
+  bool is_loss_accepted = false;          // The copies then no longer match the history.
 
   const Configuration& get_latest() const { return configurations.rbegin()->second; }
   bool is_live() const { return get_latest().generation > 0 && !get_latest().is_deleted; }

@@ -5,8 +5,9 @@
 namespace fhv::simulation {
 namespace {
 
-constexpr std::array<unsigned, kFaultNames.size()> kFaultWeights{8, 6, 6, 6, 4, 1, 6, 2, 2, 1, 6, 3, 1, 2, 1};
-constexpr std::array<unsigned, kOperatorActionCount> kActionWeights{24, 8, 3, 3, 3, 1, 6, 2, 2, 1, 1, 1, 4, 1, 3, 1};
+constexpr std::array<unsigned, kFaultNames.size()> kFaultWeights{8, 6, 6, 6, 4, 1, 6, 2, 2, 1, 2, 6, 3, 1, 2, 1};
+constexpr std::array<unsigned, kOperatorActionCount> kActionWeights{24, 8, 3, 3, 3, 1, 6, 2, 2,
+                                                                    1,  1, 1, 1, 1, 4, 1, 3, 1};
 
 template <std::size_t Count>
 std::vector<unsigned> draw_weights(Simulator& random, const std::array<unsigned, Count>& base_weights) {
@@ -24,8 +25,8 @@ T draw_choice(Simulator& random, std::initializer_list<T> choices) {
 
 SimulatedCluster::Options draw_cluster(Simulator& random) {
   SimulatedCluster::Options cluster{.seed = random.draw_random(),
-                                    .node_count = draw_choice(random, {3U, 4U, 4U, 5U, 5U, 6U})};
-  cluster.rack_count = cluster.node_count;
+                                    .node_count = draw_choice(random, {3U, 4U, 4U, 4U, 5U, 5U, 5U, 6U, 6U, 9U})};
+  cluster.rack_count = random.draw_chance(0.6) ? cluster.node_count : 1 + random.draw_below(4);
   cluster.network.min_latency = random.draw_duration(20us, 2ms);
   cluster.network.max_latency = cluster.network.min_latency * draw_choice(random, {2, 4, 20});
   cluster.store = {.sync_latency = random.draw_duration(50us, 30ms),
@@ -55,6 +56,10 @@ void draw_faults(Simulator& random, Scenario& scenario) {
   scenario.think_time = random.draw_duration(300ms, 4s) * time_scale;
   scenario.step_fault_probability = draw_choice(random, {0.03, 0.15, 0.3});
   scenario.sync_fault_probability = draw_choice(random, {0.0, 0.003, 0.02});
+  scenario.tail_loss_probability = draw_choice(random, {0.0, 0.5});
+  // A bound lets the cluster get far enough for the next fault to matter.
+  scenario.max_concurrent_fault_count = draw_choice(random, {1U, 2U, 3U, 3U, 3U, 5U});
+  scenario.wall_clock_skew = draw_choice<Duration>(random, {0s, 1s, 1h});
   scenario.fault_weights = draw_weights(random, kFaultWeights);
   scenario.fault_weights[random.draw_below(std::to_underlying(FaultType::stalled_log))] += 4;
   if (scenario.fault_weights[std::to_underlying(FaultType::corruption)] != 0) {

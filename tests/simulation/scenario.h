@@ -17,27 +17,17 @@ enum class FaultType : std::uint8_t {
   stalled_log,
   full_disk,
   cluster_power_loss,
+  rack_failure,  // A power loss or a partition.
   old_disk,
   empty_disk,
   false_retirement,  // The operator retires a node that is only down, and that returns.
   corruption,
   caller_crash,
 };
-inline constexpr std::array kFaultNames{"crash",
-                                        "power_loss",
-                                        "freeze",
-                                        "isolation",
-                                        "partition",
-                                        "volume_isolation",
-                                        "link_failure",
-                                        "stalled_log",
-                                        "full_disk",
-                                        "cluster_power_loss",
-                                        "old_disk",
-                                        "empty_disk",
-                                        "false_retirement",
-                                        "corruption",
-                                        "caller_crash"};
+inline constexpr std::array kFaultNames{"crash",      "power_loss",         "freeze",       "isolation",
+                                        "partition",  "volume_isolation",   "link_failure", "stalled_log",
+                                        "full_disk",  "cluster_power_loss", "rack_failure", "old_disk",
+                                        "empty_disk", "false_retirement",   "corruption",   "caller_crash"};
 
 enum class OperatorAction : std::uint8_t {
   move,
@@ -52,6 +42,8 @@ enum class OperatorAction : std::uint8_t {
   update,
   maintenance,
   drain,
+  cordon,
+  rebalance,
   scan,
   verify,
   create,
@@ -72,6 +64,9 @@ struct Scenario {
   Duration max_fault_duration{};
   double step_fault_probability = 0;  // Of a fault at each step of a move.
   double sync_fault_probability = 0;  // Of a fault between each record change and its sync.
+  double tail_loss_probability = 0;   // Of a lost disk on a node that has just voted for its unreplicated tail.
+  std::size_t max_concurrent_fault_count = 0;
+  Duration wall_clock_skew{};
   std::vector<unsigned> fault_weights;
 
   std::size_t operator_count = 0;

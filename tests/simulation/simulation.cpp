@@ -24,6 +24,7 @@ Report run_simulation(std::uint64_t seed) {
   const Scenario scenario = draw_scenario(seed);
   Report report;
   SimulatedCluster cluster(scenario.cluster);
+  cluster.simulator.set_wall_clock_skew(scenario.wall_clock_skew);
   Oracle oracle(cluster, report);
   const CallChecker call_checker(cluster, oracle, report);
   Workload workload(cluster, scenario, oracle, report);

@@ -299,6 +299,8 @@ void MemoryStore::set_stalled(bool is_stalled) {
 
 void MemoryStore::inject_corruption(VolumeId volume, const Address& address) {
   modify_copy(volume, [address](MemoryCopy& copy) { copy.content.mark_corrupt(address); });
+  // Otherwise a crash after the repair could bring back damage that neither image shows.
+  make_durable(durable_count_ + unsynced_.size());
 }
 
 }  // namespace fhv

@@ -42,6 +42,7 @@ class SimulatedNetwork {
   void set_options(NetworkOptions options) { options_ = options; }
   void set_call_observer(CallObserver observer) { call_observer_ = std::move(observer); }
   void add_node(NodeEntry entry) { inventory_.push_back(std::move(entry)); }
+  const std::vector<NodeEntry>& get_inventory() const { return inventory_; }
 
   // Links have a direction. Blocks nest: each needs its own unblock_link.
   void block_link(const std::string& from, const std::string& to) { blocked_links_.emplace(from, to); }

@@ -82,12 +82,14 @@ void Simulator::run_for(Duration duration) {
 SimulatedProcess::SimulatedProcess(Simulator& simulator, std::string name)
     : simulator_(simulator), name_(std::move(name)), clock_lag_(simulator.draw_duration(1ms, 30min)) {
   simulator_.processes_.push_back(this);
+  if (const Duration skew = simulator_.wall_clock_skew_; skew > Duration())
+    wall_clock_error_ = Duration(simulator_.draw_below(2 * skew.count())) - skew;
 }
 
 SimulatedProcess::~SimulatedProcess() { std::erase(simulator_.processes_, this); }
 
 std::chrono::system_clock::time_point SimulatedProcess::get_wall_time() {
-  return std::chrono::system_clock::time_point(get_time().time_since_epoch() + kWallClockOffset);
+  return std::chrono::system_clock::time_point(get_time().time_since_epoch() + kWallClockOffset + wall_clock_error_);
 }
 
 void SimulatedProcess::freeze(bool stops_clock) {

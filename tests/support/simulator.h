@@ -41,6 +41,8 @@ class Simulator {
   void run_for(Duration duration);
 
   std::uint64_t get_step_count() const { return step_count_; }
+  // Each later process gets a wall clock that is off by up to `limit`, in either direction.
+  void set_wall_clock_skew(Duration limit) { wall_clock_skew_ = limit; }
   // A hash of the time of every step and the random stream, to compare two runs.
   std::uint64_t get_trace_hash() const { return trace_hash_ ^ std::mt19937_64(random_)(); }
 
@@ -54,6 +56,7 @@ class Simulator {
   std::multimap<Instant, Callback> events_;
   std::vector<SimulatedProcess*> processes_;
   std::uint64_t step_count_ = 0;
+  Duration wall_clock_skew_{};
   std::uint64_t trace_hash_ = 0;
 };
 
@@ -85,6 +88,7 @@ class SimulatedProcess final : public Scheduler {
   std::string name_;
   std::deque<Simulator::Callback> completions_;
   Duration clock_lag_;
+  Duration wall_clock_error_{};
   std::optional<Instant> freeze_time_;
   bool stops_clock_ = false;
 };

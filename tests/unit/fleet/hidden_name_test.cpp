@@ -24,5 +24,50 @@ TEST(CreateVolume, RefusesANameThatThreeSilentNodesMayOwn) {
   EXPECT_EQ(status.error().code, ErrorCode::unreachable);
 }
 
+class SilentRacks : public testing::Test {
+ protected:
+  // Each rack has three nodes.
+  void start_cluster(std::size_t rack_count) {
+    cluster.emplace(SimulatedCluster::Options{.node_count = 3 * rack_count, .rack_count = rack_count});
+    cluster->start_hosts();
+    caller = cluster->create_caller("operator");
+    ASSERT_TRUE(create("first"));  // This audits the records.
+  }
+
+  Status create(std::string name, std::string owner_name = {}, std::string mirror_name = {}) {
+    const VolumeSpec spec{{.name = std::move(name), .size_bytes = kMiB}, std::move(owner_name), std::move(mirror_name)};
+    return caller->run_task(create_volume(caller->get_transport(), spec, "operator"));
+  }
+
+  void set_silent_racks(const std::set<std::string>& racks) {
+    for (const NodeEntry& node : cluster->network.get_inventory()) {
+      SimulatedProcess& process = cluster->get_host(node.name).get_process();
+      if (process.is_frozen()) process.resume();
+      if (racks.contains(node.rack)) process.freeze(false);
+    }
+  }
+
+  std::optional<SimulatedCluster> cluster;
+  std::unique_ptr<SimulatedCaller> caller;
+};
+
+TEST_F(SilentRacks, DoNotHideAVolumeWhoseCopiesShareARack) {
+  start_cluster(5);
+  ASSERT_TRUE(create("disk", "n0", "n5"));
+  for (const char* witness_rack : {"r1", "r2", "r3", "r4"}) {
+    set_silent_racks({"r0", witness_rack});
+    EXPECT_FALSE(create("disk")) << witness_rack;
+    EXPECT_TRUE(create(witness_rack)) << witness_rack;
+  }
+}
+
+TEST_F(SilentRacks, DoNotHideAVolumeThatWasCreatedWhileTheOthersWereSilent) {
+  start_cluster(3);
+  set_silent_racks({"r2"});
+  ASSERT_TRUE(create("disk"));
+  set_silent_racks({"r0", "r1"});
+  EXPECT_EQ(create("disk").error().code, ErrorCode::unreachable);
+}
+
 }  // namespace
 }  // namespace fhv

@@ -69,6 +69,18 @@ TEST_F(LostRecord, WitnessCancelsAClaimWhoseCopiesAreRetired) {
   EXPECT_FALSE(scan().volumes.at(configuration.volume).configuration.is_deleted);
 }
 
+TEST_F(LostRecord, OutdatedRecordIsNotDeletedWhileTheWitnessThatOutlivedItsCopiesIsSilent) {
+  retire_members({configuration.owner, configuration.mirror});
+  const auto outsider = std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
+    return host.is_running() && host.get_name() != configuration.witness.name;
+  });
+  ASSERT_TRUE(caller->call_node(outsider->get_name(), InformRequest{configuration.volume, configuration.witness}));
+  stop_node(configuration.witness);
+  const Status status = caller->run_task(delete_volume(get_transport(), "v0", "test"));
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::unreachable);
+}
+
 TEST_F(LostRecord, SuccessiveOldDisksDoNotReviveADeletedVolume) {
   const auto orchestrator = start_orchestrator("orchestrator");
   const StoreImage old_disk = delete_first_volume();
