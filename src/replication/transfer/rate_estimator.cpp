@@ -12,11 +12,15 @@ constexpr double kMaximumBurstSeconds = 0.1;
 constexpr Duration kIdleGap = 2s;
 constexpr Duration kRestartGap = 5s;
 
-constexpr Duration kInterval = 10ms;
-constexpr int kIntervalSampleCount = 4;
-// The target delay is this plus part of the time of a fragment, which is also delayed by its own transmission.
-constexpr Duration kBaseTargetDelay = 1ms;
+// A tenant's request takes less time on a faster link, so the queue is limited in bytes, between these times. A
+// fragment is also delayed by part of its own transmission.
+constexpr double kTargetQueueBytes = 6000;
+constexpr double kMinimumTargetSeconds = 0.3e-3;
+constexpr double kMaximumTargetSeconds = 1e-3;
 constexpr double kTargetFragmentCount = 0.5;
+// An interval lasts this many target delays, and has at least this many samples.
+constexpr double kIntervalTargetCount = 6;
+constexpr int kIntervalSampleCount = 4;
 // The gain is 1 at the target delay, and changes by this much per target delay.
 constexpr double kGainSlope = 0.04;
 constexpr double kMinimumGain = 0.5;
@@ -34,8 +38,8 @@ constexpr double kMinimumCapacityShare = 0.7;
 
 constexpr double kMinimumFragmentBytes = 1300;
 constexpr double kSlowLinkFragmentBytes = 8 * kKiB;
-constexpr double kSlowLinkFragmentSeconds = 8e-3;
-constexpr double kFragmentSeconds = 1e-3;
+constexpr double kSlowLinkFragmentSeconds = 4e-3;
+constexpr double kFragmentSeconds = 0.4e-3;
 
 double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -67,13 +71,17 @@ void RateEstimator::add_delivery(Instant now, const Delivery& delivery) {
   if (!delivery.queueing_delay_us) return;
   ++period_.sample_count;
   interval_.minimum_delay = std::min<Duration>(interval_.minimum_delay, 1us * *delivery.queueing_delay_us);
-  if (++interval_.sample_count >= kIntervalSampleCount && now - interval_.start >= kInterval) finish_interval(now);
+  if (++interval_.sample_count < kIntervalSampleCount) return;
+  if (convert_to_seconds(now - interval_.start) >= kIntervalTargetCount * get_target_seconds()) finish_interval(now);
+}
+
+double RateEstimator::get_target_seconds() const {
+  return std::clamp(kTargetQueueBytes / capacity_, kMinimumTargetSeconds, kMaximumTargetSeconds) +
+         kTargetFragmentCount * static_cast<double>(get_fragment_size()) / capacity_;
 }
 
 void RateEstimator::finish_interval(Instant now) {
-  const double target_seconds = convert_to_seconds(kBaseTargetDelay) +
-                                kTargetFragmentCount * static_cast<double>(get_fragment_size()) / capacity_;
-  const double delay_ratio = convert_to_seconds(std::exchange(interval_, {now}).minimum_delay) / target_seconds;
+  const double delay_ratio = convert_to_seconds(std::exchange(interval_, {now}).minimum_delay) / get_target_seconds();
   if (delay_ratio < kCongestedDelayRatio) period_.is_congested = false;
   const double period_seconds = kPeriodSeconds / (1 + (kMaximumPeriodSpeedup - 1) * probe_gain_);
   if (period_.sample_count >= kPeriodSampleCount && convert_to_seconds(now - period_.start) >= period_seconds) {

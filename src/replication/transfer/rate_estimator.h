@@ -41,6 +41,7 @@ class RateEstimator {
     bool is_congested = true;  // In every interval.
   };
 
+  double get_target_seconds() const;
   void finish_interval(Instant now);
   void finish_period(Instant now);
 
