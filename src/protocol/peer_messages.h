@@ -148,8 +148,9 @@ struct ForwardRequest {
 };
 
 struct SplitChangesReply {
-  Sequence covered_through = 0;     // The source holds all changes in (range.after, covered_through].
-  std::vector<ChangeChunk> chunks;  // Empty unless covered_through == range.through.
+  Sequence covered_through = 0;       // The source holds all changes in (range.after, covered_through].
+  std::vector<ChangeChunk> chunks;    // Empty unless covered_through == range.through.
+  std::uint64_t allocated_bytes = 0;  // Of the source's whole copy.
 };
 
 // This and PullChangesRequest go to any node that has data and knows target.generation or a later one.
@@ -189,7 +190,8 @@ struct TransferFlow {
 
 struct Delivery {
   std::uint64_t byte_count = 0;
-  std::optional<std::uint64_t> queueing_delay_us;  // Of the last of those fragments, if that is recent.
+  std::uint64_t queueing_delay_us = 0;  // Of the last of those fragments.
+  bool is_delay_outdated = false;
 };
 
 struct FetchFragmentReply {

@@ -31,8 +31,8 @@ struct TransferJob {
   Generation generation = 0;
   std::vector<JobSource> sources;  // In order of preference.
   bool is_repair = false;
-  bool is_catching_up = false;  // Only what was written during the first pass remains.
-  std::uint64_t total_bytes = 0;
+  bool is_catching_up = false;    // Only what was written during the first pass remains.
+  std::uint64_t total_bytes = 0;  // If 0, the first source supplies it.
   // Shifts towards the source with the shorter backlog, which evens out the senders of the whole fleet.
   double leaving_share = 0.5;
   bool is_paused = false;

@@ -96,7 +96,7 @@ Task<Result<Bytes>> Fetcher::fetch_staged(std::string source_name, std::uint64_t
     co_await pacer_.acquire(flow, length);
     ++fetch.outstanding_count;
     Delivery delivery = std::exchange(fetch.path.unreported, {});
-    if (get_time() - fetch.path.last_delivery_time > kMaxDelayAge) delivery.queueing_delay_us.reset();
+    delivery.is_delay_outdated = get_time() - fetch.path.last_delivery_time > kMaxDelayAge;
     fragments.spawn(fetch_fragment(fetch, {staged_id, offset, length, flow, delivery}, std::move(slot)));
     offset += length;
   }

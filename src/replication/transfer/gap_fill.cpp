@@ -101,6 +101,7 @@ Task<Status> GapFill::plan_chunks() {
       handle_failure(source, reply ? last_error_ : reply.error());
       continue;
     }
+    if (job_.total_bytes == 0) job_.total_bytes = reply->allocated_bytes;
     for (ChangeChunk& chunk : reply->chunks) {
       chunks_.push_back(
           std::make_shared<Chunk>(Chunk{{gap_.after, gap_.through, planned_end_, chunk.end}, chunk.byte_count}));
@@ -272,8 +273,11 @@ TransferFlow GapFill::get_flow(const JobSource& source) const {
   const auto remaining_bytes =
       static_cast<double>(job_.total_bytes - std::min(job_.total_bytes, held_bytes) + kMinChunkBytes);
   const double share = source.kind == JobSource::Kind::leaving ? job_.leaving_share : 1 - job_.leaving_share;
+  // If the staying copy cannot help, the other flows of the leaving one have to give way.
+  const bool is_only_source = source.kind == JobSource::Kind::leaving && !is_shared();
   return {job_.volume.value ^ source.member.id.value,
-          static_cast<std::uint64_t>(remaining_bytes * (is_shared() ? share : 1)), job_.is_repair, job_.is_catching_up};
+          static_cast<std::uint64_t>(remaining_bytes * (is_shared() ? share : 1)), job_.is_repair || is_only_source,
+          job_.is_catching_up};
 }
 
 // Every destination takes the same small gradient step, so the fleet's senders converge on one finishing time.

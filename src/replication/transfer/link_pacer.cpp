@@ -7,14 +7,17 @@ namespace {
 
 // Lost time is made up to this extent, which covers late timers.
 constexpr Duration kMaximumCatchUp = 2ms;
-// Bulk traffic yields fully to a foreground burst of this length, but to no more than this share of a longer period, so
-// that a transfer finishes beside a tenant that fills the link (F31).
-constexpr Duration kMaximumYield = 100ms;
+// Bulk traffic yields fully to a foreground burst of this size, between these times. It yields no more than this share
+// of a longer period, so that a transfer finishes beside a tenant that fills the link (F31).
+constexpr std::size_t kYieldBytes = 768 * kKiB;
+constexpr Duration kMinimumYieldLimit = 100ms;
+constexpr Duration kMaximumYieldLimit = 700ms;
 constexpr double kMaximumYieldShare = 0.6;
 constexpr Duration kForegroundAveragingTime = 2s;
 // TCP's slow start stretches a burst beyond its transmission time.
 constexpr double kBurstFactor = 1.3;
-constexpr Duration kMinimumBurst = 4ms;
+constexpr Duration kMinimumBurst = 2ms;
+constexpr std::size_t kMinimumBurstBytes = 24 * kKiB;
 constexpr Duration kRefreshInterval = 50ms;
 constexpr Duration kFlowLifetime = 500ms;
 // Weights follow the remaining bytes, so that all flows on a link finish together, which no other order beats. The
@@ -22,6 +25,7 @@ constexpr Duration kFlowLifetime = 500ms;
 constexpr std::uint64_t kMaximumWeightRatio = 64;
 constexpr double kMaximumCreditFragments = 4;
 constexpr std::uint64_t kRepairWeightFactor = 16;
+constexpr std::uint64_t kRepairSizeFactor = 8;  // Among repairs, the largest gets up to 9 times the smallest's share.
 
 Duration convert_seconds(double seconds) { return Duration(static_cast<std::int64_t>(std::min(1e9 * seconds, 1e18))); }
 
@@ -58,7 +62,7 @@ Task<> LinkPacer::acquire(TransferFlow flow, std::size_t byte_count) {
 }
 
 std::uint64_t LinkPacer::get_weight(const TransferFlow& flow) const {
-  if (flow.is_repair) return kRepairWeightFactor * largest_flow_bytes_;
+  if (flow.is_repair) return kRepairWeightFactor * (largest_flow_bytes_ + kRepairSizeFactor * flow.remaining_bytes);
   // Every write is forwarded until such a flow ends.
   if (flow.is_catching_up) return largest_flow_bytes_;
   return std::max(flow.remaining_bytes, largest_flow_bytes_ / kMaximumWeightRatio);
@@ -66,7 +70,7 @@ std::uint64_t LinkPacer::get_weight(const TransferFlow& flow) const {
 
 void LinkPacer::hold_flow(std::uint64_t flow_id, Duration duration) {
   if (const auto flow = flows_.find(flow_id); flow != flows_.end())
-    flow->second.hold_end = get_time() + std::min(duration, kMaximumYield);
+    flow->second.hold_end = get_time() + std::min(duration, kMaximumYieldLimit);
 }
 
 const RateEstimator& LinkPacer::get_estimator() {
@@ -111,17 +115,18 @@ void LinkPacer::charge_foreground() {
   const std::uint64_t total = get_foreground_bytes_();
   const std::uint64_t byte_count = total - std::exchange(charged_foreground_bytes_, total);
   const Instant previous = std::exchange(last_charge_, now);
-  yield_budget_ = std::min(kMaximumYield,
+  yield_budget_ = std::min(std::clamp(get_cost(kYieldBytes), kMinimumYieldLimit, kMaximumYieldLimit),
                            yield_budget_ + std::chrono::duration_cast<Duration>((now - previous) * kMaximumYieldShare));
   Duration cost = get_cost(byte_count);
-  if (cost >= kMinimumBurst) cost = std::chrono::duration_cast<Duration>(cost * kBurstFactor);
+  const bool is_burst = cost >= kMinimumBurst && byte_count >= kMinimumBurstBytes;
+  if (is_burst) cost = std::chrono::duration_cast<Duration>(cost * kBurstFactor);
   cost = std::min(cost, yield_budget_);
   yield_budget_ -= cost;
   const double decay = std::min(1.0, std::chrono::duration<double>(now - previous) / kForegroundAveragingTime);
   foreground_share_ = foreground_share_ * (1 - decay) + std::chrono::duration<double>(cost) / kForegroundAveragingTime;
   estimator_.add_foreground_bytes(byte_count);
   next_release_ = std::max(std::max(next_release_, previous - kMaximumCatchUp) + cost, now - kMaximumCatchUp);
-  if (on_burst_ && cost >= kMinimumBurst && next_release_ - now >= kMinimumBurst) on_burst_(next_release_ - now);
+  if (on_burst_ && is_burst && next_release_ - now >= kMinimumBurst) on_burst_(next_release_ - now);
 }
 
 Task<> LinkPacer::run_dispatcher() {

@@ -8,7 +8,7 @@ namespace {
 
 constexpr double kMinimumCapacity = 16e3;
 constexpr double kMaximumCapacity = 100e9;
-constexpr double kMaximumBurstSeconds = 0.1;
+constexpr double kMaximumBurstSeconds = 0.3;
 constexpr Duration kIdleGap = 2s;
 constexpr Duration kRestartGap = 5s;
 
@@ -68,9 +68,9 @@ void RateEstimator::add_delivery(Instant now, const Delivery& delivery) {
   unsent_foreground_bytes_ = std::min(unsent_foreground_bytes_ - foreground_bytes, capacity_ * kMaximumBurstSeconds);
   period_.delivered_bytes += static_cast<double>(delivery.byte_count) + foreground_bytes;
   period_.allowed_bytes += get_rate() * convert_to_seconds(elapsed);
-  if (!delivery.queueing_delay_us) return;
+  if (delivery.is_delay_outdated) return;
   ++period_.sample_count;
-  interval_.minimum_delay = std::min<Duration>(interval_.minimum_delay, 1us * *delivery.queueing_delay_us);
+  interval_.minimum_delay = std::min<Duration>(interval_.minimum_delay, 1us * delivery.queueing_delay_us);
   if (++interval_.sample_count < kIntervalSampleCount) return;
   if (convert_to_seconds(now - interval_.start) >= kIntervalTargetCount * get_target_seconds()) finish_interval(now);
 }

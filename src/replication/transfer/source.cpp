@@ -27,6 +27,7 @@ Result<SplitChangesReply> TransferSource::serve_split(const SplitChangesRequest&
                                      std::clamp<std::size_t>(request.max_count, 1, kMaxSplitCount));
   if (!chunks) return std::unexpected(std::move(chunks.error()));
   reply.chunks = std::move(*chunks);
+  reply.allocated_bytes = store_.get_copy(request.target.volume).allocated_bytes;
   return reply;
 }
 

@@ -45,11 +45,12 @@ TEST_F(LinkPacerTest, YieldsToABurstButIsNotStarved) {
   first_count_ = 0;
   scheduler_.advance_time(50ms);
   EXPECT_EQ(first_count_, 0);
-  for (int millisecond = 0; millisecond < 2000; ++millisecond) {
+  for (int millisecond = 0; millisecond < 4000; ++millisecond) {
+    if (millisecond == 2000) first_count_ = 0;
     foreground_bytes_ += kFragmentBytes;
     scheduler_.advance_time(1ms);
   }
-  EXPECT_NEAR(first_count_, 750, 100);
+  EXPECT_NEAR(first_count_, 800, 40);
 }
 
 TEST_F(LinkPacerTest, GivesTheShareOfAHeldFlowToOthers) {
