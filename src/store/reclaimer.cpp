@@ -14,6 +14,9 @@ constexpr double kFullLiveFraction = 0.9;
 // The limit rises linearly as the free space falls from this fraction of the capacity to zero.
 constexpr double kLowSpaceFraction = 0.25;
 constexpr int kCollectorCount = 2;
+// A log write and its flush each wait for whatever is in the disk's queue, so relocation keeps that short unless space
+// is low.
+constexpr ReadLimits kBackgroundReadLimits{.request_count = 2, .merged_size = 128 * kKiB};
 constexpr std::uint64_t kRelocationBatchSize = kMiB;
 // Bounds the time on the event loop between two polls.
 constexpr std::size_t kRelocationsPerStep = 32;
@@ -46,9 +49,13 @@ Reclaimer::Reclaimer(Components components, Checkpointer& checkpointer)
   scope_.spawn(run_deferred_punches());
 }
 
-double Reclaimer::get_max_live_fraction() const {
+double Reclaimer::get_space_shortage() const {
   const StoreUsage usage = components_.streams.get_usage();
-  const double shortage = 1 - usage.free_bytes / (kLowSpaceFraction * usage.capacity_bytes + 1);
+  return 1 - usage.free_bytes / (kLowSpaceFraction * usage.capacity_bytes + 1);
+}
+
+double Reclaimer::get_max_live_fraction() const {
+  const double shortage = get_space_shortage();
   // Drops come in series when a node is drained, and what one leaves in a segment is likely to be dropped next.
   if (shortage < 0 && checkpointer_.has_recent_drop()) return 0;
   return std::max(checkpointer_.is_log_idle() ? kIdleLiveFraction : kBusyLiveFraction,
@@ -97,7 +104,8 @@ Task<Status> Reclaimer::relocate_extents(std::span<const LiveExtent> extents) {
     pieces.push_back({{live.extent.position, live.extent.range.length}, size});
     size += live.extent.range.length;
   }
-  const Result<Bytes> data = co_await components_.streams.read_pieces(pieces, Bytes::allocate(size));
+  const ReadLimits limits = get_space_shortage() > 0 ? ReadLimits{} : kBackgroundReadLimits;
+  const Result<Bytes> data = co_await components_.streams.read_pieces(pieces, Bytes::allocate(size), limits);
   if (!data && data.error().code == ErrorCode::corrupt) co_return co_await relocate_damaged_extents(extents);
   if (!data) co_return std::unexpected(data.error());
   const SegmentUsage::Pin target = components_.streams.append_bulk({&*data, 1});

@@ -13,6 +13,8 @@ class Reclaimer {
   void set_damage_observer(const Store::DamageObserver& observer) { damage_observer_ = observer; }
 
  private:
+  // Rises from 0, where space becomes low, to 1 on a full disk. It is negative above that.
+  double get_space_shortage() const;
   double get_max_live_fraction() const;
   Task<> run_collector();
   Task<Status> collect_segment(SegmentId segment);

@@ -7,8 +7,6 @@ namespace {
 
 // Reading a gap of this size costs less than a second request.
 constexpr std::uint64_t kMaxReadGap = 16 * kKiB;
-constexpr std::uint64_t kMaxReadSize = kMiB;
-constexpr std::size_t kMaxReadsInFlight = 32;
 
 Position get_end(const ReadPiece& piece) { return piece.range.position + piece.range.length; }
 
@@ -26,9 +24,10 @@ std::vector<ReadPiece> sort_pieces(const std::vector<ReadPiece>& pieces, const L
 }
 
 // Returns the longest prefix of `pieces` that one disk read serves.
-std::span<const ReadPiece> select_read(std::span<const ReadPiece> pieces, const Layout& layout) {
+std::span<const ReadPiece> select_read(std::span<const ReadPiece> pieces, const Layout& layout,
+                                       std::uint64_t max_size) {
   const Position start = pieces.front().range.position;
-  const Position limit = std::min(start + kMaxReadSize, layout.get_segment_start(layout.get_segment(start) + 1));
+  const Position limit = std::min(start + max_size, layout.get_segment_start(layout.get_segment(start) + 1));
   std::size_t count = 1;
   while (count < pieces.size() && get_end(pieces[count]) <= limit &&
          pieces[count].range.position <= get_end(pieces[count - 1]) + kMaxReadGap) {
@@ -56,7 +55,7 @@ SegmentUsage::Pin Streams::append_bulk(std::span<const Bytes> parts) {
   return {usage_, {start, bulk_.get_end() - start}};
 }
 
-Task<Result<Bytes>> Streams::read_pieces(std::vector<ReadPiece> pieces, Bytes output) {
+Task<Result<Bytes>> Streams::read_pieces(std::vector<ReadPiece> pieces, Bytes output, ReadLimits limits) {
   const Layout& layout = files_.get_layout();
   pieces = sort_pieces(pieces, layout);
   std::vector<SegmentUsage::Pin> pins;
@@ -71,8 +70,8 @@ Task<Result<Bytes>> Streams::read_pieces(std::vector<ReadPiece> pieces, Bytes ou
   std::vector<DiskRead> reads;
   std::span<const ReadPiece> remaining = pieces;
   for (std::size_t finished_count = 0; !remaining.empty() || finished_count < reads.size(); ++finished_count) {
-    while (!remaining.empty() && reads.size() - finished_count < kMaxReadsInFlight) {
-      Result<DiskRead> read = start_read(select_read(remaining, layout));
+    while (!remaining.empty() && reads.size() - finished_count < limits.request_count) {
+      Result<DiskRead> read = start_read(select_read(remaining, layout, limits.merged_size));
       if (!read) co_return std::unexpected(read.error());
       remaining = remaining.subspan(read->pieces.size());
       reads.push_back(std::move(*read));

@@ -10,6 +10,12 @@ struct ReadPiece {
   std::uint64_t output_offset = 0;
 };
 
+// How much of the disk's queue one read may take.
+struct ReadLimits {
+  std::size_t request_count = 32;
+  std::uint64_t merged_size = kMiB;  // Neighboring pieces are merged into requests of up to this size.
+};
+
 // The two streams of a store.
 class Streams {
  public:
@@ -25,7 +31,7 @@ class Streams {
 
   // Fills the ranges of `output` that `pieces` name, and yields `output`. Fails with `corrupt` if a frame is damaged or
   // unreadable. The pieces are pinned when the task starts.
-  Task<Result<Bytes>> read_pieces(std::vector<ReadPiece> pieces, Bytes output);
+  Task<Result<Bytes>> read_pieces(std::vector<ReadPiece> pieces, Bytes output, ReadLimits limits = {});
   // Appends `parts` to the bulk stream. They are durable after the bulk stream's next sync.
   SegmentUsage::Pin append_bulk(std::span<const Bytes> parts);
 
