@@ -86,7 +86,13 @@ Task<Result<ReplicateReply>> handle_start_generation(HandlerContext& context, St
 Task<Result<ReplicateReply>> handle_replicate(HandlerContext& context, ReplicateRequest request) {
   const Result<Volume*> volume = find_mirror(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
-  const Result<ReplicateReply> reply = (*volume)->get_mirror()->handle_replicate(std::move(request));
+  const bool is_commit_notice = request.mutations.empty();
+  Result<ReplicateReply> reply = (*volume)->get_mirror()->handle_replicate(std::move(request));
+  if (reply && is_commit_notice) {
+    // It acknowledges nothing, so it needs no disk write. The reply must then claim nothing that may not be durable.
+    reply->is_complete = false;
+    co_return reply;
+  }
   if (reply) co_await context.node.store.sync();
   co_return reply;
 }

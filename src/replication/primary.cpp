@@ -11,7 +11,7 @@ constexpr Duration kMirrorSlowInterval = 400ms;
 // Ends a generation whose connection makes no progress although the mirror answers probes.
 constexpr Duration kMirrorStallLimit = 30s;
 // An idle mirror learns the last commit after this delay, and can then release its tail's memory.
-constexpr Duration kCommitNoticeDelay = 250ms;
+constexpr Duration kCommitNoticeDelay = 1s;
 constexpr Duration kEmptyBacklogTimeout = 200ms;
 constexpr CallOptions kReplicateOptions{Channel::data, Duration::max()};
 
