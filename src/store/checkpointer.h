@@ -18,6 +18,7 @@ class Checkpointer {
   Task<> wait_for_capacity();
 
   std::uint64_t get_committed_number() const { return committed_number_; }
+  Duration get_tick_interval() const { return tick_interval_; }
   // Whether the log did not grow during the last tick.
   bool is_log_idle() const { return is_log_idle_; }
   // Whether a copy was dropped during the last few ticks. The ticks continue until this is false.

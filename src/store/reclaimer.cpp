@@ -69,7 +69,8 @@ Task<> Reclaimer::run_collector() {
     const auto is_sealed = [this](SegmentId segment) { return components_.streams.is_sealed(segment); };
     // Relocation takes space before it frees any, so it must leave the reserve to the log and the next checkpoint.
     while (components_.files.can_relocate()) {
-      const auto victim = usage.take_victim(get_max_live_fraction(), checkpointer_.get_committed_number(), is_sealed);
+      const auto victim = usage.take_victim(get_max_live_fraction(), checkpointer_.get_committed_number(),
+                                            get_time() - checkpointer_.get_tick_interval() / 4, is_sealed);
       if (!victim) break;
       const SegmentUsage::Pin pin(usage, {components_.files.get_layout().get_segment_start(*victim), 1});
       if (const Status status = co_await collect_segment(*victim); !status) {

@@ -86,11 +86,12 @@ std::vector<SegmentId> SegmentUsage::find_unreferenced(const SealedPredicate& is
 }
 
 std::optional<SegmentId> SegmentUsage::take_victim(double max_live_fraction, std::uint64_t committed_number,
-                                                   const SealedPredicate& is_sealed) {
+                                                   Instant max_halved_time, const SealedPredicate& is_sealed) {
   for (const auto& [rank, segment] : ranking_) {
     if (rank > max_live_fraction * kRankCount) break;
     Entry& entry = entries_.at(segment);
     if (rank == 0 || entry.is_collected || entry.summary_checkpoint > committed_number || !is_sealed(segment)) continue;
+    if (entry.halved_time > max_halved_time) continue;
     entry.is_collected = true;
     return segment;
   }
@@ -128,6 +129,7 @@ void SegmentUsage::set_live_bytes(SegmentId segment, Entry& entry, std::uint64_t
   if (const std::uint64_t rank = get_rank(live_bytes); rank != old_rank) {
     ranking_.erase({old_rank, segment});
     ranking_.emplace(rank, segment);
+    if (old_rank > kRankCount / 2 && rank <= kRankCount / 2) entry.halved_time = get_time();
   }
   if (!std::exchange(entry.is_dirty, true)) dirty_segments_.push_back(segment);
 }

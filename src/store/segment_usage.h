@@ -54,9 +54,10 @@ class SegmentUsage {
 
   std::vector<SegmentId> find_unreferenced(const SealedPredicate& is_sealed) const;
   // Returns the sealed segment with the fewest live bytes, if they are at most `max_live_fraction` of it and checkpoint
-  // `committed_number` holds its whole summary. It is not returned again unless it gains live data.
+  // `committed_number` holds its whole summary. It is not returned again unless it gains live data. A segment that fell
+  // below half live after `max_halved_time` is skipped, since a sequential overwrite may be about to empty it.
   std::optional<SegmentId> take_victim(double max_live_fraction, std::uint64_t committed_number,
-                                       const SealedPredicate& is_sealed);
+                                       Instant max_halved_time, const SealedPredicate& is_sealed);
   // Makes a segment that take_victim returned eligible again.
   void return_victim(SegmentId segment) { get_entry(segment).is_collected = false; }
 
@@ -67,6 +68,7 @@ class SegmentUsage {
     std::uint64_t live_bytes = 0;
     std::int64_t pin_count = 0;
     std::uint64_t summary_checkpoint = 0;  // The first checkpoint that holds the whole summary.
+    Instant halved_time = Instant::min();
     bool is_dirty = false;
     bool is_collected = false;
   };
