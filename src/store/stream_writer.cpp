@@ -25,8 +25,11 @@ constexpr std::uint64_t kMaxPrewrittenWriteSize = 16 * kKiB;
 constexpr std::uint64_t kMaxBusyPrewrittenWriteSize = 96 * kKiB;
 constexpr Duration kBusyWriteInterval = 1ms;
 constexpr std::uint64_t kWritesBeforePrewrite = 32;
-constexpr std::uint64_t kPrewriteFrames = 4 * kBufferFrames;
-constexpr std::uint64_t kMaxPrewriteWindowFrames = 4 * kPrewriteFrames;
+// A log write can wait for a whole prewrite, so a stream of small writes has small ones.
+constexpr std::uint64_t kWritesPerPrewrite = 24;
+constexpr std::uint64_t kMinPrewriteFrames = 128 * kKiB / kFrameSize;
+constexpr std::uint64_t kMaxPrewriteFrames = kMiB / kFrameSize;
+constexpr std::uint64_t kMaxPrewriteWindowFrames = 4 * kMaxPrewriteFrames;
 
 Bytes allocate_buffer() { return Bytes::allocate(kBufferSize, kBlockSize); }
 
@@ -150,7 +153,6 @@ void StreamWriter::submit_writes() {
   const std::uint64_t lead =
       std::clamp(kWritesPerCreation * mean_write_size_, layout_.segment_size / 8, layout_.segment_size * 3 / 4);
   prepare_segment(layout_.get_segment(end_ + lead));
-  start_prewrite();
 }
 
 Task<> StreamWriter::write_batch(StreamRange frames, ByteChain chain, PendingWrite& write) {
@@ -158,6 +160,7 @@ Task<> StreamWriter::write_batch(StreamRange frames, ByteChain chain, PendingWri
   co_await write_frames(frames.position, std::move(chain));
   write.is_complete = true;
   complete_writes();
+  start_prewrite();  // The disk is idle while the replies and the next requests travel.
 }
 
 Task<> StreamWriter::write_frames(FrameIndex first, ByteChain chain) {
@@ -221,8 +224,10 @@ void StreamWriter::start_prewrite() {
   // The distance from the end keeps the next few writes from waiting for the zeros.
   const FrameIndex start = prewritten_end_ > submitted_end_ + window / 4
                                ? prewritten_end_
-                               : round_up(std::max(prewritten_end_, submitted_end_ + window / 4), kBufferFrames);
-  const std::uint64_t unit = std::min(kPrewriteFrames, layout_.get_segment_frame_count());
+                               : round_up(std::max(prewritten_end_, submitted_end_ + window / 4), kMinPrewriteFrames);
+  const std::uint64_t unit =
+      std::clamp(std::bit_floor(kWritesPerPrewrite * mean_write_size_ / kFrameSize), kMinPrewriteFrames,
+                 std::min(kMaxPrewriteFrames, layout_.get_segment_frame_count()));
   prewrite_start_ = start;
   prewritten_end_ = round_up(start + 1, unit);
   scope_.spawn(prewrite({start, prewritten_end_ - start}));
@@ -232,8 +237,12 @@ Task<> StreamWriter::prewrite(StreamRange frames) {
   static const Bytes zeros = allocate_zero_buffer();
   const auto segment = prepare_segment(frames.position / layout_.get_segment_frame_count());
   co_await segment->created;
-  if (!segment->file.is_prewritten)
-    co_await write_frames(frames.position, ByteChain(frames.length / kBufferFrames, zeros));
+  if (!segment->file.is_prewritten) {
+    ByteChain chain;
+    split_range(frames, kBufferFrames,
+                [&](StreamRange part) { chain.push_back(zeros.slice(0, part.length * kFrameSize)); });
+    co_await write_frames(frames.position, std::move(chain));
+  }
   prewrite_start_.reset();
   prewrite_completed_.notify_all();
 }
