@@ -52,6 +52,14 @@ UniqueDescriptor create_socket(const SocketAddress& address) {
   return socket;
 }
 
+// Linux doubles a process's descriptor table on demand, and with several threads each doubling waits for an RCU grace
+// period: 10 to 30 ms on the event loop. A server therefore grows it once, to cover the connections of a full fleet.
+void reserve_descriptor_table(int descriptor) {
+  constexpr long kDescriptorCount = 8192;
+  const long highest = std::min(kDescriptorCount, ::sysconf(_SC_OPEN_MAX)) - 1;
+  const UniqueDescriptor duplicate(::fcntl(descriptor, F_DUPFD_CLOEXEC, highest));
+}
+
 SocketAddress get_local_address(int descriptor) {
   SocketAddress address;
   ::getsockname(descriptor, address.get_pointer(), &address.length);
@@ -224,6 +232,7 @@ Result<std::unique_ptr<Listener>> open_listener(const std::string& address, bool
   const SocketAddress& local = resolved->front();
   if (local.is_unix()) remove_stale_socket(local);
   UniqueDescriptor socket = create_socket(local);
+  if (socket) reserve_descriptor_table(socket.get());
   if (socket && is_shared && !local.is_unix()) enable_option(socket.get(), SOL_SOCKET, SO_REUSEPORT);
   if (!socket || ::bind(socket.get(), local.get_pointer(), local.length) != 0 ||
       ::listen(socket.get(), SOMAXCONN) != 0) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "io/event_loop.h"
+#include "io/file.h"
 
 namespace fhv {
 namespace {
@@ -27,6 +28,29 @@ TEST_P(StreamTest, DeliversMessagesOfEverySizeInOrder) {
   }
   for (const Bytes& expected : messages) ASSERT_TRUE(loop_.run(reader_.read_exactly(expected.size())) == expected);
   loop_.run(writer.wait_for_backlog(0));
+}
+
+TEST_P(StreamTest, DeliversLargeRepliesThroughAFullSocket) {
+  const Bytes reply = Bytes::allocate(24 * kMiB);
+  for (std::size_t offset = 0; offset < reply.size(); ++offset)
+    reply.mutable_data()[offset] = static_cast<char>(offset % 251);
+  BatchWriter writer(*server_);
+  writer.enqueue({reply.slice(0, 5), reply.slice(5)});
+  EXPECT_TRUE(loop_.run(BufferedReader(*client_).read_exactly(reply.size())) == reply);
+}
+
+TEST_P(StreamTest, EndsWhenDestroyedDuringALargeReply) {
+  const Bytes reply = Bytes::allocate_zeroed(32 * kMiB);
+  TaskScope scope;
+  std::ignore = start_task(scope, server_->write_all({reply}));
+  scope.cancel();
+  server_.reset();
+  EXPECT_FALSE(loop_.run(BufferedReader(*client_).read_exactly(reply.size())));
+}
+
+TEST_P(StreamTest, ListenerReservesTheDescriptorTable) {
+  const std::string status = read_small_file("/proc/self/status", 64 * kKiB).value();
+  EXPECT_GE(std::stol(status.substr(status.find("FDSize:") + 7)), std::min(8192L, ::sysconf(_SC_OPEN_MAX)));
 }
 
 TEST_P(StreamTest, ReportsAnEndThatArrivedWithTheData) {
