@@ -166,7 +166,11 @@ Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesR
   if (Status prepared = prepare_source(context, request.target, request.range.through); !prepared) {
     co_return std::unexpected(std::move(prepared.error()));
   }
-  co_return co_await context.node.transfers.get_source().serve_pull(std::move(request));
+  Result<PullChangesReply> reply = co_await context.node.transfers.get_source().serve_pull(request);
+  if (!reply && reply.error().code == ErrorCode::corrupt) {
+    context.scrubber.report_damage(request.target.volume, request.range.start, request.range.end);
+  }
+  co_return reply;
 }
 
 Task<Result<FetchFragmentReply>> handle_fetch_fragment(HandlerContext& context, FetchFragmentRequest request) {

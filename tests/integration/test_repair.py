@@ -16,23 +16,23 @@ DAMAGED_OFFSETS = (MIB + 100, 7 * MIB + 100)
 
 @pytest.fixture
 def cluster(create_cluster):
-    cluster = create_cluster(3, arguments=["--scrub-period", "0"])
+    cluster = create_cluster(4, arguments=["--scrub-period", "0"])
     cluster.create_volume("disk", size="1G", owner="n0", mirror="n1")
     return cluster
 
 
-def find_stored_samples(cluster, node_name):
-    """Returns the segment file and the position of each intact sample of DAMAGED_OFFSETS."""
+def find_stored_samples(cluster, node_name, offsets=DAMAGED_OFFSETS):
+    """Returns the segment file and the position of each intact sample at `offsets` of CONTENTS."""
     locations = []
     for path, content in cluster.read_segments(node_name).items():
-        positions = (content.find(CONTENTS[offset:offset + 16]) for offset in DAMAGED_OFFSETS)
+        positions = (content.find(CONTENTS[offset:offset + 16]) for offset in offsets)
         locations += [(path, position) for position in positions if position >= 0]
     return locations
 
 
-def damage_copy(cluster, node_name):
-    locations = find_stored_samples(cluster, node_name)
-    assert len(locations) == len(DAMAGED_OFFSETS)
+def damage_copy(cluster, node_name, offsets=DAMAGED_OFFSETS):
+    locations = find_stored_samples(cluster, node_name, offsets)
+    assert len(locations) > 0.9 * len(offsets)  # A frame's trailer can split a sample.
     for path, position in locations:
         with path.open("r+b") as segment:
             os.pwrite(segment.fileno(), bytes([os.pread(segment.fileno(), 1, position)[0] ^ 1]), position)
@@ -66,3 +66,11 @@ def test_garbage_collection_starts_the_repair(cluster, node_name):
     handle.trim(16 * len(CONTENTS), len(CONTENTS))
     assert_repair(cluster, node_name)
     assert "garbage collection found" in cluster.read_log(node_name)
+
+
+def test_move_starts_the_repair_of_its_source(cluster):
+    connect_nbd(cluster.start_gateway("nbd"), "disk").pwrite(CONTENTS, 0)
+    offsets = range(100, len(CONTENTS), 32 << 10)  # Whichever part the mirror is asked for.
+    damage_copy(cluster, "n1", offsets)
+    cluster.run("move", "disk", "--to", "n3")
+    wait_until(lambda: find_stored_samples(cluster, "n1", offsets), "the repair", interval=0.5)
