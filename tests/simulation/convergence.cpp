@@ -72,7 +72,7 @@ std::string describe_pending_work(SimulatedCluster& cluster, Oracle& oracle, con
     }
   }
   for (const auto& [id, history] : oracle.get_volumes()) {
-    if (history.get_latest().is_deleted && history.get_latest().generation > 1 && oracle.count_deletion_records(id) < 3)
+    if (history.get_latest().is_deleted && oracle.count_deletion_records(id) < 3)
       return "a deletion lacks records: " + format_configuration(history.get_latest());
   }
   return disk_loss.has_corruption() ? "corruption remains: the scrub did not repair it" : "";

@@ -33,7 +33,7 @@ bool DiskLoss::is_redundant(const VolumeHistory& history) {
         record && !record->configuration.is_deleted && find_role(record->configuration, member->id) != Role::none;
     if (is_member && record->configuration.generation < latest.generation) return false;
   }
-  if (latest.is_deleted && latest.generation > 1) return oracle_.count_deletion_records(latest.volume) >= 3;
+  if (latest.is_deleted) return oracle_.count_deletion_records(latest.volume) >= 3;
   return std::ranges::all_of(std::array{Role::owner, Role::mirror, Role::witness}, [&](Role role) {
     const Member& member = get_member(latest, role);
     const SimulatedHost& host = cluster_.get_host(member.name);
