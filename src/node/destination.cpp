@@ -95,6 +95,11 @@ SubscribeRequest Destination::make_subscription() const {
 
 bool Destination::is_ready() const { return stream_state_ == StreamState::live && volume_.get_copy().gaps.empty(); }
 
+void Destination::follow_stream() {
+  stream_state_ = StreamState::live;
+  if (transfer_scope_.is_empty()) transfer_scope_.spawn(run_transfer());
+}
+
 void Destination::count_forwarded_bytes(std::size_t byte_count) {
   unsynced_bytes_ += byte_count;
   forwarded_bytes_ += byte_count;
@@ -135,8 +140,7 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
   if (request.start) {
     if (drop_discarded_parts(volume_)) transfer_scope_.cancel();
     if (join_stream(node_.store, volume, *request.start)) transfer_scope_.cancel();
-    stream_state_ = StreamState::live;
-    if (transfer_scope_.is_empty()) transfer_scope_.spawn(run_transfer());
+    follow_stream();
   }
   for (const Mutation& mutation : request.mutations) count_forwarded_bytes(get_payload_size(mutation.operations));
   if (unsynced_bytes_ > node_.store.get_usage().free_bytes && !request.mutations.empty()) {
@@ -173,6 +177,9 @@ Task<> Destination::run_move() {
     }
     job_.total_bytes = reply->allocated_bytes;
     if (reply->source) apply_limits(*reply->source);
+    // During a rolling upgrade, the owner may have ignored the suspension.
+    const bool is_restart = request.stream_action == StreamAction::restart && stream_state_ == StreamState::restarting;
+    if (is_restart && !reply->has_new_stream) follow_stream();
     if (request.move.phase == MovePhase::ready && request.move.plan.hands_off_when_ready) {
       co_await request_handoff();
       co_await sleep_for(backoff.draw_delay());

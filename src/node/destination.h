@@ -34,6 +34,7 @@ class Destination {
   SubscribeRequest make_subscription() const;
   bool is_ready() const;
   void apply_limits(const ProbeReply& source);
+  void follow_stream();
   void count_forwarded_bytes(std::size_t byte_count);
 
   Task<> run_tasks();

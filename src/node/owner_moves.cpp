@@ -70,7 +70,7 @@ Result<SubscribeReply> OwnerRole::handle_subscribe(const SubscribeRequest& reque
     }
     end_move();
   }
-  const SubscribeReply reply{volume_.get_copy().allocated_bytes};
+  SubscribeReply reply{volume_.get_copy().allocated_bytes};
   // A handoff relies on the destination's boot and stream as they were when it began.
   if (is_current && outgoing_move_->status.phase == MovePhase::handing_off) return reply;
   const bool must_detach = plan.is_offline && !volume_.get_record().is_detached;
@@ -84,6 +84,7 @@ Result<SubscribeReply> OwnerRole::handle_subscribe(const SubscribeRequest& reque
   } else if (!has_stream || stream->is_broken() || request.stream_action == StreamAction::restart) {
     outgoing_move_->status.phase = std::min(request.move.phase, MovePhase::seeding);
     primary_->start_seed_stream(request.destination, plan.id);
+    reply.has_new_stream = true;
   }
   if (must_detach) spawn_operation(run_detach(), {});
   move_changed_.notify_all();

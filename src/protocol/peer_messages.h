@@ -114,6 +114,7 @@ struct ConfirmRequest {
 struct SubscribeReply {
   std::uint64_t allocated_bytes = 0;
   std::optional<ProbeReply> source;  // Present if the owner is the source of the move, which saves probing it.
+  bool has_new_stream = false;
 };
 
 // What a destination needs from its stream of live mutations. The values are part of the wire format: append only.

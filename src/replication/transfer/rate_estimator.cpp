@@ -11,6 +11,7 @@ constexpr double kMaximumCapacity = 100e9;
 constexpr double kMaximumBurstSeconds = 0.3;
 constexpr Duration kIdleGap = 2s;
 constexpr Duration kRestartGap = 5s;
+constexpr double kRestartShare = 1.0 / 32;
 
 // A tenant's request takes less time on a faster link, so the queue is limited in bytes, between these times. A
 // fragment is also delayed by part of its own transmission.
@@ -53,11 +54,15 @@ std::size_t RateEstimator::get_fragment_size() const {
 }
 
 void RateEstimator::restart_if_idle(Instant now) {
-  if (now - last_sample_time_ > kRestartGap) *this = {};
+  if (now - last_sample_time_ < kRestartGap || is_restarted_) return;
+  const double capacity = std::max(kInitialRate, kRestartShare * capacity_);
+  *this = {};
+  capacity_ = capacity;
 }
 
 void RateEstimator::add_delivery(Instant now, const Delivery& delivery) {
   const Duration elapsed = now - std::exchange(last_sample_time_, now);
+  is_restarted_ = false;
   if (elapsed > kIdleGap) {
     unsent_foreground_bytes_ = 0;
     interval_ = {now};

@@ -22,7 +22,7 @@ class RateEstimator {
 
   void add_foreground_bytes(std::uint64_t byte_count) { unsent_foreground_bytes_ += static_cast<double>(byte_count); }
   void add_delivery(Instant now, const Delivery& delivery);
-  // Forgets the link after seconds without a delivery, since its capacity may have changed.
+  // Starts again from a low rate after seconds without a delivery, since the capacity may have changed.
   void restart_if_idle(Instant now);
 
  private:
@@ -48,7 +48,8 @@ class RateEstimator {
   double capacity_ = kInitialRate;
   double minimum_capacity_ = 0;
   double gain_ = 1;
-  double probe_gain_ = 1;  // Added to the gain while there is no queue and the capacity has been growing.
+  double probe_gain_ = 1;     // Added to the gain while there is no queue and the capacity has been growing.
+  bool is_restarted_ = true;  // No delivery has followed the last restart.
   Instant last_sample_time_;
   double unsent_foreground_bytes_ = 0;  // A burst is reported at once, but occupies the link for a while.
   Interval interval_;

@@ -75,7 +75,7 @@ TEST_F(RateEstimatorTest, FillsALinkWithinHalfASecond) {
 }
 
 TEST_F(RateEstimatorTest, ForgetsTheCapacityOfAnIdleLink) {
-  link_.run(1.25e9, 3);
+  link_.run(125e6, 3);
   link_.stay_idle(10);
   EXPECT_LT(link_.run(6.25e6, 1).mean_queue_seconds, 0.008);
 }
