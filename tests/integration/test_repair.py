@@ -36,7 +36,6 @@ def damage_copy(cluster, node_name, offsets=DAMAGED_OFFSETS):
     for path, position in locations:
         with path.open("r+b") as segment:
             os.pwrite(segment.fileno(), bytes([os.pread(segment.fileno(), 1, position)[0] ^ 1]), position)
-            os.fsync(segment.fileno())
 
 
 def assert_repair(cluster, node_name):
