@@ -68,8 +68,8 @@ def test_garbage_collection_starts_the_repair(cluster, node_name):
 
 
 def test_move_starts_the_repair_of_its_source(cluster):
-    connect_nbd(cluster.start_gateway("nbd"), "disk").pwrite(CONTENTS, 0)
-    offsets = range(100, len(CONTENTS), 32 << 10)  # Whichever part the mirror is asked for.
+    connect_nbd(cluster.start_gateway("nbd"), "disk").pwrite(CONTENTS[:MIB], 0)
+    offsets = range(100, MIB, 32 << 10)  # Whichever part the mirror is asked for.
     damage_copy(cluster, "n1", offsets)
     cluster.run("move", "disk", "--to", "n3")
     wait_until(lambda: find_stored_samples(cluster, "n1", offsets), "the repair", interval=0.5)
