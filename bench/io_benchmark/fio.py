@@ -19,7 +19,7 @@ def run_fio(arguments: list[str]) -> Load:
     result = subprocess.run(["fio", *COMMON_ARGUMENTS, *arguments], text=True, capture_output=True)
     if result.returncode != 0:
         raise BenchmarkError(f"fio {' '.join(arguments)} exited with {result.returncode}: {result.stderr[-2000:]}")
-    job = json.loads(result.stdout[result.stdout.index("{"):])["jobs"][0]  # The nbd engine prints lines first.
+    job, *other_groups = json.loads(result.stdout[result.stdout.index("{"):])["jobs"]  # The nbd engine prints first.
     totals = job["write"] if job["write"]["total_ios"] > 0 else job["read"]
     percentiles = totals["lat_ns"]["percentile"]
     return Load(totals["total_ios"], job["write"]["io_bytes"], {
@@ -31,4 +31,5 @@ def run_fio(arguments: list[str]) -> Load:
         "p999_us": percentiles["99.900000"] / 1e3,
         "max_us": totals["lat_ns"]["max"] / 1e3,
         "generator_cpu_percent": job["usr_cpu"] + job["sys_cpu"],
+        **{"second_group_iops": group["write"]["iops"] for group in other_groups[:1]},
     })

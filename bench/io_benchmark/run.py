@@ -9,13 +9,14 @@ import statistics
 import tempfile
 from pathlib import Path
 
-from drain_benchmark.cluster import Document, log_progress, open_cluster
+from drain_benchmark.cluster import Document, LocalCluster, log_progress, open_cluster
 from drain_benchmark.options import DURATION_UNITS, REPOSITORY, ClusterOptions, parse_quantity, parse_size
 from io_benchmark.suite import Context, Figures, Suite
 
 COMMAND_TIMEOUT = 600.0
 SUSTAINED_JOBS = ["nbd_write_4k_4_volumes_*"]
 SUSTAINED_DURATION = 300.0
+INITIAL_CPUS = sorted(os.sched_getaffinity(0))
 
 
 def load_suites() -> list[Suite]:
@@ -35,6 +36,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--fhv", type=Path, action="append",
                         help="the binary (default: build/fhv); several are timed alternately")
     parser.add_argument("--nodes", type=int, default=4, help="default: 4")
+    parser.add_argument("--node-cpus", type=int, help="confine each node to this many CPUs (default: no limit)")
     parser.add_argument("--repeats", type=int, default=3, help="runs, each on a new cluster (default: 3)")
     parser.add_argument("--duration", type=lambda text: parse_quantity(text, DURATION_UNITS),
                         help="of each job (default: 8s)")
@@ -56,6 +58,9 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
             parser.error(f"--fhv {path} is not an executable file; run make build")
     if options.repeats < 1 or options.nodes < 3 or options.data_size < 32 << 20:
         parser.error("the minimums are --repeats 1, --nodes 3 and --data-size 32M")
+    if options.node_cpus is not None and not 0 < options.node_cpus * options.nodes < len(INITIAL_CPUS):
+        parser.error(f"--node-cpus {options.node_cpus} times --nodes {options.nodes} must be from 1 to "
+                     f"{len(INITIAL_CPUS) - 1}, which leaves a CPU for the gateways and the load")
     return options
 
 
@@ -65,10 +70,21 @@ def summarize_runs(runs: list[Figures]) -> dict[str, list[float]]:
             for name, values in columns.items()}
 
 
+def confine_nodes(cluster: LocalCluster[ClusterOptions], cpu_count: int) -> None:
+    """Gives each node `cpu_count` CPUs of its own, and the rest to the processes that start later."""
+    pids = [process["pid"] for process in cluster.list_processes().values() if process["pid"] is not None]
+    for index, pid in enumerate(pids):
+        for thread_path in Path(f"/proc/{pid}/task").iterdir():
+            os.sched_setaffinity(int(thread_path.name), INITIAL_CPUS[index * cpu_count:(index + 1) * cpu_count])
+    os.sched_setaffinity(0, INITIAL_CPUS[len(pids) * cpu_count:])
+
+
 def run_suite(options: argparse.Namespace, binary: Path, suite: Suite, runs: dict[str, list[Figures]]) -> None:
     cluster_options = ClusterOptions(binary, options.directory, options.log_directory, options.nodes, options.nodes,
                                      COMMAND_TIMEOUT, ["--no-orchestrator"])
     with open_cluster(cluster_options, None) as cluster:
+        if options.node_cpus is not None:
+            confine_nodes(cluster, options.node_cpus)
         context = Context(cluster, select_jobs(suite, options.jobs), options.duration, options.data_size, options.tcp)
         for name, figures in suite.run_jobs(context):
             log_progress(f"{binary.name} {name} " + " ".join(f"{key}={value:.1f}" for key, value in figures.items()))
@@ -85,8 +101,9 @@ def run_benchmark(options: argparse.Namespace) -> Document:
             for binary in options.fhv:
                 run_suite(options, binary, suite, runs[binary])
     return {
-        "parameters": {name: vars(options)[name] for name in ("nodes", "repeats", "duration", "data_size", "tcp")},
-        "machine": {"cpu_count": len(os.sched_getaffinity(0)), "initial_load_average": round(initial_load, 1)},
+        "parameters": {name: vars(options)[name]
+                       for name in ("nodes", "node_cpus", "repeats", "duration", "data_size", "tcp")},
+        "machine": {"cpu_count": len(INITIAL_CPUS), "initial_load_average": round(initial_load, 1)},
         "results": {str(binary): {name: summarize_runs(figures) for name, figures in jobs.items()}
                     for binary, jobs in runs.items()},
     }
