@@ -3,9 +3,8 @@
 namespace fhv::block {
 namespace {
 
-// The owner visits every extent in a command's range on its event loop, so these bound the delay for other volumes.
+// Bounds the index changes that one command makes between two checkpoints.
 constexpr std::uint64_t kMaxZeroLength = 256 * kMiB;
-constexpr std::uint64_t kMaxMapLength = kGiB;
 
 template <typename Reply>
 Task<Result<Reply>> execute_command(VolumeClient& volume, Command command) {
@@ -131,7 +130,6 @@ Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length) 
 }
 
 Task<Result<std::vector<Extent>>> DiskClient::map_extents(MapExtents command) {
-  command.length = std::min(command.length, kMaxMapLength);
   return execute_command<std::vector<Extent>>(*volume_, command);
 }
 

@@ -134,6 +134,15 @@ def test_sparse_image_stays_sparse_through_import_and_moves(cluster, gateway, na
     assert [(extent["start"], extent["length"]) for extent in extents if extent["data"]] == ranges
 
 
+def test_block_status_continues_a_long_allocated_range(cluster, gateway, name):
+    cluster.create_volume(name)
+    handle = connect_export(gateway, name)
+    for offset in (3 * MIB, 28 * MIB):
+        handle.pwrite(b"x" * (25 * MIB), offset)
+    extents = json.loads(run_tool("qemu-img", "map", "--output=json", "-f", "raw", handle.get_uri()))
+    assert [(extent["start"], extent["length"]) for extent in extents if extent["data"]] == [(3 * MIB, 50 * MIB)]
+
+
 def test_block_status_pages_through_a_fragmented_disk(cluster, gateway, name):
     cluster.create_volume(name)
     handle = connect_export(gateway, name)

@@ -13,6 +13,8 @@ constexpr std::uint64_t kDiskObject = 0;
 constexpr std::string_view kAttachmentKey = "attachment";
 // A write is checked for zeros in aligned units of this size, the block size of common guest file systems.
 constexpr std::uint64_t kSparseUnitSize = 4 * kKiB;
+constexpr std::uint64_t kMapWindowSize = 16 * kMiB;
+constexpr std::uint64_t kMaxMapLength = kGiB;
 
 bool is_all_zero(std::string_view bytes) {
   return bytes.empty() || (bytes.front() == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
@@ -85,9 +87,7 @@ class Executor {
       return std::unexpected(status.error());
     }
     const std::size_t max_count = std::clamp(command.max_count, 1U, kMaxExtentCount);
-    const std::vector<ExtentRange> ranges =
-        transaction_.list_extents({kDiskObject, command.offset, command.length}, max_count);
-    const std::uint64_t end = command.offset + command.length;
+    const auto [ranges, end] = list_allocated_ranges(command, max_count);
     std::vector<Extent> extents;
     std::uint64_t position = command.offset;
     for (const ExtentRange& range : ranges) {
@@ -105,6 +105,23 @@ class Executor {
   }
 
  private:
+  // Returns the allocated ranges in a prefix of the command's range, and the end of that prefix. The index may hold one
+  // extent per 4 KiB of a range, so the prefix is limited to what the event loop lists in about a millisecond.
+  std::pair<std::vector<ExtentRange>, std::uint64_t> list_allocated_ranges(const MapExtents& command,
+                                                                           std::size_t max_count) {
+    std::vector<ExtentRange> ranges;
+    std::uint64_t end = command.offset, allocated_bytes = 0;
+    const std::uint64_t limit = command.offset + std::min(command.length, kMaxMapLength);
+    while (end < limit && allocated_bytes < kMapWindowSize && ranges.size() < max_count) {
+      const std::uint64_t start = std::exchange(end, std::min(limit, (end / kMapWindowSize + 1) * kMapWindowSize));
+      for (const ExtentRange& range :
+           transaction_.list_extents({kDiskObject, start, end - start}, max_count - ranges.size())) {
+        allocated_bytes += ranges.emplace_back(range).length;
+      }
+    }
+    return {std::move(ranges), end};
+  }
+
   Result<Attachment> load_attachment() {
     const std::optional<Bytes> value = transaction_.get_value(kAttachmentKey);
     Result<Attachment> attachment = value ? decode<Attachment>(*value) : Attachment{};
