@@ -9,6 +9,7 @@
 #include "cli/metrics_server.h"
 #include "cli/service_manager.h"
 #include "node/node.h"
+#include "rpc/credential.h"
 #include "store/disk_store.h"
 
 namespace fhv {
@@ -49,6 +50,9 @@ NodeOptions get_node_options(const Arguments& arguments) {
 }
 
 Task<Status> run_node(const Arguments& arguments, Transport& transport) {
+  if (const auto credential = load_administrator_credential(arguments.cluster_directory); !credential) {
+    co_return make_failure(credential.error());
+  }
   const std::string name = arguments.get_text("--name");
   const std::vector<NodeEntry> entries = transport.list_nodes();
   const auto entry = std::ranges::find(entries, name, &NodeEntry::name);

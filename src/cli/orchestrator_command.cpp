@@ -68,6 +68,9 @@ Result<ApiServer> start_api_server(const Arguments& arguments, Transport& transp
 }
 
 Task<Status> run_process(const Arguments& arguments, Transport& transport) {
+  if (Status status = check_role(arguments.cluster_directory, Identity::Role::administrator); !status) {
+    co_return make_failure(status.error());
+  }
   Reconciler reconciler(transport, {.grace = arguments.get_duration("--grace"), .is_background = true});
   const Result<ApiServer> server = start_api_server(arguments, transport, reconciler);
   if (!server) co_return std::unexpected(server.error());

@@ -16,8 +16,10 @@ namespace {
 constexpr std::size_t kMaxRowCount = 3;
 constexpr std::size_t kMaxNameCount = 6;
 
-void add_problems(std::vector<TableRow>& rows, std::string title, const std::vector<VolumeProblem>& problems) {
-  rows.push_back({std::move(title), problems.empty() ? "none" : std::to_string(problems.size())});
+void add_problems(std::vector<TableRow>& rows, std::string title, const std::vector<VolumeProblem>& problems,
+                  bool is_partial) {
+  const char* none = is_partial ? "none that is known" : "none";
+  rows.push_back({std::move(title), problems.empty() ? none : std::to_string(problems.size())});
   for (const VolumeProblem& problem : std::span(problems).first(std::min(problems.size(), kMaxRowCount))) {
     rows.push_back({"", fmt::format("{}: {}", problem.volume->configuration.properties.name, problem.cause)});
   }
@@ -39,13 +41,14 @@ void print_summary(const FleetView& view) {
         fmt::format("{} {}", summary.volume_counts[index], get_state_name(static_cast<VolumeState>(index))));
   }
   rows.push_back({"Volumes", fmt::format("{}", fmt::join(volume_counts, ", "))});
-  if (view.nodes.can_hide_volume()) rows.push_back({"", "the unreachable nodes may hold volumes that are not counted"});
+  const bool is_partial = view.nodes.can_hide_volume();
+  if (is_partial) rows.push_back({"", "the unreachable nodes may hold volumes that are not counted"});
   rows.push_back({"Space", fmt::format("{} allocated of {}", format_size(summary.allocated_bytes),
                                        format_size(summary.capacity_bytes))});
   rows.push_back(
       {"Moves", fmt::format("{}, {} to copy", summary.move_count, format_size(summary.remaining_move_bytes))});
-  add_problems(rows, "At risk", summary.volumes_at_risk);
-  add_problems(rows, "Stalled", summary.stalled_moves);
+  add_problems(rows, "At risk", summary.volumes_at_risk, is_partial);
+  add_problems(rows, "Stalled", summary.stalled_moves, is_partial);
   for (std::size_t index = 0; index < std::min(summary.fullest_nodes.size(), kMaxRowCount); ++index) {
     const NodeView& node = *summary.fullest_nodes[index];
     rows.push_back({index == 0 ? "Fullest" : "",

@@ -38,10 +38,13 @@ def test_tenant_reaches_only_its_volumes_and_sends_no_verb(cluster):
     for command in (["verb", "detach", "own", "--node", own["owner"], "--generation", own["generation"]],
                     ["move", "own", "--to", own["mirror"]], ["volume", "resize", "own", "--size", "1G"],
                     ["volume", "create", "new", "--kind", "file"], ["node", "cordon", "n0"], ["scan"],
+                    ["orchestrator", "run", "--listen", "none"],
+                    ["node", "run", "--name", "n0", "--data-directory", cluster.root / "data"],
                     ["credential", "create", "other", "--volume", "foreign", "--output", cluster.root / "other"]):
         result = cluster.run(*command, "--cluster", tenant, expected_status=None)
         assert result.returncode != 0 and "administrator" in result.stderr, (command, result.stderr)
     assert cluster.get_volume("own") == own
+    assert not (cluster.root / "data").exists()
 
     with BlockWriter(gateway, "own"):
         cluster.run("move", "own", "--to", own["witness"])
@@ -113,7 +116,8 @@ def test_operator_administers_until_revoked_and_issues_nothing(cluster):
         assert "administrator's" in cluster.run(*command, "--cluster", operator, expected_status=REFUSED).stderr
     cluster.run("credential", "revoke", "operator")
     assert "is revoked" in cluster.run("node", "cordon", "n1", "--cluster", operator, expected_status=None).stderr
-    assert "is revoked" in cluster.run("status", "--cluster", operator).stdout
+    status = cluster.run("status", "--cluster", operator).stdout
+    assert "is revoked" in status and "none that is known" in status
     assert [node["state"] for node in cluster.run_json("node", "list")["nodes"]].count("cordoned") == 0
     cluster.run("volume", "delete", "disk")
 
