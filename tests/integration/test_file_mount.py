@@ -148,6 +148,20 @@ def test_parallel_overwrites_of_one_file_stay_atomic(mounts):
     assert (mounts[1] / "shared").read_bytes()[block_size:] == expected
 
 
+def test_redundant_chmod_undoes_another_mounts_change_and_sets_a_stale_change_time(mounts):
+    first, second = (mount / "file" for mount in mounts)
+    first.touch()
+    for _ in range(20):
+        first.chmod(0o600)
+        second.chmod(0o640)
+        first.chmod(0o600)
+        assert second.stat().st_mode & 0o777 == 0o600
+    change_time = first.stat().st_ctime_ns
+    time.sleep(0.02)
+    first.chmod(0o600)
+    assert second.stat().st_ctime_ns > change_time
+
+
 def test_sparse_file_reports_its_holes(mounts):
     with (mounts[0] / "file").open("wb", 0) as file:
         os.pwrite(file.fileno(), b"x" * 8192, 1 << 40)

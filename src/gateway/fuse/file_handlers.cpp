@@ -105,6 +105,7 @@ Task<> send_write(FuseRequest request, Write command, Bytes data, bool is_writeb
   const auto reply =
       co_await execute_io(request.mount.session, is_writeback, {context.uid, context.gid}, command, data);
   if (!reply) co_return request.reply_status(reply);
+  request.mount.last_changed_file = *reply;
   fuse_reply_write(request.release(), data.size());
 }
 

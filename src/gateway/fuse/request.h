@@ -24,7 +24,8 @@ struct MountState {
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.
   // FIFOs, directories and the like that this mount has removed, and that the kernel may still have open.
   std::unordered_map<InodeNumber, Attributes> removed_special_files;
-  Bytes message;  // The kernel message that is being dispatched. A large write shares it.
+  Attributes last_changed_file;  // From the latest reply to a write or a setattr. It may be out of date.
+  Bytes message;                 // The kernel message that is being dispatched. A large write shares it.
   bool is_message_shared = false;
   bool is_initializing = true;         // The first message is FUSE_INIT.
   bool is_next_reply_an_open = false;  // It then ends with a fuse_open_out.

@@ -80,7 +80,7 @@ FileResult<GetAttributes::Reply> run_command(Tree& tree, const GetAttributes& co
   if (command.is_opening && inode->attributes.link_count == 0 && !is_orphan_held_by_caller(tree, command.inode)) {
     return std::unexpected(ESTALE);
   }
-  return GetAttributes::Reply{inode->attributes, get_granted_access(tree.caller, inode->attributes)};
+  return GetAttributes::Reply{inode->attributes, get_granted_access(tree.caller, inode->attributes), tree.current_time};
 }
 
 FileResult<Attributes> run_command(Tree& tree, const SetAttributes& command) {
