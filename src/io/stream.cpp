@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kReadAheadSize = 64 * kKiB;
 // From this size on, a system call of its own costs less than copying from the read-ahead buffer.
 constexpr std::size_t kMinimumDirectReadSize = 16 * kKiB;
+// A larger batch saves nothing, and the receiver would be idle while it is collected.
+constexpr std::size_t kFullBatchSize = 256 * kKiB;
 
 // Shared by the readers of a thread, each of which copies its bytes out before it suspends.
 std::span<char> get_read_ahead_buffer() {
@@ -94,7 +96,7 @@ Task<> BatchWriter::wait_for_backlog(std::size_t byte_count) {
 Task<> BatchWriter::run_writer() {
   while (!failed_) {
     while (queued_.empty()) co_await enqueued_.wait();
-    co_await defer_until_idle();
+    if (backlog_bytes_ < kFullBatchSize) co_await defer_until_idle();
     const std::size_t batch_size = backlog_bytes_;
     failed_ = !co_await stream_.write_all(std::exchange(queued_, {}));
     backlog_bytes_ = failed_ ? 0 : backlog_bytes_ - batch_size;

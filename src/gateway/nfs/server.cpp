@@ -16,6 +16,7 @@ constexpr std::size_t kMaxConnectionCount = 4096;
 constexpr std::size_t kMaxPendingCallCount = 64;  // Per connection; further calls wait in the socket.
 constexpr std::size_t kMaxReplyBacklog = 8 * kMiB;
 constexpr std::size_t kMaxRecordSize = kMaxNfsTransferSize + 4 * kKiB;
+constexpr std::size_t kLargeRecordSize = kMaxNfsTransferSize / 4;
 constexpr std::size_t kMaxFragmentCount = 1024;
 constexpr std::uint32_t kLastFragmentBit = 1U << 31;
 constexpr Duration kRecordTimeout = 60s;
@@ -57,6 +58,8 @@ class Connection {
         co_return make_error(ErrorCode::invalid_argument, "a record of {} bytes exceeds {} bytes or {} fragments", size,
                              kMaxRecordSize, kMaxFragmentCount);
       }
+      // Another connection's large write leaves first, so that the gateway and the owner work at the same time.
+      if (size >= kLargeRecordSize) co_await defer_until_idle();
       Result<Bytes> fragment = co_await reader_.read_exactly(mark & ~kLastFragmentBit);
       if (!fragment) co_return fragment;
       fragments.push_back(std::move(*fragment));
