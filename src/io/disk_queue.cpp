@@ -14,6 +14,8 @@ namespace {
 constexpr unsigned kSubmissionEntryCount = 128;
 // The kernel keeps any excess in an overflow list, so this does not limit the operations in progress.
 constexpr unsigned kCompletionEntryCount = 1024;
+// With this many reads in progress, the disk has work until the next completion.
+constexpr std::size_t kBusyReadCount = 6;
 
 }  // namespace
 
@@ -72,13 +74,22 @@ void DiskQueue::enqueue(std::unique_ptr<DiskOperation> operation) {
             operation->flags);
   }
   // A lone read has nothing to be batched with, and the disk then works while the pass sends its messages.
-  const bool is_urgent = operation->kind == DiskOperation::Kind::read && operation_count_ == 0;
+  const bool is_read = operation->kind == DiskOperation::Kind::read;
+  const bool is_urgent = is_read && operation_count_ == 0;
+  read_count_ += is_read;
+  has_pending_write_ |= !is_read;
   io_uring_sqe_set_data(entry, operation.release());
   ++operation_count_;
   if (is_urgent) submit_pending();
 }
 
+void DiskQueue::submit_batch() {
+  const std::size_t pending_count = io_uring_sq_ready(ring_.get());
+  if (has_pending_write_ || read_count_ < pending_count + std::max(kBusyReadCount, pending_count + 1)) submit_pending();
+}
+
 void DiskQueue::submit_pending() {
+  has_pending_write_ = false;
   while (io_uring_sq_ready(ring_.get()) > 0) {
     const int result = io_uring_submit(ring_.get());
     if (result > 0) continue;
@@ -95,6 +106,7 @@ bool DiskQueue::reap_completions() {
     operation->result.set_value(completion->res);
     io_uring_cqe_seen(ring_.get(), completion);
     --operation_count_;
+    read_count_ -= operation->kind == DiskOperation::Kind::read;
   }
   return operation_count_ < initial_count;
 }

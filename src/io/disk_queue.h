@@ -38,6 +38,9 @@ class DiskQueue {
   // The operation starts by the next submit_pending call.
   void enqueue(std::unique_ptr<DiskOperation> operation);
   void submit_pending();
+  // The same, but keeps reads back while more than as many are in progress, since a submission costs a virtual machine
+  // about as much as the rest of a read.
+  void submit_batch();
   // Sets the results of the completed operations, with no system call. Returns true if there were any.
   bool reap_completions();
   bool has_operations() const { return operation_count_ > 0; }
@@ -45,6 +48,8 @@ class DiskQueue {
  private:
   std::unique_ptr<io_uring> ring_;
   std::size_t operation_count_ = 0;
+  std::size_t read_count_ = 0;  // Pending or in progress.
+  bool has_pending_write_ = false;
 };
 
 }  // namespace fhv

@@ -103,6 +103,7 @@ struct EventLoop::State {
       ::sched_yield();  // The kernel may have put a thread that this one woke on the same CPU.
       has_events = dispatch_events(0s);
     }
+    if (!has_events && disk_queue) disk_queue->submit_pending();
     if (!has_events) has_events = dispatch_events(deadline ? std::max(*deadline - now, 0ns) : Duration::max());
     poll_policy.record_wait(get_now() - start, has_events);
   }
@@ -180,7 +181,7 @@ EventLoop& EventLoop::get_current() { return static_cast<EventLoop&>(Scheduler::
 
 void EventLoop::run_once() {
   const auto submit_disk_operations = [this] {
-    if (state_->disk_queue) state_->disk_queue->submit_pending();
+    if (state_->disk_queue) state_->disk_queue->submit_batch();
   };
   submit_disk_operations();
   if (has_ready()) {

@@ -56,7 +56,8 @@ class EventLoop final : public Scheduler {
   Readiness& watch_descriptor(int descriptor);
 
   // Asynchronous disk I/O. Each yields the system call's result, or -errno, and holds the buffers until completion.
-  // Operations start by the end of the scheduler pass; keep `descriptor` open until they complete.
+  // Operations start by the end of the scheduler pass, or, for reads of a busy disk, before the loop sleeps; keep
+  // `descriptor` open until they complete.
   Future<std::int64_t> read_file(int descriptor, std::uint64_t offset, Bytes buffer);
   Future<std::int64_t> write_file(int descriptor, std::uint64_t offset, ByteChain buffers, bool is_durable);
   Future<std::int64_t> sync_file(int descriptor);  // fdatasync

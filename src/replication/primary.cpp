@@ -13,6 +13,10 @@ constexpr Duration kMirrorStallLimit = 30s;
 // An idle mirror learns the last commit after this delay, and can then release its tail's memory.
 constexpr Duration kCommitNoticeDelay = 1s;
 constexpr Duration kEmptyBacklogTimeout = 200ms;
+// Behind this many disk reads, a read outlasts a round trip, so its confirmation can wait for the previous one and
+// cover more reads.
+constexpr std::size_t kBusyReadCount = 8;
+constexpr Duration kMaxConfirmationDelay = 200us;
 constexpr CallOptions kReplicateOptions{Channel::data, Duration::max()};
 
 }  // namespace
@@ -105,6 +109,10 @@ Task<bool> Primary::check_authority(Duration timeout) {
 
 Task<> Primary::run_confirmation() {
   const auto confirmation = std::prev(confirmations_.end());
+  if (reading_count_ >= kBusyReadCount && confirmation != confirmations_.begin()) {
+    const Future<bool> previous = *std::prev(confirmation);
+    co_await previous.wait_for(kMaxConfirmationDelay);
+  }
   co_await defer_until_idle();
   is_last_confirmation_unsent_ = false;
   const auto reply = transport_.start_request(configuration_.mirror.name, ConfirmRequest{get_mirror_target()},
