@@ -6,6 +6,18 @@
 #include "store/index_schema.h"
 
 namespace fhv::store {
+namespace {
+
+// While a commit runs, the database holds the frozen entries but hides them, and an iterator steps over every hidden
+// entry up to its bound. Returns the frozen key below `end` that bounds a seek to a few of them, if one is needed.
+std::optional<std::string_view> find_seek_limit(WriteBuffer::Iterator frozen, std::string_view end) {
+  constexpr int kMaxHiddenCount = 128;
+  for (int count = 0; count < kMaxHiddenCount && frozen.get_entry() != nullptr; ++count) frozen.advance();
+  if (frozen.get_entry() == nullptr || frozen.get_entry()->key >= end) return std::nullopt;
+  return frozen.get_entry()->key;
+}
+
+}  // namespace
 
 Table::Cursor::Cursor(Table& table, std::string_view start, std::string_view end, std::optional<StampFilter> filter)
     : table_(table),
@@ -18,8 +30,13 @@ Table::Cursor::Cursor(Table& table, std::string_view start, std::string_view end
     iterator_ = std::move(table.idle_iterators_.back());
     table.idle_iterators_.pop_back();
   }
-  has_database_entry_ = start < end && iterator_->seek(start, end);
+  if (start < end) seek_database(start);
   select_entry();
+}
+
+void Table::Cursor::seek_database(std::string_view start) {
+  seek_limit_ = find_seek_limit(buffers_.front(), end_);
+  has_database_entry_ = iterator_->seek(start, seek_limit_.value_or(end_));
 }
 
 Table::Cursor::~Cursor() {
@@ -37,6 +54,11 @@ void Table::Cursor::advance() {
 
 void Table::Cursor::select_entry() {
   for (;; skip_key()) {
+    // A seek would clear the iterator's error, which the destructor must report.
+    if (!has_database_entry_ && seek_limit_ && buffers_.front().get_entry() != nullptr &&
+        buffers_.front().get_entry()->key == *seek_limit_ && iterator_->get_status()) {
+      seek_database(*seek_limit_);
+    }
     key_ = has_database_entry_ ? iterator_->get_key() : std::string_view(end_);
     const WriteBuffer::Entry* entry = nullptr;
     for (const WriteBuffer::Iterator& buffer : buffers_) {
@@ -84,7 +106,8 @@ void Table::probe_absent_range(std::string_view key) {
   if (is_known_absent(key)) return;
   if (idle_iterators_.empty()) idle_iterators_.push_back(database_.create_iterator(family_, std::nullopt));
   DatabaseIterator& iterator = *idle_iterators_.back();
-  const std::string end = get_key_range(static_cast<KeyKind>(key.front())).end;
+  const std::string kind_end = get_key_range(static_cast<KeyKind>(key.front())).end;
+  const std::string end(find_seek_limit(frozen_->find_lower_bound(key), kind_end).value_or(kind_end));
   const bool has_entry = iterator.seek(key, end);
   if (!iterator.get_status()) return idle_iterators_.pop_back();  // find_value meets the error itself, if it matters.
   absent_ranges_[key.front()] = {std::string(key), has_entry ? std::string(iterator.get_key()) : end};

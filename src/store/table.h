@@ -28,6 +28,8 @@ class Table {
     void advance();
 
    private:
+    // Precondition: the frozen buffer's iterator is at `start`.
+    void seek_database(std::string_view start);
     void select_entry();
     // Moves every source past key_.
     void skip_key();
@@ -38,7 +40,8 @@ class Table {
     std::optional<StampFilter> filter_;
     std::string end_;
     std::unique_ptr<DatabaseIterator> iterator_;
-    bool has_database_entry_;
+    bool has_database_entry_ = false;
+    std::optional<std::string_view> seek_limit_;    // Where iterator_ stops, if that is before end_.
     std::array<WriteBuffer::Iterator, 2> buffers_;  // Oldest first.
     std::string_view key_, value_;
     bool is_valid_ = false;
