@@ -35,4 +35,4 @@ overloaded machine, one run each:
 The guess was that the 17 bytes of framing per key were the limit, since they cap the share at about 70%. LZ4 removes that
 cap: a tree of 38.8 MB was sent as 17.4 MB. But a profile of that move, which reached 71%, shows the destination's event
 loop running for 2.7 s and waiting for a CPU for 1.2 s of the 4.3 s. 46% of its CPU time is the lookup of each key's
-existing stamp. Skipping that lookup for a range that the copy does not hold is the next step.
+existing stamp. [small-objects.md](small-objects.md) has the removal of that lookup, and the same moves on a quiet machine.

@@ -49,3 +49,56 @@ range absent (1b07014). On the same 2.0 GiB bucket, with only that change:
 
 The target is 80%. No event loop should be saturated at that CPU time, and the rest of the gap was not isolated. The
 share counts allocated bytes only, so the framing of each 211-byte entry and the concurrent writer count against it.
+
+## The same moves on a quiet machine
+
+The shares above were the load's. On an idle 8-vCPU VM the unchanged code moved a 10-million-object bucket at 98% of the
+link, 300,000 files of 1 KiB at 95%, and a directory of a million entries at 180%, since LZ4 sends 0.46 bytes per allocated
+byte of it (0.93 for the bucket, 0.96 for the files, with the headers of TCP and TLS). A columnar encoding with zstd was
+therefore not built: it would need a negotiation between versions, for objects of a size that is rare.
+
+What remained was the tenant's latency. A source read, encoded and compressed 4,096 keys without a pause, for up to four
+pulls in a row, and encoded each batch a second time to learn its size. A chunk now has at most 1,024 keys, its values
+share buffers, and the size is estimated. With only those changes, two alternating runs, for a client that writes every
+2 ms:
+
+| move | p99 before | p99 after | longest before | longest after |
+|---|---|---|---|---|
+| a million entries at 50 Mbit/s | 12.1, 9.8 ms | 6.4, 6.7 ms | 23, 18 ms | 12, 13 ms |
+| 2 million objects at 200 Mbit/s | 21.7, 16.0 ms | 11.8, 9.9 ms | 32, 31 ms | 22, 16 ms |
+
+The share of the link did not fall. Lowering the budget of `read_changes` was the first draft. It would have made `fhv verify`
+split the same keys six times, because verification splits a range anew after each short read.
+
+Half of the destination's time was the search of its write buffers. Their B+ tree took its event loop from 3.8 and 4.3 s to
+2.9 s for the 3 million keys of that directory.
+
+## Checking cached objects in batches
+
+A profile of cached gets showed the owner's one event loop 88% busy and each gateway thread about half. Only a small part
+of the owner's time was the lookup; the rest was the frame, the dispatch and the coroutines of each request. A gateway
+thread now collects the cached gets of one pass into a `CheckVersions` command, and keeps the attributes with the data. The
+command is sent after each of those gets arrived and is confirmed like any read, so P3 holds. A stale entry costs a second
+round trip, once.
+
+On an idle 32-vCPU VM, three alternating runs of 2 s:
+
+| | gets per second | CPU s per million |
+|---|---|---|
+| before | 146,100, 146,800, 139,600 | 94, 97, 105 |
+| batched, 8 threads (the default) | 168,800, 178,200, 174,400 | 84, 80, 80 |
+| batched, 12 threads | 145,100, 137,500, 159,300 | 130, 140, 124 |
+| batched, 16 threads | 120,900, 127,100, 120,400 | 170, 174, 176 |
+
+More threads were expected to help, and do not: the 64 connections then form smaller batches, each with its own system
+calls at the owner.
+
+A version used to be a volume and a blob id. A retirement that discards writes lets the volume issue those ids again, so
+it now includes the modification time.
+
+## Puts
+
+Every new object loaded three empty pages of the extent cache, with a seek for each, and then needed a fourth seek: 9% of the
+owner's event loop. A write at offset 0 now loads none, which leaves 4%. On the 8-vCPU VM, puts per second went from 26,594,
+27,104 and 18,080 to 28,429, 26,719 and 21,802, which is within the noise, and the largest process from 70 to 85 MiB to 48 to
+63 MiB. The rest of the owner's profile is flat: 20% sends, 16% index updates, 11% key lookups, 9% disk submission.
