@@ -1,0 +1,64 @@
+# Telling a congested link from a failed node
+
+## Problem
+
+Scenario S2 had 70 false failovers with 600 nodes on 100 machines, where six nodes shared a link of 5 Mbit/s. A real failure
+must end within 3 s, so a longer timeout was not available.
+
+## Isolating the cause
+
+A scratch build logged every frame, connection and verdict with its time. The reduced S2 keeps the load per link: 120 nodes,
+160 moves and 8 tenants, with six nodes per link. Locally that is `--nodes-per-link 6`.
+
+| links | false failovers | verdicts |
+|---|---|---|
+| local, 5 Mbit/s, FIFO of 16 frames | 0 | 1,019 probes answered |
+| local, 2 Mbit/s | 2 | 5,024 probes answered, 2 timed out |
+| 20 machines, 5 Mbit/s | 1 during the drain, 2 in the whole run | about 4,200 probes answered, 2 timed out |
+
+Every one came from a probe's timeout, and none from a ballot's. Datagrams sent beside slow probes on the 20 machines showed
+why: a round trip took 150 to 300 ms at the median and 462 ms at most, and 5 to 19% were lost. One round trip fits the 1.75 s
+easily. But a TCP probe waits behind the connection's lost packets, each repair costs a timeout of more than a round trip,
+the timeouts double, and the two fallback connections need a handshake first. Even with shorter timeouts (below), the slowest
+probe on a healthy node took 2.0 s, while no silence between datagrams exceeded 0.75 s.
+
+## Wrong guess: control traffic
+
+Bytes per node of the draining rack, both directions, in kB/s, with 104 bytes of headers per message and 1,500 per handshake:
+
+| traffic | S2, 5 Mbit/s for six nodes | `bench/drain`, 20 nodes at 50 Mbit/s |
+|---|---|---|
+| fragments and their requests | 61 | 7,177 |
+| handshakes, in S2 mostly those of the restarted commands | 8.7 | 5.0 |
+| scans and their confirmations | 5.5 | 19.5 |
+| subscriptions | 2.0 | 2.4 |
+| probes, including those for the source's limits | 2.3 | 3.1 |
+| votes and announcements | 2.2 | 4.9 |
+| all control traffic | 23 | 38 |
+
+The moves' periodic requests are 2% of a node's share of the link in S2, and 0.04% in the drain. They do not fill the queue.
+Tenants' bursts, the six pacers that do not know of each other, and the commands' handshakes share it. The probe of the source
+was still folded into the subscription wherever the owner is the source. One probe per pair of nodes was not built: in a
+large fleet, two moves seldom have the same source and destination.
+
+## Options
+
+| option | result |
+|---|---|
+| Count any received byte as life | Not built. A pair of nodes often has one volume, so nothing else flows between them. |
+| Let a witness that hears the accused node refuse | Not built. A partition between the two copies would then never end in a failover, or only after a longer timeout. |
+| Shorter TCP timeouts: 20 ms instead of 200 at least, 1 s at most, a second SYN after 100 ms | Kept, for its effect on latency ([handoff-interruption.md](handoff-interruption.md)). Not enough alone, and it needs Linux 6.15. It raised the retransmissions of the rack's machines by about two thirds. |
+| UDP echoes that restart the timeout | Chosen. Each of about 22 datagrams is an independent attempt, and a frozen, partitioned or unpowered node answers none, so detection takes as long as before. |
+
+An echo says only that an event loop runs at that address. The boot id and the state of the log still come from the TCP probe,
+which gets 20 s. A network that passes UDP but no TCP therefore fails over after 20 s, and one that blocks UDP behaves as before.
+
+Phase 1 of a recovery ballot had a second timeout of 2 s, after which it rotated the other copy out. It now waits for the
+same verdict. No trace showed that path, but the simulated test with delayed connections covers it.
+
+## Idle connections
+
+An idle node with 300 roles held 781 connections and 27.4 MiB, because each was kept for two minutes. Most had carried only a
+creation's few messages. A fixed short timeout would reconnect to every mirror at each of the orchestrator's scans, 30 s apart,
+and before most writes of a quiet volume. So the timeout is twice the time for which the path has been in use, between 5 s and
+2 minutes, and that time survives a reconnection.
