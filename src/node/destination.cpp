@@ -176,6 +176,7 @@ Task<> Destination::run_move() {
       continue;
     }
     job_.total_bytes = reply->allocated_bytes;
+    has_limits_from_owner_ = reply->source.has_value();
     if (reply->source) apply_limits(*reply->source);
     // During a rolling upgrade, the owner may have ignored the suspension.
     const bool is_restart = request.stream_action == StreamAction::restart && stream_state_ == StreamState::restarting;
@@ -233,7 +234,7 @@ Task<> Destination::run_transfer() {
     TaskScope limit_updates;
     if (!plan.is_repair) {
       if (!job_.is_catching_up) co_await fetch_limits();
-      if (!replaces_owner) limit_updates.spawn(run_limit_updates());  // Each subscription brings the owner's.
+      limit_updates.spawn(run_limit_updates());
     }
     for (Backoff backoff(20ms, 2s);; co_await sleep_for(backoff.draw_delay())) {
       const Status filled = co_await node_.transfers.fill_gaps(job_);
@@ -274,7 +275,7 @@ void Destination::apply_limits(const ProbeReply& source) {
 Task<> Destination::run_limit_updates() {
   while (true) {
     co_await sleep_for(draw_jitter(kLimitUpdateInterval));
-    co_await fetch_limits();
+    if (!has_limits_from_owner_) co_await fetch_limits();
   }
 }
 

@@ -51,6 +51,7 @@ class Destination {
   NodeContext& node_;
   TransferJob job_;
   std::string last_error_;
+  bool has_limits_from_owner_ = false;  // The last subscription brought them. An owner of version 0.1 never does.
   StreamState stream_state_ = StreamState::absent;
   std::uint64_t forwarded_bytes_ = 0;
   std::size_t unsynced_bytes_ = 0;
