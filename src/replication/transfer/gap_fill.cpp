@@ -10,7 +10,8 @@ namespace {
 
 // A chunk is one read at the source: about 20 ms of the link, within these bounds.
 constexpr std::size_t kMinChunkBytes = 256 * kKiB;
-constexpr std::size_t kMaxChunkBytes = 2 * kMiB;
+// Both event loops handle a chunk in one pass, for which tenants wait: about 5 ms for 2 MiB of small extents.
+constexpr std::size_t kMaxChunkBytes = 512 * kKiB;
 constexpr double kChunkSeconds = 0.02;
 constexpr std::size_t kPlannedChunkCount = 16;
 // Further workers overlap the source's disk reads. They run only for a fast source, so that a slow one holds one chunk.
