@@ -89,3 +89,28 @@ costs 4.5 disk bytes per byte until segments are recycled: 8 KiB with header and
 - **Flush that does not wait.** That change slowed flushes, and `FullDiskTest` then lost acknowledged metadata in 6 of
   48 runs. The first guess, a fault of the new manifests, was wrong: with either setting, every `Flush` after a `Resume`
   returned while its memtables were unwritten. The commit now waits for them. 100 further runs passed.
+
+## The comparison again, on a quiet machine
+
+The same commit, d31f305, on an otherwise idle 8-vCPU VM: three alternating runs of 2 s per job, requests per second.
+
+| job | redirect-on-write | in place |
+|---|---|---|
+| 4 KiB write, depth 1, thin | 4,696, 5,829, 4,743 | 4,219, 4,495, 4,055 |
+| 4 KiB write, depth 32, thin | 49,569, 69,880, 52,033 | 22,591, 21,099, 19,189 |
+| 4 KiB write, depth 128, thin | 81,600, 101,811, 71,766 | 29,526, 15,235, 26,089 |
+| 4 KiB write, depth 128, prefilled (second of three jobs) | 67,129, 70,495, 55,029 | 50,158, 43,653, 40,813 |
+| disk bytes per client byte in that job | 1.07 to 1.10 | 2.02 |
+| 1 MiB write, depth 8, thin | 1,077, 1,026, 955 | 1,186, 762, 988 |
+| the same, overwriting | 1,142, 973, 899 | 2,039, 1,749, 1,163 |
+| 4 KiB read, depth 1 | 15,512, 13,164, 14,470 | 19,761, 18,708, 15,794 |
+| 4 KiB read, depth 32 | 32,592, 28,004, 33,371 | 93,849, 98,643, 76,749 |
+| a transfer's source: 1 MiB of a contiguous volume | 1,477, 1,924, 1,473 | 2,033, 2,321, 1,747 |
+| the same after 6 s of random overwrites | 592, 553, 516 | 2,295, 2,173, 1,427 |
+| a transfer's destination: 256 KiB, depth 32 | 5,382, 5,729, 4,151 | 9,176, 10,511, 4,727 |
+
+The redirect-on-write reads ran beside garbage collection, which the 1 MiB job had started and which then had no limit on
+its queue depth. In place wins reads, large overwrites and both halves of a transfer, helped by having no checksums and no
+index. Redirect-on-write stays: it wins small writes by 1.3 to 6.7 times at depth 32 and above, and its slowest transfer, 516
+MiB/s, is still 40 times a 100 Mbit/s link. On 10 Gbit/s links a fragmented volume would be bound by the source's disk.
+The in-place layout has no stamps, so it cannot run under a node or in a drain.

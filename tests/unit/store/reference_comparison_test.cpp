@@ -96,6 +96,7 @@ TEST_P(ReferenceComparisonTest, AgreesWhilePunchesAreDeferred) {
   for (int round = 0; round < 12; ++round) {
     SCOPED_TRACE(round);
     std::vector<Operation> writes;
+    writes.reserve(kExtentCount);
     for (std::uint64_t index = 0; index < kExtentCount; ++index) {
       writes.push_back(make_write(index * kStride, make_random_bytes(1 + draw_below(kStride))));
     }
