@@ -64,7 +64,8 @@ Task<bool> Primary::wait_until_drained() {
 void Primary::start_seed_stream(const Member& destination, MoveId move) {
   const Target target{configuration_.volume, destination.id, configuration_.generation};
   seed_stream_ = std::make_unique<SeedStream>(transport_, target, destination, move,
-                                              StreamStart{committed_, get_copy().tombstone_horizon}, progress_);
+                                              StreamStart{committed_, get_copy().tombstone_horizon}, progress_,
+                                              seed_stream_.get());
   progress_.notify_all();
 }
 

@@ -17,13 +17,13 @@ constexpr CallOptions kForwardOptions{Channel::data, Duration::max()};
 }  // namespace
 
 SeedStream::SeedStream(Transport& transport, Target target, Member destination, MoveId move, StreamStart start,
-                       Signal& progress)
+                       Signal& progress, const SeedStream* predecessor)
     : transport_(transport),
       target_(target),
       destination_(std::move(destination)),
       move_(move),
       progress_(progress),
-      backlog_limit_(kBacklogLimit),
+      backlog_limit_(predecessor != nullptr ? predecessor->backlog_limit_ : kBacklogLimit),
       last_progress_(get_time()) {
   ForwardRequest request = make_request();
   request.start = start;
@@ -94,7 +94,9 @@ Task<> SeedStream::track_request(Future<Result<Bytes>> reply, std::size_t byte_c
   const Duration transmission_allowance = 1s * (byte_count / kMiB);
   while (!is_broken() && !co_await reply.wait_for(kStallCheckInterval)) {
     const Duration stall_limit = (is_congested() ? kCongestedStallLimit : kStallLimit) + transmission_allowance;
-    if (get_time() - last_progress_ > stall_limit) error_ = Error{ErrorCode::timeout};
+    if (get_time() - last_progress_ <= stall_limit) continue;
+    error_ = Error{ErrorCode::timeout};
+    backlog_limit_ = kMinBacklogLimit;
   }
   if (!is_broken() && !reply.get_value()) error_ = reply.get_value().error();
   if (is_broken()) queued_.clear();

@@ -12,8 +12,10 @@ namespace fhv {
 // transfers what it missed as a gap.
 class SeedStream {
  public:
-  // Notifies `progress` whenever the backlog shrinks or the stream breaks.
-  SeedStream(Transport& transport, Target target, Member destination, MoveId move, StreamStart start, Signal& progress);
+  // Notifies `progress` whenever the backlog shrinks or the stream breaks. `predecessor` is the stream that this one
+  // replaces, or nullptr. Its backlog may still occupy the connection, so this one starts with its backlog limit.
+  SeedStream(Transport& transport, Target target, Member destination, MoveId move, StreamStart start, Signal& progress,
+             const SeedStream* predecessor);
 
   void forward_mutation(const Mutation& mutation);
   // Breaks the stream at the destination's request.
