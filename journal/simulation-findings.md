@@ -25,6 +25,11 @@ any change to the code or the scenario changes the random stream.
 | 1622 | I/O does not resume | An owner on an old disk had a base below the horizon of the only complete copy. | It starts again from nothing. |
 | 10491 | I/O does not resume | As 1622, but the source held only the base, and the mirror the rest. | Any source that holds all of the owner's data suffices. |
 | 11944 | no convergence | Network jitter had lowered the paced rate to about 25 kB/s. A source without the data took over the slow chunk every 3 s and failed, and each takeover discarded the partial fetch. | A source whose last pull failed takes over nothing. |
+| 1502229, 1900767 | name owned twice | Both copies were silent, and the witness had an empty disk. | The audit of records (`lost-disks.md`). |
+| 1300326 | no convergence | Both copies of a claim were retired, and a witness cannot propose. | The witness cancels the claim, as a deletion of a lost volume does. |
+| 3604280, 3622579 | two successors | A retirement did not inform a survivor on an old disk: the owner still listed it as a destination, or it missed the scan. It then continued a superseded generation alone. | Both are informed, and the survivor asks the fleet itself. |
+| 3621109 | wrong content | A destination pulled a discarded mutation from a retired node. | A discard is a generation (`lost-disks.md`). |
+| 3439219 | two successors | `volume delete` found a former member's record whose copies were retired, while the witness that knew better was silent. | The witness must answer. |
 
 Seeds 1831 and 1622 appeared only once the retention of tombstones became an option. At its fixed 10 minutes per generation,
 no simulated generation under faults lasted long enough to remove one, which the surviving mutation
@@ -45,7 +50,8 @@ stopped the volume permanently although no acknowledged write was missing. The o
 
 The first version also required a retired source. Seed 4198 showed that an old disk causes the same state.
 
-The rule was also too wide, which the simulation could not show because it never loses both copies. When both were retired
+The rule was also too wide, which the simulation could not show because it never lost both copies; `lost-disks.md` has the
+general fix. When both were retired
 during the 60 s before a new mirror's backfill, that mirror declared the whole older content empty and served zeros for it,
 as an `attached` volume. A gap from sequence 0 is now kept if two backfill sources are retired, so the volume stops until
 the operator deletes it.
@@ -65,11 +71,16 @@ entries for each backfill source. A longer history would only have moved the lim
   after that, none of 52,155 seeds exceeded the limit in the search.
 - "One lost disk at a time" was too weak a budget (seeds 272, 432, 2653). Nothing replaces a lost tombstone, so three
   old disks in turn, with full redundancy between them, erased every record of a deletion, and a fourth revived the
-  volume. The budget now covers the members of each generation that an old disk revives.
+  volume. The budget then covered the members of each generation that an old disk revives, until the product was fixed.
 - Seeds 3078 and 4505 created a name twice while two members were down and the third had an empty disk. R16 tolerates
-  two silent nodes only while the third member has its record. This is counted, not fixed.
+  two silent nodes only while the third member has its record. The check exempted this until the audit of records fixed it.
 - Seed 3226 delivered an abort without a move id twice, and so ended two moves. Such an abort means "the current move".
 - Injected corruption was an unsynced modification, so the budget briefly allowed a second loss (seeds 5601, 8216).
+  Seed 3636274 did so again, with both the damage and its repair unsynced. The injection is now durable at once.
+- Seeds 3461387 and 3569988 showed a zeroed block that returned after a repair. The simulated store removed a tombstone during
+  a merge, which the disk store never does. The contract of `Store` now says so.
+- The oracle took a mutation into the history when any node applied it, even one that a discard then removed (seed 3521378).
+  A mutation that only one node holds now stays undecided until an owner starts a generation with it.
 
 ## Mutations that survived at first
 
@@ -87,17 +98,7 @@ entries for each backfill source. A longer history would only have moved the lim
 |---|---|---|---|---|
 | `f79e6cd` | 52,155 | 1,000,289 | 1,451 s | 6673, 6842, 29126, 29509, 39017, all in the table above |
 | `5f1d488` | 13,185 | 250,840 | 266 s | 10491, 11944 |
-| `b8a504d` | 53,051 | 1,004,756 | 55 s on 160 vCPUs | 1300326, 1502229, 1900767, all open |
-
-## Open failures
-
-These replay at `b8a504d`.
-
-- **1502229 and 1900767: name owned twice.** The owner of a claim voted to activate it, but reached no majority, and its
-  witness came back with an empty disk. While both copies were down, a second creator saw no record and created the name.
-  Later the copies recovered the vote and activated the first volume too. This is the case of seeds 3078 and 4505: two silent
-  members and a lost disk. The check exempts it only when the volume with the lost disk is activated first. It was left
-  unchanged, so the seeds still fail. Refusing every creation while two nodes are silent would close the case, at the cost of
-  availability; that was not tried.
-- **1300326: no convergence.** The owner of a claim lost its disk, and its mirror was retired while still running. The witness
-  cannot propose, so its record of generation 0 never expires. The volume was never active and held no data.
+| `b8a504d` | 53,051 | 1,004,756 | 55 s on 160 vCPUs | 1300326, 1502229, 1900767 |
+| `6e4cb74` | 75,000 | 1,424,570 | 24 vCPUs, not recorded | 3408670, 3521378, 3604280, 3606249, 3619888, 3621109, 3622579 |
+| `0d4057d` | 75,000 | 1,431,477 | 428 s on 24 vCPUs | 3439219, 3636274, 3651602 |
+| `0efde3e` | 90,000 | not recorded | 566 s on 24 vCPUs | 3461387, 3569988, and nine after an accepted loss (`lost-disks.md`) |

@@ -64,6 +64,7 @@ void Protocol::expand_discard(int owner) {
     if ((holders >> node & 1) == 0) continue;
     // The code appends a write before it sends it, and syncs before it answers.
     const Node& holder = state_.nodes[node];
+    if (holder.disk.generation > state_.nodes[owner].disk.generation) return;  // The owner learns that instead.
     lost_writes &= ~(holder.disk.writes | holder.pending_write);
     committed_writes |= holder.disk.committed_writes;
   }

@@ -138,7 +138,7 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
   }
   const VolumeId volume = request.target.volume;
   if (request.start) {
-    if (drop_discarded_parts(volume_)) transfer_scope_.cancel();
+    if (drop_copy_for_rebuild(volume_)) transfer_scope_.cancel();
     if (join_stream(node_.store, volume, *request.start)) transfer_scope_.cancel();
     follow_stream();
   }

@@ -24,6 +24,20 @@ Sequence skip_gaps(const std::vector<Gap>& gaps, Sequence after) {
   return after;
 }
 
+// Returns the end of the prefix of `range` that `holder` cannot supply to a copy whose horizon is `tombstone_horizon`.
+Sequence find_unusable_end(const ExchangeReply& holder, const Gap& range, Sequence tombstone_horizon) {
+  if (holder.copy.highest_held <= range.after) return range.through;
+  if (const Sequence gap_end = skip_gaps(holder.gaps, range.after); gap_end > range.after) return gap_end;
+  Sequence held_end = holder.copy.last_sequence;
+  for (const Gap& gap : holder.gaps) {
+    if (gap.after > range.after) held_end = std::min(held_end, gap.after);
+  }
+  // A transfer refuses a range whose deletions, or those that follow it, can no longer be listed (F20).
+  const bool lacks_deletions = (range.after != 0 && range.after < holder.copy.tombstone_horizon) ||
+                               held_end < std::min(range.through, tombstone_horizon);
+  return lacks_deletions ? held_end : range.after;
+}
+
 // Yields nullopt if a node may still supply the first mutation of the gap.
 Task<std::optional<Gap>> find_lost_range(Volume& volume) {
   std::vector<Member> holders = volume.get_configuration().backfill_sources;
@@ -34,8 +48,7 @@ Task<std::optional<Gap>> find_lost_range(Volume& volume) {
     const Result<ExchangeReply> reply = co_await volume.notify_peer(holder);
     if (!reply) co_return std::nullopt;
     volume.learn_commit(reply->committed_sequence);
-    if (reply->copy.highest_held > range.after)
-      range.through = std::min(range.through, skip_gaps(reply->gaps, range.after));
+    range.through = std::min(range.through, find_unusable_end(*reply, range, volume.get_copy().tombstone_horizon));
     if (range.through == range.after) co_return std::nullopt;
   }
   co_return range;
@@ -105,25 +118,21 @@ Task<> propose_discard(Volume& volume, Gap range, std::string initiator) {
 }
 
 bool remove_discarded_mutations(Store& store, Generation previous, const Configuration& next) {
-  bool may_hold_parts = false;
+  bool needs_rebuild = false;
   for (const DiscardedRange& range : next.discarded_ranges) {
     const CopyState& copy = store.get_copy(next.volume);
-    if (range.generation <= previous || copy.get_last_sequence() <= range.after) continue;
-    if (skip_gaps(copy.gaps, range.after) >= std::min(range.through, copy.get_last_sequence())) {
-      may_hold_parts |= range.is_accepted_loss;
-    } else if (copy.applied <= range.after) {
-      store.truncate(next.volume, range.after);
-    } else {
-      store.drop(next.volume);
-    }
+    if (range.generation <= previous) continue;
+    needs_rebuild |= range.is_accepted_loss;
+    if (skip_gaps(copy.gaps, range.after) >= std::min(range.through, copy.get_last_sequence())) continue;
+    copy.applied <= range.after ? store.truncate(next.volume, range.after) : store.drop(next.volume);
   }
-  return may_hold_parts;
+  return needs_rebuild && store.get_copy(next.volume).get_last_sequence() > 0;
 }
 
-bool drop_discarded_parts(Volume& volume) {
-  if (!volume.get_record().may_hold_discarded_parts) return false;
+bool drop_copy_for_rebuild(Volume& volume) {
+  if (!volume.get_record().needs_rebuild) return false;
   volume.get_node().store.drop(volume.get_configuration().volume);
-  volume.update_record([](Record& record) { record.may_hold_discarded_parts = false; });
+  volume.update_record([](Record& record) { record.needs_rebuild = false; });
   return true;
 }
 

@@ -17,10 +17,11 @@ Task<bool> discard_lost_tail(Volume& volume);
 Task<> propose_discard(Volume& volume, Gap range, std::string initiator);
 
 // A disk that held discarded mutations can return later. Removes those that were discarded after generation `previous`.
-// Returns true if the copy may have merged parts of them into a gap. It is kept for now: the owner may need the rest.
+// Returns true if the copy must be rebuilt after an accepted loss: it may hold parts of the lost mutations, or data
+// that they overwrote and that the owner thus lacks. It is kept for now, because the owner may need the rest.
 bool remove_discarded_mutations(Store& store, Generation previous, const Configuration& next);
 
 // Drops such a copy, and then returns true. Call it when a complete owner starts a stream to this node.
-bool drop_discarded_parts(Volume& volume);
+bool drop_copy_for_rebuild(Volume& volume);
 
 }  // namespace fhv

@@ -47,8 +47,7 @@ Task<> OwnerRole::run_activation() {
   }
   if (!volume_.is_active_copy()) co_return;
   // From here on, the owner's content defines the volume.
-  if (volume_.get_record().may_hold_discarded_parts)
-    volume_.update_record([](Record& record) { record.may_hold_discarded_parts = false; });
+  if (volume_.get_record().needs_rebuild) volume_.update_record([](Record& record) { record.needs_rebuild = false; });
   if (volume_.get_record().is_detached) primary_->pause();
   primary_->start();
 }

@@ -50,8 +50,8 @@ void Volume::install(const Configuration& next) {
 
   // The tail is cut first: a record of `next` must never be durable beside mutations that `next` excludes.
   const Sequence committed_sequence = std::min(get_committed_sequence(), next.start_sequence);
-  const bool may_hold_discarded_parts =
-      remove_discarded_mutations(node_.store, get_configuration().generation, next) || record_.may_hold_discarded_parts;
+  const bool needs_rebuild =
+      remove_discarded_mutations(node_.store, get_configuration().generation, next) || record_.needs_rebuild;
   settle_copy(node_.store, next, find_role(next, node_.self.id), find_decided_sequence(get_configuration(), next));
   if (next.displacement != get_configuration().displacement) displacement_time_ = get_time();
   const bool is_expected =
@@ -59,7 +59,7 @@ void Volume::install(const Configuration& next) {
   record_ = make_installed_record(record_, next, node_.self.id);
   record_.is_relearned = !is_expected && !is_in_listed_boot();
   record_.committed_sequence = committed_sequence;
-  record_.may_hold_discarded_parts = may_hold_discarded_parts;
+  record_.needs_rebuild = needs_rebuild;
   handle_record_change();
   static Metric& installed_count =
       get_metric(MetricType::counter, "fhv_generations_installed_total", "Configurations that this node installed.");

@@ -74,7 +74,7 @@ struct DiscardedRange {
   Generation generation = 0;
   Sequence after = 0;
   Sequence through = 0;
-  bool is_accepted_loss = false;  // By an operator. Other nodes may then have merged parts of the mutations.
+  bool is_accepted_loss = false;  // By an operator. The other copies are then rebuilt from the owner.
   bool operator==(const DiscardedRange&) const = default;
 };
 

@@ -54,8 +54,8 @@ struct Record {
   // Installed in another boot than the listed one, and not from the preceding record. It may thus replace the lost
   // record of a later generation (R13).
   bool is_relearned = false;
-  Sequence committed_sequence = 0;        // The highest that it has learned to be committed (R18).
-  bool may_hold_discarded_parts = false;  // In a gap. The copy starts from nothing once an owner can supply it.
+  Sequence committed_sequence = 0;  // The highest that it has learned to be committed (R18).
+  bool needs_rebuild = false;       // After an accepted loss. The copy is dropped once an owner can supply it.
 };
 
 inline bool is_sealed(const Record& record) { return record.promise.round != 0; }

@@ -36,7 +36,9 @@ void settle_copy(Store& store, const Configuration& next, Role role, Sequence de
   if (next.is_deleted) return;
   const Sequence last_sequence = store.get_copy(volume).get_last_sequence();
   const bool is_behind = last_sequence < next.start_sequence;
-  if (role != Role::owner || is_behind) apply_committed(store, volume, last_sequence);
+  // A tail that may still be discarded stays unapplied: it would hide the data that it overwrites from a pull (R18).
+  if (role != Role::owner) apply_committed(store, volume, next.committed_sequence);
+  if (role == Role::owner && is_behind) apply_committed(store, volume, last_sequence);
 }
 
 bool join_stream(Store& store, VolumeId volume, const StreamStart& start) {

@@ -145,7 +145,8 @@ class Store {
   virtual void skip_to(VolumeId volume, Sequence through) = 0;
   // Records the progress of a transfer.
   virtual void set_gaps(VolumeId volume, std::vector<Gap> gaps) = 0;
-  // Raises the horizon; a lower value has no effect. No tombstone is removed while the copy has gaps.
+  // Raises the horizon; a lower value has no effect. No tombstone is removed while the copy has gaps, or while a merge
+  // that started before the horizon was raised is in progress.
   virtual void raise_tombstone_horizon(VolumeId volume, Sequence horizon) = 0;
   // Stores each change wherever the existing stamp is not higher; an equal stamp is replaced, which repairs corruption.
   // It counts as a modification from the moment the result is ready, and is discarded if drop is called before that.

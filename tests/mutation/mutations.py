@@ -83,8 +83,8 @@ MUTATIONS = [
     Mutation("R16-audit-ignores-missing-records", "fleet/record_audit.cpp",
              "has_all_records &= volume.records.size() >= kRecordCount;", "", "fleet_test"),
     force_false("R13-relearned-records-suffice", "node/proposer.cpp", "!is_generation_confirmed", "fleet_test"),
-    Mutation("R13-deletion-not-copied", "fleet/record_audit.cpp", "plan_deletion_copies(volume, view.nodes, audit);",
-             "", "fleet_test"),
+    force_false("R13-deletion-not-copied", "fleet/record_audit.cpp",
+                "audit.deletion_copies.size() < kMaxDeletionCopyCount", "fleet_test"),
     Mutation("R17-source-answers-early", "replication/copy.cpp", "std::min(through, copy.applied)", "through"),
     force_false("R17-source-with-gaps", "replication/copy.cpp", "gap.through > after"),
     force_false("R17-missed-deletions", "replication/copy.cpp", "after < start.tombstone_horizon"),
@@ -96,6 +96,6 @@ MUTATIONS = [
     Mutation("R18-witness-not-heard", "node/proposer.cpp", "volume_.learn_commit(reply.committed_sequence);", ""),
     Mutation("R18-discarded-mutations-return", "node/lost_tail.cpp", "range.generation <= previous",
              "range.generation + previous > 0", "fleet_test"),
-    Mutation("R18-discarded-parts-stay", "node/lost_tail.cpp", "may_hold_parts |= range.is_accepted_loss;", ""),
+    Mutation("R18-copy-not-rebuilt", "node/lost_tail.cpp", "needs_rebuild |= range.is_accepted_loss;", ""),
     Mutation("P5-served-while-detached", "replication/primary.cpp", "is_paused_ = true;", ""),
 ]

@@ -176,16 +176,18 @@ void check_accepted_loss(SimulatedCluster& cluster, Oracle& oracle, Report& repo
   report.record_violation("I/O does not resume after an accepted loss: {}", format_configuration(history.get_latest()));
 }
 
-// Both copies of a volume return with old disks, which exceeds the fault budget. Each volume must then serve all its
-// acknowledged writes or report their loss (R18).
+// Both copies of a volume return with old disks, or one with an empty disk, which exceeds the fault budget. Each volume
+// must then serve all its acknowledged writes or report their loss (R18).
 void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& report, Workload& workload,
                            DiskLoss& disk_loss) {
   const Configuration latest = cluster.simulator.draw_element(oracle.get_volumes()).second.get_latest();
   log_message(LogLevel::info, "PHASE rollback of {} and {}", latest.owner.name, latest.mirror.name);
+  const Member* erased_copy = cluster.simulator.draw_chance(0.5) ? &latest.owner : &latest.mirror;
+  if (cluster.simulator.draw_chance(0.6)) erased_copy = nullptr;
   for (const Member* copy : {&latest.owner, &latest.mirror}) {
     SimulatedHost& host = cluster.get_host(copy->name);
     host.crash(false);
-    disk_loss.restore_old_disk(host);
+    copy == erased_copy ? disk_loss.erase_disk(host) : disk_loss.restore_old_disk(host);
   }
   cluster.start_hosts();
   const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");

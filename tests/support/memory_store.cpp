@@ -26,8 +26,8 @@ void visit_extents(const MemoryCopy& copy, ExtentRange range, const StampedConte
                              [&](const auto& entry) { return is_tombstone(entry.change.operation) || visitor(entry); });
 }
 
-void remove_expired_tombstones(MemoryCopy& copy) {
-  if (copy.state.gaps.empty()) copy.content.remove_tombstones(copy.state.tombstone_horizon);
+void remove_expired_tombstones(MemoryCopy& copy, bool is_merging) {
+  if (copy.state.gaps.empty() && !is_merging) copy.content.remove_tombstones(copy.state.tombstone_horizon);
 }
 
 template <typename T>
@@ -147,17 +147,17 @@ void MemoryStore::skip_to(VolumeId volume, Sequence through) {
 
 void MemoryStore::set_gaps(VolumeId volume, std::vector<Gap> gaps) {
   FHV_CHECK(std::ranges::is_sorted(gaps, {}, &Gap::after));
-  modify_copy(volume, [gaps = std::move(gaps)](MemoryCopy& copy) {
+  modify_copy(volume, [gaps = std::move(gaps), is_merging = merge_count_ > 0](MemoryCopy& copy) {
     copy.state.gaps = gaps;
-    remove_expired_tombstones(copy);
+    remove_expired_tombstones(copy, is_merging);
   });
 }
 
 void MemoryStore::raise_tombstone_horizon(VolumeId volume, Sequence horizon) {
   if (horizon <= get_copy(volume).tombstone_horizon) return;
-  modify_copy(volume, [horizon](MemoryCopy& copy) {
+  modify_copy(volume, [horizon, is_merging = merge_count_ > 0](MemoryCopy& copy) {
     copy.state.tombstone_horizon = horizon;
-    remove_expired_tombstones(copy);
+    remove_expired_tombstones(copy, is_merging);
   });
 }
 
@@ -168,7 +168,9 @@ Future<Done> MemoryStore::merge(VolumeId volume, std::vector<Change> changes) {
 
 Task<Done> MemoryStore::complete_merge(VolumeId volume, std::vector<Change> changes) {
   const std::uint64_t drop_count = drop_counts_[volume];
+  ++merge_count_;
   if (options_.merge_latency != Duration::zero()) co_await sleep_for(draw_jitter(options_.merge_latency));
+  --merge_count_;
   if (drop_counts_[volume] != drop_count) co_return Done{};
   // A merge is not atomic: a crash can keep a part of it.
   for (Change& change : changes) {

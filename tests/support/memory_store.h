@@ -113,6 +113,7 @@ class MemoryStore final : public Store {
   std::uint64_t durable_count_ = 0;
   std::deque<PendingSync> pending_syncs_;
   std::map<VolumeId, std::uint64_t> drop_counts_;
+  std::size_t merge_count_ = 0;  // In progress.
   StoreObserver* observer_ = nullptr;
   bool is_stalled_ = false;
   bool is_full_ = false;

@@ -1,0 +1,67 @@
+# What a lost disk may not change
+
+A disk can return empty or old, and its node cannot tell. The catch-up of R13 repairs every record that the disk still has
+in some version. It cannot repair what nothing reminds the node of: a name, a deletion, or a write that both copies lost.
+
+## Names
+
+Seeds 1502229 and 1900767 at `b8a504d` created a name twice. Both copies were silent, and the witness answered from an empty
+disk that it had no such name. The check exempted 24 further cases in that campaign as beyond the fault budget.
+
+| option | result |
+|---|---|
+| Tolerate one silent node instead of two | Correct and simple. Two dead nodes would block every creation. |
+| A starting node asks the fleet which volumes list it | 1,000 nodes that start together open a million connections. |
+| A starting node is unaudited until some full scan finds three records of every volume | Chosen. The orchestrator scans anyway, and a creator scans once if every node answers. |
+
+Only the first scan after a start is extra work, and two silent nodes are still tolerated in a steady cluster. The audit
+has two races, and the model reaches a duplicate name if either rule is removed. A scan is no snapshot, so it confirms only
+boots that had answered before it began. A claim can be in transit during the scan, so the creator's second query must find
+its own claim on all three members.
+
+The rule "two silent racks hide nothing" assumed that a volume spans three. Explicit placement, cordons and an outage at
+creation all break that, and the simulation could not see it, because every node had its own rack. A claim now gets extra
+records until it spans three racks, and a creator needs a majority of the racks. A cluster of two racks thus cannot create
+during a rack's outage; with one side each, no rule could.
+
+## Deletions and old generations
+
+Members that lost their records one after another left an old disk unopposed. The simulation had avoided this with a budget
+that knew which old disks were harmless. That budget is removed, and two rules replace it:
+
+- The audit copies a deletion until three nodes store it.
+- A catch-up asks the whole fleet unless the members' own records are evidence enough: all three original, or two with a peer
+  in its listed boot. A record that was installed after a restart, without its predecessor, is not original.
+
+The first version asked the fleet only below two original records. With two disks rolled back at once, a
+superseded generation then held a ballot in 5 of 1,500 seeds. The second version skipped the query on a node that had seen any retirement in its
+boot, and 5 seeds of a campaign of 75,000 failed. Two of those also showed that `retire` did not inform every survivor.
+The query now always makes one pass, and a retirement only lifts its limit on silent nodes.
+
+## Writes that both copies lost
+
+The owner used to declare any gap empty that no node could fill (`simulation-findings.md`). That is right for an
+unacknowledged tail, and silently wrong after two lost disks.
+
+| evidence | detects |
+|---|---|
+| The committed sequence in each configuration | A rollback to an earlier generation |
+| The copy that was silent at a failover is retired | The loss of a tail that may have been acknowledged |
+| The owner's report to the witness, at most 5 s after a write | A rollback within a generation, such as two hosts restored from snapshots |
+
+All three are used. Reporting before each acknowledgement would close the last 5 s, but it puts a third fsync on every write
+and makes I/O depend on the witness. The report costs one message and one record per 2.5 to 5 s for a volume that is written.
+
+Wrong guesses, each found by a check:
+
+- The model: a copy that had adopted the witness's sequence did not pass it on to the other copy, which proposed.
+- The model: a witness forgot its sequence when it installed the next generation.
+- Seed 3621109 at `6e4cb74`: the owner closed its gap locally. A retired node that still ran had applied the discarded
+  tail, and a move's destination pulled it from there. This was a wrong answer after one lost disk, and older than the
+  other changes. A discard is now a generation, and every node that installs it removes the range.
+- After an accepted loss, a mirror kept what it had merged into its gap, so the copies differed in 1 of 575 acceptances. It
+  now starts from nothing, but only once the owner is complete, since it can hold the only copy of later writes.
+- That covered only gaps. A copy that was pulled from a source ahead of it lacks whatever the source had already overwritten, and
+  relies on the later mutations. If those are lost, the other copy still has the older data (4 of 90,000 seeds at `0efde3e`).
+  Every other copy is now rebuilt. For the same reason a node no longer applies a tail that may still be discarded.
+- A holder whose range was unusable below a tombstone horizon kept the owner waiting, with no loss to accept (5 of those seeds).
