@@ -101,4 +101,4 @@ entries for each backfill source. A longer history would only have moved the lim
 | `b8a504d` | 53,051 | 1,004,756 | 55 s on 160 vCPUs | 1300326, 1502229, 1900767 |
 | `6e4cb74` | 75,000 | 1,424,570 | 24 vCPUs, not recorded | 3408670, 3521378, 3604280, 3606249, 3619888, 3621109, 3622579 |
 | `0d4057d` | 75,000 | 1,431,477 | 428 s on 24 vCPUs | 3439219, 3636274, 3651602 |
-| `0efde3e` | 90,000 | not recorded | 566 s on 24 vCPUs | 3461387, 3569988, and nine after an accepted loss (`lost-disks.md`) |
+| `0efde3e` | 90,000 | 1,705,364 | 566 s on 24 vCPUs | 3461387, 3569988, and nine after an accepted loss (`lost-disks.md`) |
