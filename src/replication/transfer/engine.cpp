@@ -9,10 +9,6 @@ namespace {
 
 // Many concurrent sources keep the incoming link full while each of them also serves others. This bounds the memory.
 constexpr std::size_t kMaxRunningJobs = 32;
-// The store batches merges for up to 20 ms, so the limit must cover more than that.
-constexpr double kMergingSeconds = 0.06;
-constexpr double kMinMergingBytes = kMiB;
-constexpr double kMaxMergingBytes = 64 * kMiB;
 constexpr Duration kPausePollInterval = 200ms;
 
 std::tuple<bool, bool, std::uint64_t> get_priority(const TransferJob& job) {
@@ -42,11 +38,6 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
     if (Status filled = co_await fill.run(); !filled) co_return filled;
   }
   co_return Status{};
-}
-
-bool TransferEngine::is_disk_congested() {
-  return static_cast<double>(merging_bytes_) >=
-         std::clamp(fetcher_.get_rate() * kMergingSeconds, kMinMergingBytes, kMaxMergingBytes);
 }
 
 // Repairs go first, and do not wait for moves that are running. Otherwise the largest job goes first.

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "replication/transfer/fetcher.h"
+#include "replication/transfer/merge_window.h"
 #include "replication/transfer/source.h"
 
 namespace fhv {
@@ -58,8 +59,6 @@ class TransferEngine {
  private:
   friend class GapFill;
   bool may_run(const TransferJob& job) const;
-  // Bulk writes wait here and not in the disk's queue, where tenants' writes would wait behind them.
-  bool is_disk_congested();
 
   Store& store_;
   Transport& transport_;
@@ -67,8 +66,7 @@ class TransferEngine {
   Fetcher fetcher_;
   std::list<TransferJob*> jobs_;
   Signal jobs_changed_;
-  std::size_t merging_bytes_ = 0;
-  Signal merge_finished_;
+  MergeWindow merge_window_;
   std::uint64_t received_bytes_ = 0;
   Instant next_cursor_sync_;
 };

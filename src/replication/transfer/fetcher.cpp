@@ -5,7 +5,6 @@
 namespace fhv {
 namespace {
 
-constexpr Duration kMinimumPeriod = 10s;
 constexpr CallOptions kFragmentOptions{Channel::bulk, 30s};
 // Requests beyond the round trip's worth, shared by all flows. They wait at the sources so that those links never idle.
 constexpr double kSpareFragmentCount = 8;
@@ -42,16 +41,6 @@ class Fetcher::WindowSlot {
   Path* path_;
   std::uint64_t flow_id_;
 };
-
-Duration Fetcher::WindowedMinimum::add_sample(Duration sample) {
-  if (const Instant now = get_time(); now >= period_end_) {
-    previous_ = now - period_end_ < kMinimumPeriod ? current_ : Duration::max();
-    current_ = Duration::max();
-    period_end_ = now + kMinimumPeriod;
-  }
-  current_ = std::min(current_, sample);
-  return std::min(current_, previous_);
-}
 
 Fetcher::Fetcher(Transport& transport)
     : transport_(transport),

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "replication/transfer/link_pacer.h"
+#include "replication/transfer/windowed_minimum.h"
 #include "rpc/transport.h"
 
 namespace fhv {
@@ -27,17 +28,6 @@ class Fetcher {
   double get_rate() { return pacer_.get_estimator().get_rate(); }
 
  private:
-  // The minimum over the last one to two periods, so that it follows clock drift and route changes.
-  class WindowedMinimum {
-   public:
-    // Returns the minimum including `sample`.
-    Duration add_sample(Duration sample);
-
-   private:
-    Duration current_ = Duration::max();
-    Duration previous_ = Duration::max();
-    Instant period_end_;
-  };
   struct Path {
     WindowedMinimum one_way_delay;  // Includes the offset between the two clocks.
     WindowedMinimum round_trip;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "io/scoped_amount.h"
 #include "replication/transfer/change_codec.h"
 
 namespace fhv {
@@ -211,7 +210,7 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
       if (!changes) co_return std::unexpected(std::move(changes.error()));
       reply->batch.changes = std::move(*changes);
     }
-    while (engine_.is_disk_congested()) co_await engine_.merge_finished_.wait();
+    co_await engine_.merge_window_.wait_for_space();
     if (chunk->worker != &worker) break;
     std::size_t byte_count = 0;
     for (const Change& change : reply->batch.changes) byte_count += get_payload_size(change.operation);
@@ -233,7 +232,7 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
 Task<> GapFill::merge_changes(std::shared_ptr<Chunk> chunk, std::vector<Change> changes, std::size_t byte_count) {
   ++chunk->merge_count;
   merging_bytes_ += byte_count;
-  const ScopedAmount merging(engine_.merging_bytes_, byte_count, engine_.merge_finished_);
+  const MergeWindow::Merge merge(engine_.merge_window_, byte_count);
   if (!changes.empty()) co_await store_.merge(job_.volume, std::move(changes));
   --chunk->merge_count;
   merging_bytes_ -= byte_count;

@@ -26,7 +26,7 @@ constexpr int kIntervalSampleCount = 4;
 constexpr double kGainSlope = 0.04;
 constexpr double kMinimumGain = 0.5;
 // Every node holds its own queue at the target, so a delay well above it is this link's.
-constexpr double kCongestedDelayRatio = 1.5;
+constexpr double kCongestedDelayRatio = 3;
 
 // A period is this long, and shorter by up to the given factor while the capacity grows.
 constexpr double kPeriodSeconds = 0.2;
@@ -38,7 +38,7 @@ constexpr double kLimitingShare = 0.9;
 constexpr double kMinimumCapacityShare = 0.7;
 
 constexpr double kMinimumFragmentBytes = 1300;
-constexpr double kSlowLinkFragmentBytes = 8 * kKiB;
+constexpr double kSlowLinkFragmentBytes = 11400;  // Eight packets of 1,500 bytes, with all headers.
 constexpr double kSlowLinkFragmentSeconds = 4e-3;
 constexpr double kFragmentSeconds = 0.4e-3;
 

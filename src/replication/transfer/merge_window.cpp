@@ -1,0 +1,44 @@
+#include "replication/transfer/merge_window.h"
+
+namespace fhv {
+namespace {
+
+// Above the least latency. The store batches merges for up to 20 ms, so the target must be longer than that.
+constexpr Duration kTargetDelay = 35ms;
+constexpr std::size_t kMaximumLimitBytes = 64 * kMiB;
+// A smaller merge may not reach the disk at all, so its latency says nothing.
+constexpr std::size_t kMinimumSampleBytes = 64 * kKiB;
+constexpr Duration kMaximumPause = 250ms;
+
+}  // namespace
+
+MergeWindow::Merge::Merge(MergeWindow& window, std::size_t byte_count)
+    : window_(window), byte_count_(byte_count), start_(get_time()) {
+  window.merging_bytes_ += byte_count;
+}
+
+MergeWindow::Merge::~Merge() { window_.finish_merge(byte_count_, get_time() - start_); }
+
+Task<> MergeWindow::wait_for_space() {
+  while (merging_bytes_ >= limit_bytes_ || get_time() < pause_end_) {
+    co_await (merging_bytes_ >= limit_bytes_ ? merge_finished_.wait() : merge_finished_.wait_until(pause_end_));
+  }
+}
+
+void MergeWindow::finish_merge(std::size_t byte_count, Duration latency) {
+  const bool was_limiting = merging_bytes_ >= limit_bytes_ / 2;
+  merging_bytes_ -= byte_count;
+  merge_finished_.notify_all();
+  if (byte_count < kMinimumSampleBytes) return;
+  const Duration excess = latency - base_latency_.add_sample(latency) - kTargetDelay;
+  if (excess <= 0ms) {
+    if (was_limiting) limit_bytes_ = std::min(limit_bytes_ + byte_count / 2, kMaximumLimitBytes);
+  } else if (limit_bytes_ > byte_count) {
+    limit_bytes_ -= byte_count / 2;
+  } else {
+    // Even one merge at a time is too much for a disk that others share.
+    pause_end_ = get_time() + std::min(excess, kMaximumPause);
+  }
+}
+
+}  // namespace fhv
