@@ -52,9 +52,58 @@ CPU: 17 to 19 busy cores against 11 to 12.
   stalled for seconds: ratios of 2.6 to 5.7, with up to 257 false failovers. Bounding each node's outstanding merges left a
   ratio of 2.79 with none. On tmpfs the ratio was 1.84, with 24 of 32 cores busy.
 
-## Why 1.3 is not reached
+## The second estimator
 
-Each byte must leave one of the two nodes that hold it. Volumes are placed before they are written and their sizes are
-heavy-tailed, so the busiest sender needs 1.2 to 1.35 times the roofline at the full link rate. Headers, acknowledgements and
-5% of headroom make that about 1.4 to 1.55. Going lower needs placement or rebalancing that evens out the bytes that each
-node shares with each rack. That is not built.
+After those steps the ratio was 1.8 to 2.1, and we blamed the placement: the busiest sender needed 1.2 to 1.35 times the
+roofline. That was half of it ([placement](reconciler.md)). A trace of the estimates showed the other half. On links that
+carry 5.7 MB/s, they spent most of a drain between 10 and 16 MB/s, and the rest at 5.0 to 5.5. The rate grew whenever one
+15 ms interval looked busy, and nothing brought it back, because the small request windows kept the queue short. With
+such a rate the pause for a tenant's burst was too short, and the backlogs that choose between two sources were wrong.
+That is why shifting load between sources had shown no gain. The unit test had one smooth flow, and could not show this.
+
+The replacement (3ca35bd) has one rule for each of two values. The capacity is a rate that the link has delivered, so it
+cannot grow without evidence. The sending rate is the capacity times a gain that falls with the delay. Nine in ten
+estimates now lie within 10% of each other. The price is a short standing queue, where the first design aimed at none.
+
+The same commit suspends the live stream of a busy volume. One destination had received 59 s of its link for a 20 s
+share, nearly all of it forwarded overwrites of five volumes. The two changes were not measured apart.
+
+Single runs on 8-core VMs, 30 nodes, 50 Mbit/s, a roofline of 20 s. Three of the six VMs lost CPU time to their hosts and
+used their links 5 to 15 points less, which we noticed late. Differences below 0.1 therefore mean nothing.
+
+| step | ratio | tenant p99 ratio |
+|---|---|---|
+| The first estimator, three seeds, 10 racks | 1.98, 3.33, 1.80 | 1.3 to 1.8 |
+| The second estimator and the suspension, same seeds | 1.72, 1.56, 1.53 | 0.9 to 1.6 |
+| With `rebalance --spread` beforehand | 1.36 to 1.54 | 1.2 to 1.9, once 2.7 |
+| With receivers balanced online, and the steps below | 1.31 to 1.48 | 1.2 to 1.6 |
+| One slow host: before; a source that loses its share gives up its chunk | 2.68; 1.57 | |
+
+| option, 5 racks | ratio | p99 of all tenants, from about 96 ms | kept |
+|---|---|---|---|
+| BBR; CUBIC; Reno | 1.37; 1.33; 1.38 | about 145; 133; 140 ms | CUBIC. With no drain, a 4 KiB writer's longest gap fell from about 40 ms to 15 |
+| Target delay 3 ms; 1.7 ms; 0.5 ms (CUBIC) | 1.33; 1.43; 1.47 | 133; 133; 122 ms | 1.7 ms. Links were 92, 93 and 84% busy; the 1.43 was a late destination |
+| Releases up to 0.8 ms early or late, to share wake-ups | 1.33 | 144 ms | No: it saved no CPU |
+| Charging a burst 1.3; 1.1 times its length | 1.32; 1.31 | 143; 146 ms | 1.3 |
+
+| other rates | result |
+|---|---|
+| 250 Mbit/s: a fixed target of 1.5 ms; a target in bytes, with 0.4 ms fragments | Ratio 1.29; 1.27. Tenant p99 from about 20 ms to 39; 30 |
+| 10 Mbit/s: fragments of 8 ms; 4 ms | Ratio 1.67; 1.52 |
+| 10 Mbit/s: pausing for at most 100 ms; for one whole 256 KiB request | Tenant p99 from about 500 ms to 893; 611. The ratio rose to 1.75, with one late volume |
+| Unthrottled: restarting an idle link from 200 kB/s; from 1/32 of its last capacity | 410 to 576; 408 to 667 MiB/s, against 539 to 869 for the first estimator, which never restarted |
+
+- An idle link must restart. The benchmark rebalances at 10 Gbit/s, and an estimate kept from then raised tenants' p99 by 18
+  to 31 times. A cold start costs 0.3 s.
+- Changing one field's type in the fragment request, and an owner that ignored the suspension, each stopped moves between
+  two releases. The rolling-upgrade test found both.
+- With 100 nodes on one disk at 50 Mbit/s, the disk's rate limit set in for 7 s of the drain, and tenants' p99 rose to
+  635 and 792 ms. A fixed 1 MiB of writes per node was 250 ms of that disk's queue. `MergeWindow` limits them by latency.
+- A profile is flat: four wake-ups per fragment, with cold caches. Fragments of 14 KB instead of 8 took 16.6 cores
+  instead of 19.5.
+
+## The floor
+
+On a 1,500-byte MTU, headers, acknowledgements and requests take 8% of a link, and the benchmark's tenants and probes
+another 7%. Full links therefore give a ratio of 1.17. The start costs 0.02. The rest is the tail: the largest volumes fill
+most of a link each, so one that falls behind finishes alone.
