@@ -84,6 +84,8 @@ used their links 5 to 15 points less, which we noticed late. Differences below 0
 | BBR; CUBIC; Reno | 1.37; 1.33; 1.38 | about 145; 133; 140 ms | CUBIC. With no drain, a 4 KiB writer's longest gap fell from about 40 ms to 15 |
 | Target delay 3 ms; 1.7 ms; 0.5 ms (CUBIC) | 1.33; 1.43; 1.47 | 133; 133; 122 ms | 1.7 ms. Links were 92, 93 and 84% busy; the 1.43 was a late destination |
 | Releases up to 0.8 ms early or late, to share wake-ups | 1.33 | 144 ms | No: it saved no CPU |
+| 8; 16 spare requests per receiver (10 racks) | 1.31 to 1.48; 1.29 and 1.34 | about 142; 138 ms | 16 |
+| Weights of remaining bytes to the power 1; 1.5; 2 (10 racks) | 1.29 and 1.34; 1.35 and 1.43; 1.54 | | 1. The largest volumes still ended last, and the small ones piled up with them |
 | Charging a burst 1.3; 1.1 times its length | 1.32; 1.31 | 143; 146 ms | 1.3 |
 
 | other rates | result |
