@@ -14,12 +14,13 @@ CopyReport get_copy_report(const CopyState& copy) {
   return report;
 }
 
-Sequence get_covered_sequence(const CopyState& copy, Sequence after, Sequence through) {
+Sequence get_covered_sequence(const CopyState& copy, const ChangeRange& range) {
+  const Sequence after = range.after;
   // A receiver with no earlier data needs no earlier tombstone.
   if (after != 0 && after < copy.tombstone_horizon) return after;
-  Sequence covered = std::min(through, copy.applied);
+  Sequence covered = std::min(range.through, copy.applied);
   for (const Gap& gap : copy.gaps) {
-    if (gap.through > after) covered = std::min(covered, gap.after);
+    if (gap.through > after && gap.cursor < range.end) covered = std::min(covered, gap.after);
   }
   return std::max(covered, after);
 }

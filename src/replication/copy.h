@@ -9,8 +9,9 @@ namespace fhv {
 
 CopyReport get_copy_report(const CopyState& copy);
 
-// Returns the highest sequence, at most `through`, such that `copy` can supply all changes after `after` up to it.
-Sequence get_covered_sequence(const CopyState& copy, Sequence after, Sequence through);
+// Returns the highest sequence, at most range.through, up to which `copy` can supply all changes of `range`. A gap does
+// not affect the addresses before its cursor, so a mirror in backfill passes on to a move what it has received.
+Sequence get_covered_sequence(const CopyState& copy, const ChangeRange& range);
 
 // Adapts the copy to `next`, in which this node has `role`, by cutting its tail at `decided` (R9, F16). An owner keeps
 // the rest unapplied until its mirror has logged it (R12).

@@ -21,7 +21,7 @@ TransferSource::TransferSource(Store& store, Transport& transport)
 
 Result<SplitChangesReply> TransferSource::serve_split(const SplitChangesRequest& request) {
   const ChangeRange& range = request.range;
-  SplitChangesReply reply{get_covered_sequence(store_.get_copy(request.target.volume), range.after, range.through)};
+  SplitChangesReply reply{get_covered_sequence(store_.get_copy(request.target.volume), range)};
   if (reply.covered_through < range.through) return reply;
   auto chunks = store_.split_changes(request.target.volume, range, std::max<std::size_t>(request.chunk_bytes, 1),
                                      std::clamp<std::size_t>(request.max_count, 1, kMaxSplitCount));
@@ -34,7 +34,7 @@ Result<SplitChangesReply> TransferSource::serve_split(const SplitChangesRequest&
 Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest request) {
   const ChangeRange& range = request.range;
   const CopyState& copy = store_.get_copy(request.target.volume);
-  if (get_covered_sequence(copy, range.after, range.through) < range.through) {
+  if (get_covered_sequence(copy, range) < range.through) {
     co_return make_error(ErrorCode::wrong_state, "the source lacks changes in ({}, {}]", range.after, range.through);
   }
   if (request.may_stage && staged_bytes_ > kMaxStagedBytes) {
