@@ -7,6 +7,9 @@ namespace fhv {
 namespace {
 
 constexpr int kHostCostFactor = 4;
+// A host is busy above this multiple of the mean rate. A finer order would make two planners choose differently.
+constexpr std::uint64_t kBusyRateFactor = 3;
+constexpr std::uint64_t kMinBusyRate = 256 * kKiB;
 
 std::string_view get_host_name(const NodeEntry& entry) {
   const std::string_view address = entry.address;
@@ -30,10 +33,14 @@ Placement::Placement(const NodeTable& nodes, const std::set<std::string>& exclud
   std::unordered_map<std::string_view, std::size_t> rack_indexes;
   std::uint64_t total_bytes = 0;
   std::uint64_t total_copy_count = 0;
+  std::uint64_t total_foreground_rate = 0;
   for (const NodeView& node : nodes) {
     const std::size_t rack_index = rack_indexes.try_emplace(node.entry.rack, rack_indexes.size()).first->second;
     rack_by_node_name_.emplace(node.entry.name, rack_index);
     Host* host = host_by_node_name_[node.entry.name] = &hosts_[get_host_name(node.entry)];
+    const std::uint64_t foreground_rate = node.status ? node.status->recent_foreground_rate : 0;
+    host->foreground_rate += foreground_rate;
+    total_foreground_rate += foreground_rate;
     if (!is_schedulable(node) || excluded_nodes.contains(node.entry.name)) continue;
     const NodeStatus& status = *node.status;
     index_by_name_.emplace(node.entry.name, candidates_.size());
@@ -55,6 +62,7 @@ Placement::Placement(const NodeTable& nodes, const std::set<std::string>& exclud
       if (rack != rack_indexes.end()) candidate.rack_shares[rack->second] = {share.allocated_bytes, share.copy_count};
     }
   }
+  busy_foreground_rate_ = std::max(kMinBusyRate, kBusyRateFactor * total_foreground_rate / std::max(hosts_.size(), 1UL));
   copy_overhead_ = std::max(kMiB, total_bytes / std::max<std::uint64_t>(total_copy_count, 1) / 4);
 }
 
@@ -103,12 +111,12 @@ Candidate* Placement::choose_copy(VolumeId volume, std::span<const Separation> s
 
 Candidate* Placement::choose_destination(VolumeId volume, std::uint64_t byte_count,
                                          std::span<const Separation> separations) {
-  using Score = std::tuple<bool, double, std::uint64_t, std::uint32_t, double>;
+  using Score = std::tuple<bool, double, bool, std::uint64_t, std::uint32_t, double>;
   return choose_candidate(separations, [&](const Candidate& candidate) -> std::optional<Score> {
     if (candidate.free_bytes <= byte_count) return std::nullopt;
     // Allocated bytes change with every write, so they would make two planners choose differently.
     return Score(!has_headroom(candidate, byte_count),
-                 candidate.host->get_receive_seconds(static_cast<double>(byte_count)), candidate.incoming_bytes,
+                 candidate.host->get_receive_seconds(static_cast<double>(byte_count)), candidate.host->foreground_rate > busy_foreground_rate_, candidate.incoming_bytes,
                  candidate.copy_count, hash_pair(volume, candidate));
   });
 }

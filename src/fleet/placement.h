@@ -14,6 +14,7 @@ namespace fhv {
 struct Host {
   std::uint64_t incoming_bytes = 0;
   double receive_rate = 1;  // Bytes per second for moves. It is equal for all hosts until it has been measured.
+  std::uint64_t foreground_rate = 0;
 
   double get_receive_seconds(double extra_bytes = 0) const {
     return (static_cast<double>(incoming_bytes) + extra_bytes) / receive_rate;
@@ -62,7 +63,7 @@ class Placement {
   // shares with the other's rack counts twice, which evens out the senders of any rack's drain. Equal nodes are chosen
   // by a hash of `volume`, which spreads the node pairs.
   Candidate* choose_copy(VolumeId volume, std::span<const Separation> separations);
-  // For a move of `byte_count` bytes: the host that would have them first, so that all links finish together.
+  // For a move of `byte_count` bytes: the host that would have them first, so that all links finish together. Of equal hosts, those with heavy tenant traffic come last, so they get smaller moves, which are cheap to redirect.
   Candidate* choose_destination(VolumeId volume, std::uint64_t byte_count, std::span<const Separation> separations);
   Candidate* choose_witness(VolumeId volume, std::string_view owner_name, std::string_view mirror_name,
                             std::string_view excluded_name = {});
@@ -98,6 +99,7 @@ class Placement {
   std::unordered_map<std::string_view, Host> hosts_;
   std::unordered_map<std::string_view, Host*> host_by_node_name_;
   std::set<std::size_t> candidate_racks_;
+  std::uint64_t busy_foreground_rate_ = 0;
   std::uint64_t copy_overhead_ = kMiB;  // What a copy counts for beyond its allocated bytes, since thin volumes grow.
 };
 

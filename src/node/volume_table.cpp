@@ -66,6 +66,7 @@ NodeStatus VolumeTable::get_node_status() const {
                     .may_lack_records = node_.may_lack_records};
   const Traffic traffic = node_.transport.get_foreground_traffic();
   status.foreground_bytes_received = traffic.received_bytes;
+  status.recent_foreground_rate = measure_foreground_rate(traffic.received_bytes);
   status.bulk_bytes_received = traffic.bulk_received_bytes;
   for (const auto& [id, volume] : volumes_) {
     status.allocated_bytes += volume->get_copy().allocated_bytes;
@@ -77,6 +78,13 @@ NodeStatus VolumeTable::get_node_status() const {
     status.incoming_move_count += volume->get_record().incoming_move ? 1 : 0;
   }
   return status;
+}
+
+std::uint64_t VolumeTable::measure_foreground_rate(std::uint64_t received_bytes) const {
+  constexpr Duration kMinWindow = 2s;
+  const Instant now = get_time();
+  if (now - newer_sample_.time >= kMinWindow) older_sample_ = std::exchange(newer_sample_, {now, received_bytes});
+  return (received_bytes - older_sample_.received_bytes) * 1000 / (std::max(now - older_sample_.time, kMinWindow) / 1ms);
 }
 
 std::vector<RackShare> VolumeTable::list_rack_shares() const {

@@ -26,11 +26,20 @@ class VolumeTable {
   std::vector<RackShare> list_rack_shares() const;
 
  private:
+  struct TrafficSample {
+    Instant time;
+    std::uint64_t received_bytes = 0;
+  };
+
+  std::uint64_t measure_foreground_rate(std::uint64_t received_bytes) const;
   Volume& add_volume(Record record);
 
   NodeContext& node_;
   std::map<VolumeId, std::unique_ptr<Volume>> volumes_;
   std::multimap<std::string, Volume*> names_;
+  // Each status request takes a sample, so an idle node needs no timer.
+  mutable TrafficSample older_sample_{get_time()};
+  mutable TrafficSample newer_sample_{get_time()};
 };
 
 }  // namespace fhv

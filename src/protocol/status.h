@@ -81,6 +81,7 @@ struct NodeStatus {
   std::uint64_t foreground_bytes_received = 0;  // In this boot, on every channel except that of the transfers.
   std::uint64_t bulk_bytes_received = 0;  // On that channel. Unlike transfer_bytes_received, it grows with each frame.
   std::vector<RackShare> rack_shares;     // Only if the request asks for them.
+  std::uint64_t recent_foreground_rate = 0;  // Bytes received per second, since a status of at least 2 s ago.
 };
 
 std::string_view get_state_name(LocalState state);

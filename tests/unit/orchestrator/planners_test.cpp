@@ -402,6 +402,17 @@ TEST_F(PlannerTest, SpreadEvensTheSendersOfEveryRackAndKeepsEachCopyInItsRack) {
   EXPECT_LT(moves.size(), 2 * view.volumes.size() / 4);
 }
 
+TEST_F(PlannerTest, DrainGivesTheSmallestMoveToTheHostWithHeavyTenantTraffic) {
+  for (std::size_t busy_index = 3; busy_index < 8; ++busy_index) {
+    FakeFleet fleet(8, 8);
+    for (std::uint64_t size = 10; size < 15; ++size) fleet.add_volume(0, 1, 2, size * kGiB);
+    fleet.nodes[2].status.free_bytes = 0;
+    fleet.nodes[busy_index].status.recent_foreground_rate = kMiB;
+    input.draining_nodes = {"n0"};
+    EXPECT_EQ(make_drain_plan(fleet).actions.at(4).node_name, fleet.nodes[busy_index].entry.name);
+  }
+}
+
 TEST_F(PlannerTest, DrainGivesEachHostAnEqualPartWhateverItsNodeCount) {
   FakeFleet fleet(8, 8);
   for (std::size_t index = 3; index < 8; ++index)
