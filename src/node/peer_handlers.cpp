@@ -159,7 +159,9 @@ Task<Result<SplitChangesReply>> handle_split(HandlerContext& context, SplitChang
   if (Status prepared = prepare_source(context, request.target, request.range.through); !prepared) {
     co_return std::unexpected(std::move(prepared.error()));
   }
-  co_return context.node.transfers.get_source().serve_split(request);
+  Result<SplitChangesReply> reply = context.node.transfers.get_source().serve_split(request);
+  if (reply) reply->is_backfilling = context.node.transfers.is_backfilling(request.target.volume);
+  co_return reply;
 }
 
 Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesRequest request) {
@@ -167,6 +169,10 @@ Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesR
     co_return std::unexpected(std::move(prepared.error()));
   }
   Result<PullChangesReply> reply = co_await context.node.transfers.get_source().serve_pull(request);
+  if (!reply && reply.error().code == ErrorCode::wrong_state &&
+      context.node.transfers.is_backfilling(request.target.volume)) {
+    reply.error().code = ErrorCode::busy;
+  }
   if (!reply && reply.error().code == ErrorCode::corrupt) {
     context.scrubber.report_damage(request.target.volume, request.range.start, request.range.end);
   }

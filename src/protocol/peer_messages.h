@@ -152,6 +152,7 @@ struct SplitChangesReply {
   Sequence covered_through = 0;       // The source holds all changes in (range.after, covered_through].
   std::vector<ChangeChunk> chunks;    // Empty unless covered_through == range.through.
   std::uint64_t allocated_bytes = 0;  // Of the source's whole copy.
+  bool is_backfilling = false;        // The source is receiving what it lacks, and refuses such pulls with `busy`.
 };
 
 // This and PullChangesRequest go to any node that has data and knows target.generation or a later one.

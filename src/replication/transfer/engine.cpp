@@ -9,6 +9,7 @@ namespace {
 
 // Many concurrent sources keep the incoming link full while each of them also serves others. This bounds the memory.
 constexpr std::size_t kMaxRunningJobs = 32;
+constexpr Duration kMaxBackfillPause = 2s;
 constexpr Duration kPausePollInterval = 200ms;
 
 std::tuple<bool, bool, std::uint64_t> get_priority(const TransferJob& job) {
@@ -38,6 +39,12 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
     if (Status filled = co_await fill.run(); !filled) co_return filled;
   }
   co_return Status{};
+}
+
+bool TransferEngine::is_backfilling(VolumeId volume) const {
+  return std::ranges::any_of(jobs_, [&](const TransferJob* job) {
+    return job->volume == volume && job->is_repair && get_time() < job->last_progress + kMaxBackfillPause;
+  });
 }
 
 // Repairs go first, and do not wait for moves that are running. Otherwise the largest job goes first.

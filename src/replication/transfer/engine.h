@@ -53,6 +53,8 @@ class TransferEngine {
   // later call resume. The caller cancels this before it drops the copy.
   Task<Status> fill_gaps(TransferJob& job);
 
+  // True if a repair of this node's copy of `volume` is making progress.
+  bool is_backfilling(VolumeId volume) const;
   TransferSource& get_source() { return source_; }
   std::uint64_t get_received_bytes() const { return received_bytes_; }
 

@@ -96,6 +96,7 @@ Task<Status> GapFill::plan_chunks() {
                                       chunk_bytes,
                                       kPlannedChunkCount};
     Result<SplitChangesReply> reply = co_await engine_.transport_.call(source.member.name, request, kSplitOptions);
+    if (reply && reply->chunks.empty() && reply->is_backfilling && may_follow_backfill(source)) continue;
     if (!reply || reply->chunks.empty()) {
       if (reply) best_covered = std::max(best_covered, reply->covered_through);
       handle_failure(source, reply ? last_error_ : reply.error());
@@ -133,6 +134,13 @@ bool GapFill::is_preferred(const JobSource& source) const {
 bool GapFill::is_shared() const {
   const auto is_working = [&](const JobSource& source) { return is_usable(source) && !source.has_failed_pull; };
   return job_.sources.back().kind == JobSource::Kind::leaving && std::ranges::all_of(job_.sources, is_working);
+}
+
+// If the staying copy is a new mirror, the leaving one is the only source of both it and this move. The move then waits
+// and pulls behind the mirror's cursor, so that the source sends each byte once (journal/drain-balance.md).
+bool GapFill::may_follow_backfill(const JobSource& source) const {
+  const JobSource& leaving = job_.sources.back();
+  return source.kind == JobSource::Kind::staying && leaving.kind == JobSource::Kind::leaving && is_usable(leaving);
 }
 
 void GapFill::record_progress(const JobSource& source) {
@@ -200,6 +208,13 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
   while (!chunk->is_received() && chunk->worker == &worker) {
     const PullChangesRequest request{{job_.volume, source.id, job_.generation}, chunk->range, 2 * kMaxChunkBytes, true};
     Result<PullChangesReply> reply = co_await engine_.transport_.call(source.name, request, kPullOptions);
+    if (!reply && reply.error().code == ErrorCode::busy && may_follow_backfill(worker.source)) {
+      worker.source.has_failed_pull = false;
+      job_.leaving_share = 0;
+      record_progress(worker.source);
+      co_await sleep_for(kPollInterval);
+      continue;
+    }
     if (!reply) co_return std::unexpected(std::move(reply.error()));
     if (reply->staged_id != 0) {
       if (reply->staged_size > kMaxMutationSize)

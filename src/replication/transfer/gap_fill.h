@@ -33,6 +33,7 @@ class GapFill {
   bool is_preferred(const JobSource& source) const;
   // True if a staying and a leaving source both work, and so divide the bytes.
   bool is_shared() const;
+  bool may_follow_backfill(const JobSource& source) const;
   void record_progress(const JobSource& source);
   std::shared_ptr<Chunk> claim_chunk(const Worker& worker);
   void release_chunk(Chunk& chunk, const Worker& worker);

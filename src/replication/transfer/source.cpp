@@ -38,7 +38,7 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
     co_return make_error(ErrorCode::wrong_state, "the source lacks changes in ({}, {}]", range.after, range.through);
   }
   if (request.may_stage && staged_bytes_ > kMaxStagedBytes) {
-    co_return make_error(ErrorCode::busy, "the source has {} bytes waiting to be sent", staged_bytes_);
+    co_return make_error(ErrorCode::no_space, "the source has {} bytes waiting to be sent", staged_bytes_);
   }
   PullChangesReply reply{.tombstone_horizon = copy.tombstone_horizon};
   const std::size_t max_bytes = std::clamp<std::size_t>(request.max_bytes, 1, kMaxPullBytes);
