@@ -59,10 +59,12 @@ Placement::Placement(const NodeTable& nodes, const std::set<std::string>& exclud
   for (Candidate& candidate : candidates_) {
     for (const RackShare& share : candidate.node->status->rack_shares) {
       const auto rack = rack_indexes.find(share.rack);
-      if (rack != rack_indexes.end()) candidate.rack_shares[rack->second] = {share.allocated_bytes, share.copy_count};
+      if (rack != rack_indexes.end())
+        candidate.get_rack_share(rack->second) = {share.allocated_bytes, share.copy_count};
     }
   }
-  busy_foreground_rate_ = std::max(kMinBusyRate, kBusyRateFactor * total_foreground_rate / std::max(hosts_.size(), 1UL));
+  busy_foreground_rate_ =
+      std::max(kMinBusyRate, kBusyRateFactor * total_foreground_rate / std::max(hosts_.size(), 1UL));
   copy_overhead_ = std::max(kMiB, total_bytes / std::max<std::uint64_t>(total_copy_count, 1) / 4);
 }
 
@@ -116,7 +118,8 @@ Candidate* Placement::choose_destination(VolumeId volume, std::uint64_t byte_cou
     if (candidate.free_bytes <= byte_count) return std::nullopt;
     // Allocated bytes change with every write, so they would make two planners choose differently.
     return Score(!has_headroom(candidate, byte_count),
-                 candidate.host->get_receive_seconds(static_cast<double>(byte_count)), candidate.host->foreground_rate > busy_foreground_rate_, candidate.incoming_bytes,
+                 candidate.host->get_receive_seconds(static_cast<double>(byte_count)),
+                 candidate.host->foreground_rate > busy_foreground_rate_, candidate.incoming_bytes,
                  candidate.copy_count, hash_pair(volume, candidate));
   });
 }
@@ -139,7 +142,7 @@ void Placement::assign_copy(Candidate& candidate, std::uint64_t byte_count) {
 void Placement::assign_new_volume(Candidate& owner, Candidate& mirror) {
   for (const auto& [copy, other] : {std::pair(&owner, &mirror), std::pair(&mirror, &owner)}) {
     assign_copy(*copy, 0);
-    ++copy->rack_shares[other->rack_index].copy_count;
+    ++copy->get_rack_share(other->rack_index).copy_count;
   }
 }
 
@@ -181,8 +184,7 @@ double Placement::get_fill(const Candidate& candidate, CopyLoad load) const {
 }
 
 double Placement::get_shared_fill(const Candidate& candidate, std::size_t rack_index) const {
-  const auto share = candidate.rack_shares.find(rack_index);
-  return share == candidate.rack_shares.end() ? 0 : get_fill(candidate, share->second);
+  return rack_index < candidate.rack_shares.size() ? get_fill(candidate, candidate.rack_shares[rack_index]) : 0;
 }
 
 bool Placement::has_headroom(const Candidate& candidate, std::uint64_t byte_count) {

@@ -39,9 +39,13 @@ struct Candidate {
   std::uint32_t copy_count = 0;
   std::uint32_t owner_count = 0;
   std::uint32_t witness_count = 0;
-  std::map<std::size_t, CopyLoad> rack_shares;  // By the rack index of the other copies.
+  std::vector<CopyLoad> rack_shares;  // By the rack index of the other copies. Missing elements are zero.
 
   const std::string& get_name() const { return node->entry.name; }
+  CopyLoad& get_rack_share(std::size_t other_rack_index) {
+    if (other_rack_index >= rack_shares.size()) rack_shares.resize(other_rack_index + 1);
+    return rack_shares[other_rack_index];
+  }
 };
 
 // A node to choose another node apart from. The choice is never that node, and shares its rack only if every candidate
@@ -63,7 +67,8 @@ class Placement {
   // shares with the other's rack counts twice, which evens out the senders of any rack's drain. Equal nodes are chosen
   // by a hash of `volume`, which spreads the node pairs.
   Candidate* choose_copy(VolumeId volume, std::span<const Separation> separations);
-  // For a move of `byte_count` bytes: the host that would have them first, so that all links finish together. Of equal hosts, those with heavy tenant traffic come last, so they get smaller moves, which are cheap to redirect.
+  // For a move of `byte_count` bytes: the host that would have them first, so that all links finish together. Of equal
+  // hosts, those with heavy tenant traffic come last, so they get smaller moves, which are cheap to redirect.
   Candidate* choose_destination(VolumeId volume, std::uint64_t byte_count, std::span<const Separation> separations);
   Candidate* choose_witness(VolumeId volume, std::string_view owner_name, std::string_view mirror_name,
                             std::string_view excluded_name = {});

@@ -133,8 +133,6 @@ PlanInput Reconciler::make_input() {
     if (health.silent_since) input.silences[name] = get_time() - *health.silent_since;
     input.receive_rates[name] = health.receive_meter.get_rates();
   }
-  std::erase_if(own_moves_, [&](const auto& entry) { return !view_.volumes.contains(entry.first); });
-  for (const auto& [id, move] : own_moves_) input.own_moves.insert(move);
   for (auto entry = attempts_.begin(); entry != attempts_.end();) {
     const auto& [id, attempts] = *entry;
     const auto volume = view_.volumes.find(id);
@@ -153,6 +151,11 @@ PlanInput Reconciler::make_input() {
     input.attempts[id] = {attempts.count, is_waiting, attempts.last_error};
     ++entry;
   }
+  std::erase_if(own_moves_, [&](const auto& entry) {
+    const auto volume = view_.volumes.find(entry.first);
+    return volume == view_.volumes.end() || (!volume->second.move && !attempts_.contains(entry.first));
+  });
+  for (const auto& [id, move] : own_moves_) input.own_moves.insert(move);
   return input;
 }
 

@@ -61,7 +61,7 @@ TEST(Placement, EvensTheBytesThatEachNodeSharesWithEachRack) {
     const auto size = std::min(static_cast<std::uint64_t>(size_distribution(random)), 64 * kMiB);
     for (const auto& [copy, other] : {std::pair(owner, mirror), std::pair(mirror, owner)}) {
       copy->allocated_bytes += size;
-      copy->rack_shares[other->rack_index].allocated_bytes += size;
+      copy->get_rack_share(other->rack_index).allocated_bytes += size;
       shares[{copy, other->rack_index}] += static_cast<double>(size);
       total_bytes += static_cast<double>(size);
     }

@@ -83,6 +83,17 @@ TEST_F(SimulatedFleet, CreatesNameWhoseClaimWasAbandonedOrWhoseVolumeWasDeleted)
   EXPECT_EQ(list_live_volumes(scan()).size(), 2);
 }
 
+TEST_F(SimulatedFleet, SeparateCreationsEvenTheCopiesThatEachNodeSharesWithEachRack) {
+  start_cluster(8, 4, 0);
+  for (int index = 0; index < 240; ++index) {
+    ASSERT_OK(caller->run_task(create_volume(get_transport(), make_spec(fmt::format("v{}", index)), "test")));
+  }
+  for (const NodeView& node : caller->run_task(scan_fleet(get_transport(), {.includes_rack_shares = true})).nodes) {
+    ASSERT_EQ(node.status->rack_shares.size(), 3);
+    for (const RackShare& share : node.status->rack_shares) EXPECT_NEAR(share.copy_count, 20, 2) << node.entry.name;
+  }
+}
+
 TEST_F(SimulatedFleet, DrainsRackWithoutOrchestrator) {
   for (const auto& [node_count, rack_count] : {std::pair(4UL, 4UL), {6, 3}, {6, 2}, {20, 5}}) {
     SCOPED_TRACE(testing::Message() << node_count << " nodes in " << rack_count << " racks");
