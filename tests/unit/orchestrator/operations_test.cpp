@@ -135,6 +135,38 @@ TEST_F(SimulatedFleet, DrainReplansWhenDestinationDies) {
   expect_drained("r0");
 }
 
+TEST_F(SimulatedFleet, MovePullsBehindTheCursorOfItsNewMirror) {
+  data_size = 8 * kMiB;
+  start_cluster(6, 6, 1);
+  const Configuration first = scan().volumes.begin()->second.configuration;
+  cluster->get_host(first.mirror.name).crash(false);
+  ASSERT_OK(caller->call_node(first.owner.name, ReportSilentRequest{get_owner_target(first)}));
+  Store& new_mirror = cluster->get_host(first.witness.name).get_store();
+  const auto is_backfilling = [&] {
+    const CopyState& copy = new_mirror.get_copy(first.volume);
+    return !copy.gaps.empty() && copy.allocated_bytes > 0;
+  };
+  ASSERT_TRUE(cluster->simulator.run_until(is_backfilling, 120s));
+
+  auto destination = std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
+    return !std::set({first.owner.name, first.mirror.name, first.witness.name}).contains(host.get_name());
+  });
+  std::size_t early_fragment_count = 0;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) {
+    const bool is_fragment = call.method == std::to_underlying(Method::fetch_fragment);
+    if (is_fragment && call.server_name == first.witness.name && is_backfilling()) ++early_fragment_count;
+    return ReplyObserver();
+  });
+  const auto mover = cluster->create_caller("mover");
+  const auto move = start_on(*mover, move_volume(mover->get_transport(), {"v0", destination->get_name()}));
+  ASSERT_TRUE(cluster->simulator.run_until([&] { return move.is_ready(); }, 60s));
+  cluster->network.set_call_observer({});
+  EXPECT_GT(early_fragment_count, 0);
+  cluster->get_host(first.mirror.name).start();
+  cluster->simulator.run_for(30s);
+  expect_redundant_data();
+}
+
 TEST_F(SimulatedFleet, F28TwoOrchestratorsAdoptMovesOfKilledDrainAndCopyNothingTwice) {
   start_cluster(12, 4, 60);
   auto drainer = cluster->create_caller("drainer");

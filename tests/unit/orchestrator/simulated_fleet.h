@@ -12,10 +12,11 @@
 
 namespace fhv {
 
-// Production nodes and fleet code on a virtual clock. Each volume holds kDataSize bytes that depend on its name.
+// Production nodes and fleet code on a virtual clock. Each volume holds data_size bytes that depend on its name.
 class SimulatedFleet : public testing::Test {
  protected:
   static constexpr std::size_t kDataSize = 256 * kKiB;
+  std::size_t data_size = kDataSize;
 
   void start_cluster(std::size_t node_count, std::size_t rack_count, std::size_t volume_count) {
     caller.reset();
@@ -91,11 +92,12 @@ class SimulatedFleet : public testing::Test {
     std::size_t success_count = 0;
     for (const VolumeSpec& spec : specs) {
       std::string data;
-      while (data.size() < kDataSize) data += spec.properties.name;
-      data.resize(kDataSize);
+      while (data.size() < data_size) data += fmt::format("{} {} ", spec.properties.name, data.size());
+      data.resize(data_size);
       const auto volume = co_await client->open_volume(spec.properties.name);
       if (!volume) continue;
-      const block::Command command = is_write ? block::Command(block::Write{}) : block::Read{.length = kDataSize};
+      const block::Command command =
+          is_write ? block::Command(block::Write{}) : block::Read{.length = static_cast<std::uint32_t>(data_size)};
       const Result<IoReply> reply =
           co_await (*volume)->execute({encode(command), is_write ? Bytes::copy_from(data) : Bytes(), is_write});
       if (reply && (is_write || Bytes::concatenate(reply->data).view() == data)) ++success_count;
