@@ -51,9 +51,10 @@ void ContentIndex::expect_new_keys(const ContentSummary& copy, std::string_view 
 void ContentIndex::store_key(ContentSummary& copy, const Operation& operation, Sequence stamp) {
   const IndexKey live_key(KeyKind::live_key, {copy.id}, operation.key);
   const IndexKey deleted_key(KeyKind::deleted_key, {copy.id}, operation.key);
-  values_.invalidate_value(live_key);
+  // An owner has usually just looked a new key up.
+  const bool is_missing = values_.invalidate_value(live_key);
   const bool is_put = operation.type == Operation::Type::put_key;
-  if (const auto value = key_table_.find_value(live_key)) {
+  if (const auto value = is_missing ? std::nullopt : key_table_.find_value(live_key)) {
     if (get_stamp(*value) > stamp) return;
     copy.allocated_bytes -= operation.key.size() + value->size() - kStampSize;
 

@@ -33,9 +33,13 @@ class ValueCache {
     }
   }
 
-  // The entry stays until it is evicted, so that keys_ needs no search.
-  void invalidate_value(std::string_view key) {
-    if (const auto found = entries_.find(key); found != entries_.end()) replace_entry(found->second, {});
+  // Returns true if `key` was cached as missing. The entry stays until it is evicted, so that keys_ needs no search.
+  bool invalidate_value(std::string_view key) {
+    const auto found = entries_.find(key);
+    if (found == entries_.end()) return false;
+    const bool was_missing = found->second.is_valid && !found->second.value;
+    replace_entry(found->second, {});
+    return was_missing;
   }
 
  private:
