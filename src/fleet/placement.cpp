@@ -29,13 +29,6 @@ double hash_pair(VolumeId volume, const Candidate& candidate) {
 
 }  // namespace
 
-double Host::get_move_seconds(std::uint64_t byte_count) const {
-  constexpr double kDisplacedShare = 0.75;
-  const double displaced_bytes =
-      byte_count < small_move_limit ? 0 : kDisplacedShare * static_cast<double>(small_move_bytes);
-  return get_receive_seconds(static_cast<double>(byte_count) - displaced_bytes);
-}
-
 Placement::Placement(const NodeTable& nodes, const std::set<std::string>& excluded_nodes) {
   std::unordered_map<std::string_view, std::size_t> rack_indexes;
   std::uint64_t total_bytes = 0;
@@ -124,7 +117,8 @@ Candidate* Placement::choose_destination(VolumeId volume, std::uint64_t byte_cou
   return choose_candidate(separations, [&](const Candidate& candidate) -> std::optional<Score> {
     if (candidate.free_bytes <= byte_count) return std::nullopt;
     // Allocated bytes change with every write, so they would make two planners choose differently.
-    return Score(!has_headroom(candidate, byte_count), candidate.host->get_move_seconds(byte_count),
+    return Score(!has_headroom(candidate, byte_count),
+                 candidate.host->get_receive_seconds(static_cast<double>(byte_count)),
                  candidate.host->foreground_rate > busy_foreground_rate_, candidate.incoming_bytes,
                  candidate.copy_count, hash_pair(volume, candidate));
   });

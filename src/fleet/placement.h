@@ -13,17 +13,12 @@ namespace fhv {
 // address counts as a host of its own.
 struct Host {
   std::uint64_t incoming_bytes = 0;
-  // The part of incoming_bytes in moves smaller than small_move_limit, which are cheap to redirect.
-  std::uint64_t small_move_bytes = 0;
-  std::uint64_t small_move_limit = 0;
   double receive_rate = 1;  // Bytes per second for moves. It is equal for all hosts until it has been measured.
   std::uint64_t foreground_rate = 0;
 
   double get_receive_seconds(double extra_bytes = 0) const {
     return (static_cast<double>(incoming_bytes) + extra_bytes) / receive_rate;
   }
-  // The time until a further move of `byte_count` bytes would end. A large one displaces most of the small ones.
-  double get_move_seconds(std::uint64_t byte_count) const;
 };
 
 enum class Proximity : std::uint8_t { different_racks, same_rack, same_host, same_node };

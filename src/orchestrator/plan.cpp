@@ -13,8 +13,6 @@ namespace {
 constexpr Duration kDestinationTimeout = 1500ms;
 constexpr std::uint64_t kCopiedBytesPerTimeoutSecond = 256 * kMiB;
 constexpr std::uint64_t kReadyTimeoutMs = 10'000;
-constexpr std::uint64_t kSmallMovesPerHost =
-    2;  // A move is small if this many fit into the mean host's incoming bytes.
 
 std::string describe_move(const MovePlan& plan) {
   return fmt::format("move {} to {}", format_id(plan.id.value), plan.destination_name);
@@ -35,27 +33,12 @@ Planner::Planner(const PlanInput& input)
         is_silent(configuration.witness)) {
       maintenance_nodes_.insert(configuration.witness.name);
     }
+    if (!volume.move) continue;
+    if (Candidate* destination = placement_.find_candidate(volume.move->plan.destination_name)) {
+      Placement::add_incoming_bytes(*destination, get_uncopied_bytes(volume));
+    }
   }
-  count_incoming_moves();
   typical_rate_ = estimate_receive_rates(placement_, input.receive_rates);
-}
-
-void Planner::count_incoming_moves() {
-  std::vector<std::pair<Host*, const VolumeView*>> moves;
-  std::uint64_t total_bytes = 0;
-  for (const auto& [id, volume] : input_.view.volumes) {
-    Candidate* destination = volume.move ? placement_.find_candidate(volume.move->plan.destination_name) : nullptr;
-    if (destination == nullptr) continue;
-    Placement::add_incoming_bytes(*destination, get_uncopied_bytes(volume));
-    total_bytes += get_uncopied_bytes(volume);
-    moves.emplace_back(destination->host, &volume);
-  }
-  std::set<Host*> hosts;
-  for (const Candidate& candidate : placement_.get_candidates()) hosts.insert(candidate.host);
-  for (Host* host : hosts) host->small_move_limit = total_bytes / hosts.size() / kSmallMovesPerHost;
-  for (const auto& [host, volume] : moves) {
-    if (get_planned_bytes(*volume) < host->small_move_limit) host->small_move_bytes += get_uncopied_bytes(*volume);
-  }
 }
 
 Plan Planner::finish() && {

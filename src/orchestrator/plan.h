@@ -99,7 +99,6 @@ class Planner {
   void add_pending(const VolumeView& volume, std::string cause = {}, bool is_permanent = false);
 
  private:
-  void count_incoming_moves();
   void add_verb(const VolumeView& volume, VerbRequest request, std::string description);
 
   const PlanInput& input_;

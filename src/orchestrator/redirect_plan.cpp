@@ -104,16 +104,12 @@ class RedirectPlanner {
     for (const VolumeView* volume : volumes) {
       const std::uint64_t byte_count = get_planned_bytes(*volume);
       Candidate* destination = planner_.choose_destination(*volume, get_source_role(*volume));
-      if (destination == nullptr || destination->host == &host ||
-          budget_.discarded_bytes + get_abort_cost(*volume) > budget_.limit_bytes)
-        continue;
-      const double destination_seconds = destination->host->get_move_seconds(byte_count);
+      if (destination == nullptr || budget_.discarded_bytes + get_abort_cost(*volume) > budget_.limit_bytes) continue;
+      const double destination_seconds = destination->host->get_receive_seconds(static_cast<double>(byte_count));
       const double own_seconds = host.get_receive_seconds(-static_cast<double>(get_uncopied_bytes(*volume)));
       const std::pair rank(std::max({destination_seconds, own_seconds, limit_seconds}), byte_count);
-      // The estimates are noisy, so the new host must gain half of what this one is late by, or twice the tolerance.
-      const bool is_clear_gain =
-          destination_seconds < std::max(std::midpoint(host.get_receive_seconds(), limit_seconds),
-                                         host.get_receive_seconds() * (1 - 2 * kTolerance) - kMinDelaySeconds);
+      // The estimates are noisy, so the new host must gain half of what this one is late by.
+      const bool is_clear_gain = destination_seconds < std::midpoint(host.get_receive_seconds(), limit_seconds);
       // A move that is mostly copied costs the fleet more than it relieves this host.
       if (rank >= best_rank || !is_clear_gain || volume->move->copied_bytes > byte_count * 2 / 3) {
         continue;
@@ -127,7 +123,6 @@ class RedirectPlanner {
     budget_.discarded_bytes += get_abort_cost(*best);
     budget_.aborted_moves.insert(best->move->plan.id);
     host.incoming_bytes -= get_uncopied_bytes(*best);
-    if (get_planned_bytes(*best) < host.small_move_limit) host.small_move_bytes -= get_uncopied_bytes(*best);
     Placement::assign_copy(*best_destination, get_planned_bytes(*best));
     std::erase(volumes, best);
     return true;
