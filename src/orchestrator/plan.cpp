@@ -113,7 +113,9 @@ bool Planner::add_move(const VolumeView& volume, Role source_role, Candidate* de
       destination_name == configuration.witness.name ? source.name : configuration.witness.name;
   Candidate* witness = placement_.choose_witness(configuration.volume, staying_name, destination_name);
   if (witness == nullptr && is_draining(default_witness)) return false;
-  if (witness != nullptr &&
+  // A witness in maintenance takes its copy's role back only if it is still the witness.
+  const bool keeps_witness = is_in_maintenance(configuration.witness) && !is_draining(default_witness);
+  if (witness != nullptr && !keeps_witness &&
       (is_draining(default_witness) || count_shared_racks(witness->get_name(), staying_name, destination_name) <
                                            count_shared_racks(default_witness, staying_name, destination_name))) {
     plan.new_witness_name = witness->get_name();

@@ -121,6 +121,16 @@ TEST_F(PlannerTest, DrainReplacesWitnessInTheHandoffToIt) {
             Descriptions{"move the owner from n0 to n2 and the witness to n3"});
 }
 
+TEST_F(PlannerTest, DrainKeepsWitnessInMaintenanceThatSharesTheDestinationsRack) {
+  FakeFleet fleet(7, 4);
+  fleet.add_volume(0, 1, 2);
+  fleet.nodes[2].status.intent.is_in_maintenance = true;
+  fleet.nodes[3].status.free_bytes = 0;
+  input.draining_nodes = {"n0", "n4"};
+  input.maintenance_nodes = {"n2"};
+  EXPECT_EQ(list_descriptions(make_drain_plan(fleet)), Descriptions{"move the owner from n0 to n6"});
+}
+
 TEST_F(PlannerTest, DrainNamesCauseOfEachBlockedVolume) {
   FakeFleet fleet(3, 3);
   fleet.add_volume(0, 1, 2);
