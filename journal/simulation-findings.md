@@ -30,6 +30,7 @@ any change to the code or the scenario changes the random stream.
 | 3604280, 3622579 | two successors | A retirement did not inform a survivor on an old disk: the owner still listed it as a destination, or it missed the scan. It then continued a superseded generation alone. | Both are informed, and the survivor asks the fleet itself. |
 | 3621109 | wrong content | A destination pulled a discarded mutation from a retired node. | A discard is a generation (`lost-disks.md`). |
 | 3439219 | two successors | `volume delete` found a former member's record whose copies were retired, while the witness that knew better was silent. | The witness must answer. |
+| 36029142 | members share a machine | The witness had promised and then lost its disk, and its machine answered as the spare. | Compare names here too. |
 
 Seeds 1831 and 1622 appeared only once the retention of tombstones became an option. At its fixed 10 minutes per generation,
 no simulated generation under faults lasted long enough to remove one, which the surviving mutation

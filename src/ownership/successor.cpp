@@ -46,7 +46,8 @@ void keep_both_copies(Configuration& successor, RecoveryCandidate owner, Recover
 void rotate_out(Configuration& successor, const Member& survivor, const Member& replacement, Role replacement_role) {
   const Role silent_role = survivor.id == successor.owner.id ? Role::mirror : Role::owner;
   const Member silent = get_member(successor, silent_role);
-  if (replacement.id == successor.witness.id) successor.witness = silent;
+  // By name, because a spare can run on the witness's machine with a new disk.
+  if (replacement.name == successor.witness.name) successor.witness = silent;
   successor.owner = replacement_role == Role::owner ? replacement : survivor;
   successor.mirror = replacement_role == Role::owner ? survivor : replacement;
   add_backfill_source(successor, silent);

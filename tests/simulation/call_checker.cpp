@@ -105,6 +105,8 @@ void CallChecker::observe_mutation(VolumeId volume, const Mutation& mutation) {
 void CallChecker::check_acknowledgement(const Arrival& arrival, const RequestId& id) {
   VolumeHistory& history = oracle_.get_volumes().at(arrival.target.volume);
   const Configuration& configuration = history.configurations.at(arrival.target.generation);
+  // The durable holders of a mutation omit a node on which it survived a crash without a sync.
+  oracle_.extend_history(configuration.volume, configuration.start_sequence);
   const auto executed = request_sequences_.find({make_slot_key(id.client, id.slot), id.number});
   if (executed == request_sequences_.end()) {
     report_.record_violation("acknowledged before commit: request {} under {}", id.number,

@@ -66,6 +66,7 @@ TEST(RecoverySuccessor, NamesAnOwnerThatHoldsEveryAcknowledgedWrite) {
       {"owner has an old disk", {complete_mirror, 0, {{kOwner, make_report(6, 6)}}}, "n2 n1 n3 from 9"},
       {"owner is silent", {complete_mirror, 0, {}, kWitness}, "n2 n3 n1 from 9"},
       {"witness is full", {complete_mirror, 0, {}, kWitness, kSpare}, "n2 n4 n3 from 9"},
+      {"witness has a new disk", {complete_mirror, 0, {}, kWitness, Member{{5}, {15}, "n3"}}, "n2 n3 n1 from 9"},
       {"proposer has an old disk", {complete_mirror, 12, {}, kWitness}, "none"},
       {"proposer is incomplete", {incomplete_mirror, 0, {}, kWitness}, "none"},
       {"witness has the base",
