@@ -20,9 +20,35 @@ the stages; it changed nothing. The second was that 4 MiB prewrites would be rar
 The RPC layer is not the limit: it carries over 300,000 calls of 4 KiB per second on one connection. After the store's
 caches, the owner's profile is flat except for the ordered write buffer (`Table::find_lower_bound` and `memcmp`, 12%).
 
-Short jobs overstate the write rate. Four prefilled volumes took 81,133 writes/s for 2 s on 1 GiB, but 42,214 for 2 minutes
-on 4 GiB, with a p99 of 14 ms instead of 3.4 ms. Checkpoints, reclamation and the larger index all differ between the two,
-and their shares are not known.
+Short jobs overstate the write rate; see [sustained-writes.md](sustained-writes.md).
 
-Not yet tried: writing a depth-1 request as 5 KiB instead of padding it to 8 KiB, moving checksums and copies of large
-writes off the event loop, and scheduling a node's volumes fairly instead of in arrival order.
+## Second round
+
+Three or four alternating runs of 1.5 to 3 s each, on an idle VM with 8 vCPUs unless stated.
+
+| change | before | after | kept |
+|---|---|---|---|
+| Prewrite 128 KiB when a write completes, instead of 1 MiB when one starts; depth-1 p99 in µs | 856, 1,155, 962 | 692, 733, 749 | yes |
+| Its cost; depth-1 writes/s | 2,834, 2,532, 2,422 | 2,623, 2,369, 2,514 | |
+| The same with 64 KiB; p99 | the same | 741, 798, 806 | no |
+| 64 KiB when a write starts; p99 | the same | 864, 995, 921 | no |
+| No prewrite for batches above 16 KiB; depth-32 writes/s | 34,565, 33,214, 33,240 | 29,057, 30,833, 31,679 | no, although it halves the bytes written |
+| The mirror updates its index after submitting the write; depth-32 writes/s on 32 vCPUs | 31,144, 30,385, 28,706 | 30,911, 30,164, 30,346 | no |
+| A worker thread frames large writes; 1 MiB writes/s on 32 vCPUs | 632, 752, 666 | 672, 696, 696 | no |
+| A worker thread sends 512 KiB or more; 1 MiB reads/s | 1,202, 1,630, 1,221 | 2,029, 1,631, 1,831 | for replies |
+| The same; 1 MiB writes/s | 1,062, 1,002, 1,135 | 1,043, 937, 955 | not for requests |
+| Both workers; 1 MiB writes/s | the same | 953, 991, 1,009 | no |
+| `IORING_SETUP_SQPOLL`; depth-32 reads/s | 53,056, 51,656, 43,518 | 58,922, 58,163, 58,464 | no: a further core spins whatever the load |
+| Keep reads back while more are in progress; depth-32 p50 in µs, on a contended host | 790, 831, 757, 856 | 757, 847, 847, 708 | with the next |
+| A confirmation waits for the previous one | the same | 733, 839, 864, 774 | with the last |
+| Both | the same | 659, 651, 684, 675 | yes |
+
+A log of each depth-1 write showed a slow one exactly every 128 writes, which is 1 MiB of log. That explained the p99.
+
+The profile of 1 MiB writes showed the owner's loop as the busiest thread, so two changes moved work off it. Neither helped,
+because fio is the limit: its one thread generates and checksums a buffer, and only then feeds the Unix socket. One binary
+took 933 MiB/s with new data, and 1,045 and 1,267 when fio reused its buffers.
+
+At depth 32 the owner's loop is 84% busy with reads: 41% of that is the submission to the virtual disk, and 28% is sockets.
+
+Not yet tried: writing a depth-1 request as 5 KiB instead of padding it to 8 KiB.

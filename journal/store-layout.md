@@ -51,7 +51,7 @@ AVX2 takes 47, 26 and 49 ns per frame, against 115, 110 and 94.
 `allocated_bytes` and each segment's live bytes must be exact, so a write looks up what it replaces. The guess was that a
 RocksDB seek with a reused iterator would be cheap enough. It was 47% of all CPU time, almost all cache misses. Decoded
 512 KiB pages of the index brought the lookup to 10%. The insertion into the write buffer, which used to find its path
-warm, is now 19%; a B-tree with inline keys is the next thing to try. Event-loop CPU per write at depth 128 was 18 to
+warm, is now 19%; a B+ tree with inline keys [replaced it later](sustained-writes.md). Event-loop CPU per write at depth 128 was 18 to
 21 us before and 14 to 18 us after in most runs, system calls included, on the loaded machine.
 
 ## Prewriting

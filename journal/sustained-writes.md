@@ -1,0 +1,38 @@
+# Sustained 4 KiB writes
+
+## Problem
+
+Four prefilled volumes took 81,000 writes/s for 2 s, but 42,000 for 2 minutes, with a p99 of 14 ms. A profile 30 s into such
+a job gave these shares of all server CPU time, polling included:
+
+| cost | share |
+|---|---|
+| Garbage collection looking up a victim's extents in RocksDB, one seek per write that the segment had received | 16% |
+| Compaction of the extent index, which a checkpoint per second started every other second | 7% |
+| Insertion into the `std::map` of uncommitted changes | 5% |
+
+## Changes
+
+Unless stated, the job is `bench/io nbd_write_4k_4_volumes_prefilled --data-size 1G`. Single runs show only large effects.
+
+| change | measure | before | after |
+|---|---|---|---|
+| A B+ tree with the first 31 key bytes inline | Its share of `store_benchmark write_4k_d128` on tmpfs, `memcmp` included | 17.6% | 5.8% |
+| | Event-loop µs per write there, three alternating runs on a loaded machine | 7.5, 9.6, 8.3 | 8.1, 9.2, 7.6 |
+| That, and live extents from the extent cache | 35 s on 32 vCPUs, one run: writes/s; CPU s per million; node's MiB | 55,507; 114; 207 | 60,899; 100; 95 |
+| Checkpoints for space every 8 s, and more recycled segments | The same | 60,899; 100; 95 | 61,545; 97; 98 |
+| 4 reads of 128 KiB in flight for garbage collection, instead of 64 of 1 MiB | 40 s on 8 vCPUs, one run: writes/s; p99; p99.9 in ms | 51,998; 13.3; 19.8 | 56,410; 5.7; 8.4 |
+| No collection of a segment that fell below half live in the last 0.25 s | 1 MiB writes on 8 vCPUs, three runs, not alternating: longest in ms | 44, 47, 61 | 17, 17, 15 |
+| | Their MiB/s; disk bytes per byte | 1,025, 991, 913; 2.1 | 1,062, 1,002, 1,135; 2.0 |
+
+The guess was that CPU explained the fall. Removing most of it gained 10% and left the p99 at 13.7 ms. The tail came from
+the disk's queue: a log write and its flush each waited behind the reads of eight collectors.
+
+The tree is own code. Debian 12 has no tlx, and Abseil's B-tree fixes a node at 256 bytes, which is six such keys.
+
+## Not kept
+
+| change | result |
+|---|---|
+| Collecting at 12.5% live instead of 25% | One run: 64,368 writes/s against 61,545, and 3.0 disk bytes per byte against 3.2. By calculation it needs a fifth more space |
+| Compacting the extent index after 4 checkpoints instead of 2 | Timed only together with the rarer checkpoints. It adds sorted runs to every cache miss, and a crash test then met no compaction |
