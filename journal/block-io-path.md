@@ -42,6 +42,7 @@ Three or four alternating runs of 1.5 to 3 s each, on an idle VM with 8 vCPUs un
 | Keep reads back while more are in progress; depth-32 p50 in µs, on a contended host | 790, 831, 757, 856 | 757, 847, 847, 708 | with the next |
 | A confirmation waits for the previous one | the same | 733, 839, 864, 774 | with the last |
 | Both | the same | 659, 651, 684, 675 | yes |
+| End the pass after each request of 256 KiB or more; 1 MiB writes/s | 789, 890, 1,084 | 962, 975, 1,145 | yes |
 
 A log of each depth-1 write showed a slow one exactly every 128 writes, which is 1 MiB of log. That explained the p99.
 

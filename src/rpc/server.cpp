@@ -18,6 +18,8 @@ constexpr Duration kRejectionLogInterval = 10s;
 constexpr std::size_t kMaxRunningRequestCount = 16384;
 constexpr std::size_t kMaxRunningRequestBytes = 128 * kMiB;
 constexpr std::size_t kMaxUnsentReplyBytes = 64 * kMiB;
+// After a request of this size, the pass ends, so that its next hop starts before the following request is read.
+constexpr std::size_t kLargeRequestSize = 256 * kKiB;
 
 class ServerConnection {
  public:
@@ -40,7 +42,9 @@ class ServerConnection {
       Result<Frame> frame = co_await read_frame(reader_, kMaxFrameBodySize, &stall_timer);
       if (!frame) break;
       if (frame->header.kind == FrameKind::request) {
+        const bool is_large = frame->body.size() >= kLargeRequestSize;
         start_request(std::move(*frame));
+        if (is_large) co_await sleep_for(0s);
       } else if (frame->header.kind == FrameKind::authenticate) {
         std::ignore = authenticate_peer(*frame);  // The previous credential stays in force, as long as it is valid.
       } else {
