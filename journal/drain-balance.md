@@ -1,0 +1,115 @@
+# Balancing a drain's senders and receivers
+
+Unless a figure says otherwise, it is from `bench/drain --nodes 40 --copies 320 --link-rate 20mbit --probe-count 3
+--probe-interval 5ms` on tmpfs, on 8-core VMs, with a roofline of 20 s and 10 racks. Placement is random, so equal runs
+differ by about 0.1, and by much more when a node is killed. The transfer code changed between the sections, so only
+figures within one comparison belong together.
+
+## Senders
+
+**Problem.** Each byte leaves one of its two holders. The rack's own links can take over a ninth of the load, so the holder
+limit exceeds the roofline once the surviving holders' bytes above the mean exceed a ninth of the total. With equal
+fills and heavy-tailed sizes they were 24%, and the limit was 1.1 to 1.35 times the roofline.
+
+| option | result |
+|---|---|
+| Choose the second copy by what each node shares with the other's rack | 24% above the mean becomes 8% (`placement_test.cpp`: 100 nodes, each volume filled before the next is placed). It cannot help volumes that grow later, and the benchmark's all do. Kept. |
+| Place by declared size | Not built. Thin disks say little about their data, and trees and buckets declare nothing. |
+| Even out all shares across racks | Not built. The benchmark writes only the volumes of one rack, since a whole fleet's data fits on no disk here. Any fleet-wide objective would see that rack as overfull and empty it, so it could not be measured. |
+| `rebalance --spread`: even out the shares within each rack | Kept. At 100 nodes the holder limit fell from 1.14 to 0.91 times the roofline, for 1.5 GB copied beside 3.1 GB in the rack. |
+
+A spread plans each pair of racks separately, so the rack's result is the same whether or not the other volumes hold data.
+At 1e018f3 it changed the drain ratio from 1.91 and 2.15 to 1.72 and 1.58. It leaves the differences between pairs of
+racks, which matter with small racks: with four nodes each, the limit afterwards was 0.91 to 1.16. It is not part of a plain
+`rebalance`, because its first run copies about a quarter of all stored bytes.
+
+Its first version had a side effect on the benchmark. The spread ran at 10 Gbit/s, the pacers entered the drain with that
+estimate, and the moved volumes' p99 ratio was 18 and 31 instead of 1.6 and 2.6. An estimate now expires on an idle link.
+
+## Where the time went
+
+I expected 2 to 3 s of orchestration at the start and the end. The logs showed otherwise: all 320 seeds were accepted
+0.12 to 0.3 s after the command started, and it exited 35 ms after the last handoff. The rest was the pacers' first second
+and a tail of late receivers, so the reconciler's intervals stayed as they were.
+
+## Receivers
+
+**Problem.** The plan gives each host 1.01 to 1.02 times the mean, but a host that also holds a busy volume has a third less of
+its link, and a failover puts a whole backfill on a host that the planner did not choose.
+
+- **Holding back the small moves** until some link is free wastes nothing. I did not build it: the moves in progress would
+  load the senders unevenly, and a drain would no longer finish by itself after its command is killed.
+- **Redirecting** aborts a move to a late host and seeds it elsewhere. Kept, with a budget of 5% of the bytes. Only the
+  process that started a move may abort it, so planners do not compete, and a new orchestrator copies nothing twice.
+
+The first version had ratios of 4.3 and 5.8 against 1.7 and 1.6. It aborted about 90 of 320 moves within 10 s, and left one
+host with 1.9 times the mean. Its rates were one-second samples of `transfer_bytes_received`, which grows by whole chunks, so
+I suspect that healthy links looked slow. Forwarded writes of the probes, which gather on the last volumes, then starved that
+host. The second version counts frames, waits for three samples, and needs a clear gain. It aborted 15 and 26 moves in two runs.
+
+Six seeds at 6086d87, run alternately:
+
+| a host is late when it exceeds the mean by | ratio: mean (range) | bytes sent per byte |
+|---|---|---|
+| no redirects | 1.63 (1.53 to 1.69) | 1.01 |
+| 8% and 0.5 s (kept) | 1.54 (1.44 to 1.59) | 1.02 to 1.03 |
+| 2% and 0.3 s | 1.56 (1.42 to 1.93) | 1.02 to 1.04 |
+
+With redirects `destination_limit_seconds` is 1.1 to 1.2 times the roofline, since the quiet hosts receive more.
+
+A host's observed rate is not used unless it is below 45% of the typical one, because a
+destination that waits for a busy sender looks slow too, and no other destination would help.
+
+The largest moves go to hosts without heavy tenant traffic. That follows from one run in which the largest volume set the
+roofline and shared its destination with a probe (ratio 1.52). Its gain was not measured separately.
+
+## Few transfers per node, or many
+
+`kMaxRunningJobs` at ba36593, seeds 1 to 3:
+
+| running moves per destination | ratio | link use in the steady state |
+|---|---|---|
+| 32 | 1.43, 1.54, 1.44 | 85 to 93% |
+| 2 | 1.80, 1.64, 1.71 | 71 to 86% |
+
+With two, a destination idles whenever both of its senders are busy. The moved volumes' p99 ratio was lower, 0.9 to 1.6
+against 2.9 to 3.5, and that of the others was 1.6 to 1.7 against 1.8 to 2.2. The ratio decided it.
+
+## A killed node
+
+The ratio was 3.07 at 1e018f3. Duplicate drains and a new orchestrator alone gave 1.80, against 1.72 with no fault. Moves to the
+dead node were replaced within 2 s. The tail was the volumes whose staying copy had died: the copy in the rack is then
+the only source of both the move and the new mirror.
+
+| cause | change |
+|---|---|
+| If the failover made the destination the mirror, the owner's move waited for the backfill: 16 s in one run | Both run at once |
+| A backfill had no size, so its window was minimal and its source looked idle to other moves | The source reports the size |
+| The only source sent 0.7 of the volume to the move and all of it to the mirror | The move pulls behind the mirror's cursor |
+| A backfill was not counted as load on its host | It is, and that host's moves are redirected |
+
+Letting the mirror serve its filled addresses did nothing by itself: the move kept its lead, and kept pulling from the source.
+It now waits while the mirror makes progress. Twelve seeds with 5 racks and all three faults, run alternately:
+
+| variant | ratio: mean (range) |
+|---|---|
+| 24d820f, which has the other three changes | 2.10 (1.66 to 3.40) |
+| The move follows the backfill, and the largest moves go to quiet hosts (kept) | 1.74 (1.54 to 2.06) |
+| Also, a large move may displace a host's small ones (f28975b, removed by the next commit) | 1.81 (1.67 to 2.17) |
+
+At this link rate a drain with no fault takes about 1.5, and the worse runs had one of two causes. A failover put a large backfill
+on a host that already had a large move, or the only source also served one or two probes, at a third of its link each.
+
+A failover can also put the new mirror in the rack of the move's destination. The orchestrator separates the two copies after
+its grace period, which costs a further copy of that volume, after the drain.
+
+## A slow host
+
+The ratio was 7.5 at 1e018f3, where the slow link had 2 Mbit/s. Each handoff from it rolled back up to seven times, because the
+prepare timed out on the overloaded link. I planned to swap its owners with their mirrors first. Once the transfer suspended
+the forwarding of busy volumes and had a new rate estimator, the ratio was 1.46 to 1.56, so I did not.
+
+## A volume that is written faster than its share
+
+With `--fault hot-volume` at ba36593, the volume was the last to leave, at a ratio of 1.75. No tenant saw an error, and the
+longest interruption of a probe was 0.88 s.
