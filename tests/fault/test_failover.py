@@ -262,3 +262,18 @@ def test_slow_move_converges_under_faster_writes(create_machines):
         move_volumes(workload, "n1", "n3")
     machines.throttle(["n3"], "10gbit")
     assert_promises_without(machines, workload, "n0")
+
+
+def test_move_pulls_from_a_mirror_in_backfill(create_machines):
+    """n3 takes the addresses that n2 has filled from n2, while the tenants overwrite them."""
+    machines, workload = create_machines(key_count=128)
+    machines.throttle(["n2"], "30mbit")
+    workload.interval = 0.05
+    with workload:
+        machines.kill("n1")
+        workload.wait_for_progress()
+        machines.cluster.run("node", "retire", "n1")
+        start_orchestrator(machines.cluster)
+        move_volumes(workload, "n0", "n3")
+    machines.throttle(["n2"], "10gbit")
+    assert_promises_without(machines, workload, "n2")
