@@ -24,7 +24,9 @@ def wait_until(predicate, description="the condition", timeout=60.0, interval=0.
 
 def reserve_port():
     """Returns a free TCP port below the ephemeral range, which no other test gets until this process exits."""
-    for port in random.SystemRandom().sample(range(22000, 32000), 1000):
+    ephemeral_start = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    end = min(32000, max(ephemeral_start, 12000))
+    for port in random.SystemRandom().sample(range(end - 10000, end), 1000):
         lock = socket.socket(socket.AF_UNIX)
         try:
             lock.bind(f"\0fhv-test-port-{port}")
@@ -35,7 +37,7 @@ def reserve_port():
             continue
         port_locks.append(lock)
         return port
-    raise RuntimeError("no free port between 22000 and 32000")
+    raise RuntimeError(f"no free port between {end - 10000} and {end}")
 
 
 def accepts_connections(host, port):
