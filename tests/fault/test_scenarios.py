@@ -35,6 +35,14 @@ def test_campaign(run_scenario, part):
     assert {*faults, "move_done"} <= set(report["events"])
 
 
+@pytest.mark.parametrize("arguments", [
+    pytest.param("--volumes 3 --rounds 1 --faults kill power_loss old_disk", id="small"),
+    pytest.param("--volumes 6 --rounds 3 --link-rate 300mbit", id="large", marks=pytest.mark.large)])
+def test_heavy_campaign_during_drains(run_scenario, arguments):
+    report = run_scenario(f"campaign --heavy --nodes 8 --racks 4 --drain-rack r0 --drain-rack r1 {arguments}")
+    assert report["events"]["drain"] > 0
+
+
 @pytest.mark.large
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_long_campaign(run_scenario, seed):

@@ -4,9 +4,9 @@ import contextlib
 import random
 import time
 
-from fault_suite.machines import Machines, start_orchestrator
-from fault_suite.operator_load import start_operators
-from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, Workload, list_volume_specs, log_progress
+from fault_suite.heavy_load import add_load_options, create_workload, start_load
+from fault_suite.machines import FULL_LINK_RATE, Machines, start_orchestrator
+from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, list_volume_specs, log_progress
 from harness import wait_until
 
 GRACE = "3s"
@@ -151,16 +151,20 @@ def add_options(parser):
     parser.add_argument("--volumes", type=int, default=12, help="the number of volumes, of all three kinds")
     parser.add_argument("--rounds", type=int, default=5, help="how often each fault is injected")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, help="the faults to inject")
+    parser.add_argument("--racks", type=int, help="the number of racks")
+    parser.add_argument("--link-rate", default=FULL_LINK_RATE, help="the rate of each node's link")
+    add_load_options(parser)
 
 
 def run(cluster, options, history):
-    machines = Machines(cluster, options.nodes, disk_names=[f"n{index}" for index in range(options.nodes)],
+    machines = Machines(cluster, options.nodes, options.racks, options.link_rate,
+                        disk_names=[f"n{index}" for index in range(options.nodes)],
                         arguments=["--backfill-grace", GRACE])
-    workload = Workload(cluster, list_volume_specs(options.volumes), options.seed, key_count=64,
-                        interval=0.004 * options.volumes, history=history)
+    workload = create_workload(cluster, list_volume_specs(options.volumes), options, history, key_count=64,
+                               interval=0.004 * options.volumes)
     campaign = Campaign(machines, workload)
     with workload:
-        start_operators(workload, 3)
+        start_load(workload, options, operator_count=3)
         for _ in range(options.rounds):
             for fault in campaign.generator.sample(options.faults, len(options.faults)):
                 campaign.run_fault(fault)

@@ -16,16 +16,29 @@ from fault_suite.history import CHAIN_KEY, CONFLICT, EMPTY, FAILED, LOG_KEY, OK,
 # Neighbouring block keys share 4 KiB blocks (F18). Files and objects are stored both in keys and in extents.
 KEY_SIZES = (4096, 512, 1024, 65536, 2560, 4096, 16384, 4096)
 KEY_OFFSETS = list(itertools.accumulate(KEY_SIZES, initial=0))
+# Keys from FIRST_LARGE_KEY on have these sizes. The largest is one request of a FUSE mount, and so atomic.
+FIRST_LARGE_KEY = 4096
+LARGE_KEY_SIZES = (1000 << 10, (128 << 10) + 512, 256 << 10, (512 << 10) - 1024)
+LARGE_KEY_STRIDE = 1 << 20
 RECORD_SIZE = 32
+PATTERN_SIZE = 65521  # A larger value repeats its bytes. The period is prime, so a displaced block is detected.
 
 
 def get_size(key):
-    return KEY_SIZES[int(key) % len(KEY_SIZES)] if key.isdigit() else 512
+    if not key.isdigit():
+        return 512
+    sizes = LARGE_KEY_SIZES if int(key) >= FIRST_LARGE_KEY else KEY_SIZES
+    return sizes[int(key) % len(sizes)]
 
 
 def get_offset(key):
-    group, index = divmod(int(key), len(KEY_SIZES))
-    return group * KEY_OFFSETS[-1] + KEY_OFFSETS[index]
+    group, index = divmod(min(int(key), FIRST_LARGE_KEY), len(KEY_SIZES))
+    return group * KEY_OFFSETS[-1] + KEY_OFFSETS[index] + max(0, int(key) - FIRST_LARGE_KEY) * LARGE_KEY_STRIDE
+
+
+def get_read_size(key):
+    """Exceeds the key's size, so that a read of a file returns any surplus bytes."""
+    return max(1 << 17, get_size(key) + 4096)
 
 
 class Client:
@@ -42,8 +55,12 @@ class Client:
         """Returns incompressible bytes that identify the volume, the key and the value."""
         if value == EMPTY:
             return b""
-        body = hashlib.shake_128(f"{self.volume}/{key}/{value}".encode()).digest(get_size(key) - RECORD_SIZE)
-        return value.encode().ljust(RECORD_SIZE) + body
+        size = self.get_value_size(key) - RECORD_SIZE
+        pattern = hashlib.shake_128(f"{self.volume}/{key}/{value}".encode()).digest(min(size, PATTERN_SIZE))
+        return value.encode().ljust(RECORD_SIZE) + (pattern * (size // PATTERN_SIZE + 1))[:size]
+
+    def get_value_size(self, key):
+        return get_size(key)
 
     def decode(self, key, data):
         value = bytes(data[:RECORD_SIZE]).decode("ascii", "replace").strip()
@@ -108,7 +125,10 @@ class BlockClient(Client):
         return REFUSED if error.errno == "ENOSPC" else FAILED
 
     def read_bytes(self, key):
-        data = self.handle.pread(get_size(key), get_offset(key))
+        return self.drop_zeros(self.handle.pread(get_size(key), get_offset(key)))
+
+    @staticmethod
+    def drop_zeros(data):
         return b"" if data == bytes(len(data)) else data
 
     def write_bytes(self, key, data):
@@ -155,7 +175,7 @@ class FileClient(Client):
 
     def read_bytes(self, key):
         with self.open_file(key, os.O_RDONLY) as descriptor:
-            return os.read(descriptor, 1 << 17)
+            return os.read(descriptor, get_read_size(key))
 
     def write_bytes(self, key, data, flags=0):
         with self.open_file(key, os.O_WRONLY | os.O_CREAT | flags) as descriptor:
@@ -191,6 +211,11 @@ class BucketClient(Client):
         self.condition = None
         # Debian 12's boto3 predates the IfMatch parameter of put_object.
         s3_client.meta.events.register("before-sign.s3.PutObject", self.add_condition)
+
+    def get_value_size(self, key):
+        """The largest objects exceed 1 MiB, and so are stored and read in chunks."""
+        size = get_size(key)
+        return 3 * size if size == max(LARGE_KEY_SIZES) else size
 
     def add_condition(self, request, **_):
         if self.condition:

@@ -3,12 +3,11 @@
 import random
 import time
 
-from fault_suite.clients import Client
+from fault_suite.clients import Client, get_read_size
 from fault_suite.history import FAILED, REFUSED, UNKNOWN
 from harness import nfs_client as nfs
 
 RESEND_TIMEOUT_SECONDS = 240
-READ_SIZE = 1 << 17
 READ_DATA_OFFSET = 96  # After the optional attributes, the count and the end-of-file flag.
 
 
@@ -76,7 +75,8 @@ class NfsTenant(Client):
         if key == self.name_key:
             self.look_up(self.name_value.encode())
             return self.encode(key, self.name_value)
-        return nfs.decode_opaque(self.call(nfs.READ, self.find_handle(key), 0, 0, READ_SIZE)[READ_DATA_OFFSET:])
+        result = self.call(nfs.READ, self.find_handle(key), 0, 0, get_read_size(key))
+        return nfs.decode_opaque(result[READ_DATA_OFFSET:])
 
     def write_bytes(self, key, data):
         if key != self.name_key:

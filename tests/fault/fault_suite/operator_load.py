@@ -11,8 +11,9 @@ from harness import wait_until
 class OperatorLoad:
     """Issues one command at a time on the volumes `names`, which no other OperatorLoad may have."""
 
-    def __init__(self, workload, names, node_names):
+    def __init__(self, workload, names, node_names, changes_settings):
         self.workload, self.names, self.node_names = workload, names, node_names
+        self.changes_settings = changes_settings
         self.generator = random.Random(f"{workload.seed}/{names[0]}")
 
     def send_verb(self, verb, volume, generation, node_name=None):
@@ -22,11 +23,7 @@ class OperatorLoad:
     def move_copy(self, volume):
         source = volume[self.generator.choice(["owner", "mirror"])]
         destination = self.generator.choice([name for name in self.node_names if name != source])
-        start = time.monotonic()
-        result = self.workload.cluster.run("move", volume["name"], "--from", source, "--to", destination,
-                                           expected_status=None, timeout=900)
-        name = "move_done" if result.returncode == 0 else "move_not_done"
-        self.workload.history.add_event(name, start, time.monotonic(), volume=volume["name"], detail=result.stderr)
+        self.workload.record_command("move", "move", volume["name"], "--from", source, "--to", destination)
 
     def has_manual_handoff(self, volume):
         """An earlier `fhv move` that outlived its command ends a detachment. A drain or a repair must not."""
@@ -65,6 +62,12 @@ class OperatorLoad:
         self.workload.history.add_event("stale_verb", start, time.monotonic(), verb=verb, volume=volume["name"],
                                         status=status)
 
+    def change_settings(self, volume):
+        """Each change is a handoff. The limits are above what the tenants send."""
+        verb, *arguments = self.generator.choice([("limit", "--iops", self.generator.choice([0, 0, 100000])),
+                                                  ("resize", "--size", f"{1024 + volume['generation']}M")])
+        self.workload.record_command(verb, "volume", verb, volume["name"], *arguments)
+
     def run_commands(self):
         while not self.workload.stop_requested.wait(self.generator.uniform(0, 0.4)):
             volume = self.workload.volumes.get(self.generator.choice(self.names))
@@ -75,12 +78,15 @@ class OperatorLoad:
                 self.detach_briefly(volume)
             elif choice < 0.25 and volume["generation"] > 1:
                 self.send_stale_verb(volume)
+            elif choice > 0.85 and self.changes_settings:
+                self.change_settings(volume)
             else:
                 self.move_copy(volume)
 
 
-def start_operators(workload, thread_count):
+def start_operators(workload, thread_count, changes_settings=False):
     names = list(workload.clients)
     node_names = [node["name"] for node in workload.cluster.run_json("node", "list")["nodes"]]
     for index in range(min(thread_count, len(names))):
-        workload.start_thread(OperatorLoad(workload, names[index::thread_count], node_names).run_commands)
+        operator_load = OperatorLoad(workload, names[index::thread_count], node_names, changes_settings)
+        workload.start_thread(operator_load.run_commands)

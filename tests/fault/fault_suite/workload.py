@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from fault_suite.checker import check_history
-from fault_suite.clients import BlockClient, BucketClient, FileClient
+from fault_suite.clients import FIRST_LARGE_KEY, BlockClient, BucketClient, FileClient
 from fault_suite.history import CHAIN_KEY, CONFLICT, EMPTY, LOG_KEY, OK, History
 from fault_suite.nfs_tenant import NfsTenant
 from harness import Cluster, wait_until
@@ -64,17 +64,18 @@ def is_redundant(volume):
 
 
 class Workload:
-    """Creates and fills the volumes of `specs`. Keys are 512 bytes to 64 KiB.
+    """Creates and fills the volumes of `specs`. Keys are 512 bytes to 64 KiB, and large keys up to 3 MB.
 
     Inside `with`, which may be repeated, the first `tenant_count` volumes have one tenant thread per retry timeout and
     protocol, which pauses for a mean of `interval` seconds between requests.
     """
 
     def __init__(self, cluster, specs, seed=0, key_count=32, interval=0.02, retry_timeouts=RETRY_TIMEOUTS,
-                 history=None, tenant_count=None, scan_interval=0.2):
+                 history=None, tenant_count=None, scan_interval=0.2, large_key_count=0):
         self.cluster, self.seed, self.interval = cluster, seed, interval
         self.history = history or History()
         self.keys = [str(index) for index in range(key_count)]
+        self.keys += [str(FIRST_LARGE_KEY + index) for index in range(large_key_count)]
         self.volumes = {}
         self.servers = []
         self.stop_requested = threading.Event()
@@ -138,9 +139,12 @@ class Workload:
         name_keys = [(tenant, tenant.name_key) for tenant in self.nfs_tenants.get(name, [])]
         return [(client, key) for key in keys] + name_keys
 
-    def execute_random_operation(self, client, generator, deletable_keys):
+    def choose_key(self, generator):
         """Half of the requests contend for a few keys. The others are seldom rewritten, so a lost write stays lost."""
-        key = generator.choice(self.keys[:HOT_KEY_COUNT] if generator.random() < 0.5 else self.keys)
+        return generator.choice(self.keys[:HOT_KEY_COUNT] if generator.random() < 0.5 else self.keys)
+
+    def execute_random_operation(self, client, generator, deletable_keys):
+        key = self.choose_key(generator)
         choice = generator.random()
         if choice < 0.3 and isinstance(client, NfsTenant):
             return client.write(client.name_key)
@@ -170,6 +174,14 @@ class Workload:
             for name, volume in volumes.items() if name in self.clients or len(volume["authoritative"]) > 1})
         self.volumes = volumes
         return volumes
+
+    def record_command(self, name, *arguments):
+        """Runs `fhv *arguments`, which a fault may make fail, and adds the event NAME_done or NAME_not_done."""
+        start = time.monotonic()
+        result = self.cluster.run(*arguments, expected_status=None, timeout=900)
+        self.history.add_event(f"{name}_done" if result.returncode == 0 else f"{name}_not_done", start,
+                               time.monotonic(), arguments=arguments, detail=result.stderr[-1000:])
+        return result.returncode == 0
 
     def run_scanner(self):
         while not self.stop_requested.wait(self.scan_interval):

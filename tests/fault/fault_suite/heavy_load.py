@@ -1,0 +1,135 @@
+"""Optional load for `campaign` and `record`: rack drains, large values, deep queues and fleet-wide commands."""
+
+import errno
+import itertools
+import random
+import time
+
+import nbd
+
+from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
+from fault_suite.history import FAILED, OK, REFUSED, UNKNOWN, Operation
+from fault_suite.operator_load import start_operators
+from fault_suite.workload import RETRY_TIMEOUTS, Workload, log_progress
+from harness import wait_until
+
+LARGE_KEY_COUNT = 16
+NBD_QUEUE_DEPTH = 24
+MOUNT_THREAD_COUNT = 3
+COMMAND_TIMEOUT_SECONDS = 900
+
+
+def add_load_options(parser):
+    parser.add_argument("--drain-rack", action="append", default=[], help="drain and uncordon these racks in turn")
+    parser.add_argument("--drain-rate-limit", default="0", help="stretches each drain")
+    parser.add_argument("--heavy", action="store_true",
+                        help="add values of up to 3 MB, concurrent requests on one connection or mount, resizes, "
+                        "changes of limits, and `rebalance --spread` after each drain")
+
+
+class PipelinedBlockClient:
+    """Sends batches of requests on one NBD connection. Each index of a batch is a client of its own in the history."""
+
+    def __init__(self, workload, volume):
+        self.workload = workload
+        gateway = workload.get_endpoint("block", RETRY_TIMEOUTS[-1])
+        self.clients = [BlockClient(workload.history, f"queue{index}", volume, gateway)
+                        for index in range(NBD_QUEUE_DEPTH)]
+        self.connection = self.clients[0]
+        self.batch = []
+        self.generator = random.Random(f"{workload.seed}/{volume}/queue")
+
+    def submit_request(self, client):
+        """Adds an Operation to the batch and to the history. Its outcome is unknown until its reply."""
+        key = self.workload.choose_key(self.generator)
+        is_read = self.generator.random() < 0.7
+        operation = Operation(client.name, client.kind, client.volume, key, "read" if is_read else "write",
+                              None if is_read else client.create_value(), outcome=UNKNOWN)
+        data = bytearray(get_size(key)) if is_read else bytearray(client.encode(key, operation.value))
+
+        def record_reply(error):
+            operation.end = time.monotonic()
+            operation.outcome, operation.detail = (FAILED, str(error.value)) if error.value else (OK, "")
+            return 1
+
+        operation.start = time.monotonic()
+        self.workload.history.operations.append(operation)
+        submit = self.connection.handle.aio_pread if is_read else self.connection.handle.aio_pwrite
+        self.batch.append((operation, data))
+        submit(data, get_offset(key), record_reply)
+
+    def execute_batch(self):
+        self.batch = []
+        try:
+            self.connection.connect()
+            for client in self.clients:
+                self.submit_request(client)
+            while self.connection.handle.aio_in_flight():
+                self.connection.handle.poll(-1)
+            is_connected = self.connection.handle.aio_is_ready()
+        except nbd.Error:
+            is_connected = False
+        if not is_connected:
+            self.connection.close()
+        for operation, data in self.batch:
+            operation.end = operation.end or time.monotonic()
+            if operation.outcome == OK and operation.is_read():
+                operation.value = self.connection.decode(operation.key, BlockClient.drop_zeros(data))
+            elif operation.outcome == FAILED and operation.detail == str(errno.ENOSPC):
+                operation.outcome = REFUSED
+            elif operation.outcome == FAILED and not is_connected:
+                operation.outcome = UNKNOWN
+
+    def run_batches(self):
+        while not self.workload.stop_requested.wait(self.generator.uniform(0, 8 * self.workload.interval)):
+            self.execute_batch()
+        self.connection.close()
+
+
+def run_mount_thread(workload, client):
+    workload.run_tenant(client)
+    client.close()
+
+
+def start_concurrent_tenants(workload):
+    for name, clients in workload.clients.items():
+        if clients[-1].kind == "block":
+            workload.start_thread(PipelinedBlockClient(workload, name).run_batches)
+        elif clients[-1].kind == "file":
+            for index in range(MOUNT_THREAD_COUNT):
+                client = FileClient(workload.history, f"thread{index}", name, clients[-1].mount)
+                workload.start_thread(run_mount_thread, workload, client)
+
+
+def repeat_until_success(cluster, *arguments):
+    wait_until(lambda: cluster.run(*arguments, expected_status=None, timeout=COMMAND_TIMEOUT_SECONDS).returncode == 0,
+               f"fhv {' '.join(arguments)}", COMMAND_TIMEOUT_SECONDS, interval=1)
+
+
+def drain_racks(workload, options):
+    cluster = workload.cluster
+    for rack in itertools.cycle(options.drain_rack):
+        if workload.stop_requested.is_set():
+            return
+        start = time.monotonic()
+        repeat_until_success(cluster, "drain", "--rack", rack, "--rate-limit", options.drain_rate_limit)
+        workload.history.add_event("drain", start, time.monotonic(), rack=rack)
+        log_progress(f"drained {rack} in {time.monotonic() - start:.1f} s")
+        for node in cluster.run_json("node", "list")["nodes"]:
+            if node["rack"] == rack:
+                repeat_until_success(cluster, "node", "uncordon", node["name"])
+        if options.heavy:
+            workload.record_command("spread", "rebalance", "--spread")
+
+
+def create_workload(cluster, specs, options, history, key_count, interval):
+    return Workload(cluster, specs, options.seed, key_count, interval, history=history,
+                    large_key_count=LARGE_KEY_COUNT if options.heavy else 0)
+
+
+def start_load(workload, options, operator_count):
+    start_operators(workload, operator_count, changes_settings=options.heavy)
+    if options.drain_rack:
+        workload.start_thread(drain_racks, workload, options)
+    if options.heavy:
+        start_concurrent_tenants(workload)
