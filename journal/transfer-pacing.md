@@ -55,7 +55,7 @@ CPU: 17 to 19 busy cores against 11 to 12.
 ## The second estimator
 
 After those steps the ratio was 1.8 to 2.1, and we blamed the placement: the busiest sender needed 1.2 to 1.35 times the
-roofline. That was half of it ([placement](reconciler.md)). A trace of the estimates showed the other half. On links that
+roofline. That was half of it ([placement](drain-balance.md)). A trace of the estimates showed the other half. On links that
 carry 5.7 MB/s, they spent most of a drain between 10 and 16 MB/s, and the rest at 5.0 to 5.5. The rate grew whenever one
 15 ms interval looked busy, and nothing brought it back, because the small request windows kept the queue short. With
 such a rate the pause for a tenant's burst was too short, and the backlogs that choose between two sources were wrong.
@@ -84,9 +84,18 @@ used their links 5 to 15 points less, which we noticed late. Differences below 0
 | BBR; CUBIC; Reno | 1.37; 1.33; 1.38 | about 145; 133; 140 ms | CUBIC. With no drain, a 4 KiB writer's longest gap fell from about 40 ms to 15 |
 | Target delay 3 ms; 1.7 ms; 0.5 ms (CUBIC) | 1.33; 1.43; 1.47 | 133; 133; 122 ms | 1.7 ms. Links were 92, 93 and 84% busy; the 1.43 was a late destination |
 | Releases up to 0.8 ms early or late, to share wake-ups | 1.33 | 144 ms | No: it saved no CPU |
-| 8; 16 spare requests per receiver (10 racks) | 1.31 to 1.48; 1.29 and 1.34 | about 142; 138 ms | 16 |
+| 8; 16 spare requests per receiver (10 racks) | 1.31 to 1.48; 1.29 and 1.34 | about 142; 138 ms | 8, after the repeated runs below |
 | Weights of remaining bytes to the power 1; 1.5; 2 (10 racks) | 1.29 and 1.34; 1.35 and 1.43; 1.54 | | 1. The largest volumes still ended last, and the small ones piled up with them |
 | Charging a burst 1.3; 1.1 times its length | 1.32; 1.31 | 143; 146 ms | 1.3 |
+
+Those single runs misled us into 16 requests and 11 KB fragments, with which 100 nodes at 35 Mbit/s lost packets: tenants' p99
+rose 1.6 to 2.3 times. Five or six runs of each option, rotated over the VMs (30 nodes, 35 Mbit/s, p99 about 130 ms before):
+
+| option | ratio | p99 of all tenants |
+|---|---|---|
+| 16 requests, 11.4 KB fragments | 1.43 (1.39 to 1.50) | 206 ms (183 to 223) |
+| 8 requests, 8.5 KB fragments (kept) | 1.43 (1.35 to 1.52) | 179 ms (168 to 187) |
+| The same with a target delay of 3.6 ms and a longer pause for bursts | 1.41 (1.35 to 1.52) | 201 ms (186 to 219) |
 
 | other rates | result |
 |---|---|
@@ -100,7 +109,8 @@ used their links 5 to 15 points less, which we noticed late. Differences below 0
 - Changing one field's type in the fragment request, and an owner that ignored the suspension, each stopped moves between
   two releases. The rolling-upgrade test found both.
 - With 100 nodes on one disk at 50 Mbit/s, the disk's rate limit set in for 7 s of the drain, and tenants' p99 rose to
-  635 and 792 ms. A fixed 1 MiB of writes per node was 250 ms of that disk's queue. `MergeWindow` limits them by latency.
+  635 and 792 ms. A fixed 1 MiB of writes per node was 250 ms of that disk's queue. `MergeWindow` limits them by latency. In the
+  next such run the limit lasted for 18 s, and the p99 was 214 ms.
 - A profile is flat: four wake-ups per fragment, with cold caches. Fragments of 14 KB instead of 8 took 16.6 cores
   instead of 19.5.
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr CallOptions kFragmentOptions{Channel::bulk, 30s};
 // Requests beyond the round trip's worth, shared by all flows. They wait at the sources so that those links never idle.
-constexpr double kSpareFragmentCount = 16;
+constexpr double kSpareFragmentCount = 8;
 constexpr int kMaxWindow = 64;
 // An older delay says nothing about the source's queue now.
 constexpr Duration kMaxDelayAge = 20ms;

@@ -38,7 +38,7 @@ constexpr double kLimitingShare = 0.9;
 constexpr double kMinimumCapacityShare = 0.7;
 
 constexpr double kMinimumFragmentBytes = 1300;
-constexpr double kSlowLinkFragmentBytes = 11400;  // Eight packets of 1,500 bytes, with all headers.
+constexpr double kSlowLinkFragmentBytes = 8500;  // Six packets of 1,500 bytes, with all headers.
 constexpr double kSlowLinkFragmentSeconds = 4e-3;
 constexpr double kFragmentSeconds = 0.4e-3;
 

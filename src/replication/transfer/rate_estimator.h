@@ -17,7 +17,7 @@ class RateEstimator {
   // Both are in bytes per second, for all traffic on the link.
   double get_capacity() const { return capacity_; }
   double get_rate() const { return capacity_ * gain_; }
-  // The unit of pacing: about a millisecond of the link.
+  // The unit of pacing: 0.4 to 4 ms of the link.
   std::size_t get_fragment_size() const;
 
   void add_foreground_bytes(std::uint64_t byte_count) { unsent_foreground_bytes_ += static_cast<double>(byte_count); }
