@@ -2,9 +2,14 @@
 
 #include "base/log.h"
 #include "node/proposer.h"
+#include "replication/copy.h"
 
 namespace fhv {
 namespace {
+
+// One exchange must carry this within its timeout, even on a slow link.
+constexpr std::size_t kMaxTailBytes = 256 * kKiB;
+constexpr Duration kTailTimeout = 2s;
 
 // A part of a mutation must never become visible without the rest.
 Task<bool> has_merged_changes(Store& store, VolumeId volume, ChangeRange range) {
@@ -81,6 +86,39 @@ void close_gap_through(Volume& volume, Sequence through) {
 }
 
 }  // namespace
+
+Task<> fetch_tail(Volume& volume) {
+  const Configuration& configuration = volume.get_configuration();
+  std::vector<Member> holders{configuration.mirror};
+  std::ranges::copy(configuration.backfill_sources, std::back_inserter(holders));
+  for (const Member& holder : holders) {
+    while (volume.get_copy().get_last_sequence() < configuration.start_sequence) {
+      ExchangeRequest request = volume.make_exchange(holder, Action::notify);
+      request.tail_after = volume.get_copy().get_last_sequence();
+      Result<ExchangeReply> reply = co_await volume.exchange(holder, request, kTailTimeout);
+      // A sealed copy has reported its last sequence.
+      if (!volume.is_active_copy()) co_return;
+      if (!reply) break;
+      if (reply->tail.empty() && reply->copy.highest_held > *request.tail_after) co_return;
+      if (reply->tail.empty() ||
+          !append_mutations(volume.get_node().store, configuration.volume, std::move(reply->tail)))
+        break;
+    }
+  }
+}
+
+std::vector<Mutation> list_tail(const CopyState& copy, Sequence after, Sequence through) {
+  std::vector<Mutation> mutations;
+  if (after < copy.applied) return mutations;
+  std::size_t byte_count = 0;
+  for (Sequence sequence = after + 1; sequence <= std::min(through, copy.get_last_sequence()); ++sequence) {
+    const Mutation& mutation = copy.tail[sequence - copy.applied - 1];
+    byte_count += get_payload_size(mutation.operations);
+    if (byte_count > kMaxTailBytes) break;
+    mutations.push_back(mutation);
+  }
+  return mutations;
+}
 
 Task<bool> discard_lost_tail(Volume& volume) {
   if (volume.get_role() != Role::owner || volume.get_copy().gaps.empty()) co_return false;

@@ -8,6 +8,12 @@ namespace fhv {
 // lost disk suffices if they are an unacknowledged tail, which only one node had logged. Acknowledged ones are on two
 // disks, and the volume does not resume without them until an operator accepts the loss (R18).
 //
+// For a task spawned on an owner that is behind the start sequence: appends what the mirror and the backfill sources
+// still hold as an unapplied tail. A transfer could leave half a mutation behind if its only holder were lost.
+Task<> fetch_tail(Volume& volume);
+// Returns the first few unapplied mutations in (after, through], or none if the first is applied or large.
+std::vector<Mutation> list_tail(const CopyState& copy, Sequence after, Sequence through);
+
 // For a task spawned on an owner: finds the start of the copy's first gap of which the mirror and every backfill source
 // that is not retired answer that they hold no part. Yields true if the configuration has discarded that range, and the
 // gap has shrunk. Otherwise it proposes the discard, or stores the range as the volume's lost range.

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "node/evacuation.h"
+#include "node/lost_tail.h"
 #include "node/proposer.h"
 #include "replication/copy.h"
 
@@ -42,6 +43,8 @@ Task<> OwnerRole::run_activation() {
   if (!volume_.is_complete()) {
     // The gap is logged after the record: under an earlier one, the copy would seem to be ahead of the history.
     const Configuration& configuration = volume_.get_configuration();
+    static_cast<void>(join_stream(node_.store, configuration.volume, {configuration.committed_sequence}));
+    co_await fetch_tail(volume_);
     static_cast<void>(join_stream(node_.store, configuration.volume, {configuration.start_sequence}));
     co_await volume_.backfill_copy();
   }

@@ -1,6 +1,7 @@
 // The exchange of configurations and votes between a volume's members.
 
 #include "node/destination.h"
+#include "node/lost_tail.h"
 #include "node/owner_role.h"
 #include "node/proposer.h"
 #include "node/volume.h"
@@ -61,6 +62,7 @@ Task<Result<ExchangeReply>> Volume::handle_exchange(ExchangeRequest request) {
     reply.is_relearned = record_.is_relearned;
     reply.committed_sequence = get_committed_sequence();
     reply.gaps = get_copy().gaps;
+    if (request.tail_after) reply.tail = list_tail(get_copy(), *request.tail_after, get_configuration().start_sequence);
   }
   const bool is_move_vote = reply.is_granted && request.action == Action::accept && request.ballot == kHandoffBallot &&
                             is_copy(get_role()) && request.successor->history.back().move;

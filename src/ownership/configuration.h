@@ -95,7 +95,8 @@ struct Configuration {
   std::vector<Member> backfill_sources;
   std::optional<Displacement> displacement;
   std::vector<MoveId> ended_moves;  // The most recent completed or aborted moves, which never restart.
-  // Oldest first, ending with this generation. Of its kHistoryLimit entries, two are kept for each backfill source.
+  // Oldest first, ending with this generation. Of its kHistoryLimit entries, two are kept for each copy and backfill
+  // source.
   std::vector<HistoryEntry> history;
   // The mutations up to this one are known to have been on both copies. Those from there to start_sequence may have
   // been, if `unreported_copy` is set: it was silent when the other copy reported them (R18).

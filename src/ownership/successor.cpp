@@ -18,15 +18,22 @@ void add_backfill_source(Configuration& successor, const Member& source) {
   }
 }
 
-// A backfill source cuts its tail by the entry that follows its record, and without that entry drops acknowledged
-// writes (R9, R12). Its record is of its last generation as a copy, or of the one before.
-void trim_history(std::vector<HistoryEntry>& history, const std::vector<Member>& backfill_sources) {
+// A copy that was away cuts its tail by the entry that follows its record, and without that entry drops acknowledged
+// writes (R9, R12). Its tail is from the last generation that listed it and logged a mutation: later ones may have
+// listed it without its knowledge.
+void trim_history(Configuration& successor) {
+  std::vector<HistoryEntry>& history = successor.history;
+  if (history.size() <= kHistoryLimit) return;
+  std::vector<Member> holders = successor.backfill_sources;
+  holders.insert(holders.end(), {successor.owner, successor.mirror});
   std::set<Generation> kept_generations{history.back().generation};
-  for (const Member& source : backfill_sources) {
-    const auto last = std::find_if(history.rbegin(), history.rend(), [&](const HistoryEntry& entry) {
-      return entry.owner == source.name || entry.mirror == source.name;
-    });
-    if (last != history.rend()) kept_generations.insert({last->generation, last->generation + 1});
+  for (const Member& holder : holders) {
+    const auto next =
+        std::adjacent_find(history.rbegin(), history.rend(), [&](const HistoryEntry& later, const HistoryEntry& entry) {
+          return (entry.owner == holder.name || entry.mirror == holder.name) &&
+                 later.generation == entry.generation + 1 && later.start_sequence > entry.start_sequence;
+        });
+    if (next != history.rend()) kept_generations.insert({next->generation - 1, next->generation});
   }
   for (auto entry = history.begin(); history.size() > kHistoryLimit && entry != history.end();) {
     entry = kept_generations.contains(entry->generation) ? entry + 1 : history.erase(entry);
@@ -95,7 +102,7 @@ void finish_successor(Configuration& successor, const Provenance& provenance) {
                                .mirror = successor.mirror.name,
                                .witness = successor.witness.name,
                                .move = provenance.move});
-  trim_history(successor.history, successor.backfill_sources);
+  trim_history(successor);
   keep_last(successor.ended_moves, kHistoryLimit);
   keep_last(successor.discarded_ranges, kHistoryLimit);
 }

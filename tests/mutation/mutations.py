@@ -56,6 +56,8 @@ MUTATIONS = [
     force_false("R8-unconfirmed-read", "replication/primary_requests.cpp", "!co_await confirmation"),
     Mutation("R9-mirror-applies-uncommitted", "node/mirror_role.cpp", "request.committed", "~Sequence{0}"),
     force_false("R9-tail-not-truncated", "replication/copy.cpp", "last_kept < copy.get_last_sequence()"),
+    Mutation("R9-tail-entry-trimmed", "ownership/successor.cpp", "later.start_sequence > entry.start_sequence", "true",
+             "ownership_test"),
     Mutation("R10-no-deduplication", "replication/command.cpp", "slot->number == id.number", "false"),
     Mutation("R10-logged-write-refused", "replication/primary_requests.cpp", "make_error(ErrorCode::unknown,",
              "make_error(ErrorCode::wrong_state,"),
@@ -100,5 +102,6 @@ MUTATIONS = [
     Mutation("R18-discarded-mutations-return", "node/lost_tail.cpp", "range.generation <= previous",
              "range.generation + previous > 0", "fleet_test"),
     Mutation("R18-copy-not-rebuilt", "node/lost_tail.cpp", "needs_rebuild |= range.is_accepted_loss;", ""),
+    Mutation("R18-tail-is-merged", "node/owner_role.cpp", "co_await fetch_tail(volume_);", "", "fleet_test"),
     Mutation("P5-served-while-detached", "replication/primary.cpp", "is_paused_ = true;", ""),
 ]

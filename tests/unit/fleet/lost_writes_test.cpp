@@ -160,6 +160,25 @@ TEST_F(LostWrites, TailIsKeptIfBothCopiesThatMayHaveHeldItAreLost) {
   expect_resumption({"a\0", 2});
 }
 
+// The last write is in the tail of the incomplete mirror, and the replaced copy becomes owner.
+TEST_F(LostWrites, NewOwnerReceivesATailAsWholeMutations) {
+  SimulatedHost& new_owner = cluster->get_host(configuration.owner.name);
+  new_owner.get_process().freeze(false);
+  write_block(1, 'b');
+  stop_node(configuration.mirror);
+  ASSERT_EQ(cluster->get_host(configuration.witness.name).get_store().get_copy(configuration.volume).tail.size(), 1);
+  bool has_pulled = false;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) {
+    has_pulled |= call.client_name == new_owner.get_name() && call.method == std::to_underlying(Method::pull_changes);
+    return ReplyObserver();
+  });
+  new_owner.get_process().resume();
+  EXPECT_EQ(read_block(1).value(), 'b');
+  EXPECT_EQ(scan().volumes.at(configuration.volume).configuration.owner.name, new_owner.get_name());
+  EXPECT_FALSE(has_pulled);
+  cluster->network.set_call_observer({});
+}
+
 TEST_F(LostWrites, NewerWritesSurviveTheAcceptedLossOfOlderOnes) {
   write_block(1, 'b');
   cluster->simulator.run_for(1s);

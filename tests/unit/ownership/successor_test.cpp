@@ -79,6 +79,19 @@ TEST(RecoverySuccessor, NamesAnOwnerThatHoldsEveryAcknowledgedWrite) {
   }
 }
 
+TEST(RecoverySuccessor, KeepsTheEntryForTheTailOfACopyThatMissedManyGenerationsWhichListedIt) {
+  Record record = make_record();
+  finish_successor(record.configuration, {});
+  const Configuration mirror_record = record.configuration;
+  for (std::size_t index = 0; index < 2 * kHistoryLimit; ++index) {
+    const RecoveryInput input{.proposer = {kOwner, make_report(9, 9)}, .spare = index % 2 == 0 ? kSpare : kMirror};
+    record.configuration = draft_recovery_successor(record, input).value();
+    finish_successor(record.configuration, {});
+    EXPECT_EQ(find_decided_sequence(mirror_record, record.configuration), 9) << "successor " << index;
+  }
+  EXPECT_EQ(record.configuration.history.size(), kHistoryLimit);
+}
+
 TEST(MoveSuccessor, ReplacesTheSource) {
   struct TestCase {
     const char* name;
