@@ -33,6 +33,7 @@ any change to the code or the scenario changes the random stream.
 | 36029142 | members share a machine | The witness had promised and then lost its disk, and its machine answered as the spare. | Compare names here too. |
 | 35121084 | I/O does not resume | An owner that was being retired chose 33 generations in half a second, and every second one listed the absent mirror. The history kept the entries for that last listing, so the mirror cut an acknowledged write from its tail. R18 stopped the volume; before it, the write would have been lost silently. | The history keeps the last generation that listed a node and logged a mutation, for the current copies too. |
 | 36048284, 36109861 | I/O does not resume | An owner had merged a part of an unacknowledged tail when its only holder was lost. It could neither complete nor discard it. | An owner first fetches a tail as whole mutations. |
+| 35123710 | I/O does not resume | A detached owner was partitioned for longer than its successor was announced. Clients that found it first were refused for ever. | A detached owner that refuses a client asks its mirror or witness. |
 
 Seeds 1831 and 1622 appeared only once the retention of tombstones became an option. At its fixed 10 minutes per generation,
 no simulated generation under faults lasted long enough to remove one, which the surviving mutation

@@ -13,6 +13,7 @@ namespace fhv {
 namespace {
 
 constexpr Duration kCommitReportInterval = 5s;
+constexpr Duration kSuccessorCheckInterval = 5s;
 
 }  // namespace
 
@@ -80,6 +81,20 @@ Task<> OwnerRole::run_evacuation() {
   if (std::exchange(is_evacuating_, true)) co_return;
   co_await evacuate_copy(volume_, false);
   is_evacuating_ = false;
+}
+
+void OwnerRole::record_waiting_client() {
+  client_wait_start_ = client_wait_start_.value_or(get_time());
+  if (volume_.get_record().is_detached && !std::exchange(is_checking_successor_, true))
+    volume_.spawn(run_successor_check());
+}
+
+// A detached owner sends nothing to its mirror, so one that missed its successor would refuse clients for ever.
+Task<> OwnerRole::run_successor_check() {
+  const Configuration& configuration = volume_.get_configuration();
+  if (!co_await volume_.notify_peer(configuration.mirror)) co_await volume_.notify_peer(configuration.witness);
+  co_await sleep_for(kSuccessorCheckInterval);
+  is_checking_successor_ = false;
 }
 
 void OwnerRole::schedule_commit_report() {

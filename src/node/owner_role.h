@@ -35,7 +35,7 @@ class OwnerRole {
 
   const std::optional<OutgoingMove>& get_outgoing_move() const { return outgoing_move_; }
   // Called when a client is refused or waits for the attachment. Only then is a slow handoff rolled back early.
-  void record_waiting_client() { client_wait_start_ = client_wait_start_.value_or(get_time()); }
+  void record_waiting_client();
   // Empty unless a move in progress replaces the owner.
   std::string_view get_next_owner_name() const;
   void inherit_move(const OutgoingMove& move);
@@ -55,6 +55,7 @@ class OwnerRole {
   void handle_primary_failure(const Error& error);
   Task<> run_evacuation();
   Task<> run_commit_reports();
+  Task<> run_successor_check();
   void update_witness_boot();
 
   Task<Status> run_verb(VerbRequest request);
@@ -88,6 +89,7 @@ class OwnerRole {
   bool is_operation_running_ = false;
   bool is_evacuating_ = false;
   bool is_reporting_commits_ = false;
+  bool is_checking_successor_ = false;
   std::optional<OutgoingMove> outgoing_move_;
   std::optional<Instant> client_wait_start_;  // Since the latest handoff began.
   Signal move_changed_;

@@ -81,6 +81,36 @@ TEST_F(LostRecord, OutdatedRecordIsNotDeletedWhileTheWitnessThatOutlivedItsCopie
   EXPECT_EQ(status.error().code, ErrorCode::unreachable);
 }
 
+TEST_F(LostRecord, DetachedOwnerThatMissedItsSuccessorLearnsItFromARefusedClient) {
+  const Target owner = get_owner_target(configuration);
+  ASSERT_TRUE(caller->call_node(configuration.owner.name, VerbRequest{.target = owner, .verb = Verb::detach}));
+  SimulatedHost& host = cluster->get_host(configuration.owner.name);
+  const std::array peers{configuration.mirror, configuration.witness};
+  for (const Member& peer : peers) cluster->network.block_link(peer.name, host.get_name());
+  const Target mirror{configuration.volume, configuration.mirror.id, configuration.generation};
+  cluster->simulator.run_for(600s);  // Closes the idle connections, which would deliver the announcements late.
+  ASSERT_TRUE(caller->call_node(configuration.mirror.name, VerbRequest{.target = mirror, .verb = Verb::failover}));
+  // A witness is told of its generation until it answers, and any other node for a few minutes.
+  const auto outsider = std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& other) {
+    return find_role(configuration, other.get_member()->id) == Role::none;
+  });
+  const VerbRequest replacement{.target = {mirror.volume, mirror.node, mirror.generation + 1},
+                                .verb = Verb::replace_witness,
+                                .node_name = outsider->get_name()};
+  ASSERT_TRUE(caller->call_node(configuration.mirror.name, replacement));
+  cluster->simulator.run_for(600s);
+  for (const Member& peer : peers) cluster->network.unblock_link(peer.name, host.get_name());
+  cluster->simulator.run_for(60s);
+  const auto get_generation = [&] {
+    return find_record(scan().volumes.at(configuration.volume), owner.node)->generation;
+  };
+  ASSERT_EQ(get_generation(), configuration.generation);
+
+  EXPECT_FALSE(caller->call_node(host.get_name(), IoRequest{.target = owner}));
+  cluster->simulator.run_for(1s);
+  EXPECT_GT(get_generation(), configuration.generation);
+}
+
 TEST_F(LostRecord, SuccessiveOldDisksDoNotReviveADeletedVolume) {
   const auto orchestrator = start_orchestrator("orchestrator");
   const StoreImage old_disk = delete_first_volume();
