@@ -47,7 +47,7 @@ large fleet, two moves seldom have the same source and destination.
 |---|---|
 | Count any received byte as life | Not built. A pair of nodes often has one volume, so nothing else flows between them. |
 | Let a witness that hears the accused node refuse | Not built. A partition between the two copies would then never end in a failover, or only after a longer timeout. |
-| Shorter TCP timeouts: 20 ms instead of 200 at least, 1 s at most, a second SYN after 100 ms | Kept, for its effect on latency ([handoff-interruption.md](handoff-interruption.md)). Not enough alone, and it needs Linux 6.15. It raised the retransmissions of the rack's machines by about two thirds. |
+| Shorter TCP timeouts: 20 ms instead of 200 at least, 1 s at most, a second SYN after 100 ms | Kept, for its effect on latency ([handoff-interruption.md](handoff-interruption.md)). Not enough alone, and it needs Linux 6.15. It raised the retransmissions of the rack's machines by 50 to 90%. |
 | UDP echoes that restart the timeout | Chosen. Each of about 22 datagrams is an independent attempt, and a frozen, partitioned or unpowered node answers none, so detection takes as long as before. |
 
 An echo says only that an event loop runs at that address. The boot id and the state of the log still come from the TCP probe,
@@ -62,3 +62,8 @@ An idle node with 300 roles held 781 connections and 27.4 MiB, because each was 
 creation's few messages. A fixed short timeout would reconnect to every mirror at each of the orchestrator's scans, 30 s apart,
 and before most writes of a quiet volume. So the timeout is twice the time for which the path has been in use, between 5 s and
 2 minutes, and that time survives a reconnection.
+
+With 1,000 nodes that left 35 sockets at the median and 24.0 MiB at most. The cost is a scan after a pause: its confirmations
+open 100,000 connections, which took 5.9 and 6.1 s against 3.0 to 3.8 s with all nodes on one 8-core machine. Before, the same
+cost arose after two idle minutes. With an orchestrator running, an idle node exchanges 2.1 kB/s, against 2.0 before (100 nodes
+with 300 roles each): the scans keep those connections open.
