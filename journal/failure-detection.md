@@ -36,6 +36,9 @@ Bytes per node of the draining rack, both directions, in kB/s, with 104 bytes of
 | votes and announcements | 2.2 | 4.9 |
 | all control traffic | 23 | 38 |
 
+With 100 nodes and 800 copies (10 Mbit/s, after the changes below), control traffic was 66 kB/s at a node of the rack and 50 kB/s
+at another, which is 2 to 3% of that link. Scans and their confirmations, the benchmark's own included, were 30 and 35 kB/s of it.
+
 The moves' periodic requests are 2% of a node's share of the link in S2, and 0.04% in the drain. They do not fill the queue.
 Tenants' bursts, the six pacers that do not know of each other, and the commands' handshakes share it. The probe of the source
 was still folded into the subscription wherever the owner is the source. One probe per pair of nodes was not built: in a
@@ -52,6 +55,10 @@ large fleet, two moves seldom have the same source and destination.
 
 An echo says only that an event loop runs at that address. The boot id and the state of the log still come from the TCP probe,
 which gets 20 s. A network that passes UDP but no TCP therefore fails over after 20 s, and one that blocks UDP behaves as before.
+
+S2 on 100 machines then had no failover in two runs. In the traced one, probes of healthy nodes took up to 3.2 s on the ten
+machines that I examined, and the longest silence between echoes on any machine was 1.15 s of the allowed 1.75 s. A queue that
+alone holds a packet for longer than that would still look like a failure.
 
 Phase 1 of a recovery ballot had a second timeout of 2 s, after which it rotated the other copy out. It now waits for the
 same verdict. No trace showed that path, but the simulated test with delayed connections covers it.

@@ -25,7 +25,7 @@ had to be checked from outside, with stock clients, on histories of some 100,000
 | Three volumes written faster than an 8 Mbit/s link had not moved after 2 minutes | Each live stream could queue 8 MiB on one shared connection, so a converging stream stalled, broke and reseeded | The backlog limit halves on a reply slower than 250 ms. Switching to the 128 KiB limit only above 1 MiB of backlog was tried first, and the prepare still timed out |
 | A drain attached a volume that had just been detached | Its move had been admitted before the detach | Automatic moves no longer attach |
 
-Still open: false failovers in S2. The first runs had 31 (loaded machine) and 65 (idle machine) at 2 Mbit/s, and 20 at
+False failovers in S2 were ended later ([failure-detection.md](failure-detection.md)). The first runs had 31 (loaded machine) and 65 (idle machine) at 2 Mbit/s, and 20 at
 10 Mbit/s with four times the data. With a slower start of transfers it was 23. The logs show TCP timeouts between healthy
 nodes. Each of the 10 rack nodes serves 80 moves and about a dozen full scans per 3 s through a queue of 16 frames; how
 much each contributes was not measured.

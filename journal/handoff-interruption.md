@@ -41,6 +41,9 @@ mirror, or for room in the stream to the destination.
 then crossed the same link, so it lengthened the interruption, and most of those volumes had no client at all. With the shorter
 TCP timeouts and the new pacer, `--shape largest-volume-bound` had no rollback even under the fixed limit (one run of each, 20 nodes).
 
+Timed alternately with 8c7a3bb later, when the same VM was slower, the idle-link benchmark had medians of 7.2, 6.6 and 6.6 ms against
+10.3, 11.3 and 10.7, and a p99 of 17, 13 and 12 ms against 29, 22 and 36. That includes the other changes to the store and the pacer.
+
 ## Not done
 
 - **Overlapping the prepare with the owner's vote, or the vote with its sending.** Each saves a sync, and breaks R4 or R1.

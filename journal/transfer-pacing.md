@@ -43,7 +43,7 @@ CPU: 17 to 19 busy cores against 11 to 12.
   the capacity.
 - **An initial rate of 2 MB/s** flooded 2 Mbit/s links. Starting at 100 kB/s then cost each drain 2 s, so the first steps
   are larger now. The slow start still left 19 false failovers in scenario S2. With probes over all three connections one
-  run had none, but 70 occurred later on separate machines at 5 Mbit/s. This is open.
+  run had none, but 70 occurred later on separate machines at 5 Mbit/s. See [failure-detection.md](failure-detection.md).
 - **A regression that only the full benchmark showed.** Timed alternately with the baseline, c5fb496 had ratios of 3.10,
   2.90 and 2.01 against 2.09, 2.25 and 2.20. A queue at another node counted as this link's, and each further measurement of
   it lowered the rate and doubled the hold. One busy period now counts once (b8a504d). The collapse that was seen on a VM
