@@ -203,7 +203,6 @@ struct FetchFragmentReply {
   std::int64_t send_time_us = 0;  // On the source's monotonic clock. Only differences are used, for pacing.
   std::uint64_t backlog_ms = 0;
   std::uint64_t fragment_size = 0;  // The largest fragment that suits the source's link.
-  std::uint64_t link_rate = 0;      // The source's estimate, in bytes per second.
 };
 
 // On Channel::bulk. The source replies when its link has capacity.

@@ -23,7 +23,6 @@ struct JobSource {
   Instant retry_time;                       // After a failure, the source is avoided until then.
   bool has_failed_pull = false;             // Until its next successful one.
   std::optional<std::uint64_t> backlog_ms;  // The time that its link needs for all its transfers.
-  std::uint64_t link_rate = 0;              // Bytes per second; 0 until its estimate has settled.
   Duration chunk_time = Duration::max();    // How long its last chunk took.
 };
 

@@ -25,8 +25,6 @@ constexpr Duration kSourceRetryDelay = 3s;
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kRebalanceInterval = 200ms;
 constexpr Duration kCursorSyncInterval = 1s;
-constexpr Duration kRateSettlingTime = 2s;
-constexpr std::uint64_t kSlowSourceFactor = 5;
 constexpr double kRebalanceGain = 0.1;
 constexpr double kMinimumShare = 0.02;
 constexpr CallOptions kSplitOptions{Channel::bulk, 5s};
@@ -41,7 +39,6 @@ class GapFill::Worker final : public FetchObserver {
   TransferFlow get_flow() override { return fill_.get_flow(source); }
   bool handle_fragment(const FetchFragmentReply& reply) override {
     source.backlog_ms = reply.backlog_ms;
-    if (get_time() > fill_.start_time_ + kRateSettlingTime) source.link_rate = reply.link_rate;
     fetched_bytes += reply.data.size();
     fill_.unmerged_bytes_ += reply.data.size();
     fill_.record_progress(source);
@@ -304,11 +301,6 @@ void GapFill::rebalance_sources() {
   const JobSource& leaving = job_.sources.back();
   if (job_.last_progress < next_rebalance_ || !is_shared()) return;
   next_rebalance_ = job_.last_progress + kRebalanceInterval;
-  // A much slower link adds little to the transfers, and its tenants and handoffs need all of it.
-  if (leaving.link_rate > 0 && leaving.link_rate * kSlowSourceFactor < staying.link_rate) {
-    job_.leaving_share = 0;
-    return;
-  }
   if (!staying.backlog_ms || !leaving.backlog_ms) return;
   const auto staying_ms = static_cast<double>(*staying.backlog_ms);
   const auto leaving_ms = static_cast<double>(*leaving.backlog_ms);

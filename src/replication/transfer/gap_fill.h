@@ -55,7 +55,6 @@ class GapFill {
   std::size_t merging_bytes_ = 0;
   std::size_t unmerged_bytes_ = 0;  // Received, and not yet part of the copy's allocated bytes.
   Instant last_staying_time_;       // When a staying source last made progress.
-  const Instant start_time_ = get_time();
   Instant next_rebalance_;
   RateLimiter limiter_;
   Error last_error_{ErrorCode::wrong_state, "no reachable node holds the missing data"};

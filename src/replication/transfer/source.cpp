@@ -81,7 +81,6 @@ Task<Result<FetchFragmentReply>> TransferSource::serve_fragment(FetchFragmentReq
   sent_bytes_ += request.length;
   reply.send_time_us = get_time().time_since_epoch() / 1us;
   reply.backlog_ms = get_backlog_ms();
-  reply.link_rate = static_cast<std::uint64_t>(pacer_.get_estimator().get_capacity());
   reply.fragment_size = pacer_.get_estimator().get_fragment_size();
   co_return reply;
 }
