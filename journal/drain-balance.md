@@ -109,7 +109,28 @@ The ratio was 7.5 at 1e018f3, where the slow link had 2 Mbit/s. Each handoff fro
 prepare timed out on the overloaded link. I planned to swap its owners with their mirrors first. Once the transfer suspended
 the forwarding of busy volumes and had a new rate estimator, the ratio was 1.46 to 1.56, so I did not.
 
+That was too few seeds. At 14a7986, seven gave 1.52 to 2.14, with a median of 1.63, and the moved volumes' p99 ratio was 9 to 121.
+The slow link stayed full. Pulling nothing from a source that is five times slower than the other (39ce82c, removed by the next
+commit) did not help: 1.51 to 1.82 in seven runs, with p99 ratios of 0.4 to 52. An eighth run took 6.3 times the roofline. Its
+tenants alone overloaded the slow link, with a p99 of 25 s before the drain, and handoffs from it rolled back 20 times. Swapping
+the owners first should help there, and is not built.
+
 ## A volume that is written faster than its share
 
-With `--fault hot-volume` at ba36593, the volume was the last to leave, at a ratio of 1.75. No tenant saw an error, and the
-longest interruption of a probe was 0.88 s.
+With `--fault hot-volume`, every run finished and no tenant saw an error. The ratios are below. In the one run whose log I
+read, the last volume to leave was a heavily written one.
+
+## The variants at 14a7986
+
+Seeds 72 to 75, one per VM. These links of 20 Mbit/s carry data at about 85% of their rate.
+
+| variant | drain ratio | holder limit / roofline |
+|---|---|---|
+| `--no-spread` | 1.66, 1.77, 1.62, 1.63 | 1.17 to 1.36 |
+| default | 1.60, 1.69, 1.51, 1.51 | 0.96 to 0.98 |
+| `--shape largest-volume-bound --data-size 950M` | 1.41, 1.38, 1.38, 1.37 | 0.56 to 0.67 |
+| `--fault hot-volume` | 2.06, 1.90, 1.98, 1.83 | 0.92 to 1.10 |
+| `--fault slow-host` | 1.65, 1.63, 2.14, 1.61 | 0.99 to 1.26 |
+| a killed node, a new orchestrator and duplicate drains | 2.30, 1.79, 2.26, 2.79 | 0.92 to 1.02 |
+
+The last row is worse than with 5 racks. In the three slow runs one host received 1.4 to 1.6 times the mean.
