@@ -20,6 +20,10 @@ its deferred flush sent the first.
 | The mount yields after each large write | 591, 640, 521 | 731, 738, 678 |
 | A batch of 256 KiB is not deferred, and the NFS gateway lets it leave before it reads the next; NFS | 553, 567, 606, 529 | 578, 670, 595, 630 |
 | The same change, FUSE | 589, 580, 549, 593 | 580, 569, 619, 521 |
+| The same change, S3 puts on 64 connections | 848, 848, 848 | 787, 816, 809 |
+
+The second change stays because NFS is below its target and S3 is above it. Its gain did not show in a later comparison
+with 0.1.0, in which the disk was slower (384, 378, 536 against 393, 388, 498).
 
 The wrong guess was that the rest of the gap is the two kernel copies in the mount. fio on a new file got 1,176 and
 1,230 MiB/s from the same disk: it is thinly provisioned, and the roofline had been measured on a prewritten file. A
@@ -50,3 +54,9 @@ to 173, 179, 165 and 194: about 4%, where the count of round trips had suggested
 
 Deciding that at the owner was rejected. A mutation that stores nothing leaves no record of its request id, so a delayed
 duplicate could undo a later `chown`.
+
+## Stat
+
+No change aimed at it, and it is slower than in 0.1.0: by 12% for one process and 25% for 16 on a 32-vCPU VM, and by about
+5% and not measurably on the 8-vCPU VM. The mount, the owner and the mirror make the same system calls as before. The cause
+was not isolated.

@@ -102,3 +102,7 @@ Every new object loaded three empty pages of the extent cache, with a seek for e
 owner's event loop. A write at offset 0 now loads none, which leaves 4%. On the 8-vCPU VM, puts per second went from 26,594,
 27,104 and 18,080 to 28,429, 26,719 and 21,802, which is within the noise, and the largest process from 70 to 85 MiB to 48 to
 63 MiB. The rest of the owner's profile is flat: 20% sends, 16% index updates, 11% key lookups, 9% disk submission.
+
+An owner also searched its index for each new key twice, to execute the put and to apply it. The second search now uses the
+cached result of the first. `Table::find_value` fell from 13% to 9% of the samples in which the loop ran requests; the
+machine was too busy to show a change in the rate.
