@@ -19,7 +19,7 @@ void Protocol::expand_restarts(int node) {
     ++next.data_loss_count;
     next.nodes[node] = {self.disk, next_boot};
     next.nodes[node].disk.writes = next.nodes[node].disk.committed_writes = 0;
-if (get_role(state_, node) == kWitness) next.reported_writes &= ~self.disk.committed_writes;
+    if (get_role(state_, node) == kWitness) next.reported_writes &= ~self.disk.committed_writes;
   }
   if (state_.old_disk_count < options_.old_disk_limit && state_.snapshot_node == kNoNode) {
     State& next = add_transition("snapshot the disk", node);

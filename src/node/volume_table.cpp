@@ -84,7 +84,8 @@ std::uint64_t VolumeTable::measure_foreground_rate(std::uint64_t received_bytes)
   constexpr Duration kMinWindow = 2s;
   const Instant now = get_time();
   if (now - newer_sample_.time >= kMinWindow) older_sample_ = std::exchange(newer_sample_, {now, received_bytes});
-  return (received_bytes - older_sample_.received_bytes) * 1000 / (std::max(now - older_sample_.time, kMinWindow) / 1ms);
+  return (received_bytes - older_sample_.received_bytes) * 1000 /
+         (std::max(now - older_sample_.time, kMinWindow) / 1ms);
 }
 
 std::vector<RackShare> VolumeTable::list_rack_shares() const {
