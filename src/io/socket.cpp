@@ -20,8 +20,6 @@ namespace {
 constexpr Duration kAcceptRetryInterval = 100ms;
 // A socket that always has data must not keep the other coroutines of the thread from running.
 constexpr int kMaxReadsWithoutSuspension = 16;
-// From this size on, the kernel's copy takes several times as long as waking a worker thread.
-constexpr std::size_t kMinOffloadedSendSize = 512 * kKiB;
 
 void enable_option(int descriptor, int level, int option) {
   const int value = 1;
@@ -75,7 +73,6 @@ void consume_bytes(std::span<Bytes>& chain, std::size_t byte_count) {
   if (byte_count > 0) chain.front() = chain.front().slice(byte_count);
 }
 
-// Returns the number of bytes sent, or -errno.
 ssize_t send_chain(int descriptor, std::span<const Bytes> chain) {
   std::array<iovec, IOV_MAX> vectors;
   const std::size_t count = std::min(chain.size(), vectors.size());
@@ -83,15 +80,13 @@ ssize_t send_chain(int descriptor, std::span<const Bytes> chain) {
     vectors[index] = {chain[index].mutable_data(), chain[index].size()};
   }
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = count};
-  const ssize_t sent_size = ::sendmsg(descriptor, &message, MSG_NOSIGNAL);
-  return sent_size < 0 ? -errno : sent_size;
+  return ::sendmsg(descriptor, &message, MSG_NOSIGNAL);
 }
 
 class SocketStream final : public Stream {
  public:
-  // Only an accepted socket sends on a worker thread: that speeds up large replies, and slows down large requests.
-  SocketStream(UniqueDescriptor socket, const SocketAddress& peer, bool is_accepted = true)
-      : socket_(std::move(socket)), peer_host_(peer.format_host()), is_accepted_(is_accepted) {}
+  SocketStream(UniqueDescriptor socket, const SocketAddress& peer)
+      : socket_(std::move(socket)), peer_host_(peer.format_host()) {}
 
   Readiness& get_readiness() const { return socket_.get_readiness(); }
 
@@ -120,16 +115,13 @@ class SocketStream final : public Stream {
     std::span<Bytes> remaining = chain;
     consume_bytes(remaining, 0);
     while (!remaining.empty()) {
-      get_readiness().is_writable = false;
-      const bool is_large = is_accepted_ && get_total_size(remaining) >= kMinOffloadedSendSize;
-      const ssize_t count = is_large ? co_await send_on_worker(remaining) : send_chain(socket_.get(), remaining);
-      if (count >= 0) {
+      if (const ssize_t count = send_chain(socket_.get(), remaining); count >= 0) {
         consume_bytes(remaining, count);
         transferred_size_ += count;
-      } else if (count != -EAGAIN) {
-        co_return make_system_error(static_cast<int>(-count), "sendmsg");
-      } else if (!get_readiness().is_writable) {
+      } else if (errno == EAGAIN) {
         co_await get_readiness().writable.wait();
+      } else {
+        co_return make_system_error(errno, "sendmsg");
       }
     }
     co_return Status{};
@@ -141,21 +133,8 @@ class SocketStream final : public Stream {
   std::uint64_t get_transferred_size() const override { return transferred_size_; }
 
  private:
-  // Yields the result of send_chain. The worker has a descriptor of its own, since the stream can be destroyed first.
-  Task<ssize_t> send_on_worker(std::span<const Bytes> chain) {
-    UniqueDescriptor duplicate(::fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0));
-    if (!duplicate) co_return send_chain(socket_.get(), chain);
-    const auto result = std::make_shared<ssize_t>();
-    auto send = [result, duplicate = std::move(duplicate), parts = ByteChain(chain.begin(), chain.end())] {
-      *result = send_chain(duplicate.get(), parts);
-    };
-    co_await EventLoop::get_current().run_blocking(std::move(send));
-    co_return *result;
-  }
-
   WatchedDescriptor socket_;
   std::string peer_host_;
-  bool is_accepted_;
   std::uint64_t transferred_size_ = 0;
   int reads_without_suspension_ = 0;
 };
@@ -210,7 +189,7 @@ Task<std::expected<std::unique_ptr<Stream>, int>> connect_socket(SocketAddress a
   const int descriptor = socket.get();
   int error = ::connect(descriptor, address.get_pointer(), address.length) == 0 ? 0 : errno;
   if (error != 0 && error != EINPROGRESS) co_return std::unexpected(error);
-  auto stream = std::make_unique<SocketStream>(std::move(socket), address, /*is_accepted=*/false);
+  auto stream = std::make_unique<SocketStream>(std::move(socket), address);
   if (error == EINPROGRESS) {
     co_await stream->get_readiness().writable.wait();
     socklen_t length = sizeof error;
