@@ -36,6 +36,10 @@ def make_scan(start, generation, owner, authoritative):
     return {"type": "scan", "start": start, "end": start + 1, "volumes": {"volume": [generation, owner, authoritative]}}
 
 
+def make_stale_verb(status, generation):
+    return {"type": "stale_verb", "start": 0, "end": 1, "status": status, "answer": {"generation": generation}}
+
+
 FIRST = make("write", "a", 0, 1)
 CHAIN_START = make("write", "a", 0, 1, key=CHAIN_KEY)
 LATE_WRITE = [FIRST, make("write", "b", 2, 3, UNKNOWN), make("write", "c", 4, 5), make_final("b")]
@@ -78,6 +82,9 @@ CASES = {
     "served while detached": ("P5", [FIRST, make_final("a"), {"type": "detached", "start": -1, "end": 2,
                                                               "volume": "volume"}]),
     "stale verb is accepted": ("P2", [{"type": "stale_verb", "start": 0, "end": 1, "status": 0}]),
+    "stale verb is refused": (None, [make_stale_verb(3, 7)]),
+    "stale verb reaches no node": (None, [make_stale_verb(1, None)]),
+    "stale verb has an unknown outcome at its node": ("P2", [make_stale_verb(1, 7)]),
     "copies differ": ("P1", [{"type": "verify", "start": 0, "end": 1, "status": 1}]),
 }
 

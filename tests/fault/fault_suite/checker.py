@@ -9,6 +9,7 @@ import zlib
 
 from fault_suite.history import CHAIN_KEY, CONFLICT, FAILED, LOG_KEY, OK, REFUSED, UNKNOWN
 
+REFUSED_EXIT_STATUS = 3
 Zone = collections.namedtuple("Zone", "low high first last")
 
 
@@ -179,6 +180,14 @@ def check_detachments(history):
                 yield f"P5: {operation} was served during {event}"
 
 
+def check_stale_verbs(events):
+    """Any answer of the node must be a refusal. A failure without the node's generation means that it was silent."""
+    for event in events:
+        has_answer = event.get("answer", {}).get("generation") is not None
+        if event["status"] == 0 or (has_answer and event["status"] != REFUSED_EXIT_STATUS):
+            yield f"P2: not refused: {event}"
+
+
 def check_history(history):
     """Returns the list of violations."""
     violations = [f"P3: undocumented answer: {operation}" for operation in history.operations
@@ -188,7 +197,7 @@ def check_history(history):
         violations += check_key(operations, deadlines)
     violations += check_scans(history.list_events("scan"))
     violations += check_detachments(history)
-    violations += [f"P2: accepted {event}" for event in history.list_events("stale_verb") if event["status"] == 0]
+    violations += check_stale_verbs(history.list_events("stale_verb"))
     violations += [f"P1: the copies are not equal: {event}" for event in history.list_events("verify")
                    if event["status"] != 0]
     return violations

@@ -18,7 +18,7 @@ class OperatorLoad:
 
     def send_verb(self, verb, volume, generation, node_name=None):
         return self.workload.cluster.run("verb", verb, volume["name"], "--node", node_name or volume["owner"],
-                                         "--generation", generation, expected_status=None).returncode
+                                         "--generation", generation, "--json", expected_status=None)
 
     def move_copy(self, volume):
         source = volume[self.generator.choice(["owner", "mirror"])]
@@ -37,7 +37,7 @@ class OperatorLoad:
                    for entry in history)
 
     def detach_briefly(self, volume):
-        if self.send_verb("detach", volume, volume["generation"]) == 0:
+        if self.send_verb("detach", volume, volume["generation"]).returncode == 0:
             start = time.monotonic()
             time.sleep(0.3)
             end = time.monotonic()
@@ -51,16 +51,17 @@ class OperatorLoad:
             volume = self.workload.cluster.get_volume(name)
             if volume and volume["state"] == "attached":
                 return
-            if not (volume and volume["owner"] and self.send_verb("attach", volume, volume["generation"]) == 0):
+            has_owner = volume and volume["owner"]
+            if not has_owner or self.send_verb("attach", volume, volume["generation"]).returncode != 0:
                 time.sleep(0.2)
 
     def send_stale_verb(self, volume):
         verb = self.generator.choice(["detach", "attach", "failover"])
         node_name = volume["mirror" if verb == "failover" else "owner"]
         start = time.monotonic()
-        status = self.send_verb(verb, volume, volume["generation"] - 1, node_name)
+        result = self.send_verb(verb, volume, volume["generation"] - 1, node_name)
         self.workload.history.add_event("stale_verb", start, time.monotonic(), verb=verb, volume=volume["name"],
-                                        status=status)
+                                        status=result.returncode, answer=json.loads(result.stdout))
 
     def change_settings(self, volume):
         """Each change is a handoff. The limits are above what the tenants send."""
