@@ -33,10 +33,10 @@ that knew which old disks were harmless. That budget is removed, and two rules r
 - A catch-up asks the whole fleet unless the members' own records are evidence enough: all three original, or two with a peer
   in its listed boot. A record that was installed after a restart, without its predecessor, is not original.
 
-The first version asked the fleet only below two original records. With two disks rolled back at once, a
-superseded generation then held a ballot in 5 of 1,500 seeds. The second version skipped the query on a node that had seen any retirement in its
-boot, and 5 seeds of a campaign of 75,000 failed. Two of those also showed that `retire` did not inform every survivor.
-The query now always makes one pass, and a retirement only lifts its limit on silent nodes.
+The first version asked the fleet only below two original records. With two disks rolled back at once, a superseded
+generation then held a ballot in 5 of 1,500 seeds. The second version skipped the query on a node that had seen any
+retirement in its boot, and 5 seeds of a campaign of 75,000 failed. Two of those also showed that `retire` did not
+inform every survivor. The query now always makes one pass, and a retirement only lifts its limit on silent nodes.
 
 ## Writes that both copies lost
 
@@ -59,9 +59,11 @@ Wrong guesses, each found by a check:
 - Seed 3621109 at `6e4cb74`: the owner closed its gap locally. A retired node that still ran had applied the discarded
   tail, and a move's destination pulled it from there. This was a wrong answer after one lost disk, and older than the
   other changes. A discard is now a generation, and every node that installs it removes the range.
-- After an accepted loss, a mirror kept what it had merged into its gap, so the copies differed in 1 of 575 acceptances. It
-  now starts from nothing, but only once the owner is complete, since it can hold the only copy of later writes.
-- That covered only gaps. A copy that was pulled from a source ahead of it lacks whatever the source had already overwritten, and
-  relies on the later mutations. If those are lost, the other copy still has the older data (4 of 90,000 seeds at `0efde3e`).
-  Every other copy is now rebuilt. For the same reason a node no longer applies a tail that may still be discarded.
-- A holder whose range was unusable below a tombstone horizon kept the owner waiting, with no loss to accept (5 of those seeds).
+- After an accepted loss, a mirror kept what it had merged into its gap, so the copies differed in 1 of 575 acceptances.
+  It now starts from nothing, but only once the owner is complete, since it can hold the only copy of later writes.
+- That covered only gaps. A copy that was pulled from a source ahead of it lacks whatever the source had already
+  overwritten, and relies on the later mutations. If those are lost, the other copy still has the older data (4 of
+  90,000 seeds at `0efde3e`). Every other copy is now rebuilt. For the same reason a node no longer applies a tail that
+  may still be discarded.
+- A holder whose range was unusable below a tombstone horizon kept the owner waiting, with no loss to accept (5 of those
+  seeds).

@@ -34,6 +34,8 @@ any change to the code or the scenario changes the random stream.
 | 35121084 | I/O does not resume | An owner that was being retired chose 33 generations in half a second, and every second one listed the absent mirror. The history kept the entries for that last listing, so the mirror cut an acknowledged write from its tail. R18 stopped the volume; before it, the write would have been lost silently. | The history keeps the last generation that listed a node and logged a mutation, for the current copies too. |
 | 36048284, 36109861 | I/O does not resume | An owner had merged a part of an unacknowledged tail when its only holder was lost. It could neither complete nor discard it. | An owner first fetches a tail as whole mutations. |
 | 35123710 | I/O does not resume | A detached owner was partitioned for longer than its successor was announced. Clients that found it first were refused for ever. | A detached owner that refuses a client asks its mirror or witness. |
+| 186209114 and others at `24788bf` | I/O does not resume | The fix before the last fetched the tail first. An owner on an old disk then seemed to hold more than its source, and did not start again from nothing. | The tail is fetched after the committed data. |
+| 189216509 | acknowledged write lost, after two lost disks | A write that arrived while the last report to the witness was in transit, and was logged after its reply, was never reported. | The report is scheduled after the write. |
 
 Seeds 1831 and 1622 appeared only once the retention of tombstones became an option. At its fixed 10 minutes per generation,
 no simulated generation under faults lasted long enough to remove one, which the surviving mutation
@@ -77,14 +79,16 @@ entries for each backfill source. A longer history would only have moved the lim
   old disks in turn, with full redundancy between them, erased every record of a deletion, and a fourth revived the
   volume. The budget then covered the members of each generation that an old disk revives, until the product was fixed.
 - Seeds 3078 and 4505 created a name twice while two members were down and the third had an empty disk. R16 tolerates
-  two silent nodes only while the third member has its record. The check exempted this until the audit of records fixed it.
+  two silent nodes only while the third member has its record. The check exempted this until the audit of records fixed
+  it.
 - Seed 3226 delivered an abort without a move id twice, and so ended two moves. Such an abort means "the current move".
-- Injected corruption was an unsynced modification, so the budget briefly allowed a second loss (seeds 5601, 8216).
-  Seed 3636274 did so again, with both the damage and its repair unsynced. The injection is now durable at once.
-- Seeds 3461387 and 3569988 showed a zeroed block that returned after a repair. The simulated store removed a tombstone during
-  a merge, which the disk store never does. The contract of `Store` now says so.
-- The oracle took a mutation into the history when any node applied it, even one that a discard then removed (seed 3521378).
-  A mutation that only one node holds now stays undecided until an owner starts a generation with it.
+- Injected corruption was an unsynced modification, so the budget briefly allowed a second loss (seeds 5601, 8216). Seed
+  3636274 did so again, with both the damage and its repair unsynced. The injection is now durable at once.
+- Seeds 3461387 and 3569988 showed a zeroed block that returned after a repair. The simulated store removed a tombstone
+  during a merge, which the disk store never does. The contract of `Store` now says so.
+- The oracle took a mutation into the history when any node applied it, even one that a discard then removed (seed
+  3521378). A mutation that only one node holds now stays undecided until an owner starts a generation with it.
+  It also joins the history when that generation acknowledges a request (seed 34019667).
 
 ## Mutations that survived at first
 
@@ -106,3 +110,5 @@ entries for each backfill source. A longer history would only have moved the lim
 | `6e4cb74` | 75,000 | 1,424,570 | 24 vCPUs, not recorded | 3408670, 3521378, 3604280, 3606249, 3619888, 3621109, 3622579 |
 | `0d4057d` | 75,000 | 1,431,477 | 428 s on 24 vCPUs | 3439219, 3636274, 3651602 |
 | `0efde3e` | 90,000 | 1,705,364 | 566 s on 24 vCPUs | 3461387, 3569988, and nine after an accepted loss (`lost-disks.md`) |
+| `986de99` | 150,000 | 2,855,426 | 924 s on 24 vCPUs | 34019667, 36029142, 36048284 |
+| `a60f42a` | 120,000 | 2,300,710 | 676 s on 24 vCPUs | 35121084, 35123710, 36109861 |

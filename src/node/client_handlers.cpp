@@ -33,9 +33,10 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, cons
   } else if (volume.get_owner() == nullptr || !volume.get_owner()->is_serving()) {
     reply = volume.refuse_in_state("serve");
   } else {
-    if (request.request_id) volume.get_owner()->schedule_commit_report();
+    const bool is_mutation = request.request_id.has_value();
     const std::shared_ptr<Primary> primary = volume.get_owner()->get_primary();
     reply = co_await primary->execute(std::move(request));
+    if (is_mutation && volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
     if (!reply) reply = volume.attach_status(std::move(reply.error()));
     if (reply && volume.get_owner() != nullptr) reply->next_owner_name = volume.get_owner()->get_next_owner_name();
   }

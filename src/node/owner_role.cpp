@@ -42,18 +42,22 @@ void OwnerRole::describe(VolumeStatus& status) const {
 Task<> OwnerRole::run_activation() {
   // An owner serves only once its copy covers the previous generation's final sequence (R3).
   if (!volume_.is_complete()) {
-    // The gap is logged after the record: under an earlier one, the copy would seem to be ahead of the history.
-    const Configuration& configuration = volume_.get_configuration();
-    static_cast<void>(join_stream(node_.store, configuration.volume, {configuration.committed_sequence}));
+    // The tail comes last: a copy that holds it could no longer start again from a source's older data (F20).
+    co_await fill_copy(volume_.get_configuration().committed_sequence);
     co_await fetch_tail(volume_);
-    static_cast<void>(join_stream(node_.store, configuration.volume, {configuration.start_sequence}));
-    co_await volume_.backfill_copy();
+    co_await fill_copy(volume_.get_configuration().start_sequence);
   }
   if (!volume_.is_active_copy()) co_return;
   // From here on, the owner's content defines the volume.
   if (volume_.get_record().needs_rebuild) volume_.update_record([](Record& record) { record.needs_rebuild = false; });
   if (volume_.get_record().is_detached) primary_->pause();
   primary_->start();
+}
+
+Task<> OwnerRole::fill_copy(Sequence through) {
+  // The gap is logged after the record: under an earlier one, the copy would seem to be ahead of the history.
+  static_cast<void>(join_stream(node_.store, volume_.get_configuration().volume, {through}));
+  co_await volume_.backfill_copy();
 }
 
 void OwnerRole::handle_activation() {

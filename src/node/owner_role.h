@@ -24,7 +24,7 @@ class OwnerRole {
   bool is_serving() const { return primary_->is_serving(); }
   const std::shared_ptr<Primary>& get_primary() const { return primary_; }
   void describe(VolumeStatus& status) const;
-  // Called for each mutation. The witness then learns the committed sequence within seconds (R18).
+  // Called after each mutation. The witness then learns the committed sequence within seconds (R18).
   void schedule_commit_report();
 
   void mark_mirror_complete() { primary_->mark_mirror_complete(); }
@@ -51,6 +51,7 @@ class OwnerRole {
   using SuccessorEdit = std::function<void(Configuration&)>;
 
   Task<> run_activation();
+  Task<> fill_copy(Sequence through);
   void handle_activation();
   void handle_primary_failure(const Error& error);
   Task<> run_evacuation();

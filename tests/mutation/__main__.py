@@ -82,7 +82,7 @@ def main() -> int:
             if seed := re.match(r"seed (\d+)", failure or ""):
                 require_success(directory / mutation.target, 1, range(int(seed[1]), int(seed[1]) + 1))
             survivor_count += failure is None
-            print(f"{mutation.name:<38}{mutation.target:<12}{failure or 'SURVIVED'}", flush=True)
+            print(f"{mutation.name:<38}{mutation.target:<18}{failure or 'SURVIVED'}", flush=True)
     return 1 if survivor_count else 0
 
 

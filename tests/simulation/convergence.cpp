@@ -165,7 +165,7 @@ void check_accepted_loss(SimulatedCluster& cluster, Oracle& oracle, Report& repo
   const std::string name = history.get_latest().properties.name;
   for (const Instant deadline = cluster.simulator.get_time() + kQuietTimeout;
        cluster.simulator.get_time() < deadline;) {
-    caller.run_task(accept_volume_loss(caller.get_transport(), name, "operator"));
+    std::ignore = caller.run_task(accept_volume_loss(caller.get_transport(), name, "operator"));
     cluster.simulator.run_for(10s);
     const Result<VerifyReply> verified = caller.run_task(verify_volume(caller.get_transport(), history.get_latest()));
     if (!verified) continue;
