@@ -36,6 +36,8 @@ any change to the code or the scenario changes the random stream.
 | 35123710 | I/O does not resume | A detached owner was partitioned for longer than its successor was announced. Clients that found it first were refused for ever. | A detached owner that refuses a client asks its mirror or witness. |
 | 186209114 and others at `24788bf` | I/O does not resume | The fix before the last fetched the tail first. An owner on an old disk then seemed to hold more than its source, and did not start again from nothing. | The tail is fetched after the committed data. |
 | 189216509 | acknowledged write lost, after two lost disks | A write that arrived while the last report to the witness was in transit, and was logged after its reply, was never reported. | The report is scheduled after the write. |
+| 34210387 | I/O does not resume | The request for the tail failed once, so the owner merged it after all, from a mirror that was being retired. | The request is repeated until each holder has answered. |
+| 186224088 | I/O does not resume | The owner had a corrupt block, and the superseded copy held all but the gap's last mutation. The owner planned every attempt, so the gap was never split. | Every second attempt leaves the other copy out. |
 
 Seeds 1831 and 1622 appeared only once the retention of tombstones became an option. At its fixed 10 minutes per generation,
 no simulated generation under faults lasted long enough to remove one, which the surviving mutation

@@ -1,5 +1,7 @@
 #include "node/lost_tail.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "node/proposer.h"
 #include "replication/copy.h"
@@ -9,7 +11,7 @@ namespace {
 
 // One exchange must carry this within its timeout, even on a slow link.
 constexpr std::size_t kMaxTailBytes = 256 * kKiB;
-constexpr Duration kTailTimeout = 2s;
+constexpr Duration kTailTimeout = 10s;
 
 // A part of a mutation must never become visible without the rest.
 Task<bool> has_merged_changes(Store& store, VolumeId volume, ChangeRange range) {
@@ -43,13 +45,37 @@ Sequence find_unusable_end(const ExchangeReply& holder, const Gap& range, Sequen
   return lacks_deletions ? held_end : range.after;
 }
 
-// Yields nullopt if a node may still supply the first mutation of the gap.
-Task<std::optional<Gap>> find_lost_range(Volume& volume) {
+// The backfill sources that are not retired, then the mirror.
+std::vector<Member> list_holders(const Volume& volume) {
   std::vector<Member> holders = volume.get_configuration().backfill_sources;
   std::erase_if(holders, [&](const Member& source) { return volume.get_node().is_retired(source.id); });
   holders.push_back(volume.get_configuration().mirror);
+  return holders;
+}
+
+enum class TailOutcome : std::uint8_t { finished, not_held, silent };
+
+// `finished` includes a holder that has the next mutation but cannot send it whole.
+Task<TailOutcome> fetch_tail_from(Volume& volume, Member holder) {
+  const Configuration& configuration = volume.get_configuration();
+  while (volume.get_copy().get_last_sequence() < configuration.start_sequence) {
+    ExchangeRequest request = volume.make_exchange(holder, Action::notify);
+    request.tail_after = volume.get_copy().get_last_sequence();
+    Result<ExchangeReply> reply = co_await volume.exchange(holder, request, kTailTimeout);
+    // A sealed copy has reported its last sequence.
+    if (!volume.is_active_copy()) break;
+    if (!reply) co_return TailOutcome::silent;
+    if (reply->copy.highest_held <= *request.tail_after) co_return TailOutcome::not_held;
+    if (reply->tail.empty() || !append_mutations(volume.get_node().store, configuration.volume, std::move(reply->tail)))
+      break;
+  }
+  co_return TailOutcome::finished;
+}
+
+// Yields nullopt if a node may still supply the first mutation of the gap.
+Task<std::optional<Gap>> find_lost_range(Volume& volume) {
   Gap range = volume.get_copy().gaps.front();
-  for (const Member& holder : holders) {
+  for (const Member& holder : list_holders(volume)) {
     const Result<ExchangeReply> reply = co_await volume.notify_peer(holder);
     if (!reply) co_return std::nullopt;
     volume.learn_commit(reply->committed_sequence);
@@ -88,22 +114,15 @@ void close_gap_through(Volume& volume, Sequence through) {
 }  // namespace
 
 Task<> fetch_tail(Volume& volume) {
-  const Configuration& configuration = volume.get_configuration();
-  std::vector<Member> holders{configuration.mirror};
-  std::ranges::copy(configuration.backfill_sources, std::back_inserter(holders));
-  for (const Member& holder : holders) {
-    while (volume.get_copy().get_last_sequence() < configuration.start_sequence) {
-      ExchangeRequest request = volume.make_exchange(holder, Action::notify);
-      request.tail_after = volume.get_copy().get_last_sequence();
-      Result<ExchangeReply> reply = co_await volume.exchange(holder, request, kTailTimeout);
-      // A sealed copy has reported its last sequence.
-      if (!volume.is_active_copy()) co_return;
-      if (!reply) break;
-      if (reply->tail.empty() && reply->copy.highest_held > *request.tail_after) co_return;
-      if (reply->tail.empty() ||
-          !append_mutations(volume.get_node().store, configuration.volume, std::move(reply->tail)))
-        break;
+  for (Backoff backoff(20ms, 2s);; co_await sleep_for(backoff.draw_delay())) {
+    bool has_silent_holder = false;
+    const std::vector<Member> holders = list_holders(volume);
+    for (const Member& holder : holders | std::views::reverse) {
+      const TailOutcome outcome = co_await fetch_tail_from(volume, holder);
+      if (outcome == TailOutcome::finished) co_return;
+      has_silent_holder |= outcome == TailOutcome::silent;
     }
+    if (!has_silent_holder) co_return;
   }
 }
 

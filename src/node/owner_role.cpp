@@ -45,6 +45,7 @@ Task<> OwnerRole::run_activation() {
     // The tail comes last: a copy that holds it could no longer start again from a source's older data (F20).
     co_await fill_copy(volume_.get_configuration().committed_sequence);
     co_await fetch_tail(volume_);
+    if (!volume_.is_active_copy()) co_return;
     co_await fill_copy(volume_.get_configuration().start_sequence);
   }
   if (!volume_.is_active_copy()) co_return;

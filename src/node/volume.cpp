@@ -18,6 +18,7 @@ namespace {
 
 // A node in maintenance is expected to be away for longer than one that reboots.
 constexpr int kPlannedGraceFactor = 30;
+constexpr Duration kDamagedSourceDelay = 3s;
 
 // The handoff ballot chose it, so the volume is mid-move rather than recovering until its owner serves.
 bool is_planned_generation(const Configuration& configuration) {
@@ -222,8 +223,12 @@ Task<> Volume::backfill_copy() {
   }
   for (Backoff backoff(20ms, 5s);;) {
     Status filled = co_await node_.transfers.fill_gaps(job);
-    // The job now avoids the damaged source, so a second attempt reaches the superseded copies.
-    if (!filled && filled.error().code == ErrorCode::corrupt) filled = co_await node_.transfers.fill_gaps(job);
+    if (!filled && job.sources.size() > 1) {
+      // The other copy may be damaged. An attempt without it splits the gap where a superseded copy's data ends.
+      for (JobSource& source : job.sources) source.retry_time = {};
+      job.sources.front().retry_time = get_time() + kDamagedSourceDelay;
+      filled = co_await node_.transfers.fill_gaps(job);
+    }
     if (filled) break;
 
     // A source serves only once it knows this generation.
