@@ -36,6 +36,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, cons
     const bool is_mutation = request.request_id.has_value();
     const std::shared_ptr<Primary> primary = volume.get_owner()->get_primary();
     reply = co_await primary->execute(std::move(request));
+    // Not at its arrival: a write can wait for a limit longer than the reports continue.
     if (is_mutation && volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
     if (!reply) reply = volume.attach_status(std::move(reply.error()));
     if (reply && volume.get_owner() != nullptr) reply->next_owner_name = volume.get_owner()->get_next_owner_name();

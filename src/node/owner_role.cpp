@@ -49,6 +49,7 @@ Task<> OwnerRole::run_activation() {
     co_await fill_copy(volume_.get_configuration().start_sequence);
   }
   if (!volume_.is_active_copy()) co_return;
+  if (volume_.get_configuration().stopped_since != 0) co_return volume_.get_proposer()->start_recovery();
   // From here on, the owner's content defines the volume.
   if (volume_.get_record().needs_rebuild) volume_.update_record([](Record& record) { record.needs_rebuild = false; });
   if (volume_.get_record().is_detached) primary_->pause();

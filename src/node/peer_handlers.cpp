@@ -151,6 +151,10 @@ Status prepare_source(HandlerContext& context, const Target& target, Sequence th
   if (!volume) return std::unexpected(volume.error());
   if ((*volume)->get_configuration().generation < target.generation)
     return (*volume)->check_generation(target.generation);
+  // Such a copy hides the data that its later mutations overwrote, so the history must include those first (R18).
+  const Configuration& configuration = (*volume)->get_configuration();
+  if (configuration.stopped_since != 0 && (*volume)->get_copy().applied > configuration.start_sequence)
+    return (*volume)->refuse_in_state("pull from");
   if ((*volume)->get_owner() == nullptr) apply_committed(context.node.store, target.volume, through);
   return {};
 }

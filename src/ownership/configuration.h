@@ -103,6 +103,9 @@ struct Configuration {
   Sequence committed_sequence = 0;
   NodeId unreported_copy;
   std::vector<DiscardedRange> discarded_ranges;  // The latest kHistoryLimit.
+  // Unless 0, the generations from this one on began without any holder of committed_sequence, and log nothing. A copy
+  // that returns with mutations beyond start_sequence then continues the history, and keeps them (R18).
+  Generation stopped_since = 0;
   bool operator==(const Configuration&) const = default;
 };
 

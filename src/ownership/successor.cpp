@@ -75,6 +75,13 @@ void set_committed_sequence(Configuration& successor, const Configuration& curre
   successor.unreported_copy = input.other_copy || other_sequence > own_sequence ? NodeId() : other_copy;
 }
 
+bool has_holder(Sequence sequence, const RecoveryInput& input) {
+  const auto is_holder = [&](const std::optional<RecoveryCandidate>& candidate) {
+    return candidate && candidate->copy.highest_held >= sequence;
+  };
+  return is_holder(input.proposer) || is_holder(input.other_copy) || is_holder(input.base_holder);
+}
+
 }  // namespace
 
 Configuration draft_successor(const Record& record, Sequence final_sequence) {
@@ -83,6 +90,7 @@ Configuration draft_successor(const Record& record, Sequence final_sequence) {
   successor.start_sequence = final_sequence;
   successor.committed_sequence = final_sequence;
   successor.unreported_copy = {};
+  successor.stopped_since = 0;
   successor.is_detached = record.is_detached;
   std::ranges::copy(record.aborted_moves, std::back_inserter(successor.ended_moves));
   return successor;
@@ -133,6 +141,10 @@ std::optional<Configuration> draft_recovery_successor(const Record& record, cons
   const Sequence final_sequence = get_final_sequence(record.configuration, input);
   Configuration successor = draft_successor(record, final_sequence);
   set_committed_sequence(successor, record.configuration, input);
+  if (!has_holder(successor.committed_sequence, input)) {
+    const Generation stopped_since = record.configuration.stopped_since;
+    successor.stopped_since = stopped_since != 0 ? stopped_since : successor.generation;
+  }
   if (input.witness) successor.witness = *input.witness;
   if (record.configuration.generation == 0) {
     successor.is_deleted = true;  // Only the handoff ballot activates a claim (R16).

@@ -38,7 +38,7 @@ def test_throttled_drain_breaks_no_promise(faults):
     population = report["population"]
     assert population["copies_in_rack"] >= 12 and report["verified_bytes"] >= 47 << 20
     assert report["roofline_seconds"] == pytest.approx(population["bytes_in_rack"] / (6 * 12.5e6), rel=0.01)
-    assert population["bytes_in_rack"] / (8 * 12.5e6) <= report["holder_limit_seconds"]
+    assert round(population["bytes_in_rack"] / (8 * 12.5e6), 3) <= report["holder_limit_seconds"]
     assert report["interruption_ms"]["count"] >= 2
     assert (report["tenant_errors"], report["wrong_blocks"], report["violations"]) == (0, 0, [])
 

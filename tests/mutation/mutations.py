@@ -102,6 +102,7 @@ MUTATIONS = [
     Mutation("R18-discarded-mutations-return", "node/lost_tail.cpp", "range.generation <= previous",
              "range.generation + previous > 0", "fleet_test"),
     Mutation("R18-copy-not-rebuilt", "node/lost_tail.cpp", "needs_rebuild |= range.is_accepted_loss;", ""),
+    force_false("R18-returning-copy-dropped", "node/volume.cpp", "next.stopped_since != 0", "fleet_test"),
     Mutation("R18-tail-is-merged", "node/owner_role.cpp", "co_await fetch_tail(volume_);", "", "fleet_test"),
     Mutation("P5-served-while-detached", "replication/primary.cpp", "is_paused_ = true;", ""),
 ]

@@ -119,6 +119,32 @@ TEST_F(LostWrites, RefusalSurvivesRestartsAndEndsWhenTheRightDiskReturns) {
   EXPECT_EQ(read_block(1).value(), 'b');
 }
 
+TEST_F(LostWrites, ReturningDiskKeepsTheWritesThatTheWitnessHadNotHeardOf) {
+  write_block(1, 'b');
+  cluster->simulator.run_for(10s);
+  write_block(1, 'c');
+  write_block(2, 'd');
+  write_block(3, 'e');
+  const StoreImage current_disk = copy_disks()[configuration.mirror.name];
+  roll_back_copies();
+  expect_refusal(1);
+  for (SimulatedHost& host : cluster->hosts) host.crash(true);
+  cluster->start_hosts();
+  expect_refusal(1);
+  restart_with_disk(configuration.mirror, current_disk);
+  expect_content("acde");
+}
+
+TEST_F(LostWrites, WitnessHearsOfAWriteThatWaitedForALimit) {
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.bandwidth_limit = kBlockSize / 8}, "test")));
+  write_block(1, 'b');
+  old_disks = copy_disks();
+  write_block(2, 'c');
+  cluster->simulator.run_for(10s);
+  roll_back_copies();
+  expect_refusal(1);
+}
+
 TEST_F(LostWrites, DiskThatReturnsAfterTheAcceptanceDoesNotBringTheWritesBackToOneCopy) {
   write_block(1, 'b');
   cluster->simulator.run_for(10s);
