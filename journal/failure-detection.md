@@ -63,6 +63,12 @@ alone holds a packet for longer than that would still look like a failure.
 Phase 1 of a recovery ballot had a second timeout of 2 s, after which it rotated the other copy out. It now waits for the
 same verdict. No trace showed that path, but the simulated test with delayed connections covers it.
 
+## Still open: an overloaded machine
+
+Creating 100,000 volumes on 1,000 nodes that share 8 cores and one disk makes some of them fail over: 137 and 133 volumes,
+against 784 and 523 at 8c7a3bb in alternating runs. In one run's logs they came from eight nodes, in two bursts of a few seconds.
+A node that gets no CPU for 1.75 s, or whose log stalls for 3 s, looks frozen; which of the two it was is not known.
+
 ## Idle connections
 
 An idle node with 300 roles held 781 connections and 27.4 MiB, because each was kept for two minutes. Most had carried only a
