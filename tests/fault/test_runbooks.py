@@ -1,0 +1,92 @@
+"""The procedures of docs/operations.md and docs/security.md, on volumes of each kind with recorded tenants."""
+
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fault_suite.heavy_load import repeat_until_success, start_concurrent_tenants
+from fault_suite.history import OK
+from fault_suite.machines import Machines, start_orchestrator
+from fault_suite.rack_drain import Rack
+from fault_suite.workload import Workload, list_volume_specs
+from harness import wait_until
+
+pytestmark = pytest.mark.root
+# Longer than the interval of an owner's reports to its witness.
+COMMIT_REPORT_SECONDS = 6
+
+
+def test_stopped_volumes_resume_when_a_current_disk_returns(create_machines):
+    """The copies die just after the load, so the current disk also has writes that the witness has not heard of."""
+    machines, workload = create_machines(disk_names=["n0", "n1"])
+    workload.cluster.run("node", "cordon", "n3")
+    machines.kill("n0", "n1", "n2")
+    for disk in machines.disks.values():
+        disk.save_snapshot()
+    machines.start("n0", "n1", "n2")
+    workload.wait_until_healthy()
+    with workload:
+        time.sleep(COMMIT_REPORT_SECONDS)
+    mirror_disk, current_image = machines.disks["n1"], workload.cluster.root / "current.image"
+    machines.kill("n0", "n1")
+    mirror_disk.copy_image(mirror_disk.image, current_image)
+    for disk in machines.disks.values():
+        disk.restore_snapshot()
+    machines.start("n0", "n1")
+    wait_until(lambda: all(volume["lost_writes"] for volume in workload.scan_volumes().values()), "the loss reports")
+    assert all(clients[0].read("0").outcome != OK for clients in workload.clients.values())
+
+    machines.kill("n1")
+    mirror_disk.copy_image(current_image, mirror_disk.image)
+    machines.start("n1")
+    workload.assert_promises()
+
+
+@pytest.mark.large
+def test_key_rotation_with_restarts_shows_tenants_no_error(create_cluster):
+    cluster = create_cluster(None)
+    machines = Machines(cluster, 6)
+    start_orchestrator(cluster)
+    workload = Workload(cluster, list_volume_specs(6), retry_timeouts=("120s",), large_key_count=8, interval=0.04)
+    with workload:
+        start_concurrent_tenants(workload)
+        for index, step in enumerate(["add", "activate", "retire"] * 2):
+            cluster.run("credential", "rotate", step)
+            rebooted_name, crashed_name = machines.names[index], machines.names[index - 3]
+            repeat_until_success(cluster, "node", "maintenance", rebooted_name)
+            machines.kill(rebooted_name)
+            machines.start(rebooted_name)
+            cluster.run("node", "maintenance", rebooted_name, "--end")
+            machines.kill(crashed_name)
+            workload.wait_for_progress()
+            machines.start(crashed_name)
+            workload.wait_until_healthy()
+    assert not workload.check(allows_errors=False)["violations"]
+
+
+@pytest.mark.large
+def test_rack_is_erased_at_once_after_a_drain_with_crashes(create_cluster):
+    cluster = create_cluster(None)
+    machines = Machines(cluster, 8, racks=4, link_rate="200mbit", arguments=["--backfill-grace", "3s"])
+    start_orchestrator(cluster, "--grace", "3s")
+    workload = Workload(cluster, list_volume_specs(6), retry_timeouts=("120s",), large_key_count=16, interval=0.04)
+    generator = random.Random(1)
+    with workload:
+        for rack_name in ["r0", "r1", "r2", "r3"] * 3:
+            rack = Rack(cluster, rack_name)
+            with ThreadPoolExecutor() as executor:
+                drain = executor.submit(repeat_until_success, cluster, "drain", "--rack", rack_name)
+                time.sleep(generator.uniform(0, 1))
+                crashed_name = generator.choice(machines.names)
+                machines.kill(crashed_name)
+                time.sleep(generator.uniform(0, 2))
+                machines.start(crashed_name)
+                drain.result()
+            machines.kill(*rack.node_names)
+            for name in rack.node_names:
+                cluster.erase(name)
+            machines.start(*rack.node_names)
+            workload.wait_for_progress()
+    assert not workload.check(allows_errors=False)["violations"]
