@@ -54,8 +54,11 @@ void Volume::install(const Configuration& next) {
   const bool needs_rebuild =
       remove_discarded_mutations(node_.store, get_configuration().generation, next) || record_.needs_rebuild;
   const bool is_history_open = next.stopped_since != 0 && next.stopped_since <= get_configuration().generation + 1;
-  if (!is_history_open || get_copy().get_last_sequence() <= next.start_sequence)
+  if (!is_history_open || get_copy().get_last_sequence() <= next.start_sequence) {
+    if (!is_history_open && is_beyond_history(get_copy().applied, get_configuration(), next))
+      node_.store.drop(next.volume);
     settle_copy(node_.store, next, find_role(next, node_.self.id), find_decided_sequence(get_configuration(), next));
+  }
   if (next.displacement != get_configuration().displacement) displacement_time_ = get_time();
   const bool is_expected =
       expects_successor(record_, node_.self.id) && next.generation == get_configuration().generation + 1;

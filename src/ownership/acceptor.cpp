@@ -47,6 +47,12 @@ Sequence find_decided_sequence(const Configuration& previous, const Configuratio
   return successor != next.history.end() ? successor->start_sequence : previous.start_sequence;
 }
 
+bool is_beyond_history(Sequence applied, const Configuration& previous, const Configuration& next) {
+  return std::ranges::any_of(next.history, [&](const HistoryEntry& entry) {
+    return entry.generation > previous.generation && entry.start_sequence < applied;
+  });
+}
+
 bool has_move_ended(const Record& record, MoveId move) {
   return std::ranges::count(record.configuration.ended_moves, move) + std::ranges::count(record.aborted_moves, move) >
          0;

@@ -135,6 +135,18 @@ TEST_F(LostWrites, ReturningDiskKeepsTheWritesThatTheWitnessHadNotHeardOf) {
   expect_content("acde");
 }
 
+// The witness had not heard of the lost writes, so later ones have taken their sequences.
+TEST_F(LostWrites, DiskThatReturnsAfterAnUnnoticedLossIsRebuilt) {
+  write_block(1, 'b');
+  write_block(2, 'c');
+  const StoreImage current_disk = copy_disks()[configuration.mirror.name];
+  roll_back_copies();
+  for (const std::uint64_t index : {3, 4, 5}) write_block(index, 'd');
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.iops_limit = 1000}, "test")));
+  restart_with_disk(configuration.mirror, current_disk);
+  expect_content({"a\0\0ddd", 6});
+}
+
 TEST_F(LostWrites, WitnessHearsOfAWriteThatWaitedForALimit) {
   ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.bandwidth_limit = kBlockSize / 8}, "test")));
   write_block(1, 'b');
