@@ -35,14 +35,21 @@ Three or four alternating runs of 1.5 to 3 s each, on an idle VM with 8 vCPUs un
 | No prewrite for batches above 16 KiB; depth-32 writes/s | 34,565, 33,214, 33,240 | 29,057, 30,833, 31,679 | no, although it halves the bytes written |
 | The mirror updates its index after submitting the write; depth-32 writes/s on 32 vCPUs | 31,144, 30,385, 28,706 | 30,911, 30,164, 30,346 | no |
 | A worker thread frames large writes; 1 MiB writes/s on 32 vCPUs | 632, 752, 666 | 672, 696, 696 | no |
-| A worker thread sends 512 KiB or more; 1 MiB reads/s | 1,202, 1,630, 1,221 | 2,029, 1,631, 1,831 | for replies |
+| A worker thread sends 512 KiB or more; 1 MiB reads/s | 1,202, 1,630, 1,221 | 2,029, 1,631, 1,831 | for replies, then removed |
+| The same on 32 vCPUs, with the read batching below | 2,144, 1,045, 1,770 | 1,815, 1,364, 1,837 | |
+| The same; S3 1 MiB gets/s | 2,662, 1,579, 2,646 | 3,011, 2,383, 3,001 | |
+| The same; their CPU s per million | 1,062, 1,655, 1,056 | 1,683, 1,723, 1,709 | |
 | The same; 1 MiB writes/s | 1,062, 1,002, 1,135 | 1,043, 937, 955 | not for requests |
 | Both workers; 1 MiB writes/s | the same | 953, 991, 1,009 | no |
 | `IORING_SETUP_SQPOLL`; depth-32 reads/s | 53,056, 51,656, 43,518 | 58,922, 58,163, 58,464 | no: a further core spins whatever the load |
 | Keep reads back while more are in progress; depth-32 p50 in µs, on a contended host | 790, 831, 757, 856 | 757, 847, 847, 708 | with the next |
 | A confirmation waits for the previous one | the same | 733, 839, 864, 774 | with the last |
 | Both | the same | 659, 651, 684, 675 | yes |
+| Both on 32 vCPUs; depth-32 reads/s | 53,620, 36,611, 41,411 | 50,173, 48,254, 50,475 | |
 | End the pass after each request of 256 KiB or more; 1 MiB writes/s | 789, 890, 1,084 | 962, 975, 1,145 | yes |
+
+The sending worker's gain did not repeat on two other machines, and its CPU cost did. The commit "Send large replies on the
+event loop again" removes it.
 
 A log of each depth-1 write showed a slow one exactly every 128 writes, which is 1 MiB of log. That explained the p99.
 

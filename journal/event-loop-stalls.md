@@ -52,3 +52,9 @@ These were found by reading the code, and their effect on a drain was not measur
 
 A profile of 30 draining nodes showed no further cost in the store. 26% of their CPU time was in soft interrupts, 15% in
 `sendmsg`, 16% in `epoll_pwait2`, 9% in `recv` and 4% in disk submissions, partly overlapping: the cost is per message.
+
+## Open
+
+On an idle machine's disk, the p99 of writes during a punch was 3.99 to 4.01 ms in three runs, which is one scheduler tick.
+A loop that always has work never yields, so the kernel thread that completes a write may wait on its CPU until the tick.
+That explanation is untested; a `sched_yield` in such passes is the first thing to try.

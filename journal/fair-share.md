@@ -31,3 +31,5 @@ requests or 1.4 GiB per second at any distance, and two hot volumes get equal sh
 
 The neighbour now has the latency of a depth-32 volume, and the hot volume the rate of one. A smaller window would help the
 neighbour more, but would also throttle the four depth-32 volumes of the throughput job, which are each other's neighbours.
+
+In three later runs the hot volume had 32,367 to 36,327 writes/s with the window, and 60,235 to 72,675 without.
