@@ -150,7 +150,11 @@ Task<bool> Workload::run_request(ClientProcess& process, VolumeClient& volume, C
 Task<> Workload::access_all_cells(ClientProcess& process, VolumeId id) {
   const std::string volume_name = oracle_.get_volumes().at(id).get_latest().properties.name;
   std::shared_ptr<VolumeClient> volume;
-  while (!(volume = co_await open_volume(process, volume_name))) co_await sleep_for(1s);
+  while (!(volume = co_await open_volume(process, volume_name)) || volume->get_configuration().volume != id) {
+    // A node that has missed a deletion can offer an earlier volume with this name. Its first request reveals that.
+    if (volume) co_await run_request(process, *volume, {.cell_size = scenario_.cell_size});
+    co_await sleep_for(1s);
+  }
   for (std::size_t cell = 0; cell < scenario_.cell_count; ++cell) {
     while (!co_await run_request(process, *volume, {.first_cell = cell, .cell_size = scenario_.cell_size}))
       co_await sleep_for(1s);
