@@ -62,6 +62,13 @@ class LostWrites : public LostDiskFixture {
     EXPECT_TRUE(summarize_fleet(view).volumes_at_risk.at(0).cause.contains("accept-loss"));
   }
 
+  void expect_refusal_across_restart(std::uint64_t lost_count) {
+    expect_refusal(lost_count);
+    for (SimulatedHost& host : cluster->hosts) host.crash(true);
+    cluster->start_hosts();
+    expect_refusal(lost_count);
+  }
+
   void expect_resumption(std::string_view expected_fills) {
     ASSERT_TRUE(accept_loss());
     expect_content(expected_fills);
@@ -111,10 +118,7 @@ TEST_F(LostWrites, RefusalSurvivesRestartsAndEndsWhenTheRightDiskReturns) {
   cluster->simulator.run_for(10s);
   const StoreImage current_disk = copy_disks()[configuration.mirror.name];
   roll_back_copies();
-  expect_refusal(1);
-  for (SimulatedHost& host : cluster->hosts) host.crash(true);
-  cluster->start_hosts();
-  expect_refusal(1);
+  expect_refusal_across_restart(1);
   restart_with_disk(configuration.mirror, current_disk);
   EXPECT_EQ(read_block(1).value(), 'b');
 }
@@ -127,10 +131,7 @@ TEST_F(LostWrites, ReturningDiskKeepsTheWritesThatTheWitnessHadNotHeardOf) {
   write_block(3, 'e');
   const StoreImage current_disk = copy_disks()[configuration.mirror.name];
   roll_back_copies();
-  expect_refusal(1);
-  for (SimulatedHost& host : cluster->hosts) host.crash(true);
-  cluster->start_hosts();
-  expect_refusal(1);
+  expect_refusal_across_restart(1);
   restart_with_disk(configuration.mirror, current_disk);
   expect_content("acde");
 }
