@@ -91,6 +91,8 @@ entries for each backfill source. A longer history would only have moved the lim
 - The oracle took a mutation into the history when any node applied it, even one that a discard then removed (seed
   3521378). A mutation that only one node holds now stays undecided until an owner starts a generation with it.
   It also joins the history when that generation acknowledges a request (seed 34019667).
+- Seed 187418748 opened a name through a node that had missed a deletion, and got the earlier volume. Its I/O was correctly
+  refused, and the availability check never opened the name again.
 
 ## Mutations that survived at first
 
@@ -114,3 +116,6 @@ entries for each backfill source. A longer history would only have moved the lim
 | `0efde3e` | 90,000 | 1,705,364 | 566 s on 24 vCPUs | 3461387, 3569988, and nine after an accepted loss (`lost-disks.md`) |
 | `986de99` | 150,000 | 2,855,426 | 924 s on 24 vCPUs | 34019667, 36029142, 36048284 |
 | `a60f42a` | 120,000 | 2,300,710 | 676 s on 24 vCPUs | 35121084, 35123710, 36109861 |
+| `24788bf` | nearly 200,000; two VMs were stopped early | not summed | 64 vCPUs | 189216509, 34210387, 186224088, and ten like 186209114 |
+| `6c569e2` | 160,000 | 3,036,179 | 376 s on 64 vCPUs | 187418748, an error in the check |
+| `bbc5822` | 120,000 | 2,296,192 | 288 s on 64 vCPUs | none |
