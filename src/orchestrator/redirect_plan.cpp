@@ -61,6 +61,8 @@ class RedirectPlanner {
       own_bytes += static_cast<double>(get_planned_bytes(volume));
       const bool is_waiting = planner_.get_attempts(volume).is_waiting;
       is_settled &= !is_waiting || !budget_.aborted_moves.contains(plan.id);
+      // A failover can replace the source while the destination still reports the move.
+      if (!is_copy(get_source_role(volume))) continue;
       if (!is_waiting && volume.state == VolumeState::attached && volume.move->phase < MovePhase::ready) {
         own_moves_[destination->host].push_back(&volume);
       }

@@ -242,6 +242,13 @@ TEST_F(RedirectTest, LeavesAdoptedMovesAndLimitedDrainsAlone) {
   EXPECT_TRUE(list_aborts().empty());
 }
 
+TEST_F(RedirectTest, SkipsMoveWhoseSourceIsNoLongerAMember) {
+  input.receive_rates["n10"].transfer = 10e6;
+  for (MoveStatus* move : moves) move->plan.source = NodeId{1000};
+  const Plan plan = make_plan(fleet, [&](Planner& planner) { plan_redirects(planner, budget); });
+  EXPECT_TRUE(plan.actions.empty());
+}
+
 TEST_F(RedirectTest, F30DiscardsAtMostATwentiethOfTheBytes) {
   for (MoveStatus* move : moves) move->copied_bytes = 50 * kMiB;
   input.receive_rates["n10"].transfer = 1e6;
