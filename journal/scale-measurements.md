@@ -55,3 +55,14 @@ held only 369 of the 500 moves until the loss, as it held 421 in one run of `ben
 S2 had 5 Mbit/s per machine, which is 0.8 Mbit/s per node, and 70 volumes failed over although no node had failed. I kept no
 trace. The 2 Mbit/s run above had false failovers too, so I suspect that the queue of such a link holds a probe for longer
 than its 1.5 s timeout. At 10 Mbit/s per node on one machine, and at 50 Mbit/s per machine here, there were none.
+
+## The delivered-rate pacer on one-core machines
+
+At bbc5822, 600 nodes on 100 VMs with one vCPU drained in 114 s, a ratio of 5.41; the run above had two vCPUs and 1.98. About 60 s
+in, the fleet moved 131 MB/s of a possible 562, and the median node received 152 kB/s. Version 0.1.0 on the same VMs needed
+about 73 s (read from the progress log; 900 copies, no spreading, not read back), so both the machines and the new pacer
+cost time. With one node per VM the ratio was 2.64. My guess is that a shared core and the tunnel delay fragments by more than the
+estimator's target, so that its capacity never grows. I did not trace the estimator.
+
+A first attempt with 21.6 GB was abandoned in `rebalance --spread`. One VM had a quarter of its CPU time stolen and received 2 to
+5 MB/s on an uncapped link, and its node had been failed over during the fill.
