@@ -50,3 +50,35 @@ An ext4 "Structure needs cleaning" after a power loss looked like a kernel bug, 
 came from the harness: `umount` succeeds while another mount namespace still holds the file system, so the image was
 copied, formatted or remounted while in use. The harness now waits for the loop device to be released. The same mistake
 left a retired node's disk unerased, which is how the first bug above was found.
+
+## The second audit
+
+The recorder sent one request of at most 64 KiB at a time, to volumes that moved in milliseconds. So it missed the paths for
+large writes and batched confirmations, and faults seldom hit a transfer. `--heavy`, `--drain-rack` and `--link-rate` close
+that gap. The first pass (`f821036` to `e78a61a`) found no violation within the fault budget: 15 campaigns on one machine,
+and 666,949 requests on separate ones. All three bugs came from following the documents' sentences about two lost disks:
+
+| symptom | cause | fix |
+|---|---|---|
+| Both copies were rolled back 12 s after the last write. The volume resumed, and 7 acknowledged writes read as zeros | The report to the witness was scheduled when a write arrived. Writes that waited for a bandwidth limit outlasted it | `6b458c1` |
+| A stopped file tree stayed stopped when the current disk returned, and that node deleted the last good copy | The copy was ahead of the witness's last report, and so of the start sequence. Only the mount's session renewals had written that late; the unit test had an idle volume | `fb5690f` |
+| After an unnoticed loss, a disk that returned two generations later became a complete mirror with other content | The copy was compared only with the latest start sequence | `bbc5822` |
+
+The second pass (`3809647`) broke no promise, but one run of the test that erases a drained rack aborted `fhv drain`. A failover
+had replaced a move's source, and the redirect planner asked for that node's role. The audit was repeated on the fix, `1228623`.
+
+Each of these defects was put into the binary in turn, and run under `campaign --heavy --nodes 8 --volumes 6`:
+
+| defect | result |
+|---|---|
+| Neither copy syncs before the acknowledgement | 217 violations after 3 total power losses |
+| A recovery needs no majority | 902 violations after 12 partitions |
+| No deduplication | **Passes** 9 faults; 2,121 violations after 48 |
+| The S3 gateway ignores the result of a version check | 21 violations |
+| A mount reuses the buffer of a large write | 1 violation, in a final read |
+| A mirror in backfill serves addresses beyond its cursor | 17 violations |
+| A detached volume serves | 3,115 violations of P5 |
+| A verb's generation is not checked | The run timed out, but the checker **passed** the verb: a stale detach took effect and exited with 1. Any answer but a refusal now fails |
+
+Wrong guess: a gateway that could not bind its port after SIGKILL looked like a listener that the kernel closes late. 60
+immediate restarts showed none. That machine's ephemeral ports began at 16384, inside the harness's range.
