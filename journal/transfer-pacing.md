@@ -62,8 +62,8 @@ such a rate the pause for a tenant's burst was too short, and the backlogs that 
 That is why shifting load between sources had shown no gain. The unit test had one smooth flow, and could not show this.
 
 The replacement (3ca35bd) has one rule for each of two values. The capacity is a rate that the link has delivered, so it
-cannot grow without evidence. The sending rate is the capacity times a gain that falls with the delay. Nine in ten
-estimates now lie within 10% of each other. The price is a short standing queue, where the first design aimed at none.
+cannot grow without evidence. The sending rate is the capacity times a gain that falls with the delay. Eight in ten
+estimates of incoming links now lie between 0.8 and 1.05 of the link rate; those of outgoing links vary more. The price is a short standing queue, where the first design aimed at none.
 
 The same commit suspends the live stream of a busy volume. One destination had received 59 s of its link for a 20 s
 share, nearly all of it forwarded overwrites of five volumes. The two changes were not measured apart.
@@ -113,6 +113,14 @@ rose 1.6 to 2.3 times. Five or six runs of each option, rotated over the VMs (30
   next such run the limit lasted for 18 s, and the p99 was 214 ms.
 - A profile is flat: four wake-ups per fragment, with cold caches. Fragments of 14 KB instead of 8 took 16.6 cores
   instead of 19.5.
+
+## Open: jitter
+
+All of the tuning above was on one machine at a time, which was a mistake. With 600 nodes on 100 one-core VMs, the drain took
+114 s, against about 73 s with the first estimator. The links were a quarter busy. We have not traced it, but the design
+predicts it: the capacity grows only while the gain is above 1, so delay that this link did not cause, and that lasts for whole
+intervals, holds the capacity at its starting value. The next thing to try is to add to the target any delay that stays while
+the link delivers all that is sent. The unit test needs a link with such jitter first.
 
 ## The floor
 
