@@ -109,7 +109,9 @@ class LocalCluster(Generic[OptionsType]):
         return {volume["name"]: volume for volume in self.run_command("scan")["volumes"]}
 
     def get_link_name(self, node: Document) -> str:
-        return str(node["name"])
+        """Nodes with the same host share its link, except on loopback."""
+        address = str(node["address"])
+        return address if address.startswith("127.") else address.rpartition(":")[0]
 
     def set_link_rates(self, node_names: list[str], bits_per_second: int) -> None:
         self.run_commands([["cluster", "throttle", name, f"{bits_per_second // 1000}kbit"] for name in node_names])

@@ -38,6 +38,7 @@ class Options(ClusterOptions):
     load_generator: Path | None
     seed: int
     link_rate: int | None
+    nodes_per_link: int
     copies: int
     data_size: int
     shape: str
@@ -96,7 +97,8 @@ def create_parser() -> argparse.ArgumentParser:
     add("--seed", type=int, default=1, help="selects the sizes, the rates, the data and the probed volumes")
     add("--nodes", type=parse_count, default=100, help="the number of nodes")
     add("--racks", type=parse_count, default=10, help=f"the number of racks, at least {MIN_RACK_COUNT}")
-    add("--link-rate", type=parse_link_rate, default="100mbit", help="per node and direction, or 'none'")
+    add("--link-rate", type=parse_link_rate, default="100mbit", help="per link and direction, or 'none'")
+    add("--nodes-per-link", type=parse_count, default=1, help="how many nodes of a rack share one link")
     add("--copies", type=parse_count, default=800, help="the minimum number of owners and mirrors in the rack")
     add("--data-size", type=parse_size, default="8G", help="the data in the rack; three times this must fit on disk")
     add("--shape", choices=("fleet-bound", "largest-volume-bound"), default="fleet-bound",
@@ -132,6 +134,8 @@ def parse_options(arguments: list[str]) -> Options:
         parser.error("throttled links need root; pass --link-rate none to run without them")
     if not os.access(options.fhv, os.X_OK):
         parser.error(f"--fhv {options.fhv} is not an executable; run 'make build'")
+    if options.nodes_per_link > 1:
+        options.cluster_arguments.extend(["--nodes-per-link", str(options.nodes_per_link)])
     if "kill-node" in options.faults and "--grace" not in options.cluster_arguments:
         options.cluster_arguments.extend(["--grace", KILL_NODE_GRACE])
     return options

@@ -23,7 +23,7 @@ BURSTING_FRACTION = 0.2
 BURST_FACTOR = 100
 MAX_TENANT_LINK_FRACTION = 0.2  # Beyond this, a tenant would measure its own queue.
 HOT_VOLUME_LINK_FRACTION = 0.8  # Three quarters of this are writes.
-LARGEST_VOLUME_FACTORS = {"fleet-bound": 0.8, "largest-volume-bound": 2.0}  # Of the data per destination node.
+LARGEST_VOLUME_FACTORS = {"fleet-bound": 0.8, "largest-volume-bound": 2.0}  # Of the data per destination link.
 
 
 @dataclasses.dataclass

@@ -57,7 +57,7 @@ Status print_outcome(const Arguments& arguments, const LocalCluster& cluster, co
 
 Status validate_up_arguments(const Arguments& arguments) {
   const std::uint64_t node_limit = arguments.has_value("--link-rate") ? kMaxThrottledNodeCount : kMaxLocalNodeCount;
-  for (const char* name : {"--nodes", "--racks"}) {
+  for (const char* name : {"--nodes", "--racks", "--nodes-per-link"}) {
     const std::optional<std::uint64_t> count = arguments.find_number(name);
     if (count && (*count == 0 || *count > node_limit)) {
       return make_error(ErrorCode::invalid_argument, "{}: {} is not between 1 and {}", name, *count, node_limit);
@@ -86,6 +86,9 @@ Status check_compatibility(const Arguments& arguments, const LocalCluster& clust
   if (arguments.find_number("--racks").value_or(rack_count) != rack_count) {
     return refuse("--racks", fmt::format("has {} racks", rack_count));
   }
+  if (arguments.find_number("--nodes-per-link").value_or(settings.nodes_per_link) != settings.nodes_per_link) {
+    return refuse("--nodes-per-link", fmt::format("has {} nodes per link", settings.nodes_per_link));
+  }
   if (arguments.has_value("--link-rate") && settings.link_rate == 0) return refuse("--link-rate", "is not throttled");
   if (arguments.has_value("--no-encryption") && cluster.inventory.encrypt) {
     return make_error(ErrorCode::invalid_argument, "--no-encryption: the existing cluster encrypts its connections");
@@ -97,6 +100,11 @@ Status configure_cluster(const Arguments& arguments, LocalCluster& cluster, bool
   LocalSettings& settings = cluster.settings;
   if (is_new) {
     settings.rack_count = arguments.get_number("--racks");
+    settings.nodes_per_link = arguments.find_number("--nodes-per-link").value_or(1);
+    if (settings.nodes_per_link > 1 && (settings.rack_count == 0 || !arguments.has_value("--link-rate"))) {
+      return make_error(ErrorCode::invalid_argument, "--nodes-per-link {} needs --racks and --link-rate",
+                        settings.nodes_per_link);
+    }
     cluster.inventory.encrypt = !arguments.has_value("--no-encryption");
   } else if (Status compatible = check_compatibility(arguments, cluster); !compatible) {
     return compatible;
@@ -219,8 +227,9 @@ Status throttle_node(const Arguments& arguments) {
     return make_error(ErrorCode::io_error, "the cluster {} was not started with --link-rate",
                       cluster.directory.string());
   }
-  cluster.settings.link_rate_overrides[name] = arguments.get_number("RATE");
-  if (Status changed = cluster.get_network().set_rates({cluster.list_links()[*index]}); !changed) return changed;
+  const Link link{cluster.get_link_index(*index), arguments.get_number("RATE")};
+  cluster.settings.link_rate_overrides[cluster.inventory.nodes[link.index].name] = link.bits_per_second;
+  if (Status changed = cluster.get_network().set_rates({link}); !changed) return changed;
   if (Status saved = cluster.save(); !saved) return make_failure(saved.error());
   return print_outcome(arguments, cluster, fmt::format("The link of {} runs at {}", name, arguments.get_text("RATE")));
 }
@@ -234,6 +243,9 @@ std::vector<Parameter> list_up_parameters() {
       {.name = "--link-rate",
        .help = "Cap each node's traffic, each way, in the kernel; needs root",
        .type = ValueType::link_rate},
+      {.name = "--nodes-per-link",
+       .help = "With --link-rate, how many nodes of a rack share one address and one link (default: 1)",
+       .type = ValueType::integer},
       {.name = "--grace", .help = "The --grace of 'orchestrator run'", .type = ValueType::duration},
       {.name = "--no-orchestrator", .help = "Start only the nodes", .type = ValueType::flag},
       {.name = "--no-encryption", .help = "Authenticate connections, but do not encrypt them", .type = ValueType::flag},

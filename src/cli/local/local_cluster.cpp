@@ -15,8 +15,8 @@
 
 namespace fhv {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalSettings, id, loopback_host, rack_count, link_rate, subnet_index,
-                                   link_rate_overrides, node_options, orchestrator_options)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalSettings, id, loopback_host, rack_count, link_rate, nodes_per_link,
+                                   subnet_index, link_rate_overrides, node_options, orchestrator_options)
 
 namespace {
 
@@ -105,11 +105,12 @@ Result<LocalCluster> LocalCluster::load(const std::filesystem::path& directory) 
   if (!text) return make_failure(text.error());
   LocalCluster cluster{.directory = directory};
   try {
-    const nlohmann::json document = nlohmann::json::parse(*text);
+    nlohmann::json document = nlohmann::json::parse(*text);
     if (document.at("version") != kSettingsVersion) {
       return make_error(ErrorCode::unsupported, "{} has version {}, expected {}", path.string(),
                         document.at("version").dump(), kSettingsVersion);
     }
+    document.emplace("nodes_per_link", 1);  // Absent from the files of earlier releases.
     document.get_to(cluster.settings);
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::corrupt, "{}: {}", path.string(), error.what());
@@ -166,6 +167,11 @@ Result<std::size_t> LocalCluster::find_node_index(const std::string& name) const
   return make_error(ErrorCode::invalid_argument, "node '{}' is not in {}/cluster.toml", name, directory.string());
 }
 
+std::size_t LocalCluster::get_link_index(std::size_t node_index) const {
+  if (settings.rack_count == 0) return node_index;
+  return node_index - node_index / settings.rack_count % settings.nodes_per_link * settings.rack_count;
+}
+
 std::vector<std::string> LocalCluster::list_process_names() const {
   std::vector<std::string> names;
   names.reserve(inventory.nodes.size() + 1);
@@ -181,14 +187,15 @@ Daemon LocalCluster::get_daemon(const std::string& name) const {
 std::string LocalCluster::get_network_namespace(const std::string& name) const {
   if (settings.link_rate == 0) return {};
   const Result<std::size_t> index = find_node_index(name);
-  return index ? get_network().get_node_namespace(*index) : "";
+  return index ? get_network().get_node_namespace(get_link_index(*index)) : "";
 }
 
 std::vector<Link> LocalCluster::list_links() const {
   std::vector<Link> links;
-  for (const NodeEntry& node : inventory.nodes) {
-    const auto rate = settings.link_rate_overrides.find(node.name);
-    links.push_back({links.size(), rate == settings.link_rate_overrides.end() ? settings.link_rate : rate->second});
+  for (std::size_t index = 0; index < inventory.nodes.size(); ++index) {
+    if (get_link_index(index) != index) continue;
+    const auto rate = settings.link_rate_overrides.find(inventory.nodes[index].name);
+    links.push_back({index, rate == settings.link_rate_overrides.end() ? settings.link_rate : rate->second});
   }
   return links;
 }
@@ -199,7 +206,9 @@ Status LocalCluster::prepare_network() {
   if (Status created = network.create(list_links()); !created) return created;
   settings.subnet_index = network.get_subnet_index();
   for (std::size_t index = 0; index < inventory.nodes.size(); ++index) {
-    inventory.nodes[index].address = fmt::format("{}:{}", network.get_node_host(index), kThrottledNodePort);
+    const std::size_t link_index = get_link_index(index);
+    inventory.nodes[index].address =
+        fmt::format("{}:{}", network.get_node_host(link_index), kThrottledNodePort + index - link_index);
   }
   return save();
 }

@@ -16,12 +16,13 @@ namespace fhv {
 inline constexpr std::string_view kOrchestratorName = "orchestrator";
 
 struct LocalSettings {
-  std::string id;                // Random; part of the names of network namespaces.
-  std::string loopback_host;     // Random in 127.0.0.0/8, so no other cluster takes a stopped node's port.
-  std::uint64_t rack_count = 0;  // 0 is one rack per node.
-  std::uint64_t link_rate = 0;   // Bits per second; 0 is unthrottled.
+  std::string id;                    // Random; part of the names of network namespaces.
+  std::string loopback_host;         // Random in 127.0.0.0/8, so no other cluster takes a stopped node's port.
+  std::uint64_t rack_count = 0;      // 0 is one rack per node.
+  std::uint64_t link_rate = 0;       // Bits per second; 0 is unthrottled.
+  std::uint64_t nodes_per_link = 1;  // Consecutive nodes of a rack share one address and one throttled link.
   std::uint32_t subnet_index = 0;
-  std::map<std::string, std::uint64_t> link_rate_overrides;  // By node name.
+  std::map<std::string, std::uint64_t> link_rate_overrides;  // By the name of the link's first node.
   std::map<std::string, std::string> node_options;           // Passed to `node run`.
   std::map<std::string, std::string> orchestrator_options;   // Passed to `orchestrator run`.
 };
@@ -45,6 +46,8 @@ struct LocalCluster {
   Status add_nodes(std::size_t node_count);
   // Fails with `invalid_argument` for a name that is not in the inventory.
   Result<std::size_t> find_node_index(const std::string& name) const;
+  // A link has the index of its first node.
+  std::size_t get_link_index(std::size_t node_index) const;
   std::vector<std::string> list_process_names() const;
   Daemon get_daemon(const std::string& name) const;
   std::filesystem::path get_data_directory(const std::string& name) const { return directory / "data" / name; }
