@@ -37,6 +37,15 @@ def summarize_latencies(volumes: list[Volume], samples: dict[str, list[list[int]
                                                  for time, delay, _ in requests if before[0] <= time < during[1]])}
 
 
+def summarize_interruptions(entries_before: list[Document], entries_after: dict[str, Document]) -> Document:
+    """Summarizes, for each volume of `entries_before`, the longest interruption that nodes have recorded since."""
+    durations = [[interruption["milliseconds"]
+                  for interruption in entries_after.get(entry["name"], {}).get("interruptions", [])
+                  if interruption["generation"] > entry["generation"]] for entry in entries_before]
+    return {**summarize_values([max(values) for values in durations if values]),
+            "unmeasured_count": durations.count([])}
+
+
 def format_milliseconds(value: float | None) -> str:
     return "no sample" if value is None else f"{value:.1f} ms"
 
@@ -49,6 +58,10 @@ def format_summary(report: Document) -> str:
         rows.append(("Drain ratio", f"{report['drain_ratio']:.2f} (roofline {report['roofline_seconds']:.1f} s)"))
     rows.append(("Longest interruption", f"median {format_milliseconds(interruption['p50'])}, maximum "
                  f"{format_milliseconds(interruption['max'])}, over {interruption['count']} moved volumes"))
+    detached = report["detach_to_attach_ms"]
+    rows.append(("Detach to attach", f"median {format_milliseconds(detached['p50'])}, p99 "
+                 f"{format_milliseconds(detached['p99'])}, maximum {format_milliseconds(detached['max'])}, over "
+                 f"{detached['count']} moved volumes"))
     for group in ("moved", "unmoved"):
         latency = report["tenant_latency_ms"][group]
         rows.append((f"Tenant p99, {group}", f"{format_milliseconds(latency['before']['p99'])} before, "

@@ -19,7 +19,8 @@ from drain_benchmark.footprint import measure_footprint
 from drain_benchmark.limits import Transfer, compute_holder_limit
 from drain_benchmark.options import Options
 from drain_benchmark.population import assign_rates, assign_sizes, count_copies, create_volumes
-from drain_benchmark.report import Interval, compute_ratio, summarize_latencies, summarize_values
+from drain_benchmark.report import (Interval, compute_ratio, summarize_interruptions, summarize_latencies,
+                                    summarize_values)
 from drain_benchmark.tenants import ProbeRotation, Tenants, build_load_generator
 
 RACK = "r0"
@@ -59,7 +60,7 @@ class DrainRun:
             cluster.set_link_rates(list(racks), BULK_LINK_RATE)
         self.volumes = create_volumes(cluster, self.rack_nodes, len(nodes), self.random)
         self.tenant_iops = assign_rates(self.volumes, options, link_count, self.random)
-        assign_sizes(self.volumes, options, len(self.other_nodes), self.random)
+        assign_sizes(self.volumes, options, self.count_links(self.other_nodes), self.random)
         self.tenants = Tenants(cluster, load_generator, self.volumes)
         self.probes = ProbeRotation(self.tenants, self.volumes, link_count, self.random)
 
@@ -125,11 +126,10 @@ class DrainRun:
                      for entry in entries for _ in range(count_copies(entry, self.rack_nodes))]
         return round(compute_holder_limit(transfers, rates), 3)
 
-    def measure_destination_limit(self, entries_before: list[Document]) -> float | None:
+    def measure_destination_limit(self, entries_before: list[Document], entries: dict[str, Document]) -> float | None:
         """Returns the seconds that the busiest link needs to receive the copies that the drain put behind it."""
         if self.options.link_rate is None:
             return None
-        entries = self.scan_volumes()
         received_bytes: collections.Counter[str] = collections.Counter()
         for before in entries_before:
             after = entries.get(before["name"], before)
@@ -253,7 +253,8 @@ class DrainRun:
         samples = self.tenants.stop_load()
         (self.cluster.log_directory / "samples.json").write_text(json.dumps({"drain": during, "samples": samples}))
         nodes_after = self.cluster.list_nodes()
-        destination_limit = self.measure_destination_limit(entries)
+        entries_after = self.scan_volumes()
+        destination_limit = self.measure_destination_limit(entries, entries_after)
         log_progress("Erasing the rack and reading every byte back")
         self.erase_and_verify()
 
@@ -274,6 +275,8 @@ class DrainRun:
                           f"{self.options.probe_interval * 1e3:g} ms, on a seeded sample of the moved volumes, "
                           f"{self.probes.probe_count} at a time",
                 **summarize_values(list(self.probes.gaps_ms.values())), "before": summarize_values(gaps_before)},
+            "detach_to_attach_ms": summarize_interruptions(
+                [entry for entry in entries if count_copies(entry, self.rack_nodes) > 0], entries_after),
             "tenant_errors": self.tenants.get_total("error_count"),
             "wrong_blocks": self.tenants.get_total("wrong_block_count"),
             "verified_bytes": self.tenants.get_total("verified_bytes"),

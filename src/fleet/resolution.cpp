@@ -101,10 +101,12 @@ VolumeView resolve_volume(const Configuration& latest, const std::vector<VolumeS
   for (const VolumeStatus& report : reports) {
     volume.records.push_back(
         {report.node, report.configuration.generation, report.state, report.has_data, report.allocated_bytes});
+    std::ranges::copy(report.interruptions, std::back_inserter(volume.interruptions));
     if (!report.is_authoritative) continue;
     volume.authoritative.push_back(report.node.name);
     volume.has_disagreement |= &report != owner.report;
   }
+  std::ranges::sort(volume.interruptions, {}, &Interruption::generation);
   if (latest.is_deleted) return volume;
 
   for (const MemberAnswer& copy : {owner, mirror}) {

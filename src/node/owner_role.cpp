@@ -168,6 +168,7 @@ Task<Status> OwnerRole::change_generation(Provenance provenance, SuccessorEdit e
 
 // Stops admission, and yields true once the final sequence is fixed (F10).
 Task<bool> OwnerRole::detach_primary() {
+  volume_.get_interruption_log().record_detach();
   primary_->pause();
   volume_.get_change_signal().notify_all();
   co_return co_await primary_->wait_until_drained() && volume_.is_active_copy();

@@ -110,6 +110,7 @@ void Volume::start_generation() {
   if (mirror_) mirror_->start();
   if (!is_copy(role) && !configuration.is_deleted) destination_->start();
   spawn(run_maintenance(*this));
+  interruption_log_.start_measurement(*this);
   // Otherwise a member that never has to answer for this record would hold it only in memory.
   static_cast<void>(node_.store.sync());
 }
@@ -177,6 +178,7 @@ VolumeStatus Volume::get_status(bool includes_history) const {
                       .last_sequence = get_copy().get_last_sequence(),
                       .move = destination_->get_move_status(),
                       .lost_mutation_count = lost_range_ ? lost_range_->through - lost_range_->after : 0};
+  status.interruptions = interruption_log_.get_entries();
   if (includes_history) status.aborted_moves = record_.aborted_moves;
   if (owner_) owner_->describe(status);
   return status;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/interruption_log.h"
 #include "node/node_context.h"
 #include "ownership/acceptor.h"
 #include "protocol/admin_messages.h"
@@ -60,6 +61,7 @@ class Volume {
   OwnerRole* get_owner() const { return owner_.get(); }       // Null unless it is an active copy with that role.
   MirrorRole* get_mirror() const { return mirror_.get(); }
   Destination& get_destination() const { return *destination_; }
+  InterruptionLog& get_interruption_log() { return interruption_log_; }
 
   LocalState get_state() const;
   VolumeStatus get_status(bool includes_history = false) const;
@@ -100,6 +102,7 @@ class Volume {
   Instant displacement_time_;
   std::optional<Gap> lost_range_;
   std::vector<Member> pending_announcements_;
+  InterruptionLog interruption_log_;
   Signal changed_;
   std::unique_ptr<Destination> destination_;
   std::unique_ptr<Proposer> proposer_;

@@ -126,6 +126,10 @@ Json format_volume(const VolumeView& volume) {
   document["witness_confirmed"] = volume.is_witness_confirmed;
   document["needed_nodes"] = volume.needed_nodes;
   document["lost_writes"] = volume.lost_mutation_count;
+  Json& interruptions = document["interruptions"] = Json::array();
+  for (const auto& [generation, duration_us] : volume.interruptions) {
+    interruptions.push_back({{"generation", generation}, {"milliseconds", static_cast<double>(duration_us) / 1000}});
+  }
   document["move"] = volume.move ? format_move(*volume.move) : Json();
   return document;
 }

@@ -29,6 +29,12 @@ struct MoveStatus {
   std::string last_error;
 };
 
+// A period in which a volume refused I/O because its owner ended a generation.
+struct Interruption {
+  Generation generation = 0;  // The one that ended the period.
+  std::uint64_t duration_us = 0;
+};
+
 struct VolumeStatus {
   Configuration configuration;  // Without `history` and `ended_moves`, except where a request says otherwise.
   Member node;                  // The reporting node in its current boot.
@@ -43,7 +49,8 @@ struct VolumeStatus {
   std::uint64_t written_bytes = 0;    // Accepted by this owner under this generation.
   std::vector<MoveId> aborted_moves;  // Under this generation. Set only together with the history.
   bool may_lack_records = false;  // As in NodeStatus. Set only for a LocateRequest, also in the detail of `not_found`.
-  std::uint64_t lost_mutation_count = 0;  // If not 0, the owner refuses I/O until an operator accepts the loss (R18).
+  std::uint64_t lost_mutation_count = 0;    // If not 0, the owner refuses I/O until an operator accepts the loss (R18).
+  std::vector<Interruption> interruptions;  // The last few that began on this node, in this boot.
 };
 
 // Operator intent, stored on the node that it concerns.

@@ -40,7 +40,17 @@ def test_throttled_drain_breaks_no_promise(faults):
     assert report["roofline_seconds"] == pytest.approx(population["bytes_in_rack"] / (6 * 12.5e6), rel=0.01)
     assert round(population["bytes_in_rack"] / (8 * 12.5e6), 3) <= report["holder_limit_seconds"]
     assert report["interruption_ms"]["count"] >= 2
+    assert report["detach_to_attach_ms"]["count"] >= 6 and report["detach_to_attach_ms"]["p50"] > 0
     assert (report["tenant_errors"], report["wrong_blocks"], report["violations"]) == (0, 0, [])
+
+
+@pytest.mark.root
+def test_nodes_that_share_a_link_count_as_one_in_the_roofline():
+    report = json.loads(run_script("drain", "--link-rate=100mbit", "--nodes-per-link=2").stdout)
+    population = report["population"]
+    assert (population["nodes"], population["links"], report["violations"]) == (8, 4, [])
+    assert report["roofline_seconds"] == pytest.approx(population["bytes_in_rack"] / (3 * 12.5e6), rel=0.01)
+    assert report["detach_to_attach_ms"]["count"] == population["copies_in_rack"]
 
 
 @pytest.mark.root
