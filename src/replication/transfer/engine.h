@@ -18,10 +18,15 @@ struct JobSource {
     leaving,   // The copy that a move replaces. It supplies TransferJob::leaving_share of the bytes.
     fallback,  // A superseded copy, used only if no other source makes progress.
   };
+  enum class State : std::uint8_t {
+    working,
+    failed,       // Its last pull failed.
+    backfilling,  // It is receiving the data itself, and the job pulls behind its cursor.
+  };
   Member member;
   Kind kind = Kind::staying;
+  State state = State::working;
   Instant retry_time;                       // After a failure, the source is avoided until then.
-  bool has_failed_pull = false;             // Until its next successful one.
   std::optional<std::uint64_t> backlog_ms;  // The time that its link needs for all its transfers.
   Duration chunk_time = Duration::max();    // How long its last chunk took.
 };

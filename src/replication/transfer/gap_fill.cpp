@@ -96,6 +96,9 @@ Task<Status> GapFill::plan_chunks() {
                                       chunk_bytes,
                                       kPlannedChunkCount};
     Result<SplitChangesReply> reply = co_await engine_.transport_.call(source.member.name, request, kSplitOptions);
+    if (reply && !reply->is_backfilling && source.state == JobSource::State::backfilling) {
+      source.state = JobSource::State::working;
+    }
     if (reply && reply->chunks.empty() && reply->is_backfilling && may_follow_backfill(source)) continue;
     if (!reply || reply->chunks.empty()) {
       if (reply) best_covered = std::max(best_covered, reply->covered_through);
@@ -127,12 +130,16 @@ bool GapFill::is_usable(const JobSource& source) const { return source.retry_tim
 
 bool GapFill::is_preferred(const JobSource& source) const {
   if (source.kind == JobSource::Kind::staying) return true;
-  if (source.kind == JobSource::Kind::leaving && (job_.leaving_share >= kMinimumShare || !is_shared())) return true;
-  return !is_usable(job_.sources.front()) || get_time() - last_staying_time_ > kStallTime;
+  const JobSource& staying = job_.sources.front();
+  const bool has_share = source.kind == JobSource::Kind::leaving && staying.state != JobSource::State::backfilling &&
+                         (job_.leaving_share >= kMinimumShare || !is_shared());
+  return has_share || !is_usable(staying) || get_time() - last_staying_time_ > kStallTime;
 }
 
 bool GapFill::is_shared() const {
-  const auto is_working = [&](const JobSource& source) { return is_usable(source) && !source.has_failed_pull; };
+  const auto is_working = [&](const JobSource& source) {
+    return is_usable(source) && source.state == JobSource::State::working;
+  };
   return job_.sources.back().kind == JobSource::Kind::leaving && std::ranges::all_of(job_.sources, is_working);
 }
 
@@ -172,15 +179,20 @@ Task<> GapFill::run_worker(JobSource& source, int index) {
     source.chunk_time = get_time() - start;
     if (chunk->worker != &worker) continue;
     chunk->worker = nullptr;
-    source.has_failed_pull = !pulled;
-    if (!pulled) handle_failure(source, std::move(pulled.error()));
+    if (!pulled) {
+      source.state = JobSource::State::failed;
+      handle_failure(source, std::move(pulled.error()));
+    } else if (source.state == JobSource::State::failed) {
+      source.state = JobSource::State::working;
+    }
   }
 }
 
 std::shared_ptr<GapFill::Chunk> GapFill::claim_chunk(const Worker& worker) {
   auto chunk = std::ranges::find_if(chunks_, [](const auto& other) { return !other->worker && !other->is_received(); });
   // A takeover discards what was fetched, so a source that lacks the data could keep a slow one from ever finishing.
-  if (chunk == chunks_.end() && planned_end_.space == Address::Space::end && !worker.source.has_failed_pull) {
+  if (chunk == chunks_.end() && planned_end_.space == Address::Space::end &&
+      worker.source.state != JobSource::State::failed) {
     chunk = std::ranges::find_if(chunks_, [&](const auto& other) {
       if (other->worker == nullptr || &other->worker->source == &worker.source) return false;
       // A chunk whose source would finish sooner than a new start stays where it is.
@@ -209,8 +221,8 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
     const PullChangesRequest request{{job_.volume, source.id, job_.generation}, chunk->range, 2 * kMaxChunkBytes, true};
     Result<PullChangesReply> reply = co_await engine_.transport_.call(source.name, request, kPullOptions);
     if (!reply && reply.error().code == ErrorCode::busy && may_follow_backfill(worker.source)) {
-      worker.source.has_failed_pull = false;
-      job_.leaving_share = 0;
+      worker.source.state = JobSource::State::backfilling;
+      // A source answers `busy` only while its backfill advances.
       record_progress(worker.source);
       co_await sleep_for(kPollInterval);
       continue;
@@ -287,11 +299,13 @@ TransferFlow GapFill::get_flow(const JobSource& source) const {
   const std::uint64_t held_bytes = store_.get_copy(job_.volume).allocated_bytes + merging_bytes_ + unmerged_bytes_;
   const auto remaining_bytes =
       static_cast<double>(job_.total_bytes - std::min(job_.total_bytes, held_bytes) + kMinChunkBytes);
-  const double share = source.kind == JobSource::Kind::leaving ? job_.leaving_share : 1 - job_.leaving_share;
+  const bool is_leaving = source.kind == JobSource::Kind::leaving;
+  const bool has_two_sources = is_shared();
+  const double share = is_leaving ? job_.leaving_share : 1 - job_.leaving_share;
   // If the staying copy cannot help, the other flows of the leaving one have to give way.
-  const bool is_only_source = source.kind == JobSource::Kind::leaving && !is_shared();
+  const bool is_only_source = is_leaving && !has_two_sources;
   return {job_.volume.value ^ source.member.id.value,
-          static_cast<std::uint64_t>(remaining_bytes * (is_shared() ? share : 1)), job_.is_repair || is_only_source,
+          static_cast<std::uint64_t>(remaining_bytes * (has_two_sources ? share : 1)), job_.is_repair || is_only_source,
           job_.is_catching_up};
 }
 
