@@ -84,12 +84,16 @@ Task<Status> Destination::admit_move(MovePlan plan, std::uint64_t total_bytes) {
                        reply.error().message);
 }
 
+StreamAction Destination::get_stream_action() const {
+  if (stream_state_ == StreamState::suspended) return StreamAction::suspend;
+  return stream_state_ == StreamState::restarting ? StreamAction::restart : StreamAction::keep;
+}
+
 SubscribeRequest Destination::make_subscription() const {
   const Configuration& configuration = volume_.get_configuration();
   SubscribeRequest request{
       {configuration.volume, configuration.owner.id, configuration.generation}, node_.self, *get_move_status()};
-  if (stream_state_ == StreamState::suspended) request.stream_action = StreamAction::suspend;
-  if (stream_state_ == StreamState::restarting) request.stream_action = StreamAction::restart;
+  request.stream_action = get_stream_action();
   return request;
 }
 
@@ -184,8 +188,7 @@ Task<> Destination::run_move() {
     if (request.move.phase == MovePhase::ready && request.move.plan.hands_off_when_ready) {
       co_await request_handoff();
       co_await sleep_for(backoff.draw_delay());
-    } else if (is_ready() == (request.move.phase == MovePhase::ready) &&
-               make_subscription().stream_action == request.stream_action) {
+    } else if (is_ready() == (request.move.phase == MovePhase::ready) && get_stream_action() == request.stream_action) {
       co_await changed_.wait_for(draw_jitter(kSubscribeInterval));
     }
   }

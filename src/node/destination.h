@@ -31,6 +31,7 @@ class Destination {
 
   void begin_move(const MovePlan& plan, std::uint64_t total_bytes);
   void clear_move();
+  StreamAction get_stream_action() const;
   SubscribeRequest make_subscription() const;
   bool is_ready() const;
   void apply_limits(const ProbeReply& source);

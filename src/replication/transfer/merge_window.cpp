@@ -13,11 +13,12 @@ constexpr Duration kMaximumPause = 250ms;
 }  // namespace
 
 MergeWindow::Merge::Merge(MergeWindow& window, std::size_t byte_count)
-    : window_(window), byte_count_(byte_count), start_(get_time()) {
-  window.merging_bytes_ += byte_count;
-}
+    : window_(window),
+      byte_count_(byte_count),
+      start_(get_time()),
+      amount_(window.merging_bytes_, byte_count, window.merge_finished_) {}
 
-MergeWindow::Merge::~Merge() { window_.finish_merge(byte_count_, get_time() - start_); }
+MergeWindow::Merge::~Merge() { window_.adjust_limit(byte_count_, get_time() - start_); }
 
 Task<> MergeWindow::wait_for_space() {
   while (merging_bytes_ >= limit_bytes_ || get_time() < pause_end_) {
@@ -25,14 +26,12 @@ Task<> MergeWindow::wait_for_space() {
   }
 }
 
-void MergeWindow::finish_merge(std::size_t byte_count, Duration latency) {
-  const bool was_limiting = merging_bytes_ >= limit_bytes_ / 2;
-  merging_bytes_ -= byte_count;
-  merge_finished_.notify_all();
+// The merge that has ended is still counted.
+void MergeWindow::adjust_limit(std::size_t byte_count, Duration latency) {
   if (byte_count < kMinimumSampleBytes) return;
   const Duration excess = latency - base_latency_.add_sample(latency) - kTargetDelay;
   if (excess <= 0ms) {
-    if (was_limiting) limit_bytes_ = std::min(limit_bytes_ + byte_count / 2, kMaximumLimitBytes);
+    if (merging_bytes_ >= limit_bytes_ / 2) limit_bytes_ = std::min(limit_bytes_ + byte_count / 2, kMaximumLimitBytes);
   } else if (limit_bytes_ > byte_count) {
     limit_bytes_ -= byte_count / 2;
   } else {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "io/scoped_amount.h"
 #include "io/task.h"
 #include "replication/transfer/windowed_minimum.h"
 
@@ -21,13 +22,14 @@ class MergeWindow {
     MergeWindow& window_;
     std::size_t byte_count_;
     Instant start_;
+    ScopedAmount amount_;
   };
 
   // Yields when a further merge may start.
   Task<> wait_for_space();
 
  private:
-  void finish_merge(std::size_t byte_count, Duration latency);
+  void adjust_limit(std::size_t byte_count, Duration latency);
 
   std::size_t limit_bytes_ = kMiB;
   std::size_t merging_bytes_ = 0;
