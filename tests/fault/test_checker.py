@@ -9,7 +9,8 @@ import zlib
 import pytest
 
 from fault_suite.checker import check_history
-from fault_suite.history import CHAIN_KEY, CONFLICT, FAILED, LOG_KEY, OK, REFUSED, UNKNOWN, History, Operation
+from fault_suite.history import (CHAIN_KEY, CLAIM_PREFIX, CONFLICT, EMPTY, FAILED, LOG_KEY, NAMES_KEY, OK, REFUSED,
+                                 UNKNOWN, History, Operation)
 
 
 def make(action, value, start, end, outcome=OK, key="0", kind="file", expected=None):
@@ -32,6 +33,27 @@ def make_final(value, key="0"):
     return make("read_final", value, 100, 101, key=key)
 
 
+def make_claim(value, start, end, outcome=OK):
+    return make("swap", value, start, end, outcome, CLAIM_KEY, expected=EMPTY)
+
+
+def make_rename(old_name, new_name, start, end, outcome=OK, kind="file"):
+    """Either name may be None, for a creation or a removal."""
+    return make("write", new_name, start, end, outcome, NAMES_KEY, kind, old_name)
+
+
+def make_listing(names, start, end):
+    return make("read", list(names), start, end, key=NAMES_KEY)
+
+
+def make_final_listing(names):
+    return make_final(list(names), NAMES_KEY)
+
+
+def make_detachment(*awaited_clients):
+    return {"type": "detached", "start": -1, "end": 0.5, "volume": "volume", "awaited_clients": awaited_clients}
+
+
 def make_scan(start, generation, owner, authoritative):
     return {"type": "scan", "start": start, "end": start + 1, "volumes": {"volume": [generation, owner, authoritative]}}
 
@@ -40,7 +62,11 @@ def make_stale_verb(status, generation):
     return {"type": "stale_verb", "start": 0, "end": 1, "status": status, "answer": {"generation": generation}}
 
 
+CLAIM_KEY = f"{CLAIM_PREFIX}0"
+LOCKED_KEY = f"{CHAIN_KEY}-flock"
 FIRST = make("write", "a", 0, 1)
+NFS_FIRST = dataclasses.replace(FIRST, client="nfs0")
+FIRST_NAME = make_rename(None, "a", 0, 1)
 CHAIN_START = make("write", "a", 0, 1, key=CHAIN_KEY)
 LATE_WRITE = [FIRST, make("write", "b", 2, 3, UNKNOWN), make("write", "c", 4, 5), make_final("b")]
 # Maps each name to the promise that it breaks, or None, and to its operations and events.
@@ -75,12 +101,52 @@ CASES = {
         ("P2", [CHAIN_START, make_swap("a", "b", 2, 3, CONFLICT), make_final("b", CHAIN_KEY)]),
     "swap conflicts with nothing":
         ("P3", [CHAIN_START, make_swap("a", "b", 2, 3, CONFLICT), make_final("a", CHAIN_KEY)]),
+    "two lock holders": ("P1", [dataclasses.replace(operation, key=LOCKED_KEY) for operation in [
+        CHAIN_START, make_swap("a", "b", 2, 3), make_swap("a", "c", 4, 5), make_final("c")]]),
+    "claims": (None, [make_claim("a", 0, 3, UNKNOWN), make_claim("b", 1, 2, CONFLICT), make_final("a", CLAIM_KEY)]),
+    "claim is refused": (None, [make_claim("a", 0, 1, REFUSED), make_final(EMPTY, CLAIM_KEY)]),
+    "two claims win": ("P1", [make_claim("a", 0, 2), make_claim("b", 1, 3), make_final("b", CLAIM_KEY)]),
+    "claim is lost": ("P1", [make_claim("a", 0, 1), make_final(EMPTY, CLAIM_KEY)]),
+    "claim conflicts with nothing": ("P3", [make_claim("a", 0, 1, CONFLICT), make_final(EMPTY, CLAIM_KEY)]),
+    "claim conflicts with itself": ("P2", [make_claim("a", 0, 1, CONFLICT), make_final("a", CLAIM_KEY)]),
+    "listings overlap a rename": (None, [FIRST_NAME, make_rename("a", "b", 2, 5), make_listing("ab", 3, 4),
+                                         make_listing("", 3, 4), make_rename("a", None, 4, 6, CONFLICT),
+                                         make_final_listing("b")]),
+    "unknown rename takes effect late": (None, [FIRST_NAME, make_rename("a", "b", 2, 3, UNKNOWN),
+                                                make_listing("a", 4, 5), make_final_listing("b")]),
+    "object is deleted twice": (None, [FIRST_NAME, *(make_rename("a", None, start, 5, kind="bucket")
+                                                     for start in (2, 3)), make_final_listing("")]),
+    "name is lost": ("P1", [FIRST_NAME, make_final_listing("")]),
+    "listing omits a name": ("P3", [FIRST_NAME, make_listing("", 2, 3), make_final_listing("a")]),
+    "listing repeats a name": ("2 times", [FIRST_NAME, make_final_listing("aa")]),
+    "listing invents a name": ("P2", [FIRST_NAME, make_final_listing("ab")]),
+    "listing precedes a creation": ("P3", [make_listing("a", -2, -1), FIRST_NAME, make_final_listing("a")]),
+    "listed name disappears": ("P3", [make_rename(None, "a", 0, 1, UNKNOWN), make_listing("a", 2, 3),
+                                      make_final_listing("")]),
+    "removed name returns": ("P3", [FIRST_NAME, make_rename("a", None, 2, 3), make_final_listing("a")]),
+    "name returns after an unknown removal": ("P3", [FIRST_NAME, make_rename("a", None, 2, 3, UNKNOWN),
+                                                     make_listing("", 4, 5), make_final_listing("a")]),
+    "refused creation is listed": ("P2", [make_rename(None, "a", 0, 1, REFUSED), make_final_listing("a")]),
+    "refused removal takes effect": ("P3", [FIRST_NAME, make_rename("a", None, 2, 3, REFUSED), make_final_listing("")]),
+    "rename keeps its source": ("P3", [FIRST_NAME, make_rename("a", "b", 2, 3, UNKNOWN), make_listing("b", 4, 5),
+                                       make_final_listing("ab")]),
+    "rename loses both names": ("P1", [FIRST_NAME, make_rename("a", "b", 2, 3, UNKNOWN), make_final_listing("")]),
+    "two renames win": ("more than once", [FIRST_NAME, make_rename("a", "b", 2, 4), make_rename("a", "c", 3, 5),
+                                           make_final_listing("bc")]),
+    "removal conflicts with itself": ("nobody else", [FIRST_NAME, make_rename("a", None, 2, 3, CONFLICT),
+                                                      make_final_listing("")]),
     "scans": (None, [make_scan(0, 1, "n0", ["n0"]), make_scan(2, 1, None, []), make_scan(4, 2, "n1", ["n1"])]),
     "two authoritative copies": ("P4", [make_scan(0, 2, "n0", ["n0", "n1"])]),
     "forked generation": ("P4", [make_scan(0, 2, "n0", ["n0"]), make_scan(2, 2, "n1", ["n1"])]),
     "revived generation": ("P4", [make_scan(0, 2, "n1", ["n1"]), make_scan(2, 1, "n0", ["n0"])]),
     "served while detached": ("P5", [FIRST, make_final("a"), {"type": "detached", "start": -1, "end": 2,
                                                               "volume": "volume"}]),
+    "retried while detached": (None, [FIRST, make_final("a"), make_detachment("nfs0")]),
+    "queued while detached": ("queued", [FIRST, make_final("a"), make_detachment("c0")]),
+    "NFS change is queued while detached": ("queued", [NFS_FIRST, make_final("a"), make_detachment("nfs0")]),
+    "NFS change is held after a failure": (None, [NFS_FIRST, make_final("a"), make_detachment("nfs0"),
+                                                  {"type": "fault", "start": 0.2, "end": 3}]),
+    "revoked key is accepted": ("P2", [{"type": "revoked_key", "start": 0, "end": 1, "outcome": OK}]),
     "stale verb is accepted": ("P2", [{"type": "stale_verb", "start": 0, "end": 1, "status": 0}]),
     "stale verb is refused": (None, [make_stale_verb(3, 7)]),
     "stale verb reaches no node": (None, [make_stale_verb(1, None)]),
@@ -124,3 +190,23 @@ def test_register_check_agrees_with_an_exhaustive_search():
         results.append(has_linearization(operations))
         assert results[-1] == (not check_history(History(operations))), operations
     assert 100 < sum(results) < 900
+
+
+def test_names_check_accepts_every_sequential_execution():
+    """Each request's interval is widened around its instant, and some outcomes are hidden."""
+    generator = random.Random(1)
+    for _ in range(300):
+        names, operations = set(), []
+        listed_names = [None]
+        for instant in range(30):
+            interval = (instant - generator.uniform(0, 3), instant + generator.uniform(0, 3))
+            old_name, new_name = generator.choice(listed_names), generator.choice([None, str(instant)])
+            if not old_name and not new_name:
+                operations.append(make_listing(names, *interval))
+                listed_names = [None, *sorted(names)]
+                continue
+            outcome = CONFLICT if old_name and old_name not in names else generator.choice([OK, OK, REFUSED])
+            if outcome == OK:
+                names = (names | {new_name}) - {old_name, None}
+            operations.append(make_rename(old_name, new_name, *interval, generator.choice([outcome, outcome, UNKNOWN])))
+        assert not check_history(History([*operations, make_final_listing(names)]))

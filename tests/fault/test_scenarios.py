@@ -43,6 +43,15 @@ def test_heavy_campaign_during_drains(run_scenario, arguments):
     assert report["events"]["drain"] > 0
 
 
+@pytest.mark.parametrize("arguments", [
+    pytest.param("--all-operations --rounds 1 --faults kill freeze gateway_restart total_power_loss", id="small"),
+    pytest.param("--linux-nfs --rounds 3", id="large", marks=pytest.mark.large)])
+def test_campaign_with_all_operations(run_scenario, arguments):
+    report = run_scenario(f"campaign --nodes 5 --volumes 3 {arguments}")
+    assert report["answered_steps"]["MountTenant"] and report["answered_steps"]["ObjectTenant"]
+    assert report["events"]["revoked_key"] > 0
+
+
 @pytest.mark.large
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_long_campaign(run_scenario, seed):

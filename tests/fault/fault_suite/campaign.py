@@ -6,8 +6,7 @@ import time
 
 from fault_suite.heavy_load import add_load_options, create_workload, start_load
 from fault_suite.machines import FULL_LINK_RATE, Machines, start_orchestrator
-from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, list_volume_specs, log_progress
-from harness import wait_until
+from fault_suite.workload import list_volume_specs, log_progress, restart_server
 
 GRACE = "3s"
 # The other members must restore I/O while one of these persists.
@@ -16,16 +15,6 @@ MASKED_FAULTS = ("kill", "freeze", "isolate", "drop_inbound", "drop_outbound", "
 DESTRUCTIVE_FAULTS = ("old_disk", "empty_disk", "retire")
 FAULTS = (*MASKED_FAULTS, *DESTRUCTIVE_FAULTS, "full_disk", "split", "double_power_loss", "total_power_loss",
           "gateway_restart", "orchestrator_restart")
-
-
-def try_start(server):
-    """A mount without --retry-timeout exits with status 3 if its tree is not attached at that moment."""
-    try:
-        return server.start()
-    except AssertionError:
-        if server.process.poll() != 3:
-            raise
-        return None
 
 
 class Campaign:
@@ -120,7 +109,7 @@ class Campaign:
             server.kill()
         yield
         for server in servers:
-            wait_until(lambda: try_start(server), f"the start of {server.arguments}", RECOVERY_TIMEOUT_SECONDS)
+            restart_server(server)
 
     def inject_orchestrator_restart(self, _names):
         self.orchestrator.kill()

@@ -7,7 +7,9 @@ import math
 import operator
 import zlib
 
-from fault_suite.history import CHAIN_KEY, CONFLICT, FAILED, LOG_KEY, OK, REFUSED, UNKNOWN
+from fault_suite.history import (CHAIN_KEY, CLAIM_PREFIX, CONFLICT, EMPTY, FAILED, LOG_KEY, NAMES_KEY, OK, REFUSED,
+                                 UNKNOWN, Operation)
+from fault_suite.name_checker import check_names
 
 REFUSED_EXIT_STATUS = 3
 Zone = collections.namedtuple("Zone", "low high first last")
@@ -140,14 +142,21 @@ def check_chain(mutations, reads, final_read, deadlines):
 def check_key(operations, deadlines):
     volume, key = operations[0].volume, operations[0].key
     mutations = {operation.value: operation for operation in operations if not operation.is_read()}
-    assert len(mutations) == sum(not operation.is_read() for operation in operations), f"{key} repeats a value"
+    mutation_count = sum(not operation.is_read() for operation in operations)
+    assert key == NAMES_KEY or len(mutations) == mutation_count, f"{key} repeats a value"
     reads = [operation for operation in operations if operation.is_read() and operation.outcome == OK]
     final_read = next((read for read in reads if read.action == "read_final"), None)
     if final_read is None:
         yield f"P1: key {key} of {volume} was not read back"
     elif key == LOG_KEY:
         yield from check_log(mutations, reads, final_read, deadlines)
-    elif key == CHAIN_KEY:
+    elif key == NAMES_KEY:
+        yield from check_names(operations)
+    elif key.startswith(CLAIM_PREFIX):
+        absence = Operation("nobody", final_read.kind, volume, key, "write", EMPTY, -math.inf, -math.inf)
+        yield from check_chain({EMPTY: absence, **mutations}, reads, final_read,
+                               collections.ChainMap({id(absence): absence.end}, deadlines))
+    elif key.startswith(CHAIN_KEY):
         yield from check_chain(mutations, reads, final_read, deadlines)
     else:
         yield from check_register(mutations, reads, deadlines)
@@ -172,12 +181,28 @@ def check_scans(scans):
                 yield f"P4: generation {generation} of {name} is authoritative after a scan found {generations[name]}"
 
 
+def has_failure(history, start, end):
+    events = history.list_events("fault") + [scan for scan in history.list_events("scan") if scan.get("unreachable")]
+    return any(event["start"] < end and start < event["end"] for event in events)
+
+
 def check_detachments(history):
+    """A detachment lasts until its `awaited_clients`, whose gateways do not retry, have no request in progress.
+
+    An NFS gateway holds a change whose outcome a failure has left unknown, because no answer to it would be safe.
+    """
     operations = group_by(history.operations, "volume")
     for event in history.list_events("detached"):
         for operation in operations[event["volume"]]:
-            if operation.outcome in (OK, CONFLICT) and event["start"] < operation.start < operation.end < event["end"]:
-                yield f"P5: {operation} was served during {event}"
+            if not event["start"] < operation.start < event["end"]:
+                continue
+            if operation.end < event["end"]:
+                if operation.outcome in (OK, CONFLICT):
+                    yield f"P5: {operation} was served during {event}"
+            elif operation.client in event.get("awaited_clients", []):
+                is_nfs_change = operation.client.startswith("nfs") and not operation.is_read()
+                if not (is_nfs_change and has_failure(history, operation.start, event["end"])):
+                    yield f"P5: {operation} was queued during {event}"
 
 
 def check_stale_verbs(events):
@@ -198,6 +223,8 @@ def check_history(history):
     violations += check_scans(history.list_events("scan"))
     violations += check_detachments(history)
     violations += check_stale_verbs(history.list_events("stale_verb"))
+    violations += [f"P2: an S3 key is accepted after its end: {event}" for event in history.events
+                   if event["type"] in ("revoked_key", "retired_key") and event["outcome"] == OK]
     violations += [f"P1: the copies are not equal: {event}" for event in history.list_events("verify")
                    if event["status"] != 0]
     return violations

@@ -5,6 +5,7 @@ import errno
 import hashlib
 import itertools
 import os
+import threading
 import time
 import zlib
 
@@ -41,6 +42,10 @@ def get_read_size(key):
     return max(1 << 17, get_size(key) + 4096)
 
 
+def compute_etag(data):
+    return f'"{hashlib.md5(data).hexdigest()}"'
+
+
 class Client:
     """Records each call in `history`. Not thread-safe."""
 
@@ -50,16 +55,18 @@ class Client:
     def __init__(self, history, name, volume):
         self.history, self.name, self.volume = history, name, volume
         self.serial_numbers = itertools.count()
+        self.request_lock = threading.Lock()  # Another thread holds it to keep this client idle.
+        self.request_start = 0.0
 
     def encode(self, key, value):
         """Returns incompressible bytes that identify the volume, the key and the value."""
         if value == EMPTY:
             return b""
-        size = self.get_value_size(key) - RECORD_SIZE
+        size = self.get_value_size(key, value) - RECORD_SIZE
         pattern = hashlib.shake_128(f"{self.volume}/{key}/{value}".encode()).digest(min(size, PATTERN_SIZE))
         return value.encode().ljust(RECORD_SIZE) + (pattern * (size // PATTERN_SIZE + 1))[:size]
 
-    def get_value_size(self, key):
+    def get_value_size(self, key, _value):
         return get_size(key)
 
     def decode(self, key, data):
@@ -70,7 +77,12 @@ class Client:
         return f"{self.name}.{next(self.serial_numbers)}"
 
     def record(self, action, key, function, value=None, expected=None):
-        operation = Operation(self.name, self.kind, self.volume, key, action, value, time.monotonic(), 0, OK, expected)
+        with self.request_lock:
+            self.request_start = time.monotonic()
+            return self.execute_operation(function, Operation(self.name, self.kind, self.volume, key, action, value,
+                                                              self.request_start, 0, OK, expected))
+
+    def execute_operation(self, function, operation):
         is_sent = False
         try:
             self.connect()
@@ -92,6 +104,10 @@ class Client:
     def write(self, key, value=None):
         value = self.create_value() if value is None else value
         return self.record("write", key, lambda: self.write_bytes(key, self.encode(key, value)), value)
+
+    def may_be_held(self):
+        """Returns whether the documentation lets a gateway without --retry-timeout hold the current request."""
+        return False
 
     def connect(self):
         pass
@@ -207,19 +223,27 @@ class BucketClient(Client):
 
     def __init__(self, history, name, volume, s3_client):
         super().__init__(history, name, volume)
-        self.s3_client = s3_client
-        self.condition = None
-        # Debian 12's boto3 predates the IfMatch parameter of put_object.
-        s3_client.meta.events.register("before-sign.s3.PutObject", self.add_condition)
+        self.s3_client, self.condition = None, None
+        self.replace_s3_client(s3_client)
 
-    def get_value_size(self, key):
+    def replace_s3_client(self, s3_client):
+        """Returns the previous one, which has no request in progress. May be called from another thread."""
+        with self.request_lock:
+            previous_client, self.s3_client = self.s3_client, s3_client
+            if previous_client:
+                previous_client.meta.events.unregister("before-sign.s3.PutObject", self.add_condition)
+            # Debian 12's boto3 predates the IfMatch and IfNoneMatch parameters of put_object.
+            s3_client.meta.events.register("before-sign.s3.PutObject", self.add_condition)
+            return previous_client
+
+    def get_value_size(self, key, _value):
         """The largest objects exceed 1 MiB, and so are stored and read in chunks."""
         size = get_size(key)
         return 3 * size if size == max(LARGE_KEY_SIZES) else size
 
     def add_condition(self, request, **_):
-        if self.condition:
-            request.headers["If-Match"] = self.condition
+        for name, value in (self.condition or {}).items():
+            request.headers[name] = value
 
     def classify_error(self, error, _is_sent):
         if isinstance(error, botocore.exceptions.ClientError):
@@ -242,5 +266,5 @@ class BucketClient(Client):
     def swap(self, expected):
         value = self.create_value()
         data = self.encode(CHAIN_KEY, value)
-        etag = f'"{hashlib.md5(self.encode(CHAIN_KEY, expected)).hexdigest()}"'
-        return self.record("swap", CHAIN_KEY, lambda: self.write_bytes(CHAIN_KEY, data, etag), value, expected)
+        condition = {"If-Match": compute_etag(self.encode(CHAIN_KEY, expected))}
+        return self.record("swap", CHAIN_KEY, lambda: self.write_bytes(CHAIN_KEY, data, condition), value, expected)

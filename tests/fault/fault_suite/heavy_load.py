@@ -8,6 +8,7 @@ import time
 import nbd
 
 from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
+from fault_suite.extended_load import ExtendedLoad
 from fault_suite.history import FAILED, OK, REFUSED, UNKNOWN, Operation
 from fault_suite.operator_load import start_operators
 from fault_suite.workload import RETRY_TIMEOUTS, Workload, log_progress
@@ -25,6 +26,11 @@ def add_load_options(parser):
     parser.add_argument("--heavy", action="store_true",
                         help="add values of up to 3 MB, concurrent requests on one connection or mount, resizes, "
                         "changes of limits, and `rebalance --spread` after each drain")
+    parser.add_argument("--all-operations", action="store_true",
+                        help="add listings, renames, links, locks, memory mappings, multipart uploads, copies, "
+                        "exclusive creations, key revocations, rotations of cluster.secret, and faults of mounts")
+    parser.add_argument("--linux-nfs", action="store_true",
+                        help="implies --all-operations, and adds Linux's NFS client in a QEMU guest")
 
 
 class PipelinedBlockClient:
@@ -128,6 +134,8 @@ def create_workload(cluster, specs, options, history, key_count, interval):
 
 
 def start_load(workload, options, operator_count):
+    if options.all_operations or options.linux_nfs:
+        ExtendedLoad(workload, options.linux_nfs).start()
     start_operators(workload, operator_count, changes_settings=options.heavy)
     if options.drain_rack:
         workload.start_thread(drain_racks, workload, options)

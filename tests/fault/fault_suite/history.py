@@ -5,7 +5,9 @@ import json
 
 OK, REFUSED, UNKNOWN, CONFLICT, FAILED = "ok", "refused", "unknown", "conflict", "failed"
 EMPTY = ""  # The value of a trimmed range, a truncated file or a deleted object.
-LOG_KEY, CHAIN_KEY = "log", "chain"
+LOG_KEY, NAMES_KEY = "log", "names"
+CHAIN_KEY = "chain"  # Also the prefix of other keys whose mutations are swaps.
+CLAIM_PREFIX = "claim-"  # Of keys that start EMPTY, and whose mutations are swaps that expect EMPTY.
 
 
 @dataclasses.dataclass(slots=True)
@@ -14,7 +16,8 @@ class Operation:
 
     `action` is read, write, append, swap (a put on the condition that the value is `expected`), or read_final.
     No two mutations of one key have the same `value`. A read of LOG_KEY has the value [record_count, CRC-32], and its
-    read_final the list of records. FAILED is an answer that the documentation does not allow.
+    read_final the list of records. name_checker.py describes NAMES_KEY.
+    FAILED is an answer that the documentation does not allow.
     """
 
     client: str
@@ -35,7 +38,7 @@ class Operation:
 
 @dataclasses.dataclass
 class History:
-    """`events` are dictionaries with `type`, `start` and `end`: scan, detached, stale_verb, verify and fault."""
+    """`events` are dictionaries with `type`, `start` and `end`: scan, detached, fault, verify and others."""
 
     operations: list = dataclasses.field(default_factory=list)
     events: list = dataclasses.field(default_factory=list)

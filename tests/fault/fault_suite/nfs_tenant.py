@@ -1,5 +1,6 @@
 """A tenant that uses a file tree as Linux does on a hard NFS mount without caches."""
 
+import math
 import random
 import time
 
@@ -8,6 +9,8 @@ from fault_suite.history import FAILED, REFUSED, UNKNOWN
 from harness import nfs_client as nfs
 
 RESEND_TIMEOUT_SECONDS = 240
+# For 5 s after it accepts a connection without a MOUNT call, a gateway takes each change for a possible resend.
+RESEND_WINDOW_SECONDS = 6
 READ_DATA_OFFSET = 96  # After the optional attributes, the count and the end-of-file flag.
 
 
@@ -37,17 +40,23 @@ class NfsTenant(Client):
         self.root = self.connection.mount(volume)
         self.call_number = random.getrandbits(31)
         self.handles = {}
+        self.reconnection_time = -math.inf
         self.name_key = f"name-{name}"
         self.name_value = None
 
     def classify_error(self, error, _is_sent):
         return self.OUTCOMES.get(error.status, FAILED)
 
+    def may_be_held(self):
+        return self.connection is None or self.request_start < self.reconnection_time + RESEND_WINDOW_SECONDS
+
     def exchange(self, xid, *fields):
         deadline = time.monotonic() + RESEND_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             try:
-                self.connection = self.connection or nfs.NfsClient(self.gateway, uid=0)
+                if self.connection is None:
+                    self.reconnection_time = time.monotonic()
+                    self.connection = nfs.NfsClient(self.gateway, uid=0)
                 return self.connection.call(*fields, xid=xid)
             except OSError:
                 if self.connection:

@@ -1,11 +1,26 @@
 """Operator commands that run beside the tenants: moves, detachments, and verbs with a stale generation."""
 
+import contextlib
 import json
 import random
 import time
 
 from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS
 from harness import wait_until
+
+# Four times the 5 s for which a gateway without --retry-timeout waits for a failover.
+REFUSAL_TIMEOUT_SECONDS = 20
+
+
+def await_idle_client(client, detach_time, locks):
+    """Returns False if the client's request need not be refused. Otherwise it is idle, or the timeout has expired."""
+    while not client.request_lock.acquire(timeout=0.2):
+        if client.request_start < detach_time or client.may_be_held():
+            return False
+        if time.monotonic() > client.request_start + REFUSAL_TIMEOUT_SECONDS:
+            return True
+    locks.callback(client.request_lock.release)
+    return True
 
 
 class OperatorLoad:
@@ -36,13 +51,20 @@ class OperatorLoad:
         return any(entry["generation"] > volume["generation"] and entry["move_id"] and "@" in entry["initiator"]
                    for entry in history)
 
+    def await_refusals(self, name, start):
+        """Keeps the volume detached until the clients without retries are idle. Returns the time and those clients."""
+        with contextlib.ExitStack() as locks:
+            client_names = [client.name for client in self.workload.list_clients_without_retries(name)
+                            if await_idle_client(client, start, locks)]
+            return time.monotonic(), client_names
+
     def detach_briefly(self, volume):
         if self.send_verb("detach", volume, volume["generation"]).returncode == 0:
             start = time.monotonic()
             time.sleep(0.3)
-            end = time.monotonic()
+            end, client_names = self.await_refusals(volume["name"], start)
             event_type = "detached_until_handoff" if self.has_manual_handoff(volume) else "detached"
-            self.workload.history.add_event(event_type, start, end, volume=volume["name"])
+            self.workload.history.add_event(event_type, start, end, volume=volume["name"], awaited_clients=client_names)
         self.attach_volume(volume["name"])
 
     def attach_volume(self, name):

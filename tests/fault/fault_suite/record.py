@@ -17,7 +17,7 @@ def run(cluster, options, history):
     specs = list_volume_specs(options.volumes, prefix=f"record{options.seed}")
     workload = create_workload(cluster, specs, options, history, options.keys, interval=0.002 * options.volumes)
     with workload:
-        log_progress("the load runs")
         start_load(workload, options, operator_count=4)
+        log_progress("the load runs")
         time.sleep(options.seconds)
     return workload.check()

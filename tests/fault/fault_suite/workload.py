@@ -3,6 +3,7 @@
 import collections
 import concurrent.futures
 import contextlib
+import itertools
 import json
 import random
 import shutil
@@ -45,6 +46,20 @@ def open_existing_cluster(directory, binary=None):
     return cluster
 
 
+def try_start(server, exit_statuses):
+    try:
+        return server.start()
+    except AssertionError:
+        if server.process.poll() not in exit_statuses:
+            raise
+        return None
+
+
+def restart_server(server, exit_statuses=(3,)):
+    """A mount without --retry-timeout exits with status 3 if its tree is not attached at that moment."""
+    wait_until(lambda: try_start(server, exit_statuses), f"the start of {server.arguments}", RECOVERY_TIMEOUT_SECONDS)
+
+
 def list_volume_specs(count, kinds=KINDS, prefix="volume", **fields):
     return [{"name": f"{prefix}-{index}", "kind": kinds[index % len(kinds)], **fields} for index in range(count)]
 
@@ -81,7 +96,9 @@ class Workload:
         self.stop_requested = threading.Event()
         self.threads, self.thread_errors = [], []
         self.success_times = {}
-        self.endpoints = {}
+        self.endpoints, self.access_keys = {}, {}
+        self.retry_timeouts = retry_timeouts
+        self.final_steps = []  # Each runs during `check`, and returns a part of the report.
         create_volumes(cluster, specs)
         self.clients = {spec["name"]: self.create_clients(spec, retry_timeouts) for spec in specs}
         self.scan_interval = scan_interval
@@ -106,7 +123,8 @@ class Workload:
 
     def create_clients(self, spec, retry_timeouts):
         name, kind = spec["name"], spec["kind"]
-        key = self.cluster.run_json("key", "create", "--volume", name) if kind == "bucket" else None
+        if kind == "bucket":
+            key = self.access_keys[name] = self.cluster.run_json("key", "create", "--volume", name)
         clients = []
         for index, retry_timeout in enumerate(retry_timeouts):
             identity = (self.history, f"c{index}", name)
@@ -126,6 +144,10 @@ class Workload:
 
     def list_tenants(self, name):
         return self.clients[name] + self.nfs_tenants.get(name, [])
+
+    def list_clients_without_retries(self, name):
+        return [client for client, retry_timeout in zip(self.list_tenants(name), itertools.cycle(self.retry_timeouts))
+                if retry_timeout == "0"]
 
     def fill_volume(self, name):
         for client, key in self.list_keys(name):
@@ -168,8 +190,9 @@ class Workload:
 
     def scan_volumes(self):
         start = time.monotonic()
-        volumes = {volume["name"]: volume for volume in self.cluster.scan()["volumes"]}
-        self.history.add_event("scan", start, time.monotonic(), volumes={
+        scan = self.cluster.scan()
+        volumes = {volume["name"]: volume for volume in scan["volumes"]}
+        self.history.add_event("scan", start, time.monotonic(), unreachable=len(scan["unreachable"]), volumes={
             name: [volume["generation"], volume["owner"], volume["authoritative"]]
             for name, volume in volumes.items() if name in self.clients or len(volume["authoritative"]) > 1})
         self.volumes = volumes
@@ -283,11 +306,13 @@ class Workload:
         """Reads everything back, after the `with` block and the last fault. Returns a report with `violations`."""
         self.wait_until_healthy()
         map_in_parallel(self.read_volume, self.clients)
+        report = {name: value for step in self.final_steps for name, value in step().items()}
         self.verify_copies()
         operations = self.history.operations
         errors = [] if allows_errors else [f"a retrying client saw an error: {operation}" for operation in operations
                                            if operation.outcome not in (OK, CONFLICT)]
         return {
+            **report,
             "violations": check_history(self.history) + errors,
             "operations": {kind: collections.Counter(entry.outcome for entry in operations if entry.kind == kind)
                            for kind in KINDS},

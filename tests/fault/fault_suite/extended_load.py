@@ -1,0 +1,106 @@
+"""The load of `--all-operations`: further tenants on each file tree and bucket, and faults of their mounts."""
+
+import collections
+import functools
+import random
+import signal
+import time
+
+from fault_suite.agents import AgentLauncher
+from fault_suite.extended_tenant import SharedState
+from fault_suite.history import OK
+from fault_suite.object_tenant import ObjectTenant
+from fault_suite.secret_rotation import SecretRotation
+from fault_suite.tree_tenant import LinuxNfsTenant, MountTenant
+from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, RETRY_TIMEOUTS, restart_server
+from harness import wait_until
+
+SESSION_TIMEOUT_SECONDS = 2
+MOUNT_FAULT_INTERVAL_SECONDS = 6
+
+
+def repeat_until_acknowledged(call):
+    wait_until(lambda: call().outcome == OK, "a request outside the load", RECOVERY_TIMEOUT_SECONDS)
+
+
+class ExtendedLoad:
+    """Create it before any fault or move."""
+
+    def __init__(self, workload, uses_linux_nfs):
+        self.workload = workload
+        self.launcher = AgentLauncher(workload.cluster)
+        self.mounts = []
+        self.tenants = {}  # The last one of each volume has a retrying gateway.
+        for name, clients in workload.clients.items():
+            if clients[0].kind != "block":
+                create = self.create_mount_tenants if clients[0].kind == "file" else self.create_object_tenants
+                self.tenants[name] = create(name, SharedState())
+                for call in self.tenants[name][-1].list_setup_calls():
+                    repeat_until_acknowledged(call)
+        if uses_linux_nfs:
+            self.add_linux_tenants()
+
+    def create_mount_tenants(self, name, shared_state):
+        mapped_keys = [f"mapped-{index}" for index in range(len(RETRY_TIMEOUTS))]
+        tenants = []
+        for index, retry_timeout in enumerate(RETRY_TIMEOUTS):
+            self.mounts.append(self.workload.cluster.start_mount(name, "--retry-timeout", retry_timeout,
+                                                                 "--session-timeout", f"{SESSION_TIMEOUT_SECONDS}s"))
+            tenants.append(MountTenant(mapped_keys, index, shared_state, self.workload.history, f"mount{index}", name,
+                                       self.launcher.start_local_agent(), self.mounts[-1].path))
+        return tenants
+
+    def create_object_tenants(self, name, shared_state):
+        key = self.workload.access_keys[name]
+        return [ObjectTenant(shared_state, self.workload.history, f"object{index}", name,
+                             self.workload.get_endpoint("bucket", retry_timeout).create_client(key))
+                for index, retry_timeout in enumerate(RETRY_TIMEOUTS)]
+
+    def add_linux_tenants(self):
+        exports = [(name, tenant.gateway) for name, tenants in self.workload.nfs_tenants.items() for tenant in tenants]
+        for index, ((name, _), (agent, path)) in enumerate(zip(exports, self.launcher.start_guest_agents(exports))):
+            self.tenants[name].insert(0, LinuxNfsTenant(self.workload.choose_key, self.tenants[name][-1].shared_state,
+                                                        self.workload.history, f"linux{index}", name, agent, path))
+
+    def run_tenant(self, tenant):
+        generator = random.Random(f"{self.workload.seed}/{tenant.volume}/{tenant.name}")
+        while not self.workload.stop_requested.wait(generator.uniform(0, 2 * self.workload.interval)):
+            tenant.run_step(generator)
+
+    def inject_mount_faults(self):
+        """A mount that is frozen beyond its session's timeout loses its locks, and wakes with requests buffered."""
+        generator = random.Random(f"{self.workload.seed}/mounts")
+        while not self.workload.stop_requested.wait(generator.uniform(0, MOUNT_FAULT_INTERVAL_SECONDS)):
+            mount, start = generator.choice(self.mounts), time.monotonic()
+            is_crash = generator.random() < 0.3
+            if is_crash:
+                mount.kill()
+                restart_server(mount, exit_statuses=(1, 3))  # Status 1: the volume's nodes are silent.
+            else:
+                mount.process.send_signal(signal.SIGSTOP)
+                time.sleep(generator.uniform(0.5, 2) * SESSION_TIMEOUT_SECONDS)
+                mount.process.send_signal(signal.SIGCONT)
+            self.workload.history.add_event("mount_crash" if is_crash else "mount_freeze", start, time.monotonic())
+
+    def start(self):
+        for tenants in self.tenants.values():
+            for tenant in tenants:
+                self.workload.start_thread(self.run_tenant, tenant)
+        if self.mounts:
+            self.workload.start_thread(self.inject_mount_faults)
+        bucket_clients = {name: self.workload.clients[name] + self.tenants[name] for name in self.workload.access_keys}
+        self.workload.start_thread(SecretRotation(self.workload, bucket_clients).run_rotations)
+        self.workload.final_steps.append(self.read_back)
+
+    def read_back(self):
+        """Reads each key for the last time. Returns a part of the report."""
+        step_counts = collections.defaultdict(collections.Counter)
+        for tenants in self.tenants.values():
+            reader = tenants[-1]
+            keys = reader.list_register_keys() + reader.list_claim_keys()
+            for call in [functools.partial(reader.read_names, action="read_final"), *reader.list_final_calls(),
+                         *(functools.partial(reader.read, key, "read_final") for key in keys)]:
+                repeat_until_acknowledged(call)
+            for tenant in tenants:
+                step_counts[type(tenant).__name__] += tenant.step_counts
+        return {"answered_steps": step_counts}
