@@ -175,6 +175,11 @@ Task<> propose_discard(Volume& volume, Gap range, std::string initiator) {
 }
 
 bool remove_discarded_mutations(Store& store, Generation previous, const Configuration& next) {
+  // The list may no longer have a range that this copy holds.
+  if (next.discarded_ranges.size() >= kHistoryLimit && previous < next.discarded_ranges.front().generation &&
+      store.get_copy(next.volume).get_last_sequence() > 0) {
+    store.drop(next.volume);
+  }
   bool needs_rebuild = false;
   for (const DiscardedRange& range : next.discarded_ranges) {
     const CopyState& copy = store.get_copy(next.volume);

@@ -1,6 +1,7 @@
 #include "ownership/acceptor.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace fhv {
 
@@ -47,10 +48,20 @@ Sequence find_decided_sequence(const Configuration& previous, const Configuratio
   return successor != next.history.end() ? successor->start_sequence : previous.start_sequence;
 }
 
-bool is_beyond_history(Sequence applied, const Configuration& previous, const Configuration& next) {
-  return std::ranges::any_of(next.history, [&](const HistoryEntry& entry) {
-    return entry.generation > previous.generation && entry.start_sequence < applied;
-  });
+bool may_have_diverged(Sequence applied, const Configuration& previous, const Configuration& next) {
+  // All three members can return to an earlier generation at once, and then choose other successors with equal numbers.
+  const auto is_on_other_branch = [&](const BranchPoint& point) {
+    return point.generation <= previous.generation && point.start_sequence < applied &&
+           std::ranges::count(previous.branch_points, point) == 0;
+  };
+  if (!previous.branch_points.empty() &&
+      std::ranges::any_of(next.branch_points | std::views::drop(1), is_on_other_branch)) {
+    return true;
+  }
+  if (applied <= find_decided_sequence(previous, next)) return false;
+  return next.branch_points.empty() || std::ranges::any_of(next.branch_points, [&](const BranchPoint& point) {
+           return point.generation > previous.generation && point.start_sequence < applied;
+         });
 }
 
 bool has_move_ended(const Record& record, MoveId move) {

@@ -29,9 +29,9 @@ bool expects_successor(const Record& record, NodeId node);
 // Returns the sequence up to which mutations logged under `previous` belong to the history that `next` continues.
 Sequence find_decided_sequence(const Configuration& previous, const Configuration& next);
 
-// True if a generation after `previous` started below `applied`, and so may have given those sequences to other
-// mutations. That happens only after both copies lost writes.
-bool is_beyond_history(Sequence applied, const Configuration& previous, const Configuration& next);
+// False if the mutations up to `applied` under `previous` are proven to belong to the history that `next` continues
+// (R19). Their sequences can have been given to other mutations only after both copies lost writes.
+bool may_have_diverged(Sequence applied, const Configuration& previous, const Configuration& next);
 
 bool has_move_ended(const Record& record, MoveId move);
 

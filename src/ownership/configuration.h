@@ -78,6 +78,14 @@ struct DiscardedRange {
   bool operator==(const DiscardedRange&) const = default;
 };
 
+// A generation whose start sequence came from disks alone, which may all have been old. If an earlier generation
+// committed mutations beyond it, their sequences now denote other mutations (R19).
+struct BranchPoint {
+  Generation generation = 0;
+  Sequence start_sequence = 0;
+  bool operator==(const BranchPoint&) const = default;
+};
+
 inline constexpr std::size_t kHistoryLimit = 32;
 
 // The immutable value that the members of the previous generation chose (R1).
@@ -106,10 +114,13 @@ struct Configuration {
   // Unless 0, the generations from this one on began without any holder of committed_sequence, and log nothing. A copy
   // that returns with mutations beyond start_sequence then continues the history, and keeps them (R18).
   Generation stopped_since = 0;
+  // Oldest first. The first one summarizes those that were removed or never recorded: it has their highest generation
+  // and their lowest start sequence. Empty in a claim, and if a version without this field chose the configuration.
+  std::vector<BranchPoint> branch_points;
   bool operator==(const Configuration&) const = default;
 };
 
-// Omits `history` and `ended_moves`, which make up most of the size.
+// Omits `history`, `ended_moves` and the other fields that only the members need.
 Configuration copy_without_history(const Configuration& configuration);
 
 // True if a move or a swap chose `configuration`. Both copies then hold its start sequence or a gap up to it durably,

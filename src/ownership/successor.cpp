@@ -82,10 +82,30 @@ bool has_holder(Sequence sequence, const RecoveryInput& input) {
   return is_holder(input.proposer) || is_holder(input.other_copy) || is_holder(input.base_holder);
 }
 
-}  // namespace
+// Memory is never rolled back, so a copy that has not restarted reports every committed mutation.
+bool has_copy_in_listed_boot(const Configuration& current, const RecoveryInput& input) {
+  const auto is_listed = [&](const Member& member) { return member == current.owner || member == current.mirror; };
+  return is_listed(input.proposer.member) || (input.other_copy && is_listed(input.other_copy->member));
+}
 
-Configuration draft_successor(const Record& record, Sequence final_sequence) {
+void add_branch_point(Configuration& successor) {
+  std::vector<BranchPoint>& points = successor.branch_points;
+  if (points.size() > 1 && points.back().start_sequence == successor.start_sequence) points.pop_back();
+  points.push_back({successor.generation, successor.start_sequence});
+}
+
+// A summary can condemn a copy that has not diverged, so none is extended while a superseded copy is needed.
+void trim_branch_points(Configuration& successor) {
+  std::vector<BranchPoint>& points = successor.branch_points;
+  while (points.size() > kHistoryLimit && successor.backfill_sources.empty()) {
+    points.front().generation = points[1].generation;
+    points.erase(points.begin() + 1);
+  }
+}
+
+Configuration inherit_configuration(const Record& record, Sequence final_sequence) {
   Configuration successor = record.configuration;
+  if (successor.branch_points.empty()) successor.branch_points.push_back({.generation = successor.generation});
   ++successor.generation;
   successor.start_sequence = final_sequence;
   successor.committed_sequence = final_sequence;
@@ -93,6 +113,14 @@ Configuration draft_successor(const Record& record, Sequence final_sequence) {
   successor.stopped_since = 0;
   successor.is_detached = record.is_detached;
   std::ranges::copy(record.aborted_moves, std::back_inserter(successor.ended_moves));
+  return successor;
+}
+
+}  // namespace
+
+Configuration draft_successor(const Record& record, Sequence final_sequence) {
+  Configuration successor = inherit_configuration(record, final_sequence);
+  if (record.configuration.stopped_since != 0) add_branch_point(successor);
   return successor;
 }
 
@@ -111,6 +139,7 @@ void finish_successor(Configuration& successor, const Provenance& provenance) {
                                .witness = successor.witness.name,
                                .move = provenance.move});
   trim_history(successor);
+  trim_branch_points(successor);
   keep_last(successor.ended_moves, kHistoryLimit);
   keep_last(successor.discarded_ranges, kHistoryLimit);
 }
@@ -139,11 +168,13 @@ Sequence get_final_sequence(const Configuration& current, const RecoveryInput& i
 
 std::optional<Configuration> draft_recovery_successor(const Record& record, const RecoveryInput& input) {
   const Sequence final_sequence = get_final_sequence(record.configuration, input);
-  Configuration successor = draft_successor(record, final_sequence);
+  Configuration successor = inherit_configuration(record, final_sequence);
   set_committed_sequence(successor, record.configuration, input);
   if (!has_holder(successor.committed_sequence, input)) {
     const Generation stopped_since = record.configuration.stopped_since;
     successor.stopped_since = stopped_since != 0 ? stopped_since : successor.generation;
+  } else if (record.configuration.stopped_since != 0 || !has_copy_in_listed_boot(record.configuration, input)) {
+    add_branch_point(successor);
   }
   if (input.witness) successor.witness = *input.witness;
   if (record.configuration.generation == 0) {

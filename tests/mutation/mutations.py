@@ -104,5 +104,12 @@ MUTATIONS = [
     Mutation("R18-copy-not-rebuilt", "node/lost_tail.cpp", "needs_rebuild |= range.is_accepted_loss;", ""),
     force_false("R18-returning-copy-dropped", "node/volume.cpp", "next.stopped_since != 0", "fleet_test"),
     Mutation("R18-tail-is-merged", "node/owner_role.cpp", "co_await fetch_tail(volume_);", "", "fleet_test"),
+    force_false("R19-diverged-copy-kept", "node/volume.cpp",
+                "may_have_diverged(get_copy().applied, get_configuration(), next)"),
+    force_false("R19-restart-is-no-branch-point", "ownership/successor.cpp",
+                "!has_copy_in_listed_boot(record.configuration, input)"),
+    Mutation("R19-branch-point-forgotten", "ownership/successor.cpp",
+             "points.front().generation = points[1].generation;", "", "fleet_test"),
+    force_false("R19-other-branch-kept", "ownership/acceptor.cpp", "!previous.branch_points.empty()", "fleet_test"),
     Mutation("P5-served-while-detached", "replication/primary.cpp", "is_paused_ = true;", ""),
 ]

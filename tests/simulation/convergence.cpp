@@ -5,6 +5,7 @@
 #include "fleet/volumes.h"
 #include "simulation/operators.h"
 #include "simulation/reconciler.h"
+#include "simulation/unnoticed_loss.h"
 
 namespace fhv::simulation {
 namespace {
@@ -209,8 +210,8 @@ void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& re
 
 }  // namespace
 
-void check_convergence(SimulatedCluster& cluster, Oracle& oracle, Report& report, Workload& workload,
-                       DiskLoss& disk_loss) {
+void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
+                       Workload& workload, DiskLoss& disk_loss) {
   log_message(LogLevel::info, "PHASE availability");
   std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
   if (!disk_loss.get_erased_ids().empty())
@@ -231,6 +232,7 @@ void check_convergence(SimulatedCluster& cluster, Oracle& oracle, Report& report
   check_scan(cluster, oracle, report);
   if (!report.violation.empty()) return;
   if (cluster.simulator.draw_chance(0.25)) return check_double_rollback(cluster, oracle, report, workload, disk_loss);
+  if (cluster.simulator.draw_chance(0.2)) return check_unnoticed_loss(cluster, scenario, oracle, report);
   const std::vector<std::string> pair = draw_dispensable_pair(cluster, oracle);
   pair.empty() ? check_failover(cluster, workload) : check_retirement(cluster, report, workload, pair);
 }

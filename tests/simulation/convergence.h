@@ -8,7 +8,7 @@ namespace fhv::simulation {
 // Checks progress after the last fault. First the members alone must restore I/O. Then, with the reconciler, every
 // volume must get two complete, correct copies and a witness, with no move and no superseded data left. Then the
 // network must become idle, and the volumes must survive the permanent failure of one or two hosts.
-void check_convergence(SimulatedCluster& cluster, Oracle& oracle, Report& report, Workload& workload,
-                       DiskLoss& disk_loss);
+void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
+                       Workload& workload, DiskLoss& disk_loss);
 
 }  // namespace fhv::simulation

@@ -184,7 +184,7 @@ void Oracle::observe_apply(const SimulatedHost& host, VolumeId volume, const Mut
   const Sequence sequence = mutation.sequence;
   const std::size_t hash = hash_mutation(mutation);
   // A node that has not learned of a discard can still apply its tail. It drops that copy when it learns.
-  if (history.is_discarded(sequence)) return;
+  if (history.is_discarded(sequence) || history.may_branch) return;
   const auto undecided = history.undecided_mutations.find(sequence);
   const bool is_known = sequence <= history.mutation_hashes.size();
   if (is_known ? history.mutation_hashes[sequence - 1] != hash
@@ -234,7 +234,7 @@ void Oracle::check_drop(const SimulatedHost& host, VolumeId volume) {
   VolumeHistory& history = volumes_[volume];
   const std::optional<Member> member = host.get_member();
   if (!member || host.get_image().get_copy(volume).state.get_last_sequence() == 0 || !history.is_live() ||
-      history.is_loss_accepted)
+      history.is_loss_accepted || history.may_branch)
     return;
   report_.increment_counter("dropped_copies");
   for (auto entry = history.configurations.rbegin(); entry != history.configurations.rend(); ++entry) {

@@ -44,7 +44,7 @@ Report run_simulation(std::uint64_t seed) {
     operators.stop_operators();
     cluster.simulator.run_for(scenario.think_time);
     workload.stop_clients();
-    check_convergence(cluster, oracle, report, workload, injector.get_disk_loss());
+    check_convergence(cluster, scenario, oracle, report, workload, injector.get_disk_loss());
   }
   workload.check_histories();
   injector.get_move_tracker().count_outcomes();

@@ -137,15 +137,67 @@ TEST_F(LostWrites, ReturningDiskKeepsTheWritesThatTheWitnessHadNotHeardOf) {
 }
 
 // The witness had not heard of the lost writes, so later ones have taken their sequences.
-TEST_F(LostWrites, DiskThatReturnsAfterAnUnnoticedLossIsRebuilt) {
-  write_block(1, 'b');
-  write_block(2, 'c');
-  const StoreImage current_disk = copy_disks()[configuration.mirror.name];
-  roll_back_copies();
-  for (const std::uint64_t index : {3, 4, 5}) write_block(index, 'd');
-  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.iops_limit = 1000}, "test")));
-  restart_with_disk(configuration.mirror, current_disk);
-  expect_content({"a\0\0ddd", 6});
+class UnnoticedLoss : public LostWrites {
+ protected:
+  void SetUp() override {
+    LostWrites::SetUp();
+    write_block(1, 'b');
+    write_block(2, 'c');
+  }
+
+  void change_generations(std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      write_block(3 + index % 3, 'd');
+      ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.iops_limit = 1000 + index}, "test")));
+    }
+  }
+
+  // Returns the mirror's disk from before the loss.
+  StoreImage lose_writes() {
+    StoreImage current_disk = copy_disks()[configuration.mirror.name];
+    roll_back_copies();
+    change_generations(3);
+    return current_disk;
+  }
+
+  void expect_rebuild(StoreImage diverged_disk) {
+    restart_with_disk(configuration.mirror, std::move(diverged_disk));
+    expect_content({"a\0\0ddd", 6});
+  }
+};
+
+TEST_F(UnnoticedLoss, ReturningDiskIsRebuilt) { expect_rebuild(lose_writes()); }
+
+TEST_F(UnnoticedLoss, DiskThatReturnsAfterTheHistoryWasTrimmedIsRebuilt) {
+  const StoreImage diverged_disk = lose_writes();
+  change_generations(2 * kHistoryLimit);
+  expect_rebuild(diverged_disk);
+}
+
+TEST_F(UnnoticedLoss, DiskThatReturnsAfterTheBranchPointsWereTrimmedIsRebuilt) {
+  const StoreImage diverged_disk = lose_writes();
+  for (std::size_t index = 0; index < 2 * kHistoryLimit; ++index) {
+    for (SimulatedHost& host : cluster->hosts) host.crash(true);
+    cluster->start_hosts();
+    write_block(3, 'd');
+    cluster->simulator.run_for(10s);
+  }
+  const Configuration latest = caller->run_task(fetch_history(get_transport(), scan().volumes.begin()->second)).value();
+  EXPECT_EQ(latest.branch_points.size(), kHistoryLimit);
+  expect_rebuild(diverged_disk);
+}
+
+TEST_F(UnnoticedLoss, DiskFromAGenerationThatAllMembersForgotIsRebuilt) {
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.iops_limit = 999}, "test")));
+  cluster->simulator.run_for(1s);
+  const StoreImage diverged_disk = copy_disks()[configuration.mirror.name];
+  for (SimulatedHost& host : cluster->hosts) {
+    host.crash(true);
+    host.replace_disk(old_disks[host.get_name()]);
+  }
+  cluster->start_hosts();
+  change_generations(3);
+  expect_rebuild(diverged_disk);
 }
 
 TEST_F(LostWrites, WitnessHearsOfAWriteThatWaitedForALimit) {

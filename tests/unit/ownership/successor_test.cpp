@@ -92,6 +92,52 @@ TEST(RecoverySuccessor, KeepsTheEntryForTheTailOfACopyThatMissedManyGenerationsW
   EXPECT_EQ(record.configuration.history.size(), kHistoryLimit);
 }
 
+// Chooses `count` successors, each after one mutation. Both copies have restarted if `is_restart`.
+void advance_record(Record& record, std::size_t count, bool is_restart, Sequence mirror_complete_through) {
+  for (std::size_t index = 0; index < count; ++index) {
+    const Sequence sequence = record.configuration.start_sequence + 1;
+    RecoveryInput input{.proposer = {record.configuration.owner, make_report(sequence, sequence)}};
+    input.other_copy = {record.configuration.mirror, make_report(sequence, mirror_complete_through)};
+    input.proposer.member.boot.value += is_restart ? 1 : 0;
+    input.other_copy->member.boot.value += is_restart ? 1 : 0;
+    record.configuration = draft_recovery_successor(record, input).value();
+    finish_successor(record.configuration, {});
+  }
+}
+
+TEST(BranchPoints, ProveTheLineageOfANeededCopyAfterAnyNumberOfGenerations) {
+  Record record = make_record();
+  record.configuration.backfill_sources = {kSpare};
+  const Configuration source_record = record.configuration;
+  advance_record(record, 2 * kHistoryLimit, false, 0);
+  EXPECT_EQ(record.configuration.branch_points.size(), 1);
+  advance_record(record, 2 * kHistoryLimit, true, 0);
+  EXPECT_FALSE(may_have_diverged(6, source_record, record.configuration));
+}
+
+TEST(BranchPoints, CondemnACopyWhoseLineageIsNoLongerKnown) {
+  Record record = make_record();
+  const Configuration old_record = record.configuration;
+  advance_record(record, 2, true, 0);
+  EXPECT_FALSE(may_have_diverged(6, old_record, record.configuration));
+  EXPECT_TRUE(may_have_diverged(7, old_record, record.configuration));
+  advance_record(record, 2 * kHistoryLimit, true, 0);
+  EXPECT_EQ(record.configuration.branch_points.size(), kHistoryLimit);
+  EXPECT_TRUE(may_have_diverged(6, old_record, record.configuration));
+  EXPECT_FALSE(may_have_diverged(old_record.start_sequence, old_record, record.configuration));
+}
+
+TEST(BranchPoints, AreNotAssumedToBeCompleteIfAnEarlierVersionOmittedThem) {
+  Record record = make_record();
+  const Configuration old_record = record.configuration;
+  advance_record(record, 2 * kHistoryLimit, false, 0);
+  EXPECT_FALSE(may_have_diverged(7, old_record, record.configuration));
+  record.configuration.branch_points.clear();
+  EXPECT_TRUE(may_have_diverged(7, old_record, record.configuration));
+  advance_record(record, 1, false, 0);
+  EXPECT_TRUE(may_have_diverged(7, old_record, record.configuration));
+}
+
 TEST(MoveSuccessor, ReplacesTheSource) {
   struct TestCase {
     const char* name;

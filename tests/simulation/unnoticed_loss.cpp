@@ -1,0 +1,137 @@
+#include "simulation/unnoticed_loss.h"
+
+#include "fleet/volumes.h"
+#include "simulation/cell_access.h"
+
+namespace fhv::simulation {
+namespace {
+
+using Type = RegisterOperation::Type;
+using CellValues = std::vector<std::uint64_t>;
+
+constexpr Duration kRetryTimeout = 60s;
+// Exceeds the longest hold-down of a returning copy.
+constexpr Duration kResynchronizationTimeout = 15min;
+
+class UnnoticedLoss {
+ public:
+  UnnoticedLoss(SimulatedCluster& cluster, const Scenario& scenario, VolumeHistory& history, Report& report)
+      : cluster_(cluster), scenario_(scenario), history_(history), report_(report) {}
+
+  void run_check() {
+    history_.may_branch = true;
+    std::array<SimulatedHost*, 2> copies{&cluster_.get_host(initial_.owner.name),
+                                         &cluster_.get_host(initial_.mirror.name)};
+    if (random_.draw_chance(0.5)) std::swap(copies[0], copies[1]);
+    const std::array old_disks{copies[0]->get_durable_image(), copies[1]->get_durable_image()};
+    if (!caller_->run_task(write_cells(1 + random_.draw_below(4)))) return;
+    random_.run_for(random_.draw_duration(1ms, 2s));
+    for (SimulatedHost* host : copies) host->crash(false);
+    const StoreImage diverged_disk = copies[0]->get_durable_image();
+    for (std::size_t index = 0; index < copies.size(); ++index) copies[index]->replace_disk(old_disks[index]);
+    cluster_.start_hosts();
+    random_.run_for(30s);
+    // The witness can have heard of the writes after all.
+    std::ignore = caller_->run_task(accept_volume_loss(caller_->get_transport(), get_name(), "operator"));
+
+    if (!change_generations(random_.draw_below(80)) || !wait_for_equal_copies()) return;
+    const std::optional<CellValues> expected = caller_->run_task(read_cells());
+    copies[0]->crash(false);
+    copies[0]->replace_disk(diverged_disk);
+    cluster_.start_hosts();
+    if (caller_->run_task(read_cells()) != expected)
+      return report_.record_violation("diverged disk is read: {}", format_configuration(history_.get_latest()));
+    if (wait_for_equal_copies()) report_.increment_counter("returns_of_diverged_disks");
+  }
+
+ private:
+  const std::string& get_name() const { return history_.get_latest().properties.name; }
+
+  // Uses a new client, which knows of no earlier write.
+  Task<std::optional<CellValues>> run_requests(std::vector<CellRequest> requests) {
+    const std::unique_ptr<Client> client = create_client(caller_->get_transport(), {kRetryTimeout});
+    const auto volume = co_await client->open_volume_by_id(history_.get_latest().volume);
+    CellValues values;
+    for (const CellRequest& request : requests) {
+      Result<CellValues> result = volume ? co_await access_cells(**volume, request) : std::unexpected(volume.error());
+      if (!result) {
+        report_.record_violation("I/O does not resume after an unnoticed loss: {}", result.error().message);
+        co_return std::nullopt;
+      }
+      values.push_back(result->front());
+    }
+    co_return values;
+  }
+
+  Task<std::optional<CellValues>> write_cells(std::size_t count) {
+    const bool is_file = history_.get_latest().properties.kind == VolumeKind::file;
+    std::vector<CellRequest> requests(count);
+    for (CellRequest& request : requests) {
+      request = {.operation = {is_file ? Type::increment : Type::write, ++last_value_},
+                 .first_cell = random_.draw_below(scenario_.cell_count),
+                 .cell_size = scenario_.cell_size};
+    }
+    return run_requests(std::move(requests));
+  }
+
+  Task<std::optional<CellValues>> read_cells() {
+    std::vector<CellRequest> requests(scenario_.cell_count);
+    for (std::size_t cell = 0; cell < requests.size(); ++cell)
+      requests[cell] = {.first_cell = cell, .cell_size = scenario_.cell_size};
+    return run_requests(std::move(requests));
+  }
+
+  bool change_generations(std::size_t count) {
+    const bool has_power_losses = random_.draw_chance(0.2);
+    for (std::size_t index = 0; index <= count; ++index) {
+      if (!caller_->run_task(write_cells(1))) return false;
+      if (has_power_losses && random_.draw_chance(0.8)) {
+        for (SimulatedHost& host : cluster_.hosts) host.crash(false);
+        cluster_.start_hosts();
+      } else {
+        std::ignore = caller_->run_task(
+            update_volume(caller_->get_transport(), get_name(), {.iops_limit = 100'000 + index}, "operator"));
+      }
+    }
+    return true;
+  }
+
+  // Also waits until a returning disk has taken its role back.
+  bool wait_for_equal_copies() {
+    for (const Instant deadline = random_.get_time() + kResynchronizationTimeout; random_.get_time() < deadline;) {
+      random_.run_for(10s);
+      const std::optional<Displacement>& displacement = history_.get_latest().displacement;
+      if (displacement && displacement != initial_.displacement) continue;
+      const Result<VerifyReply> reply =
+          caller_->run_task(verify_volume(caller_->get_transport(), history_.get_latest()));
+      if (!reply) continue;
+      if (!reply->difference.empty())
+        report_.record_violation("copies differ after an unnoticed loss: {}: {}", get_name(), reply->difference);
+      return reply->difference.empty();
+    }
+    report_.record_violation("no convergence after an unnoticed loss: {}", format_configuration(history_.get_latest()));
+    return false;
+  }
+
+  SimulatedCluster& cluster_;
+  Simulator& random_ = cluster_.simulator;
+  const Scenario& scenario_;
+  VolumeHistory& history_;
+  Report& report_;
+  const Configuration initial_ = history_.get_latest();
+  const std::unique_ptr<SimulatedCaller> caller_ = cluster_.create_caller("op");
+  std::uint64_t last_value_ = 1ULL << 40;
+};
+
+}  // namespace
+
+void check_unnoticed_loss(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report) {
+  const VolumeId id = cluster.simulator.draw_element(oracle.get_volumes()).first;
+  VolumeHistory& history = oracle.get_volumes().at(id);
+  if (!history.is_live()) return;
+  log_message(LogLevel::info, "PHASE unnoticed loss in {}", format_configuration(history.get_latest()));
+  cluster.network.set_call_observer({});
+  UnnoticedLoss(cluster, scenario, history, report).run_check();
+}
+
+}  // namespace fhv::simulation
