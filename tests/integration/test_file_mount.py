@@ -243,6 +243,8 @@ def test_detached_tree_refuses_with_eagain(shared_cluster, tree):
                           path.stat, path.unlink):
             with expect_errno(errno.EAGAIN):
                 operation()
+        with expect_errno(errno.EBUSY):
+            os.setxattr(file.fileno(), "user.name", b"lost")
         send_verb(shared_cluster, "attach", tree)
         shared_cluster.wait_until_healthy(tree)
         assert os.pread(file.fileno(), 10, 0) == b"kept"

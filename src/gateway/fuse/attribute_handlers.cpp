@@ -121,7 +121,11 @@ Task<> list_xattrs(FuseRequest request, InodeNumber inode, std::size_t capacity)
 
 Task<> change_xattr(FuseRequest request, SetXattr command) {
   if (!is_supported_xattr(command.name)) co_return request.reply_status(EOPNOTSUPP);
-  request.reply_status(co_await request.mount.session.execute(request.get_caller(), std::move(command)));
+  const bool is_removal = !command.value;
+  const auto reply = co_await request.mount.session.execute(request.get_caller(), std::move(command));
+  // The kernel turns the EAGAIN of a setxattr into EOPNOTSUPP, which programs take for a lack of support.
+  if (!reply && reply.error() == kRefused && !is_removal) co_return request.reply_status(EBUSY);
+  request.reply_status(reply);
 }
 
 void set_xattr(fuse_req_t raw_request, InodeNumber inode, const char* name, const char* value, std::size_t size,
