@@ -119,10 +119,16 @@ def prepare_untar(context: Context, directory: Path) -> Callable[[], Load]:
     return extract_archive
 
 
-def prepare_stream(context: Context, directory: Path, file_count: int, is_write: bool) -> Callable[[], Load]:
-    """Each of `file_count` threads writes one new file with an fsync after each MiB, or reads and checks it."""
+def prepare_stream(context: Context, directory: Path, file_count: int, is_write: bool,
+                   buffer_offset: int = 0) -> Callable[[], Load]:
+    """Each of `file_count` threads writes one new file with an fsync after each MiB, or reads and checks it.
+
+    The buffer starts `buffer_offset` bytes into a page. A FUSE request holds 256 pages, so any offset but 0 makes two
+    requests of each MiB.
+    """
     arguments = ["--bs=1M", f"--size={context.data_size // 2 // file_count >> 20}M", f"--directory={directory}",
-                 "--fallocate=none", "--verify=crc32c", f"--numjobs={file_count}", "--name=stream"]
+                 "--iomem=mmap", f"--iomem_align={buffer_offset}", "--fallocate=none", "--verify=crc32c",
+                 f"--numjobs={file_count}", "--name=stream"]
     write_arguments = ["--rw=write", "--sync=dsync", "--do_verify=0", *arguments]
     if is_write:
         return functools.partial(run_fio, [f"--runtime={round(context.duration * 1000)}ms", *write_arguments])
@@ -148,6 +154,7 @@ JOBS: dict[str, Callable[[Context, Path], Callable[[], Load]]] = {
     "write_4k_shared_16": prepare_shared_file,
     "write_1m_1": functools.partial(prepare_stream, file_count=1, is_write=True),
     "write_1m_8": functools.partial(prepare_stream, file_count=8, is_write=True),
+    "write_1m_unaligned_8": functools.partial(prepare_stream, file_count=8, is_write=True, buffer_offset=16),
     "read_1m_8": functools.partial(prepare_stream, file_count=8, is_write=False),
 }
 
