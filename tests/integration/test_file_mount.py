@@ -6,15 +6,18 @@ import errno
 import fcntl
 import mmap
 import os
+import platform
+import re
 import signal
 import struct
 import subprocess
 import sys
 import time
+import urllib.request
 
 import pytest
 
-from harness import wait_until
+from harness import reserve_port, wait_until
 from harness.files import RETRY_OPTIONS, Mover, create_tree, move_owner, send_verb, switch_user
 
 pytestmark = pytest.mark.root
@@ -82,6 +85,55 @@ def test_open_file_sees_overwrite_that_keeps_size_and_time(mounts):
             os.pwrite(writer.fileno(), data, 0)
             os.utime(writer.fileno(), ns=(1, 1))
             assert os.pread(reader.fileno(), 20_000, 0) == data
+
+
+def count_reused_lookups(metrics_address):
+    with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
+        return int(re.search(rb"^fhv_mount_reused_lookups_total (\d+)", response.read(), re.MULTILINE)[1])
+
+
+def test_stat_reuses_its_own_lookup_and_sees_every_change(shared_cluster, tree):
+    metrics_address = f"127.0.0.1:{reserve_port()}"
+    reader = shared_cluster.mount(tree, "--metrics-listen", metrics_address)
+    with (shared_cluster.mount(tree) / "file").open("wb", 0) as writer:
+        for size in range(1, 101):
+            writer.write(b"x")
+            assert (reader / "file").stat().st_size == size
+    assert count_reused_lookups(metrics_address) > 0
+
+
+@pytest.mark.skipif([int(part) for part in re.findall(r"\d+", platform.release())[:2]] < [6, 18],
+                    reason="FUSE_NOTIFY_PRUNE needs Linux 6.18")
+def test_stat_reuses_its_lookup_once_the_file_is_closed(shared_cluster, tree):
+    metrics_address = f"127.0.0.1:{reserve_port()}"
+    path = shared_cluster.mount(tree, "--metrics-listen", metrics_address) / "file"
+    with path.open("wb"):
+        assert path.stat().st_size == 0 and count_reused_lookups(metrics_address) == 0
+    wait_until(lambda: path.stat().st_size == 0 and count_reused_lookups(metrics_address) > 0, "a reused lookup")
+
+
+@pytest.mark.parametrize("reference", ["path descriptor", "reopened descriptor", "bind mount"])
+def test_getattr_without_a_lookup_sees_the_latest_change(mounts, tmp_path, reference):
+    """The thread's previous request is a lookup by an earlier system call, whose attributes are out of date."""
+    path = mounts[0] / "file"
+    with contextlib.ExitStack() as stack:
+        writer = stack.enter_context((mounts[1] / "file").open("wb", 0))
+        path.stat()
+        if reference == "bind mount":
+            (target := tmp_path / "file").touch()
+            subprocess.run(["mount", "--bind", path, target], check=True)
+            stack.callback(subprocess.run, ["umount", target], check=True)
+        elif reference == "path descriptor":
+            stack.callback(os.close, target := os.open(path, os.O_PATH))
+        else:
+            with path.open() as file:
+                stack.callback(os.close, target := os.open(f"/proc/self/fd/{file.fileno()}", os.O_PATH))
+        for size in range(1, 6):
+            writer.write(b"x")
+            assert os.stat(target).st_size == size
+            time.sleep(0.1)  # The mount asks the kernel to drop the inode meanwhile.
+            with expect_errno(errno.ENOTDIR):  # A stat that ends after its lookup.
+                os.stat(f"{path}/")
 
 
 def test_appends_are_atomic_and_run_once_across_moves_and_failover(cluster):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/metrics.h"
 #include "gateway/fuse/request.h"
 #include "volume/file/permissions.h"
 
@@ -24,9 +25,16 @@ TimeChange convert_time_change(const timespec& time, bool uses_current_time) {
 }
 
 Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info) {
+  static Metric& reuse_count = get_metric(MetricType::counter, "fhv_mount_reused_lookups_total",
+                                          "Stat calls that were answered with the attributes of their own lookup.");
   const auto& removed_files = request.mount.removed_special_files;
   if (const auto removed = removed_files.find(inode); removed != removed_files.end()) {
     co_return reply_attributes(request, removed->second);
+  }
+  if (const std::optional<Attributes>& lookup = request.previous_lookup;
+      lookup && lookup->inode == inode && request.mount.kernel_inodes.is_reached_only_by_stat(inode)) {
+    ++reuse_count;
+    co_return reply_attributes(request, *lookup);
   }
   const auto reply = co_await request.mount.session.execute({}, GetAttributes{inode});
   if (!reply) co_return request.reply_status(reply);

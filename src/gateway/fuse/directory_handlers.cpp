@@ -9,9 +9,9 @@
 namespace fhv::file {
 namespace {
 
-void reply_entry(FuseRequest& request, const FileResult<EntryReply>& reply) {
+void reply_entry(FuseRequest& request, const FileResult<EntryReply>& reply, bool is_lookup = false) {
   if (!reply) return request.reply_status(reply);
-  const fuse_entry_param entry = convert_entry(request.mount, reply->attributes);
+  const fuse_entry_param entry = issue_entry(request, reply->attributes, is_lookup);
   fuse_reply_entry(request.release(), &entry);
 }
 
@@ -31,7 +31,7 @@ Task<> look_up_entry(FuseRequest request, InodeNumber directory, std::string nam
   auto reply = co_await session.execute(caller, Lookup{{directory, std::move(name)}});
   if (reply && !may_reach_file(request.mount, caller, *reply)) reply = std::unexpected(EACCES);
   if (reply) session.record_lookup(fuse_req_ctx(request.get())->pid, epoch, reply->attributes);
-  reply_entry(request, reply);
+  reply_entry(request, reply, /*is_lookup=*/true);
 }
 
 template <typename Request>
@@ -71,8 +71,10 @@ Task<> remove_entry(FuseRequest request, InodeNumber directory, std::string name
   request.reply_status(reply);
 }
 
-void forget_inode(fuse_req_t request, InodeNumber inode, std::uint64_t) {
-  static_cast<MountState*>(fuse_req_userdata(request))->removed_special_files.erase(inode);
+void forget_inode(fuse_req_t request, InodeNumber inode, std::uint64_t lookup_count) {
+  MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  mount.removed_special_files.erase(inode);
+  mount.kernel_inodes.remove_lookups(inode, lookup_count);
   fuse_reply_none(request);
 }
 

@@ -63,7 +63,7 @@ Task<> create_file(FuseRequest request, InodeNumber directory, std::string name,
   // If another mount has just created a link or a directory there, ESTALE makes the kernel resolve the path again.
   if (!reply) co_return request.reply_status(reply.error() == EEXIST && !is_exclusive ? ESTALE : reply.error());
 
-  const fuse_entry_param entry = convert_entry(request.mount, reply->attributes);
+  const fuse_entry_param entry = issue_entry(request, reply->attributes);
   assign_handle(request.mount, file);
   if (fuse_reply_create(request.release(), &entry, &file) == 0) session.add_open_file(entry.ino);
 }
@@ -76,6 +76,7 @@ Task<> flush_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
 Task<> release_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
   co_await request.mount.locks.release_handle(inode, file.fh);
   request.mount.session.remove_open_file(inode);
+  request.mount.kernel_inodes.schedule_pruning(inode);
   request.reply_status(0);
 }
 

@@ -65,6 +65,7 @@ class KernelMount final : public FuseMount {
     {
       TaskScope scope;
       scope.spawn(dispatch_requests(result));
+      scope.spawn(state_.kernel_inodes.run_pruning(fuse_session_fd(session_)));
       scope.spawn(complete_at_termination(result));
       co_await result.wait_until(Instant::max());
     }

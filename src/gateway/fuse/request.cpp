@@ -1,7 +1,6 @@
 #include "gateway/fuse/request.h"
 
 #include "volume/file/permissions.h"
-
 namespace fhv::file {
 namespace {
 
@@ -51,8 +50,16 @@ struct stat convert_attributes(const Attributes& attributes) {
   return status;
 }
 
-fuse_entry_param convert_entry(const MountState& mount, const Attributes& attributes) {
+fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attributes, bool is_lookup) {
+  MountState& mount = request.mount;
+  std::uint64_t generation = 0;
+  if (mount.options.cache_timeout == 0s && !S_ISDIR(attributes.mode)) {
+    const bool is_for_stat = is_lookup && !mount.kernel_inodes.may_be_referenced(attributes.inode) &&
+                             mount.call_inspector.is_in_stat(fuse_req_ctx(request.get())->pid);
+    generation = mount.kernel_inodes.add_lookup(attributes.inode, is_for_stat);
+  }
   return {.ino = attributes.inode,
+          .generation = generation,
           .attr = convert_attributes(attributes),
           .attr_timeout = get_cache_seconds(mount),
           .entry_timeout = get_cache_seconds(mount)};

@@ -4,6 +4,8 @@
 
 #include <fuse3/fuse_lowlevel.h>
 
+#include "gateway/fuse/call_inspector.h"
+#include "gateway/fuse/kernel_inodes.h"
 #include "gateway/fuse/lock_table.h"
 #include "gateway/fuse/mount.h"
 
@@ -20,6 +22,8 @@ struct MountState {
   const MountOptions options;
   MountSession session;
   LockTable locks{session};
+  CallInspector call_inspector;
+  KernelInodes kernel_inodes;  // Empty with a cache timeout, since the kernel then skips lookups.
   std::uint64_t last_handle = 0;
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.
   // FIFOs, directories and the like that this mount has removed, and that the kernel may still have open.
@@ -86,7 +90,8 @@ void start_handler(fuse_req_t raw_request, Arguments... arguments) {
 }
 
 struct stat convert_attributes(const Attributes& attributes);
-fuse_entry_param convert_entry(const MountState& mount, const Attributes& attributes);
+// The caller must reply with the result, since it counts as one of the kernel's lookups of the inode.
+fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attributes, bool is_lookup = false);
 inline double get_cache_seconds(const MountState& mount) {
   return std::chrono::duration<double>(mount.options.cache_timeout).count();
 }

@@ -1,0 +1,40 @@
+#include "gateway/fuse/kernel_inodes.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <sys/syscall.h>
+
+#include "gateway/fuse/call_inspector.h"
+
+namespace fhv::file {
+namespace {
+
+TEST(KernelInodesTest, ReferenceCountsUntilTheKernelForgetsEveryLookup) {
+  KernelInodes inodes;
+  const std::uint64_t generation = inodes.add_lookup(7, /*is_for_stat=*/true);
+  EXPECT_TRUE(inodes.is_reached_only_by_stat(7));
+  EXPECT_EQ(inodes.add_lookup(7, /*is_for_stat=*/false), generation);
+  inodes.remove_lookups(7, 1);  // A late forget of the first lookup.
+  EXPECT_EQ(inodes.add_lookup(7, /*is_for_stat=*/true), generation);
+  EXPECT_FALSE(inodes.is_reached_only_by_stat(7));
+
+  inodes.remove_lookups(7, 2);
+  EXPECT_FALSE(inodes.is_reached_only_by_stat(7));
+  EXPECT_NE(inodes.add_lookup(7, /*is_for_stat=*/true), generation);
+  EXPECT_TRUE(inodes.is_reached_only_by_stat(7));
+}
+
+TEST(CallInspectorTest, OnlyABlockedStatOfAUserThreadCounts) {
+  const auto format_call = [](long number, std::string_view program_counter) {
+    return fmt::format("{} 0x3 0x7f10 0x7f20 0x0 0x0 0x0 0x7ffe {}\n", number, program_counter);
+  };
+  EXPECT_TRUE(is_stat_call(format_call(SYS_statx, "0x7f93")));
+  EXPECT_TRUE(is_stat_call(format_call(SYS_newfstatat, "0x7f93")));
+  EXPECT_FALSE(is_stat_call(format_call(SYS_openat, "0x7f93")));
+  EXPECT_FALSE(is_stat_call(format_call(SYS_statx, "0x0")));
+  EXPECT_FALSE(is_stat_call("running\n"));
+  EXPECT_FALSE(is_stat_call("-1 0x7ffe 0x7f93\n"));
+}
+
+}  // namespace
+}  // namespace fhv::file
