@@ -82,7 +82,8 @@ Task<> OwnerTracker::run_poll(PollKey key) {
   const LocateRequest request{.name = configuration_.properties.name,
                               .volume = configuration_.volume,
                               .generation = generation,
-                              .wait_ms = kLongPollDuration / 1ms};
+                              .wait_ms = kLongPollDuration / 1ms,
+                              .observed = observed_position_};
   const Result<VolumeStatus> status = co_await transport_.call(node_name, request, options);
 
   const std::uint64_t initial_report_count = report_count_;

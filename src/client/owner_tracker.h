@@ -31,6 +31,8 @@ class OwnerTracker {
 
   // Adopts the configuration if it is later than the cached one (F28), and notes the destination of a move.
   void observe_status(const VolumeStatus& status);
+  HistoryPosition get_observed_position() const { return observed_position_; }
+  void observe_position(HistoryPosition position) { observed_position_ = std::max(observed_position_, position); }
   // Makes the next polls involve the other members, until the owner answers.
   void suspect_owner() { is_owner_suspected_ = true; }
   // Starts the polls that are due, and returns at once.
@@ -55,6 +57,7 @@ class OwnerTracker {
   std::uint64_t report_count_ = 0;
   Instant serving_time_;
   bool is_serving_ = false;
+  HistoryPosition observed_position_;
 
   // These describe the current generation.
   std::string next_owner_name_;  // After the move in progress; empty if there is none.

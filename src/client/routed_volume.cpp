@@ -71,6 +71,7 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     Result<IoReply> reply = co_await send_attempt(request);
     if (reply) {
       if (guard) guard->mark_settled();
+      tracker_.observe_position({request.target.generation, reply->committed});
       if (!reply->next_owner_name.empty()) std::ignore = transport_.open_channel(reply->next_owner_name, Channel::data);
       co_return reply;
     }
@@ -101,6 +102,7 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
   const Configuration& configuration = get_configuration();
   request.target = {configuration.volume, configuration.owner.id, configuration.generation};
   request.client_epoch = epoch_;
+  request.observed = tracker_.get_observed_position();
   Attempt attempt{.reply = transport_.start_call(configuration.owner.name, std::to_underlying(IoRequest::kMethod),
                                                  encode_chain(request), {Channel::data, Duration::max()}),
                   .owner_id = configuration.owner.id,

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "node/handlers.h"
+#include "node/lost_tail.h"
 #include "node/owner_role.h"
 
 namespace fhv {
@@ -32,12 +33,16 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, cons
     reply = std::unexpected(std::move(checked.error()));
   } else if (volume.get_owner() == nullptr || !volume.get_owner()->is_serving()) {
     reply = volume.refuse_in_state("serve");
+  } else if (request.observed.generation < request.target.generation &&
+             volume.get_owner()->stop_at_lost_position(request.observed)) {
+    reply = volume.refuse_in_state("serve");
   } else {
     const bool is_mutation = request.request_id.has_value();
     const std::shared_ptr<Primary> primary = volume.get_owner()->get_primary();
     reply = co_await primary->execute(std::move(request));
     // Not at its arrival: a write can wait for a limit longer than the reports continue.
     if (is_mutation && volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
+    if (reply) reply->committed = primary->get_committed_sequence();
     if (!reply) reply = volume.attach_status(std::move(reply.error()));
     if (reply && volume.get_owner() != nullptr) reply->next_owner_name = volume.get_owner()->get_next_owner_name();
   }
@@ -69,6 +74,7 @@ Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest 
     co_return absence;
   }
   if (!identity.may_access(volume->get_name())) co_return deny_access(identity);
+  store_observed_position(*volume, request.observed);
   const auto has_answer = [&] {
     if (volume->get_configuration().is_deleted) return true;
     return volume->get_configuration().generation >= request.generation &&

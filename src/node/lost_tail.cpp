@@ -12,6 +12,8 @@ namespace {
 // One exchange must carry this within its timeout, even on a slow link.
 constexpr std::size_t kMaxTailBytes = 256 * kKiB;
 constexpr Duration kTailTimeout = 10s;
+// Nine years at a million per second. It keeps a client's false report from exhausting the sequences.
+constexpr Sequence kMaxMutationsPerGeneration = 1ULL << 48;
 
 // A part of a mutation must never become visible without the rest.
 Task<bool> has_merged_changes(Store& store, VolumeId volume, ChangeRange range) {
@@ -168,10 +170,24 @@ Task<> propose_discard(Volume& volume, Gap range, std::string initiator) {
   Configuration successor = draft_successor(volume.get_record(), current.start_sequence);
   successor.committed_sequence = current.committed_sequence;
   successor.unreported_copy = current.unreported_copy;
-  successor.discarded_ranges.push_back(
-      {successor.generation, range.after, range.through, volume.get_lost_range().has_value()});
+  const bool is_accepted_loss = volume.get_lost_range().has_value();
+  if (is_accepted_loss) successor.reported_loss = {.accepted_generation = successor.generation};
+  // A loss that a client reported lies beyond the start sequence, so no copy holds or awaits any part of it.
+  if (range.after < current.start_sequence)
+    successor.discarded_ranges.push_back({successor.generation, range.after, range.through, is_accepted_loss});
   finish_successor(successor, {Cause::discard, std::move(initiator), get_unix_milliseconds()});
   co_await volume.get_proposer()->propose_handoff(std::move(successor));
+}
+
+void store_observed_position(Volume& volume, HistoryPosition position) {
+  const Configuration& configuration = volume.get_configuration();
+  if (volume.get_role() != Role::witness || position.generation != configuration.generation ||
+      position.sequence <= std::max(configuration.start_sequence, volume.get_record().committed_sequence) ||
+      position.sequence - configuration.start_sequence > kMaxMutationsPerGeneration) {
+    return;
+  }
+  volume.update_record([&](Record& record) { record.committed_sequence = position.sequence; });
+  static_cast<void>(volume.get_node().store.sync());
 }
 
 bool remove_discarded_mutations(Store& store, Generation previous, const Configuration& next) {

@@ -22,6 +22,9 @@ Task<bool> discard_lost_tail(Volume& volume);
 // For a task spawned on an owner that lacks `range`. Resumes only if the successor is not chosen at once.
 Task<> propose_discard(Volume& volume, Gap range, std::string initiator);
 
+// A client polls the witness as soon as the owner fails, and so tells it of the writes since the owner's last report.
+void store_observed_position(Volume& volume, HistoryPosition position);
+
 // A disk that held discarded mutations can return later. Removes those that were discarded after generation `previous`.
 // Returns true if the copy must be rebuilt after an accepted loss: it may hold parts of the lost mutations, or data
 // that they overwrote and that the owner thus lacks. It is kept for now, because the owner may need the rest.

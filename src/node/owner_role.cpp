@@ -50,6 +50,11 @@ Task<> OwnerRole::run_activation() {
   }
   if (!volume_.is_active_copy()) co_return;
   if (volume_.get_configuration().stopped_since != 0) co_return volume_.get_proposer()->start_recovery();
+  if (const std::uint64_t lost_count = volume_.get_configuration().reported_loss.mutation_count; lost_count > 0) {
+    const Sequence start = volume_.get_configuration().start_sequence;
+    volume_.get_lost_range() = Gap{start, start + lost_count};
+    co_return;
+  }
   // From here on, the owner's content defines the volume.
   if (volume_.get_record().needs_rebuild) volume_.update_record([](Record& record) { record.needs_rebuild = false; });
   if (volume_.get_record().is_detached) primary_->pause();
@@ -120,6 +125,20 @@ Task<> OwnerRole::run_commit_reports() {
   } while (reported < (is_active() ? volume_.get_copy().get_last_sequence() : volume_.get_copy().applied) &&
            !node_.is_banned(witness.node));
   is_reporting_commits_ = false;
+}
+
+bool OwnerRole::stop_at_lost_position(HistoryPosition position) {
+  const std::uint64_t lost_count = count_lost_mutations(volume_.get_configuration(), position);
+  if (lost_count == 0) return false;
+  // Otherwise the client repeats its request.
+  if (!is_operation_running_) {
+    log_message(LogLevel::error,
+                "volume '{}': a client has seen {} mutations of generation {} that are lost; I/O stops",
+                volume_.get_name(), lost_count, position.generation);
+    const auto edit = [lost_count](Configuration& next) { next.reported_loss.mutation_count = lost_count; };
+    spawn_operation(change_generation(make_provenance(Cause::recovery, {}), edit), {});
+  }
+  return true;
 }
 
 void OwnerRole::observe_witness(const Member& witness) {

@@ -27,6 +27,9 @@ class OwnerRole {
   // Called after each mutation. The witness then learns the committed sequence within seconds (R18).
   void schedule_commit_report();
 
+  // Returns true if the history lacks what a client has seen, and then starts a generation that refuses I/O (R20).
+  bool stop_at_lost_position(HistoryPosition position);
+
   void mark_mirror_complete() { primary_->mark_mirror_complete(); }
   // Bumps the generation if the witness restarted, so that it can vote without a catch-up (R13).
   void observe_witness(const Member& witness);

@@ -12,7 +12,8 @@ constexpr Duration kPeerTimeout = 2s;
 
 Future<Status> OwnerRole::start_verb(const VerbRequest& request) {
   // An owner never becomes active if the data that it lacks is lost, and a deletion needs none of it.
-  const bool erases_incomplete_copy = request.verb == Verb::erase && !volume_.is_complete();
+  const bool erases_incomplete_copy =
+      request.verb == Verb::erase && (!volume_.is_complete() || volume_.get_lost_range());
   if ((!is_active() && !erases_incomplete_copy) || is_operation_running_) {
     return Future<Status>::make_ready(volume_.refuse_in_state("run a verb on"));
   }

@@ -187,9 +187,9 @@ VolumeStatus Volume::get_status(bool includes_history) const {
 std::unexpected<Error> Volume::refuse_in_state(std::string_view action) const {
   if (lost_range_) {
     return refuse(ErrorCode::wrong_state,
-                  "cannot {} volume '{}': both copies of {} writes are lost; restore a disk that has them, or run `fhv "
-                  "volume accept-loss`",
-                  action, get_name(), lost_range_->through - lost_range_->after);
+                  "cannot {} volume '{}': both copies of {} writes are lost; {}run `fhv volume accept-loss`", action,
+                  get_name(), lost_range_->through - lost_range_->after,
+                  is_complete() ? "" : "restore a disk that has them, or ");
   }
   return refuse(ErrorCode::wrong_state,
                 "cannot {} volume '{}' on node {}: at generation {} its role is {} and its state {}", action,

@@ -64,6 +64,16 @@ bool may_have_diverged(Sequence applied, const Configuration& previous, const Co
          });
 }
 
+std::uint64_t count_lost_mutations(const Configuration& configuration, HistoryPosition position) {
+  if (position.generation < configuration.reported_loss.accepted_generation) return 0;
+  // The first branch point is a summary, which proves nothing.
+  for (const BranchPoint& point : configuration.branch_points | std::views::drop(1)) {
+    if (point.generation > position.generation)
+      return position.sequence - std::min(position.sequence, point.start_sequence);
+  }
+  return 0;
+}
+
 bool has_move_ended(const Record& record, MoveId move) {
   return std::ranges::count(record.configuration.ended_moves, move) + std::ranges::count(record.aborted_moves, move) >
          0;

@@ -33,6 +33,9 @@ Sequence find_decided_sequence(const Configuration& previous, const Configuratio
 // (R19). Their sequences can have been given to other mutations only after both copies lost writes.
 bool may_have_diverged(Sequence applied, const Configuration& previous, const Configuration& next);
 
+// Returns how many mutations up to `position` are proven to be lost, unless an operator has accepted that (R20).
+std::uint64_t count_lost_mutations(const Configuration& configuration, HistoryPosition position);
+
 bool has_move_ended(const Record& record, MoveId move);
 
 }  // namespace fhv

@@ -86,6 +86,20 @@ struct BranchPoint {
   bool operator==(const BranchPoint&) const = default;
 };
 
+// A client has seen the mutations up to `sequence` committed under `generation`.
+struct HistoryPosition {
+  Generation generation = 0;
+  Sequence sequence = 0;
+  auto operator<=>(const HistoryPosition&) const = default;
+};
+
+// Mutations that a client has seen and that a branch point cut off, so that they are not a gap of any copy (R20).
+struct ReportedLoss {
+  std::uint64_t mutation_count = 0;    // Unless 0, the owner refuses I/O.
+  Generation accepted_generation = 0;  // An operator has accepted every loss before this generation.
+  bool operator==(const ReportedLoss&) const = default;
+};
+
 inline constexpr std::size_t kHistoryLimit = 32;
 
 // The immutable value that the members of the previous generation chose (R1).
@@ -117,6 +131,7 @@ struct Configuration {
   // Oldest first. The first one summarizes those that were removed or never recorded: it has their highest generation
   // and their lowest start sequence. Empty in a claim, and if a version without this field chose the configuration.
   std::vector<BranchPoint> branch_points;
+  ReportedLoss reported_loss;
   bool operator==(const Configuration&) const = default;
 };
 

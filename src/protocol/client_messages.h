@@ -25,6 +25,7 @@ struct IoReply {
   Bytes result;                 // Encoded by the volume kind.
   std::vector<Bytes> data;      // One element per Transaction::attach_extent call.
   std::string next_owner_name;  // During a move that replaces the owner, so that the client can connect in advance.
+  Sequence committed = 0;       // Under the request's generation. It covers what the request wrote or read.
 };
 
 // Sent to the owner on Channel::data. Refused at once with `wrong_state` while the volume is not attached (P5).
@@ -39,6 +40,7 @@ struct IoRequest {
   std::optional<RequestId> request_id;  // Absent for a read-only request.
   Bytes command;                        // Encoded by the volume kind.
   Bytes data;                           // Bulk payload, kept apart from `command` so that it is never copied.
+  HistoryPosition observed;  // The latest IoReply::committed. An owner whose history lacks it stops the volume (R20).
 };
 
 // Looks up `volume`, or else the record with `name`, preferring one that is not deleted. Fails with `not_found`.
@@ -52,6 +54,7 @@ struct LocateRequest {
   Generation generation = 0;
   std::uint32_t wait_ms = 0;
   bool includes_history = false;
+  HistoryPosition observed;  // As in IoRequest. A witness stores it, as it does the owner's reports.
 };
 
 // Asks a copy to probe the other copy, and to fail over if that is silent. Replies at once. A wrong report is harmless.

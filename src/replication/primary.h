@@ -42,6 +42,7 @@ class Primary {
   bool is_serving() const { return is_active() && !is_paused_; }
   bool is_mirror_complete() const { return is_mirror_complete_; }
   void mark_mirror_complete() { is_mirror_complete_ = true; }
+  Sequence get_committed_sequence() const { return committed_; }
   std::uint64_t get_written_bytes() const { return written_bytes_; }
 
   // The caller keeps the primary alive until the task finishes.

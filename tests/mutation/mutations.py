@@ -111,5 +111,9 @@ MUTATIONS = [
     Mutation("R19-branch-point-forgotten", "ownership/successor.cpp",
              "points.front().generation = points[1].generation;", "", "fleet_test"),
     force_false("R19-other-branch-kept", "ownership/acceptor.cpp", "!previous.branch_points.empty()", "fleet_test"),
+    Mutation("R20-position-ignored", "node/owner_role.cpp", "if (lost_count == 0) return false;",
+             "if (lost_count + 1 != 0) return false;"),
+    Mutation("R20-witness-not-told", "node/client_handlers.cpp", "store_observed_position(*volume, request.observed);",
+             "", "fleet_test"),
     Mutation("P5-served-while-detached", "replication/primary.cpp", "is_paused_ = true;", ""),
 ]

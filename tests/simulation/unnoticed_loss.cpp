@@ -24,15 +24,21 @@ class UnnoticedLoss {
                                          &cluster_.get_host(initial_.mirror.name)};
     if (random_.draw_chance(0.5)) std::swap(copies[0], copies[1]);
     const std::array old_disks{copies[0]->get_durable_image(), copies[1]->get_durable_image()};
-    if (!caller_->run_task(write_cells(1 + random_.draw_below(4)))) return;
+    const std::shared_ptr<Client> writer = create_client(caller_->get_transport(), {kRetryTimeout});
+    if (!caller_->run_task(write_cells(1 + random_.draw_below(4), writer))) return;
     random_.run_for(random_.draw_duration(1ms, 2s));
     for (SimulatedHost* host : copies) host->crash(false);
     const StoreImage diverged_disk = copies[0]->get_durable_image();
     for (std::size_t index = 0; index < copies.size(); ++index) copies[index]->replace_disk(old_disks[index]);
+    const bool has_surviving_writer = random_.draw_chance(0.5);
+    if (has_surviving_writer && random_.draw_chance(0.5)) std::ignore = caller_->run_task(is_served(*writer));
     cluster_.start_hosts();
     random_.run_for(30s);
-    // The witness can have heard of the writes after all.
+    if (has_surviving_writer && caller_->run_task(is_served(*writer)))
+      return report_.record_violation("loss hidden from its writer: {}", format_configuration(history_.get_latest()));
+    // There is nothing to accept unless the witness or the owner has heard of the writes.
     std::ignore = caller_->run_task(accept_volume_loss(caller_->get_transport(), get_name(), "operator"));
+    if (has_surviving_writer && !caller_->run_task(write_cells(1, writer))) return;
 
     if (!change_generations(random_.draw_below(80)) || !wait_for_equal_copies()) return;
     const std::optional<CellValues> expected = caller_->run_task(read_cells());
@@ -47,9 +53,14 @@ class UnnoticedLoss {
  private:
   const std::string& get_name() const { return history_.get_latest().properties.name; }
 
-  // Uses a new client, which knows of no earlier write.
-  Task<std::optional<CellValues>> run_requests(std::vector<CellRequest> requests) {
-    const std::unique_ptr<Client> client = create_client(caller_->get_transport(), {kRetryTimeout});
+  Task<bool> is_served(Client& client) {
+    const auto volume = co_await client.open_volume_by_id(initial_.volume);
+    co_return volume&& co_await access_cells(**volume, {.cell_size = scenario_.cell_size});
+  }
+
+  // Without `client`, uses a new one, which knows of no earlier write.
+  Task<std::optional<CellValues>> run_requests(std::vector<CellRequest> requests, std::shared_ptr<Client> client = {}) {
+    if (!client) client = create_client(caller_->get_transport(), {kRetryTimeout});
     const auto volume = co_await client->open_volume_by_id(history_.get_latest().volume);
     CellValues values;
     for (const CellRequest& request : requests) {
@@ -63,7 +74,7 @@ class UnnoticedLoss {
     co_return values;
   }
 
-  Task<std::optional<CellValues>> write_cells(std::size_t count) {
+  Task<std::optional<CellValues>> write_cells(std::size_t count, std::shared_ptr<Client> client = {}) {
     const bool is_file = history_.get_latest().properties.kind == VolumeKind::file;
     std::vector<CellRequest> requests(count);
     for (CellRequest& request : requests) {
@@ -71,7 +82,7 @@ class UnnoticedLoss {
                  .first_cell = random_.draw_below(scenario_.cell_count),
                  .cell_size = scenario_.cell_size};
     }
-    return run_requests(std::move(requests));
+    return run_requests(std::move(requests), std::move(client));
   }
 
   Task<std::optional<CellValues>> read_cells() {

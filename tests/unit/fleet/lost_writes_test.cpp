@@ -19,7 +19,8 @@ class LostWrites : public LostDiskFixture {
   }
 
   Task<Result<IoReply>> execute_command(block::Command command, Bytes data) {
-    const std::unique_ptr<Client> client = create_client(get_transport(), {10s});
+    const std::shared_ptr<Client> client =
+        persistent_client ? persistent_client : create_client(get_transport(), {10s});
     const auto volume = co_await client->open_volume("v0");
     if (!volume) co_return std::unexpected(volume.error());
     co_return co_await (*volume)->execute({encode(command), data, !data.empty()});
@@ -37,6 +38,7 @@ class LostWrites : public LostDiskFixture {
     return Bytes::concatenate(reply->data).view().front();
   }
 
+  // Both copies lose the writes since SetUp.
   void roll_back_copies() {
     for (const Member& copy : {configuration.owner, configuration.mirror}) stop_node(copy);
     for (const Member& copy : {configuration.owner, configuration.mirror})
@@ -87,6 +89,7 @@ class LostWrites : public LostDiskFixture {
   }
 
   std::map<std::string, StoreImage> old_disks;  // With block 0 only.
+  std::shared_ptr<Client> persistent_client;    // If null, each request uses a new client.
 };
 
 TEST_F(LostWrites, HealthyVolumeHasNoLossToAccept) {
@@ -198,6 +201,65 @@ TEST_F(UnnoticedLoss, DiskFromAGenerationThatAllMembersForgotIsRebuilt) {
   cluster->start_hosts();
   change_generations(3);
   expect_rebuild(diverged_disk);
+}
+
+// The witness has not heard of the last two writes, but their client still runs.
+class SurvivingClient : public LostWrites {
+ protected:
+  void SetUp() override {
+    LostWrites::SetUp();
+    persistent_client = create_client(get_transport(), {10s});
+    write_block(1, 'b');
+    write_block(2, 'c');
+  }
+
+  void TearDown() override {
+    const ProcessContext context(caller->get_process());
+    persistent_client.reset();
+  }
+};
+
+TEST_F(SurvivingClient, TellsTheWitnessDuringTheOutageSoThatTheRightDiskCanReturn) {
+  const StoreImage current_disk = copy_disks()[configuration.mirror.name];
+  for (const Member& copy : {configuration.owner, configuration.mirror}) stop_node(copy);
+  EXPECT_FALSE(read_block(1));
+  const std::shared_ptr<Client> unused_client = std::exchange(persistent_client, nullptr);
+  roll_back_copies();
+  expect_refusal_across_restart(2);
+  restart_with_disk(configuration.mirror, current_disk);
+  persistent_client = unused_client;
+  expect_content("abc");
+}
+
+TEST_F(SurvivingClient, StopsAVolumeThatResumedWithoutItsWrites) {
+  const std::shared_ptr<Client> informed_client = std::exchange(persistent_client, nullptr);
+  roll_back_copies();
+  for (const std::uint64_t index : {3, 4, 5}) write_block(index, 'd');
+  persistent_client = informed_client;
+  EXPECT_FALSE(read_block(1));
+  persistent_client = nullptr;
+  expect_refusal_across_restart(2);
+  persistent_client = informed_client;
+  expect_resumption({"a\0\0ddd", 6});
+}
+
+TEST_F(SurvivingClient, DoesNotStopAVolumeThatKeptItsWritesThroughAPowerLoss) {
+  for (SimulatedHost& host : cluster->hosts) host.crash(true);
+  cluster->start_hosts();
+  expect_content("abc");
+}
+
+TEST_F(SurvivingClient, StoppedVolumeCanBeDeleted) {
+  roll_back_copies();
+  expect_refusal(2);
+  EXPECT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test")));
+}
+
+TEST_F(LostWrites, WitnessIgnoresAnImpossiblePosition) {
+  const LocateRequest request{.volume = configuration.volume, .observed = {configuration.generation, ~Sequence{0}}};
+  ASSERT_TRUE(caller->call_node(configuration.witness.name, request));
+  fail_over_to_mirror();
+  EXPECT_EQ(read_block(0).value(), 'a');
 }
 
 TEST_F(LostWrites, WitnessHearsOfAWriteThatWaitedForALimit) {
