@@ -13,6 +13,11 @@ constexpr Duration kMinimumChunkDelay = 1ms;
 constexpr Duration kMinimumRetryDelay = 100ms;
 constexpr Duration kMaximumRetryDelay = 30s;
 
+void add_range(std::map<Address, Address>& ranges, const Address& start, const Address& end) {
+  Address& pending_start = ranges.try_emplace(end, start).first->second;
+  pending_start = std::min(pending_start, start);
+}
+
 bool can_scrub(const Volume& volume) { return volume.is_active_copy() && volume.is_complete(); }
 
 // Gives up the copy if it cannot be repaired. Precondition: can_scrub(volume).
@@ -21,14 +26,15 @@ Task<Result<ScrubResult>> scrub_next_chunk(Volume& volume, Address cursor) {
   const Generation generation = volume.get_configuration().generation;
   Result<ScrubResult> result = co_await scrub_chunk(node.store, node.transport, volume.get_configuration(),
                                                     volume.get_other_copy(), std::move(cursor));
-  if (result) {
+  if (result && result->status) {
     get_metric(MetricType::counter, "fhv_scrubbed_bytes_total", "Bytes verified by the scrub.") += result->byte_count;
     co_return result;
   }
-  log_message(LogLevel::warning, "volume '{}': the scrub failed: {}", volume.get_name(), result.error().message);
+  const Error& error = result ? result->status.error() : result.error();
+  log_message(LogLevel::warning, "volume '{}': the scrub failed: {}", volume.get_name(), error.message);
   ++get_metric(MetricType::counter, "fhv_scrub_failures_total", "Damaged ranges that the scrub could not repair.");
   const bool is_unchanged = volume.get_configuration().generation == generation;
-  if (result.error().code == ErrorCode::corrupt && is_unchanged) volume.spawn(evacuate_copy(volume, false));
+  if (error.code == ErrorCode::corrupt && is_unchanged) volume.spawn(evacuate_copy(volume, false));
   co_return result;
 }
 
@@ -59,8 +65,7 @@ void Scrubber::report_damage(VolumeId volume, const Address& start, const Addres
   Volume* found = volumes_.find_volume(volume);
   if (found == nullptr) return;
   const auto [entry, is_new] = reported_ranges_.try_emplace(volume);
-  Address& pending_start = entry->second.try_emplace(end, start).first->second;
-  pending_start = std::min(pending_start, start);
+  add_range(entry->second, start, end);
   if (is_new) scope_.spawn(repair_reported_ranges(*found, entry->second));
 }
 
@@ -88,12 +93,15 @@ Task<> Scrubber::repair_reported_ranges(Volume& volume, Ranges& ranges) {
     const Address start = range->second;
     Result<ScrubResult> result = make_error(ErrorCode::wrong_state, "the copy is inactive or incomplete");
     if (can_scrub(volume)) result = co_await scrub_next_chunk(volume, start);
-    if (!result) {
-      co_await volume.get_change_signal().wait_until(get_time() + backoff.draw_delay());
-    } else if (range->second == start) {  // Otherwise a report has extended the range meanwhile.
+    const bool is_repaired = result && result->status;
+    // A report can have extended the range meanwhile.
+    if (result && range->second == start && (is_repaired || result->next < end)) {
+      // A chunk that stays damaged becomes a range of its own.
+      if (!is_repaired) add_range(ranges, start, result->next);
       range->second = std::move(result->next);
       if (range->second >= end) ranges.erase(range);
     }
+    if (!is_repaired) co_await volume.get_change_signal().wait_until(get_time() + backoff.draw_delay());
   }
   reported_ranges_.erase(volume.get_configuration().volume);
 }

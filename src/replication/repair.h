@@ -8,17 +8,18 @@ namespace fhv {
 inline constexpr Duration kRepairTimeout = 10s;
 
 // Rewrites the local content in [start, end) from the copy on `source` (R14). It stops without effect if the local copy
-// is dropped meanwhile.
+// is dropped meanwhile. If that copy is damaged too, it repairs every sector that is intact there, and fails with
+// `unreachable` if any is not.
 Task<Status> repair_range(Store& store, Transport& transport, Configuration configuration, Member source, Address start,
                           Address end);
 
 struct ScrubResult {
   Address next;
   std::uint64_t byte_count = 0;
+  Status status;  // `corrupt` if damage remains although the source supplied the range.
 };
 
 // Verifies the checksums of the next chunk of the local copy from `start`, and repairs it from `source` if needed.
-// Fails with `corrupt` if damage remains.
 Task<Result<ScrubResult>> scrub_chunk(Store& store, Transport& transport, Configuration configuration, Member source,
                                       Address start);
 

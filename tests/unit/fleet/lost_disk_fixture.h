@@ -18,6 +18,14 @@ class LostDiskFixture : public SimulatedFleet {
 
   Status create_first_volume() { return caller->run_task(create_volume(get_transport(), specs.front(), "test")); }
 
+  Task<Result<IoReply>> execute_command(block::Command command, Bytes data) {
+    const std::shared_ptr<Client> client =
+        persistent_client ? persistent_client : create_client(get_transport(), {10s});
+    const auto volume = co_await client->open_volume("v0");
+    if (!volume) co_return std::unexpected(volume.error());
+    co_return co_await (*volume)->execute({encode(command), data, !data.empty()});
+  }
+
   std::map<std::string, StoreImage> copy_disks() const {
     std::map<std::string, StoreImage> disks;
     for (const SimulatedHost& host : cluster->hosts) disks[host.get_name()] = host.get_durable_image();
@@ -51,6 +59,7 @@ class LostDiskFixture : public SimulatedFleet {
 
   std::map<std::string, StoreImage> initial_disks;  // From before v0.
   Configuration configuration;                      // Generation 1 of v0.
+  std::shared_ptr<Client> persistent_client;        // If null, each request uses a new client.
 };
 
 }  // namespace fhv

@@ -18,14 +18,6 @@ class LostWrites : public LostDiskFixture {
     old_disks = copy_disks();
   }
 
-  Task<Result<IoReply>> execute_command(block::Command command, Bytes data) {
-    const std::shared_ptr<Client> client =
-        persistent_client ? persistent_client : create_client(get_transport(), {10s});
-    const auto volume = co_await client->open_volume("v0");
-    if (!volume) co_return std::unexpected(volume.error());
-    co_return co_await (*volume)->execute({encode(command), data, !data.empty()});
-  }
-
   void write_block(std::uint64_t index, char fill) {
     const Bytes data = Bytes::copy_from(std::string(kBlockSize, fill));
     ASSERT_TRUE(caller->run_task(execute_command(block::Write{.offset = index * kBlockSize}, data)));
@@ -89,7 +81,6 @@ class LostWrites : public LostDiskFixture {
   }
 
   std::map<std::string, StoreImage> old_disks;  // With block 0 only.
-  std::shared_ptr<Client> persistent_client;    // If null, each request uses a new client.
 };
 
 TEST_F(LostWrites, HealthyVolumeHasNoLossToAccept) {

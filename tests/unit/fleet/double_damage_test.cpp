@@ -1,0 +1,70 @@
+// Both copies of a volume are damaged within one chunk of a transfer (R14).
+
+#include "lost_disk_fixture.h"
+
+namespace fhv {
+namespace {
+
+class DoubleDamage : public LostDiskFixture {
+ protected:
+  static constexpr std::uint64_t kBlockSize = 4 * kKiB;
+  static constexpr std::uint64_t kBlockCount = 80;  // More than one chunk.
+
+  void SetUp() override {
+    LostDiskFixture::SetUp();
+    for (std::uint64_t index = 0; index < kBlockCount; ++index) {
+      const Bytes data = Bytes::copy_from(std::string(kBlockSize, static_cast<char>('a' + index)));
+      ASSERT_TRUE(caller->run_task(execute_command(block::Write{.offset = index * kBlockSize}, data)));
+    }
+    cluster->simulator.run_for(10s);
+  }
+
+  void damage_block(const Member& copy, std::uint64_t index) {
+    SimulatedHost& host = cluster->get_host(copy.name);
+    const ProcessContext context(host.get_process());
+    for (const auto& [address, entry] : host.get_image().get_copy(configuration.volume).content.get_entries()) {
+      if (address.space == Address::Space::extents && address.offset == index * kBlockSize)
+        return host.get_store().inject_corruption(configuration.volume, Address(address));
+    }
+    FAIL() << "no extent starts at block " << index;
+  }
+
+  std::vector<std::uint64_t> list_damaged_blocks(const Member& copy) {
+    std::vector<std::uint64_t> indexes;
+    const MemoryCopy& stored = cluster->get_host(copy.name).get_image().get_copy(configuration.volume);
+    for (const auto& [address, entry] : stored.content.get_entries()) {
+      if (entry.is_corrupt) indexes.push_back(address.offset / kBlockSize);
+    }
+    return indexes;
+  }
+
+  Result<IoReply> read_blocks(std::uint64_t first_index, std::uint64_t count) {
+    return caller->run_task(
+        execute_command(block::Read{.offset = first_index * kBlockSize, .length = count * kBlockSize}, {}));
+  }
+};
+
+TEST_F(DoubleDamage, ReadSucceedsAndBothCopiesAreRepairedIfAdjacentBlocksAreDamaged) {
+  damage_block(configuration.owner, 5);
+  damage_block(configuration.mirror, 6);
+  const Result<IoReply> reply = read_blocks(5, 2);
+  ASSERT_TRUE(reply) << reply.error().message;
+  EXPECT_EQ(Bytes::concatenate(reply->data).view(), std::string(kBlockSize, 'f') + std::string(kBlockSize, 'g'));
+  cluster->simulator.run_for(10s);
+  EXPECT_EQ(caller->run_task(verify_volume(get_transport(), configuration)).value().difference, "");
+  EXPECT_EQ(scan().volumes.at(configuration.volume).configuration.generation, configuration.generation);
+}
+
+TEST_F(DoubleDamage, BlockThatBothCopiesLostDoesNotBlockTheRepairOfOthers) {
+  for (const std::uint64_t index : {1, 3, 9, 70}) damage_block(configuration.owner, index);
+  for (const std::uint64_t index : {2, 3, 12}) damage_block(configuration.mirror, index);
+  EXPECT_NE(caller->run_task(verify_volume(get_transport(), configuration)).value().difference, "");
+  cluster->simulator.run_for(60s);
+  for (const Member& copy : {configuration.owner, configuration.mirror})
+    EXPECT_EQ(list_damaged_blocks(copy), std::vector<std::uint64_t>{3}) << copy.name;
+  EXPECT_TRUE(read_blocks(4, 12));
+  EXPECT_FALSE(read_blocks(3, 1));
+}
+
+}  // namespace
+}  // namespace fhv
