@@ -9,7 +9,7 @@
 int main(int argument_count, char** arguments) {
   constexpr std::array kViolationNames{
       "none",       "two successors", "two authoritative copies", "acknowledged write lost",
-      "stale read", "stalled owner",  "name owned twice"};
+      "stale read", "stalled owner",  "name owned twice",         "diverged copies"};
   std::string text;
   for (int index = 1; index < argument_count; ++index) text.append(arguments[index]).append(" ");
   const auto options = fhv::model::parse_options(text);

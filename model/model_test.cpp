@@ -13,13 +13,14 @@ TEST(Model, SmallBoundsHaveNoViolation) {
   for (const char* bounds :
        {"restarts=0 old_disk=0", "nodes=3 restarts=0 ballots=1", "generations=2 restarts=0 ballots=1",
         "discards restarts=0 old_disk=0 data_losses=1 ballots=1",
-        "discards generations=2 restarts=0 old_disk=0 data_losses=2 ballots=1", "names nodes=5 restarts=0"}) {
+        "discards generations=2 restarts=0 old_disk=0 data_losses=2 ballots=1", "names nodes=5 restarts=0", "racks=2",
+        "racks=3", "racks=4", "revival nodes=4", "lineage generations=5 writes=2 replacements=5"}) {
     EXPECT_TRUE(run_search(bounds).is_exhaustive) << bounds;
   }
 }
 
 TEST(Model, RejectsInvalidOptions) {
-  for (const char* text : {"nodes=9", "nodes=x", "no_such_switch", "restarts=3 old_disk=1"}) {
+  for (const char* text : {"nodes=9", "nodes=x", "no_such_switch", "restarts=3 old_disk=1", "generations=5"}) {
     EXPECT_FALSE(parse_options(text).has_value()) << text;
   }
 }
@@ -65,6 +66,15 @@ const SwitchCase kSwitchCases[] = {
     {"audit_ignores_missing_records", "names nodes=5 restarts=0", Violation::name_owned_twice},
     {"audit_confirms_later_boot", "names nodes=5 restarts=0", Violation::name_owned_twice},
     {"no_own_claim_check", "names nodes=5 restarts=0", Violation::name_owned_twice},
+    {"no_claim_spread", "racks=3", Violation::name_owned_twice},
+    {"no_rack_majority", "racks=4", Violation::name_owned_twice},
+    {"relearned_records_suffice", "revival nodes=5", Violation::two_successors},
+    {"one_listed_peer_suffices", "revival nodes=5", Violation::two_successors},
+    {"no_deletion_copies", "revival nodes=4 generations=2", Violation::two_successors},
+    {"no_open_history", "lineage generations=4 writes=2", Violation::lost_write},
+    {"no_branch_points", "lineage generations=5 writes=2 clients=0", Violation::diverged_copies},
+    {"no_branch_summary", "lineage generations=5 writes=2 clients=0 replacements=5", Violation::diverged_copies},
+    {"no_client_position", "lineage generations=3 writes=1", Violation::stale_read},
 };
 
 INSTANTIATE_TEST_SUITE_P(, ModelSwitch, testing::ValuesIn(kSwitchCases),

@@ -8,14 +8,7 @@ namespace {
 
 constexpr int kMemberCount = 3;
 
-bool has_node(NodeSet nodes, int node) { return (nodes >> node & 1) != 0; }
-
 }  // namespace
-
-NameState& NameProtocol::add_transition(const char* name, int node, int creator_index) {
-  transitions_.push_back({state_, {name, node, creator_index, 0}});
-  return transitions_.back().state;
-}
 
 void NameProtocol::record_answer(FleetQuery& query, int node) const {
   query.answered_nodes |= 1 << node;
@@ -51,7 +44,7 @@ void NameProtocol::expand_restarts(int node) {
 void NameProtocol::expand_placements() {
   constexpr NodeSet kFirstMembers = (1 << kMemberCount) - 1;
   for (int shift = 0; shift + kMemberCount <= options_.node_count; ++shift) {
-    NameState& next = add_transition("is the first member of", shift, 1);
+    NameState& next = add_transition("is the first member of creator", shift, 1);
     next.creators[0].members = kFirstMembers;
     next.creators[1].members = kFirstMembers << shift;
   }
@@ -61,7 +54,7 @@ void NameProtocol::expand_creator(int creator_index, int node) {
   const Creator& creator = state_.creators[creator_index];
   const bool has_claimed = creator.claimed_members == creator.members;
   if (has_node(creator.members & ~creator.claimed_members, node)) {
-    NameState& next = add_transition("stores the claim of", node, creator_index);
+    NameState& next = add_transition("stores the claim of creator", node, creator_index);
     next.record_holders[creator_index] |= 1 << node;
     next.creators[creator_index].claimed_members |= 1 << node;
   }
@@ -73,13 +66,14 @@ void NameProtocol::expand_creator(int creator_index, int node) {
       has_node(creator.claimed_members & ~state_.record_holders[creator_index], node) && !options_.no_own_claim_check;
   // The creator would cancel its claim, after which no violation is possible.
   if (has_node(state_.record_holders[1 - creator_index], node) || lacks_own_claim) return;
-  record_answer(add_transition("answers the query of", node, creator_index).creators[creator_index].query, node);
+  record_answer(add_transition("answers the query of creator", node, creator_index).creators[creator_index].query,
+                node);
 }
 
 void NameProtocol::expand_activation(int creator_index) {
   const Creator& creator = state_.creators[creator_index];
   if (creator.claimed_members != creator.members || !has_all_answers(creator)) return;
-  NameState& next = add_transition("activates its claim", kNoNode, creator_index);
+  NameState& next = add_transition("the claim is activated by creator", kNoNode, creator_index);
   next.creators[creator_index] = {.is_activated = 1};
   if (next.creators[1 - creator_index].is_activated != 0) next.violation = Violation::name_owned_twice;
 }
@@ -105,33 +99,21 @@ void NameProtocol::expand_audit(int node) {
   add_transition("is confirmed by the audit", node).unaudited_nodes &= ~(1 << node);
 }
 
-const std::vector<NameProtocol::Transition>& NameProtocol::expand_state(const NameState& state) {
-  state_ = state;
-  transitions_.clear();
-  if (state.creators[0].members == 0 && state.creators[0].is_activated == 0) {
-    expand_placements();
-    return transitions_;
-  }
+void NameProtocol::add_transitions() {
+  if (state_.creators[0].members == 0 && state_.creators[0].is_activated == 0) return expand_placements();
   // An audit confirms only the nodes that were unaudited when it began.
-  const bool has_audit_effect = state.unaudited_nodes != 0 || options_.audit_confirms_later_boot;
-  if (state.auditor.is_running == 0 && has_audit_effect && !options_.no_audit)
+  const bool has_audit_effect = state_.unaudited_nodes != 0 || options_.audit_confirms_later_boot;
+  if (state_.auditor.is_running == 0 && has_audit_effect && !options_.no_audit)
     add_transition("the audit begins", kNoNode).auditor.is_running = 1;
   for (int node = 0; node < options_.node_count; ++node) {
     expand_restarts(node);
-    if (state.auditor.is_running != 0) expand_audit(node);
+    if (state_.auditor.is_running != 0) expand_audit(node);
   }
   for (int index = 0; index < kCreatorCount; ++index) {
-    if (state.creators[index].is_activated != 0) continue;
+    if (state_.creators[index].is_activated != 0) continue;
     for (int node = 0; node < options_.node_count; ++node) expand_creator(index, node);
     expand_activation(index);
   }
-  return transitions_;
-}
-
-std::string NameProtocol::format_action(const Action& action) const {
-  const std::string creator = action.argument < 0 ? "" : "creator " + std::to_string(action.argument) + " ";
-  if (action.node == kNoNode) return creator + action.name;
-  return "n" + std::to_string(action.node) + " " + action.name + " " + creator;
 }
 
 }  // namespace fhv::model

@@ -3,16 +3,11 @@
 // Two creators of one name, one audit of the records, and nodes that restart or lose their disks (R16). A claim's
 // activation is one step here; Protocol covers the choice of a successor.
 
-#include <string>
-#include <vector>
-
-#include "options.h"
-#include "state.h"
+#include "basic_protocol.h"
 
 namespace fhv::model {
 
 inline constexpr int kCreatorCount = 2;
-using NodeSet = std::uint8_t;  // One bit per node.
 
 // A query of the fleet, which reaches the nodes one at a time and may end while some are silent.
 struct FleetQuery {
@@ -42,26 +37,14 @@ struct NameState {
   std::uint8_t restart_count, lost_disk_count;
   Violation violation;
 };
-static_assert(std::has_unique_object_representations_v<NameState>);
 
-inline std::size_t get_used_size(const NameState& state) { return sizeof state; }
-
-class NameProtocol {
+class NameProtocol : public BasicProtocol<NameState> {
  public:
-  struct Transition {
-    NameState state;
-    Action action;
-  };
-
-  explicit NameProtocol(const Options& options) : options_(options) {}
-
+  using BasicProtocol::BasicProtocol;
   NameState make_initial_state() const { return {}; }
-  // The result is valid until the next call.
-  const std::vector<Transition>& expand_state(const NameState& state);
-  std::string format_action(const Action& action) const;
 
  private:
-  NameState& add_transition(const char* name, int node, int creator_index = -1);
+  void add_transitions() override;
   void record_answer(FleetQuery& query, int node) const;
   bool can_hide_volume(const FleetQuery& query) const;
   bool has_all_answers(const Creator& creator) const;
@@ -70,10 +53,6 @@ class NameProtocol {
   void expand_creator(int creator_index, int node);
   void expand_activation(int creator_index);
   void expand_audit(int node);
-
-  const Options options_;
-  NameState state_{};  // The state that is being expanded.
-  std::vector<Transition> transitions_;
 };
 
 }  // namespace fhv::model

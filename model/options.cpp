@@ -17,7 +17,7 @@ struct OptionField {
 
 const std::map<std::string, OptionField> kFields = {
     {"nodes", {&Options::node_count, 3, kMaxNodes}},
-    {"generations", {&Options::generation_limit, 1, kMaxGeneration}},
+    {"generations", {&Options::generation_limit, 1, 2 * kMaxGeneration}},
     {"writes", {&Options::write_limit, 0, 8}},
     {"handoffs", {&Options::handoff_limit, 0, 8}},
     {"ballots", {&Options::ballot_limit, 0, 7}},
@@ -26,6 +26,12 @@ const std::map<std::string, OptionField> kFields = {
     {"discards", {&Options::discards}},
     {"data_losses", {&Options::data_loss_limit, 0, 2}},
     {"names", {&Options::names}},
+    {"racks", {&Options::rack_count, 2, 4}},
+    {"revival", {&Options::revival}},
+    {"losses", {&Options::loss_limit, 1, 3}},
+    {"lineage", {&Options::lineage}},
+    {"replacements", {&Options::replacement_limit, 0, 8}},
+    {"clients", {&Options::client_count}},
     {"table_bits", {&Options::table_bits, 10, 34}},
     {"depth_first", {&Options::depth_first}},
     {"no_witness", {&Options::no_witness}},
@@ -52,6 +58,15 @@ const std::map<std::string, OptionField> kFields = {
     {"audit_ignores_missing_records", {&Options::audit_ignores_missing_records}},
     {"audit_confirms_later_boot", {&Options::audit_confirms_later_boot}},
     {"no_own_claim_check", {&Options::no_own_claim_check}},
+    {"no_claim_spread", {&Options::no_claim_spread}},
+    {"no_rack_majority", {&Options::no_rack_majority}},
+    {"relearned_records_suffice", {&Options::relearned_records_suffice}},
+    {"one_listed_peer_suffices", {&Options::one_listed_peer_suffices}},
+    {"no_deletion_copies", {&Options::no_deletion_copies}},
+    {"no_open_history", {&Options::no_open_history}},
+    {"no_branch_points", {&Options::no_branch_points}},
+    {"no_branch_summary", {&Options::no_branch_summary}},
+    {"no_client_position", {&Options::no_client_position}},
 };
 
 }  // namespace
@@ -75,6 +90,8 @@ std::expected<Options, std::string> parse_options(std::string_view text) {
   if (options.restart_limit + options.old_disk_limit + options.data_loss_limit > kMaxBoot) {
     return std::unexpected("restarts + old_disk + data_losses must not exceed " + std::to_string(kMaxBoot));
   }
+  if (options.generation_limit > kMaxGeneration && !options.lineage)
+    return std::unexpected("only 'lineage' allows more than " + std::to_string(kMaxGeneration) + " generations");
   return options;
 }
 

@@ -17,8 +17,14 @@ struct Options {
   int discards = 0;         // Adds backfill sources, committed writes and the discard of a lost tail (R18).
   int data_loss_limit = 0;  // Restarts that lose a node's writes but not its votes. Two losses exceed the fault budget.
   int names = 0;            // Searches NameProtocol instead.
-  int table_bits = 26;      // The table of visited states has 2^table_bits slots.
-  int depth_first = 0;      // Needs less memory, but gives no trace.
+  int rack_count = 0;       // Unless 0, searches RackProtocol instead.
+  int revival = 0;          // Searches RevivalProtocol instead.
+  int loss_limit = 1;       // Its old disks between two passes of an orchestrator.
+  int lineage = 0;          // Searches LineageProtocol instead.
+  int replacement_limit = 3;  // Its restarts with another disk.
+  int client_count = 1;       // Its clients that survive and present their position.
+  int table_bits = 26;        // The table of visited states has 2^table_bits slots.
+  int depth_first = 0;        // Needs less memory, but gives no trace.
 
   // Each switch removes one rule, to show that the search then finds a violation. docs/testing.md lists them.
   int no_witness = 0;
@@ -45,6 +51,15 @@ struct Options {
   int audit_ignores_missing_records = 0;
   int audit_confirms_later_boot = 0;
   int no_own_claim_check = 0;
+  int no_claim_spread = 0;
+  int no_rack_majority = 0;
+  int relearned_records_suffice = 0;
+  int no_deletion_copies = 0;
+  int one_listed_peer_suffices = 0;
+  int no_open_history = 0;
+  int no_branch_points = 0;
+  int no_branch_summary = 0;
+  int no_client_position = 0;
 };
 
 // `text` holds words of the form name=value, or name for name=1.

@@ -4,8 +4,11 @@
 #include <deque>
 #include <ranges>
 
+#include "lineage_protocol.h"
 #include "name_protocol.h"
 #include "protocol.h"
+#include "rack_protocol.h"
+#include "revival_protocol.h"
 
 namespace fhv::model {
 namespace {
@@ -99,6 +102,9 @@ SearchResult search_protocol(const Options& options) {
 }  // namespace
 
 SearchResult search_states(const Options& options) {
+  if (options.rack_count != 0) return search_protocol<RackProtocol>(options);
+  if (options.revival) return search_protocol<RevivalProtocol>(options);
+  if (options.lineage) return search_protocol<LineageProtocol>(options);
   return options.names ? search_protocol<NameProtocol>(options) : search_protocol<Protocol>(options);
 }
 

@@ -78,7 +78,8 @@ enum class Violation : std::uint8_t {
   lost_write,
   stale_read,
   stalled_owner,
-  name_owned_twice
+  name_owned_twice,
+  diverged_copies
 };
 
 // Delivery does not remove a message, which models arbitrary delay, loss and duplication.
