@@ -95,7 +95,7 @@ Status require_answers(const NodeTable& nodes) {
 Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<std::string> node_names,
                                             bool is_dry_run) {
   const std::set<std::string> names(node_names.begin(), node_names.end());
-  FleetView view = co_await scan_fleet(transport);
+  FleetView view = co_await scan_fleet(transport, {.includes_archived = true});
   for (const std::string& name : names) {
     if (!find_silent_ids(view, {name}).empty()) continue;
     const Result<NodeStatus> status = view.nodes.get_status(name);
@@ -115,13 +115,13 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
     }
     const Status status = require_answers(co_await set_intent(transport, *survivors, {.banned_nodes = ids}));
     if (!status) co_return std::unexpected(status.error());
-    view = co_await scan_fleet(transport);
+    view = co_await scan_fleet(transport, {.includes_archived = true});
   }
 }
 
 Task<Status> commit_retirement(Transport& transport, const Retirement& retirement) {
   // A survivor that learns of a later generation only after it stops waiting for the retired nodes would fork.
-  const FleetView view = co_await scan_fleet(transport);
+  const FleetView view = co_await scan_fleet(transport, {.includes_archived = true});
   for (const NodeEntry& survivor : retirement.survivors) {
     if (const Result<NodeStatus> status = view.nodes.get_status(survivor.name); !status)
       co_return std::unexpected(status.error());

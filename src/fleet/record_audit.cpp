@@ -14,10 +14,7 @@ constexpr CallOptions kAuditCall{.timeout = 5s};
 // Adds requests until three nodes store the deletion. A silent member counts, unless it is retired.
 void plan_deletion_copies(const VolumeView& volume, const NodeTable& nodes, RecordAudit& audit) {
   const Configuration& deletion = volume.configuration;
-  if (std::cmp_greater_equal(std::ranges::count(volume.records, LocalState::deleted, &RecordSummary::state),
-                             kRecordCount)) {
-    return;
-  }
+  if (has_redundant_deletion(volume)) return;
   const auto source = std::ranges::find(volume.records, LocalState::deleted, &RecordSummary::state);
   const NodeStatus* source_node = source == volume.records.end() ? nullptr : nodes.find_status(source->node);
   if (source_node == nullptr) return;
@@ -54,7 +51,7 @@ void start_calls(Transport& transport, const std::vector<std::pair<std::string, 
 
 RecordAudit plan_record_audit(const FleetView& view, const std::vector<Member>& running_boots) {
   RecordAudit audit;
-  bool has_all_records = !view.nodes.can_hide_volume();
+  bool has_all_records = view.includes_archived && !view.nodes.can_hide_volume();
   for (const auto& [id, volume] : view.volumes) {
     if (!volume.configuration.is_deleted) {
       has_all_records &= volume.records.size() >= kRecordCount;
@@ -85,7 +82,8 @@ Task<> audit_records(Transport& transport, NodeTable nodes) {
     if (node.status->may_lack_records) running_boots.push_back(node.status->node);
   }
   if (running_boots.empty()) co_return;
-  co_await send_record_audit(transport, plan_record_audit(co_await scan_fleet(transport), running_boots));
+  co_await send_record_audit(
+      transport, plan_record_audit(co_await scan_fleet(transport, {.includes_archived = true}), running_boots));
 }
 
 }  // namespace fhv

@@ -14,7 +14,8 @@ struct RecordAudit {
   std::vector<std::pair<std::string, ConfirmRecordsRequest>> confirmations;
 };
 
-// `view` is a scan of all records, which began after each of `running_boots` had answered some request.
+// `view` is a scan of the fleet, which began after each of `running_boots` had answered some request. It confirms
+// nothing unless it includes the archived records.
 RecordAudit plan_record_audit(const FleetView& view, const std::vector<Member>& running_boots);
 Task<> send_record_audit(Transport& transport, RecordAudit audit);
 

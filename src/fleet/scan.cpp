@@ -58,23 +58,27 @@ class RecordQuery {
 
   Task<> query_fleet() {
     const bool uses_names = !options_.names.empty() && options_.names.size() <= kMaxQueryNameCount;
+    view_.includes_archived = options_.includes_archived || !options_.names.empty();
     for (const NodeView& node : view_.nodes) {
       const std::string& name = node.entry.name;
       if (options_.skipped_nodes.contains(name)) continue;
-      if (uses_names) {
-        send_request(name, FindNamesRequest{options_.names, options_.includes_rack_shares});
-      } else {
-        send_request(name, ScanRequest{.confirms_authority = options_.confirms_authority,
-                                       .includes_tombstones = options_.includes_tombstones,
-                                       .includes_rack_shares = options_.includes_rack_shares});
-      }
+      uses_names ? send_request(name, FindNamesRequest{options_.names, options_.includes_rack_shares})
+                 : send_request(name, make_fleet_request());
     }
     co_await wait_for_replies(options_.timeout, !options_.names.empty());
+    const bool may_need_archived = options_.includes_tombstones && !view_.includes_archived;
+    if (may_need_archived && view_.nodes.can_hide_volume()) {
+      // An archived record can be the only sign of a volume whose members are all silent.
+      view_.includes_archived = true;
+      reports_.clear();
+      co_await ask_answering_nodes(make_fleet_request());
+    }
     std::vector<VolumeId> volumes;
     volumes.reserve(reports_.size());
     for (const auto& [id, reports] : reports_) volumes.push_back(id);
     std::ranges::sort(volumes);
     co_await resolve_and_repeat(std::move(volumes));
+    if (may_need_archived && !view_.includes_archived) co_await query_archived_records();
   }
 
   Task<> query_volumes(std::vector<VolumeId> volumes) {
@@ -83,6 +87,35 @@ class RecordQuery {
   }
 
  private:
+  ScanRequest make_fleet_request() const {
+    return {.confirms_authority = options_.confirms_authority,
+            .includes_tombstones = options_.includes_tombstones,
+            .includes_rack_shares = options_.includes_rack_shares,
+            .includes_archived = view_.includes_archived};
+  }
+
+  Task<> ask_answering_nodes(ScanRequest request) {
+    for (const NodeView& node : view_.nodes) {
+      if (node.status) send_request(node.entry.name, request);
+    }
+    co_await wait_for_replies(options_.timeout, false);
+  }
+
+  // Any node can have archived the record that refutes an outdated one, or the missing record of a deletion.
+  Task<> query_archived_records() {
+    std::vector<VolumeId> volumes;
+    for (const auto& [id, volume] : view_.volumes) {
+      const bool is_settled = volume.configuration.is_deleted
+                                  ? has_redundant_deletion(volume)
+                                  : volume.state != VolumeState::unknown && !volume.has_disagreement;
+      if (!is_settled) volumes.push_back(id);
+    }
+    if (volumes.empty()) co_return;
+    for (const VolumeId id : volumes) reports_[id].clear();
+    co_await ask_answering_nodes({.volumes = volumes, .confirms_authority = options_.confirms_authority});
+    resolve_all(volumes);
+  }
+
   template <typename Request>
   void send_request(const std::string& name, const Request& request) {
     pending_nodes_.insert(name);

@@ -18,6 +18,8 @@ struct ScanOptions {
   bool confirms_authority = false;       // Fills in VolumeView::authoritative, at the cost of one round trip per owner.
   bool includes_tombstones = true;       // Without them, a volume whose members are all silent may be missed.
   bool includes_rack_shares = false;     // Fills in NodeStatus::rack_shares, for the placement of new volumes.
+  // Reads every archived record. Otherwise they are read where they can change what is known about a live volume.
+  bool includes_archived = false;
   // How long a node may take to answer. It is extended while other nodes' replies still arrive.
   Duration timeout = 2500ms;
 };

@@ -105,6 +105,11 @@ bool is_redundant(const VolumeView& volume) {
          volume.complete_copies.size() == 2 && volume.is_witness_confirmed;
 }
 
+bool has_redundant_deletion(const VolumeView& volume) {
+  return std::cmp_greater_equal(std::ranges::count(volume.records, LocalState::deleted, &RecordSummary::state),
+                                kMemberCount);
+}
+
 bool is_witness_displaced(const Configuration& configuration) {
   return configuration.displacement && configuration.displacement->node == configuration.witness.id;
 }

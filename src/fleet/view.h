@@ -83,6 +83,7 @@ class NodeTable {
 struct FleetView {
   NodeTable nodes;
   std::map<VolumeId, VolumeView> volumes;
+  bool includes_archived = false;  // Otherwise it omits the volumes of which every record is archived.
 };
 
 // False for a deleted volume, and for a claim that is known not to be activated.
@@ -92,6 +93,8 @@ std::vector<const VolumeView*> list_live_volumes(const FleetView& view);
 const RecordSummary* find_record(const VolumeView& volume, NodeId node);
 // True if both copies are complete and the witness has confirmed the generation.
 bool is_redundant(const VolumeView& volume);
+// True if three nodes store the volume's deletion.
+bool has_redundant_deletion(const VolumeView& volume);
 // True if a failover or maintenance rotated the witness out of a copy, and the nodes wait for it to return.
 bool is_witness_displaced(const Configuration& configuration);
 // True if the node answered and accepts new roles.

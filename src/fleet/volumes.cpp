@@ -46,7 +46,7 @@ const RecordSummary* find_lost_volume_record(const LocatedVolume& located) {
 
 Task<Status> delete_lost_volume(Transport& transport, LocatedVolume located, std::string initiator) {
   const Configuration configuration = located.get_configuration();
-  located.view = co_await scan_fleet(transport);
+  located.view = co_await scan_fleet(transport, {.includes_archived = true});
   // The record can be an outdated one of a volume that lives on silent nodes.
   // The machine of a retired copy can have returned as a new node, so it counts towards hiding a volume.
   for (const std::string& name : located.view.nodes.list_unreachable()) {

@@ -54,30 +54,30 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   co_return context.volumes.get_node_status();
 }
 
-bool is_tombstone(const Volume& volume) {
-  return volume.get_role() == Role::none && volume.get_copy().get_last_sequence() == 0 &&
-         !volume.get_record().incoming_move;
-}
-
 Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request) {
   struct Entry {
-    Volume* volume;
+    VolumeId id;
     std::shared_ptr<Primary> primary;
     Future<bool> confirmation;
   };
   std::vector<Entry> entries;
   TaskScope checks;
-  const auto add_entry = [&](Volume* volume) {
-    if (volume == nullptr || (!request.includes_tombstones && is_tombstone(*volume))) return;
-    const bool confirms = request.confirms_authority && volume->get_owner() != nullptr;
+  // `volume` is null if it is archived or absent.
+  const auto add_entry = [&](VolumeId id, const Volume* volume) {
+    if (!request.includes_tombstones && (volume == nullptr || volume->is_tombstone())) return;
+    const bool confirms = request.confirms_authority && volume != nullptr && volume->get_owner() != nullptr;
     const std::shared_ptr<Primary> primary = confirms ? volume->get_owner()->get_primary() : nullptr;
     entries.push_back(
-        {volume, primary,
+        {id, primary,
          primary ? start_task(checks, primary->check_authority(kAuthorityTimeout)) : Future<bool>::make_ready(false)});
   };
-  for (const VolumeId id : request.volumes) add_entry(context.volumes.find_volume(id));
+  const auto& volumes = context.volumes.get_volumes();
+  for (const VolumeId id : request.volumes) add_entry(id, volumes.contains(id) ? volumes.at(id).get() : nullptr);
   if (request.volumes.empty()) {
-    for (const auto& [id, volume] : context.volumes.get_volumes()) add_entry(volume.get());
+    for (const auto& [id, volume] : volumes) add_entry(id, volume.get());
+    if (request.includes_tombstones && request.includes_archived) {
+      for (const VolumeId id : context.volumes.list_archived_ids()) add_entry(id, nullptr);
+    }
   }
   co_await checks.join();
 
@@ -85,8 +85,10 @@ Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request
   if (request.includes_rack_shares) reply.node.rack_shares = context.volumes.list_rack_shares();
   reply.volumes.reserve(entries.size());
   for (const Entry& entry : entries) {
-    reply.volumes.push_back(entry.volume->get_status());
-    reply.volumes.back().is_authoritative = entry.confirmation.get_value() && entry.primary->is_active();
+    std::optional<VolumeStatus> status = context.volumes.find_status(entry.id);
+    if (!status) continue;
+    status->is_authoritative = entry.confirmation.get_value() && entry.primary->is_active();
+    reply.volumes.push_back(std::move(*status));
   }
   co_return reply;
 }
@@ -95,7 +97,7 @@ Task<Result<ScanReply>> handle_find_names(HandlerContext& context, FindNamesRequ
   ScanReply reply{context.volumes.get_node_status()};
   if (request.includes_rack_shares) reply.node.rack_shares = context.volumes.list_rack_shares();
   for (const std::string& name : request.names) {
-    for (const Volume* volume : context.volumes.find_by_name(name)) reply.volumes.push_back(volume->get_status());
+    std::ranges::move(context.volumes.list_by_name(name), std::back_inserter(reply.volumes));
   }
   co_return reply;
 }

@@ -35,7 +35,9 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, cons
     reply = volume.refuse_in_state("serve");
   } else if (request.observed.generation < request.target.generation &&
              volume.get_owner()->stop_at_lost_position(request.observed)) {
-    reply = volume.refuse_in_state("serve");
+    reply = volume.refuse(ErrorCode::wrong_state,
+                          "volume '{}' has lost writes that this client has seen; run `fhv volume accept-loss`",
+                          volume.get_name());
   } else {
     const bool is_mutation = request.request_id.has_value();
     const std::shared_ptr<Primary> primary = volume.get_owner()->get_primary();
@@ -53,13 +55,13 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, cons
 
 // Among records with one name, a live one is preferred, then one of which this node is a member, then the newest.
 Volume* find_best_record(HandlerContext& context, const std::string& name) {
-  const std::vector<Volume*> matches = context.volumes.find_by_name(name);
-  const auto best = std::ranges::max_element(matches, {}, [](const Volume* volume) {
-    const Configuration& configuration = volume->get_configuration();
-    return std::tuple(!configuration.is_deleted, configuration.generation > 0, volume->get_role() != Role::none,
+  const std::vector<VolumeStatus> matches = context.volumes.list_by_name(name);
+  const auto best = std::ranges::max_element(matches, {}, [](const VolumeStatus& status) {
+    const Configuration& configuration = status.configuration;
+    return std::tuple(!configuration.is_deleted, configuration.generation > 0, status.state != LocalState::superseded,
                       configuration.properties.created_unix_ms);
   });
-  return best == matches.end() ? nullptr : *best;
+  return best == matches.end() ? nullptr : context.volumes.find_volume(best->configuration.volume);
 }
 
 Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest request, const Identity& identity) {
@@ -105,10 +107,10 @@ Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportSilentRe
 template <typename Request>
 void add_tenant_handler(Dispatcher& dispatcher, HandlerContext& context,
                         Task<Result<typename Request::Reply>> (*handler)(HandlerContext&, Request, const Identity&)) {
-  dispatcher.add_handler<Request>(Identity::Role::tenant,
-                                  [&context, handler](Request request, const Identity& identity) {
-                                    return handler(context, std::move(request), identity);
-                                  });
+  dispatcher.add_handler<Request>(
+      Identity::Role::tenant, [&context, handler](Request request, const Identity& identity) {
+        return run_pinned(context.volumes.get_pin(), handler(context, std::move(request), identity));
+      });
 }
 
 }  // namespace

@@ -16,10 +16,15 @@ struct HandlerContext {
 template <typename Request>
 using RequestHandler = Task<Result<typename Request::Reply>> (*)(HandlerContext&, Request);
 
+template <typename Reply>
+Task<Reply> run_pinned([[maybe_unused]] VolumeTable::Pin pin, Task<Reply> handler) {
+  co_return co_await handler;
+}
+
 template <typename Request>
 void add_administrator_handler(Dispatcher& dispatcher, HandlerContext& context, RequestHandler<Request> handler) {
   dispatcher.add_handler<Request>(Identity::Role::administrator, [&context, handler](Request request, const Identity&) {
-    return handler(context, std::move(request));
+    return run_pinned(context.volumes.get_pin(), handler(context, std::move(request)));
   });
 }
 

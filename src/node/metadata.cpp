@@ -1,11 +1,14 @@
 #include "node/metadata.h"
 
 #include "base/codec.h"
+#include "base/log.h"
 
 namespace fhv {
 namespace {
 
 constexpr const char* kNodeKey = "node";
+
+std::string make_record_key(VolumeId volume) { return fmt::format("volume/{:016x}", volume.value); }
 
 }  // namespace
 
@@ -31,8 +34,16 @@ Result<LoadedMetadata> load_node_metadata(Store& store) {
 
 void save_node_metadata(Store& store, const NodeMetadata& metadata) { store.put_metadata(kNodeKey, encode(metadata)); }
 
+std::optional<Record> load_record(Store& store, VolumeId volume) {
+  const std::optional<Bytes> value = store.find_metadata(make_record_key(volume));
+  if (!value) return std::nullopt;
+  Result<Record> record = decode<Record>(*value);
+  FHV_CHECK(record.has_value());
+  return std::move(*record);
+}
+
 void save_record(Store& store, const Record& record) {
-  store.put_metadata(fmt::format("volume/{:016x}", record.configuration.volume.value), encode(record));
+  store.put_metadata(make_record_key(record.configuration.volume), encode(record));
 }
 
 }  // namespace fhv

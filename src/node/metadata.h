@@ -25,6 +25,8 @@ struct LoadedMetadata {
 // An unreadable value is an error, never an absent record (F23).
 Result<LoadedMetadata> load_node_metadata(Store& store);
 void save_node_metadata(Store& store, const NodeMetadata& metadata);
+// Precondition: load_node_metadata has succeeded, so every record is readable.
+std::optional<Record> load_record(Store& store, VolumeId volume);
 void save_record(Store& store, const Record& record);
 
 }  // namespace fhv

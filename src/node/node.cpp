@@ -24,7 +24,7 @@ class StorageNode final : public Node {
     add_peer_handlers(dispatcher_, handlers_);
     add_admin_handlers(dispatcher_, handlers_);
     add_verb_handlers(dispatcher_, handlers_);
-    for (Record& record : metadata.records) volumes_.load_record(std::move(record));
+    for (Record& record : metadata.records) volumes_.start_record(std::move(record));
   }
 
   const Dispatcher& get_dispatcher() const override { return dispatcher_; }

@@ -16,6 +16,8 @@ struct NodeOptions {
   Duration scrub_period = 7 * 24h;
   // Deletions are remembered for at least this long. A copy that was away for less is resynchronized by what changed.
   Duration tombstone_retention = 10min;
+  // A record without a role, data or a move leaves memory and ordinary scans after one to two times this.
+  Duration archive_delay = 10min;
   // Called with the step's name after each durable step of a move, and before its result is sent. For fault tests.
   std::function<void(std::string_view step)> step_observer;
 };

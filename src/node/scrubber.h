@@ -8,7 +8,7 @@ namespace fhv {
 // copy once per NodeOptions::scrub_period, at an even pace, and reported damage at once.
 class Scrubber {
  public:
-  Scrubber(NodeContext& node, const VolumeTable& volumes);
+  Scrubber(NodeContext& node, VolumeTable& volumes);
   ~Scrubber();
 
   // Scrubs [start, end) of `volume` without pacing. It retries while the copy is incomplete or the other one is
@@ -16,14 +16,19 @@ class Scrubber {
   void report_damage(VolumeId volume, const Address& start, const Address& end = {.space = Address::Space::end});
 
  private:
-  // Maps the end of each range to its unverified start.
-  using Ranges = std::map<Address, Address>;
+  struct PendingRange {
+    Address start;       // Of its unverified part.
+    Instant retry_time;  // After a failure.
+  };
+  using Ranges = std::map<Address, PendingRange>;  // By their ends.
 
+  static PendingRange& add_range(Ranges& ranges, const Address& start, const Address& end);
   Task<> run_periodic_scrub();
-  Task<> repair_reported_ranges(Volume& volume, Ranges& ranges);
+  Task<> scrub_volume(VolumeId id, std::uint64_t total_bytes);
+  Task<> repair_reported_ranges(VolumeId id, Ranges& ranges);
 
   NodeContext& node_;
-  const VolumeTable& volumes_;
+  VolumeTable& volumes_;
   std::map<VolumeId, Ranges> reported_ranges_;  // Each entry has one running repair_reported_ranges.
   TaskScope scope_;
 };

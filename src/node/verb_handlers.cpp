@@ -17,7 +17,7 @@ constexpr Duration kVerbTimeout = 25s;
 constexpr Duration kSettleTimeout = 2s;
 constexpr Duration kPeerTimeout = 2s;
 
-Status check_seed(const NodeContext& node, const VolumeTable& volumes, const SeedRequest& request,
+Status check_seed(const NodeContext& node, VolumeTable& volumes, const SeedRequest& request,
                   const VolumeStatus& owner) {
   const Configuration& configuration = owner.configuration;
   const MovePlan& plan = request.plan;

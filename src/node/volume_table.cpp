@@ -1,10 +1,22 @@
 #include "node/volume_table.h"
 
 #include "node/destination.h"
+#include "node/metadata.h"
 
 namespace fhv {
+namespace {
 
-void VolumeTable::load_record(Record record) { add_volume(std::move(record)).start(); }
+std::size_t hash_name(const std::string& name) { return std::hash<std::string>{}(name); }
+
+}  // namespace
+
+VolumeTable::VolumeTable(NodeContext& node) : node_(node) { scope_.spawn(run_archiving()); }
+
+void VolumeTable::start_record(Record record) {
+  Volume& volume = add_volume(std::move(record));
+  if (!volume.can_archive()) return volume.start();
+  volumes_.erase(VolumeId(volume.get_configuration().volume));
+}
 
 Volume& VolumeTable::install(const Configuration& configuration) {
   Volume* volume = find_volume(configuration.volume);
@@ -26,19 +38,58 @@ Volume& VolumeTable::install(const Configuration& configuration) {
 Volume& VolumeTable::add_volume(Record record) {
   const VolumeId id = record.configuration.volume;
   Volume& volume = *(volumes_[id] = std::make_unique<Volume>(node_, std::move(record)));
-  names_.emplace(volume.get_name(), &volume);
+  name_hashes_.emplace(hash_name(volume.get_name()), id);
   return volume;
 }
 
-Volume* VolumeTable::find_volume(VolumeId id) const {
-  const auto entry = volumes_.find(id);
-  return entry == volumes_.end() ? nullptr : entry->second.get();
+Task<> VolumeTable::run_archiving() {
+  while (true) {
+    for (const auto& [id, volume] : volumes_) {
+      if (volume->can_archive()) unused_tombstones_.insert(id);
+    }
+    const std::weak_ptr<const Done> earlier_pins = std::exchange(pin_, std::make_shared<Done>());
+    do {
+      co_await sleep_for(node_.options.archive_delay);
+    } while (!earlier_pins.expired());
+    for (const VolumeId id : std::exchange(unused_tombstones_, {})) {
+      if (volumes_.at(id)->can_archive()) volumes_.erase(id);
+    }
+  }
 }
 
-std::vector<Volume*> VolumeTable::find_by_name(const std::string& name) const {
-  std::vector<Volume*> matches;
-  for (auto [entry, end] = names_.equal_range(name); entry != end; ++entry) matches.push_back(entry->second);
+Volume* VolumeTable::find_volume(VolumeId id) {
+  if (const auto entry = volumes_.find(id); entry != volumes_.end()) {
+    if (entry->second->get_proposer() == nullptr) unused_tombstones_.erase(id);
+    return entry->second.get();
+  }
+  std::optional<Record> record = load_record(node_.store, id);
+  return record ? &add_volume(std::move(*record)) : nullptr;
+}
+
+std::optional<VolumeStatus> VolumeTable::find_status(VolumeId id) const {
+  if (const auto entry = volumes_.find(id); entry != volumes_.end()) return entry->second->get_status();
+  std::optional<Record> record = load_record(node_.store, id);
+  return record ? std::optional(Volume(node_, std::move(*record)).get_status()) : std::nullopt;
+}
+
+std::vector<VolumeStatus> VolumeTable::list_by_name(const std::string& name) const {
+  std::vector<VolumeStatus> matches;
+  const std::size_t hash = hash_name(name);
+  for (auto entry = name_hashes_.lower_bound({hash, {}}); entry != name_hashes_.end() && entry->first == hash;
+       ++entry) {
+    std::optional<VolumeStatus> status = find_status(entry->second);
+    if (status && status->configuration.properties.name == name) matches.push_back(std::move(*status));
+  }
   return matches;
+}
+
+std::vector<VolumeId> VolumeTable::list_archived_ids() const {
+  std::vector<VolumeId> ids;
+  for (const auto& [hash, id] : name_hashes_) {
+    if (!volumes_.contains(id)) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
 }
 
 Status VolumeTable::check_receiver(NodeId receiver) const {
@@ -47,7 +98,7 @@ Status VolumeTable::check_receiver(NodeId receiver) const {
                     receiver.value);
 }
 
-Result<Volume*> VolumeTable::find_target(const Target& target) const {
+Result<Volume*> VolumeTable::find_target(const Target& target) {
   if (Status checked = check_receiver(target.node); !checked) return std::unexpected(std::move(checked.error()));
   if (Volume* volume = find_volume(target.volume)) return volume;
   return make_error(ErrorCode::not_found, "node {} has no record of volume {:016x}", node_.self.name,

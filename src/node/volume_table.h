@@ -1,26 +1,39 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "node/volume.h"
 
 namespace fhv {
 
-// Every volume that a node has a record of. An entry is never removed, so a Volume pointer stays valid.
+// Every volume that a node has a record of. A tombstone that nobody looks up is archived: it remains in the store and
+// in the index of names only, and the next lookup loads it again.
 class VolumeTable {
  public:
-  explicit VolumeTable(NodeContext& node) : node_(node) {}
+  // A Volume pointer stays valid across a suspension only while a pin that is older than the lookup exists. Each
+  // request handler has one.
+  using Pin = std::shared_ptr<const Done>;
 
-  void load_record(Record record);
+  explicit VolumeTable(NodeContext& node);
+
+  // For a record that was stored before this boot.
+  void start_record(Record record);
   // Installs `configuration` unless the node already knows it or a later one.
   Volume& install(const Configuration& configuration);
 
-  Volume* find_volume(VolumeId id) const;
-  std::vector<Volume*> find_by_name(const std::string& name) const;
+  Pin get_pin() const { return pin_; }
+  Volume* find_volume(VolumeId id);
   // Fails with `wrong_node` or `not_found`. It does not check the generation.
-  Result<Volume*> find_target(const Target& target) const;
+  Result<Volume*> find_target(const Target& target);
   Status check_receiver(NodeId receiver) const;
+
+  // These do not count as lookups, so periodic queries keep nothing in memory.
+  std::optional<VolumeStatus> find_status(VolumeId id) const;
+  std::vector<VolumeStatus> list_by_name(const std::string& name) const;
+  // Omits the archived volumes.
   const std::map<VolumeId, std::unique_ptr<Volume>>& get_volumes() const { return volumes_; }
+  std::vector<VolumeId> list_archived_ids() const;
 
   NodeStatus get_node_status() const;
   std::vector<RackShare> list_rack_shares() const;
@@ -33,13 +46,17 @@ class VolumeTable {
 
   std::uint64_t measure_foreground_rate(std::uint64_t received_bytes) const;
   Volume& add_volume(Record record);
+  Task<> run_archiving();
 
   NodeContext& node_;
   std::map<VolumeId, std::unique_ptr<Volume>> volumes_;
-  std::multimap<std::string, Volume*> names_;
+  std::set<std::pair<std::size_t, VolumeId>> name_hashes_;  // Of every record.
+  std::set<VolumeId> unused_tombstones_;                    // Not looked up since pin_ was replaced.
+  Pin pin_ = std::make_shared<Done>();
   // Each status request takes a sample, so an idle node needs no timer.
   mutable TrafficSample older_sample_{get_time()};
   mutable TrafficSample newer_sample_{get_time()};
+  TaskScope scope_;
 };
 
 }  // namespace fhv

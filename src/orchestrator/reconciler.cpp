@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kUrgentScanInterval = 1s;
 constexpr Duration kActiveScanInterval = 5s;
 constexpr Duration kIdleScanInterval = 30s;
+// The archived records are read this often, and while a restarted node may lack some.
+constexpr Duration kFullAuditInterval = 1h;
 constexpr Duration kBlockedRefreshInterval = 1s;
 constexpr Duration kBackgroundPassInterval = 500ms;
 constexpr Duration kMinPassInterval = 20ms;
@@ -78,17 +80,24 @@ bool Reconciler::is_scan_due() const {
 Task<> Reconciler::run_scan() {
   is_scan_requested_ = false;
   outdated_volumes_.clear();
-  ScanOptions scan_options;
+  ScanOptions scan_options{.includes_archived = options_.is_background && get_time() >= full_audit_time_};
   std::vector<Member> running_boots;
   for (const auto& [name, health] : monitor_.get_nodes()) {
     if (health.last_status) running_boots.push_back(health.last_status->node);
+    if (health.last_status && health.last_status->may_lack_records && !health.silent_since)
+      scan_options.includes_archived = options_.is_background;
     if (health.silent_since) scan_options.skipped_nodes.insert(name);
   }
   const Instant start_time = get_time();
   is_scanning_ = true;
   view_ = co_await scan_fleet(transport_, std::move(scan_options));
   is_scanning_ = false;
-  if (options_.is_background) actions_.spawn(send_record_audit(transport_, plan_record_audit(view_, running_boots)));
+  if (options_.is_background) {
+    RecordAudit audit = plan_record_audit(view_, running_boots);
+    if (view_.includes_archived)
+      full_audit_time_ = get_time() + (audit.deletion_copies.empty() ? kFullAuditInterval : 0s);
+    actions_.spawn(send_record_audit(transport_, std::move(audit)));
+  }
   plan_ = {};
   scan_time_ = get_time();
   scan_duration_ = *scan_time_ - start_time;

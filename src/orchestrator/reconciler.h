@@ -70,6 +70,7 @@ class Reconciler {
   std::optional<Instant> scan_time_;
   Duration scan_duration_{};
   Instant blocked_refresh_time_;
+  Instant full_audit_time_ = Instant::min();
   std::map<std::string, NodeStatus> scanned_statuses_;  // Of the nodes that answered the last full scan.
   TaskScope actions_;
 };

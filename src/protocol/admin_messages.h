@@ -39,6 +39,7 @@ struct ScanRequest {
   bool confirms_authority = true;   // Owners wait up to 1 s for their mirrors, to set is_authoritative.
   bool includes_tombstones = true;  // Records of deleted or superseded volumes that hold no data and no move.
   bool includes_rack_shares = false;
+  bool includes_archived = true;  // Those tombstones that were long unused. `volumes` selects them regardless.
 };
 
 // Returns every record, claim or tombstone with one of `names` (R16).

@@ -52,14 +52,27 @@ Result<CheckpointRecord> Catalog::load() {
   if (!checkpoint) return checkpoint;
   checkpoint_ = *checkpoint;
   index_.get_segment_usage().load(checkpoint_.number);
-  for (Table::Cursor cursor(table_, get_key_range(KeyKind::metadata)); cursor.is_valid(); cursor.advance()) {
-    metadata_.emplace(get_key_text(cursor.get_key(), 0), Bytes::copy_from(cursor.get_value()));
-  }
+  // Reads every value, so that damage fails the start.
+  for (Table::Cursor cursor(table_, get_key_range(KeyKind::metadata)); cursor.is_valid(); cursor.advance())
+    has_metadata_ = true;
   for (Table::Cursor cursor(table_, get_key_range(KeyKind::dropped_copy)); cursor.is_valid(); cursor.advance()) {
     dropped_copies_.emplace(get_key_number(cursor.get_key(), 0), checkpoint_.number);
   }
   const Status status = load_copies();
   return make_result(status ? table_.take_status() : status, checkpoint_);
+}
+
+Result<std::map<std::string, Bytes>> Catalog::load_metadata() {
+  std::map<std::string, Bytes> values;
+  for (Table::Cursor cursor(table_, get_key_range(KeyKind::metadata)); cursor.is_valid(); cursor.advance())
+    values.emplace(get_key_text(cursor.get_key(), 0), Bytes::copy_from(cursor.get_value()));
+  return make_result(table_.take_status(), std::move(values));
+}
+
+Result<std::optional<Bytes>> Catalog::find_metadata(const std::string& key) {
+  std::optional<Bytes> value;
+  if (const auto found = table_.find_value(IndexKey(KeyKind::metadata, {}, key))) value = Bytes::copy_from(*found);
+  return make_result(table_.take_status(), std::move(value));
 }
 
 Status Catalog::load_copies() {
@@ -225,8 +238,7 @@ bool Catalog::execute(const DropRecord& record) {
 }
 
 bool Catalog::execute(const MetadataRecord& record) {
-  // A copy, since the value may be a slice of a large network buffer.
-  metadata_[record.key] = Bytes::copy_from(record.value.view());
+  has_metadata_ = true;
   table_.put_value(IndexKey(KeyKind::metadata, {}, record.key), record.value.view());
   return true;
 }

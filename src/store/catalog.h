@@ -44,7 +44,9 @@ class Catalog {
   // Returns an empty copy if `volume` has none.
   const Copy& get_copy(VolumeId volume) const;
   std::unordered_map<VolumeId, Copy>& get_copies() { return copies_; }
-  const std::map<std::string, Bytes>& get_metadata() const { return metadata_; }
+  bool has_metadata() const { return has_metadata_; }
+  Result<std::map<std::string, Bytes>> load_metadata();
+  Result<std::optional<Bytes>> find_metadata(const std::string& key);
   bool is_live(CopyId copy) const { return live_copies_.contains(copy); }
   std::uint64_t get_next_checkpoint_number() const { return checkpoint_.number + 1; }
 
@@ -98,7 +100,7 @@ class Catalog {
   std::set<CopyId> live_copies_;
   std::unordered_map<VolumeId, std::shared_ptr<MergeToken>> merge_tokens_;
   std::map<CopyId, std::uint64_t> dropped_copies_;  // With the first checkpoint that holds the drop.
-  std::map<std::string, Bytes> metadata_;
+  bool has_metadata_ = false;
   std::deque<VolumeId> punching_volumes_;  // In the order of their next steps.
   Signal punch_deferred_;
 };

@@ -32,7 +32,7 @@ Checkpointer::Checkpointer(Components components, std::uint64_t committed_number
       checkpoint_position_(log_.get_end()),
       tick_position_(log_.get_end()),
       marker_position_(log_.get_end()),
-      has_committed_metadata_(!components.catalog.get_metadata().empty()) {
+      has_committed_metadata_(components.catalog.has_metadata()) {
   components_.files.set_index_bytes(components_.database.get_file_bytes());
   scope_.spawn(run());
 }
@@ -105,7 +105,7 @@ Task<> Checkpointer::handle_tick() {
        (is_requested_ || catalog.has_uncommitted_drop(committed_number_) || !find_unreferenced_segments().empty())) ||
       (has_sealed_segment && (is_log_idle_ || is_space_low)) ||
       (is_log_idle_ && get_buffered_bytes(index) > kMaxIdleBufferedBytes) ||
-      (!has_committed_metadata_ && !catalog.get_metadata().empty())) {
+      (!has_committed_metadata_ && catalog.has_metadata())) {
     is_active_ = true;
     co_await take_checkpoint();
   }
@@ -129,7 +129,7 @@ Task<> Checkpointer::take_checkpoint() {
   require_success(index.take_status());
   is_requested_ = false;
   checkpoint_time_ = get_time();
-  has_committed_metadata_ = !catalog.get_metadata().empty();
+  has_committed_metadata_ = catalog.has_metadata();
   checkpoint_position_ = log_.get_end();
   const Layout& layout = files.get_layout();
   const std::uint64_t number = catalog.save(checkpoint_position_, layout.get_segment(streams.get_bulk().get_end()) + 1);

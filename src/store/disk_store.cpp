@@ -72,7 +72,10 @@ class DiskStore final : public Store {
   Future<Done> sync() override { return streams_->get_log().sync(); }
   StoreUsage get_usage() override { return streams_->get_usage(); }
   void set_damage_observer(const DamageObserver& observer) override { reclaimer_->set_damage_observer(observer); }
-  std::map<std::string, Bytes> load_metadata() override { return catalog_.get_metadata(); }
+  std::map<std::string, Bytes> load_metadata() override { return require_success(catalog_.load_metadata()); }
+  std::optional<Bytes> find_metadata(const std::string& key) override {
+    return require_success(catalog_.find_metadata(key));
+  }
   void put_metadata(const std::string& key, Bytes value) override { modify(MetadataRecord{key, std::move(value)}); }
   const CopyState& get_copy(VolumeId volume) override { return catalog_.get_copy(volume).state; }
 

@@ -75,7 +75,7 @@ Status replay_log(const Directory& directory, Catalog& catalog, Position start, 
   }
   const Result<bool> is_damaged = reader.is_damaged(limit);
   if (!is_damaged) return std::unexpected(is_damaged.error());
-  const bool is_empty = catalog.get_metadata().empty() && catalog.get_copies().empty();
+  const bool is_empty = !catalog.has_metadata() && catalog.get_copies().empty();
   // A checkpoint can precede the creation of the segment that it names only if it was taken at a segment boundary.
   const bool is_missing = !directory.open_segment(directory.get_layout().get_segment(start)) &&
                           (is_empty || start % directory.get_layout().get_segment_payload_size() != 0);

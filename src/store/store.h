@@ -128,8 +128,10 @@ class Store {
   using DamageObserver = std::function<void(VolumeId, ExtentRange)>;
   virtual void set_damage_observer(const DamageObserver& /*observer*/) {}
 
-  // Small node-level values, such as ownership records. These can be written on a full disk.
+  // Small node-level values, such as ownership records. They take no memory, and can be written on a full disk.
   virtual std::map<std::string, Bytes> load_metadata() = 0;
+  // Terminates the process if the value is unreadable, which must never pass for absence (F23).
+  virtual std::optional<Bytes> find_metadata(const std::string& key) = 0;
   virtual void put_metadata(const std::string& key, Bytes value) = 0;
 
   // The reference is valid until the next modification of `volume`.

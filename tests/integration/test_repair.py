@@ -67,6 +67,16 @@ def test_garbage_collection_starts_the_repair(cluster, node_name):
     assert "garbage collection found" in cluster.read_log(node_name)
 
 
+def test_different_damage_on_both_copies_within_a_chunk_is_repaired(cluster):
+    handle = connect_nbd(cluster.start_gateway("nbd"), "disk")
+    handle.pwrite(CONTENTS, 0)
+    damage_copy(cluster, "n0", [MIB + 100])
+    damage_copy(cluster, "n1", [MIB + 100 + (16 << 10)])
+    assert "is corrupt" in cluster.run("verify", expected_status=1).stdout
+    wait_until(lambda: cluster.run("verify", expected_status=None).returncode == 0, "equal copies")
+    assert handle.pread(len(CONTENTS), 0) == CONTENTS
+
+
 def test_move_starts_the_repair_of_its_source(cluster):
     connect_nbd(cluster.start_gateway("nbd"), "disk").pwrite(CONTENTS[:MIB], 0)
     offsets = range(100, MIB, 32 << 10)  # Whichever part the mirror is asked for.

@@ -36,6 +36,7 @@ SimulatedCluster::Options draw_cluster(Simulator& random) {
                    .max_examined_entries = draw_choice(random, {2U, 8U, 32U, 4096U})};
   cluster.node.backfill_grace = random.draw_duration(100ms, 60s);
   if (random.draw_chance(0.5)) cluster.node.tombstone_retention = random.draw_duration(1ms, 2s);
+  if (random.draw_chance(0.6)) cluster.node.archive_delay = random.draw_duration(300ms, 10s);
   return cluster;
 }
 

@@ -100,6 +100,11 @@ StoreUsage MemoryStore::get_usage() {
           .sync_stall = pending_syncs_.empty() ? Duration::zero() : get_time() - pending_syncs_.front().start_time};
 }
 
+std::optional<Bytes> MemoryStore::find_metadata(const std::string& key) {
+  const auto found = image_.metadata.find(key);
+  return found == image_.metadata.end() ? std::nullopt : std::optional(found->second);
+}
+
 void MemoryStore::put_metadata(const std::string& key, Bytes value) {
   modify([this, key, value](StoreImage& image) {
     image.metadata[key] = value;

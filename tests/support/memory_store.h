@@ -50,6 +50,7 @@ class MemoryStore final : public Store {
   Future<Done> sync() override;
   StoreUsage get_usage() override;
   std::map<std::string, Bytes> load_metadata() override { return image_.metadata; }
+  std::optional<Bytes> find_metadata(const std::string& key) override;
   void put_metadata(const std::string& key, Bytes value) override;
 
   const CopyState& get_copy(VolumeId volume) override { return image_.get_copy(volume).state; }

@@ -216,6 +216,9 @@ TEST_F(DiskStoreTest, OpensFormat1) {
   open_store();
   EXPECT_EQ(store_->load_metadata().at("checkpointed").view(), "first");
   EXPECT_EQ(store_->load_metadata().at("logged").view(), "second");
+  EXPECT_EQ(store_->find_metadata("checkpointed").value().view(), "first");
+  EXPECT_EQ(store_->find_metadata("logged").value().view(), "second");
+  EXPECT_FALSE(store_->find_metadata("absent"));
   EXPECT_EQ(store_->get_value(kVolume, "key").value().value().view(), "value");
   EXPECT_FALSE(store_->get_value(kVolume, "deleted").value());
   EXPECT_EQ(read_extent({0, 0, 14}).value().view(), std::string_view("ex\0\0nt merged\0", 14));
