@@ -61,8 +61,13 @@ Task<> Proposer::run_catch_up() {
   for (const Member& peer : list_other_members()) queries.spawn(catch_up_from(peer));
   co_await queries.join();
   if (!volume_.get_record().is_relearned) ++original_record_count_;
-  // Otherwise two disks, or one, could have revived this generation after the rest lost their later records.
-  const bool is_generation_confirmed = original_record_count_ >= (has_peer_in_listed_boot_ ? 2 : 3);
+  // Otherwise two disks, or one, could have revived this generation after the rest lost their later records. A peer in
+  // its listed boot may have missed the whole generation, so one suffices only after a retirement, which scans the
+  // fleet.
+  const bool has_retired_peer =
+      std::ranges::any_of(list_other_members(), [&](const Member& peer) { return node_.is_retired(peer.id); });
+  const bool is_generation_confirmed = original_record_count_ == 3 || listed_peer_count_ == 2 ||
+                                       (has_retired_peer && original_record_count_ == 2 && listed_peer_count_ == 1);
   if (!is_generation_confirmed) co_await query_fleet_for_successor(volume_, initial_retired_count);
   has_caught_up_ = true;
   volume_.get_change_signal().notify_all();
@@ -82,7 +87,7 @@ Task<> Proposer::catch_up_from(Member peer) {
       volume_.update_record([&](Record& record) { adopt_votes(record, reply->promise, reply->vote); });
       adopt_reply(*reply);
       if (!reply->is_relearned) ++original_record_count_;
-      has_peer_in_listed_boot_ |= reply->node == peer;
+      if (reply->node == peer) ++listed_peer_count_;
       if (is_copy(find_role(volume_.get_configuration(), peer.id))) adopted_sequence_ = reply->copy.last_sequence;
       co_return;
     }

@@ -53,13 +53,13 @@ class Proposer {
   Volume& volume_;
   NodeContext& node_;
   bool has_caught_up_ = false;
-  bool has_peer_in_listed_boot_ = false;
   bool is_recovering_ = false;
   bool is_awaiting_outcome_ = false;
   bool is_other_copy_silent_ = false;
   std::optional<ForcedFailover> forced_failover_;
   Sequence adopted_sequence_ = 0;
   int original_record_count_ = 0;  // The members that the catch-up found with a record that is not relearned.
+  int listed_peer_count_ = 0;      // The other members that it found in their listed boots.
   Ballot highest_ballot_;
   std::map<NodeId, Signal> contacts_;
   Signal retry_;

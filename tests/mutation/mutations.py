@@ -91,6 +91,8 @@ MUTATIONS = [
     Mutation("R16-audit-ignores-missing-records", "fleet/record_audit.cpp",
              "has_all_records &= volume.records.size() >= kRecordCount;", "", "fleet_test"),
     force_false("R13-relearned-records-suffice", "node/proposer.cpp", "!is_generation_confirmed", "fleet_test"),
+    Mutation("R13-one-listed-peer-suffices", "node/proposer.cpp", "has_retired_peer &&",
+             "(has_retired_peer || true) &&", "fleet_test"),
     force_false("R13-deletion-not-copied", "fleet/record_audit.cpp",
                 "audit.deletion_copies.size() < kMaxDeletionCopyCount", "fleet_test"),
     Mutation("R17-source-answers-early", "replication/copy.cpp", "std::min(range.through, copy.applied)",

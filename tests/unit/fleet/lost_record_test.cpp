@@ -1,6 +1,8 @@
 // Names and deletions, when nodes lose their records with their disks.
 
 #include "lost_disk_fixture.h"
+#include "node/metadata.h"
+#include "protocol/peer_messages.h"
 
 namespace fhv {
 namespace {
@@ -139,6 +141,35 @@ TEST_F(LostRecord, SuccessiveOldDisksDoNotReviveAGenerationWhoseMembersWereAllRe
     EXPECT_EQ(find_record(volume, member.id)->generation, generation) << member.name;
     EXPECT_EQ(find_record(volume, member.id)->state, LocalState::superseded) << member.name;
   }
+}
+
+// The new witness is cut off throughout its generation, so no orchestrator finds an outdated record on it.
+TEST_F(LostRecord, SuccessiveOldDisksDoNotReviveAGenerationThatItsWitnessNeverLearned) {
+  std::vector<Member> others;
+  for (const SimulatedHost& host : cluster->hosts) {
+    if (find_role(configuration, host.get_member()->id) == Role::none) others.push_back(*host.get_member());
+  }
+  Record record{configuration =
+                    caller->run_task(fetch_history(get_transport(), scan().volumes.begin()->second)).value()};
+  const auto choose_members = [&](const Member& owner, const Member& mirror, const Member& witness) {
+    Configuration successor = draft_successor(record, 0);
+    std::tie(successor.owner, successor.mirror, successor.witness) = std::tie(owner, mirror, witness);
+    finish_successor(successor, {Cause::witness_change});
+    return record.configuration = successor;
+  };
+  const Configuration missed = choose_members(configuration.owner, configuration.mirror, others[0]);
+  const Configuration latest = choose_members(others[1], others[2], configuration.witness);
+  for (const Member& member : {latest.owner, latest.mirror, latest.witness})
+    ASSERT_TRUE(caller->call_node(member.name, ExchangeRequest{member.id, missed.owner, latest}));
+  stop_node(missed.owner);
+  restart_with_disk(missed.mirror, initial_disks[missed.mirror.name]);
+  MemoryStore old_disk({}, initial_disks[missed.owner.name]);
+  save_record(old_disk, {missed});
+  restart_with_disk(missed.owner, old_disk.get_image());
+  cluster->simulator.run_for(60s);
+  const LocateRequest request{.volume = latest.volume};
+  EXPECT_EQ(caller->call_node(missed.owner.name, request).value().configuration.owner, latest.owner);
+  EXPECT_EQ(caller->call_node(missed.mirror.name, request).value().configuration.owner, latest.owner);
 }
 
 }  // namespace
