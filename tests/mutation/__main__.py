@@ -33,12 +33,12 @@ def build_target(directory: Path, target: str, job_count: int) -> Path:
     return directory / "build" / target
 
 
-def find_failure(executable: Path, job_count: int, seeds: range) -> str | None:
+def find_failure(executable: Path, job_count: int, seeds: range, test_filter: str = "*") -> str | None:
     """Returns the first failed seed with its check, or the first failed test."""
     if executable.name == "simulate":
         arguments = [f"--first-seed={seeds.start}", f"--seeds={len(seeds)}", "--max-failures=1", f"--jobs={job_count}"]
     else:
-        arguments = ["--gtest_fail_fast"]
+        arguments = ["--gtest_fail_fast", f"--gtest_filter={test_filter}"]
     result = subprocess.run([executable, *arguments], cwd=REPOSITORY, text=True, errors="replace", capture_output=True)
     if result.returncode == 0:
         return None
@@ -78,7 +78,7 @@ def main() -> int:
             path.write_text(mutation.apply_to(source))
             executable = build_target(directory, mutation.target, options.jobs)
             path.write_text(source)
-            failure = find_failure(executable, options.jobs, range(1, options.seeds + 1))
+            failure = find_failure(executable, options.jobs, range(1, options.seeds + 1), mutation.test_filter)
             if seed := re.match(r"seed (\d+)", failure or ""):
                 require_success(directory / mutation.target, 1, range(int(seed[1]), int(seed[1]) + 1))
             survivor_count += failure is None

@@ -11,6 +11,7 @@ class Mutation:
     original: str  # Whitespace matches any whitespace, so that reformatting does not break it.
     replacement: str
     target: str = "simulate"  # The executable that must fail.
+    test_filter: str = "*"  # Selects the tests of a GoogleTest executable.
 
     def apply_to(self, source: str) -> str:
         pattern = r"\s+".join(map(re.escape, self.original.split()))
@@ -22,6 +23,10 @@ class Mutation:
 
 def force_false(name: str, path: str, condition: str, target: str = "simulate") -> Mutation:
     return Mutation(name, path, condition, f"(false && ({condition}))", target)
+
+
+def remove_store_safeguard(name: str, path: str, original: str, replacement: str = "") -> Mutation:
+    return Mutation(f"P1-{name}", f"store/{path}", original, replacement, "store_test", "*Crash*:InterruptedLogWrite.*")
 
 
 MUTATIONS = [
@@ -123,5 +128,16 @@ MUTATIONS = [
              "if (lost_count + 1 != 0) return false;"),
     Mutation("R20-witness-not-told", "node/client_handlers.cpp", "store_observed_position(*volume, request.observed);",
              "", "fleet_test"),
+    remove_store_safeguard("write-not-durable", "stream_writer.cpp", "chain, /*is_durable=*/true", "chain, false"),
+    remove_store_safeguard("directory-not-synced", "directory.cpp", "if (status) status = segments_->sync();"),
+    remove_store_safeguard("relocation-not-synced", "reclaimer.cpp", "co_await components_.streams.get_bulk().sync();"),
+    remove_store_safeguard("manifest-appended", "database.cpp", "options.max_manifest_file_size = 1;"),
+    remove_store_safeguard("segment-freed-early", "checkpointer.cpp", "co_await commit_buffers({",
+                           "files.retire_segments(std::exchange(const_cast<std::vector<SegmentId>&>(unreferenced), {}));"
+                           "co_await commit_buffers({"),
+    remove_store_safeguard("writes-complete-in-any-order", "stream_writer.cpp", "write.is_complete = true;",
+                           "for (auto& other : writes_) other.is_complete |= other.end <= write.end;"),
+    remove_store_safeguard("checkpoint-ahead-of-log", "checkpointer.cpp", "of it. co_await log_.sync();", "of it."),
+    remove_store_safeguard("page-cache-replayed", "recovery.cpp", "(*file)->sync();", "Status();"),
     Mutation("P5-served-while-detached", "replication/primary.cpp", "is_paused_ = true;", ""),
 ]

@@ -49,7 +49,17 @@ void CrashInode::sync_all() {
   entry_versions.erase(entry_versions.begin(), entry_versions.end() - 1);
 }
 
-void CrashInode::lose_unsynced_state(std::mt19937_64& random) {
+void CrashInode::lose_unsynced_state(std::mt19937_64& random, KeptState kept) {
+  if (kept != KeptState::random) {
+    if (kept == KeptState::first_sector) {
+      if (!dirty_sectors.empty()) persist_sector(*this, *dirty_sectors.begin());
+      durable_data.resize(data.size());
+    }
+    dirty_sectors.clear();
+    data = durable_data;
+    entry_versions = {kept == KeptState::nothing ? entry_versions.front() : entry_versions.back()};
+    return;
+  }
   const auto [low, high] = std::minmax({data.size(), durable_data.size()});
   const std::uint64_t size = std::array{low, high, low + random() % (high - low + 1)}[random() % 3];
   const std::uint64_t kept_percent = std::array{0, 50, 95, 100}[random() % 4];
@@ -173,7 +183,7 @@ struct CrashFileSystem::Handlers {
   static void sync_inode(fuse_req_t request, fuse_ino_t number, int, fuse_file_info*) {
     CrashFileSystem& state = get_state(request);
     CrashInode& inode = get_inode(request, number);
-    state.schedule_request({Kind::sync, inode.name}, [=, &state, &inode](int error_number) {
+    state.schedule_request({Kind::sync, inode.name, inode.dirty_sectors.size()}, [=, &state, &inode](int error_number) {
       if (error_number == 0) {
         inode.sync_all();
       } else if (!inode.is_directory && !state.is_failed_) {
@@ -267,8 +277,8 @@ void CrashFileSystem::serve_requests() {
   complete_requests(Clock::now());
 }
 
-void CrashFileSystem::lose_power() {
-  for (auto& [number, inode] : inodes_) inode.lose_unsynced_state(random_);
+void CrashFileSystem::lose_power(KeptState kept) {
+  for (auto& [number, inode] : inodes_) inode.lose_unsynced_state(random_, kept);
 
   std::map<std::uint64_t, CrashInode> reachable;
   for (std::vector<std::uint64_t> pending{FUSE_ROOT_ID}; !pending.empty();) {

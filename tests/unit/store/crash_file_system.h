@@ -15,6 +15,13 @@ struct fuse_session;
 
 namespace fhv {
 
+// What a power loss keeps of the unsynced state.
+enum class KeptState : std::uint8_t {
+  random,  // A random subset of the sectors, a random size, and a random prefix of a directory's changes.
+  nothing,
+  first_sector,  // Of each file, with the sizes and the directories' changes.
+};
+
 // A file or directory with the weakest durability that the store may assume. A sync of a file persists only its data,
 // and a sync of a directory only its entries.
 struct CrashInode {
@@ -25,8 +32,7 @@ struct CrashInode {
   // Persists the sectors that intersect the range, as a write with O_DSYNC does.
   void sync_range(std::uint64_t offset, std::uint64_t length);
   void sync_all();
-  // Keeps a random subset of the unsynced sectors, a random size, and a random prefix of the directory's changes.
-  void lose_unsynced_state(std::mt19937_64& random);
+  void lose_unsynced_state(std::mt19937_64& random, KeptState kept = KeptState::random);
 
   bool is_directory = false;
   std::string name;
@@ -41,7 +47,8 @@ class CrashFileSystem {
   struct Request {
     enum class Kind : std::uint8_t { write, sync, create, rename, unlink };
     Kind kind = Kind::write;
-    std::string_view name;  // Of the file or directory, without a path.
+    std::string_view name;               // Of the file or directory, without a path.
+    std::size_t dirty_sector_count = 0;  // For a sync.
   };
   struct Response {
     int error_number = 0;
@@ -61,7 +68,7 @@ class CrashFileSystem {
   // From now until unmount, no request succeeds and nothing more becomes durable.
   void fail_requests() { is_failed_ = true; }
   // Precondition: it is not mounted.
-  void lose_power();
+  void lose_power(KeptState kept = KeptState::random);
 
  private:
   struct Handlers;

@@ -46,7 +46,7 @@ struct History {
   std::uint64_t seed;
   std::uint64_t modification_count;  // For the next worker.
   std::atomic<bool> is_committing;
-  std::atomic<std::uint64_t> round_count;
+  std::atomic<std::uint64_t> commit_count, round_count;
   std::array<Round, kCrashCount + 1> rounds;
 };
 
@@ -143,12 +143,16 @@ TEST_F(CrashWorker, DISABLED_ModifiesStore) {
 TEST_F(CrashWorker, DISABLED_CommitsIndex) {
   const auto database = store::Database::open(options_.directory.parent_path(), /*should_create=*/true).value();
   store::Table extents(*database, store::Family::extents), keys(*database, store::Family::keys);
-  if (history_->round_count++ > 0) std::_Exit(extents.find_value("key") == "last" ? EXIT_SUCCESS : kWrongState);
+  const std::string key(512, 'k');  // A table's entry in the manifest then spans sectors.
+  if (history_->round_count++ > 0) {
+    const std::uint64_t stored = std::stoull(std::string(extents.find_value(key).value_or("0")));
+    std::_Exit(stored == history_->commit_count || stored == history_->commit_count + 1 ? EXIT_SUCCESS : kWrongState);
+  }
 
-  for (const char* value : {"1", "2", "3", "4", "5", "6", "7", "last"}) {
+  for (; history_->commit_count < 8; ++history_->commit_count) {
     run_for(100ms);  // Lets a compaction start.
     history_->is_committing = true;
-    extents.put_value("key", value);
+    extents.put_value(key, std::to_string(history_->commit_count + 1));
     const store::WriteBuffers buffers{extents.freeze(), keys.freeze()};
     Status status = database->commit(buffers);
     if (!status && status.error().code == ErrorCode::no_space) status = database->commit(buffers);
@@ -194,6 +198,17 @@ class CrashTest : public DiskStoreTest {
     file_system_.fail_requests();
   }
 
+  static bool is_log_write(const Request& request) {
+    return request.kind == Request::Kind::write && request.name.starts_with('0') && !request.name.contains('.');
+  }
+
+  // The worker requires every modification that a sync has covered, and every one that an earlier worker recovered.
+  void expect_recovery() {
+    history_.modification_count = 0;
+    EXPECT_EQ(run_worker("ModifiesStore", [](const Request&) { return Response(); }), EXIT_SUCCESS)
+        << read_worker_log();
+  }
+
   std::string read_worker_log() const {
     std::ifstream log(root_ / "log");
     return {std::istreambuf_iterator<char>(log), {}};
@@ -229,6 +244,48 @@ TEST_F(CrashTest, CommitEndsAfterACompactionMeetsAFullDisk) {
   ASSERT_TRUE(has_failed);
   file_system_.lose_power();
   EXPECT_EQ(run_worker("CommitsIndex", fail_compaction), EXIT_SUCCESS) << read_worker_log();
+}
+
+TEST_F(CrashTest, IndexOpensAfterATornManifestWrite) {
+  const auto kill_at_long_sync = [&](const Request& request) {
+    if (history_.is_committing && request.name.starts_with("MANIFEST") && request.dirty_sector_count > 1) kill_worker();
+    return Response();
+  };
+  ASSERT_EQ(run_worker("CommitsIndex", kill_at_long_sync), kKilled) << read_worker_log();
+  file_system_.lose_power(KeptState::first_sector);
+  EXPECT_EQ(run_worker("CommitsIndex", [](const Request&) { return Response(); }), EXIT_SUCCESS) << read_worker_log();
+}
+
+// Each round interrupts one write of the log, which the page cache then holds.
+class InterruptedLogWrite : public CrashTest {
+ protected:
+  static constexpr int kRoundCount = 6;
+
+  // The write fails after `stall`, and the worker then exits.
+  void run_interrupted_round(int write_index, std::chrono::milliseconds stall) {
+    history_.modification_count = 600;
+    const int status = run_worker("ModifiesStore", [&](const Request& request) {
+      return is_log_write(request) && write_index-- == 0 ? Response{EIO, stall} : Response();
+    });
+    ASSERT_EQ(status, EXIT_FAILURE) << read_worker_log();
+  }
+};
+
+TEST_F(InterruptedLogWrite, WhatARestartRecoveredFromThePageCacheSurvivesAPowerLoss) {
+  for (int round = 0; round < kRoundCount && !HasFailure(); ++round) {
+    run_interrupted_round(2 + round, 0ms);
+    expect_recovery();
+    file_system_.lose_power(KeptState::nothing);
+  }
+  expect_recovery();
+}
+
+TEST_F(InterruptedLogWrite, CheckpointDoesNotGetAheadOfTheLog) {
+  for (int round = 0; round < kRoundCount && !HasFailure(); ++round) {
+    run_interrupted_round(2 + round, 300ms);
+    file_system_.lose_power(KeptState::nothing);
+    expect_recovery();
+  }
 }
 
 class RandomCrashTest : public CrashTest, public testing::WithParamInterface<int> {
@@ -302,8 +359,7 @@ TEST_P(RandomCrashTest, RecoversAPrefixThatHoldsEveryAcknowledgedModification) {
     // Otherwise only the process has crashed, and a later power loss can still take what it left unsynced.
     if (random_() % 3 != 0) file_system_.lose_power();
   }
-  history_.modification_count = 0;
-  EXPECT_EQ(run_worker("ModifiesStore", [](const Request&) { return Response(); }), EXIT_SUCCESS) << read_worker_log();
+  expect_recovery();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomCrashTest, testing::Range(0, get_seed_count()));
