@@ -14,18 +14,20 @@ compile = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DFHV_SANITIZER=$(2) &
 # $(call run_tests,DIRECTORY)
 run_tests = FHV_BUILD_DIRECTORY=$(abspath $(1)) $(PYTHON) -m pytest --numprocesses auto $(PYTEST_ARGS)
 
-.PHONY: build build-asan build-tsan test test-large test-mutations campaign test-asan test-tsan fuzz lint demo package clean
+.PHONY: build build-all build-asan build-tsan build-fuzz test test-large test-mutations campaign test-asan test-tsan
+.PHONY: fuzz lint demo package clean
 .NOTPARALLEL:
 
 build: dependencies-build
 	$(call compile,build,,fhv)
 
-test: dependencies-build dependencies-test
+build-all: dependencies-build
 	$(call compile,build,,all)
+
+test: dependencies-test build-all
 	$(call run_tests,build)
 
-test-large: dependencies-build dependencies-test dependencies-test-large dependencies-package
-	$(call compile,build,,all)
+test-large: dependencies-test dependencies-test-large dependencies-package build-all
 	$(call run_tests,build) --numprocesses 0 -m large
 
 # Removes each safety rule in turn, in a scratch copy, and shows the check that fails.
@@ -44,9 +46,11 @@ build-asan build-tsan: dependencies-build dependencies-test
 test-asan test-tsan: test-%: build-%
 	FHV_SANITIZER=$(SANITIZERS) $(call run_tests,build-$*)
 
-fuzz: SANITIZERS := address,undefined,fuzzer-no-link
-fuzz: dependencies-build dependencies-test
-	$(call compile,build-fuzz,$(SANITIZERS),fuzz_targets)
+build-fuzz: SANITIZERS := address,undefined,fuzzer-no-link
+build-fuzz: dependencies-build dependencies-test
+	$(call compile,$@,$(SANITIZERS),fuzz_targets)
+
+fuzz: build-fuzz
 	scripts/run-fuzzers build-fuzz $(FUZZ_SECONDS) $(FUZZ_SEED) $(JOBS)
 
 # clang-tidy needs the compilation database and the generated headers.

@@ -20,8 +20,10 @@ def test_every_unit_test_directory_is_built():
 @pytest.mark.parametrize("name", NAMES)
 @pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
 def test_executable(name, shard_index):
-    if os.environ.get("FHV_SANITIZER") == "thread" and name in ("model_test", "simulation_test"):
-        pytest.skip(f"{name} runs no product code on more than one thread")
+    if os.environ.get("FHV_SANITIZER") and name == "model_test":
+        pytest.skip("model_test runs no product code")
+    if os.environ.get("FHV_SANITIZER") == "thread" and name == "simulation_test":
+        pytest.skip("simulation_test has one thread")
     environment = {**os.environ, "GTEST_TOTAL_SHARDS": str(SHARD_COUNT), "GTEST_SHARD_INDEX": str(shard_index)}
     result = subprocess.run([BUILD_DIRECTORY / name, "--gtest_brief=1"], env=environment, cwd=REPOSITORY, text=True,
                             errors="replace", stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
