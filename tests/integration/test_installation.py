@@ -1,6 +1,7 @@
 """The Debian package, and a cluster set up as on real hosts."""
 
 import os
+import re
 import shlex
 import shutil
 import socket
@@ -111,6 +112,24 @@ def test_package_has_documentation_and_completion(package_file):
     for path in ("man/man1/fhv.1.gz", "bash-completion/completions/fhv", "doc/fhv/docs/install.md",
                  "doc/fhv/copyright"):
         assert f"./usr/share/{path}\n" in listing
+
+
+def test_package_has_a_notice_for_every_linked_library(package_file, tmp_path):
+    def search_sources(pattern):
+        text = subprocess.check_output(["git", "grep", "-h", "", "src", "cmake"], cwd=REPOSITORY, text=True)
+        return set(re.findall(pattern, text))
+
+    paths = [f"/usr/include/{name}" for name in search_sources(r"#include <(.*)>")]
+    paths = [path for path in paths if os.path.isfile(path)]
+    paths += [f"/usr/lib/*-linux-gnu/{name}" for name in search_sources(r"\blib\w+\.a\b")]
+    owners = subprocess.check_output(["dpkg-query", "--search", *paths], text=True)
+    packages = set(re.findall(r"^([^:]+)-dev:", owners, re.MULTILINE)) - {"libc6", "linux-libc"}
+    assert {"libfuse3", "libcli11"} <= packages
+    subprocess.run(["dpkg-deb", "--extract", package_file, tmp_path], check=True)
+    notices = (tmp_path / "usr/share/doc/fhv/copyright").read_text()
+    for package in packages:
+        assert f"notice {package}.gz" in notices
+        assert (tmp_path / f"usr/share/doc/fhv/libraries/{package}.gz").exists()
 
 
 def test_inventory_edits_refuse_bad_input_and_change_nothing(create_cluster):
