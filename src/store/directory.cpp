@@ -75,6 +75,17 @@ Status create_empty_file(const fs::path& path) {
   return status ? sync_path(path.parent_path()) : status;
 }
 
+// Returns the name of an entry that a new file system would not have, or an empty string. A mistyped path must not
+// become a new node.
+std::string find_foreign_entry(const fs::path& directory) {
+  std::error_code code;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, code)) {
+    std::string name = entry.path().filename();
+    if (name != "lost+found" && !name.starts_with('.')) return name;
+  }
+  return {};
+}
+
 Status write_format_file(const fs::path& path, const Layout& layout) {
   FormatFile contents{.layout = layout};
   contents.checksum = contents.compute_checksum();
@@ -123,6 +134,10 @@ Status Directory::format(const DiskStoreOptions& options, const IndexFormatter& 
   const fs::path pending_path = path_ / kPendingFormatName;
   if (!is_present(pending_path) && (is_present(get_index_path()) || is_present(path_ / kSegmentsName))) {
     return make_error(ErrorCode::corrupt, "{} holds store files but no file named {}", path_.string(), kFormatName);
+  }
+  if (const std::string name = find_foreign_entry(path_); !is_present(pending_path) && !name.empty()) {
+    return make_error(ErrorCode::invalid_argument, "data directory {} holds no store, but is not empty: it has {:?}",
+                      path_.string(), name);
   }
   const std::uint64_t capacity = options.capacity_bytes != 0 ? options.capacity_bytes : get_available_bytes();
   Layout layout{.segment_size = options.segment_bytes, .salt = draw_random()};
