@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cstdlib>
 
 #include "base/log.h"
@@ -83,17 +84,32 @@ std::vector<Parameter> list_parameters(const Command& command) {
 }
 
 std::string get_value_name(const Parameter& parameter) {
-  static constexpr auto kNames = std::to_array({"TEXT", "PATH", "", "N", "SIZE", "DURATION", "RATE"});
+  static constexpr auto kNames = std::to_array({"", "NODE", "ADDRESS", "PATH", "", "N", "SIZE", "DURATION", "RATE"});
   if (!parameter.choices.empty()) return fmt::to_string(fmt::join(parameter.choices, "|"));
-  return kNames[std::to_underlying(parameter.type)];
+  if (parameter.type != ValueType::text || !parameter.name.starts_with("--")) {
+    return kNames[std::to_underlying(parameter.type)];
+  }
+  std::string name = parameter.name.substr(parameter.name.rfind('-') + 1);
+  for (char& character : name) character = static_cast<char>(std::toupper(character));
+  return name;
 }
 
 std::string get_group_summary(const std::string& group) {
-  std::vector<std::string> words;
-  for (const auto& [name, command] : get_commands()) {
-    if (name.starts_with(group + " ") && !command.is_hidden) words.push_back(name.substr(group.size() + 1));
-  }
-  return fmt::format("Subcommands: {}", fmt::join(words, ", "));
+  static const std::map<std::string, std::string> kSummaries = {
+      {"attachment", "Show or change which hypervisor may write a block volume"},
+      {"cluster", "Run a cluster on this machine, or edit the inventory of real hosts"},
+      {"credential", "Issue, revoke and rotate the credentials that nodes accept"},
+      {"export", "Show or change which NFS clients may use a file tree"},
+      {"gateway", "Serve volumes over NBD, NFS or S3"},
+      {"generate", "Print the manual page or the bash completion"},
+      {"key", "Create, list and revoke S3 access keys"},
+      {"node", "Run and list nodes, and take them out of service"},
+      {"orchestrator", "Run an orchestrator, and manage the tokens of its HTTP API"},
+      {"volume", "Create, inspect, change and delete volumes"},
+  };
+  const auto summary = kSummaries.find(group);
+  FHV_CHECK(summary != kSummaries.end());
+  return summary->second;
 }
 
 Result<Arguments> parse_arguments(const Command& command, std::map<std::string, std::vector<std::string>> values) {
@@ -121,6 +137,17 @@ Result<Arguments> parse_arguments(const Command& command, std::map<std::string, 
 std::unexpected<Error> make_failure(Error error) {
   error.code = ErrorCode::io_error;
   return std::unexpected(std::move(error));
+}
+
+Status check_cluster_directory(const std::filesystem::path& directory, Identity::Role role) {
+  if (!std::filesystem::exists(directory / kInventoryFileName)) {
+    return make_error(ErrorCode::io_error,
+                      "'{}' has no {}: name another cluster directory, or create one with 'fhv cluster up' or "
+                      "'fhv cluster init'",
+                      directory.string(), kInventoryFileName);
+  }
+  const Status status = check_role(directory, role);
+  return status ? status : make_failure(status.error());
 }
 
 }  // namespace fhv

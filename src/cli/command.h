@@ -25,7 +25,7 @@
 
 namespace fhv {
 
-enum class ValueType : std::uint8_t { text, path, flag, integer, size, duration, link_rate };
+enum class ValueType : std::uint8_t { text, node, address, path, flag, integer, size, duration, link_rate };
 
 struct Parameter {
   std::string name;  // "--name" for an option, "NAME" for a positional argument.
@@ -61,7 +61,6 @@ struct Command {
   std::vector<Parameter> parameters;
   Status (*run)(const Arguments&) = nullptr;
   bool needs_cluster = true;  // Fail with a usage error if neither --cluster nor $FHV_CLUSTER is set.
-  bool is_hidden = false;     // Omitted from the help, the manual page and shell completion.
 };
 
 struct CommandRegistration {
@@ -72,7 +71,8 @@ struct CommandRegistration {
 const std::map<std::string, Command>& get_commands();
 // Returns the parameters of `command`, followed by --cluster and --json.
 std::vector<Parameter> list_parameters(const Command& command);
-// Returns the word that stands for the parameter's value in the help, such as "SIZE".
+// Returns the word that stands for the parameter's value in the help: "SIZE" for any size, "RACK" for the text of
+// --rack, and nothing for a positional text.
 std::string get_value_name(const Parameter& parameter);
 // Returns the summary of a group, such as "volume".
 std::string get_group_summary(const std::string& group);
@@ -83,11 +83,14 @@ Result<Arguments> parse_arguments(const Command& command, std::map<std::string, 
 // Changes the code of a local error, such as a missing file, so that it gives exit status 1 and not a refusal.
 std::unexpected<Error> make_failure(Error error);
 
+// Fails if `directory` has no inventory, or a credential without `role`. The nodes enforce the role too, but a scan
+// would report their refusals as silence.
+Status check_cluster_directory(const std::filesystem::path& directory, Identity::Role role);
+
 // Adapts a coroutine for Command::run. It gets a new EventLoop and a transport to the cluster.
 template <Task<Status> (*kFunction)(const Arguments&, Transport&), Identity::Role kRole = Identity::Role::administrator>
 Status run_with_transport(const Arguments& arguments) {
-  // The nodes enforce the role. Without this check, a scan would report their refusals as silence.
-  if (Status status = check_role(arguments.cluster_directory, kRole); !status) return make_failure(status.error());
+  if (Status status = check_cluster_directory(arguments.cluster_directory, kRole); !status) return status;
   EventLoop loop;
   const Result<std::unique_ptr<Transport>> transport = open_transport(arguments.cluster_directory);
   if (!transport) return make_failure(transport.error());

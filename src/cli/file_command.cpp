@@ -135,7 +135,10 @@ const CommandRegistration kMount({
 const CommandRegistration kNfsGateway({
     .name = "gateway nfs",
     .summary = "Serve each file tree as /NAME over NFSv3, to the clients that its export rules admit",
-    .parameters = {{.name = "--listen", .help = "HOST:PORT, for both MOUNT and NFS", .is_required = true},
+    .parameters = {{.name = "--listen",
+                    .help = "HOST:PORT, for both MOUNT and NFS",
+                    .type = ValueType::address,
+                    .is_required = true},
                    make_retry_parameter("NFS3ERR_JUKEBOX"),
                    kMetricsListenParameter,
                    kMetricsAllowParameter},

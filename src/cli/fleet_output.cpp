@@ -41,6 +41,11 @@ std::string describe_configuration(const Configuration& configuration) {
                      configuration.witness.name);
 }
 
+std::string describe_silence(const NodeView& node) {
+  const std::string prefix = fmt::format("node {}: ", node.entry.name);
+  return node.error.starts_with(prefix) ? node.error : prefix + node.error;
+}
+
 ProgressLine::ProgressLine() : is_terminal_(isatty(STDERR_FILENO) != 0) {}
 
 void ProgressLine::show(std::string_view line) {

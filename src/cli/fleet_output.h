@@ -17,6 +17,8 @@ std::string join_names(const std::vector<std::string>& names, std::size_t max_co
 // Returns, for example, "n1 -> n4 seeding 1.0 GiB of 4.0 GiB".
 std::string describe_move(const MoveStatus& move);
 // Returns, for example, "disk1: generation 3, owner n1, mirror n2, witness n3".
+// Returns the name of an unreachable node and the cause.
+std::string describe_silence(const NodeView& node);
 std::string describe_configuration(const Configuration& configuration);
 
 // Shows a waiting command's progress on standard error: one updated line on a terminal, otherwise a line every 5 s.

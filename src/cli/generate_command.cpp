@@ -33,6 +33,7 @@ Killing a command that waits cancels nothing.
 A SIZE is in bytes, or takes K, M, G, T or P (powers of 1024).
 A DURATION takes ms, s, m, h or d.
 A RATE takes kbit, mbit or gbit.
+An ADDRESS to listen on is HOST:PORT or [IPV6]:PORT.
 .SH COMMANDS
 )";
 
@@ -99,9 +100,7 @@ std::string format_manual_entry(const Command& command) {
 
 Status print_manual(const Arguments&) {
   fmt::print(".TH FHV 1 \"\" \"fhv {}\"\n.ad l\n.nh\n{}", FHV_VERSION, kManualIntroduction);
-  for (const auto& [name, command] : get_commands()) {
-    if (!command.is_hidden) fmt::print("{}", format_manual_entry(command));
-  }
+  for (const auto& [name, command] : get_commands()) fmt::print("{}", format_manual_entry(command));
   fmt::print("{}", kManualConclusion);
   return {};
 }
@@ -110,7 +109,6 @@ Status print_completion(const Arguments&) {
   // Maps "fhv COMMAND" to the words that may follow it, and "fhv COMMAND --OPTION=" to the option's values.
   std::map<std::string, std::set<std::string>> words = {{"fhv", {"--help", "--version"}}};
   for (const auto& [name, command] : get_commands()) {
-    if (command.is_hidden) continue;
     const std::size_t space = name.find(' ');
     words["fhv"].insert(name.substr(0, space));
     if (space != std::string::npos) words["fhv " + name.substr(0, space)].insert(name.substr(space + 1));

@@ -177,14 +177,19 @@ const Parameter kNodeName{.name = "NAME", .help = "The node's name", .is_require
 
 std::vector<Parameter> list_entry_parameters(bool is_required) {
   return {kNodeName,
-          {.name = "--address", .help = "HOST:PORT at which the node is reached", .is_required = is_required},
+          {.name = "--address",
+           .help = "HOST:PORT at which the node is reached",
+           .type = ValueType::address,
+           .is_required = is_required},
           {.name = "--rack", .help = "The node's failure domain", .is_required = is_required}};
 }
 
 const CommandRegistration kInit({
     .name = "cluster init",
     .summary = "Create a cluster directory with new credentials and an empty inventory",
-    .parameters = {{.name = "--orchestrator-address", .help = "HOST:PORT of the orchestrator's HTTP API"},
+    .parameters = {{.name = "--orchestrator-address",
+                    .help = "HOST:PORT of the orchestrator's HTTP API",
+                    .type = ValueType::address},
                    {.name = "--no-encryption",
                     .help = "Authenticate connections, but do not encrypt them",
                     .type = ValueType::flag}},

@@ -41,10 +41,11 @@ std::map<const CLI::App*, const Command*> add_commands(CLI::App& root) {
     const std::size_t space = name.find(' ');
     const std::string group = name.substr(0, space);
     CLI::App*& parent = groups[group];
-    if (parent == nullptr) parent = root.add_subcommand(group, get_group_summary(group))->require_subcommand(1);
+    if (parent == nullptr) {
+      parent = root.add_subcommand(group, group == name ? "" : get_group_summary(group))->require_subcommand(1);
+    }
     CLI::App* parser = space == std::string::npos ? parent : parent->add_subcommand(name.substr(space + 1));
     parser->description(command.summary)->require_subcommand(0, 1);
-    if (command.is_hidden) parser->group("");
     for (const Parameter& parameter : list_parameters(command)) add_parameter(*parser, parameter);
     commands[parser] = &command;
   }
@@ -97,8 +98,10 @@ Status run_command_line(std::vector<std::string> words) {
         return {};
       }
       if (std::ranges::count(words, "--json") == 0) std::fputs(help.c_str(), stderr);
-      if (words.empty() || word.starts_with("-"))
-        return make_error(ErrorCode::invalid_argument, "'{}' needs a subcommand", full_name);
+      if (words.empty() || word.starts_with("-")) {
+        return make_error(ErrorCode::invalid_argument, "'{}' needs a subcommand{}", full_name,
+                          words.empty() ? "" : fmt::format(" before the option '{}'", word));
+      }
       return make_error(ErrorCode::invalid_argument, "'{}' has no subcommand '{}'", full_name, word);
     }
     CLI::App leaf(command->second->summary, full_name);

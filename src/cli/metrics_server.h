@@ -5,11 +5,12 @@
 
 namespace fhv {
 
-inline const Parameter kMetricsListenParameter{.name = "--metrics-listen",
-                                               .help = "Serve Prometheus metrics on HOST:PORT"};
+inline const Parameter kMetricsListenParameter{
+    .name = "--metrics-listen", .help = "Serve Prometheus metrics on HOST:PORT", .type = ValueType::address};
 inline const Parameter kMetricsAllowParameter{
     .name = "--metrics-allow",
     .help = "An address or network, such as 10.1.0.0/16, that may read the metrics; loopback always may",
+    .type = ValueType::address,
     .is_repeated = true};
 
 // Serves GET /metrics on the current EventLoop. The result is null if --metrics-listen is not set.

@@ -81,13 +81,14 @@ Task<Status> run_verb(const Arguments& arguments, Transport& transport) {
 const CommandRegistration kMove({
     .name = "move",
     .summary = "Move one copy of a volume and wait, or list the moves in progress",
-    .parameters = {{.name = "NAME", .help = "The volume; `list` without --to lists the moves", .is_required = true},
-                   {.name = "--to", .help = "The destination node; the other copy swaps the roles"},
-                   {.name = "--from", .help = "The node whose copy moves; the owner by default"},
-                   {.name = "--generation",
-                    .help = "Refuse the move under any other generation",
-                    .type = ValueType::integer},
-                   {.name = "--offline", .help = "Refuse I/O for the whole copy", .type = ValueType::flag}},
+    .parameters =
+        {{.name = "NAME", .help = "The volume; `list` without --to lists the moves", .is_required = true},
+         {.name = "--to",
+          .help = "The destination; naming the node of the other copy swaps the roles",
+          .type = ValueType::node},
+         {.name = "--from", .help = "The node whose copy moves; the owner by default", .type = ValueType::node},
+         {.name = "--generation", .help = "Refuse the move under any other generation", .type = ValueType::integer},
+         {.name = "--offline", .help = "Refuse I/O for the whole copy", .type = ValueType::flag}},
     .run = run_with_transport<run_move>,
 });
 
@@ -96,14 +97,16 @@ const CommandRegistration kVerb({
     .summary = "Send one raw verb to one node, once",
     .parameters =
         {{.name = "VERB",
-          .help = "seed, detach, attach, handoff, abort or failover",
+          .help = "The verb",
           .is_required = true,
           .choices = {kRawVerbNames.begin(), kRawVerbNames.end()}},
          kVolumeParameter,
          {.name = "--node", .help = "The receiver", .is_required = true},
          {.name = "--generation", .help = "The expected generation", .type = ValueType::integer, .is_required = true},
-         {.name = "--to", .help = "seed: the destination, if not the receiver; handoff: the mirror swaps the roles"},
-         {.name = "--from", .help = "seed: the node whose copy is replaced"},
+         {.name = "--to",
+          .help = "seed: the destination, if not the receiver; handoff: the mirror swaps the roles",
+          .type = ValueType::node},
+         {.name = "--from", .help = "seed: the node whose copy is replaced", .type = ValueType::node},
          {.name = "--move-id", .help = "Any text, or an id from scan; by default a new or the current move"}},
     .run = run_with_transport<run_verb>,
 });

@@ -26,9 +26,15 @@ void print_nodes(const NodeTable& nodes, bool is_json) {
     const NodeStatus& status = *node.status;
     row.insert(row.end(), {std::to_string(status.owner_count), std::to_string(status.mirror_count),
                            std::to_string(status.witness_count), format_size(status.allocated_bytes),
-                           format_size(status.free_bytes), format_size(status.transfer_bytes_sent)});
+                           format_size(status.free_bytes), format_size(status.transfer_bytes_sent),
+                           std::string(get_version(status))});
   }
-  print_table({"NAME", "RACK", "STATE", "OWNERS", "MIRRORS", "WITNESSES", "ALLOCATED", "FREE", "TRANSFER SENT"}, rows);
+  print_table(
+      {"NAME", "RACK", "STATE", "OWNERS", "MIRRORS", "WITNESSES", "ALLOCATED", "FREE", "TRANSFER SENT", "VERSION"},
+      rows);
+  for (const NodeView& node : nodes) {
+    if (!node.status) print_line(describe_silence(node));
+  }
 }
 
 Task<Status> run_list(const Arguments& arguments, Transport& transport) {

@@ -42,7 +42,7 @@ std::function<void(std::string_view)> create_step_observer(const std::string& no
 }
 
 NodeOptions get_node_options(const Arguments& arguments) {
-  NodeOptions options{.name = arguments.get_text("--name")};
+  NodeOptions options{.name = arguments.get_text("--name"), .version = FHV_VERSION};
   if (arguments.has_value("--backfill-grace")) options.backfill_grace = arguments.get_duration("--backfill-grace");
   if (arguments.has_value("--scrub-period")) options.scrub_period = arguments.get_duration("--scrub-period");
   options.step_observer = create_step_observer(options.name);
@@ -76,7 +76,7 @@ Task<Status> run_node(const Arguments& arguments, Transport& transport) {
       co_await open_with_retry(ErrorCode::io_error, [&] { return start_metrics_server(arguments); });
   if (!metrics_server) co_return make_failure(metrics_server.error());
 
-  log_message(LogLevel::info, "node {} listens on {}", name, address);
+  log_message(LogLevel::info, "node {} listens on {} with version {}", name, address, FHV_VERSION);
   notify_readiness();
   co_await EventLoop::get_current().wait_for_termination();
   log_message(LogLevel::info, "node {} stops", name);
@@ -90,7 +90,9 @@ std::vector<Parameter> list_run_parameters() {
        .help = "Where the node stores its data; an empty or absent directory becomes a new node",
        .type = ValueType::path,
        .is_required = true},
-      {.name = "--listen", .help = "HOST:PORT to listen on (default: the node's address in cluster.toml)"},
+      {.name = "--listen",
+       .help = "HOST:PORT to listen on (default: the node's address in cluster.toml)",
+       .type = ValueType::address},
       kMetricsListenParameter,
       kMetricsAllowParameter,
   };

@@ -68,9 +68,7 @@ Result<ApiServer> start_api_server(const Arguments& arguments, Transport& transp
 }
 
 Task<Status> run_process(const Arguments& arguments, Transport& transport) {
-  if (Status status = check_role(arguments.cluster_directory, Identity::Role::administrator); !status) {
-    co_return make_failure(status.error());
-  }
+  FHV_TRY(co_return, check_cluster_directory(arguments.cluster_directory, Identity::Role::administrator));
   Reconciler reconciler(transport, {.grace = arguments.get_duration("--grace"), .is_background = true});
   const Result<ApiServer> server = start_api_server(arguments, transport, reconciler);
   if (!server) co_return std::unexpected(server.error());
@@ -109,14 +107,17 @@ Status revoke_token(const Arguments& arguments) {
 const CommandRegistration kRun({
     .name = "orchestrator run",
     .summary = "Finish drains, restore redundancy, and serve the API, the metrics and the dashboard",
-    .parameters =
-        {{.name = "--listen", .help = "HOST:PORT of the HTTP server, or none; by default the one in cluster.toml"},
-         {.name = "--grace",
-          .help = "How long a silent node may take to return before it loses its witness roles",
-          .type = ValueType::duration,
-          .default_value = "60s"},
-         {.name = "--tls-certificate", .help = "A PEM certificate chain, to serve HTTPS", .type = ValueType::path},
-         {.name = "--tls-key", .help = "The PEM private key of --tls-certificate", .type = ValueType::path}},
+    .parameters = {{.name = "--listen",
+                    .help = "HOST:PORT of the HTTP server, or none; by default the one in cluster.toml",
+                    .type = ValueType::address},
+                   {.name = "--grace",
+                    .help = "How long a silent node may take to return before it loses its witness roles",
+                    .type = ValueType::duration,
+                    .default_value = "60s"},
+                   {.name = "--tls-certificate",
+                    .help = "A PEM certificate chain, to serve HTTPS",
+                    .type = ValueType::path},
+                   {.name = "--tls-key", .help = "The PEM private key of --tls-certificate", .type = ValueType::path}},
     .run = run_server<run_process>,
 });
 

@@ -25,6 +25,16 @@ void add_problems(std::vector<TableRow>& rows, std::string title, const std::vec
   }
 }
 
+std::vector<std::string> list_version_counts(const NodeTable& nodes) {
+  std::map<std::string_view, std::size_t> node_counts;
+  for (const NodeView& node : nodes) {
+    if (node.status) ++node_counts[get_version(*node.status)];
+  }
+  std::vector<std::string> texts;
+  for (const auto& [version, count] : node_counts) texts.push_back(fmt::format("{} with version {}", count, version));
+  return texts;
+}
+
 void print_summary(const FleetView& view) {
   const FleetSummary summary = summarize_fleet(view);
   std::vector<TableRow> rows = {{"Nodes", fmt::format("{} in {} racks", view.nodes.size(), summary.racks.size())}};
@@ -33,7 +43,10 @@ void print_summary(const FleetView& view) {
       rows.push_back({"", fmt::format("{} {}: {}", names.size(), state, join_names(names, kMaxNameCount))});
   }
   const auto silent_node = std::ranges::find_if(view.nodes, [](const NodeView& node) { return !node.status; });
-  if (silent_node != view.nodes.end()) rows.push_back({"", silent_node->error});
+  if (silent_node != view.nodes.end()) rows.push_back({"", describe_silence(*silent_node)});
+  if (const std::vector<std::string> counts = list_version_counts(view.nodes); counts.size() > 1) {
+    rows.push_back({"", fmt::format("{}", fmt::join(counts, ", "))});
+  }
   std::vector<std::string> volume_counts;
   for (std::size_t index = 0; index < summary.volume_counts.size(); ++index) {
     if (index > 0 && summary.volume_counts[index] == 0) continue;

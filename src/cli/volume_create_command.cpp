@@ -88,6 +88,7 @@ Result<std::vector<VolumeSpec>> collect_specs(const Arguments& arguments) {
     if (!spec) return std::unexpected(std::move(spec.error()));
     specs.push_back(std::move(*spec));
   }
+  if (specs.empty()) return make_error(ErrorCode::invalid_argument, "{} lists no volume", arguments.get_text("--from"));
   return specs;
 }
 
@@ -127,8 +128,10 @@ const CommandRegistration kCreate({
                    {.name = "--size",
                     .help = "The size of a block volume, or the quota of a file tree or bucket",
                     .type = ValueType::size},
-                   {.name = "--owner", .help = "The owner's node, instead of the emptiest"},
-                   {.name = "--mirror", .help = "The mirror's node, instead of the emptiest in another rack"},
+                   {.name = "--owner", .help = "The owner's node, instead of the emptiest", .type = ValueType::node},
+                   {.name = "--mirror",
+                    .help = "The mirror's node, instead of the emptiest in another rack",
+                    .type = ValueType::node},
                    {.name = "--tenant", .help = "The tenant whose keys open a bucket"},
                    {.name = "--from",
                     .help = "JSON Lines with the keys name, kind, size, owner, mirror and tenant; - is standard input",

@@ -100,6 +100,13 @@ const RecordSummary* find_record(const VolumeView& volume, NodeId node) {
   return found == volume.records.end() ? nullptr : &*found;
 }
 
+std::uint64_t get_backfill_bytes(const VolumeView& volume) {
+  const Member& mirror = volume.configuration.mirror;
+  const RecordSummary* record = find_record(volume, mirror.id);
+  if (record == nullptr || std::ranges::count(volume.complete_copies, mirror.name) > 0) return 0;
+  return volume.allocated_bytes - std::min(volume.allocated_bytes, record->allocated_bytes);
+}
+
 bool is_redundant(const VolumeView& volume) {
   return (volume.state == VolumeState::attached || volume.state == VolumeState::detached) &&
          volume.complete_copies.size() == 2 && volume.is_witness_confirmed;

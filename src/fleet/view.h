@@ -91,6 +91,8 @@ bool is_live(const VolumeView& volume);
 // Returns the live volumes, sorted by name.
 std::vector<const VolumeView*> list_live_volumes(const FleetView& view);
 const RecordSummary* find_record(const VolumeView& volume, NodeId node);
+// Returns the bytes that a mirror which is being rebuilt still lacks; 0 if it is complete or did not answer.
+std::uint64_t get_backfill_bytes(const VolumeView& volume);
 // True if both copies are complete and the witness has confirmed the generation.
 bool is_redundant(const VolumeView& volume);
 // True if three nodes store the volume's deletion.

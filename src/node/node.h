@@ -20,6 +20,7 @@ struct NodeOptions {
   Duration archive_delay = 10min;
   // Called with the step's name after each durable step of a move, and before its result is sent. For fault tests.
   std::function<void(std::string_view step)> step_observer;
+  std::string version;  // Reported in NodeStatus.
 };
 
 // A storage node on the current scheduler. It does all its I/O through `store` and `transport`, which must outlive it.

@@ -44,8 +44,7 @@ void count_backfill(Planner& planner, const VolumeView& volume) {
   const RecordSummary* record = find_record(volume, mirror.id);
   Candidate* receiver = planner.get_placement().find_candidate(mirror.name);
   if (record == nullptr || receiver == nullptr || std::ranges::count(volume.complete_copies, mirror.name) > 0) return;
-  Placement::add_incoming_bytes(*receiver,
-                                volume.allocated_bytes - std::min(volume.allocated_bytes, record->allocated_bytes));
+  Placement::add_incoming_bytes(*receiver, get_backfill_bytes(volume));
 }
 
 void plan_witness(Planner& planner, const VolumeView& volume) {
@@ -77,8 +76,8 @@ void plan_copy(Planner& planner, const VolumeView& volume, Role role) {
 void plan_confirmation(Planner& planner, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
   if (volume.complete_copies.size() < 2) {
-    return planner.add_pending(volume,
-                               fmt::format("only {} of its copies are complete", volume.complete_copies.size()));
+    return planner.add_pending(
+        volume, fmt::format("it waits for a backfill, with {} of 2 copies complete", volume.complete_copies.size()));
   }
   if (planner.is_silent(configuration.witness)) {
     return planner.add_pending(volume, fmt::format("its witness {} is unreachable", configuration.witness.name));

@@ -36,6 +36,7 @@ Json format_node(const NodeView& node) {
                    {"reachable", node.status.has_value()},
                    {"error", node.status ? Json() : Json(node.error)}};
   const Json figures = {{"id", format_id(status.node.id.value)},
+                        {"version", get_version(status)},
                         {"cordoned", status.intent.is_cordoned},
                         {"draining", status.intent.is_draining},
                         {"maintenance", status.intent.is_in_maintenance},
@@ -195,6 +196,7 @@ std::string_view get_node_state_name(const NodeView& node) {
   if (!node.status) return "unreachable";
   const NodeIntent& intent = node.status->intent;
   if (intent.is_in_maintenance) return "maintenance";
+  if (intent.is_draining && count_roles(*node.status) == 0 && node.status->allocated_bytes == 0) return "drained";
   if (intent.is_draining) return intent.is_drain_paused ? "drain_paused" : "draining";
   return intent.is_cordoned ? "cordoned" : "active";
 }

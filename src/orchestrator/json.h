@@ -30,7 +30,7 @@ Json format_history(const Configuration& configuration);
 // One node's record of a volume, as the reply to a verb.
 Json format_record(const VolumeStatus& status);
 
-// "active", "cordoned", "draining", "drain_paused", "maintenance" or "unreachable".
+// "active", "cordoned", "draining", "drain_paused", "drained", "maintenance" or "unreachable".
 std::string_view get_node_state_name(const NodeView& node);
 
 }  // namespace fhv

@@ -34,6 +34,9 @@ class ProgressTracker {
       if (volume.move) {
         moved_bytes = volume.allocated_bytes;
         progress.remaining_bytes += moved_bytes - std::min(moved_bytes, volume.move->copied_bytes);
+      } else if (const std::uint64_t backfill_bytes = get_backfill_bytes(volume); backfill_bytes > 0) {
+        moved_bytes = std::max(moved_bytes, backfill_bytes);
+        progress.remaining_bytes += backfill_bytes;
       }
       if (!pending.cause.empty()) progress.blocked.push_back({volume.configuration.properties.name, pending.cause});
     }

@@ -24,7 +24,7 @@ std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
   for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
     const Member& member = get_member(configuration, role);
     const RecordSummary* record = find_record(volume, member.id);
-    std::string_view condition;
+    std::string condition;
     if (nodes.find_status(member) == nullptr) {
       condition = "unreachable";
     } else if (record == nullptr || record->generation != configuration.generation) {
@@ -33,6 +33,10 @@ std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
       condition = get_state_name(record->state);
     } else if (is_copy(role) && std::ranges::count(volume.complete_copies, member.name) == 0) {
       condition = "incomplete";
+      if (const std::uint64_t missing_bytes = get_backfill_bytes(volume); role == Role::mirror && missing_bytes > 0) {
+        condition += fmt::format(", with {}% of the data",
+                                 100 * (volume.allocated_bytes - missing_bytes) / volume.allocated_bytes);
+      }
     }
     if (!condition.empty()) return fmt::format("{} {} is {}", get_role_name(role), member.name, condition);
   }
@@ -65,7 +69,7 @@ void add_node(FleetSummary& summary, const NodeView& node) {
   rack.draining_count += status.intent.is_draining ? 1 : 0;
   rack.capacity_bytes += status.capacity_bytes;
   rack.allocated_bytes += status.allocated_bytes;
-  rack.role_count += status.owner_count + status.mirror_count + status.witness_count;
+  rack.role_count += count_roles(status);
   summary.capacity_bytes += status.capacity_bytes;
   summary.allocated_bytes += status.allocated_bytes;
   summary.fullest_nodes.push_back(&node);
@@ -168,9 +172,8 @@ std::string format_fleet_metrics(const FleetView& view) {
                         std::mem_fn(&NodeStatus::free_bytes));
   writer.add_node_gauge(view.nodes, "fhv_fleet_node_allocated_bytes", "Bytes in the node's copies",
                         std::mem_fn(&NodeStatus::allocated_bytes));
-  writer.add_node_gauge(
-      view.nodes, "fhv_fleet_node_roles", "Volumes of which the node is owner, mirror or witness",
-      [](const NodeStatus& status) { return status.owner_count + status.mirror_count + status.witness_count; });
+  writer.add_node_gauge(view.nodes, "fhv_fleet_node_roles", "Volumes of which the node is owner, mirror or witness",
+                        count_roles);
   writer.add_node_gauge(view.nodes, "fhv_fleet_node_draining", "Whether the node is being drained",
                         [](const NodeStatus& status) { return status.intent.is_draining ? 1 : 0; });
   return writer.text;

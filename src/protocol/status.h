@@ -89,10 +89,18 @@ struct NodeStatus {
   std::uint64_t bulk_bytes_received = 0;  // On that channel. Unlike transfer_bytes_received, it grows with each frame.
   std::vector<RackShare> rack_shares;     // Only if the request asks for them.
   std::uint64_t recent_foreground_rate = 0;  // Bytes received per second, since a status of at least 2 s ago.
+  std::string version;                       // Of the program. Read it with get_version.
 };
 
 std::string_view get_state_name(LocalState state);
 std::string_view get_phase_name(MovePhase phase);
+inline std::uint32_t count_roles(const NodeStatus& status) {
+  return status.owner_count + status.mirror_count + status.witness_count;
+}
+// Version 0.1.0 does not report itself.
+inline std::string_view get_version(const NodeStatus& status) {
+  return status.version.empty() ? std::string_view("0.1.0") : status.version;
+}
 
 // Returns the status that a node attached to its refusal (R5), if any.
 std::optional<VolumeStatus> get_refusal_status(const Error& error);

@@ -52,6 +52,7 @@ Status validate_orchestrator_address(const std::string& address) {
 Result<Inventory> load_inventory(const std::filesystem::path& cluster_directory) {
   TomlFile file(cluster_directory / kInventoryFileName, kFormatVersion);
   const toml::table& root = file.get_root();
+  if (root.empty()) file.add_error(root, "the file is empty");
   file.check_keys(root, {"version", "orchestrator", "encrypt", "encrypt_loopback", "node"});
   Inventory inventory{.orchestrator_address = file.get_string(root, "orchestrator", ""),
                       .encrypt = file.get_boolean(root, "encrypt", true),

@@ -24,9 +24,10 @@ TomlFile::TomlFile(std::filesystem::path path, std::int64_t format_version) : pa
   try {
     root_ = toml::parse(*text);
   } catch (const toml::parse_error& error) {
-    error_ = make_error(ErrorCode::invalid_argument, "{}:{}: {} (the file must be TOML in UTF-8)", path_.string(),
-                        error.source().begin.line, error.description())
-                 .error();
+    error_ =
+        make_error(ErrorCode::invalid_argument, "{}:{}: {} (the file must be TOML in UTF-8, with text in \"quotes\")",
+                   path_.string(), error.source().begin.line, error.description())
+            .error();
   }
   if (const toml::node* version = root_.get("version"); version && version->value<std::int64_t>() != format_version) {
     add_error(*version,

@@ -78,6 +78,7 @@ def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_bi
                 (spare,) = set(NODE_NAMES) - {volume["owner"], volume["mirror"], volume["witness"]}
                 cluster.run("move", name, "--to", spare)
                 cluster.run("move", name, "--to", volume["owner"])
+            assert (" with version 0.1.0" in cluster.run("status").stdout) == (node_name != NODE_NAMES[-1])
             cluster.create_volume(f"created-after-{node_name}")
             cluster.run("verify")
         cluster.restart("orchestrator")

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import subprocess
 
 import pytest
@@ -38,6 +39,7 @@ def test_version_and_help_need_no_cluster(empty_cluster):
     assert re.fullmatch(r"fhv \d+\.\d+\.\d+\n", empty_cluster.run("--version", env={}).stdout)
     assert "volume" in empty_cluster.run("--help", env={}).stdout
     assert "--rate-limit" in empty_cluster.run("help", "drain", env={}).stdout
+    assert "--rack RACK" in empty_cluster.run("drain", "--help", env={}).stdout
     assert "create" in empty_cluster.run("volume", "--help", env={}).stdout
 
 
@@ -56,6 +58,7 @@ def test_every_command_takes_cluster_and_json(empty_cluster):
 @pytest.mark.parametrize("words, expected_text", [
     ("", "needs a subcommand"),
     ("volumes", "'volumes'"),
+    ("--cluster . status", "before the option '--cluster'"),
     ("cluster sideways", "'sideways'"),
     ("scan --colour", "--colour"),
     ("scan surplus", "surplus"),
@@ -119,6 +122,30 @@ def test_refusal_has_exit_status_3_and_the_current_record(shared_cluster):
     duplicate = ["volume", "create", "refused", "--kind", "block", "--size", "1M"]
     assert shared_cluster.run_json(*duplicate, expected_status=3)["error"] == "exists"
     assert shared_cluster.run_json("volume", "show", "absent", expected_status=3)["error"] == "not_found"
+
+
+def test_empty_input_files_are_errors(shared_cluster, tmp_path):
+    shutil.copy(shared_cluster.directory / "credential.toml", tmp_path)
+    assert "fhv cluster init" in shared_cluster.run("status", "--cluster", tmp_path, expected_status=1).stderr
+    (tmp_path / "cluster.toml").touch()
+    assert "is empty" in shared_cluster.run("status", "--cluster", tmp_path, expected_status=1).stderr
+    assert "no volume" in shared_cluster.run("volume", "create", "--from", "/dev/null", expected_status=2).stderr
+
+
+def test_node_refuses_a_directory_with_other_files(shared_cluster, tmp_path):
+    (tmp_path / "lost+found").mkdir()
+    (tmp_path / "n0").mkdir()
+    result = shared_cluster.run("node", "run", "--name", "n0", "--data-directory", tmp_path, expected_status=1)
+    assert 'not empty: it has "n0"' in result.stderr
+    assert sorted(os.listdir(tmp_path)) == ["lost+found", "n0"]
+
+
+def test_node_list_has_versions_and_causes_of_silence(cluster):
+    cluster.kill("n3")
+    version = cluster.run("--version").stdout.split()[1]
+    assert [node["version"] for node in cluster.run_json("node", "list")["nodes"]] == [version] * 3 + [None]
+    for words in (["node", "list"], ["scan"], ["status"]):
+        assert re.search("node n3: .*Connection refused", cluster.run(*words).stdout)
 
 
 def test_control_characters_are_escaped(shared_cluster):

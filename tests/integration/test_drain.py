@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import subprocess
 
 import nbd
@@ -70,7 +71,24 @@ def test_drain_does_what_its_dry_run_plans(loaded_cluster):
     for action in plan["actions"]:
         assert action["to"] in (None, *loaded_cluster.get_volume(action["name"])["complete_copies"])
     assert loaded_cluster.run_json("drain", "--rack", "r0")["volume_count"] == 0
+    wait_until(lambda: loaded_cluster.run_json("status")["node_counts"] == {"active": 6, "drained": 2})
     erase_rack(loaded_cluster)
+
+
+@pytest.mark.root
+def test_drain_of_a_dead_node_reports_the_backfill(create_cluster):
+    cluster = create_cluster(4, link_rate="1gbit")
+    cluster.run("node", "cordon", "n3")
+    cluster.create_volume("disk", size="64M", owner="n0", mirror="n1")
+    client = connect_nbd(cluster.start_gateway("nbd"), "disk")
+    for offset in range(0, 32 << 20, 256 << 10):
+        client.pwrite(os.urandom(256 << 10), offset)
+    cluster.run("cluster", "throttle", "n2", "50mbit")
+    cluster.run("node", "uncordon", "n3")
+    cluster.kill("n0")
+    cluster.run("verb", "failover", "disk", "--node", "n1", "--generation", 1)
+    wait_until(lambda: re.search(r"mirror n2 is incomplete, with \d+% of the data", cluster.run("status").stdout))
+    assert 0 < cluster.run_json("drain", "--node", "n0")["moved_bytes"] < 33 << 20
 
 
 def test_orchestrators_adopt_moves_of_killed_drain_and_killed_orchestrator(loaded_cluster):

@@ -82,7 +82,8 @@ function renderRacks(racks, nodes) {
   racks.sort((first, second) => first.name.localeCompare(second.name, "en", {numeric: true}));
   updateChildren(getElement("racks"), racks.map((rack) => {
     const percent = (100 * rack.allocated_bytes) / Math.max(rack.capacity_bytes, 1);
-    const detail = rack.draining_count ? `draining, ${rack.role_count} roles left` : `${percent.toFixed(0)}% of capacity`;
+    const drain = rack.role_count ? `draining, ${rack.role_count} roles left` : "no role left";
+    const detail = rack.draining_count ? drain : `${percent.toFixed(0)}% of capacity`;
     const bars = nodes.filter((node) => node.rack === rack.name).map((node) => createNodeBar(node, scaleBytes));
     return createElement("div", {className: "rack"},
       createElement("strong", {}, rack.name),
