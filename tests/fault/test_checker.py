@@ -9,8 +9,8 @@ import zlib
 import pytest
 
 from fault_suite.checker import check_history
-from fault_suite.history import (CHAIN_KEY, CLAIM_PREFIX, CONFLICT, EMPTY, FAILED, LOG_KEY, NAMES_KEY, OK, REFUSED,
-                                 UNKNOWN, History, Operation)
+from fault_suite.history import (CHAIN_KEY, CLAIM_PREFIX, CONFLICT, EMPTY, FAILED, FLEET, LOG_KEY, NAMES_KEY, OK,
+                                 REFUSED, UNKNOWN, History, Operation)
 
 
 def make(action, value, start, end, outcome=OK, key="0", kind="file", expected=None):
@@ -52,6 +52,10 @@ def make_final_listing(names):
 
 def make_detachment(*awaited_clients):
     return {"type": "detached", "start": -1, "end": 0.5, "volume": "volume", "awaited_clients": awaited_clients}
+
+
+def make_attachment(holder):
+    return {"type": "attachment", "start": -1, "end": 2, "volume": "volume", "holder": holder}
 
 
 def make_scan(start, generation, owner, authoritative):
@@ -146,6 +150,10 @@ CASES = {
     "NFS change is queued while detached": ("queued", [NFS_FIRST, make_final("a"), make_detachment("nfs0")]),
     "NFS change is held after a failure": (None, [NFS_FIRST, make_final("a"), make_detachment("nfs0"),
                                                   {"type": "fault", "start": 0.2, "end": 3}]),
+    "holder writes": (None, [FIRST, make_final("a"), make_attachment("c0")]),
+    "fenced client writes": ("P2", [FIRST, make_final("a"), make_attachment("c1")]),
+    "two creators win": ("P4", [*(make_rename(None, name, 0, 1, kind=FLEET) for name in ("a/1", "a/2")),
+                                make_final_listing(["a/1", "a/2"])]),
     "revoked key is accepted": ("P2", [{"type": "revoked_key", "start": 0, "end": 1, "outcome": OK}]),
     "stale verb is accepted": ("P2", [{"type": "stale_verb", "start": 0, "end": 1, "status": 0}]),
     "stale verb is refused": (None, [make_stale_verb(3, 7)]),

@@ -6,11 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from fault_suite.heavy_load import repeat_until_success, start_concurrent_tenants
+from fault_suite.heavy_load import start_concurrent_tenants
 from fault_suite.history import OK
 from fault_suite.machines import Machines, start_orchestrator
 from fault_suite.rack_drain import Rack
-from fault_suite.workload import Workload, list_volume_specs
+from fault_suite.workload import Workload, list_volume_specs, repeat_until_success
 from harness import wait_until
 
 pytestmark = pytest.mark.root

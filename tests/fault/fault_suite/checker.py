@@ -7,8 +7,8 @@ import math
 import operator
 import zlib
 
-from fault_suite.history import (CHAIN_KEY, CLAIM_PREFIX, CONFLICT, EMPTY, FAILED, LOG_KEY, NAMES_KEY, OK, REFUSED,
-                                 UNKNOWN, Operation)
+from fault_suite.history import (CHAIN_KEY, CLAIM_PREFIX, CONFLICT, EMPTY, FAILED, FLEET, LOG_KEY, NAMES_KEY, OK,
+                                 REFUSED, UNKNOWN, Operation)
 from fault_suite.name_checker import check_names
 
 REFUSED_EXIT_STATUS = 3
@@ -205,6 +205,23 @@ def check_detachments(history):
                     yield f"P5: {operation} was queued during {event}"
 
 
+def check_attachments(history):
+    """Each event is a time in which one client is certainly the exclusive holder."""
+    operations = group_by(history.operations, "volume")
+    for event in history.list_events("attachment"):
+        yield from (f"P2: {write} was accepted during {event}" for write in operations[event["volume"]]
+                    if write.outcome == OK and not write.is_read() and write.client != event["holder"]
+                    and event["start"] < write.start < write.end < event["end"])
+
+
+def check_unique_volumes(operations):
+    """The creators of one NAME/SIZE each run at the same time, and before any deletion of NAME."""
+    acknowledged = [operation.value for operation in operations if operation.outcome == OK and not operation.is_read()]
+    for values in [acknowledged, *(operation.value for operation in operations if operation.is_read())]:
+        counts = collections.Counter(value.partition("/")[0] for value in values if value)
+        yield from (f"P4: {count} volumes have the name {name}" for name, count in counts.items() if count > 1)
+
+
 def check_stale_verbs(events):
     """Any answer of the node must be a refusal. A failure without the node's generation means that it was silent."""
     for event in events:
@@ -222,6 +239,8 @@ def check_history(history):
         violations += check_key(operations, deadlines)
     violations += check_scans(history.list_events("scan"))
     violations += check_detachments(history)
+    violations += check_attachments(history)
+    violations += check_unique_volumes([operation for operation in history.operations if operation.kind == FLEET])
     violations += check_stale_verbs(history.list_events("stale_verb"))
     violations += [f"P2: an S3 key is accepted after its end: {event}" for event in history.events
                    if event["type"] in ("revoked_key", "retired_key") and event["outcome"] == OK]

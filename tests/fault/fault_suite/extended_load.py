@@ -1,26 +1,24 @@
-"""The load of `--all-operations`: further tenants on each file tree and bucket, and faults of their mounts."""
+"""The load of `--all-operations`: further tenants of each volume, further commands, and faults of their mounts."""
 
 import collections
 import functools
+import itertools
 import random
 import signal
 import time
 
 from fault_suite.agents import AgentLauncher
+from fault_suite.exclusive_attachment import ExclusiveAttachment
 from fault_suite.extended_tenant import SharedState
-from fault_suite.history import OK
+from fault_suite.metadata_tenants import ATTRIBUTE_KEY, AllocationTenant, InodeTenant
 from fault_suite.object_tenant import ObjectTenant
 from fault_suite.secret_rotation import SecretRotation
 from fault_suite.tree_tenant import LinuxNfsTenant, MountTenant
-from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, RETRY_TIMEOUTS, restart_server
-from harness import wait_until
+from fault_suite.volume_lifecycle import VolumeLifecycle
+from fault_suite.workload import RETRY_TIMEOUTS, repeat_until_acknowledged, restart_server
 
 SESSION_TIMEOUT_SECONDS = 2
 MOUNT_FAULT_INTERVAL_SECONDS = 6
-
-
-def repeat_until_acknowledged(call):
-    wait_until(lambda: call().outcome == OK, "a request outside the load", RECOVERY_TIMEOUT_SECONDS)
 
 
 class ExtendedLoad:
@@ -37,6 +35,7 @@ class ExtendedLoad:
                 self.tenants[name] = create(name, SharedState())
                 for call in self.tenants[name][-1].list_setup_calls():
                     repeat_until_acknowledged(call)
+        self.metadata_tenants = [tenant for name in workload.clients for tenant in self.create_metadata_tenants(name)]
         if uses_linux_nfs:
             self.add_linux_tenants()
 
@@ -55,6 +54,17 @@ class ExtendedLoad:
         return [ObjectTenant(shared_state, self.workload.history, f"object{index}", name,
                              self.workload.get_endpoint("bucket", retry_timeout).create_client(key))
                 for index, retry_timeout in enumerate(RETRY_TIMEOUTS)]
+
+    def create_metadata_tenants(self, name):
+        workload, clients = self.workload, self.workload.clients[name]
+        if clients[0].kind == "block":
+            return [AllocationTenant(workload.choose_key, workload.history, "map", name,
+                                     workload.get_endpoint("block", RETRY_TIMEOUTS[-1]))]
+        tenants = [InodeTenant(workload.history, f"inode{index}", name, client.mount)
+                   for index, client in enumerate(clients) if client.kind == "file"]
+        for tenant in tenants:
+            repeat_until_acknowledged(lambda: tenant.write(ATTRIBUTE_KEY))
+        return tenants
 
     def add_linux_tenants(self):
         exports = [(name, tenant.gateway) for name, tenants in self.workload.nfs_tenants.items() for tenant in tenants]
@@ -83,14 +93,16 @@ class ExtendedLoad:
             self.workload.history.add_event("mount_crash" if is_crash else "mount_freeze", start, time.monotonic())
 
     def start(self):
-        for tenants in self.tenants.values():
-            for tenant in tenants:
-                self.workload.start_thread(self.run_tenant, tenant)
+        ExclusiveAttachment(self.workload).start()
+        lifecycle = VolumeLifecycle(self.workload)
+        self.workload.start_thread(lifecycle.run_commands)
+        for tenant in itertools.chain(self.metadata_tenants, *self.tenants.values()):
+            self.workload.start_thread(self.run_tenant, tenant)
         if self.mounts:
             self.workload.start_thread(self.inject_mount_faults)
         bucket_clients = {name: self.workload.clients[name] + self.tenants[name] for name in self.workload.access_keys}
         self.workload.start_thread(SecretRotation(self.workload, bucket_clients).run_rotations)
-        self.workload.final_steps.append(self.read_back)
+        self.workload.final_steps += [self.read_back, lifecycle.read_back]
 
     def read_back(self):
         """Reads each key for the last time. Returns a part of the report."""
@@ -103,4 +115,8 @@ class ExtendedLoad:
                 repeat_until_acknowledged(call)
             for tenant in tenants:
                 step_counts[type(tenant).__name__] += tenant.step_counts
+        for tenant in self.metadata_tenants:
+            if tenant.kind == "file":
+                repeat_until_acknowledged(lambda: tenant.read(ATTRIBUTE_KEY, "read_final"))
+            tenant.close()
         return {"answered_steps": step_counts}

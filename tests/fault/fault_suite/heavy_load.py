@@ -11,13 +11,11 @@ from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
 from fault_suite.extended_load import ExtendedLoad
 from fault_suite.history import FAILED, OK, REFUSED, UNKNOWN, Operation
 from fault_suite.operator_load import start_operators
-from fault_suite.workload import RETRY_TIMEOUTS, Workload, log_progress
-from harness import wait_until
+from fault_suite.workload import RETRY_TIMEOUTS, Workload, log_progress, repeat_until_success
 
 LARGE_KEY_COUNT = 16
 NBD_QUEUE_DEPTH = 24
 MOUNT_THREAD_COUNT = 3
-COMMAND_TIMEOUT_SECONDS = 900
 
 
 def add_load_options(parser):
@@ -28,7 +26,8 @@ def add_load_options(parser):
                         "changes of limits, and `rebalance --spread` after each drain")
     parser.add_argument("--all-operations", action="store_true",
                         help="add listings, renames, links, locks, memory mappings, multipart uploads, copies, "
-                        "exclusive creations, key revocations, rotations of cluster.secret, and faults of mounts")
+                        "takeovers of a disk, creations and deletions of volumes, key revocations, rotations of "
+                        "cluster.secret, and faults of mounts")
     parser.add_argument("--linux-nfs", action="store_true",
                         help="implies --all-operations, and adds Linux's NFS client in a QEMU guest")
 
@@ -105,11 +104,6 @@ def start_concurrent_tenants(workload):
             for index in range(MOUNT_THREAD_COUNT):
                 client = FileClient(workload.history, f"thread{index}", name, clients[-1].mount)
                 workload.start_thread(run_mount_thread, workload, client)
-
-
-def repeat_until_success(cluster, *arguments):
-    wait_until(lambda: cluster.run(*arguments, expected_status=None, timeout=COMMAND_TIMEOUT_SECONDS).returncode == 0,
-               f"fhv {' '.join(arguments)}", COMMAND_TIMEOUT_SECONDS, interval=1)
 
 
 def drain_racks(workload, options):

@@ -8,6 +8,7 @@ EMPTY = ""  # The value of a trimmed range, a truncated file or a deleted object
 LOG_KEY, NAMES_KEY = "log", "names"
 CHAIN_KEY = "chain"  # Also the prefix of other keys whose mutations are swaps.
 CLAIM_PREFIX = "claim-"  # Of keys that start EMPTY, and whose mutations are swaps that expect EMPTY.
+FLEET = "fleet"  # The kind and the volume of the operations that create, delete and list volumes.
 
 
 @dataclasses.dataclass(slots=True)

@@ -13,6 +13,7 @@ DIRECTORY_NAMES = ("a", "b")
 NAME_LENGTH = 240  # So that a listing takes several requests.
 PAGE_SIZE = 4096
 REPLACED_KEYS = ("replaced-0", "replaced-1")
+REPLACED_SIZE = 40000
 # An fcntl lock and an open file description lock exclude each other, but not a flock.
 LOCKED_KEYS = {"fcntl": f"{CHAIN_KEY}-fcntl", "ofd": f"{CHAIN_KEY}-fcntl", "flock": f"{CHAIN_KEY}-flock"}
 HAS_SHARED_MAPPINGS = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 6)
@@ -65,7 +66,7 @@ class TreeTenant(ExtendedTenant, AgentClient):
     can_rename = True
 
     def get_value_size(self, key, _value):
-        return 40000 if key in REPLACED_KEYS else get_size(key)
+        return REPLACED_SIZE if key in REPLACED_KEYS else get_size(key)
 
     def list_names(self):
         return [f"{directory}/{entry.rstrip('_')}" for directory in DIRECTORY_NAMES

@@ -23,6 +23,7 @@ KINDS = ("block", "file", "bucket")
 FLEET_KINDS = KINDS + ("block",) * 9
 HOT_KEY_COUNT = 4
 RECOVERY_TIMEOUT_SECONDS = 240
+COMMAND_TIMEOUT_SECONDS = 900
 # One gateway of each kind passes refusals on, and the other retries.
 RETRY_TIMEOUTS = ("0", "120s")
 GATEWAY_ARGUMENTS = {"block": ("nbd", "--threads", 2), "file": ("nfs",)}
@@ -58,6 +59,15 @@ def try_start(server, exit_statuses):
 def restart_server(server, exit_statuses=(3,)):
     """A mount without --retry-timeout exits with status 3 if its tree is not attached at that moment."""
     wait_until(lambda: try_start(server, exit_statuses), f"the start of {server.arguments}", RECOVERY_TIMEOUT_SECONDS)
+
+
+def repeat_until_success(cluster, *arguments):
+    wait_until(lambda: cluster.run(*arguments, expected_status=None, timeout=COMMAND_TIMEOUT_SECONDS).returncode == 0,
+               f"fhv {' '.join(arguments)}", COMMAND_TIMEOUT_SECONDS, interval=1)
+
+
+def repeat_until_acknowledged(call):
+    wait_until(lambda: call().outcome == OK, "a request outside the load", RECOVERY_TIMEOUT_SECONDS)
 
 
 def list_volume_specs(count, kinds=KINDS, prefix="volume", **fields):
@@ -97,6 +107,7 @@ class Workload:
         self.threads, self.thread_errors = [], []
         self.success_times = {}
         self.endpoints, self.access_keys = {}, {}
+        self.transient_names = set()  # Further volumes, which need not exist.
         self.retry_timeouts = retry_timeouts
         self.final_steps = []  # Each runs during `check`, and returns a part of the report.
         create_volumes(cluster, specs)
@@ -275,11 +286,12 @@ class Workload:
 
     def wait_until_redundant(self):
         """For volumes that keep moving: each must be redundant in some scan, and no move reduces redundancy."""
-        pending_names = list(self.clients)
+        pending_names = [*self.clients, *self.transient_names]
 
         def list_pending():
             volumes = self.scan_volumes()
-            pending_names[:] = [name for name in pending_names if not is_redundant(volumes.get(name))]
+            pending_names[:] = [name for name in pending_names
+                                if (name in volumes or name in self.clients) and not is_redundant(volumes.get(name))]
             return pending_names
 
         self.wait_for_volumes(list_pending, "two complete copies and a witness of every volume")
@@ -315,7 +327,7 @@ class Workload:
             **report,
             "violations": check_history(self.history) + errors,
             "operations": {kind: collections.Counter(entry.outcome for entry in operations if entry.kind == kind)
-                           for kind in KINDS},
+                           for kind in sorted({entry.kind for entry in operations})},
             "events": collections.Counter(event.get("name", event["type"]) for event in self.history.events),
             "generation_changes": sum(self.volumes[name]["generation"] - 1 for name in self.clients),
         }
