@@ -3,6 +3,7 @@
 import collections
 import functools
 import itertools
+import math
 import random
 import signal
 import time
@@ -19,6 +20,7 @@ from fault_suite.workload import RETRY_TIMEOUTS, repeat_until_acknowledged, rest
 
 SESSION_TIMEOUT_SECONDS = 2
 MOUNT_FAULT_INTERVAL_SECONDS = 6
+NFS_DISCONNECTION_PROBABILITY = 0.05
 
 
 class ExtendedLoad:
@@ -27,7 +29,7 @@ class ExtendedLoad:
     def __init__(self, workload, uses_linux_nfs):
         self.workload = workload
         self.launcher = AgentLauncher(workload.cluster)
-        self.mounts = []
+        self.mount_tenants = []
         self.tenants = {}  # The last one of each volume has a retrying gateway.
         for name, clients in workload.clients.items():
             if clients[0].kind != "block":
@@ -41,13 +43,12 @@ class ExtendedLoad:
 
     def create_mount_tenants(self, name, shared_state):
         mapped_keys = [f"mapped-{index}" for index in range(len(RETRY_TIMEOUTS))]
-        tenants = []
         for index, retry_timeout in enumerate(RETRY_TIMEOUTS):
-            self.mounts.append(self.workload.cluster.start_mount(name, "--retry-timeout", retry_timeout,
-                                                                 "--session-timeout", f"{SESSION_TIMEOUT_SECONDS}s"))
-            tenants.append(MountTenant(mapped_keys, index, shared_state, self.workload.history, f"mount{index}", name,
-                                       self.launcher.start_local_agent(), self.mounts[-1].path))
-        return tenants
+            mount = self.workload.cluster.start_mount(name, "--retry-timeout", retry_timeout,
+                                                      "--session-timeout", f"{SESSION_TIMEOUT_SECONDS}s")
+            self.mount_tenants.append(MountTenant(mount, mapped_keys, index, shared_state, self.workload.history,
+                                                  f"mount{index}", name, self.launcher.start_local_agent()))
+        return self.mount_tenants[-len(RETRY_TIMEOUTS):]
 
     def create_object_tenants(self, name, shared_state):
         key = self.workload.access_keys[name]
@@ -81,10 +82,13 @@ class ExtendedLoad:
         """A mount that is frozen beyond its session's timeout loses its locks, and wakes with requests buffered."""
         generator = random.Random(f"{self.workload.seed}/mounts")
         while not self.workload.stop_requested.wait(generator.uniform(0, MOUNT_FAULT_INTERVAL_SECONDS)):
-            mount, start = generator.choice(self.mounts), time.monotonic()
-            is_crash = generator.random() < 0.3
+            tenant, is_crash = generator.choice(self.mount_tenants), generator.random() < 0.3
+            tenant.has_lock.wait(generator.choice([0, 3, 3]))
+            mount, start = tenant.mount, time.monotonic()
             if is_crash:
+                tenant.last_kill_time = math.inf
                 mount.kill()
+                tenant.last_kill_time = time.monotonic()
                 restart_server(mount, exit_statuses=(1, 3))  # Status 1: the volume's nodes are silent.
             else:
                 mount.process.send_signal(signal.SIGSTOP)
@@ -93,12 +97,14 @@ class ExtendedLoad:
             self.workload.history.add_event("mount_crash" if is_crash else "mount_freeze", start, time.monotonic())
 
     def start(self):
+        for tenants in self.workload.nfs_tenants.values():
+            tenants[-1].disconnection_probability = NFS_DISCONNECTION_PROBABILITY
         ExclusiveAttachment(self.workload).start()
         lifecycle = VolumeLifecycle(self.workload)
         self.workload.start_thread(lifecycle.run_commands)
         for tenant in itertools.chain(self.metadata_tenants, *self.tenants.values()):
             self.workload.start_thread(self.run_tenant, tenant)
-        if self.mounts:
+        if self.mount_tenants:
             self.workload.start_thread(self.inject_mount_faults)
         bucket_clients = {name: self.workload.clients[name] + self.tenants[name] for name in self.workload.access_keys}
         self.workload.start_thread(SecretRotation(self.workload, bucket_clients).run_rotations)

@@ -23,7 +23,7 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
-enum { kBufferSize = 4 << 20, kDirtyMicroseconds = 20000 };
+enum { kBufferSize = 4 << 20, kDirtyMicroseconds = 100000 };
 
 static _Alignas(4096) char buffer[kBufferSize];
 static size_t reply_size;

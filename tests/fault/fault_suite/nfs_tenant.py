@@ -40,6 +40,7 @@ class NfsTenant(Client):
         self.root = self.connection.mount(volume)
         self.call_number = random.getrandbits(31)
         self.handles = {}
+        self.disconnection_probability = 0  # After a call is sent and before its reply is read.
         self.reconnection_time = -math.inf
         self.name_key = f"name-{name}"
         self.name_value = None
@@ -57,7 +58,11 @@ class NfsTenant(Client):
                 if self.connection is None:
                     self.reconnection_time = time.monotonic()
                     self.connection = nfs.NfsClient(self.gateway, uid=0)
-                return self.connection.call(*fields, xid=xid)
+                self.connection.send_call(*fields, xid=xid)
+                if random.random() < self.disconnection_probability:
+                    time.sleep(random.uniform(0, 0.005))
+                    raise ConnectionAbortedError()
+                return self.connection.receive_result()
             except OSError:
                 if self.connection:
                     self.connection.close()

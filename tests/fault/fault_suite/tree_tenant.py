@@ -1,8 +1,10 @@
 """Listings, renames, links, locks and memory mappings on a file tree, through FUSE or Linux's NFS client."""
 
 import errno
+import math
 import os
 import re
+import threading
 import time
 
 from fault_suite.clients import Client, FileClient, get_read_size, get_size
@@ -104,14 +106,23 @@ class TreeTenant(ExtendedTenant, AgentClient):
 class MountTenant(TreeTenant):
     """Has a FUSE mount to itself. Only it writes `mapped_key`, and it reads all of `mapped_keys`."""
 
-    def __init__(self, mapped_keys, index, *arguments):
-        super().__init__(*arguments)
+    def __init__(self, mount, mapped_keys, index, *arguments):
+        super().__init__(*arguments, mount.path)
+        self.mount = mount
         self.mapped_keys, self.mapped_key = mapped_keys, mapped_keys[index]
+        self.has_lock = threading.Event()
+        self.last_kill_time = -math.inf  # Infinite while the mount is being killed.
 
     def write_mapped_file(self, _generator):
+        """A writeback waits for the tree, so only the death of the mount excuses an unknown outcome."""
         key, value = self.mapped_key, self.create_value()
-        command = "write_mapped" if HAS_SHARED_MAPPINGS else "write"
-        return self.record("write", key, lambda: self.agent.call(command, key, data=self.encode(key, value)), value)
+        if not HAS_SHARED_MAPPINGS:
+            return self.write(key, value)
+        write = self.record("write", key, lambda: self.agent.call("write_mapped", key, data=self.encode(key, value)),
+                            value)
+        if os.strerror(errno.EIO) in write.detail and self.last_kill_time < write.start:
+            write.outcome = FAILED
+        return write
 
     def read_mapped_file(self, generator):
         key, command = generator.choice(self.mapped_keys), generator.choice(["read", "read_mapped"])
@@ -132,7 +143,9 @@ class MountTenant(TreeTenant):
         read = self.read_under_lock(generator.choice(list(LOCKED_KEYS)))
         if read.outcome != OK:
             return read
+        self.has_lock.set()
         time.sleep(generator.choice([0.01, 0.01, 0.05, 0.3]))
+        self.has_lock.clear()
         value = self.create_value()
         swap = self.record("swap", read.key, lambda: self.write_bytes(read.key, self.encode(read.key, value)), value,
                            read.value)
