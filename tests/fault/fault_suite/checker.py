@@ -194,12 +194,9 @@ def check_detachments(history):
     operations = group_by(history.operations, "volume")
     for event in history.list_events("detached"):
         for operation in operations[event["volume"]]:
-            if not event["start"] < operation.start < event["end"]:
-                continue
-            if operation.end < event["end"]:
-                if operation.outcome in (OK, CONFLICT):
-                    yield f"P5: {operation} was served during {event}"
-            elif operation.client in event.get("awaited_clients", []):
+            if operation.outcome in (OK, CONFLICT) and event["start"] < operation.start < operation.end < event["end"]:
+                yield f"P5: {operation} was served during {event}"
+            if operation.start < event["end"] < operation.end and operation.client in event.get("awaited_clients", []):
                 is_nfs_change = operation.client.startswith("nfs") and not operation.is_read()
                 if not (is_nfs_change and has_failure(history, operation.start, event["end"])):
                     yield f"P5: {operation} was queued during {event}"

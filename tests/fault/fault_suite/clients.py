@@ -56,7 +56,7 @@ class Client:
         self.history, self.name, self.volume = history, name, volume
         self.serial_numbers = itertools.count()
         self.request_lock = threading.Lock()  # Another thread holds it to keep this client idle.
-        self.request_start = 0.0
+        self.last_operation = None
 
     def encode(self, key, value):
         """Returns incompressible bytes that identify the volume, the key and the value."""
@@ -78,9 +78,9 @@ class Client:
 
     def record(self, action, key, function, value=None, expected=None):
         with self.request_lock:
-            self.request_start = time.monotonic()
-            return self.execute_operation(function, Operation(self.name, self.kind, self.volume, key, action, value,
-                                                              self.request_start, 0, OK, expected))
+            self.last_operation = Operation(self.name, self.kind, self.volume, key, action, value, time.monotonic(), 0,
+                                            OK, expected)
+            return self.execute_operation(function, self.last_operation)
 
     def execute_operation(self, function, operation):
         is_sent = False
@@ -240,6 +240,10 @@ class BucketClient(Client):
         """The largest objects exceed 1 MiB, and so are stored and read in chunks."""
         size = get_size(key)
         return 3 * size if size == max(LARGE_KEY_SIZES) else size
+
+    def may_be_held(self):
+        """A gateway retries the middle chunks of a large object."""
+        return get_size(self.last_operation.key) == max(LARGE_KEY_SIZES)
 
     def add_condition(self, request, **_):
         for name, value in (self.condition or {}).items():

@@ -49,7 +49,7 @@ class NfsTenant(Client):
         return self.OUTCOMES.get(error.status, FAILED)
 
     def may_be_held(self):
-        return self.connection is None or self.request_start < self.reconnection_time + RESEND_WINDOW_SECONDS
+        return self.connection is None or self.last_operation.start < self.reconnection_time + RESEND_WINDOW_SECONDS
 
     def exchange(self, xid, *fields):
         deadline = time.monotonic() + RESEND_TIMEOUT_SECONDS

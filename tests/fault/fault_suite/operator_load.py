@@ -12,12 +12,12 @@ from harness import wait_until
 REFUSAL_TIMEOUT_SECONDS = 20
 
 
-def await_idle_client(client, detach_time, locks):
+def await_idle_client(client, locks):
     """Returns False if the client's request need not be refused. Otherwise it is idle, or the timeout has expired."""
     while not client.request_lock.acquire(timeout=0.2):
-        if client.request_start < detach_time or client.may_be_held():
+        if client.may_be_held():
             return False
-        if time.monotonic() > client.request_start + REFUSAL_TIMEOUT_SECONDS:
+        if time.monotonic() > client.last_operation.start + REFUSAL_TIMEOUT_SECONDS:
             return True
     locks.callback(client.request_lock.release)
     return True
@@ -51,18 +51,18 @@ class OperatorLoad:
         return any(entry["generation"] > volume["generation"] and entry["move_id"] and "@" in entry["initiator"]
                    for entry in history)
 
-    def await_refusals(self, name, start):
+    def await_refusals(self, name):
         """Keeps the volume detached until the clients without retries are idle. Returns the time and those clients."""
         with contextlib.ExitStack() as locks:
             client_names = [client.name for client in self.workload.list_clients_without_retries(name)
-                            if await_idle_client(client, start, locks)]
+                            if await_idle_client(client, locks)]
             return time.monotonic(), client_names
 
     def detach_briefly(self, volume):
         if self.send_verb("detach", volume, volume["generation"]).returncode == 0:
             start = time.monotonic()
             time.sleep(0.3)
-            end, client_names = self.await_refusals(volume["name"], start)
+            end, client_names = self.await_refusals(volume["name"])
             event_type = "detached_until_handoff" if self.has_manual_handoff(volume) else "detached"
             self.workload.history.add_event(event_type, start, end, volume=volume["name"], awaited_clients=client_names)
         self.attach_volume(volume["name"])
