@@ -11,7 +11,7 @@ import time
 from fault_suite.agents import AgentLauncher
 from fault_suite.exclusive_attachment import ExclusiveAttachment
 from fault_suite.extended_tenant import SharedState
-from fault_suite.metadata_tenants import ATTRIBUTE_KEY, AllocationTenant, InodeTenant
+from fault_suite.metadata_tenants import AllocationTenant, InodeTenant, StatTenant
 from fault_suite.object_tenant import ObjectTenant
 from fault_suite.secret_rotation import SecretRotation
 from fault_suite.tree_tenant import LinuxNfsTenant, MountTenant
@@ -61,10 +61,15 @@ class ExtendedLoad:
         if clients[0].kind == "block":
             return [AllocationTenant(workload.choose_key, workload.history, "map", name,
                                      workload.get_endpoint("block", RETRY_TIMEOUTS[-1]))]
-        tenants = [InodeTenant(workload.history, f"inode{index}", name, client.mount)
-                   for index, client in enumerate(clients) if client.kind == "file"]
+        mounts = [client.mount for client in clients if client.kind == "file"]
+        stat_keys = [f"stat-{index}" for index in range(len(mounts))]
+        tenants = []
+        for index, mount in enumerate(mounts):
+            (mounts[-1].path / stat_keys[index]).touch()
+            tenants += [InodeTenant(workload.history, f"inode{index}", name, mount),
+                        StatTenant(stat_keys, index, workload.history, f"stat{index}", name, mount)]
         for tenant in tenants:
-            repeat_until_acknowledged(lambda: tenant.write(ATTRIBUTE_KEY))
+            repeat_until_acknowledged(lambda: tenant.write(tenant.own_key))
         return tenants
 
     def add_linux_tenants(self):
@@ -123,6 +128,6 @@ class ExtendedLoad:
                 step_counts[type(tenant).__name__] += tenant.step_counts
         for tenant in self.metadata_tenants:
             if tenant.kind == "file":
-                repeat_until_acknowledged(lambda: tenant.read(ATTRIBUTE_KEY, "read_final"))
+                repeat_until_acknowledged(lambda: tenant.read(tenant.own_key, "read_final"))
             tenant.close()
         return {"answered_steps": step_counts}

@@ -1,4 +1,4 @@
-"""Extended attributes and files that are unlinked while open, on a FUSE mount; the allocation map of a disk."""
+"""Attributes, and files that are unlinked while open, on a FUSE mount; the allocation map of a disk."""
 
 import errno
 import os
@@ -11,11 +11,13 @@ from fault_suite.history import EMPTY, REFUSED
 from fault_suite.tree_tenant import REPLACED_KEYS, REPLACED_SIZE
 
 ATTRIBUTE_KEY = "attribute"
+PATH_DESCRIPTOR_PROBABILITY = 0.1
 
 
 class InodeTenant(FileClient):
     """Its mount has the default session timeout, so it never loses an open file."""
 
+    own_key = ATTRIBUTE_KEY
     OUTCOMES = {**FileClient.OUTCOMES, errno.EBUSY: REFUSED}  # The refusal of setxattr.
 
     def get_value_size(self, key, _value):
@@ -41,6 +43,43 @@ class InodeTenant(FileClient):
             return
         key, delay = generator.choice(REPLACED_KEYS), generator.choice([0.1, 0.5, 5])
         self.record("read", key, lambda: self.read_open_file(key, delay))
+
+
+class StatTenant(FileClient):
+    """A value is a modification time. It writes only `own_key`, so its mount sees the others only in stat calls."""
+
+    def __init__(self, keys, index, *arguments):
+        super().__init__(*arguments)
+        self.keys, self.own_key = keys, keys[index]
+
+    def create_value(self):
+        return str(next(self.serial_numbers))
+
+    def write(self, key, value=None):
+        value = self.create_value()
+        return self.record("write", key, lambda: os.utime(key, ns=(0, int(value)), dir_fd=self.directory), value)
+
+    def read(self, key, action="read"):
+        return self.record(action, key, lambda: str(os.stat(key, dir_fd=self.directory).st_mtime_ns))
+
+    def read_through_descriptor(self, key, delay):
+        """The fstat must not return the attributes of the open, which sends the same request as a stat."""
+        try:
+            self.connect()
+            with self.open_file(key, os.O_PATH) as descriptor:
+                time.sleep(delay)
+                self.record("read", key, lambda: str(os.fstat(descriptor).st_mtime_ns))
+        except OSError:
+            self.close()
+
+    def run_step(self, generator):
+        choice, key = generator.random(), generator.choice(self.keys)
+        if choice < PATH_DESCRIPTOR_PROBABILITY:
+            self.read_through_descriptor(key, generator.uniform(0, 0.3))
+        elif choice < 0.5:
+            self.write(self.own_key)
+        else:
+            self.read(key)
 
 
 class AllocationTenant(BlockClient):
