@@ -219,8 +219,7 @@ bool Catalog::execute(const MergeRecord& record) {
     if (change.operation.type == Operation::Type::put_key && key_count++ % kProbeInterval == 0) {
       index_.expect_new_keys(copy.content, change.operation.key);
     }
-    index_.store_operation(copy.content, copy.punches, change.operation, change.sequence,
-                           record.data_position == kMaxObjectSize ? Extent::kInPlace : position);
+    index_.store_operation(copy.content, copy.punches, change.operation, change.sequence, position);
     position += get_extent_size(change.operation);
   }
   update_state(record.volume, copy);

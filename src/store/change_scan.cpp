@@ -153,12 +153,8 @@ struct PlanBuilder {
     const auto type = extent.is_allocated() ? Operation::Type::write_extent : Operation::Type::punch_extent;
     plan.batch.changes.push_back({extent.stamp, {.type = type, .object = object, .offset = offset, .length = length}});
     if (!extent.is_allocated()) return;
-    if (extent.position == Extent::kInPlace) {
-      plan.in_place_pieces.push_back({extent.range, plan.extent_bytes});
-    } else {
-      if (!extent.has_data()) status = make_lost_extent_error(extent.range);
-      plan.pieces.push_back({{extent.position, length}, plan.extent_bytes});
-    }
+    if (!extent.has_data()) status = make_lost_extent_error(extent.range);
+    plan.pieces.push_back({{extent.position, length}, plan.extent_bytes});
     plan.extent_bytes += length;
     remaining_bytes -= length;
   }

@@ -9,7 +9,6 @@ namespace fhv::store {
 struct ChangePlan {
   ChangeBatch batch;
   std::vector<ReadPiece> pieces;  // One per write_extent, with consecutive output offsets.
-  std::vector<InPlacePiece> in_place_pieces;
   std::uint64_t extent_bytes = 0;
 };
 

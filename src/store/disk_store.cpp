@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "store/change_scan.h"
-#include "store/in_place_extents.h"
 #include "store/reclaimer.h"
 #include "store/recovery.h"
 
@@ -48,7 +47,6 @@ class DiskStore final : public Store {
 
   ~DiskStore() override {
     scope_.cancel();
-    in_place_.reset();
     reclaimer_.reset();
     checkpointer_.reset();
     streams_.reset();
@@ -68,7 +66,6 @@ class DiskStore final : public Store {
     const Components components{*database_, index_, catalog_, files_, *streams_, worker_};
     checkpointer_.emplace(components, recovered->checkpoint_number, options);
     reclaimer_.emplace(components, *checkpointer_);
-    if (std::getenv("FHV_IN_PLACE") != nullptr) in_place_.emplace(index_, catalog_, options.directory);
     return {};
   }
 
@@ -95,9 +92,7 @@ class DiskStore final : public Store {
 
   void apply(VolumeId volume, Sequence through) override {
     FHV_CHECK(through <= get_copy(volume).get_last_sequence());
-    if (through <= get_copy(volume).applied) return;
-    if (in_place_) in_place_->queue_write_back(catalog_.get_copy(volume), through);
-    modify(ApplyRecord{volume, through});
+    if (through > get_copy(volume).applied) modify(ApplyRecord{volume, through});
   }
 
   void truncate(VolumeId volume, Sequence last_kept) override {
@@ -145,8 +140,7 @@ class DiskStore final : public Store {
   }
 
   Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
-    return start_task(scope_, read_planned_changes(get_content(volume).id,
-                                                   plan_changes(index_, prepare_read(volume, get_extent_range(range)),
+    return start_task(scope_, read_planned_changes(plan_changes(index_, prepare_read(volume, get_extent_range(range)),
                                                                 range, max_bytes)));
   }
 
@@ -179,20 +173,14 @@ class DiskStore final : public Store {
   // The extent data is durable in the bulk stream before the log refers to it, so no sync of the log waits for it.
   Task<Done> run_merge(VolumeId volume, std::vector<Change> changes) {
     const auto token = catalog_.start_merge(volume);
-    const CopyId copy = get_content(volume).id;
-    std::shared_ptr<void> in_place_guard;
-    const bool is_in_place = in_place_ && copy != 0;
-    if (is_in_place) in_place_guard = co_await in_place_->write_changes(copy, changes);
     ByteChain data;
     for (Change& change : changes) detach_extent_data(change.operation, data);
-    if (is_in_place) data.clear();
     const SegmentUsage::Pin pin = streams_->append_bulk(std::exchange(data, {}));
     if (pin.get_range().length > 0) co_await streams_->get_bulk().sync();
     Position data_position = pin.get_range().position;
     for (std::span<Change> remaining = changes; !remaining.empty();) {
       co_await checkpointer_->wait_for_capacity();
       if (token->is_discarded) break;
-      if (is_in_place) data_position = kMaxObjectSize;
       modify(take_merge_step(volume, remaining, data_position));
       if (!remaining.empty()) co_await sleep_for(0s);
     }
@@ -203,48 +191,32 @@ class DiskStore final : public Store {
   Task<Result<Bytes>> run_extent_read(VolumeId volume, ExtentRange range) {
     Bytes output = Bytes::allocate(range.length);
     std::vector<ReadPiece> pieces;
-    std::vector<InPlacePiece> in_place_pieces;
     std::uint64_t filled_size = 0;
     Status status;
     const ExtentRange clamped = clamp_range(range);
     for (const Extent& whole : index_.get_extent_index().find_extents(prepare_read(volume, clamped).id, clamped)) {
       const Extent extent = whole.clip(clamped.offset, clamped.offset + clamped.length);
       if (!extent.is_allocated()) continue;
-      if (extent.position == Extent::kLost) status = make_lost_extent_error(extent.range);
+      if (!extent.has_data()) status = make_lost_extent_error(extent.range);
       const std::uint64_t offset = extent.range.offset - range.offset;
       std::fill(output.mutable_data() + filled_size, output.mutable_data() + offset, 0);
       filled_size = offset + extent.range.length;
-      if (extent.position == Extent::kInPlace) {
-        in_place_pieces.push_back({extent.range, offset});
-      } else {
-        pieces.push_back({{extent.position, extent.range.length}, offset});
-      }
+      pieces.push_back({{extent.position, extent.range.length}, offset});
     }
     if (Status index_status = index_.take_status(); !index_status) status = std::move(index_status);
     if (!status) co_return std::unexpected(status.error());
     std::fill(output.mutable_data() + filled_size, output.mutable_data() + output.size(), 0);
-    co_return co_await read_pieces(get_content(volume).id, std::move(pieces), std::move(in_place_pieces), output);
+    co_return co_await streams_->read_pieces(std::move(pieces), std::move(output));
   }
 
-  Task<Result<Bytes>> read_pieces(CopyId copy, std::vector<ReadPiece> pieces, std::vector<InPlacePiece> in_place_pieces,
-                                  Bytes output) {
-    TaskScope reader;
-    if (in_place_) reader.spawn(in_place_->read_pieces(copy, std::move(in_place_pieces), output));
-    Result<Bytes> data = co_await streams_->read_pieces(std::move(pieces), std::move(output));
-    co_await reader.join();
-    co_return data;
-  }
-
-  Task<Result<ChangeBatch>> read_planned_changes(CopyId copy, Result<ChangePlan> plan) {
+  Task<Result<ChangeBatch>> read_planned_changes(Result<ChangePlan> plan) {
     if (!plan) co_return std::unexpected(plan.error());
-    const Result<Bytes> data =
-        co_await read_pieces(copy, plan->pieces, plan->in_place_pieces, Bytes::allocate(plan->extent_bytes));
+    const Result<Bytes> data = co_await streams_->read_pieces(plan->pieces, Bytes::allocate(plan->extent_bytes));
     if (!data) co_return std::unexpected(data.error());
-    std::uint64_t offset = 0;
+    auto piece = plan->pieces.begin();
     for (auto& [sequence, operation] : plan->batch.changes) {
       if (operation.type != Operation::Type::write_extent) continue;
-      operation.data = data->slice(offset, std::exchange(operation.length, 0));
-      offset += operation.data.size();
+      operation.data = data->slice(piece++->output_offset, std::exchange(operation.length, 0));
     }
     co_return std::move(plan->batch);
   }
@@ -258,7 +230,6 @@ class DiskStore final : public Store {
   std::optional<Streams> streams_;
   std::optional<Checkpointer> checkpointer_;
   std::optional<Reclaimer> reclaimer_;
-  std::optional<InPlaceExtents> in_place_;
 
   ByteChain extent_data_;  // Reused by append.
   TaskScope scope_;

@@ -13,7 +13,6 @@ namespace fhv::store {
 struct Extent {
   static constexpr Position kTombstone = ~0ULL;
   static constexpr Position kLost = ~0ULL - 1;  // The data failed its checksum when it was to be relocated.
-  static constexpr Position kInPlace = ~0ULL - 2;
 
   ExtentRange range;
   Sequence stamp = 0;
@@ -21,17 +20,13 @@ struct Extent {
 
   std::uint64_t get_end() const { return range.offset + range.length; }
   bool is_allocated() const { return position != kTombstone; }
-  bool has_data() const { return position < kInPlace; }
+  bool has_data() const { return position < kLost; }
   // Returns the intersection with [start, end), which may be empty.
   Extent clip(std::uint64_t start, std::uint64_t end) const {
     start = std::clamp(start, range.offset, get_end());
     end = std::clamp(end, start, get_end());
     return {{range.object, start, end - start}, stamp, has_data() ? position + (start - range.offset) : position};
   }
-};
-struct InPlacePiece {
-  ExtentRange range;
-  std::uint64_t output_offset = 0;
 };
 using ExtentList = boost::container::small_vector<Extent, 4>;
 
