@@ -67,3 +67,51 @@ Wrong guesses, each found by a check:
   may still be discarded.
 - A holder whose range was unusable below a tombstone horizon kept the owner waiting, with no loss to accept (5 of those
   seeds).
+
+## Disks that return late
+
+After an unnoticed double loss, later writes reuse the lost sequences. A disk with the lost writes then looks like a copy
+that is merely behind. The only evidence was the history entry after its record, which is trimmed after 24 to 32
+generations. `UnnoticedLoss.DiskThatReturnsAfterTheHistoryWasTrimmedIsRebuilt` is that case.
+
+| option | verdict |
+|---|---|
+| Rebuild every copy whose history entry is gone | Loses data after one lost disk. A superseded copy that went down while it was taking its role back has a record that no entry mentions, and can be the only base of an incomplete mirror. |
+| Compare content with the owner | Needs an owner that is complete, which is what the returning copy may have to supply. |
+| A hash of the history, stored with each mutation | Exact, but changes the log format, and a copy that was filled by a transfer has no chain. |
+| The last generation at which both copies had restarted | One number, but any power loss then condemns every absent copy. |
+| A list of those generations with their start sequences | Chosen. |
+
+Only a generation that no copy entered with its memory intact can start below a committed sequence, so handoffs and
+ordinary failovers add nothing to the list. Points with equal start sequences merge exactly. Beyond 32, the oldest two
+merge into their later generation and earlier sequence, which can only condemn more. That is postponed while a superseded
+copy is needed. An earlier version drops the field when it proposes, so an empty list means "unknown", not "none".
+
+Writing the rule showed two more ways to the same wrong answer. The list of discards is trimmed too, so a copy that
+missed 32 is now dropped. And after a rollback of all three members, generation numbers are reused: a copy is also dropped
+if the configuration has a branch point that its own record should have had.
+
+## The last five seconds
+
+| option | cost to I/O | verdict |
+|---|---|---|
+| Report to the witness before each acknowledgement | A third fsync per write; I/O depends on the witness | Rejected, as above |
+| Report every 250 ms | 10 to 20 times the witness's record writes | Narrows the window only |
+| The client presents its last position to each owner | One integer per reply, two per request, one comparison | Chosen: it also covers an unreachable or lost witness |
+| The client gives that position to the witness, in the poll that it already sends when the owner fails | One record write on the witness per failure | Chosen too: the volume then never resumes, so the right disk can still return |
+
+When only the owner hears of the position, other clients may have written, and the lost sequences are taken. The loss
+cannot be a gap then, so it is a count in the configuration, and the volume stops for everybody. Refusing only that client
+was simpler, but an S3 or NFS gateway keeps its handle for ever, and the other clients would not be told.
+
+What remains is a loss that no surviving process has seen: the gateway died with the two disks, or never sends another
+request. Nothing short of a third durable write per acknowledgement can reveal that. A tenant can stop its own volume with
+a false position. It could overwrite that volume anyway, and a bound keeps it from exhausting the sequences.
+
+## A revival that the model found
+
+`revival nodes=5` failed at first, in eight steps. A new witness never learns its generation, which ends without it. The
+mirror returns with a disk that has no record, an orchestrator makes a pass and finds nothing outdated, and then the owner
+returns with a disk of that generation. The witness is in its listed boot, so the catch-up counted it and the owner as two
+original records and did not ask the fleet. The simulation had never produced this. One listed peer now suffices only if
+the other is retired; without that exception, two retired nodes in the inventory would block the query.

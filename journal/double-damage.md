@@ -1,0 +1,21 @@
+# Repair when both copies are damaged
+
+**Problem.** A repair pulled a whole chunk of 256 KiB from the other copy. If that copy had any damage in the chunk, both
+repairs failed for ever, although every block was intact somewhere. The scrub also stopped at that chunk.
+
+| option | verdict |
+|---|---|
+| The source returns what it can read, and lists the rest | Changes the store's interface and a message |
+| Always pull 4 KiB at a time | 64 round trips for the common case of one damaged copy |
+| Bisect after a failed pull, and pull only the halves that fail locally | Chosen: the common case is unchanged, and so is the protocol |
+
+The first version halved the byte count, which includes the keys before the extents, so its pieces straddled blocks. A
+piece with the end of a block that only the owner had lost and the start of one that only the mirror had lost was
+unrepairable. Bisecting down to bytes fixed that case, but not a block next to one that both had lost. Midpoints are now
+multiples of 512.
+
+Each failed pull reports a range to the other node's scrubber. With one delay for all ranges, those of a block that both
+copies had lost kept a repairable block waiting for more than a minute. Each range now has its own retry time.
+
+**Limit.** This needs two complete copies. If a mirror is still being filled, and the owner and the superseded copy have
+different damage in one chunk, that chunk is not transferred.
