@@ -45,7 +45,7 @@ def find_failure(executable: Path, job_count: int, seeds: range, test_filter: st
     if failed_seeds := re.findall(r"^seed (\d+): ([^:\n]*)", result.stdout, re.MULTILINE):
         return "seed {}: {}".format(*min(failed_seeds, key=lambda failure: int(failure[0])))
     if failed_tests := re.findall(r"\[  FAILED  \] ([^\s,]+)", result.stdout):
-        return failed_tests[0]
+        return failed_tests[-1]  # An earlier one can be from the log of a child process.
     if started_tests := re.findall(r"\[ RUN +\] (\S+)", result.stdout):
         return started_tests[-1]
     sys.exit(f"{executable.name} exited with {result.returncode} before its first test:\n{result.stderr}")

@@ -256,6 +256,24 @@ TEST_F(CrashTest, IndexOpensAfterATornManifestWrite) {
   EXPECT_EQ(run_worker("CommitsIndex", [](const Request&) { return Response(); }), EXIT_SUCCESS) << read_worker_log();
 }
 
+// The index is slow, so a segment that was freed before its checkpoint is gone when that checkpoint is interrupted.
+TEST_F(CrashTest, FreedSegmentIsNotNeededAfterAnInterruptedCheckpoint) {
+  for (std::size_t round = 0; round < kCrashCount && !HasFailure(); ++round) {
+    history_.modification_count = 600;
+    std::size_t freed_count = 0;
+    const int status = run_worker("ModifiesStore", [&](const Request& request) -> Response {
+      const bool is_segment = request.name.size() == 9 && !request.name.contains('.');
+      if (is_segment && (request.kind == Request::Kind::unlink || request.kind == Request::Kind::rename)) ++freed_count;
+      if (request.kind != Request::Kind::sync || !request.name.ends_with(".sst")) return {};
+      if (freed_count > round) kill_worker();
+      return {.delay = 10ms};
+    });
+    ASSERT_TRUE(status == kKilled || status == EXIT_SUCCESS) << status << read_worker_log();
+    file_system_.lose_power(KeptState::first_sector);
+  }
+  expect_recovery();
+}
+
 // Each round interrupts one write of the log, which the page cache then holds.
 class InterruptedLogWrite : public CrashTest {
  protected:
