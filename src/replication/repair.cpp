@@ -96,6 +96,7 @@ Task<Result<ScrubResult>> scrub_chunk(Store& store, Transport& transport, Config
   Status status = co_await read_range(store, volume, range);
   if (!status) {
     status = co_await repair_range(store, transport, configuration, source, range.start, range.end);
+    co_await store.sync();  // A restart forgets the report of the damage.
     if (status) status = co_await read_range(store, volume, range);
   }
   co_return ScrubResult{range.end, chunks->front().byte_count, std::move(status)};

@@ -159,4 +159,6 @@ def test_damaged_log_is_not_taken_for_a_torn_tail(create_machines, node_name):
     machines.kill(node_name)
     machines.cluster.start_all(len(machines.names), arguments=["--scrub-period", "2s"])
     wait_for_repair(machines, workload, node_name)
+    # The kill can leave the bytes of a repair in a segment without their log record, and that wait counts them.
+    wait_until(lambda: "is corrupt" not in machines.cluster.run("verify", expected_status=None).stdout, "the repair")
     workload.assert_promises()
