@@ -11,6 +11,9 @@ namespace {
 constexpr std::size_t kMinChunkBytes = 256 * kKiB;
 // Both event loops handle a chunk in one pass, for which tenants wait: about 5 ms for 2 MiB of small extents.
 constexpr std::size_t kMaxChunkBytes = 512 * kKiB;
+// A takeover discards part of a chunk, so a small volume has small ones.
+constexpr std::uint64_t kMinChunkCount = 16;
+constexpr std::uint64_t kMinSmallChunkBytes = 32 * kKiB;
 constexpr double kChunkSeconds = 0.02;
 constexpr std::size_t kPlannedChunkCount = 16;
 // Further workers overlap the source's disk reads. They run only for a fast source, so that a slow one holds one chunk.
@@ -87,7 +90,9 @@ Task<Status> GapFill::run() {
 
 Task<Status> GapFill::plan_chunks() {
   const double rate = job_.rate_limit > 0 ? static_cast<double>(job_.rate_limit) : engine_.fetcher_.get_rate();
-  const auto chunk_bytes = std::clamp(static_cast<std::size_t>(rate * kChunkSeconds), kMinChunkBytes, kMaxChunkBytes);
+  auto chunk_bytes = std::clamp(static_cast<std::size_t>(rate * kChunkSeconds), kMinChunkBytes, kMaxChunkBytes);
+  if (job_.total_bytes > 0)
+    chunk_bytes = std::clamp(job_.total_bytes / kMinChunkCount, kMinSmallChunkBytes, chunk_bytes);
   Sequence best_covered = gap_.after;
   for (JobSource& source : job_.sources) {
     if (!is_usable(source)) continue;
