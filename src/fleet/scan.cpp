@@ -51,6 +51,18 @@ std::set<NodeId> exclude_retired_nodes(NodeTable& nodes) {
   return excluded_ids;
 }
 
+// True if `owner` is an owner's report, and it and its mirror have both started that generation and not sealed it.
+// Sealing is permanent, so the owner was authoritative at the earlier of the two reports (R15).
+bool is_confirmed_by_mirror(const VolumeStatus& owner, const std::vector<VolumeStatus>& reports) {
+  const Configuration& configuration = owner.configuration;
+  const auto is_active = [&](const VolumeStatus& report, const Member& member) {
+    return report.node == member && report.configuration.generation == configuration.generation &&
+           (report.state == LocalState::attached || report.state == LocalState::detached);
+  };
+  return is_active(owner, configuration.owner) &&
+         std::ranges::any_of(reports, [&](const auto& report) { return is_active(report, configuration.mirror); });
+}
+
 class RecordQuery {
  public:
   RecordQuery(Transport& transport, FleetView& view, ScanOptions options)
@@ -65,13 +77,16 @@ class RecordQuery {
       uses_names ? send_request(name, FindNamesRequest{options_.names, options_.includes_rack_shares})
                  : send_request(name, make_fleet_request());
     }
-    co_await wait_for_replies(options_.timeout, !options_.names.empty());
+    if (options_.confirms_authority && !uses_names) {
+      co_await wait_and_confirm_authority();
+    } else {
+      co_await wait_for_replies(options_.timeout, !options_.names.empty());
+    }
     const bool may_need_archived = options_.includes_tombstones && !view_.includes_archived;
     if (may_need_archived && view_.nodes.can_hide_volume()) {
       // An archived record can be the only sign of a volume whose members are all silent.
       view_.includes_archived = true;
-      reports_.clear();
-      co_await ask_answering_nodes(make_fleet_request());
+      co_await ask_answering_nodes({.confirms_authority = false, .includes_only_tombstones = true});
     }
     std::vector<VolumeId> volumes;
     volumes.reserve(reports_.size());
@@ -88,7 +103,7 @@ class RecordQuery {
 
  private:
   ScanRequest make_fleet_request() const {
-    return {.confirms_authority = options_.confirms_authority,
+    return {.confirms_authority = false,
             .includes_tombstones = options_.includes_tombstones,
             .includes_rack_shares = options_.includes_rack_shares,
             .includes_archived = view_.includes_archived};
@@ -131,7 +146,8 @@ class RecordQuery {
       for (VolumeStatus& report : reply->volumes) {
         std::vector<VolumeStatus>& reports = reports_[report.configuration.volume];
         if (reports.empty()) reports.reserve(3);
-        reports.push_back(std::move(report));
+        const auto is_same_node = [&](const VolumeStatus& other) { return other.node.id == report.node.id; };
+        if (std::ranges::none_of(reports, is_same_node)) reports.push_back(std::move(report));
       }
     }
     pending_nodes_.erase(name);
@@ -154,6 +170,41 @@ class RecordQuery {
       record_failure(*view_.nodes.find_node(name), "no reply");
     }
     for (const NodeId node : exclude_retired_nodes(view_.nodes)) discard_reports(node);
+  }
+
+  // If every owner asked its mirror, a scan would open a connection per volume. So the mirror's own report is the
+  // confirmation, and only the other owners ask, while the scan waits for the silent nodes.
+  Task<> wait_and_confirm_authority() {
+    const Instant deadline = get_time() + options_.timeout;
+    while (!pending_nodes_.empty() && co_await replied_.wait_for(std::min(kReplyGap, options_.timeout))) {
+    }
+    std::map<std::string, std::vector<VolumeId>> volumes_by_owner;
+    for (const auto& [id, reports] : reports_) {
+      for (const VolumeStatus& report : reports) {
+        const bool is_owner = report.node == report.configuration.owner && !report.configuration.is_deleted;
+        if (is_owner && !is_confirmed_by_mirror(report, reports)) volumes_by_owner[report.node.name].push_back(id);
+      }
+    }
+    TaskScope confirmations;
+    for (auto& [name, ids] : volumes_by_owner) confirmations.spawn(ask_for_authority(name, std::move(ids)));
+    co_await wait_for_replies(deadline - get_time(), false);
+    co_await confirmations.join();
+    for (auto& [id, reports] : reports_) {
+      for (VolumeStatus& report : reports) report.is_authoritative |= is_confirmed_by_mirror(report, reports);
+    }
+  }
+
+  Task<> ask_for_authority(std::string owner_name, std::vector<VolumeId> volumes) {
+    std::ranges::sort(volumes);
+    const ScanRequest request{.volumes = std::move(volumes), .confirms_authority = true};
+    const Result<ScanReply> reply = co_await transport_.call(owner_name, request, {.timeout = kRepeatTimeout});
+    if (!reply) co_return;
+    for (const VolumeStatus& claim : reply->volumes) {
+      const auto entry = reports_.find(claim.configuration.volume);
+      if (!claim.is_authoritative || entry == reports_.end()) continue;
+      std::ranges::replace_if(
+          entry->second, [&](const VolumeStatus& report) { return report.node == claim.node; }, claim);
+    }
   }
 
   void discard_reports(NodeId node) {

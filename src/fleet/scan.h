@@ -15,7 +15,7 @@ struct ScanOptions {
   std::vector<std::string> names;
   std::set<std::string> required_nodes;  // With `names`: nodes to wait for regardless.
   std::set<std::string> skipped_nodes;   // Known to be silent, and not asked.
-  bool confirms_authority = false;       // Fills in VolumeView::authoritative, at the cost of one round trip per owner.
+  bool confirms_authority = false;       // Fills in VolumeView::authoritative.
   bool includes_tombstones = true;       // Without them, a volume whose members are all silent may be missed.
   bool includes_rack_shares = false;     // Fills in NodeStatus::rack_shares, for the placement of new volumes.
   // Reads every archived record. Otherwise they are read where they can change what is known about a live volume.

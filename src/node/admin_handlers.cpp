@@ -64,7 +64,8 @@ Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request
   TaskScope checks;
   // `volume` is null if it is archived or absent.
   const auto add_entry = [&](VolumeId id, const Volume* volume) {
-    if (!request.includes_tombstones && (volume == nullptr || volume->is_tombstone())) return;
+    const bool is_tombstone = volume == nullptr || volume->is_tombstone();
+    if (is_tombstone ? !request.includes_tombstones : request.includes_only_tombstones) return;
     const bool confirms = request.confirms_authority && volume != nullptr && volume->get_owner() != nullptr;
     const std::shared_ptr<Primary> primary = confirms ? volume->get_owner()->get_primary() : nullptr;
     entries.push_back(

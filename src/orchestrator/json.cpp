@@ -11,7 +11,7 @@ namespace {
 Json format_configuration(const Configuration& configuration, std::string_view state) {
   const VolumeProperties& properties = configuration.properties;
   Json document = Json::object();
-  document.get_ref<Json::object_t&>().reserve(20);  // Growing an ordered object copies its values.
+  document.get_ref<Json::object_t&>().reserve(24);  // Growing an ordered object copies its values.
   document["name"] = properties.name;
   document["kind"] = get_kind_name(properties.kind);
   document["generation"] = configuration.generation;

@@ -40,6 +40,7 @@ struct ScanRequest {
   bool includes_tombstones = true;  // Records of deleted or superseded volumes that hold no data and no move.
   bool includes_rack_shares = false;
   bool includes_archived = true;  // Those tombstones that were long unused. `volumes` selects them regardless.
+  bool includes_only_tombstones = false;
 };
 
 // Returns every record, claim or tombstone with one of `names` (R16).

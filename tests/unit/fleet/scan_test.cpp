@@ -98,6 +98,37 @@ TEST(Scan, ListsEveryNodeThatKeepsClaimingAuthority) {
   EXPECT_EQ(fleet.scan().volumes.at(first.volume).authoritative, (Names{"n0", "n3"}));
 }
 
+TEST(Scan, TakesMirrorReportAsConfirmationOfAuthority) {
+  FakeFleet fleet(3, 3);
+  const Configuration configuration = fleet.add_volume(0, 1, 2);
+  ManualScheduler scheduler;
+  const auto list_authoritative = [&] {
+    const FleetView view = scheduler.run_task(scan_fleet(fleet, {.confirms_authority = true}));
+    return view.volumes.at(configuration.volume).authoritative;
+  };
+  EXPECT_EQ(list_authoritative(), Names{"n0"});
+  EXPECT_EQ(fleet.nodes[0].request_count, 1);
+  for (const LocalState state : {LocalState::moving, LocalState::recovering, LocalState::catching_up}) {
+    fleet.get_record(1, configuration).state = state;
+    EXPECT_EQ(list_authoritative(), Names{});
+  }
+  fleet.get_record(1, configuration).state = LocalState::attached;
+  fleet.get_record(1, configuration).node.boot = BootId{configuration.mirror.boot.value + 1};
+  EXPECT_EQ(list_authoritative(), Names{});
+}
+
+TEST(Scan, AsksOwnerForAuthorityWhileItWaitsForSilentMirror) {
+  FakeFleet fleet(3, 3);
+  const Configuration configuration = fleet.add_volume(0, 1, 2);
+  fleet.nodes[1].is_silent = true;
+  fleet.nodes[0].reply_observer = [&] { fleet.get_record(0, configuration).is_authoritative = true; };
+  ManualScheduler scheduler;
+  const Instant start_time = get_time();
+  const FleetView view = scheduler.run_task(scan_fleet(fleet, {.confirms_authority = true}));
+  EXPECT_EQ(view.volumes.at(configuration.volume).authoritative, Names{"n0"});
+  EXPECT_EQ(get_time() - start_time, ScanOptions().timeout);
+}
+
 TEST(Scan, OmitsDeletedVolumeDespiteOutdatedRecord) {
   FakeFleet fleet(4, 4);
   Configuration deletion = fleet.make_successor(fleet.add_volume(0, 1, 2), 3, 1, 2);
