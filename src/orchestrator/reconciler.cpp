@@ -23,6 +23,11 @@ constexpr Duration kBackgroundPassInterval = 500ms;
 constexpr Duration kMinPassInterval = 20ms;
 constexpr Duration kMaxPassInterval = 200ms;
 constexpr Duration kMaxBackoff = 10s;
+// A role change opens about five connections. All of a node's at once would occupy its event loop, and delay its
+// tenants, for over 100 ms (journal/handoff-interruption.md).
+constexpr Duration kRoleChangeInterval = 10ms;
+constexpr Duration kMaxRoleChangeDelay = 1s;
+constexpr int kImmediateRoleChangeCount = 6;
 constexpr CallOptions kActionCall{.timeout = 15s};
 
 bool has_same_boot_and_intent(const NodeStatus& first, const NodeStatus& second) {
@@ -34,6 +39,14 @@ bool has_same_roles(const NodeStatus& first, const NodeStatus& second) {
     return std::tie(status.owner_count, status.mirror_count, status.witness_count, status.incoming_move_count);
   };
   return get_counts(first) == get_counts(second);
+}
+
+// Returns the node that `action` takes a role from, or an empty name if there is none.
+std::string_view get_leaving_node(const FleetView& view, const PlannedAction& action) {
+  if (const auto* seed = std::get_if<SeedRequest>(&action.request)) return seed->plan.source_name;
+  const auto* verb = std::get_if<VerbRequest>(&action.request);
+  if (verb == nullptr || verb->verb != Verb::replace_witness) return {};
+  return view.volumes.at(action.volume).configuration.witness.name;
 }
 
 void count_action(const PlannedAction& action, bool is_accepted) {
@@ -177,10 +190,17 @@ const Plan& Reconciler::update_plan(const PlanFunction& plan_function) {
 }
 
 void Reconciler::send_actions() {
-  for (const PlannedAction& action : plan_.actions) actions_.spawn(run_action(action));
+  std::map<std::string_view, int> total_counts, started_counts;
+  for (const PlannedAction& action : plan_.actions) ++total_counts[get_leaving_node(view_, action)];
+  for (const PlannedAction& action : plan_.actions) {
+    const std::string_view name = get_leaving_node(view_, action);
+    const Duration interval = std::min(kRoleChangeInterval, kMaxRoleChangeDelay / total_counts[name]);
+    const int delayed_count = name.empty() ? 0 : std::max(0, ++started_counts[name] - kImmediateRoleChangeCount);
+    actions_.spawn(run_action(action, interval * delayed_count));
+  }
 }
 
-Task<> Reconciler::run_action(PlannedAction action) {
+Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
   VolumeView& volume = view_.volumes.at(action.volume);  // Valid until the first suspension.
   const std::string description =
       fmt::format("volume {}: {}", volume.configuration.properties.name, action.description);
@@ -196,6 +216,7 @@ Task<> Reconciler::run_action(PlannedAction action) {
     attempts.unconfirmed_move = seed->plan;
     volume.move = MoveStatus{seed->plan};
   }
+  if (delay > 0s) co_await sleep_for(delay);
   const Result<VolumeStatus> reply = co_await std::visit(
       [&](const auto& request) { return transport_.call(action.node_name, request, kActionCall); }, action.request);
   --attempts.running_count;

@@ -29,7 +29,7 @@ class Reconciler {
   // Yields true if it ran a full scan.
   Task<bool> update_view();
   const Plan& update_plan(const PlanFunction& plan_function);
-  // Starts the actions of the plan, and does not wait for their replies.
+  // Starts the actions of the plan, in their order for each node that loses a role. Does not wait for their replies.
   void send_actions();
   // Yields when the next pass is due.
   Task<> wait_for_pass();
@@ -55,7 +55,7 @@ class Reconciler {
   Task<> run_scan();
   Task<> refresh_pending();
   PlanInput make_input();
-  Task<> run_action(PlannedAction action);
+  Task<> run_action(PlannedAction action, Duration delay);
 
   Transport& transport_;
   ReconcilerOptions options_;
