@@ -99,7 +99,7 @@ Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportSilentRe
   const Result<Volume*> volume = find_accessible_volume(context, request.target, identity);
   if (!volume) co_return std::unexpected(volume.error());
   if (is_copy((*volume)->get_role()) && (*volume)->get_configuration().generation == request.target.generation) {
-    context.node.monitor.suspect_peer((*volume)->get_other_copy());
+    context.node.monitor.suspect_peer((*volume)->get_other_copy(), /*has_waiting_client=*/true);
   }
   co_return (*volume)->get_status();
 }

@@ -1,5 +1,7 @@
 #include "node/fleet_query.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "protocol/client_messages.h"
 

@@ -19,10 +19,12 @@ constexpr Duration kSuccessorCheckInterval = 5s;
 
 OwnerRole::OwnerRole(Volume& volume)
     : volume_(volume), node_(volume.get_node()), witness_(volume.get_configuration().witness) {
-  PrimaryEvents events{.on_active = [this] { handle_activation(); },
-                       .on_mirror_slow = [this] { node_.monitor.suspect_peer(volume_.get_other_copy()); },
-                       .on_failure = [this](const Error& error) { handle_primary_failure(error); },
-                       .on_unrepairable_corruption = [this] { volume_.spawn(run_evacuation()); }};
+  PrimaryEvents events{
+      .on_active = [this] { handle_activation(); },
+      .on_mirror_slow =
+          [this] { node_.monitor.suspect_peer(volume_.get_other_copy(), is_active() || client_wait_start_); },
+      .on_failure = [this](const Error& error) { handle_primary_failure(error); },
+      .on_unrepairable_corruption = [this] { volume_.spawn(run_evacuation()); }};
   primary_ = std::make_shared<Primary>(node_.store, node_.transport, node_.neighbours, volume.get_configuration(),
                                        node_.options.tombstone_retention, std::move(events));
 }

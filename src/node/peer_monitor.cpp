@@ -14,6 +14,8 @@ constexpr int kDenseEchoTick = 16;
 // Where UDP is blocked, a connection that waits for a retransmission must not be the only path.
 constexpr int kDataProbeTick = 12, kBulkProbeTick = 16;
 constexpr Duration kSyncStallLimit = 3s;
+// An overloaded disk stalls for seconds too. A failover adds to its load, and gains nothing while no client waits.
+constexpr Duration kIdleSyncStallLimit = 10s;
 constexpr int kMaxSendCount = 3;
 
 Task<> send_probe(Transport& transport, std::string node_name, Channel channel, Future<Result<ProbeReply>> answer) {
@@ -33,14 +35,16 @@ bool is_transient_failure(const Error& error, Duration call_duration) {
          (error.code == ErrorCode::unreachable && call_duration > kSilentTickLimit * kTickInterval);
 }
 
-void PeerMonitor::suspect_peer(const Member& peer) {
-  if (checks_in_progress_.insert(peer.id).second) scope_.spawn(run_check(peer));
+void PeerMonitor::suspect_peer(const Member& peer, bool has_waiting_client) {
+  const auto [entry, is_new] = sync_stall_limits_.try_emplace(peer.id, kIdleSyncStallLimit);
+  if (has_waiting_client) entry->second = kSyncStallLimit;
+  if (is_new) scope_.spawn(run_check(peer));
 }
 
 Task<> PeerMonitor::run_check(Member peer) {
   co_await defer_until_idle();
   const std::optional<BootId> boot = co_await probe_peer(peer);
-  checks_in_progress_.erase(peer.id);
+  sync_stall_limits_.erase(peer.id);
   if (!boot) log_message(LogLevel::debug, "node {} is silent", peer.name);
   on_result_(peer.id, boot);
 }
@@ -79,8 +83,8 @@ Task<std::optional<BootId>> PeerMonitor::probe_peer(const Member& peer) {
   const Result<ProbeReply>& reply = answer.get_value();
   if (!reply || reply->node.id != peer.id) co_return std::nullopt;
   // If this node's log is stalled as well, a failover cannot help.
-  const bool is_stalled =
-      reply->sync_stall_ms * 1ms > kSyncStallLimit && store_.get_usage().sync_stall < kSyncStallLimit / 3;
+  const bool is_stalled = reply->sync_stall_ms * 1ms > sync_stall_limits_.at(peer.id) &&
+                          store_.get_usage().sync_stall < kSyncStallLimit / 3;
   co_return is_stalled ? std::nullopt : std::optional(reply->node.boot);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <set>
+#include <map>
 
 #include "protocol/peer_messages.h"
 #include "rpc/transport.h"
@@ -23,7 +23,8 @@ class PeerMonitor {
       : store_(store), transport_(transport), on_result_(std::move(on_result)) {}
 
   // Starts a probe unless one is in progress. The handler is never called before this returns.
-  void suspect_peer(const Member& peer);
+  // `has_waiting_client` shortens the time for which the peer's log may stall.
+  void suspect_peer(const Member& peer, bool has_waiting_client = false);
 
  private:
   Task<> run_check(Member peer);
@@ -33,7 +34,7 @@ class PeerMonitor {
   Store& store_;
   Transport& transport_;
   ResultHandler on_result_;
-  std::set<NodeId> checks_in_progress_;
+  std::map<NodeId, Duration> sync_stall_limits_;  // Of the checks in progress.
   TaskScope scope_;
 };
 

@@ -2,6 +2,8 @@
 
 #include "node/volume.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "base/metrics.h"
 #include "node/destination.h"

@@ -76,5 +76,24 @@ TEST_F(PeerMonitorTest, EchoesDoNotDelayTheFailoverAcrossAOneWayPartition) {
   EXPECT_TRUE(wait_for_writes(2500ms));
 }
 
+TEST_F(PeerMonitorTest, StalledLogOfMirrorFailsOverWhileAClientWaits) {
+  cluster_.get_host("n1").get_store().set_stalled(true);
+  EXPECT_TRUE(wait_for_writes(4s));
+}
+
+TEST_F(PeerMonitorTest, ShortLogStallDuringAnActivationWithoutClientsCausesNoFailover) {
+  caller_->cancel_tasks();
+  cluster_.simulator.run_for(10s);
+  cluster_.get_host("n1").get_store().set_stalled(true);
+  const Configuration configuration = caller_->call_node("n0", LocateRequest{.name = "disk"}).value().configuration;
+  const VerbRequest update{.target = {configuration.volume, configuration.owner.id, configuration.generation},
+                           .verb = Verb::update,
+                           .properties = configuration.properties};
+  EXPECT_TRUE(caller_->call_node("n0", update, {.timeout = 3s}));
+  cluster_.simulator.run_for(4s);
+  cluster_.get_host("n1").get_store().set_stalled(false);
+  EXPECT_EQ(count_failovers_during({}, 10s), 0);
+}
+
 }  // namespace
 }  // namespace fhv
