@@ -85,8 +85,7 @@ Task<Status> DiskClient::attach_writer(bool takes_over) {
 }
 
 Task<Result<Bytes>> DiskClient::read_range(std::uint64_t offset, std::uint64_t length) {
-  Result<IoReply> reply =
-      co_await volume_->execute({.command = encode(Command{Read{offset, length}}), .expected_reply_size = length});
+  Result<IoReply> reply = co_await volume_->execute({.command = encode(Command{Read{offset, length}})});
   if (!reply) co_return std::unexpected(std::move(reply.error()));
   if (get_total_size(reply->data) != length) {
     co_return make_error(ErrorCode::corrupt, "a read of {} bytes returned {}", length, get_total_size(reply->data));

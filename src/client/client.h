@@ -19,7 +19,6 @@ struct IoCall {
   bool is_mutation = false;
   // Overrides the client's own id, for a gateway whose callers retry across its restarts.
   std::optional<RequestId> request_id;
-  std::size_t expected_reply_size = 0;  // A hint; 0 if it is small or unknown.
 };
 
 // Routes one volume's I/O to its current owner. Any number of calls may be in progress. Not thread-safe.

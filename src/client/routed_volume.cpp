@@ -8,8 +8,6 @@ namespace {
 // A failover is awaited for at least this long, even without a retry timeout. It exceeds the 3 s that a freeze takes.
 constexpr Duration kMinFailoverTimeout = 5s;
 constexpr int kImmediateResendCount = 4;  // Covers a handoff: a refusal, a redirect and a refusal by the new owner.
-// All volumes share the connections to a node, where a request waits for the whole of each earlier one.
-constexpr std::uint64_t kLargeRequestSize = 64 * kKiB;
 constexpr Duration kMaxBackoff = 100ms;
 
 void count_failure(ErrorCode code) {
@@ -58,8 +56,6 @@ RoutedVolume::RoutedVolume(Transport& transport, Locator& locator, ClientOptions
 Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   static Metric& retry_count = get_metric(MetricType::counter, "fhv_client_retries_total", "I/O requests resent.");
   IoRequest request{.client = client_id_, .command = std::move(call.command), .data = std::move(call.data)};
-  const bool is_large = request.data.size() + call.expected_reply_size >= kLargeRequestSize;
-  const Channel channel = is_large ? Channel::large_data : Channel::data;
   std::optional<MutationGuard> guard;
   if (call.is_mutation) {
     request.request_id = call.request_id;
@@ -72,7 +68,7 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   Error error;
   for (int failure_count = 1; !get_configuration().is_deleted; ++failure_count) {
     const std::uint64_t report_count = tracker_.get_report_count();
-    Result<IoReply> reply = co_await send_attempt(request, channel);
+    Result<IoReply> reply = co_await send_attempt(request);
     if (reply) {
       if (guard) guard->mark_settled();
       tracker_.observe_position({request.target.generation, reply->committed});
@@ -102,13 +98,13 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   co_return std::unexpected(std::move(error));
 }
 
-Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request, Channel channel) {
+Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
   const Configuration& configuration = get_configuration();
   request.target = {configuration.volume, configuration.owner.id, configuration.generation};
   request.client_epoch = epoch_;
   request.observed = tracker_.get_observed_position();
   Attempt attempt{.reply = transport_.start_call(configuration.owner.name, std::to_underlying(IoRequest::kMethod),
-                                                 encode_chain(request), {channel, Duration::max()}),
+                                                 encode_chain(request), {Channel::data, Duration::max()}),
                   .owner_id = configuration.owner.id,
                   .owner_boot = configuration.owner.boot};
   attempts_.push_back(attempt);

@@ -25,7 +25,7 @@ class RoutedVolume final : public VolumeClient {
   class MutationGuard;
   enum class Reaction : std::uint8_t { fail, resend, wait_for_attachment, wait_for_failover, back_off };
 
-  Task<Result<IoReply>> send_attempt(IoRequest& request, Channel channel);
+  Task<Result<IoReply>> send_attempt(IoRequest& request);
   Reaction classify_failure(const IoRequest& request, const Error& error);
   Task<bool> wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant first_failure_time,
                                 int failure_count);

@@ -6,6 +6,8 @@
 namespace fhv {
 namespace {
 
+constexpr std::size_t kChannelCount = std::to_underlying(Channel::bulk) + 1;
+
 class SocketTransport final : public Transport {
  public:
   explicit SocketTransport(ClusterFiles files) : files_(std::move(files)) {}
@@ -82,7 +84,7 @@ class SocketTransport final : public Transport {
 
   ClusterFiles files_;
   EchoClient echo_client_{files_};
-  std::unordered_map<std::string, std::array<std::unique_ptr<ClientConnection>, kChannels.size()>> connections_;
+  std::unordered_map<std::string, std::array<std::unique_ptr<ClientConnection>, kChannelCount>> connections_;
 };
 
 }  // namespace

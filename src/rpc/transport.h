@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <functional>
 #include <optional>
 #include <string>
@@ -13,10 +12,8 @@
 
 namespace fhv {
 
-// Each channel to a node is a separate connection, so that votes and probes never queue behind data, nor a client's
-// small requests behind its large ones.
-enum class Channel : std::uint8_t { control, data, bulk, large_data };
-inline constexpr std::array kChannels{Channel::control, Channel::data, Channel::bulk, Channel::large_data};
+// Each channel to a node is a separate connection, so that votes and probes never queue behind data.
+enum class Channel : std::uint8_t { control, data, bulk };
 
 struct CallOptions {
   Channel channel = Channel::control;

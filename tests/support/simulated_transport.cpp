@@ -78,7 +78,7 @@ void SimulatedTransport::send_echo_request(const std::string& node_name, const F
 }
 
 void SimulatedTransport::disconnect(const std::string& node_name) {
-  for (const Channel channel : kChannels) {
+  for (const Channel channel : {Channel::control, Channel::data, Channel::bulk}) {
     if (const auto entry = connections_.find({node_name, channel}); entry != connections_.end()) {
       close_connection(entry->second);
     }
