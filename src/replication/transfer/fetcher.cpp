@@ -62,8 +62,11 @@ std::size_t Fetcher::get_fragment_size(const Path& path) {
 }
 
 int Fetcher::get_window(const Path& path, const TransferFlow& flow) {
-  const double round_trip_bytes = get_rate() * std::chrono::duration<double>(path.minimum_round_trip).count();
-  const double fragment_count = round_trip_bytes / static_cast<double>(pacer_.get_estimator().get_fragment_size());
+  const RateEstimator& estimator = pacer_.get_estimator();
+  const double round_trip_seconds =
+      std::chrono::duration<double>(path.minimum_round_trip).count() + 2 * estimator.get_external_delay_seconds();
+  const double fragment_count =
+      estimator.get_capacity() * round_trip_seconds / static_cast<double>(estimator.get_fragment_size());
   const double shared_count = (kSpareFragmentCount + fragment_count) * pacer_.get_share(flow);
   return 1 + static_cast<int>(std::min<double>(shared_count + 0.5, kMaxWindow));
 }

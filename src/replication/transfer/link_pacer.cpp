@@ -117,7 +117,7 @@ void LinkPacer::charge_foreground() {
   const Instant previous = std::exchange(last_charge_, now);
   yield_budget_ = std::min(std::clamp(get_cost(kYieldBytes), kMinimumYieldLimit, kMaximumYieldLimit),
                            yield_budget_ + std::chrono::duration_cast<Duration>((now - previous) * kMaximumYieldShare));
-  Duration cost = get_cost(byte_count);
+  Duration cost = convert_seconds(static_cast<double>(byte_count) / estimator_.get_capacity());
   const bool is_burst = cost >= kMinimumBurst && byte_count >= kMinimumBurstBytes;
   if (is_burst) cost = std::chrono::duration_cast<Duration>(cost * kBurstFactor);
   cost = std::min(cost, yield_budget_);
@@ -130,6 +130,7 @@ void LinkPacer::charge_foreground() {
 }
 
 Task<> LinkPacer::run_dispatcher() {
+  estimator_.add_idle_time(std::max(Duration(), get_time() - idle_start_));
   while (!requests_.empty()) {
     charge_foreground();
     if (next_release_ > last_charge_) {
@@ -141,6 +142,7 @@ Task<> LinkPacer::run_dispatcher() {
                                     [&](const Request& queued) { return get_hold_end(queued) <= last_charge_; });
     if (first == requests_.end()) {
       co_await request_added_.wait_until(get_hold_end(*std::ranges::min_element(requests_, {}, get_hold_end)));
+      estimator_.add_idle_time(get_time() - last_charge_);
       continue;
     }
     Request& request = *first;
@@ -151,6 +153,7 @@ Task<> LinkPacer::run_dispatcher() {
     // The released flow queues its next fragment before the next choice is made.
     co_await defer_until_idle();
   }
+  idle_start_ = std::max(next_release_, get_time());
 }
 
 }  // namespace fhv

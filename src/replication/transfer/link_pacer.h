@@ -64,6 +64,7 @@ class LinkPacer {
   double virtual_time_ = 0;
   boost::intrusive::multiset<Request, boost::intrusive::constant_time_size<false>> requests_;
   Instant next_release_;
+  Instant idle_start_;  // When the last released fragment's time ended.
   Instant last_charge_;
   std::uint64_t charged_foreground_bytes_ = 0;
   Duration yield_budget_{};

@@ -19,14 +19,22 @@ constexpr double kTargetQueueBytes = 6000;
 constexpr double kMinimumTargetSeconds = 0.3e-3;
 constexpr double kMaximumTargetSeconds = 1e-3;
 constexpr double kTargetFragmentCount = 0.5;
-// An interval lasts this many target delays, and has at least this many samples.
+// The share of the delivered rate that is sent while the external delay is measured.
+constexpr double kMeasurementGain = 0.75;
+constexpr double kBurstShare = 0.35;  // Of an interval's capacity.
+// An interval lasts these multiples of the queue's target and the external delay, and has at least this many samples.
 constexpr double kIntervalTargetCount = 6;
+constexpr double kIntervalExternalDelayCount = 3;
 constexpr int kIntervalSampleCount = 4;
 // The gain is 1 at the target delay, and changes by this much per target delay.
 constexpr double kGainSlope = 0.04;
 constexpr double kMinimumGain = 0.5;
+constexpr double kIntegralGainStep = 0.02;  // Per interval.
+// The rate limits the traffic if the pacer is idle for less than this share of an interval.
+constexpr double kIdleShare = 0.15;
 // Every node holds its own queue at the target, so a delay well above it is this link's.
-constexpr double kCongestedDelayRatio = 3;
+constexpr double kCongestedDelayRatio = 2;
+constexpr double kCongestedShare = 0.8;  // Of a period's intervals.
 
 // A period is this long, and shorter by up to the given factor while the capacity grows.
 constexpr double kPeriodSeconds = 0.2;
@@ -41,6 +49,7 @@ constexpr double kMinimumFragmentBytes = 1300;
 constexpr double kSlowLinkFragmentBytes = 8500;  // Six packets of 1,500 bytes, with all headers.
 constexpr double kSlowLinkFragmentSeconds = 4e-3;
 constexpr double kFragmentSeconds = 0.4e-3;
+constexpr double kFragmentExternalDelayShare = 0.25;  // Shorter fragments would not lower the delay.
 
 double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -50,7 +59,8 @@ std::size_t RateEstimator::get_fragment_size() const {
   // Small fragments cost CPU and headers, so a slow link gets longer ones, down to a single packet.
   const double minimum =
       std::clamp(capacity_ * kSlowLinkFragmentSeconds, kMinimumFragmentBytes, kSlowLinkFragmentBytes);
-  return static_cast<std::size_t>(std::clamp(capacity_ * kFragmentSeconds, minimum, 1.0 * kMiB));
+  const double seconds = std::max(kFragmentSeconds, kFragmentExternalDelayShare * external_delay_.get_delay());
+  return static_cast<std::size_t>(std::clamp(capacity_ * seconds, minimum, 1.0 * kMiB));
 }
 
 void RateEstimator::restart_if_idle(Instant now) {
@@ -66,46 +76,76 @@ void RateEstimator::add_delivery(Instant now, const Delivery& delivery) {
   if (elapsed > kIdleGap) {
     unsent_foreground_bytes_ = 0;
     interval_ = {now};
-    period_ = {now};
+    period_ = {};
     return;
   }
   const double foreground_bytes = std::min(unsent_foreground_bytes_, capacity_ * convert_to_seconds(elapsed));
   unsent_foreground_bytes_ = std::min(unsent_foreground_bytes_ - foreground_bytes, capacity_ * kMaximumBurstSeconds);
-  period_.delivered_bytes += static_cast<double>(delivery.byte_count) + foreground_bytes;
-  period_.allowed_bytes += get_rate() * convert_to_seconds(elapsed);
+  interval_.foreground_bytes += foreground_bytes;
+  if (!external_delay_.is_measuring()) {
+    period_.seconds += convert_to_seconds(elapsed);
+    period_.delivered_bytes += static_cast<double>(delivery.byte_count) + foreground_bytes;
+    period_.allowed_bytes += get_rate() * convert_to_seconds(elapsed);
+  }
   if (delivery.is_delay_outdated) return;
   ++period_.sample_count;
   interval_.minimum_delay = std::min<Duration>(interval_.minimum_delay, 1us * delivery.queueing_delay_us);
   if (++interval_.sample_count < kIntervalSampleCount) return;
-  if (convert_to_seconds(now - interval_.start) >= kIntervalTargetCount * get_target_seconds()) finish_interval(now);
+  const double interval_seconds =
+      kIntervalTargetCount * get_queue_target_seconds() + kIntervalExternalDelayCount * external_delay_.get_delay();
+  if (convert_to_seconds(now - interval_.start) >= interval_seconds) finish_interval(now);
 }
 
-double RateEstimator::get_target_seconds() const {
+double RateEstimator::get_target_seconds() const { return get_queue_target_seconds() + external_delay_.get_delay(); }
+
+double RateEstimator::get_queue_target_seconds() const {
   return std::clamp(kTargetQueueBytes / capacity_, kMinimumTargetSeconds, kMaximumTargetSeconds) +
          kTargetFragmentCount * static_cast<double>(get_fragment_size()) / capacity_;
 }
 
 void RateEstimator::finish_interval(Instant now) {
-  const double delay_ratio = convert_to_seconds(std::exchange(interval_, {now}).minimum_delay) / get_target_seconds();
-  if (delay_ratio < kCongestedDelayRatio) period_.is_congested = false;
-  const double period_seconds = kPeriodSeconds / (1 + (kMaximumPeriodSpeedup - 1) * probe_gain_);
-  if (period_.sample_count >= kPeriodSampleCount && convert_to_seconds(now - period_.start) >= period_seconds) {
-    finish_period(now);
+  const Interval interval = std::exchange(interval_, {now});
+  const double seconds = convert_to_seconds(now - interval.start);
+  const double delay = convert_to_seconds(interval.minimum_delay);
+  // A tenant's burst keeps the queue from draining.
+  if (interval.foreground_bytes > kBurstShare * capacity_ * seconds) {
+    external_delay_.cancel_measurement();
+  } else {
+    external_delay_.add_interval(now, delay, get_target_seconds());
   }
-  if (delay_ratio > 1) probe_gain_ /= 2;
-  gain_ = std::max(kMinimumGain, 1 + kGainSlope * (1 - delay_ratio)) + (delay_ratio > 1 ? 0 : probe_gain_);
+  if (external_delay_.is_measuring()) {
+    gain_ = kMeasurementGain * std::min(1.0, delivered_rate_ / capacity_);
+    return;
+  }
+  const double delay_ratio = delay / get_target_seconds();
+  ++period_.interval_count;
+  if (delay_ratio >= kCongestedDelayRatio) ++period_.congested_interval_count;
+  const double period_seconds = kPeriodSeconds / (1 + (kMaximumPeriodSpeedup - 1) * probe_gain_);
+  if (period_.sample_count >= kPeriodSampleCount && period_.seconds >= period_seconds) finish_period();
+  update_gain(delay_ratio, convert_to_seconds(interval.idle_time) < kIdleShare * seconds);
 }
 
-void RateEstimator::finish_period(Instant now) {
-  const Period period = std::exchange(period_, {now});
+void RateEstimator::update_gain(double delay_ratio, bool is_rate_limiting) {
+  gain_ = std::max(kMinimumGain, 1 + kGainSlope * (1 - delay_ratio));
+  if (delay_ratio > 1) {
+    probe_gain_ /= 2;
+    integral_gain_ /= 2;
+    return;
+  }
+  integral_gain_ = std::clamp(integral_gain_ + (is_rate_limiting ? kIntegralGainStep : -kIntegralGainStep), 0.0, 1.0);
+  gain_ += std::max(probe_gain_, integral_gain_);
+}
+
+void RateEstimator::finish_period() {
+  const Period period = std::exchange(period_, {});
   // More than was allowed can arrive only when a stalled receiver catches up.
-  const double delivered =
-      std::min(period.delivered_bytes, period.allowed_bytes) / convert_to_seconds(now - period.start);
+  const double delivered = std::min(period.delivered_bytes, period.allowed_bytes) / period.seconds;
+  delivered_rate_ = std::max(delivered, kMinimumCapacity);
   const double growth = delivered / capacity_ - 1;
   if (growth > 0) {
     capacity_ += std::max(kSmoothing, probe_gain_) * (delivered - capacity_);
     minimum_capacity_ = kMinimumCapacityShare * capacity_;
-  } else if (period.is_congested) {
+  } else if (period.congested_interval_count >= kCongestedShare * period.interval_count) {
     // If the link delivers all that is sent, the queue may be at another node, and backing off would never end it.
     const bool is_link_limiting = period.delivered_bytes < kLimitingShare * period.allowed_bytes;
     if (is_link_limiting) minimum_capacity_ = std::min(minimum_capacity_, kMinimumCapacityShare * delivered);
