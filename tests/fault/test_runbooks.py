@@ -10,7 +10,8 @@ from fault_suite.heavy_load import start_concurrent_tenants
 from fault_suite.history import OK
 from fault_suite.machines import Machines, start_orchestrator
 from fault_suite.rack_drain import Rack
-from fault_suite.workload import Workload, list_volume_specs, repeat_until_success
+from fault_suite.workload import (Workload, is_redundant, list_volume_specs, repeat_until_acknowledged,
+                                  repeat_until_success)
 from harness import wait_until
 
 pytestmark = pytest.mark.root
@@ -18,15 +19,23 @@ pytestmark = pytest.mark.root
 COMMIT_REPORT_SECONDS = 6
 
 
-def test_stopped_volumes_resume_when_a_current_disk_returns(create_machines):
-    """The copies die just after the load, so the current disk also has writes that the witness has not heard of."""
-    machines, workload = create_machines(disk_names=["n0", "n1"])
+def save_disks(machines, workload):
     workload.cluster.run("node", "cordon", "n3")
     machines.kill("n0", "n1", "n2")
     for disk in machines.disks.values():
         disk.save_snapshot()
     machines.start("n0", "n1", "n2")
     workload.wait_until_healthy()
+
+
+def wait_for_loss_reports(workload):
+    wait_until(lambda: all(volume["lost_writes"] for volume in workload.scan_volumes().values()), "the loss reports")
+
+
+def test_stopped_volumes_resume_when_a_current_disk_returns(create_machines):
+    """The copies die just after the load, so the current disk also has writes that the witness has not heard of."""
+    machines, workload = create_machines(disk_names=["n0", "n1"])
+    save_disks(machines, workload)
     with workload:
         time.sleep(COMMIT_REPORT_SECONDS)
     mirror_disk, current_image = machines.disks["n1"], workload.cluster.root / "current.image"
@@ -35,13 +44,35 @@ def test_stopped_volumes_resume_when_a_current_disk_returns(create_machines):
     for disk in machines.disks.values():
         disk.restore_snapshot()
     machines.start("n0", "n1")
-    wait_until(lambda: all(volume["lost_writes"] for volume in workload.scan_volumes().values()), "the loss reports")
+    wait_for_loss_reports(workload)
     assert all(clients[0].read("0").outcome != OK for clients in workload.clients.values())
 
     machines.kill("n1")
     mirror_disk.copy_image(current_image, mirror_disk.image)
     machines.start("n1")
     workload.assert_promises()
+
+
+def test_gateway_reveals_a_loss_that_the_witness_never_heard_of(create_machines):
+    machines, workload = create_machines(key_count=4, disk_names=["n0", "n1"])
+    save_disks(machines, workload)
+    machines.isolate("n2")
+    clients = [clients[0] for clients in workload.clients.values()]
+    for client in clients:
+        repeat_until_acknowledged(lambda: client.write("0"))
+    machines.kill("n0", "n1")
+    for disk in machines.disks.values():
+        disk.restore_snapshot()
+    machines.heal()
+    machines.start("n0", "n1")
+    # An earlier refusal would close the NBD connection, and the next one may reach another thread of the gateway.
+    wait_until(lambda: all(volume["lost_writes"] or is_redundant(volume)
+                           for volume in workload.scan_volumes().values()), "the restart of every volume")
+    assert all(client.read("0").outcome != OK for client in clients)
+    wait_for_loss_reports(workload)
+    for client in clients:
+        repeat_until_success(workload.cluster, "volume", "accept-loss", client.volume)
+        repeat_until_acknowledged(lambda: client.read("0"))
 
 
 @pytest.mark.large
