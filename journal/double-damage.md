@@ -17,5 +17,6 @@ multiples of 512.
 Each failed pull reports a range to the other node's scrubber. With one delay for all ranges, those of a block that both
 copies had lost kept a repairable block waiting for more than a minute. Each range now has its own retry time.
 
-**Limit.** This needs two complete copies. If a mirror is still being filled, and the owner and the superseded copy have
-different damage in one chunk, that chunk is not transferred.
+A repair needs two complete copies, so it does not help a new mirror whose two sources, the owner and the superseded copy,
+have different damage in one chunk. A transfer therefore halves a failed pull until it has everything before the damage,
+and keeps that position for the next source.

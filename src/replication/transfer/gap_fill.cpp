@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kMinChunkBytes = 256 * kKiB;
 // Both event loops handle a chunk in one pass, for which tenants wait: about 5 ms for 2 MiB of small extents.
 constexpr std::size_t kMaxChunkBytes = 512 * kKiB;
+constexpr std::size_t kMaxPullBytes = 2 * kMaxChunkBytes;
 // A takeover discards part of a chunk, so a small volume has small ones.
 constexpr std::uint64_t kMinChunkCount = 16;
 constexpr std::uint64_t kMinSmallChunkBytes = 32 * kKiB;
@@ -222,8 +223,9 @@ void GapFill::release_chunk(Chunk& chunk, const Worker& worker) {
 Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
   const Member& source = worker.source.member;
   worker.chunk = chunk.get();
+  std::size_t max_bytes = kMaxPullBytes;
   while (!chunk->is_received() && chunk->worker == &worker) {
-    const PullChangesRequest request{{job_.volume, source.id, job_.generation}, chunk->range, 2 * kMaxChunkBytes, true};
+    const PullChangesRequest request{{job_.volume, source.id, job_.generation}, chunk->range, max_bytes, true};
     Result<PullChangesReply> reply = co_await engine_.transport_.call(source.name, request, kPullOptions);
     if (!reply && reply.error().code == ErrorCode::busy && may_follow_backfill(worker.source)) {
       worker.source.state = JobSource::State::backfilling;
@@ -232,7 +234,10 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
       co_await sleep_for(kPollInterval);
       continue;
     }
+    // Takes what precedes the damage, since the next source can be damaged there.
+    if (!reply && reply.error().code == ErrorCode::corrupt && (max_bytes /= 2) > 0) continue;
     if (!reply) co_return std::unexpected(std::move(reply.error()));
+    max_bytes = std::min(2 * max_bytes, kMaxPullBytes);
     if (reply->staged_id != 0) {
       if (reply->staged_size > kMaxMutationSize)
         co_return make_error(ErrorCode::corrupt, "a pull has {} bytes", reply->staged_size);
@@ -277,6 +282,11 @@ void GapFill::advance_cursor() {
   std::optional<Address> cursor;
   for (; !chunks_.empty() && chunks_.front()->is_received() && chunks_.front()->merge_count == 0; chunks_.pop_front()) {
     cursor = chunks_.front()->range.end;
+  }
+  // Keeps a partial chunk too, so that sources with different damage can take turns across attempts.
+  if (!chunks_.empty() && chunks_.front()->merge_count == 0 &&
+      chunks_.front()->range.start > store_.get_copy(job_.volume).gaps.front().cursor) {
+    cursor = chunks_.front()->range.start;
   }
   if (!cursor) return;
   is_finished_ = cursor->space == Address::Space::end;

@@ -66,5 +66,20 @@ TEST_F(DoubleDamage, BlockThatBothCopiesLostDoesNotBlockTheRepairOfOthers) {
   EXPECT_FALSE(read_blocks(3, 1));
 }
 
+TEST_F(DoubleDamage, NewMirrorIsFilledFromADamagedOwnerAndADamagedSupersededCopy) {
+  for (const std::uint64_t index : {1, 3, 5}) damage_block(configuration.owner, index);
+  for (const std::uint64_t index : {2, 4, 6}) damage_block(configuration.mirror, index);
+  const VerbRequest failover{.target = get_owner_target(configuration), .verb = Verb::failover};
+  ASSERT_TRUE(caller->call_node(configuration.owner.name, failover));
+  cluster->simulator.run_for(5min);
+  const Result<IoReply> reply = read_blocks(0, kBlockCount);
+  ASSERT_TRUE(reply) << reply.error().message;
+  const Bytes data = Bytes::concatenate(reply->data);
+  for (std::uint64_t index = 0; index < kBlockCount; ++index)
+    EXPECT_EQ(data.view().substr(index * kBlockSize, kBlockSize),
+              std::string(kBlockSize, static_cast<char>('a' + index)));
+  EXPECT_TRUE(is_redundant(scan().volumes.at(configuration.volume)));
+}
+
 }  // namespace
 }  // namespace fhv
