@@ -241,6 +241,11 @@ def test_export_rules_apply_to_every_call(shared_cluster, gateway, tree):
     assert clients[0].call(nfs.GETATTR, root)[0] == nfs.ACCES
 
 
+def test_connection_without_a_call_is_closed(gateway):
+    with socket.create_connection((gateway.host, gateway.port), 60) as connection:
+        assert connection.recv(1) == b""
+
+
 def test_malformed_calls_are_rejected(gateway, tree):
     client = NfsClient(gateway)
     file = client.create_file(client.mount(tree), b"file")

@@ -19,6 +19,7 @@ constexpr std::size_t kMaxRecordSize = kMaxNfsTransferSize + 4 * kKiB;
 constexpr std::size_t kLargeRecordSize = kMaxNfsTransferSize / 4;
 constexpr std::size_t kMaxFragmentCount = 1024;
 constexpr std::uint32_t kLastFragmentBit = 1U << 31;
+constexpr Duration kFirstCallTimeout = 10s;
 constexpr Duration kRecordTimeout = 60s;
 constexpr Duration kIdleTimeout = 6min;  // Linux closes an idle connection itself after 5 minutes.
 constexpr Duration kResendPeriod = 5s;
@@ -29,10 +30,10 @@ class Connection {
       : service_(service), stream_(stream), peer_{std::move(address), get_time() + kResendPeriod} {}
 
   Task<> serve() {
-    while (true) {
+    for (Duration timeout = kFirstCallTimeout;; timeout = kIdleTimeout) {
       timer_.clear_deadline();
       while (pending_count_ >= kMaxPendingCallCount) co_await call_finished_.wait();
-      timer_.set_timeout(kIdleTimeout);
+      timer_.set_timeout(timeout);
       co_await writer_.wait_for_backlog(kMaxReplyBacklog);
       Result<Bytes> record = co_await read_record();
       if (!record) {
