@@ -214,8 +214,6 @@ Readiness& EventLoop::watch_descriptor(int descriptor) {
 
 Task<> EventLoop::wait_readable(int descriptor) { co_await watch_descriptor(descriptor).readable.wait(); }
 
-Task<> EventLoop::wait_writable(int descriptor) { co_await watch_descriptor(descriptor).writable.wait(); }
-
 void EventLoop::forget_descriptor(int descriptor) {
   if (state_->watched.erase(descriptor) > 0) ::epoll_ctl(state_->epoll.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }

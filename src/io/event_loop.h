@@ -48,11 +48,10 @@ class EventLoop final : public Scheduler {
   // Calls `function` on a worker thread. It keeps running if the result is dropped, so it must own what it uses.
   Future<Done> run_blocking(std::move_only_function<void()> function);
 
-  // Wait for level-triggered readiness of a non-blocking descriptor. Call forget_descriptor before closing it.
+  // Waits for level-triggered readiness of a non-blocking descriptor. Call forget_descriptor before closing it.
   Task<> wait_readable(int descriptor);
-  Task<> wait_writable(int descriptor);
   void forget_descriptor(int descriptor);
-  // Like those, without a system call per wait. The result is valid until forget_descriptor.
+  // Like wait_readable, without a system call per wait. The result is valid until forget_descriptor.
   Readiness& watch_descriptor(int descriptor);
 
   // Asynchronous disk I/O. Each yields the system call's result, or -errno, and holds the buffers until completion.

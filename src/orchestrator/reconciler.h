@@ -36,10 +36,8 @@ class Reconciler {
   void request_scan() { is_scan_requested_ = true; }
 
   const FleetView& get_view() const { return view_; }
-  const Plan& get_plan() const { return plan_; }
   // Absent until the first scan has ended.
   std::optional<Instant> get_scan_time() const { return scan_time_; }
-  Duration get_scan_duration() const { return scan_duration_; }
 
  private:
   struct Attempts {

@@ -77,7 +77,6 @@ class MemoryStore final : public Store {
   const StoreImage& get_durable_image() const { return durable_image_; }
   // What recovery finds after a crash that keeps a prefix of the unsynced modifications. `random` selects its length.
   StoreImage get_crash_image(std::uint64_t random) const;
-  bool is_syncing() const { return !pending_syncs_.empty(); }
 
   // No sync completes while the log is stalled.
   void set_stalled(bool is_stalled);
