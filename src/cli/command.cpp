@@ -139,15 +139,4 @@ std::unexpected<Error> make_failure(Error error) {
   return std::unexpected(std::move(error));
 }
 
-Status check_cluster_directory(const std::filesystem::path& directory, Identity::Role role) {
-  if (!std::filesystem::exists(directory / kInventoryFileName)) {
-    return make_error(ErrorCode::io_error,
-                      "'{}' has no {}: name another cluster directory, or create one with 'fhv cluster up' or "
-                      "'fhv cluster init'",
-                      directory.string(), kInventoryFileName);
-  }
-  const Status status = check_role(directory, role);
-  return status ? status : make_failure(status.error());
-}
-
 }  // namespace fhv

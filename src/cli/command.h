@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cli/cluster_directory.h"
 #include "io/event_loop.h"
 #include "rpc/cluster.h"
 
@@ -82,10 +83,6 @@ Result<Arguments> parse_arguments(const Command& command, std::map<std::string, 
 
 // Changes the code of a local error, such as a missing file, so that it gives exit status 1 and not a refusal.
 std::unexpected<Error> make_failure(Error error);
-
-// Fails if `directory` has no inventory, or a credential without `role`. The nodes enforce the role too, but a scan
-// would report their refusals as silence.
-Status check_cluster_directory(const std::filesystem::path& directory, Identity::Role role);
 
 // Adapts a coroutine for Command::run. It gets a new EventLoop and a transport to the cluster.
 template <Task<Status> (*kFunction)(const Arguments&, Transport&), Identity::Role kRole = Identity::Role::administrator>

@@ -5,7 +5,6 @@
 #include "base/log.h"
 #include "base/try.h"
 #include "cli/command.h"
-#include "cli/local/local_cluster.h"
 #include "cli/output.h"
 #include "fleet/file_comparison.h"
 #include "rpc/cluster_secret.h"

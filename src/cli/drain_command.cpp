@@ -33,8 +33,8 @@ class ProgressPrinter {
     for (const auto& [name, cause] : last_.blocked) document["blocked"].push_back({{"name", name}, {"cause", cause}});
     if (status || arguments.is_json) {
       print_result(arguments.is_json, document,
-                   fmt::format("{}: {} volumes, {} in {}", summary, last_.volume_count, format_size(last_.total_bytes),
-                               format_duration(elapsed)));
+                   fmt::format("{}: {}, {} in {}", summary, format_count(last_.volume_count, "volume"),
+                               format_size(last_.total_bytes), format_duration(elapsed)));
     }
     return status;
   }
@@ -105,8 +105,8 @@ void print_dry_run(const DryRun& dry_run, bool is_json) {
   document["total_bytes"] = total_bytes;
   if (!is_json && !rows.empty()) print_table({"VOLUME", "BYTES", "ACTION"}, rows);
   print_result(is_json, document,
-               fmt::format("Dry run: {} actions, {} to copy, {} volumes blocked", document["actions"].size(),
-                           format_size(total_bytes), document["blocked"].size()));
+               fmt::format("Dry run: {}, {} to copy, {} blocked", format_count(document["actions"].size(), "action"),
+                           format_size(total_bytes), format_count(document["blocked"].size(), "volume")));
 }
 
 // Changes the settings of a drain in progress, without waiting for it.
@@ -117,13 +117,37 @@ Task<Status> adjust_drain(const Arguments& arguments, Transport& transport, std:
     const Result<NodeStatus> status = current.get_status(node.name);
     return !status || !status->intent.is_draining;
   });
-  if (nodes.empty()) co_return make_error(ErrorCode::wrong_state, "no reachable node of {} is draining", label);
+  if (nodes.empty())
+    co_return make_error(ErrorCode::wrong_state, "no drain of {} is in progress on a reachable node", label);
   const bool is_paused = arguments.has_value("--pause");
   const NodeTable changed = co_await set_intent(
       transport, nodes, {.is_drain_paused = is_paused, .drain_rate_limit = arguments.find_number("--rate-limit")});
   if (Status status = require_answers(changed); !status) co_return status;
   print_result(arguments.is_json, format_nodes(changed),
                fmt::format("{} the drain of {}", is_paused ? "Paused" : "Resumed", label));
+  co_return Status();
+}
+
+// True also if a cancellation was interrupted before it had aborted every move.
+bool may_be_draining(const FleetView& view, const std::string& node_name) {
+  const Result<NodeStatus> status = view.nodes.get_status(node_name);
+  return !status || status->intent.is_draining || std::ranges::any_of(view.volumes, [&](const auto& entry) {
+    const std::optional<MoveStatus>& move = entry.second.move;
+    return move && move->plan.initiator == kDrainInitiator && move->plan.source_name == node_name;
+  });
+}
+
+// Naming the wrong rack must neither uncordon it nor look like a success.
+Task<Status> run_cancel(const Arguments& arguments, Transport& transport, std::vector<NodeEntry> nodes,
+                        std::string label) {
+  const FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
+  if (std::ranges::none_of(nodes, [&](const NodeEntry& node) { return may_be_draining(view, node.name); })) {
+    co_return make_error(ErrorCode::wrong_state, "no drain of {} is in progress", label);
+  }
+  const Result<std::size_t> move_count = co_await cancel_drain(transport, nodes);
+  if (!move_count) co_return std::unexpected(move_count.error());
+  print_result(arguments.is_json, {{"aborted_move_count", *move_count}},
+               fmt::format("Cancelled the drain of {}, and aborted {}", label, format_count(*move_count, "move")));
   co_return Status();
 }
 
@@ -144,13 +168,7 @@ Task<Status> run_drain(const Arguments& arguments, Transport& transport) {
   }
   if (arguments.has_value("--pause") || arguments.has_value("--resume"))
     co_return co_await adjust_drain(arguments, transport, *nodes, label);
-  if (arguments.has_value("--cancel")) {
-    const Result<std::size_t> move_count = co_await cancel_drain(transport, *nodes);
-    if (!move_count) co_return std::unexpected(move_count.error());
-    print_result(arguments.is_json, {{"aborted_move_count", *move_count}},
-                 fmt::format("Cancelled the drain of {}, and aborted {} moves", label, *move_count));
-    co_return Status();
-  }
+  if (arguments.has_value("--cancel")) co_return co_await run_cancel(arguments, transport, *nodes, label);
   ProgressPrinter printer;
   const Status status =
       co_await drain_nodes(transport, *nodes, arguments.find_number("--rate-limit"), printer.make_observer());

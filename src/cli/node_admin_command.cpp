@@ -71,8 +71,8 @@ Task<Status> run_maintenance(const Arguments& arguments, Transport& transport) {
   ProgressLine progress;
   const Status status = co_await set_maintenance(
       transport, entries->front(), !arguments.has_value("--end"), [&](const std::vector<std::string>& pending_names) {
-        progress.show(
-            fmt::format("{}: waiting for {} volumes: {}", name, pending_names.size(), join_names(pending_names, 3)));
+        progress.show(fmt::format("{}: waiting for {}: {}", name, format_count(pending_names.size(), "volume"),
+                                  join_names(pending_names, 3)));
       });
   progress.clear();
   if (status) print_nodes(co_await query_nodes(transport, *entries), arguments.is_json);

@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "base/try.h"
 #include "cli/command.h"
-#include "cli/local/local_cluster.h"
 #include "cli/output.h"
 #include "cli/service_manager.h"
 #include "io/socket_address.h"

@@ -37,7 +37,8 @@ std::vector<std::string> list_version_counts(const NodeTable& nodes) {
 
 void print_summary(const FleetView& view) {
   const FleetSummary summary = summarize_fleet(view);
-  std::vector<TableRow> rows = {{"Nodes", fmt::format("{} in {} racks", view.nodes.size(), summary.racks.size())}};
+  std::vector<TableRow> rows = {
+      {"Nodes", fmt::format("{} in {}", view.nodes.size(), format_count(summary.racks.size(), "rack"))}};
   for (const auto& [state, names] : summary.nodes_by_state) {
     if (state != "active")
       rows.push_back({"", fmt::format("{} {}: {}", names.size(), state, join_names(names, kMaxNameCount))});

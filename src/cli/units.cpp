@@ -115,4 +115,8 @@ std::string format_duration(Duration duration) {
   return fmt::format("{}h{:02}m", duration / 1h, duration / 1min % 60);
 }
 
+std::string format_count(std::size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
 }  // namespace fhv

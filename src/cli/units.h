@@ -24,4 +24,7 @@ std::string format_size(std::uint64_t byte_count);
 // For tables: "250 ms", "3.2 s", "4m05s", "2h03m".
 std::string format_duration(Duration duration);
 
+// Returns, for example, "1 volume" or "2 volumes".
+std::string format_count(std::size_t count, std::string_view noun);
+
 }  // namespace fhv

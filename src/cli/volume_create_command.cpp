@@ -116,7 +116,8 @@ Task<Status> run_create(const Arguments& arguments, Transport& transport) {
   }
   Json document = first_failure ? Json::object() : format_error(first_failure.error());
   document.update({{"created", created}, {"failed", failed}});
-  print_result(arguments.is_json, document, fmt::format("Created {} of {} volumes", created.size(), results.size()));
+  print_result(arguments.is_json, document,
+               fmt::format("Created {} of {}", created.size(), format_count(results.size(), "volume")));
   co_return first_failure;
 }
 

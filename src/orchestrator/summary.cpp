@@ -11,6 +11,17 @@
 namespace fhv {
 namespace {
 
+std::string describe_incomplete_mirror(const VolumeView& volume) {
+  const Configuration& configuration = volume.configuration;
+  if (is_witness_displaced(configuration) && configuration.displacement->is_planned) {
+    return fmt::format("incomplete during the maintenance of {}", configuration.witness.name);
+  }
+  const std::uint64_t missing_bytes = get_backfill_bytes(volume);
+  if (missing_bytes == 0) return "incomplete";
+  return fmt::format("incomplete, with {}% of the data",
+                     100 * (volume.allocated_bytes - missing_bytes) / volume.allocated_bytes);
+}
+
 // Returns why one more failure could lose the volume's data or its I/O, or an empty string.
 std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
   const Configuration& configuration = volume.configuration;
@@ -32,11 +43,7 @@ std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
     } else if (record->state == LocalState::recovering || record->state == LocalState::catching_up) {
       condition = get_state_name(record->state);
     } else if (is_copy(role) && std::ranges::count(volume.complete_copies, member.name) == 0) {
-      condition = "incomplete";
-      if (const std::uint64_t missing_bytes = get_backfill_bytes(volume); role == Role::mirror && missing_bytes > 0) {
-        condition += fmt::format(", with {}% of the data",
-                                 100 * (volume.allocated_bytes - missing_bytes) / volume.allocated_bytes);
-      }
+      condition = role == Role::mirror ? describe_incomplete_mirror(volume) : "incomplete";
     }
     if (!condition.empty()) return fmt::format("{} {} is {}", get_role_name(role), member.name, condition);
   }

@@ -121,6 +121,7 @@ def test_drain_is_paused_and_cancelled(loaded_cluster):
     cluster.run("drain", "--rack", "r0", "--pause")
     assert "2 drain_paused: n0,n4" in cluster.run("status").stdout
     assert any("is blocked: the drain of n" in line for line in drain.stderr)
+    cluster.run("drain", "--rack", "r1", "--cancel", expected_status=3)
     assert cluster.run_json("drain", "--rack", "r0", "--cancel") == {"aborted_move_count": copy_count}
     assert "cancelled" in drain.communicate(timeout=60)[1] and drain.returncode == 1
     assert (list_moves(cluster), count_rack_copies(cluster)) == ([], copy_count)
@@ -151,6 +152,8 @@ def test_rolling_restart_shows_tenants_no_error_and_restores_roles(loaded_cluste
     for name in (f"n{index}" for index in range(8)):
         node = cluster.run_json("node", "maintenance", name)["nodes"][0]
         assert (node["state"], node["owner_count"], node["mirror_count"]) == ("maintenance", 0, 0)
+        if node["allocated_bytes"] > 0:
+            wait_until(lambda: f"during the maintenance of {name}" in cluster.run("status").stdout)
         cluster.run("cluster", "stop", name)
         cluster.start(name)
         cluster.run("node", "maintenance", name, "--end")

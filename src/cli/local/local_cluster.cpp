@@ -1,7 +1,6 @@
 #include "cli/local/local_cluster.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 
 #include <nlohmann/json.hpp>
 #include <random>
@@ -82,14 +81,6 @@ Task<> probe_pending(const LocalCluster& cluster, Transport& transport, StartPro
 }
 
 }  // namespace
-
-Result<UniqueDescriptor> lock_cluster_directory(const std::filesystem::path& directory) {
-  UniqueDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || flock(lock.get(), LOCK_EX) != 0) {
-    return make_system_error(errno, "lock cluster directory " + directory.string());
-  }
-  return lock;
-}
 
 bool LocalCluster::exists(const std::filesystem::path& directory) {
   return std::filesystem::exists(directory / kSettingsFileName);

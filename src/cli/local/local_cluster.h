@@ -27,9 +27,6 @@ struct LocalSettings {
   std::map<std::string, std::string> orchestrator_options;   // Passed to `orchestrator run`.
 };
 
-// Serializes the commands that change `directory`, until the result is destroyed.
-Result<UniqueDescriptor> lock_cluster_directory(const std::filesystem::path& directory);
-
 struct LocalCluster {
   std::filesystem::path directory;
   LocalSettings settings;
