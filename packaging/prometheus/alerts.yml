@@ -54,7 +54,11 @@ groups:
         annotations:
           summary: "No orchestrator has scanned the fleet recently. I/O continues, but repairs do not start."
       - alert: FhvChecksumMismatch
-        expr: increase(fhv_checksum_repairs_total[1h]) > 0 or increase(fhv_scrub_failures_total[1h]) > 0
+        # A counter is absent until its first event, which increase() would therefore miss.
+        expr: >-
+          (fhv_checksum_repairs_total > 0 unless fhv_checksum_repairs_total == fhv_checksum_repairs_total offset 1h)
+          or (fhv_scrub_failures_total > 0 unless fhv_scrub_failures_total == fhv_scrub_failures_total offset 1h)
+          or (fhv_store_log_damage_total > 0 unless fhv_store_log_damage_total == fhv_store_log_damage_total offset 1h)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found corrupt data on its disk. Drain it and replace the disk."

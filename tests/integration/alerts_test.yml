@@ -10,7 +10,8 @@ tests:
       - {series: 'fhv_fleet_node_up{node="n1", instance="b"}', values: 1x60}
       - {series: 'fhv_fleet_node_free_bytes{node="n1"}', values: 50x10 5x50}
       - {series: 'fhv_fleet_node_capacity_bytes{node="n1"}', values: 100x60}
-      - {series: 'fhv_fleet_volumes_with_lost_writes', values: 0x10 1x50}
+      - {series: 'fhv_fleet_volumes_with_lost_writes', values: _x11 1x90}
+      - {series: 'fhv_store_log_damage_total{instance="n4"}', values: _x11 1x90}
       - {series: 'fhv_fleet_stalled_moves', values: 0x10 1x50}
       - {series: 'fhv_fleet_node_draining{node="n2"}', values: 1x60}
       - {series: 'fhv_fleet_node_roles{node="n2"}', values: 4x60}
@@ -30,4 +31,5 @@ tests:
           - {labels: '{alertname="FhvMoveStalled"}', value: 1}
           - {labels: '{alertname="FhvDrainBlocked", node="n2"}', value: 1}
           - {labels: '{alertname="FhvOrchestratorMissing"}', value: 1}
-          - {labels: '{alertname="FhvChecksumMismatch"}', value: 1}
+          - {labels: '{alertname="FhvChecksumMismatch"}', value: 2}
+      - {expr: 'ALERTS{alertname="FhvChecksumMismatch"}', eval_time: 80m, exp_samples: []}
