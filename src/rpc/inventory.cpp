@@ -1,5 +1,6 @@
 // Reads and writes cluster.toml.
 
+#include <cctype>
 #include <unordered_set>
 
 #include "io/file.h"
@@ -28,6 +29,19 @@ class NodeValidator {
          {validate_name("name", node.name), validate_name("rack", node.rack), validate_address(node.address)}) {
       if (!status) return status;
     }
+    if (node.address.starts_with("0.0.0.0:") || node.address.starts_with("[::]:") || node.address.ends_with(":0")) {
+      return make_error(ErrorCode::invalid_argument,
+                        "address '{}' of node '{}' is a wildcard, to which no peer can connect", node.address,
+                        node.name);
+    }
+    // A misspelled rack would let two copies share a real one, and hide the node from that rack's drain.
+    std::string folded_rack = node.rack;
+    for (char& character : folded_rack)
+      character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
+    if (const std::string& rack = racks_by_folded_name_.emplace(folded_rack, node.rack).first->second;
+        rack != node.rack) {
+      return make_error(ErrorCode::invalid_argument, "racks '{}' and '{}' differ only in letter case", rack, node.rack);
+    }
     if (!names_.insert(node.name).second) {
       return make_error(ErrorCode::invalid_argument, "node name '{}' is listed twice", node.name);
     }
@@ -41,6 +55,7 @@ class NodeValidator {
  private:
   std::unordered_set<std::string> names_;
   std::unordered_map<std::string, std::string> names_by_address_;
+  std::unordered_map<std::string, std::string> racks_by_folded_name_;
 };
 
 Status validate_orchestrator_address(const std::string& address) {

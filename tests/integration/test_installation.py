@@ -144,6 +144,8 @@ def test_inventory_edits_refuse_bad_input_and_change_nothing(create_cluster):
         ("add-node a --address 127.0.0.1:1 --rack r", 2, "'a' is already"),
         (f"add-node b --address {address} --rack r", 2, address),
         ("add-node b --address no-port --rack r", 2, "no-port"),
+        ("add-node b --address 0.0.0.0:7400 --rack r", 2, "wildcard"),
+        ("add-node b --address 127.0.0.1:1 --rack R", 2, "'r' and 'R' differ only in letter case"),
         ("update-node a", 2, "--address"),
         ("update-node b --rack r", 2, "'b'"),
         ("remove-node b", 2, "'b'"),
