@@ -40,6 +40,7 @@ Task<Status> run_mount(const Arguments& arguments, Transport& transport) {
   if (!mount) co_return std::unexpected(mount.error());
   print_result(arguments.is_json, {{"mountpoint", options.mountpoint.string()}},
                fmt::format("Mounted {} on {}", arguments.get_text("NAME"), options.mountpoint.string()));
+  notify_readiness();
   co_return co_await (*mount)->serve();
 }
 

@@ -74,6 +74,14 @@ CHECK_FILES = """
 rclone check --download /usr/share/doc/fhv "$bucket"
 diff -r /usr/share/doc/fhv /mnt/shared/copy
 umount /mnt/shared
+systemctl enable --now fhv-mount@shared
+diff -r /usr/share/doc/fhv /mnt/shared/copy
+systemctl kill --signal KILL fhv-mount@shared
+while [ "$(systemctl show -P NRestarts fhv-mount@shared)" = 0 ]; do sleep 1; done
+systemctl start fhv-mount@shared
+runuser -u nobody -- diff -r /usr/share/doc/fhv /mnt/shared/copy
+systemctl stop fhv-mount@shared
+test -z "$(findmnt --types fuse.fhv)"
 """
 
 UPGRADE = """
