@@ -3,14 +3,29 @@
 import contextlib
 import ctypes
 import os
+import select
 from collections.abc import Iterator
-from ctypes import byref, c_char_p, c_int64, c_uint64, c_void_p
+from ctypes import byref, c_char_p, c_int, c_uint32, c_uint64, c_void_p
 from typing import Any
 
 from drain_benchmark.cluster import BenchmarkError
 
 STAT_FIELD_COUNT = 17  # Of struct nfs_stat_64, which has only 64-bit fields.
 STAT_SIZE_INDEX = 7
+STAT_MTIME_INDEX = 11
+SET_TO_CLIENT_TIME = 2
+RpcCallback = ctypes.CFUNCTYPE(None, c_void_p, c_int, ctypes.POINTER(c_int), c_void_p)
+
+
+class FileHandle(ctypes.Structure):
+    _fields_ = [("size", c_uint32), ("data", c_void_p)]
+
+
+class SetattrArguments(ctypes.Structure):
+    """SETATTR3args. A field that is zero changes nothing."""
+
+    _fields_ = [("file", FileHandle), ("mode_and_owner", c_uint32 * 6), ("size", c_uint64 * 2),
+                ("times", c_uint32 * 6), ("guard", c_uint32 * 3)]
 
 
 class NfsMount:
@@ -19,6 +34,8 @@ class NfsMount:
     def __init__(self, url: str) -> None:
         self.library = ctypes.CDLL("libnfs.so.13")
         self.library.nfs_init_context.restype = c_void_p
+        self.library.nfs_get_rpc_context.restype = c_void_p
+        self.library.nfs_get_fh.restype = ctypes.POINTER(FileHandle)
         self.library.nfs_get_error.restype = c_char_p
         self.library.nfs_parse_url_dir.restype = ctypes.POINTER(c_char_p)
         self.context = c_void_p(self.library.nfs_init_context())
@@ -52,10 +69,27 @@ class NfsMount:
         count = self.call_function("pread", handle, c_uint64(offset), c_uint64(length), buffer)
         return buffer.raw[:count]
 
-    def get_size(self, path: str) -> int:
+    def get_status_field(self, path: str, index: int) -> int:
         status = (c_uint64 * STAT_FIELD_COUNT)()
         self.call_function("stat64", path, status)
-        return int(status[STAT_SIZE_INDEX])
+        return int(status[index])
 
-    def set_times(self, path: str, seconds: int) -> None:
-        self.call_function("utimes", path, (c_int64 * 4)(seconds, 0, seconds, 0))
+    def set_times(self, handle: c_void_p, seconds: int) -> None:
+        """futimes(3), for which libnfs has only the raw SETATTR call."""
+        statuses: list[int] = []
+
+        def record_status(_: int, rpc_status: int, result: Any, __: int) -> None:
+            statuses.append(rpc_status or result[0])
+
+        callback = RpcCallback(record_status)
+        change = (SET_TO_CLIENT_TIME, seconds, 0)
+        arguments = SetattrArguments(self.library.nfs_get_fh(handle).contents, times=change + change)
+        rpc = c_void_p(self.library.nfs_get_rpc_context(self.context))
+        if self.library.rpc_nfs3_setattr_async(rpc, callback, byref(arguments), None) != 0:
+            raise BenchmarkError("rpc_nfs3_setattr_async failed")
+        poller = select.poll()
+        while not statuses:
+            poller.register(self.call_function("get_fd"), self.call_function("which_events"))
+            self.call_function("service", poller.poll()[0][1])
+        if statuses != [0]:
+            raise BenchmarkError(f"SETATTR failed with status {statuses[0]}")

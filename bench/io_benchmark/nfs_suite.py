@@ -11,7 +11,7 @@ from pathlib import Path
 from drain_benchmark.cluster import BenchmarkError
 from io_benchmark.file_suite import (SMALL_FILE_SIZE, count_visited_files, create_archive, run_processes, time_calls,
                                      time_visits)
-from io_benchmark.libnfs import NfsMount
+from io_benchmark.libnfs import STAT_MTIME_INDEX, STAT_SIZE_INDEX, NfsMount
 from io_benchmark.suite import Context, Figures, Load, Suite, measure_servers, start_gateway
 
 VOLUME_NAME = "exported"
@@ -38,7 +38,7 @@ def create_files(port: int, duration: float, max_count: int, directory: Path) ->
 
 def stat_files(port: int, duration: float, file_count: int, directory: Path) -> list[float]:
     mount = mount_directory(port, directory, False)
-    return time_visits(lambda name: mount.get_size(f"/{name}"), duration, file_count)
+    return time_visits(lambda name: mount.get_status_field(f"/{name}", STAT_SIZE_INDEX), duration, file_count)
 
 
 @functools.cache
@@ -91,7 +91,7 @@ def extract_entry(mount: NfsMount, entry: tarfile.TarInfo, data: bytes) -> None:
     else:
         with mount.open_file(path, entry.mode & 0o700) as handle:
             mount.write_data(handle, 0, data)
-            mount.set_times(path, int(entry.mtime))
+            mount.set_times(handle, int(entry.mtime))
             mount.call_function("fchown", handle, entry.uid, entry.gid)
             mount.call_function("fchmod", handle, entry.mode)
 
@@ -110,8 +110,9 @@ def prepare_untar(context: Context, port: int, directory: Path) -> Callable[[], 
         seconds = time.monotonic() - start_time
         for entry, data in random.sample([pair for pair in entries if pair[1]], 100):
             with mount.open_file(f"/{entry.name}") as handle:
-                if mount.read_data(handle, 0, len(data) + 1) != data:
-                    raise BenchmarkError(f"{entry.name} differs from the archive")
+                content = mount.read_data(handle, 0, len(data) + 1)
+            if content != data or mount.get_status_field(f"/{entry.name}", STAT_MTIME_INDEX) != int(entry.mtime):
+                raise BenchmarkError(f"{entry.name} differs from the archive")
         return Load(len(entries), 0, {"iops": len(entries) / seconds, "seconds": seconds})
 
     return extract_archive
