@@ -14,8 +14,9 @@ namespace {
 
 constexpr std::size_t kMessageBufferSize = kMaxFuseWriteSize + 4 * kKiB;
 constexpr unsigned kMaxBackgroundRequestCount = 256;
-// Bounds how long a busy kernel queue delays the replies from the owner.
-constexpr int kMaxMessagesPerPass = 32;
+// The commands of a pass leave together at its end. A short pass lets the owner work while the mount reads further
+// messages and wakes their callers (journal/file-throughput.md).
+constexpr int kMaxMessagesPerPass = 8;
 // FUSE_DIRECT_IO_ALLOW_MMAP, of Linux 6.6, as a bit of fuse_init_out::flags2. Older kernels ignore it.
 constexpr std::uint32_t kAllowSharedMappings = 1U << (36 - 32);
 // FOPEN_PARALLEL_DIRECT_WRITES, of Linux 6.2. Without it, a file has one write in progress at a time.
