@@ -42,8 +42,14 @@ std::unique_ptr<DiskQueue> DiskQueue::create() {
     return nullptr;
   }
   auto ring = std::make_unique<io_uring>();
-  io_uring_params parameters{.cq_entries = kCompletionEntryCount, .flags = IORING_SETUP_CQSIZE};
-  if (const int result = io_uring_queue_init_params(kSubmissionEntryCount, ring.get(), &parameters); result < 0) {
+  const auto initialize_ring = [&](unsigned flags) {
+    io_uring_params parameters{.cq_entries = kCompletionEntryCount, .flags = IORING_SETUP_CQSIZE | flags};
+    return io_uring_queue_init_params(kSubmissionEntryCount, ring.get(), &parameters);
+  };
+  // A completion then does not interrupt the running thread, but waits for its next system call. Linux 5.19 added it.
+  int result = initialize_ring(IORING_SETUP_COOP_TASKRUN);
+  if (result == -EINVAL) result = initialize_ring(0);
+  if (result < 0) {
     log_message(LogLevel::warning, "{}; disk I/O uses worker threads",
                 make_system_error(-result, "io_uring_setup").error().message);
     return nullptr;
