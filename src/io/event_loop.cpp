@@ -104,8 +104,8 @@ struct EventLoop::State {
       has_events = dispatch_events(0s);
     }
     if (!has_events && disk_queue) disk_queue->submit_pending();
-    if (!has_events) has_events = dispatch_events(deadline ? std::max(*deadline - now, 0ns) : Duration::max());
-    poll_policy.record_wait(get_now() - start, has_events);
+    if (!has_events) dispatch_events(deadline ? std::max(*deadline - now, 0ns) : Duration::max());
+    poll_policy.record_wait(get_now() - start);
   }
 
   void run_posted() {
@@ -243,6 +243,10 @@ Instant EventLoop::get_time() { return std::chrono::steady_clock::now(); }
 std::chrono::system_clock::time_point EventLoop::get_wall_time() { return std::chrono::system_clock::now(); }
 
 std::uint64_t EventLoop::draw_random() { return state_->random_engine(); }
+
+void EventLoop::record_foreground_message() { state_->poll_policy.record_foreground_message(); }
+
+void EventLoop::record_deep_queue() { state_->poll_policy.record_deep_queue(); }
 
 void block_termination_signals() {
   const sigset_t signals = get_termination_signals();

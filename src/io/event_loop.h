@@ -67,6 +67,8 @@ class EventLoop final : public Scheduler {
   Instant get_time() override;
   std::chrono::system_clock::time_point get_wall_time() override;
   std::uint64_t draw_random() override;
+  void record_foreground_message() override;
+  void record_deep_queue() override;
 
  private:
   // Runs the ready coroutines; if there were none, first waits for I/O or the next timer.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cstdlib>
+#include <utility>
 
 #include "io/file.h"
 #include "io/threads.h"
@@ -11,13 +12,16 @@ namespace fhv {
 namespace {
 
 // Covers a replicated write: two round trips and one durable disk write.
-constexpr Duration kPollDuration = 500us;
-// A wait that polling covers adds 1 to the score and any other subtracts kLongWaitPenalty. Polling therefore needs four
-// short waits in five, and it stops after a few long ones.
+constexpr Duration kShortWaitDuration = 500us;
+// Once polling has started, waits count as short up to this long, so that slower writes do not keep stopping it.
+constexpr Duration kPollDuration = 1ms;
+// A short wait adds 1 to the score and any other subtracts kLongWaitPenalty. Polling therefore needs four short waits
+// in five, and it stops after a few long ones.
 constexpr int kLongWaitPenalty = 4;
 constexpr int kPollingScore = 16;
 constexpr int kMaxScore = 32;
 constexpr Duration kLoadCheckInterval = 10ms;
+constexpr Duration kDeepQueueSuspension = 10ms;
 
 // Returns the fourth field of /proc/loadavg, which is current rather than an average.
 std::size_t count_runnable_threads() {
@@ -36,18 +40,21 @@ PollPolicy PollPolicy::create() {
 }
 
 Duration PollPolicy::get_poll_duration(Instant now) {
-  if (short_wait_score_ < kPollingScore || runnable_limit_ <= 1) return 0s;
+  if (std::exchange(has_deep_queue_, false)) suspension_end_ = now + kDeepQueueSuspension;
+  if (short_wait_score_ < kPollingScore || idle_time_ >= kPollDuration) return 0s;
+  if (runnable_limit_ <= 1 || now < suspension_end_) return 0s;
   if (now >= next_load_check_time_) {
     next_load_check_time_ = now + kLoadCheckInterval;
     has_spare_cpus_ = count_runnable_threads_() < runnable_limit_;
   }
-  return has_spare_cpus_ ? kPollDuration : 0s;
+  return has_spare_cpus_ ? kPollDuration - idle_time_ : 0s;
 }
 
-void PollPolicy::record_wait(Duration duration, bool has_event) {
-  if (duration > kPollDuration) {
+void PollPolicy::record_foreground_message() {
+  const Duration duration = std::exchange(idle_time_, 0s);
+  if (duration > (short_wait_score_ < kPollingScore ? kShortWaitDuration : kPollDuration)) {
     short_wait_score_ = std::max(short_wait_score_ - kLongWaitPenalty, 0);
-  } else if (has_event) {
+  } else if (duration > 0s) {
     short_wait_score_ = std::min(short_wait_score_ + 1, kMaxScore);
   }
 }

@@ -7,8 +7,8 @@
 namespace fhv {
 
 // Decides how long an event loop polls before it sleeps. Waking a sleeping thread costs both threads tens of
-// microseconds on a virtual machine, so polling pays while events follow each other closely and CPUs are spare. See
-// journal/adaptive-polling.md.
+// microseconds on a virtual machine, so polling pays while clients' messages follow each other closely and CPUs are
+// spare. See journal/adaptive-polling.md.
 class PollPolicy {
  public:
   // For this machine. $FHV_POLLING=off disables polling.
@@ -18,12 +18,19 @@ class PollPolicy {
 
   Duration get_poll_duration(Instant now);
   // `duration` is the time from the start of a wait, polling included, to its first event or to a timer.
-  void record_wait(Duration duration, bool has_event);
+  void record_wait(Duration duration) { idle_time_ += duration; }
+  // Only the waits between such messages count as short, so timers and bulk transfers never cause polling.
+  void record_foreground_message();
+  // Suspends polling for a short time. Other requests then hide a wake-up, and sleeping makes the batches larger.
+  void record_deep_queue() { has_deep_queue_ = true; }
 
  private:
   std::size_t runnable_limit_;  // Polling needs fewer runnable threads on the machine, this one included.
   std::size_t (*count_runnable_threads_)();
+  Duration idle_time_{};  // Since the last foreground message.
   int short_wait_score_ = 0;
+  bool has_deep_queue_ = false;
+  Instant suspension_end_;
   bool has_spare_cpus_ = false;
   Instant next_load_check_time_;
 };

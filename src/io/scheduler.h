@@ -54,6 +54,11 @@ class Scheduler {
   // Suitable for ids and jitter, not for secrets.
   virtual std::uint64_t draw_random() = 0;
 
+  // Hints for the decision to poll. This one reports a request or a reply for which a client waits.
+  virtual void record_foreground_message() {}
+  // Reports that so many requests are in progress that the delay of a wake-up does not limit their rate.
+  virtual void record_deep_queue() {}
+
   void make_ready(Waiter& waiter);
   void add_timer(Waiter& waiter) { timers_.insert(waiter); }
   void add_deferred(Waiter& waiter) { deferred_.push_back(waiter); }

@@ -22,7 +22,7 @@ Result<ReplicateReply> MirrorRole::handle_start(const StreamStart& start) {
 Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
   if (!is_started_) return volume_.refuse_in_state("replicate");
   const VolumeId volume = request.target.volume;
-  if (!request.mutations.empty()) node_.neighbours.record_request(volume);
+  if (!request.mutations.empty()) node_.neighbours.record_request(volume, volume_.get_copy().tail.size());
   if (Status appended = append_mutations(node_.store, volume, std::move(request.mutations)); !appended) {
     return volume_.attach_status(std::move(appended.error()));
   }

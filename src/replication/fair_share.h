@@ -15,9 +15,14 @@ namespace fhv {
 // Tells whether more than one volume uses a node, as owner or as mirror.
 class NeighbourTracker {
  public:
-  void record_request(VolumeId volume) {
+  // `pending_write_count` is the number of the volume's mutations that are logged and not applied.
+  void record_request(VolumeId volume, std::size_t pending_write_count = 0) {
     if (volume != std::exchange(last_volume_, volume)) other_volume_time_ = last_volume_time_;
     last_volume_time_ = get_time();
+    // A single volume is still limited by latency at this depth. See journal/adaptive-polling.md.
+    if (pending_write_count >= kDeepQueueCount && has_active_neighbour(volume)) {
+      Scheduler::get_current().record_deep_queue();
+    }
   }
   bool has_active_neighbour(VolumeId volume) const {
     return (volume == last_volume_ ? other_volume_time_ : last_volume_time_) > get_time() - kActiveDuration;
@@ -25,6 +30,7 @@ class NeighbourTracker {
 
  private:
   static constexpr Duration kActiveDuration = 100ms;
+  static constexpr std::size_t kDeepQueueCount = 24;
   VolumeId last_volume_;
   Instant last_volume_time_ = Instant::min();
   Instant other_volume_time_ = Instant::min();  // Of the last request for any other volume.

@@ -44,7 +44,7 @@ bool is_corrupt(const Result<IoReply>& reply) { return !reply && reply.error().c
 
 Task<Result<IoReply>> Primary::execute(IoRequest request) {
   const bool is_mutation = request.request_id.has_value();
-  neighbours_.record_request(configuration_.volume);
+  neighbours_.record_request(configuration_.volume, get_copy().tail.size());
   while (is_serving()) {
     const Instant start = std::max(iops_limiter_.get_next_start(), bandwidth_limiter_.get_next_start());
     if (start != Instant::min() && start > get_time()) {

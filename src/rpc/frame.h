@@ -35,6 +35,11 @@ struct Frame {
 // Counts the frames that this thread has made, and those whose header it has read.
 Traffic get_thread_foreground_traffic();
 
+// To be called for each frame that a connection sends or receives.
+inline void report_frame(Channel channel) {
+  if (channel != Channel::bulk) Scheduler::get_current().record_foreground_message();
+}
+
 // Sets header.body_size. Precondition: `body` has at most kMaxFrameBodySize bytes.
 ByteChain make_frame(FrameHeader header, ByteChain body);
 

@@ -69,6 +69,7 @@ class ServerConnection {
   }
 
   void start_request(Frame request) {
+    report_frame(request.header.channel);
     files_.refresh_files_if_due(get_time());
     if (checked_credential_ != files_.get_credential()) {
       if (const Status status = check_validity(*authentication_, *files_.get_credential()); !status) {
@@ -98,6 +99,7 @@ class ServerConnection {
   }
 
   void send_response(const FrameHeader& request, FrameKind kind, ByteChain body) {
+    report_frame(request.channel);
     writer_.enqueue(
         make_frame({.kind = kind, .channel = request.channel, .method = request.method, .call_id = request.call_id},
                    std::move(body)));

@@ -66,6 +66,20 @@ void count_request(const Request& request) {
   *byte_count += request.length;
 }
 
+// Counts a request in progress. The count covers all threads, since their connections share the nodes and disks.
+class RequestCounter {
+ public:
+  RequestCounter() {
+    if (++count_ > kDeepQueueCount) Scheduler::get_current().record_deep_queue();
+  }
+  RequestCounter(const RequestCounter&) = delete;
+  ~RequestCounter() { --count_; }
+
+ private:
+  static constexpr std::size_t kDeepQueueCount = 64;
+  static inline std::atomic<std::size_t> count_ = 0;
+};
+
 ErrorValue get_error_value(ErrorCode code) {
   switch (code) {
     case ErrorCode::fenced:
@@ -184,6 +198,7 @@ class Transmission {
   }
 
   Task<> serve_request(Request request, std::size_t buffer_size) {
+    const RequestCounter counter;
     Status status = validate_request(request);
     if (status) status = co_await execute_request(request);
     if (!status) handle_failure(request, status.error());

@@ -7,8 +7,11 @@ namespace {
 
 class PollPolicyTest : public testing::Test {
  protected:
-  void record_waits(int count, Duration duration, bool has_event = true) {
-    for (int index = 0; index < count; ++index) policy_.record_wait(duration, has_event);
+  void record_waits(int count, Duration duration, bool has_foreground_message = true) {
+    for (int index = 0; index < count; ++index) {
+      policy_.record_wait(duration);
+      if (has_foreground_message) policy_.record_foreground_message();
+    }
   }
   bool is_polling() { return policy_.get_poll_duration(now_ += 1s) > 0s; }
 
@@ -30,6 +33,33 @@ TEST_F(PollPolicyTest, PollsOnlyWhileEventsFollowEachOtherClosely) {
   EXPECT_TRUE(is_polling());
   record_waits(5, 10ms);
   EXPECT_FALSE(is_polling());
+}
+
+TEST_F(PollPolicyTest, ShortWaitsOfBulkTransferDoNotCausePolling) {
+  record_waits(100, 100us);
+  record_waits(20, 100us, /*has_foreground_message=*/false);
+  EXPECT_FALSE(is_polling());
+  for (int request = 0; request < 100; ++request) {
+    record_waits(50, 100us, /*has_foreground_message=*/false);
+    record_waits(2, 100us);
+  }
+  EXPECT_FALSE(is_polling());
+}
+
+TEST_F(PollPolicyTest, ContinuesAtWaitsThatWouldNotStartIt) {
+  record_waits(100, 700us);
+  EXPECT_FALSE(is_polling());
+  record_waits(100, 100us);
+  record_waits(100, 700us);
+  EXPECT_TRUE(is_polling());
+}
+
+TEST_F(PollPolicyTest, DeepQueueSuspendsPolling) {
+  record_waits(100, 100us);
+  policy_.record_deep_queue();
+  EXPECT_FALSE(is_polling());
+  EXPECT_EQ(policy_.get_poll_duration(now_ + 1ms), 0s);
+  EXPECT_TRUE(is_polling());
 }
 
 TEST_F(PollPolicyTest, NeedsSpareCpus) {
