@@ -13,10 +13,10 @@ constexpr Duration kMirrorStallLimit = 30s;
 // An idle mirror learns the last commit after this delay, and can then release its tail's memory.
 constexpr Duration kCommitNoticeDelay = 1s;
 constexpr Duration kEmptyBacklogTimeout = 200ms;
-// Behind this many disk reads, a read outlasts a round trip, so its confirmation can wait for the previous one and
-// cover more reads.
+// Behind this many disk reads, a read outlasts a round trip, so confirmations keep an interval and each covers more
+// reads.
 constexpr std::size_t kBusyReadCount = 8;
-constexpr Duration kMaxConfirmationDelay = 200us;
+constexpr Duration kBusyConfirmationInterval = 70us;
 constexpr CallOptions kReplicateOptions{Channel::data, Duration::max()};
 
 }  // namespace
@@ -110,11 +110,11 @@ Task<bool> Primary::check_authority(Duration timeout) {
 
 Task<> Primary::run_confirmation() {
   const auto confirmation = std::prev(confirmations_.end());
-  if (reading_count_ >= kBusyReadCount && confirmation != confirmations_.begin()) {
-    const Future<bool> previous = *std::prev(confirmation);
-    co_await previous.wait_for(kMaxConfirmationDelay);
+  if (reading_count_ >= kBusyReadCount && get_time() < next_confirmation_time_) {
+    co_await sleep_until(next_confirmation_time_);
   }
   co_await defer_until_idle();
+  next_confirmation_time_ = get_time() + kBusyConfirmationInterval;
   is_last_confirmation_unsent_ = false;
   const auto reply = transport_.start_request(configuration_.mirror.name, ConfirmRequest{get_mirror_target()},
                                               {Channel::control, Duration::max()});

@@ -112,6 +112,7 @@ class Primary {
   std::deque<std::pair<Sequence, Future<bool>>> commit_waiters_;
   std::list<Future<bool>> confirmations_;
   bool is_last_confirmation_unsent_ = false;
+  Instant next_confirmation_time_;
 
   // Requests of earlier generations are refused anyway, so epochs need not outlive this one.
   std::unordered_map<ClientId, std::uint64_t> client_epochs_;
