@@ -1,5 +1,7 @@
 #include "store/reclaimer.h"
 
+#include <cmath>
+
 #include "base/log.h"
 #include "base/metrics.h"
 
@@ -7,11 +9,14 @@ namespace fhv::store {
 namespace {
 
 // A segment is collected once at most this fraction of it is live. Collecting at fraction f rewrites f / (1 - f) bytes
-// per freed byte, so the limit is low unless the disk is idle or short of space.
+// per freed byte, so the limit is low unless the disk is idle or short of space. Under uniformly random overwrites, the
+// segments take 2.4 times the live data at a limit of 0.125, and 1.85 times at 0.25.
+constexpr double kSpaciousLiveFraction = 0.125;
 constexpr double kBusyLiveFraction = 0.25;
 constexpr double kIdleLiveFraction = 0.45;
 constexpr double kFullLiveFraction = 0.9;
-// The limit rises linearly as the free space falls from this fraction of the capacity to zero.
+// The limit rises linearly from spacious to busy as the free space falls from twice this fraction of the capacity to
+// this fraction, and from busy to full as it falls on to zero.
 constexpr double kLowSpaceFraction = 0.25;
 constexpr int kCollectorCount = 2;
 // A log write and its flush each wait for whatever is in the disk's queue, so relocation keeps that short unless space
@@ -58,8 +63,9 @@ double Reclaimer::get_max_live_fraction() const {
   const double shortage = get_space_shortage();
   // Drops come in series when a node is drained, and what one leaves in a segment is likely to be dropped next.
   if (shortage < 0 && checkpointer_.has_recent_drop()) return 0;
-  return std::max(checkpointer_.is_log_idle() ? kIdleLiveFraction : kBusyLiveFraction,
-                  kBusyLiveFraction + shortage * (kFullLiveFraction - kBusyLiveFraction));
+  const double limit = std::lerp(kBusyLiveFraction, shortage < 0 ? kSpaciousLiveFraction : kFullLiveFraction,
+                                 std::min(std::abs(shortage), 1.0));
+  return checkpointer_.is_log_idle() ? std::max(limit, kIdleLiveFraction) : limit;
 }
 
 Task<> Reclaimer::run_collector() {
