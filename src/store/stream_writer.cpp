@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <atomic>
+
 #include "base/metrics.h"
 
 namespace fhv::store {
@@ -15,6 +17,8 @@ constexpr std::size_t kMaxFreeBuffers = 128;
 constexpr std::uint64_t kLargeBatchSize = kMiB;
 constexpr std::uint64_t kMaxWriteFrames = 4 * kMiB / kFrameSize;
 constexpr std::size_t kMaxSmallWritesInFlight = 2;
+// Behind a larger write, a small one waits for no more than half of this size.
+constexpr std::uint64_t kMaxAwaitedWriteSize = 256 * kKiB;
 constexpr std::size_t kMaxLargeWritesInFlight = 8;
 // The next segment file is created this many writes before it is needed.
 constexpr std::uint64_t kWritesPerCreation = 64;
@@ -83,13 +87,22 @@ char* StreamWriter::get_frame(FrameIndex frame) {
   return buffers_[index].mutable_data() + frame % kBufferFrames * kFrameSize;
 }
 
+// Only the disk reads the buffers, so non-temporal stores fill them without first loading each cache line.
+void StreamWriter::finish_frame(FrameIndex index) {
+  using Vector [[gnu::vector_size(16), gnu::may_alias]] = std::uint64_t;
+  layout_.seal_frame(open_frame_.data(), index, durable_end_);
+  const auto* source = reinterpret_cast<const Vector*>(open_frame_.data());
+  auto* destination = reinterpret_cast<Vector*>(get_frame(index));
+  for (std::size_t offset = 0; offset < kFrameSize / sizeof(Vector); ++offset) {
+    __builtin_nontemporal_store(source[offset], destination + offset);
+  }
+}
+
 void StreamWriter::append(std::string_view data) {
   split_range({end_, data.size()}, kFramePayloadSize, [&](StreamRange part) {
-    const FrameIndex index = part.position / kFramePayloadSize;
     const std::uint64_t offset = part.position % kFramePayloadSize;
-    char* frame = get_frame(index);
-    std::memcpy(frame + offset, data.data() + (part.position - end_), part.length);
-    if (offset + part.length == kFramePayloadSize) layout_.seal_frame(frame, index, durable_end_);
+    std::memcpy(open_frame_.data() + offset, data.data() + (part.position - end_), part.length);
+    if (offset + part.length == kFramePayloadSize) finish_frame(part.position / kFramePayloadSize);
   });
   end_ += data.size();
   files_.add_written_bytes(data.size());
@@ -115,7 +128,10 @@ bool StreamWriter::can_start_write() const {
   if (is_paused_) return false;
   if (get_unsubmitted_size() >= kLargeBatchSize) return writes_.size() < kMaxLargeWritesInFlight;
   const bool is_awaited = !syncs_.empty() && syncs_.back().end > submitted_end_ * kFramePayloadSize;
-  return is_awaited && writes_.size() < kMaxSmallWritesInFlight;
+  // A much smaller write than the one in flight would take the last slot from the requests that are about to arrive.
+  const std::uint64_t in_flight_size = (submitted_end_ - durable_end_) * kFramePayloadSize;
+  return is_awaited && writes_.size() < kMaxSmallWritesInFlight &&
+         round_up(get_unsubmitted_size(), kBlockPayloadSize) * 2 >= std::min(in_flight_size, kMaxAwaitedWriteSize);
 }
 
 Task<> StreamWriter::run_flusher() {
@@ -134,6 +150,7 @@ Task<> StreamWriter::run_flusher() {
 void StreamWriter::submit_writes() {
   static constexpr std::array<char, kBlockPayloadSize> kPadding{};
   append({kPadding.data(), round_up(end_, kBlockPayloadSize) - end_});
+  std::atomic_thread_fence(std::memory_order_seq_cst);  // Completes the non-temporal stores.
   const StreamRange batch{submitted_end_, end_ / kFramePayloadSize - submitted_end_};
   submitted_end_ += batch.length;
   split_range(batch, std::min(kMaxWriteFrames, layout_.get_segment_frame_count()), [&](StreamRange frames) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 
@@ -48,6 +49,7 @@ class StreamWriter {
   };
 
   char* get_frame(FrameIndex frame);
+  void finish_frame(FrameIndex index);
   std::uint64_t get_unsubmitted_size() const { return end_ - submitted_end_ * kFramePayloadSize; }
   bool can_start_write() const;
   Task<> run_flusher();
@@ -66,6 +68,7 @@ class StreamWriter {
   Position end_;
   FrameIndex submitted_end_;
   FrameIndex durable_end_;
+  alignas(16) std::array<char, kFrameSize> open_frame_{};  // The frame that holds end_.
   // Each covers an aligned run of frames, starting with the run that holds durable_end_.
   std::deque<Bytes> buffers_;
   std::vector<Bytes> free_buffers_;
