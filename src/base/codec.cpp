@@ -30,7 +30,7 @@ void Encoder::write(const Bytes& bytes) {
 ByteChain Encoder::finish() && {
   const Bytes fields = Bytes::copy_from(buffer_);
   ByteChain chain;
-  chain.reserve(references_.size() * 2 + 1);
+  chain.reserve(references_.size() * 2 + 2);  // One more than needed, for a frame header.
   std::size_t start = 0;
   for (auto& [offset, reference] : references_) {
     chain.push_back(fields.slice(start, offset - start));
@@ -39,6 +39,10 @@ ByteChain Encoder::finish() && {
   }
   if (start < fields.size()) chain.push_back(fields.slice(start));
   return chain;
+}
+
+Bytes Encoder::finish_contiguous() && {
+  return references_.empty() ? Bytes::copy_from(buffer_) : Bytes::concatenate(std::move(*this).finish());
 }
 
 void Decoder::read(Bytes& bytes) {

@@ -28,6 +28,8 @@ namespace fhv {
 
 class Encoder {
  public:
+  Encoder() { buffer_.reserve(kInitialCapacity); }
+
   template <typename T>
   void write(const T& value) {
     if constexpr (std::is_enum_v<T>) {
@@ -69,8 +71,11 @@ class Encoder {
 
   // Large Bytes fields are referenced, not copied.
   ByteChain finish() &&;
+  Bytes finish_contiguous() &&;
 
  private:
+  static constexpr std::size_t kInitialCapacity = 255;  // Covers the fields of an I/O request.
+
   void write_varint(std::uint64_t value) {
     for (; value >= 0x80; value >>= 7) buffer_ += static_cast<char>(value | 0x80);
     buffer_ += static_cast<char>(value);
@@ -169,7 +174,9 @@ ByteChain encode_chain(const T& value) {
 
 template <typename T>
 Bytes encode(const T& value) {
-  return Bytes::concatenate(encode_chain(value));
+  Encoder encoder;
+  encoder.write(value);
+  return std::move(encoder).finish_contiguous();
 }
 
 // Fails with `corrupt` if `input` is truncated or malformed.

@@ -163,6 +163,12 @@ bool Catalog::execute(const ApplyRecord& record) {
   Copy& copy = modify_copy(record.volume);
   CopyState& state = copy.state;
   if (record.through > state.get_last_sequence()) return false;
+  for (Sequence sequence = state.applied; sequence < record.through; ++sequence) {
+    for (const Operation& operation : state.tail[sequence - state.applied].operations) {
+      if (operation.type != Operation::Type::write_extent) continue;
+      index_.get_extent_index().prefetch_extent(copy.content.id, {operation.object, operation.offset});
+    }
+  }
   for (; state.applied < record.through; ++state.applied) {
     Position position = copy.tail_data.front().get_range().position;
     for (const Operation& operation : state.tail.front().operations) {

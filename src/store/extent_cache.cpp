@@ -22,8 +22,21 @@ std::uint32_t get_relative_end(const Extent& extent) { return (extent.get_end() 
 
 std::size_t ExtentCache::PageKeyHash::operator()(const PageKey& key) const { return XXH3_64bits(&key, sizeof key); }
 
+std::size_t ExtentCache::Page::estimate_slot(std::uint32_t end) const { return (end - 1) * ends.size() / kPageSpan; }
+
 std::size_t ExtentCache::Page::find_slot(std::uint32_t end) const {
+  const std::size_t slot = estimate_slot(end);
+  if (slot < ends.size() && ends[slot] >= end && (slot == 0 || ends[slot - 1] < end)) return slot;
   return std::ranges::lower_bound(ends, end) - ends.begin();
+}
+
+void ExtentCache::prefetch_extent(CopyId copy, ByteAddress address) const {
+  const auto found = pages_.find({copy, address.object, address.offset / kPageSpan});
+  if (found == pages_.end()) return;
+  const Page& page = found->second;
+  const std::size_t slot = page.estimate_slot(address.offset % kPageSpan + 1);
+  __builtin_prefetch(page.ends.data() + slot);
+  __builtin_prefetch(page.values.data() + slot);
 }
 
 ExtentList ExtentCache::find_extents(CopyId copy, ExtentRange range, std::size_t max_count, bool may_load) {

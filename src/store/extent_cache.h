@@ -18,6 +18,8 @@ class ExtentCache {
   ExtentList find_extents(CopyId copy, ExtentRange range, std::size_t max_count, bool may_load = true);
   // Returns all of them, or nullopt if that would need the table.
   std::optional<ExtentList> find_cached_extents(CopyId copy, ExtentRange range);
+  // Starts loading the memory that a lookup of `address` reads, so that the cache misses of several lookups overlap.
+  void prefetch_extent(CopyId copy, ByteAddress address) const;
   // These mirror each change to the table.
   void put_extent(CopyId copy, const Extent& extent);
   void delete_extent(CopyId copy, const Extent& extent);
@@ -37,6 +39,8 @@ class ExtentCache {
     std::vector<std::uint32_t> ends;
     std::vector<ExtentValue> values;
     bool is_overfull = false;  // It has too many extents to be cached.
+    // It is exact if extents of one size fill the page.
+    std::size_t estimate_slot(std::uint32_t end) const;
     std::size_t find_slot(std::uint32_t end) const;
   };
 

@@ -15,6 +15,7 @@ class ExtentIndex {
   std::optional<ExtentList> find_cached_extents(CopyId copy, ExtentRange range) {
     return cache_.find_cached_extents(copy, range);
   }
+  void prefetch_extent(CopyId copy, ByteAddress address) const { cache_.prefetch_extent(copy, address); }
   // Stores `extent` wherever the existing stamp is not higher. Returns the change in allocated bytes.
   std::int64_t store_extent(CopyId copy, Extent extent) { return store_prefix(copy, extent, SIZE_MAX); }
   // The same for a prefix of `remainder` that covers about `max_count` extents. Removes that prefix from `remainder`.

@@ -28,7 +28,7 @@ void SegmentUsage::save(std::uint64_t checkpoint_number) {
   }
   for (auto& [segment, summary] : std::exchange(unsaved_summaries_, {})) {
     table_.put_value(IndexKey(KeyKind::segment_summary, {segment, checkpoint_number}),
-                     Bytes::concatenate(std::move(summary).finish()).view());
+                     std::move(summary).finish_contiguous().view());
   }
   next_checkpoint_ = checkpoint_number + 1;
 }
