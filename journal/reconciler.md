@@ -26,7 +26,7 @@ rack, data on tmpfs, load average about 95 on 32 cores): 0.41, 0.52 and 0.60 s. 
 
 Largest first, to the node with the fewest incoming bytes. The witness's rack is not avoided, since that would exclude
 destinations; the handoff replaces the witness instead. The share to pull from each copy comes from coordinate descent
-on the squared load of the senders. On the 100-node population of `planners_test.cpp`, no destination is planned more
+on the squared load of the senders. On the 100-node population of `drain_plan_test.cpp`, no destination is planned more
 than 1.03 times the mean, and no sender more than 1.3 times it. Those are the test's bounds, not transfer times.
 
 ## What went wrong

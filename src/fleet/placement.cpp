@@ -7,6 +7,8 @@ namespace fhv {
 namespace {
 
 constexpr int kHostCostFactor = 4;
+// One move has only two senders, and its destination's link idles whenever both are busy.
+constexpr double kLargestMoveOverhead = 0.1;
 // A host is busy above this multiple of the mean rate. A finer order would make two planners choose differently.
 constexpr std::uint64_t kBusyRateFactor = 3;
 constexpr std::uint64_t kMinBusyRate = 256 * kKiB;
@@ -29,6 +31,21 @@ double hash_pair(VolumeId volume, const Candidate& candidate) {
 
 }  // namespace
 
+void Host::add_move(std::uint64_t byte_count) {
+  move_sizes.insert(byte_count);
+  incoming_bytes += byte_count;
+}
+
+void Host::remove_move(std::uint64_t byte_count) {
+  move_sizes.extract(byte_count);
+  incoming_bytes -= byte_count;
+}
+
+double Host::get_receive_seconds(std::uint64_t extra_bytes) const {
+  const double overhead_bytes = kLargestMoveOverhead * static_cast<double>(std::max(get_largest_move(), extra_bytes));
+  return (static_cast<double>(incoming_bytes + extra_bytes) + overhead_bytes) / receive_rate;
+}
+
 Placement::Placement(const NodeTable& nodes, const std::set<std::string>& excluded_nodes) {
   std::unordered_map<std::string_view, std::size_t> rack_indexes;
   std::uint64_t total_bytes = 0;
@@ -38,6 +55,7 @@ Placement::Placement(const NodeTable& nodes, const std::set<std::string>& exclud
     const std::size_t rack_index = rack_indexes.try_emplace(node.entry.rack, rack_indexes.size()).first->second;
     rack_by_node_name_.emplace(node.entry.name, rack_index);
     Host* host = host_by_node_name_[node.entry.name] = &hosts_[get_host_name(node.entry)];
+    ++host->node_count;
     const std::uint64_t foreground_rate = node.status ? node.status->recent_foreground_rate : 0;
     host->foreground_rate += foreground_rate;
     total_foreground_rate += foreground_rate;
@@ -116,11 +134,13 @@ Candidate* Placement::choose_destination(VolumeId volume, std::uint64_t byte_cou
   using Score = std::tuple<bool, double, bool, std::uint64_t, std::uint32_t, double>;
   return choose_candidate(separations, [&](const Candidate& candidate) -> std::optional<Score> {
     if (candidate.free_bytes <= byte_count) return std::nullopt;
+    const Host& host = *candidate.host;
+    const double overlap_seconds =
+        static_cast<double>(std::min(byte_count, host.get_largest_move())) / host.receive_rate;
     // Allocated bytes change with every write, so they would make two planners choose differently.
-    return Score(!has_headroom(candidate, byte_count),
-                 candidate.host->get_receive_seconds(static_cast<double>(byte_count)),
-                 candidate.host->foreground_rate > busy_foreground_rate_, candidate.incoming_bytes,
-                 candidate.copy_count, hash_pair(volume, candidate));
+    return Score(!has_headroom(candidate, byte_count), host.get_receive_seconds(byte_count) + overlap_seconds,
+                 host.foreground_rate > busy_foreground_rate_, candidate.incoming_bytes, candidate.copy_count,
+                 hash_pair(volume, candidate));
   });
 }
 
@@ -148,7 +168,7 @@ void Placement::assign_new_volume(Candidate& owner, Candidate& mirror) {
 
 void Placement::add_incoming_bytes(Candidate& candidate, std::uint64_t byte_count) {
   candidate.incoming_bytes += byte_count;
-  candidate.host->incoming_bytes += byte_count;
+  candidate.host->add_move(byte_count);
 }
 
 Candidate* Placement::find_candidate(std::string_view name) {

@@ -12,13 +12,18 @@ namespace fhv {
 // The nodes whose addresses differ only in the port. They share one link, and fail together. A node on a loopback
 // address counts as a host of its own.
 struct Host {
-  std::uint64_t incoming_bytes = 0;
+  std::multiset<std::uint64_t> move_sizes;  // The bytes that each incoming move or backfill has yet to receive.
+  std::uint64_t incoming_bytes = 0;         // Their sum.
   double receive_rate = 1;  // Bytes per second for moves. It is equal for all hosts until it has been measured.
   std::uint64_t foreground_rate = 0;
+  std::uint32_t node_count = 0;
 
-  double get_receive_seconds(double extra_bytes = 0) const {
-    return (static_cast<double>(incoming_bytes) + extra_bytes) / receive_rate;
-  }
+  void add_move(std::uint64_t byte_count);
+  // Precondition: `byte_count` is in `move_sizes`.
+  void remove_move(std::uint64_t byte_count);
+  std::uint64_t get_largest_move() const { return move_sizes.empty() ? 0 : *move_sizes.rbegin(); }
+  // The time for all incoming moves, and a further one of `extra_bytes`.
+  double get_receive_seconds(std::uint64_t extra_bytes = 0) const;
 };
 
 enum class Proximity : std::uint8_t { different_racks, same_rack, same_host, same_node };
@@ -67,8 +72,9 @@ class Placement {
   // shares with the other's rack counts twice, which evens out the senders of any rack's drain. Equal nodes are chosen
   // by a hash of `volume`, which spreads the node pairs.
   Candidate* choose_copy(VolumeId volume, std::span<const Separation> separations);
-  // For a move of `byte_count` bytes: the host that would have them first, so that all links finish together. Of equal
-  // hosts, those with heavy tenant traffic come last, so they get smaller moves, which are cheap to redirect.
+  // For a move of `byte_count` bytes: the host that would have them first, so that all links finish together. A large
+  // move avoids hosts that have another one, since only small moves are cheap to redirect. Of equal hosts, those with
+  // heavy tenant traffic come last, so they get smaller moves.
   Candidate* choose_destination(VolumeId volume, std::uint64_t byte_count, std::span<const Separation> separations);
   Candidate* choose_witness(VolumeId volume, std::string_view owner_name, std::string_view mirror_name,
                             std::string_view excluded_name = {});

@@ -35,6 +35,7 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   intent.is_in_maintenance = request.is_in_maintenance.value_or(intent.is_in_maintenance);
   intent.is_drain_paused = request.is_drain_paused.value_or(intent.is_drain_paused);
   intent.drain_rate_limit = request.drain_rate_limit.value_or(intent.drain_rate_limit);
+  if (request.is_slow_source || !intent.is_draining) node.transfers.get_source().set_avoided(intent.is_draining);
   add_nodes(intent.banned_nodes, request.banned_nodes);
   add_nodes(intent.banned_nodes, request.retired_nodes);
   add_nodes(intent.retired_nodes, request.retired_nodes);

@@ -9,6 +9,9 @@ namespace {
 
 // A drain does not give a silent witness of its volumes the grace period, since it cannot end without one.
 constexpr Duration kWitnessTimeout = 1500ms;
+// A draining host is slow if it sends less than this share of a typical link's rate to at least this many moves.
+constexpr double kSlowSourceShare = 0.25;
+constexpr int kSlowSourceMoveCount = 8;
 
 bool holds_role(const Planner& planner, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
@@ -45,6 +48,28 @@ void count_backfill(Planner& planner, const VolumeView& volume) {
   Candidate* receiver = planner.get_placement().find_candidate(mirror.name);
   if (record == nullptr || receiver == nullptr || std::ranges::count(volume.complete_copies, mirror.name) > 0) return;
   Placement::add_incoming_bytes(*receiver, get_backfill_bytes(volume));
+}
+
+// Transfers would keep a slow host's link full, which delays its tenants and its handoffs, and hardly shortens the
+// drain.
+void plan_slow_sources(Planner& planner, const std::vector<const VolumeView*>& volumes) {
+  const PlanInput& input = planner.get_input();
+  if (!planner.get_typical_rate() || planner.is_drain_limited()) return;
+  const Placement& placement = planner.get_placement();
+  std::map<const Host*, double> send_rates;
+  for (const auto& [name, rates] : input.link_rates) {
+    if (rates.sent) send_rates[placement.find_host(name)] += *rates.sent;
+  }
+  std::map<const Host*, int> move_counts;
+  for (const VolumeView* volume : volumes) {
+    if (volume->move) ++move_counts[placement.find_host(volume->move->plan.source_name)];
+  }
+  for (const std::string& name : input.draining_nodes) {
+    const Host* host = placement.find_host(name);
+    if (send_rates.contains(host) && send_rates[host] < kSlowSourceShare * *planner.get_typical_rate() &&
+        move_counts[host] >= kSlowSourceMoveCount)
+      planner.add_slow_source(name);
+  }
 }
 
 void plan_witness(Planner& planner, const VolumeView& volume) {
@@ -137,6 +162,7 @@ void plan_drain(Planner& planner, std::set<VolumeId>& tracked) {
   }
   sort_largest_first(volumes);
   for (const VolumeView* volume : volumes) plan_volume(planner, *volume);
+  plan_slow_sources(planner, volumes);
 }
 
 }  // namespace fhv

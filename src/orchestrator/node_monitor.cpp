@@ -45,7 +45,7 @@ Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
   NodeHealth& health = nodes_.at(name);
   health.is_probing = false;
   if (status && status->node.name == name) {
-    health.receive_meter.add_sample(*status, get_time());
+    health.link_meter.add_sample(*status, get_time());
     health.last_status = std::move(*status);
     if (const std::optional<Instant> silent_since = std::exchange(health.silent_since, {})) extend_grace(*silent_since);
     co_return;

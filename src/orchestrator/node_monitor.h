@@ -2,14 +2,14 @@
 
 #include <map>
 
-#include "orchestrator/receive_rate.h"
+#include "orchestrator/link_rate.h"
 
 namespace fhv {
 
 struct NodeHealth {
   std::optional<NodeStatus> last_status;  // Kept while the node is silent.
   std::optional<Instant> silent_since;    // When the first of the consecutive probes failed.
-  ReceiveRateMeter receive_meter;
+  LinkRateMeter link_meter;
   bool is_probing = false;
 };
 

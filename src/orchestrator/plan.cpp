@@ -18,6 +18,13 @@ std::string describe_move(const MovePlan& plan) {
   return fmt::format("move {} to {}", format_id(plan.id.value), plan.destination_name);
 }
 
+VerbRequest make_abort(const VolumeView& volume) {
+  return {.target = get_owner_target(volume.configuration),
+          .verb = Verb::abort,
+          .move = volume.move->plan.id,
+          .initiator = "orchestrator"};
+}
+
 }  // namespace
 
 Planner::Planner(const PlanInput& input)
@@ -38,21 +45,24 @@ Planner::Planner(const PlanInput& input)
       Placement::add_incoming_bytes(*destination, get_uncopied_bytes(volume));
     }
   }
-  typical_rate_ = estimate_receive_rates(placement_, input.receive_rates);
+  typical_rate_ = estimate_receive_rates(placement_, input.link_rates);
 }
 
 Plan Planner::finish() && {
   std::vector<Transfer> transfers;
   std::vector<MovePlan*> new_plans;
+  std::set<VolumeId> seeded_volumes;
   for (PlannedAction& action : plan_.actions) {
     if (auto* seed = std::get_if<SeedRequest>(&action.request)) {
       new_plans.push_back(&seed->plan);
+      seeded_volumes.insert(action.volume);
       transfers.push_back(make_transfer(placement_, input_.view.volumes.at(action.volume), seed->plan));
     }
   }
   if (new_plans.empty()) return std::move(plan_);
   for (const auto& [id, volume] : input_.view.volumes) {
-    if (volume.move) transfers.push_back(make_transfer(placement_, volume, volume.move->plan));
+    if (volume.move && !seeded_volumes.contains(id))
+      transfers.push_back(make_transfer(placement_, volume, volume.move->plan));
   }
   balance_senders(transfers);
   for (std::size_t index = 0; index < new_plans.size(); ++index) {
@@ -64,6 +74,13 @@ Plan Planner::finish() && {
 bool Planner::has_new_moves() const {
   return std::ranges::any_of(
       plan_.actions, [](const PlannedAction& action) { return std::holds_alternative<SeedRequest>(action.request); });
+}
+
+bool Planner::is_drain_limited() const {
+  return std::ranges::any_of(input_.view.nodes, [&](const NodeView& node) {
+    return node.status && is_draining(node.entry.name) &&
+           (node.status->intent.is_drain_paused || node.status->intent.drain_rate_limit > 0);
+  });
 }
 
 Duration Planner::get_silence(const Member& member) const {
@@ -130,6 +147,16 @@ bool Planner::add_move(const VolumeView& volume, Role source_role, Candidate* de
   return true;
 }
 
+bool Planner::add_redirect(const VolumeView& volume, Candidate& destination) {
+  const MovePlan& plan = volume.move->plan;
+  if (!add_move(volume, find_role(volume.configuration, plan.source), &destination, plan.initiator)) return false;
+  PlannedAction& action = plan_.actions.back();
+  action.preceding_abort = make_abort(volume);
+  action.description =
+      fmt::format("abort {}, whose host would finish late, and {}", describe_move(plan), action.description);
+  return true;
+}
+
 bool Planner::add_witness_change(const VolumeView& volume, std::string_view initiator, bool needs_better_rack) {
   const Configuration& configuration = volume.configuration;
   const std::string& owner_name = configuration.owner.name;
@@ -171,9 +198,7 @@ bool Planner::add_informs(const VolumeView& volume) {
 }
 
 void Planner::add_abort(const VolumeView& volume, std::string_view reason) {
-  const MovePlan& plan = volume.move->plan;
-  add_verb(volume, {.verb = Verb::abort, .move = plan.id, .initiator = "orchestrator"},
-           fmt::format("abort {}, {}", describe_move(plan), reason));
+  add_verb(volume, make_abort(volume), fmt::format("abort {}, {}", describe_move(volume.move->plan), reason));
 }
 
 std::string Planner::supervise_move(const VolumeView& volume) {
@@ -232,7 +257,7 @@ Transfer make_transfer(const Placement& placement, const VolumeView& volume, con
   const Configuration& configuration = volume.configuration;
   return {.source_host = placement.find_host(plan.source_name),
           .other_host = placement.find_host(get_other_copy(configuration, find_role(configuration, plan.source)).name),
-          .byte_count = get_uncopied_bytes(volume),
+          .byte_count = plan.id ? get_uncopied_bytes(volume) : get_planned_bytes(volume),
           .source_share_permille =
               volume.complete_copies == std::vector{plan.source_name} ? 1000 : plan.source_share_permille.value_or(500),
           .is_fixed = static_cast<bool>(plan.id) || volume.complete_copies.size() < 2};

@@ -6,7 +6,7 @@
 #include <set>
 #include <variant>
 
-#include "orchestrator/receive_rate.h"
+#include "orchestrator/link_rate.h"
 #include "orchestrator/sender_balance.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
@@ -23,6 +23,8 @@ struct PlannedAction {
   std::string node_name;                                                               // The receiver.
   std::variant<SeedRequest, VerbRequest, ReportSilentRequest, InformRequest> request;  // A seed has no move id yet.
   std::string description;
+  // For a seed that replaces a move: the abort, which goes to the owner first and must succeed.
+  std::optional<VerbRequest> preceding_abort;
 };
 
 // A volume that has not reached the planner's goal.
@@ -35,6 +37,7 @@ struct PendingVolume {
 struct Plan {
   std::vector<PlannedAction> actions;
   std::vector<PendingVolume> pending;
+  std::set<std::string> slow_sources;  // Draining nodes that are to send only what no other copy can.
 };
 
 // What has happened to the recent actions on one volume.
@@ -50,9 +53,9 @@ struct PlanInput {
   std::set<std::string> maintenance_nodes;   // Includes nodes that were in maintenance when they last answered.
   std::map<std::string, Duration> silences;  // How long each unreachable node has been silent.
   std::map<VolumeId, AttemptHistory> attempts;
-  std::map<std::string, ReceiveRates> receive_rates;  // By node name.
-  std::set<MoveId> own_moves;                         // The moves that this planner started.
-  Duration grace = 60s;  // How long a silent node may take to return before it loses its roles.
+  std::map<std::string, LinkRates> link_rates;  // By node name.
+  std::set<MoveId> own_moves;                   // The moves that this planner started.
+  Duration grace = 60s;                         // How long a silent node may take to return before it loses its roles.
 };
 
 // Collects the actions of one pass, and accounts for each in the placement of the next. Each add method returns false,
@@ -68,6 +71,8 @@ class Planner {
   // The bytes per second that a typical host's link receives, if that has been measured.
   std::optional<double> get_typical_rate() const { return typical_rate_; }
   bool has_new_moves() const;
+  // True if the operator has paused a drain or limited its rate, so that measured rates say nothing about the links.
+  bool is_drain_limited() const;
   // Zero if the member answers. A node that was retired, removed or replaced by an empty disk is silent forever.
   Duration get_silence(const Member& member) const;
   bool is_silent(const Member& member) const { return input_.view.nodes.find_status(member) == nullptr; }
@@ -85,20 +90,23 @@ class Planner {
   Candidate* choose_destination(const VolumeView& volume, Role source_role);
   // The handoff also replaces a witness that is the destination, is draining, or shares a rack needlessly.
   bool add_move(const VolumeView& volume, Role source_role, Candidate* destination, std::string_view initiator);
+  // Aborts the volume's move, and starts it again towards `destination`.
+  bool add_redirect(const VolumeView& volume, Candidate& destination);
   // With `needs_better_rack`, only if the new witness shares fewer racks with the copies than the current one.
   bool add_witness_change(const VolumeView& volume, std::string_view initiator, bool needs_better_rack = false);
   // Adds nothing unless exactly one copy is silent.
   bool add_silence_report(const VolumeView& volume);
   bool add_informs(const VolumeView& volume);
-  // `reason` is a relative clause about the destination.
-  void add_abort(const VolumeView& volume, std::string_view reason);
   // Aborts the move of `volume` if its destination is dead or draining, and commits a planner's move that stays ready.
   // It never aborts a move for being slow (R4, F30). Returns why the move makes no progress, or an empty string.
   std::string supervise_move(const VolumeView& volume);
 
+  void add_slow_source(const std::string& node_name) { plan_.slow_sources.insert(node_name); }
   void add_pending(const VolumeView& volume, std::string cause = {}, bool is_permanent = false);
 
  private:
+  // `reason` is a relative clause about the destination.
+  void add_abort(const VolumeView& volume, std::string_view reason);
   void add_verb(const VolumeView& volume, VerbRequest request, std::string description);
 
   const PlanInput& input_;

@@ -14,11 +14,11 @@ void plan_drain(Planner& planner, std::set<VolumeId>& tracked);
 struct RedirectBudget {
   double limit_bytes = 0;
   double discarded_bytes = 0;
-  std::set<MoveId> aborted_moves;
 };
-// Follows plan_drain. Aborts moves to hosts that would finish later than the others, if a new start elsewhere finishes
-// sooner. It touches only PlanInput::own_moves, so planners do not compete and an adopted move is never copied twice.
-// `budget` limits the discarded bytes to a twentieth of those moves' bytes, so that a drain always progresses (F30).
+// Follows plan_drain. Replaces moves to hosts that would finish later than the others, if a new start elsewhere
+// finishes sooner. It touches only PlanInput::own_moves, so planners do not compete and an adopted move is never copied
+// twice. `budget` limits the discarded bytes to a twentieth of those moves' bytes, so that a drain always progresses
+// (F30).
 void plan_redirects(Planner& planner, RedirectBudget& budget);
 
 // Restores redundancy and rack separation for the volumes that are not in `skipped`. A mirror that shares a rack with

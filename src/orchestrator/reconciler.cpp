@@ -49,6 +49,16 @@ std::string_view get_leaving_node(const FleetView& view, const PlannedAction& ac
   return view.volumes.at(action.volume).configuration.witness.name;
 }
 
+Task<Result<VolumeStatus>> send_requests(Transport& transport, const PlannedAction& action) {
+  if (action.preceding_abort) {
+    const std::string& owner_name = std::get<SeedRequest>(action.request).owner.name;
+    Result<VolumeStatus> aborted = co_await transport.call(owner_name, *action.preceding_abort, kActionCall);
+    if (!aborted) co_return aborted;
+  }
+  co_return co_await std::visit(
+      [&](const auto& request) { return transport.call(action.node_name, request, kActionCall); }, action.request);
+}
+
 void count_action(const PlannedAction& action, bool is_accepted) {
   static constexpr std::string_view kNames[] = {"seed", "verb", "report_silent", "inform"};
   ++get_metric(MetricType::counter, "fhv_orchestrator_actions_total", "Requests that the orchestrator sent to nodes",
@@ -153,7 +163,7 @@ PlanInput Reconciler::make_input() {
     if (status && status->intent.is_in_maintenance) input.maintenance_nodes.insert(name);
     if (status && status->intent.is_draining && options_.draining_nodes.empty()) input.draining_nodes.insert(name);
     if (health.silent_since) input.silences[name] = get_time() - *health.silent_since;
-    input.receive_rates[name] = health.receive_meter.get_rates();
+    input.link_rates[name] = health.link_meter.get_rates();
   }
   for (auto entry = attempts_.begin(); entry != attempts_.end();) {
     const auto& [id, attempts] = *entry;
@@ -198,6 +208,15 @@ void Reconciler::send_actions() {
     const int delayed_count = name.empty() ? 0 : std::max(0, ++started_counts[name] - kImmediateRoleChangeCount);
     actions_.spawn(run_action(action, interval * delayed_count));
   }
+  for (const std::string& name : plan_.slow_sources) {
+    if (!marked_sources_.contains(name)) actions_.spawn(mark_slow_source(name));
+  }
+  marked_sources_ = plan_.slow_sources;
+}
+
+Task<> Reconciler::mark_slow_source(std::string node_name) {
+  if (!co_await transport_.call(node_name, SetIntentRequest{.is_slow_source = true}, kActionCall))
+    marked_sources_.erase(node_name);
 }
 
 Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
@@ -217,8 +236,7 @@ Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
     volume.move = MoveStatus{seed->plan};
   }
   if (delay > 0s) co_await sleep_for(delay);
-  const Result<VolumeStatus> reply = co_await std::visit(
-      [&](const auto& request) { return transport_.call(action.node_name, request, kActionCall); }, action.request);
+  const Result<VolumeStatus> reply = co_await send_requests(transport_, action);
   --attempts.running_count;
   attempts.unconfirmed_move.reset();
   attempts.last_error = reply ? "" : fmt::format("cannot {}: {}", action.description, reply.error().message);

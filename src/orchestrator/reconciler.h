@@ -54,6 +54,7 @@ class Reconciler {
   Task<> refresh_pending();
   PlanInput make_input();
   Task<> run_action(PlannedAction action, Duration delay);
+  Task<> mark_slow_source(std::string node_name);
 
   Transport& transport_;
   ReconcilerOptions options_;
@@ -63,6 +64,7 @@ class Reconciler {
   std::map<VolumeId, Attempts> attempts_;
   std::map<VolumeId, MoveId> own_moves_;  // The last seed that this reconciler sent for each volume.
   std::set<VolumeId> outdated_volumes_;
+  std::set<std::string> marked_sources_;  // The slow sources of the previous plan.
   bool is_scan_requested_ = true;
   bool is_scanning_ = false;
   std::optional<Instant> scan_time_;

@@ -1,5 +1,5 @@
-// Tenants' traffic, backfills and replanned moves make some hosts finish later than the plan expected. Their smaller
-// moves are aborted, and plan_drain then gives each to the host that finishes first (journal/drain-balance.md).
+// Tenants' traffic, backfills and replanned moves make some hosts finish later than the plan expected. Some of
+// their moves start again on hosts that finish sooner (journal/drain-balance.md).
 
 #include <algorithm>
 #include <numeric>
@@ -13,17 +13,22 @@ constexpr double kMaxDiscardedShare = 0.05;  // Of the bytes of the planner's ow
 // An abort counts as discarding at least this share of its volume, so that the number of aborts is bounded too.
 constexpr double kMinAbortCostShare = 0.1;
 constexpr double kTolerance = 0.08;
+// A host that is late by this factor, for a cause other than its link, may displace small moves of another host.
+constexpr double kDisplacementFactor = 1.15;
+constexpr double kMinDisplacingRateShare = 0.5;
 constexpr double kMinDelaySeconds = 0.5;  // Less would not pay for the abort and the new seed.
 
+double add_tolerance(double seconds) { return seconds * (1 + kTolerance) + kMinDelaySeconds; }
+
 bool is_late(const Host& host, double limit_seconds) {
-  return host.get_receive_seconds() > limit_seconds * (1 + kTolerance) + kMinDelaySeconds;
+  return host.get_receive_seconds() > add_tolerance(limit_seconds);
 }
 
 class RedirectPlanner {
  public:
   RedirectPlanner(Planner& planner, RedirectBudget& budget) : planner_(planner), budget_(budget) {}
 
-  void add_aborts() {
+  void add_redirects() {
     if (!collect_moves() || !planner_.get_typical_rate()) return;
     const double mean_seconds = get_mean_seconds();
     std::vector<const Candidate*> late_nodes;
@@ -36,7 +41,10 @@ class RedirectPlanner {
                       [](const Candidate* node) { return std::pair(node->host->get_receive_seconds(), node); });
     const double limit_seconds = std::max(mean_seconds, get_sender_seconds());
     for (const Candidate* node : late_nodes) {
-      while (is_late(*node->host, limit_seconds) && add_best_abort(*node->host, limit_seconds)) {
+      Host& host = *node->host;
+      while (is_late(host, limit_seconds) &&
+             (add_best_redirect(host, limit_seconds, false) ||
+              (may_displace_moves(host, limit_seconds) && add_best_redirect(host, limit_seconds, true)))) {
       }
     }
   }
@@ -50,7 +58,6 @@ class RedirectPlanner {
   bool collect_moves() {
     const PlanInput& input = planner_.get_input();
     double own_bytes = 0;
-    bool is_settled = true;
     for (const auto& [id, volume] : input.view.volumes) {
       if (!volume.move) continue;
       const MovePlan& plan = volume.move->plan;
@@ -59,20 +66,16 @@ class RedirectPlanner {
       const Candidate* destination = planner_.get_placement().find_candidate(plan.destination_name);
       if (plan.initiator != kDrainInitiator || !input.own_moves.contains(plan.id) || destination == nullptr) continue;
       own_bytes += static_cast<double>(get_planned_bytes(volume));
-      const bool is_waiting = planner_.get_attempts(volume).is_waiting;
-      is_settled &= !is_waiting || !budget_.aborted_moves.contains(plan.id);
       // A failover can replace the source while the destination still reports the move.
       if (!is_copy(get_source_role(volume))) continue;
-      if (!is_waiting && volume.state == VolumeState::attached && volume.move->phase < MovePhase::ready) {
+      if (!planner_.get_attempts(volume).is_waiting && volume.state == VolumeState::attached &&
+          volume.move->phase < MovePhase::ready) {
         own_moves_[destination->host].push_back(&volume);
       }
     }
     if (own_bytes == 0) budget_ = {};
     budget_.limit_bytes = std::max(budget_.limit_bytes, kMaxDiscardedShare * own_bytes);
-    return is_settled && !planner_.has_new_moves() && std::ranges::none_of(input.view.nodes, [&](const NodeView& node) {
-             return node.status && planner_.is_draining(node.entry.name) &&
-                    (node.status->intent.is_drain_paused || node.status->intent.drain_rate_limit > 0);
-           });
+    return !planner_.has_new_moves() && !planner_.is_drain_limited();
   }
 
   // The time in which all hosts would finish together.
@@ -82,7 +85,7 @@ class RedirectPlanner {
     double total_rate = 0;
     for (const Candidate& candidate : planner_.get_placement().get_candidates()) {
       if (!hosts.insert(candidate.host).second) continue;
-      total_bytes += static_cast<double>(candidate.host->incoming_bytes);
+      total_bytes += candidate.host->get_receive_seconds() * candidate.host->receive_rate;
       total_rate += candidate.host->receive_rate;
     }
     return total_bytes / total_rate;
@@ -96,36 +99,55 @@ class RedirectPlanner {
     return loads.empty() ? 0 : loads[loads.size() * 3 / 4] / *planner_.get_typical_rate();
   }
 
-  // Aborts the move whose replacement lets the later of the two hosts finish first. Of those that reach
-  // `limit_seconds`, it takes the smallest.
-  bool add_best_abort(Host& host, double limit_seconds) {
+  bool may_displace_moves(const Host& host, double limit_seconds) const {
+    return is_late(host, kDisplacementFactor * limit_seconds) &&
+           host.receive_rate > kMinDisplacingRateShare * *planner_.get_typical_rate();
+  }
+
+  // The time in which `host` would finish with a further move of `byte_count` bytes, once later passes have redirected
+  // its moves of less than half that size.
+  double get_seconds_after_displacement(Host host, const std::vector<const VolumeView*>& volumes,
+                                        std::uint64_t byte_count, double limit_seconds) const {
+    for (const VolumeView* volume : volumes) {
+      if (get_planned_bytes(*volume) < byte_count / 2) host.remove_move(get_uncopied_bytes(*volume));
+    }
+    return std::max(host.get_receive_seconds(byte_count), add_tolerance(limit_seconds));
+  }
+
+  // Redirects the move that lets the later of the two hosts finish first. Of those that reach `limit_seconds`, it takes
+  // the smallest.
+  bool add_best_redirect(Host& host, double limit_seconds, bool displaces_moves) {
     std::vector<const VolumeView*>& volumes = own_moves_.at(&host);
     const VolumeView* best = nullptr;
     Candidate* best_destination = nullptr;
     std::pair<double, std::uint64_t> best_rank{host.get_receive_seconds(), 0};
     for (const VolumeView* volume : volumes) {
       const std::uint64_t byte_count = get_planned_bytes(*volume);
+      // A move that is mostly copied costs the fleet more than it relieves this host.
+      if (volume->move->copied_bytes > byte_count * 2 / 3) continue;
       Candidate* destination = planner_.choose_destination(*volume, get_source_role(*volume));
-      if (destination == nullptr || budget_.discarded_bytes + get_abort_cost(*volume) > budget_.limit_bytes) continue;
-      const double destination_seconds = destination->host->get_receive_seconds(static_cast<double>(byte_count));
-      const double own_seconds = host.get_receive_seconds(-static_cast<double>(get_uncopied_bytes(*volume)));
-      const std::pair rank(std::max({destination_seconds, own_seconds, limit_seconds}), byte_count);
+      if (destination == nullptr || destination->host == &host ||
+          budget_.discarded_bytes + get_abort_cost(*volume) > budget_.limit_bytes)
+        continue;
+      const Host& other_host = *destination->host;
+      const double destination_seconds =
+          displaces_moves
+              ? get_seconds_after_displacement(other_host, own_moves_[&other_host], byte_count, limit_seconds)
+              : other_host.get_receive_seconds(byte_count);
+      Host relieved_host = host;
+      relieved_host.remove_move(get_uncopied_bytes(*volume));
+      const std::pair rank(std::max({destination_seconds, relieved_host.get_receive_seconds(), limit_seconds}),
+                           byte_count);
       // The estimates are noisy, so the new host must gain half of what this one is late by.
       const bool is_clear_gain = destination_seconds < std::midpoint(host.get_receive_seconds(), limit_seconds);
-      // A move that is mostly copied costs the fleet more than it relieves this host.
-      if (rank >= best_rank || !is_clear_gain || volume->move->copied_bytes > byte_count * 2 / 3) {
-        continue;
-      }
+      if (rank >= best_rank || !is_clear_gain) continue;
       best = volume;
       best_destination = destination;
       best_rank = rank;
     }
-    if (best == nullptr) return false;
-    planner_.add_abort(*best, "whose host would finish late");
+    if (best == nullptr || !planner_.add_redirect(*best, *best_destination)) return false;
     budget_.discarded_bytes += get_abort_cost(*best);
-    budget_.aborted_moves.insert(best->move->plan.id);
-    host.incoming_bytes -= get_uncopied_bytes(*best);
-    Placement::assign_copy(*best_destination, get_planned_bytes(*best));
+    host.remove_move(get_uncopied_bytes(*best));
     std::erase(volumes, best);
     return true;
   }
@@ -143,6 +165,6 @@ class RedirectPlanner {
 
 }  // namespace
 
-void plan_redirects(Planner& planner, RedirectBudget& budget) { RedirectPlanner(planner, budget).add_aborts(); }
+void plan_redirects(Planner& planner, RedirectBudget& budget) { RedirectPlanner(planner, budget).add_redirects(); }
 
 }  // namespace fhv

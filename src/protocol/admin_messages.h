@@ -24,6 +24,8 @@ struct SetIntentRequest {
   std::optional<std::uint64_t> drain_rate_limit;
   std::vector<NodeId> banned_nodes;
   std::vector<NodeId> retired_nodes;
+  bool is_slow_source =
+      false;  // From a planner: moves are to prefer their other source, until the drain or the boot ends.
 };
 
 struct ScanReply {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "replication/copy.h"
 #include "replication/transfer/change_codec.h"
 
@@ -87,6 +88,11 @@ Task<Result<FetchFragmentReply>> TransferSource::serve_fragment(FetchFragmentReq
 
 void TransferSource::hold_flows(const HoldFlowsRequest& request) {
   for (const std::uint64_t flow_id : request.flow_ids) pacer_.hold_flow(flow_id, 1us * request.duration_us);
+}
+
+void TransferSource::set_avoided(bool is_avoided) {
+  if (!std::exchange(is_avoided_, is_avoided) && is_avoided)
+    log_message(LogLevel::warning, "this host sends slowly, so its drain now copies from the volumes' other copies");
 }
 
 Task<> TransferSource::run_expiry() {

@@ -21,7 +21,9 @@ class TransferSource {
   void hold_flows(const HoldFlowsRequest& request);
 
   std::uint64_t get_sent_bytes() const { return sent_bytes_; }
-  std::uint64_t get_backlog_ms() { return pacer_.get_backlog() / 1ms; }
+  // An avoided source reports an endless backlog, so that each move shifts its whole share to its other source.
+  void set_avoided(bool is_avoided);
+  std::uint64_t get_backlog_ms() { return (is_avoided_ ? Duration::max() : pacer_.get_backlog()) / 1ms; }
 
  private:
   struct StagedPull {
@@ -36,6 +38,7 @@ class TransferSource {
   std::unordered_map<std::uint64_t, StagedPull> staged_;
   std::size_t staged_bytes_ = 0;
   std::uint64_t sent_bytes_ = 0;
+  bool is_avoided_ = false;
   TaskScope scope_;
 };
 

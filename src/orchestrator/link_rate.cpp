@@ -1,4 +1,4 @@
-#include "orchestrator/receive_rate.h"
+#include "orchestrator/link_rate.h"
 
 #include <algorithm>
 #include <cmath>
@@ -12,11 +12,26 @@ constexpr int kMinAveragedCount = 4;
 constexpr int kAveragedFraction = 8;  // Later, an eighth of the samples since the transfers began are averaged.
 // A host that receives more than this share of the typical rate is assumed to have a typical link, and busy senders.
 constexpr double kSlowLinkShare = 0.45;
+constexpr double kMinSlowLinkShare = 0.1;
 constexpr double kMinRateShare = 0.05;
+
+// The weight of the last of `sample_count` consecutive samples in their average.
+double get_sample_weight(int sample_count) {
+  return 1.0 / std::clamp(sample_count - kStartSampleCount + 1, 1,
+                          std::max(kMinAveragedCount, sample_count / kAveragedFraction));
+}
+
+// The nodes of a host share its link equally, whatever they have left to send. In such a fleet a large move is slow
+// until the small ones have finished, on any destination, so only the host's other moves are evidence about its link.
+double get_slow_link_share(const Host& host) {
+  if (host.node_count == 1 || host.incoming_bytes == 0) return kSlowLinkShare;
+  const double largest_share = static_cast<double>(host.get_largest_move()) / static_cast<double>(host.incoming_bytes);
+  return std::max(kMinSlowLinkShare, kSlowLinkShare * (1 - largest_share));
+}
 
 }  // namespace
 
-void ReceiveRateMeter::add_sample(const NodeStatus& status, Instant time) {
+void LinkRateMeter::add_sample(const NodeStatus& status, Instant time) {
   const bool is_same_boot = std::exchange(node_, status.node) == status.node;
   const double seconds = std::chrono::duration<double>(time - std::exchange(time_, time)).count();
   const auto get_rate = [&](std::uint64_t& previous, std::uint64_t current) {
@@ -24,22 +39,26 @@ void ReceiveRateMeter::add_sample(const NodeStatus& status, Instant time) {
   };
   const double transfer = get_rate(transfer_bytes_, status.bulk_bytes_received);
   const double foreground = get_rate(foreground_bytes_, status.foreground_bytes_received);
-  busy_sample_count_ = is_same_boot && status.incoming_move_count > 0 && transfer > 0 ? busy_sample_count_ + 1 : 0;
+  const double sent = get_rate(sent_bytes_, status.transfer_bytes_sent);
+  receiving_sample_count_ =
+      is_same_boot && status.incoming_move_count > 0 && transfer > 0 ? receiving_sample_count_ + 1 : 0;
+  sending_sample_count_ = is_same_boot && sent > 0 ? sending_sample_count_ + 1 : 0;
   if (!is_same_boot) {
     rates_ = {};
     return;
   }
-  const double weight = 1.0 / std::clamp(busy_sample_count_ - kStartSampleCount + 1, 1,
-                                         std::max(kMinAveragedCount, busy_sample_count_ / kAveragedFraction));
+  const double weight = get_sample_weight(receiving_sample_count_);
+  send_rate_ = std::lerp(send_rate_, sent, get_sample_weight(sending_sample_count_));
   rates_ = {.transfer = std::lerp(rates_.transfer, transfer, weight),
             .foreground = std::lerp(rates_.foreground, foreground, weight),
-            .is_measured = busy_sample_count_ >= kMinSampleCount};
+            .is_measured = receiving_sample_count_ >= kMinSampleCount,
+            .sent = sending_sample_count_ >= kMinSampleCount ? std::optional(send_rate_) : std::nullopt};
 }
 
-std::optional<double> estimate_receive_rates(Placement& placement, const std::map<std::string, ReceiveRates>& rates) {
-  std::map<Host*, ReceiveRates> host_rates;
+std::optional<double> estimate_receive_rates(Placement& placement, const std::map<std::string, LinkRates>& rates) {
+  std::map<Host*, LinkRates> host_rates;
   for (const Candidate& candidate : placement.get_candidates()) {
-    ReceiveRates& sum = host_rates[candidate.host];
+    LinkRates& sum = host_rates[candidate.host];
     const auto node = rates.find(candidate.get_name());
     if (node == rates.end()) continue;
     sum.transfer += node->second.transfer;
@@ -56,7 +75,7 @@ std::optional<double> estimate_receive_rates(Placement& placement, const std::ma
   std::ranges::sort(link_rates);
   const double typical_rate = link_rates[link_rates.size() * 3 / 4];
   for (const auto& [host, sum] : host_rates) {
-    const bool is_slow = sum.is_measured && sum.transfer + sum.foreground < kSlowLinkShare * typical_rate;
+    const bool is_slow = sum.is_measured && sum.transfer + sum.foreground < get_slow_link_share(*host) * typical_rate;
     host->receive_rate =
         std::max({sum.transfer, is_slow ? 0 : typical_rate - sum.foreground, kMinRateShare * typical_rate});
   }

@@ -1,0 +1,170 @@
+#include "planner_fixture.h"
+
+namespace fhv {
+namespace {
+
+TEST_F(PlannerTest, DrainStartsEverythingAtOnceAndBalancesBothEndsOfTheLinks) {
+  FakeFleet fleet = make_large_fleet();
+  std::size_t role_count = 0;
+  for (std::size_t index = 0; index < 100; index += 10) {
+    input.draining_nodes.insert(fleet.nodes[index].entry.name);
+    role_count += fleet.nodes[index].records.size();
+  }
+  const Plan plan = make_drain_plan(fleet);
+  ASSERT_EQ(plan.actions.size(), role_count);
+  std::map<std::string, double> received_bytes;
+  std::map<std::string, double> sent_bytes;
+  double total_bytes = 0;
+  std::uint64_t previous_size = UINT64_MAX;
+  const auto get_rack = [&](const std::string& name) { return view.nodes.find_node(name)->entry.rack; };
+  for (const PlannedAction& action : plan.actions) {
+    const auto* seed = std::get_if<SeedRequest>(&action.request);
+    if (seed == nullptr) continue;
+    const MovePlan& move = seed->plan;
+    const VolumeView& volume = view.volumes.at(action.volume);
+    const Configuration& old = volume.configuration;
+    const std::string& staying_name = move.source == old.owner.id ? old.mirror.name : old.owner.name;
+    const std::string& witness_name = move.new_witness_name.empty() ? old.witness.name : move.new_witness_name;
+    EXPECT_EQ(
+        std::set<std::string>({"r0", get_rack(staying_name), get_rack(move.destination_name), get_rack(witness_name)})
+            .size(),
+        4);
+    EXPECT_LE(get_planned_bytes(volume), std::exchange(previous_size, get_planned_bytes(volume)));
+    const auto bytes = static_cast<double>(volume.allocated_bytes);
+    total_bytes += bytes;
+    received_bytes[move.destination_name] += bytes;
+    sent_bytes[move.source_name] += bytes * move.source_share_permille.value() / 1000;
+    sent_bytes[staying_name] += bytes * (1000 - move.source_share_permille.value()) / 1000;
+  }
+  for (const auto& [name, bytes] : received_bytes) EXPECT_LT(bytes, 1.03 * total_bytes / 90) << name;
+  for (const auto& [name, bytes] : sent_bytes) EXPECT_LT(bytes, 1.3 * total_bytes / 90) << name;
+
+  // A second planner, whose scan differs by live writes.
+  for (FakeFleet::FakeNode& node : fleet.nodes) node.status.allocated_bytes += node.status.node.id.value * 4096;
+  EXPECT_EQ(list_descriptions(make_drain_plan(fleet)), list_descriptions(plan));
+}
+
+TEST_F(PlannerTest, DrainReplacesWitnessInTheHandoffToIt) {
+  FakeFleet fleet(4, 4);
+  fleet.add_volume(0, 1, 2);
+  fleet.nodes[3].status.free_bytes = 0;
+  input.draining_nodes = {"n0"};
+  EXPECT_EQ(list_descriptions(make_drain_plan(fleet)),
+            Descriptions{"move the owner from n0 to n2 and the witness to n3"});
+}
+
+TEST_F(PlannerTest, DrainKeepsWitnessInMaintenanceThatSharesTheDestinationsRack) {
+  FakeFleet fleet(7, 4);
+  fleet.add_volume(0, 1, 2);
+  fleet.nodes[2].status.intent.is_in_maintenance = true;
+  fleet.nodes[3].status.free_bytes = 0;
+  input.draining_nodes = {"n0", "n4"};
+  input.maintenance_nodes = {"n2"};
+  EXPECT_EQ(list_descriptions(make_drain_plan(fleet)), Descriptions{"move the owner from n0 to n6"});
+}
+
+TEST_F(PlannerTest, DrainNamesCauseOfEachBlockedVolume) {
+  FakeFleet fleet(3, 3);
+  fleet.add_volume(0, 1, 2);
+  fleet.add_volume(1, 2, 0);
+  fleet.get_record(0, fleet.add_volume(0, 1, 2)).state = LocalState::detached;
+  input.draining_nodes = {"n0"};
+  const Plan plan = make_drain_plan(fleet);
+  EXPECT_TRUE(plan.actions.empty());
+  std::map<std::uint64_t, std::string> causes;
+  for (const PendingVolume& pending : plan.pending) causes[pending.volume.value] = pending.cause;
+  EXPECT_TRUE(causes[1].contains("three reachable, uncordoned nodes")) << causes[1];
+  EXPECT_TRUE(causes[2].contains("witness")) << causes[2];
+  EXPECT_TRUE(causes[3].contains("detached")) << causes[3];
+}
+
+TEST_F(PlannerTest, DrainWaitsForNewWitnessAndCompleteCopies) {
+  FakeFleet fleet(4, 4);
+  const Configuration first = fleet.add_volume(1, 2, 0);
+  input.draining_nodes = {"n0"};
+  ASSERT_EQ(make_drain_plan(fleet).pending.size(), 1);
+  const Configuration second = fleet.make_successor(first, 1, 2, 3);
+  fleet.nodes[0].records.clear();
+  fleet.store_records(second);
+  fleet.nodes[3].records.clear();
+  EXPECT_EQ(list_descriptions(make_drain_plan(fleet)), Descriptions{"inform n3 of generation 2"});
+  fleet.store_records(second);
+  fleet.get_record(2, second).is_complete = false;
+  EXPECT_EQ(make_drain_plan(fleet).pending.size(), 1);
+  fleet.store_records(second);
+  EXPECT_TRUE(make_drain_plan(fleet).pending.empty());
+}
+
+TEST_F(PlannerTest, F30AbortsMoveToDeadDestinationButNeverSlowMove) {
+  FakeFleet fleet(5, 5);
+  add_move(fleet, fleet.add_volume(0, 1, 2), "n3").idle_ms = 24 * 3'600'000;
+  input.draining_nodes = {"n0"};
+  EXPECT_TRUE(make_drain_plan(fleet).actions.empty());
+  set_silent(fleet, 3, 1s);
+  EXPECT_TRUE(make_drain_plan(fleet).actions.empty());
+  set_silent(fleet, 3, 10s);
+  EXPECT_EQ(list_descriptions(make_drain_plan(fleet)),
+            Descriptions{"abort move 0000000000000001 to n3, which is unreachable"});
+}
+
+TEST_F(PlannerTest, DrainMovesOwnerDuringBackfillAndAvoidsTheBackfillsHost) {
+  FakeFleet fleet(5, 5);
+  const Configuration first = fleet.add_volume(0, 1, 2, kGiB);
+  fleet.get_record(1, first).is_complete = false;
+  fleet.get_record(1, first).allocated_bytes = 0;
+  for (int count = 0; count < 4; ++count) fleet.add_volume(0, 2, 3, kMiB);
+  input.draining_nodes = {"n0"};
+  const Plan plan = make_drain_plan(fleet);
+  ASSERT_EQ(plan.actions.size(), 5);
+  for (const PlannedAction& action : plan.actions) {
+    EXPECT_NE(action.node_name, "n1");
+    EXPECT_FALSE(std::get<SeedRequest>(action.request).plan.is_repair);
+  }
+}
+
+TEST_F(PlannerTest, DrainGivesTheSmallestMoveToTheHostWithHeavyTenantTraffic) {
+  for (std::size_t busy_index = 3; busy_index < 8; ++busy_index) {
+    FakeFleet fleet(8, 8);
+    for (std::uint64_t size = 10; size < 15; ++size) fleet.add_volume(0, 1, 2, size * kGiB);
+    fleet.nodes[2].status.free_bytes = 0;
+    fleet.nodes[busy_index].status.recent_foreground_rate = kMiB;
+    input.draining_nodes = {"n0"};
+    EXPECT_EQ(make_drain_plan(fleet).actions.at(4).node_name, fleet.nodes[busy_index].entry.name);
+  }
+}
+
+TEST_F(PlannerTest, DrainGivesFewerBytesToTheHostWithTheLargestMove) {
+  FakeFleet fleet(5, 5);
+  const Configuration largest = fleet.add_volume(0, 1, 2, 80 * kGiB);
+  for (int count = 0; count < 120; ++count) fleet.add_volume(0, 1, 2, kGiB);
+  fleet.nodes[2].status.free_bytes = 0;
+  input.draining_nodes = {"n0"};
+  const Plan plan = make_drain_plan(fleet);
+  ASSERT_EQ(plan.actions.at(0).volume, largest.volume);
+  const auto small_move_count =
+      std::ranges::count(plan.actions, plan.actions[0].node_name, &PlannedAction::node_name) - 1;
+  EXPECT_NEAR(small_move_count, 16, 1);  // Equal bytes would be 20.
+}
+
+TEST_F(PlannerTest, DrainGivesEachHostAnEqualPartWhateverItsNodeCount) {
+  FakeFleet fleet(8, 8);
+  for (std::size_t index = 3; index < 8; ++index)
+    fleet.nodes[index].entry.address = fmt::format("10.0.0.{}:{}", index / 7, index);
+  for (int count = 0; count < 20; ++count) fleet.add_volume(0, 1, 2, kGiB);
+  fleet.nodes[2].status.free_bytes = 0;
+  input.draining_nodes = {"n0"};
+  std::map<std::string, int> move_counts;
+  for (const PlannedAction& action : make_drain_plan(fleet).actions) ++move_counts[action.node_name];
+  EXPECT_EQ(move_counts["n7"], 10);
+}
+
+TEST(BalanceSenders, GivesSharedSourceToTheBusiestOtherCopy) {
+  const Host source, busy, idle;
+  std::vector<Transfer> transfers = {{&source, &busy, 1000}, {&source, &busy, 1000}, {&source, &idle, 500}};
+  balance_senders(transfers);
+  EXPECT_NEAR(transfers[0].source_share_permille + transfers[1].source_share_permille, 1000, 2);
+  EXPECT_EQ(transfers[2].source_share_permille, 0);
+}
+
+}  // namespace
+}  // namespace fhv
