@@ -190,6 +190,7 @@ struct TransferFlow {
   std::uint64_t remaining_bytes = 0;
   bool is_repair = false;
   bool is_catching_up = false;
+  std::uint32_t remaining_permille = 1000;  // The part of the whole transfer, from all sources, that has yet to arrive.
 };
 
 struct Delivery {

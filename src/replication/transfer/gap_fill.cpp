@@ -321,7 +321,8 @@ TransferFlow GapFill::get_flow(const JobSource& source) const {
   const bool is_only_source = is_leaving && !has_two_sources;
   return {job_.volume.value ^ source.member.id.value,
           static_cast<std::uint64_t>(remaining_bytes * (has_two_sources ? share : 1)), job_.is_repair || is_only_source,
-          job_.is_catching_up};
+          job_.is_catching_up,
+          static_cast<std::uint32_t>(1000 * remaining_bytes / static_cast<double>(job_.total_bytes + kMinChunkBytes))};
 }
 
 // Every destination takes the same small gradient step, so the fleet's senders converge on one finishing time.

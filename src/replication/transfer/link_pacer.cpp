@@ -1,6 +1,7 @@
 #include "replication/transfer/link_pacer.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace fhv {
 namespace {
@@ -20,12 +21,18 @@ constexpr Duration kMinimumBurst = 2ms;
 constexpr std::size_t kMinimumBurstBytes = 24 * kKiB;
 constexpr Duration kRefreshInterval = 50ms;
 constexpr Duration kFlowLifetime = 500ms;
-// Weights follow the remaining bytes, so that all flows on a link finish together, which no other order beats. The
-// floor lets small ones finish early.
-constexpr std::uint64_t kMaximumWeightRatio = 64;
+// Weights follow the remaining bytes, so that all flows on a link finish together, which no other order beats. They
+// also grow with this power of the part of the transfer that remains, so that one that has fallen behind catches up.
+constexpr double kLagExponent = 3;
+constexpr double kMaximumWeightRatio = 64;  // The floor lets small flows finish early.
 constexpr double kMaximumCreditFragments = 4;
-constexpr std::uint64_t kRepairWeightFactor = 16;
-constexpr std::uint64_t kRepairSizeFactor = 8;  // Among repairs, the largest gets up to 9 times the smallest's share.
+constexpr double kRepairWeightFactor = 16;
+constexpr double kRepairSizeFactor = 8;  // Among repairs, the largest gets up to 9 times the smallest's share.
+
+double get_demand(const TransferFlow& flow) {
+  return static_cast<double>(flow.remaining_bytes + 1) *
+         std::pow(std::clamp(flow.remaining_permille, 1U, 1000U), kLagExponent);
+}
 
 Duration convert_seconds(double seconds) { return Duration(static_cast<std::int64_t>(std::min(1e9 * seconds, 1e18))); }
 
@@ -44,11 +51,10 @@ Task<> LinkPacer::acquire(TransferFlow flow, std::size_t byte_count) {
   ++state.waiter_count;
   const Registration registration{state};
   state.remaining_bytes = flow.remaining_bytes;
-  largest_flow_bytes_ = std::max({largest_flow_bytes_, flow.remaining_bytes, kMaximumWeightRatio});
-  const std::uint64_t weight = get_weight(flow);
+  state.demand = get_demand(flow);
+  largest_demand_ = std::max(largest_demand_, state.demand);
   // Tags count bytes of the largest flow, so they keep their precision whatever the weights are.
-  const double scale = static_cast<double>(largest_flow_bytes_) / static_cast<double>(weight);
-  const double cost = static_cast<double>(byte_count) * scale;
+  const double cost = static_cast<double>(byte_count) / get_weight(flow, state.demand / largest_demand_);
   // A flow also waits at the other end of its path. Without credit for that time, the two waits would add up.
   state.finish_tag = std::max(state.finish_tag, virtual_time_ - kMaximumCreditFragments * cost) + cost;
   Request request;
@@ -61,11 +67,11 @@ Task<> LinkPacer::acquire(TransferFlow flow, std::size_t byte_count) {
   while (request.is_linked()) co_await request.released.wait();
 }
 
-std::uint64_t LinkPacer::get_weight(const TransferFlow& flow) const {
-  if (flow.is_repair) return kRepairWeightFactor * (largest_flow_bytes_ + kRepairSizeFactor * flow.remaining_bytes);
+double LinkPacer::get_weight(const TransferFlow& flow, double relative_demand) {
+  if (flow.is_repair) return kRepairWeightFactor * (1 + kRepairSizeFactor * relative_demand);
   // Every write is forwarded until such a flow ends.
-  if (flow.is_catching_up) return largest_flow_bytes_;
-  return std::max(flow.remaining_bytes, largest_flow_bytes_ / kMaximumWeightRatio);
+  if (flow.is_catching_up) return 1;
+  return std::max(relative_demand, 1 / kMaximumWeightRatio);
 }
 
 void LinkPacer::hold_flow(std::uint64_t flow_id, Duration duration) {
@@ -86,7 +92,7 @@ Duration LinkPacer::get_backlog() {
 
 double LinkPacer::get_share(const TransferFlow& flow) {
   refresh_flows();
-  return std::min(1.0, static_cast<double>(flow.remaining_bytes + 1) / static_cast<double>(backlog_bytes_ + 1));
+  return std::min(1.0, get_demand(flow) / (total_demand_ + 1));
 }
 
 void LinkPacer::refresh_flows() {
@@ -96,10 +102,12 @@ void LinkPacer::refresh_flows() {
   std::erase_if(flows_, [&](const auto& entry) {
     return entry.second.waiter_count == 0 && now - entry.second.last_use > kFlowLifetime;
   });
-  backlog_bytes_ = largest_flow_bytes_ = 0;
+  backlog_bytes_ = 0;
+  largest_demand_ = total_demand_ = 0;
   for (const auto& [id, state] : flows_) {
     backlog_bytes_ += state.remaining_bytes;
-    largest_flow_bytes_ = std::max(largest_flow_bytes_, state.remaining_bytes);
+    total_demand_ += state.demand;
+    largest_demand_ = std::max(largest_demand_, state.demand);
   }
   if (!flows_.empty()) return;
   virtual_time_ = 0;

@@ -30,12 +30,13 @@ class LinkPacer {
   const RateEstimator& get_estimator();
   // The time that the active flows need for their remaining bytes.
   Duration get_backlog();
-  // The part of all remaining bytes that belongs to `flow`, from 0 to 1.
+  // The part of the demand of all flows that belongs to `flow`, from 0 to 1.
   double get_share(const TransferFlow& flow);
 
  private:
   struct FlowState {
     std::uint64_t remaining_bytes = 0;
+    double demand = 0;
     double finish_tag = 0;
     Instant last_use;
     Instant hold_end;
@@ -50,7 +51,8 @@ class LinkPacer {
   };
 
   void refresh_flows();
-  std::uint64_t get_weight(const TransferFlow& flow) const;
+  // `relative_demand` is 1 for the flow with the highest demand.
+  static double get_weight(const TransferFlow& flow, double relative_demand);
   Duration get_cost(std::size_t byte_count) const;
   Task<> run_dispatcher();
 
@@ -60,7 +62,8 @@ class LinkPacer {
   std::map<std::uint64_t, FlowState> flows_;
   Instant next_refresh_;
   std::uint64_t backlog_bytes_ = 0;
-  std::uint64_t largest_flow_bytes_ = 0;
+  double total_demand_ = 0;
+  double largest_demand_ = 0;
   double virtual_time_ = 0;
   boost::intrusive::multiset<Request, boost::intrusive::constant_time_size<false>> requests_;
   Instant next_release_;
