@@ -14,6 +14,13 @@ bool has_corrupt_entry(const StoreImage& image) {
   });
 }
 
+bool share_sector(const Operation& first, const Operation& second) {
+  const auto precedes = [](const Operation& earlier, const Operation& later) {
+    return (earlier.offset + earlier.data.size() - 1) / kSectorSize < later.offset / kSectorSize;
+  };
+  return !second.data.empty() && first.object == second.object && !precedes(first, second) && !precedes(second, first);
+}
+
 }  // namespace
 
 bool DiskLoss::has_corruption() const {
@@ -102,18 +109,34 @@ void DiskLoss::erase_abandoned_disk() {
   std::exchange(abandoned_host_, nullptr)->start();
 }
 
+std::optional<Operation> DiskLoss::corrupt_extent(SimulatedHost& host, VolumeId volume, const Operation& excluded) {
+  std::vector<Operation> extents;
+  for (const auto& [address, entry] : host.get_durable_image().get_copy(volume).content.get_entries()) {
+    const Operation& operation = entry.change.operation;
+    if (operation.type == Operation::Type::write_extent && !share_sector(operation, excluded))
+      extents.push_back(operation);
+  }
+  if (extents.empty()) return std::nullopt;
+  const Operation extent = cluster_.simulator.draw_element(extents);
+  const ProcessContext context(host.get_process());
+  host.get_store().inject_corruption(volume, get_start_address(extent));
+  return extent;
+}
+
 void DiskLoss::inject_corruption(SimulatedHost& host) {
   if (host.get_durable_image().copies.empty() || !is_redundancy_restored()) return;
-  const auto& [volume, copy] = cluster_.simulator.draw_element(host.get_durable_image().copies);
-  std::vector<Address> addresses;
-  for (const auto& [address, entry] : copy.content.get_entries()) {
-    if (entry.change.operation.type == Operation::Type::write_extent) addresses.push_back(address);
-  }
-  if (addresses.empty()) return;
+  const VolumeId volume = cluster_.simulator.draw_element(host.get_durable_image().copies).first;
+  const std::optional<Operation> extent = corrupt_extent(host, volume, {});
+  if (!extent) return;
   oracle_.damaged_host = &host;
-  const ProcessContext context(host.get_process());
-  host.get_store().inject_corruption(volume, cluster_.simulator.draw_element(addresses));
   report_.increment_counter("disk_loss.corruption");
+
+  const Configuration& latest = oracle_.get_volumes().at(volume).get_latest();
+  if (!has_copy_on(latest, host.get_name()) || cluster_.simulator.draw_chance(0.5)) return;
+  SimulatedHost& other =
+      cluster_.get_host(latest.owner.name == host.get_name() ? latest.mirror.name : latest.owner.name);
+  if (other.get_member() && corrupt_extent(other, volume, *extent))
+    report_.increment_counter("disk_loss.corruption_of_both_copies");
 }
 
 }  // namespace fhv::simulation

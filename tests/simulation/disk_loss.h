@@ -21,7 +21,8 @@ class DiskLoss {
   void abandon_disk(SimulatedHost& host);
   // Replaces the disk that abandon_disk left, if any, and restarts its host.
   void erase_abandoned_disk();
-  // Has no effect unless redundancy is complete and the running `host` stores an extent.
+  // Has no effect unless redundancy is complete and the running `host` stores an extent. It can also damage other
+  // sectors of the other copy.
   void inject_corruption(SimulatedHost& host);
 
   bool has_corruption() const;
@@ -31,6 +32,8 @@ class DiskLoss {
  private:
   bool is_redundant(const VolumeHistory& history);
   bool is_redundancy_restored();
+  // Returns the damaged extent, which shares no sector with `excluded`.
+  std::optional<Operation> corrupt_extent(SimulatedHost& host, VolumeId volume, const Operation& excluded);
   void record_erasure(SimulatedHost& host);
 
   SimulatedCluster& cluster_;
