@@ -1,6 +1,9 @@
-"""A volume whose two copies are rolled back stops until an operator accepts the loss (R18)."""
+"""A volume whose two copies are rolled back stops until an operator accepts the loss (R18, R20)."""
 
 import shutil
+
+import nbd
+import pytest
 
 from harness import wait_until
 from harness.block_writer import connect_nbd
@@ -9,28 +12,37 @@ BLOCK_SIZE = 4096
 COPY_NAMES = ("n0", "n1")
 
 
-def test_rolled_back_copies_serve_only_after_the_loss_is_accepted(create_cluster):
+@pytest.fixture
+def cluster(create_cluster):
     cluster = create_cluster(3)
     cluster.create_volume("disk", owner="n0", mirror="n1")
-    gateway = cluster.start_gateway("nbd", "--retry-timeout", "30s")
+    return cluster
+
+
+@pytest.fixture
+def gateway(cluster):
+    """Has written the first block, after which both copies' data directories were saved."""
+    gateway = cluster.start_gateway("nbd", "--retry-timeout", "5s")
     connect_nbd(gateway, "disk").pwrite(b"a" * BLOCK_SIZE, 0)
-    directories = {name: cluster.get_process(name)["data_directory"] for name in COPY_NAMES}
-    for name, directory in directories.items():
+    for name in COPY_NAMES:
+        directory = cluster.get_process(name)["data_directory"]
         cluster.run("cluster", "stop", name)
         shutil.copytree(directory, cluster.root / name)
         cluster.start(name)
         cluster.wait_until_healthy("disk")
-    connect_nbd(gateway, "disk").pwrite(b"b" * BLOCK_SIZE, BLOCK_SIZE)
-    assert "no data loss" in cluster.run("volume", "accept-loss", "disk", expected_status=3).stderr
-    cluster.run("volume", "limit", "disk", "--iops", "10000")  # Tells the witness the committed sequence at once.
+    return gateway
 
+
+def roll_back_copies(cluster):
     for name in COPY_NAMES:
         cluster.kill(name)
-    for name, directory in directories.items():
+    for name in COPY_NAMES:
         cluster.erase(name)
-        shutil.move(cluster.root / name, directory)
+        shutil.move(cluster.root / name, cluster.get_process(name)["data_directory"])
         cluster.start(name)
 
+
+def assert_service_after_acceptance(cluster, gateway):
     wait_until(lambda: cluster.get_volume("disk")["lost_writes"] > 0)  # The attachment is a mutation too.
     assert cluster.get_volume("disk")["state"] == "degraded"
     assert "accept-loss" in cluster.run("status").stdout
@@ -38,3 +50,22 @@ def test_rolled_back_copies_serve_only_after_the_loss_is_accepted(create_cluster
     assert connect_nbd(gateway, "disk").pread(2 * BLOCK_SIZE, 0) == b"a" * BLOCK_SIZE + bytes(BLOCK_SIZE)
     assert cluster.wait_until_healthy("disk")["lost_writes"] == 0
     cluster.run("verify", "disk")
+
+
+def test_rolled_back_copies_serve_only_after_the_loss_is_accepted(cluster, gateway):
+    connect_nbd(gateway, "disk").pwrite(b"b" * BLOCK_SIZE, BLOCK_SIZE)
+    assert "no data loss" in cluster.run("volume", "accept-loss", "disk", expected_status=3).stderr
+    cluster.run("volume", "limit", "disk", "--iops", "10000")  # Tells the witness the committed sequence at once.
+    roll_back_copies(cluster)
+    assert_service_after_acceptance(cluster, gateway)
+
+
+def test_gateway_reveals_a_loss_that_the_witness_never_heard_of(cluster, gateway):
+    handle = connect_nbd(gateway, "disk")
+    cluster.kill("n2")
+    handle.pwrite(b"b" * BLOCK_SIZE, BLOCK_SIZE)
+    roll_back_copies(cluster)
+    cluster.start("n2")
+    with pytest.raises(nbd.Error):
+        handle.pread(BLOCK_SIZE, BLOCK_SIZE)
+    assert_service_after_acceptance(cluster, gateway)

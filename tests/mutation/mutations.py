@@ -133,8 +133,8 @@ MUTATIONS = [
     remove_store_safeguard("relocation-not-synced", "reclaimer.cpp", "co_await components_.streams.get_bulk().sync();"),
     remove_store_safeguard("manifest-appended", "database.cpp", "options.max_manifest_file_size = 1;"),
     remove_store_safeguard("segment-freed-early", "checkpointer.cpp", "co_await commit_buffers({",
-                           "files.retire_segments(std::exchange(const_cast<std::vector<SegmentId>&>(unreferenced), {}));"
-                           "co_await commit_buffers({"),
+                           "files.retire_segments(std::exchange(const_cast<std::vector<SegmentId>&>(unreferenced),"
+                           "{})); co_await commit_buffers({"),
     remove_store_safeguard("writes-complete-in-any-order", "stream_writer.cpp", "write.is_complete = true;",
                            "for (auto& other : writes_) other.is_complete |= other.end <= write.end;"),
     remove_store_safeguard("checkpoint-ahead-of-log", "checkpointer.cpp", "of it. co_await log_.sync();", "of it."),
