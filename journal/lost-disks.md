@@ -84,12 +84,13 @@ generations. `UnnoticedLoss.DiskThatReturnsAfterTheHistoryWasTrimmedIsRebuilt` i
 
 Only a generation that no copy entered with its memory intact can start below a committed sequence, so handoffs and
 ordinary failovers add nothing to the list. Points with equal start sequences merge exactly. Beyond 32, the oldest two
-merge into their later generation and earlier sequence, which can only condemn more. That is postponed while a superseded
+merge into their later generation and the sequence 0, which can only condemn more. That is postponed while a superseded
 copy is needed. An earlier version drops the field when it proposes, so an empty list means "unknown", not "none".
 
 Writing the rule showed two more ways to the same wrong answer. The list of discards is trimmed too, so a copy that
 missed 32 is now dropped. And after a rollback of all three members, generation numbers are reused: a copy is also dropped
-if the configuration has a branch point that its own record should have had.
+if the configuration has a branch point that its own record should have had. The first version compared only the applied
+sequence, and so kept an unapplied tail from the forgotten branch.
 
 ## The last five seconds
 

@@ -28,6 +28,24 @@ Each line removes one safeguard. The counts are failing seeds of the first five,
 | The sync of the log before a checkpoint | 0; with one stalled request per round 1, and 3 of 20 | 0 |
 | The sync of a segment before its replay | 0: every segment write is already durable, unless it failed | 0 |
 
+The four that random seeds detect rarely or never now have scripted crashes, which choose what the power loss keeps. All
+eight are mutations (`P1-*`), and each is caught.
+
+| removed | why seeds missed it | script |
+|---|---|---|
+| A new manifest for each change | An append of one short record rarely spans two sectors | Long keys; a kill at the manifest's sync; only the first sector survives |
+| The sync of a segment before its replay | It needs an interrupted write, a restart that recovers it, and a power loss, with no fault in between | Exactly that, six times |
+| The sync of the log before a checkpoint | The write must stall for a whole checkpoint and then be lost | One write stalls for 300 ms and fails |
+| Freeing segments only after the checkpoint | The window is one commit of the index | Slow table syncs, and a kill at the first one after a segment is freed |
+
+## A fault test that failed now and then
+
+`test_damaged_log_is_not_taken_for_a_torn_tail` had two causes, and 30 runs on a loaded machine showed each once. The node
+deleted a segment between the test's listing and its read, which `478f1b1` tolerates. And the test kills the node while it
+repairs: a repair's bytes reach a segment before its log record, so the test found them there, took the repair for
+finished, and compared the copies too early. It now also waits until a comparison meets no checksum failure. The scrub
+syncs each repair, since a restart forgets the report of the damage.
+
 ## What it found
 
 One `ENOSPC` stopped the store for good in 4 of about 60 seeds. `Resume` waited for a flush that no thread was running.

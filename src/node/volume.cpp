@@ -57,9 +57,10 @@ void Volume::install(const Configuration& next) {
       remove_discarded_mutations(node_.store, get_configuration().generation, next) || record_.needs_rebuild;
   const bool is_history_open = next.stopped_since != 0 && next.stopped_since <= get_configuration().generation + 1;
   if (!is_history_open || get_copy().get_last_sequence() <= next.start_sequence) {
-    if (!is_history_open && may_have_diverged(get_copy().applied, get_configuration(), next))
-      node_.store.drop(next.volume);
-    settle_copy(node_.store, next, find_role(next, node_.self.id), find_decided_sequence(get_configuration(), next));
+    const Sequence decided = find_decided_sequence(get_configuration(), next);
+    const Sequence last_kept = std::clamp(decided, get_copy().applied, get_copy().get_last_sequence());
+    if (!is_history_open && may_have_diverged(last_kept, get_configuration(), next)) node_.store.drop(next.volume);
+    settle_copy(node_.store, next, find_role(next, node_.self.id), decided);
   }
   if (next.displacement != get_configuration().displacement) displacement_time_ = get_time();
   const bool is_expected =

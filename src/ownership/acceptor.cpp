@@ -48,20 +48,16 @@ Sequence find_decided_sequence(const Configuration& previous, const Configuratio
   return successor != next.history.end() ? successor->start_sequence : previous.start_sequence;
 }
 
-bool may_have_diverged(Sequence applied, const Configuration& previous, const Configuration& next) {
-  // All three members can return to an earlier generation at once, and then choose other successors with equal numbers.
-  const auto is_on_other_branch = [&](const BranchPoint& point) {
-    return point.generation <= previous.generation && point.start_sequence < applied &&
-           std::ranges::count(previous.branch_points, point) == 0;
+bool may_have_diverged(Sequence last_kept, const Configuration& previous, const Configuration& next) {
+  const auto is_missed_branch = [&](const BranchPoint& point) {
+    // All three members can return to an earlier generation at once, and then reuse the numbers of its successors.
+    const bool is_on_other_branch =
+        !previous.branch_points.empty() && std::ranges::count(previous.branch_points, point) == 0;
+    return point.start_sequence < last_kept && (point.generation > previous.generation || is_on_other_branch);
   };
-  if (!previous.branch_points.empty() &&
-      std::ranges::any_of(next.branch_points | std::views::drop(1), is_on_other_branch)) {
-    return true;
-  }
-  if (applied <= find_decided_sequence(previous, next)) return false;
-  return next.branch_points.empty() || std::ranges::any_of(next.branch_points, [&](const BranchPoint& point) {
-           return point.generation > previous.generation && point.start_sequence < applied;
-         });
+  if (std::ranges::any_of(next.branch_points | std::views::drop(1), is_missed_branch)) return true;
+  const bool is_summarized = next.branch_points.empty() || next.branch_points.front().generation > previous.generation;
+  return is_summarized && last_kept > find_decided_sequence(previous, next);
 }
 
 std::uint64_t count_lost_mutations(const Configuration& configuration, HistoryPosition position) {

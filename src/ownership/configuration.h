@@ -129,7 +129,7 @@ struct Configuration {
   // that returns with mutations beyond start_sequence then continues the history, and keeps them (R18).
   Generation stopped_since = 0;
   // Oldest first. The first one summarizes those that were removed or never recorded: it has their highest generation
-  // and their lowest start sequence. Empty in a claim, and if a version without this field chose the configuration.
+  // and the start sequence 0. Empty in a claim, and if a version without this field chose the configuration.
   std::vector<BranchPoint> branch_points;
   ReportedLoss reported_loss;
   bool operator==(const Configuration&) const = default;

@@ -118,7 +118,7 @@ MUTATIONS = [
     force_false("R18-returning-copy-dropped", "node/volume.cpp", "next.stopped_since != 0", "fleet_test"),
     Mutation("R18-tail-is-merged", "node/owner_role.cpp", "co_await fetch_tail(volume_);", "", "fleet_test"),
     force_false("R19-diverged-copy-kept", "node/volume.cpp",
-                "may_have_diverged(get_copy().applied, get_configuration(), next)"),
+                "may_have_diverged(last_kept, get_configuration(), next)"),
     force_false("R19-restart-is-no-branch-point", "ownership/successor.cpp",
                 "!has_copy_in_listed_boot(record.configuration, input)"),
     Mutation("R19-branch-point-forgotten", "ownership/successor.cpp",

@@ -37,6 +37,14 @@ class LostWrites : public LostDiskFixture {
       restart_with_disk(copy, old_disks[copy.name]);
   }
 
+  void roll_back_all_nodes() {
+    for (SimulatedHost& host : cluster->hosts) {
+      host.crash(true);
+      host.replace_disk(old_disks[host.get_name()]);
+    }
+    cluster->start_hosts();
+  }
+
   void fail_over_to_mirror(const std::function<bool()>& is_interrupted = [] { return false; }) {
     stop_node(configuration.owner);
     const Target mirror{configuration.volume, configuration.mirror.id, configuration.generation};
@@ -185,13 +193,24 @@ TEST_F(UnnoticedLoss, DiskFromAGenerationThatAllMembersForgotIsRebuilt) {
   ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.iops_limit = 999}, "test")));
   cluster->simulator.run_for(1s);
   const StoreImage diverged_disk = copy_disks()[configuration.mirror.name];
-  for (SimulatedHost& host : cluster->hosts) {
-    host.crash(true);
-    host.replace_disk(old_disks[host.get_name()]);
-  }
-  cluster->start_hosts();
+  roll_back_all_nodes();
   change_generations(3);
   expect_rebuild(diverged_disk);
+}
+
+TEST_F(LostWrites, TailFromAGenerationThatAllMembersForgotIsRemoved) {
+  const auto change_generation = [&](std::uint64_t iops_limit) {
+    ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.iops_limit = iops_limit}, "test")));
+  };
+  for (const std::uint64_t iops_limit : {1000, 1001, 1002}) change_generation(iops_limit);
+  write_block(1, 'b');
+  const StoreImage diverged_disk = copy_disks()[configuration.mirror.name];
+  ASSERT_EQ(diverged_disk.get_copy(configuration.volume).state.tail.size(), 1);
+  roll_back_all_nodes();
+  write_block(2, 'c');
+  for (const std::uint64_t iops_limit : {2000, 2001, 2002}) change_generation(iops_limit);
+  restart_with_disk(configuration.mirror, diverged_disk);
+  expect_content({"a\0c", 3});
 }
 
 // The witness has not heard of the last two writes, but their client still runs.

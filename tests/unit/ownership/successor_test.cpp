@@ -127,6 +127,16 @@ TEST(BranchPoints, CondemnACopyWhoseLineageIsNoLongerKnown) {
   EXPECT_FALSE(may_have_diverged(old_record.start_sequence, old_record, record.configuration));
 }
 
+TEST(BranchPoints, CondemnACopyWhoseOwnGenerationStartedOnAForgottenBranch) {
+  Record forgotten = make_record();
+  advance_record(forgotten, 2, false, 0);
+  Record record = make_record();
+  record.configuration.generation += 2;
+  advance_record(record, 1, true, 0);
+  advance_record(record, 2 * kHistoryLimit, false, 0);
+  EXPECT_TRUE(may_have_diverged(forgotten.configuration.start_sequence, forgotten.configuration, record.configuration));
+}
+
 TEST(BranchPoints, AreNotAssumedToBeCompleteIfAnEarlierVersionOmittedThem) {
   Record record = make_record();
   const Configuration old_record = record.configuration;
