@@ -21,6 +21,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} volumes have fewer than two complete, serving copies. See fhv status."
+      - alert: FhvVolumeDetached
+        expr: max(fhv_fleet_volumes{state="detached"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes refuse I/O after a detach verb or during an offline move. See fhv scan."
       - alert: FhvNodeUnreachable
         expr: max by (node, rack) (fhv_fleet_node_up) == 0
         for: 5m

@@ -10,14 +10,15 @@ tests:
       - {series: 'fhv_fleet_node_up{node="n1", instance="b"}', values: 1x60}
       - {series: 'fhv_fleet_node_free_bytes{node="n1"}', values: 50x10 5x50}
       - {series: 'fhv_fleet_node_capacity_bytes{node="n1"}', values: 100x60}
-      - {series: 'fhv_fleet_volumes_with_lost_writes', values: _x11 1x90}
-      - {series: 'fhv_store_log_damage_total{instance="n4"}', values: _x11 1x90}
+      - {series: 'fhv_fleet_volumes_with_lost_writes', values: 0x10 1x50}
+      - {series: 'fhv_fleet_volumes{state="detached"}', values: 0x10 1x50}
       - {series: 'fhv_fleet_stalled_moves', values: 0x10 1x50}
       - {series: 'fhv_fleet_node_draining{node="n2"}', values: 1x60}
       - {series: 'fhv_fleet_node_roles{node="n2"}', values: 4x60}
       - {series: 'fhv_fleet_moves', values: 4x10 0x50}
       - {series: 'fhv_orchestrator_scan_age_seconds', values: 5x10}
-      - {series: 'fhv_checksum_repairs_total{instance="n3"}', values: 0x10 1x50}
+      - {series: 'fhv_checksum_repairs_total{instance="n3"}', values: _x11 1x90}
+      - {series: 'fhv_store_log_damage_total{instance="n4"}', values: _x11 1x90}
     promql_expr_test:
       - {expr: 'ALERTS', eval_time: 10m, exp_samples: []}
       - expr: 'count by (alertname, node) (ALERTS{alertstate="firing"})'
@@ -26,6 +27,7 @@ tests:
           - {labels: '{alertname="FhvVolumeStateUnknown"}', value: 1}
           - {labels: '{alertname="FhvWritesLost"}', value: 1}
           - {labels: '{alertname="FhvVolumeDegraded"}', value: 1}
+          - {labels: '{alertname="FhvVolumeDetached"}', value: 1}
           - {labels: '{alertname="FhvNodeUnreachable", node="n0"}', value: 1}
           - {labels: '{alertname="FhvNodeAlmostFull", node="n1"}', value: 1}
           - {labels: '{alertname="FhvMoveStalled"}', value: 1}
