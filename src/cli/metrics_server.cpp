@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/try.h"
+#include "cli/server_options.h"
 #include "io/socket_address.h"
 #include "volume/file/export_rules.h"
 
@@ -36,11 +37,8 @@ Task<> serve_metrics(const std::vector<file::ExportRule>& networks, HttpExchange
 Result<std::unique_ptr<HttpServer>> start_metrics_server(const Arguments& arguments) {
   if (!arguments.has_value("--metrics-listen")) return nullptr;
   const std::string address = arguments.get_text("--metrics-listen");
-  std::vector<file::ExportRule> networks{*file::parse_network("127.0.0.0/8"), *file::parse_network("::1")};
-  for (const std::string& text : arguments.get_list("--metrics-allow")) {
-    FHV_TRY_VALUE(return, network, file::parse_network(text));
-    networks.push_back(network);
-  }
+  FHV_TRY_VALUE(return, networks, parse_networks(arguments, "--metrics-allow"));
+  networks.insert(networks.end(), {*file::parse_network("127.0.0.0/8"), *file::parse_network("::1")});
   FHV_TRY_VALUE(return, addresses, resolve_address(address, true));
   if (!arguments.has_value("--metrics-allow") && !std::ranges::all_of(addresses, &SocketAddress::is_local)) {
     log_message(LogLevel::warning, "--metrics-listen {} refuses other machines until --metrics-allow names them",

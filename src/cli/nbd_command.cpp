@@ -1,8 +1,10 @@
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "cli/command.h"
 #include "cli/metrics_server.h"
 #include "cli/output.h"
+#include "cli/server_options.h"
 #include "cli/service_manager.h"
 #include "gateway/nbd/server.h"
 #include "io/threads.h"
@@ -10,15 +12,11 @@
 namespace fhv {
 namespace {
 
-constexpr std::size_t kDefaultThreadCount = 4, kMaxThreadCount = 256;
+constexpr std::size_t kMaxDefaultThreadCount = 4;
 
 Status run_nbd_gateway(const Arguments& arguments) {
-  std::vector<file::ExportRule> allowed_networks;
-  for (const std::string& text : arguments.get_list("--allow")) {
-    const Result<file::ExportRule> network = file::parse_network(text);
-    if (!network) return std::unexpected(network.error());
-    allowed_networks.push_back(*network);
-  }
+  FHV_TRY_VALUE(return, allowed_networks, parse_networks(arguments, "--allow"));
+  FHV_TRY_VALUE(return, thread_count, get_thread_count(arguments, kMaxDefaultThreadCount));
   const Duration retry_timeout = arguments.get_duration("--retry-timeout");
   const nbd::ServerOptions options{
       .cluster_directory = arguments.cluster_directory,
@@ -30,13 +28,8 @@ Status run_nbd_gateway(const Arguments& arguments) {
                   .is_read_only = arguments.has_value("--read-only"),
                   .attach_timeout = std::max(nbd::ExportOptions{}.attach_timeout, retry_timeout)},
       .client = {.retry_timeout = retry_timeout},
-      .thread_count =
-          arguments.find_number("--threads").value_or(std::min(kDefaultThreadCount, count_available_cpus())),
+      .thread_count = thread_count,
       .max_connection_count = arguments.get_number("--max-connections")};
-  if (options.thread_count == 0 || options.thread_count > kMaxThreadCount) {
-    return make_error(ErrorCode::invalid_argument, "--threads {} is not between 1 and {}", options.thread_count,
-                      kMaxThreadCount);
-  }
   if (arguments.has_value("--exclusive")) {
     if (Status status = block::validate_holder(options.exports.holder); !status) return status;
   }
@@ -54,10 +47,7 @@ const CommandRegistration kNbdGateway({
     .summary = "Serve block volumes over NBD; the export name is the volume name",
     .parameters =
         {{.name = "--listen", .help = "HOST:PORT or unix:PATH", .type = ValueType::address, .is_required = true},
-         {.name = "--retry-timeout",
-          .help = "Retry refused requests for this long before closing the connection",
-          .type = ValueType::duration,
-          .default_value = "0"},
+         make_retry_parameter("closing the connection"),
          {.name = "--allow",
           .help = "An address or network, such as 10.1.0.0/16, that may connect; required beyond loopback",
           .type = ValueType::address,
@@ -65,7 +55,7 @@ const CommandRegistration kNbdGateway({
          {.name = "--export", .help = "Serve only this volume (default: all)", .is_repeated = true},
          {.name = "--exclusive", .help = "Attach volumes exclusively under this holder name, such as the host name"},
          {.name = "--read-only", .help = "Refuse all modifications", .type = ValueType::flag},
-         {.name = "--threads", .help = "Serving threads (default: one per CPU, up to 4)", .type = ValueType::integer},
+         make_threads_parameter(kMaxDefaultThreadCount),
          {.name = "--max-connections",
           .help = "Close connections beyond this number",
           .type = ValueType::integer,

@@ -4,6 +4,7 @@
 #include "base/try.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/server_options.h"
 #include "cli/service_manager.h"
 #include "io/socket_address.h"
 #include "orchestrator/api.h"
@@ -14,14 +15,10 @@ namespace {
 
 // Returns the options of the HTTP server, whose address is empty if there is to be none.
 Result<HttpServerOptions> make_server_options(const Arguments& arguments, const Inventory& inventory) {
-  HttpServerOptions options{
-      .address = arguments.has_value("--listen") ? arguments.get_text("--listen") : inventory.orchestrator_address,
-      .certificate_file = arguments.get_text("--tls-certificate"),
-      .key_file = arguments.get_text("--tls-key"),
-      .max_connection_count = 256};
-  if (options.certificate_file.empty() != options.key_file.empty()) {
-    return make_error(ErrorCode::invalid_argument, "--tls-certificate and --tls-key must be given together");
-  }
+  const std::string address =
+      arguments.has_value("--listen") ? arguments.get_text("--listen") : inventory.orchestrator_address;
+  FHV_TRY_VALUE(return, options, make_http_options(arguments, address));
+  options.max_connection_count = 256;
   if (options.address == "none") options.address.clear();
   return options;
 }
@@ -113,10 +110,8 @@ const CommandRegistration kRun({
                     .help = "How long a silent node may take to return before it loses its witness roles",
                     .type = ValueType::duration,
                     .default_value = "60s"},
-                   {.name = "--tls-certificate",
-                    .help = "A PEM certificate chain, to serve HTTPS",
-                    .type = ValueType::path},
-                   {.name = "--tls-key", .help = "The PEM private key of --tls-certificate", .type = ValueType::path}},
+                   kTlsCertificateParameter,
+                   kTlsKeyParameter},
     .run = run_server<run_process>,
 });
 

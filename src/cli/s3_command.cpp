@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/metrics_server.h"
 #include "cli/output.h"
+#include "cli/server_options.h"
 #include "cli/service_manager.h"
 #include "gateway/s3/gateway.h"
 #include "gateway/s3/text.h"
@@ -13,7 +14,6 @@ namespace fhv {
 namespace {
 
 constexpr std::size_t kMaxDefaultThreadCount = 8;
-constexpr std::size_t kMaxThreadCount = 256;
 constexpr std::size_t kMaxConnectionCount = 8192;
 
 struct GatewayPlan {
@@ -55,19 +55,9 @@ Task<Status> serve_s3(GatewayPlan& plan, std::size_t thread_index) {
 }
 
 Status run_s3_gateway(const Arguments& arguments) {
-  GatewayPlan plan{arguments};
-  plan.http = {.address = arguments.get_text("--listen"),
-               .certificate_file = arguments.get_text("--tls-certificate"),
-               .key_file = arguments.get_text("--tls-key")};
-  if (plan.http.certificate_file.empty() != plan.http.key_file.empty()) {
-    return make_error(ErrorCode::invalid_argument, "--tls-certificate and --tls-key must be given together");
-  }
-  plan.thread_count =
-      arguments.find_number("--threads").value_or(std::min(count_available_cpus(), kMaxDefaultThreadCount));
-  if (plan.thread_count == 0 || plan.thread_count > kMaxThreadCount) {
-    return make_error(ErrorCode::invalid_argument, "--threads is {}; expected 1 to {}", plan.thread_count,
-                      kMaxThreadCount);
-  }
+  FHV_TRY_VALUE(return, http, make_http_options(arguments, arguments.get_text("--listen")));
+  FHV_TRY_VALUE(return, thread_count, get_thread_count(arguments, kMaxDefaultThreadCount));
+  GatewayPlan plan{.arguments = arguments, .http = http, .thread_count = thread_count};
   if (plan.http.address.starts_with("unix:")) plan.thread_count = 1;
   plan.http.is_shared = plan.thread_count > 1;
   plan.http.max_connection_count = kMaxConnectionCount / plan.thread_count;
@@ -91,14 +81,9 @@ const CommandRegistration kGatewayS3({
     .summary = "Serve buckets over the S3 protocol",
     .parameters =
         {{.name = "--listen", .help = "HOST:PORT to listen on", .type = ValueType::address, .is_required = true},
-         {.name = "--retry-timeout",
-          .help = "How long to retry a request that is refused during a move, before answering 503 SlowDown",
-          .type = ValueType::duration,
-          .default_value = "0"},
-         {.name = "--tls-certificate",
-          .help = "A PEM certificate chain; serve HTTPS instead of HTTP",
-          .type = ValueType::path},
-         {.name = "--tls-key", .help = "The PEM private key of --tls-certificate", .type = ValueType::path},
+         make_retry_parameter("answering 503 SlowDown"),
+         kTlsCertificateParameter,
+         kTlsKeyParameter,
          {.name = "--domain",
           .help = "A host name of this gateway; the Host BUCKET.DOMAIN names a bucket",
           .is_repeated = true,
@@ -110,9 +95,7 @@ const CommandRegistration kGatewayS3({
           .help = "Memory for the data of small objects; 0 disables the cache",
           .type = ValueType::size,
           .default_value = "256M"},
-         {.name = "--threads",
-          .help = "The number of threads (default: one per CPU, at most 8)",
-          .type = ValueType::integer},
+         make_threads_parameter(kMaxDefaultThreadCount),
          kMetricsListenParameter,
          kMetricsAllowParameter},
     .run = run_s3_gateway,

@@ -31,6 +31,7 @@ std::vector<std::string> list_version_counts(const NodeTable& nodes) {
     if (node.status) ++node_counts[get_version(*node.status)];
   }
   std::vector<std::string> texts;
+  texts.reserve(node_counts.size());
   for (const auto& [version, count] : node_counts) texts.push_back(fmt::format("{} with version {}", count, version));
   return texts;
 }

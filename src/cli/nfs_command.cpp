@@ -3,9 +3,9 @@
 #include "cli/command.h"
 #include "cli/metrics_server.h"
 #include "cli/output.h"
+#include "cli/server_options.h"
 #include "cli/service_manager.h"
-#include "cli/units.h"
-#include "gateway/fuse/mount.h"
+#include "client/file_client.h"
 #include "gateway/nfs/server.h"
 #include "rpc/cluster_secret.h"
 #include "volume/file/export_rules.h"
@@ -14,35 +14,6 @@ namespace fhv {
 namespace {
 
 const Parameter kTreeParameter{.name = "NAME", .help = "The file tree", .is_required = true};
-
-Parameter make_retry_parameter(std::string_view failure) {
-  return {.name = "--retry-timeout",
-          .help = fmt::format("Retry refused requests for this long before failing them with {}", failure),
-          .type = ValueType::duration,
-          .default_value = "0"};
-}
-
-Task<Status> run_mount(const Arguments& arguments, Transport& transport) {
-  const file::MountOptions options{arguments.get_text("MOUNTPOINT"), arguments.get_duration("--session-timeout"),
-                                   arguments.get_duration("--cache-timeout")};
-  if (options.session_timeout < file::kMinSessionTimeoutMs * 1ms ||
-      options.session_timeout > file::kMaxSessionTimeoutMs * 1ms) {
-    co_return make_error(ErrorCode::invalid_argument, "--session-timeout {} is not between {} and {}",
-                         arguments.get_text("--session-timeout"), format_duration(file::kMinSessionTimeoutMs * 1ms),
-                         format_duration(file::kMaxSessionTimeoutMs * 1ms));
-  }
-  const auto metrics = start_metrics_server(arguments);
-  if (!metrics) co_return make_failure(metrics.error());
-  const std::unique_ptr<Client> client = create_client(transport, {arguments.get_duration("--retry-timeout")});
-  const Result<file::FileClient> tree = co_await file::open_file_tree(*client, arguments.get_text("NAME"));
-  if (!tree) co_return std::unexpected(tree.error());
-  const auto mount = co_await file::mount_file_tree(*tree, options);
-  if (!mount) co_return std::unexpected(mount.error());
-  print_result(arguments.is_json, {{"mountpoint", options.mountpoint.string()}},
-               fmt::format("Mounted {} on {}", arguments.get_text("NAME"), options.mountpoint.string()));
-  notify_readiness();
-  co_return co_await (*mount)->serve();
-}
 
 Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
   const std::string address = arguments.get_text("--listen");
@@ -114,25 +85,6 @@ Task<Status> set_export(const Arguments& arguments, Transport& transport) {
   co_return Status{};
 }
 
-const CommandRegistration kMount({
-    .name = "mount",
-    .summary = "Mount a file tree through FUSE, in the foreground",
-    .parameters = {kTreeParameter,
-                   {.name = "MOUNTPOINT", .help = "A directory", .type = ValueType::path, .is_required = true},
-                   make_retry_parameter("EAGAIN"),
-                   {.name = "--session-timeout",
-                    .help = "Other mounts take over this mount's locks once it is silent for this long",
-                    .type = ValueType::duration,
-                    .default_value = "30s"},
-                   {.name = "--cache-timeout",
-                    .help = "Cache names and attributes for this long; other mounts' changes to them appear that late",
-                    .type = ValueType::duration,
-                    .default_value = "0"},
-                   kMetricsListenParameter,
-                   kMetricsAllowParameter},
-    .run = run_server<run_mount>,
-});
-
 const CommandRegistration kNfsGateway({
     .name = "gateway nfs",
     .summary = "Serve each file tree as /NAME over NFSv3, to the clients that its export rules admit",
@@ -140,7 +92,7 @@ const CommandRegistration kNfsGateway({
                     .help = "HOST:PORT, for both MOUNT and NFS",
                     .type = ValueType::address,
                     .is_required = true},
-                   make_retry_parameter("NFS3ERR_JUKEBOX"),
+                   make_retry_parameter("answering NFS3ERR_JUKEBOX"),
                    kMetricsListenParameter,
                    kMetricsAllowParameter},
     .run = run_server<run_nfs_gateway>,
