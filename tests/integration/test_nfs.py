@@ -177,6 +177,32 @@ def test_resent_call_is_recognized_after_4095_others(gateway, tree, byte_order):
     assert client.call(*call, xid=xids[0]) == reply
 
 
+def test_redundant_chmod_is_checked_and_its_resend_undoes_nothing(gateway, tree):
+    client, other_client = NfsClient(gateway), NfsClient(gateway)
+    file = client.create_file(client.mount(tree), b"file")
+    other_client.mount(tree)
+
+    def change_mode(sender, mode, **options):
+        return sender.call(nfs.SETATTR, file, 1, mode, *nfs.NO_ATTRIBUTES, **options)  # The last word is the guard.
+
+    def get_mode():
+        return int.from_bytes(client.call(nfs.GETATTR, file)[1][4:8], "big")
+
+    def keeps_change_time(xid):
+        change_time = change_mode(client, 0o600)[1][-8:]
+        status, result = change_mode(client, 0o600, xid=xid)
+        assert status == nfs.OK
+        assert change_mode(other_client, 0o640)[0] == change_mode(client, 0o600, xid=xid)[0] == nfs.OK
+        assert get_mode() == 0o640
+        assert change_mode(client, 0o600)[0] == nfs.OK and get_mode() == 0o600
+        client.uid = 1002
+        assert change_mode(client, 0o600)[0] == nfs.PERM
+        client.uid = 1001
+        return result[-8:] == change_time
+
+    assert any(keeps_change_time(xid) for xid in range(1000))
+
+
 def test_detached_tree_gives_jukebox_except_to_a_possible_resend(shared_cluster, tree):
     metrics_address = f"127.0.0.1:{reserve_port()}"
     gateway = shared_cluster.start_gateway("nfs", "--metrics-listen", metrics_address)

@@ -4,14 +4,12 @@
 
 #include "base/metrics.h"
 #include "gateway/fuse/request.h"
-#include "volume/file/permissions.h"
+#include "volume/file/redundant_changes.h"
 
 namespace fhv::file {
 namespace {
 
 constexpr std::uint64_t kStatfsBlockSize = 4 * kKiB;
-// The longest timer tick of Linux, within which local file systems also keep a change time.
-constexpr Duration kChangeTimeGranularity = 10ms;
 
 void reply_attributes(FuseRequest& request, const Attributes& attributes) {
   const struct stat status = convert_attributes(attributes);
@@ -41,23 +39,11 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info) {
   reply_attributes(request, reply->attributes);
 }
 
-// True if `changes` are permitted, and would alter only the change time. An extraction by root has one for each file.
-bool is_redundant(const Caller& caller, const Attributes& file, const AttributeChanges& changes) {
-  return !changes.size && !changes.access_time && !changes.modify_time && is_owner_or_root(caller, file) &&
-         (file.mode & (S_ISUID | S_ISGID)) == 0 && changes.uid.value_or(file.uid) == file.uid &&
-         changes.gid.value_or(file.gid) == file.gid && ((changes.mode.value_or(file.mode) ^ file.mode) & ALLPERMS) == 0;
-}
-
-// A redundant change just after another change is answered with a read (journal/file-throughput.md).
 Task<FileResult<Attributes>> apply_attribute_changes(MountState& mount, Caller caller, SetAttributes command) {
-  if (mount.last_changed_file.inode == command.inode &&
-      is_redundant(caller, mount.last_changed_file, command.changes)) {
+  if (alters_only_change_time(command, mount.last_changed_file)) {
     const auto current = co_await mount.session.execute(caller, GetAttributes{command.inode});
     if (!current) co_return std::unexpected(current.error());
-    const Duration age(current->current_time - current->attributes.change_time);
-    if (age >= 0s && age < kChangeTimeGranularity && is_redundant(caller, current->attributes, command.changes)) {
-      co_return current->attributes;
-    }
+    if (is_redundant(command, *current)) co_return current->attributes;
   }
   const FileResult<Attributes> reply = co_await mount.session.execute(std::move(caller), command);
   if (reply) mount.last_changed_file = *reply;

@@ -42,7 +42,9 @@ std::uint64_t KernelInodes::add_lookup(InodeNumber inode, bool is_for_stat) {
 
 void KernelInodes::remove_lookups(InodeNumber inode, std::uint64_t lookup_count) {
   const auto entry = entries_.find(inode);
-  if (entry != entries_.end() && (entry->second.lookup_count -= lookup_count) == 0) entries_.erase(entry);
+  if (entry == entries_.end()) return;
+  entry->second.lookup_count -= lookup_count;
+  if (entry->second.lookup_count == 0) entries_.erase(entry);
 }
 
 bool KernelInodes::may_be_referenced(InodeNumber inode) const {

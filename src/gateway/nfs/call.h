@@ -24,13 +24,17 @@ class NfsCall {
   FileResult<EntryName> resolve_entry(const diropargs3& entry);
   std::string make_handle(InodeNumber inode) const { return service.handles.encode_handle({volume, inode}); }
 
+  std::uint64_t get_number() const { return id_.number; }
+  // True if the client may have sent this call on an earlier connection too.
+  bool may_be_resend() const { return start_time_ < peer.resend_deadline; }
+
   // Runs `command` in the call's tree.
   //
   // After NFS3ERR_JUKEBOX a client retries under a new transaction id, which is not deduplicated. A mutation that may
   // already have run is therefore never reported as refused (R10): it is repeated here until its outcome is known.
   template <typename Request>
   Task<FileResult<typename Request::Reply>> execute(Request command, Bytes payload = {}) {
-    bool may_have_run = Request::kIsMutation && start_time_ < peer.resend_deadline;
+    bool may_have_run = Request::kIsMutation && may_be_resend();
     while (true) {
       const FileResult<FileClient> tree = co_await open_tree();
       FileResult<typename Request::Reply> reply = std::unexpected(tree ? 0 : tree.error());

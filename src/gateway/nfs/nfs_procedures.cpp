@@ -4,7 +4,10 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "gateway/nfs/call.h"
+#include "volume/file/redundant_changes.h"
 
 namespace fhv::file {
 namespace {
@@ -31,13 +34,35 @@ Outcome get_attributes(NfsCall& call, const nfs_fh3& handle) {
   co_return call.add_result(xdr_fattr3, make_fattr(call.volume, reply->attributes));
 }
 
+// Yields the file's attributes if `command` needs no mutation.
+//
+// No record then stops another copy of the call, which could undo a later change. So a call that an earlier connection
+// may have carried always mutates, and this connection remembers the others. A client sends a call on a later
+// connection only if it has no reply, and that copy then runs in the call's place.
+Task<std::optional<Attributes>> try_redundant_change(NfsCall& call, SetAttributes command) {
+  if (call.may_be_resend() || !alters_only_change_time(command, call.peer.last_changed_file)) co_return std::nullopt;
+  const auto current = co_await call.execute(GetAttributes{command.inode});
+  if (!current || !is_redundant(command, *current)) co_return std::nullopt;
+  std::deque<std::uint64_t>& calls = call.peer.unrecorded_calls;
+  if (calls.size() == kMaxSlotCount) calls.pop_front();
+  calls.push_back(call.get_number());
+  co_return current->attributes;
+}
+
 Outcome set_attributes(NfsCall& call, const SETATTR3args& arguments) {
   const auto inode = call.resolve_handle(arguments.object);
   FHV_CO_RETURN_IF_ERROR(inode);
   SetAttributes command{*inode, convert_sattr(arguments.new_attributes), DataAccess::by_mode_or_owner};
   if (arguments.guard != nullptr) command.expected_change_time = convert_nfs_time(*arguments.guard);
+  if (std::ranges::count(call.peer.unrecorded_calls, call.get_number()) > 0)
+    co_return call.add_result(xdr_wcc_data, {});
+  if (const std::optional<Attributes> file = co_await try_redundant_change(call, command)) {
+    const PreviousAttributes previous{file->inode, file->size, file->modify_time, file->change_time};
+    co_return call.add_result(xdr_wcc_data, make_wcc_data(call.volume, {previous}, *file));
+  }
   const auto reply = co_await call.execute(command);
   FHV_CO_RETURN_IF_ERROR(reply);
+  call.peer.last_changed_file = *reply;
   co_return call.add_result(xdr_wcc_data, call.describe_change(*reply));
 }
 
@@ -94,6 +119,7 @@ Outcome write_file(NfsCall& call, const WRITE3args& arguments) {
   const auto reply = co_await call.execute(Write{*inode, arguments.offset, DataAccess::by_mode_or_owner},
                                            call.trailing_arguments.slice(0, arguments.count));
   FHV_CO_RETURN_IF_ERROR(reply);
+  call.peer.last_changed_file = *reply;
   co_return call.add_result(xdr_WRITE3resok, {call.describe_change(*reply), arguments.count, FILE_SYNC, kVerifier});
 }
 

@@ -2,6 +2,7 @@
 
 // The NFS version 3 and MOUNT version 3 programs, independent of the socket.
 
+#include <deque>
 #include <set>
 
 #include "client/client.h"
@@ -18,6 +19,9 @@ struct NfsPeer {
   // have run already, on this gateway or another.
   Instant resend_deadline;
   std::set<std::uint64_t> pending_calls;
+  Attributes last_changed_file;  // From the latest reply to a WRITE or a SETATTR. It may be out of date.
+  // The latest redundant SETATTR calls, which were answered with a read and so left no record in the tree.
+  std::deque<std::uint64_t> unrecorded_calls;
 };
 
 struct NfsService {

@@ -80,7 +80,9 @@ FileResult<GetAttributes::Reply> run_command(Tree& tree, const GetAttributes& co
   if (command.is_opening && inode->attributes.link_count == 0 && !is_orphan_held_by_caller(tree, command.inode)) {
     return std::unexpected(ESTALE);
   }
-  return GetAttributes::Reply{inode->attributes, get_granted_access(tree.caller, inode->attributes), tree.current_time};
+  const Attributes& file = inode->attributes;
+  return GetAttributes::Reply{file, get_granted_access(tree.caller, file), tree.current_time,
+                              is_owner_or_root(tree.caller, file) && !tree.is_export_read_only};
 }
 
 FileResult<Attributes> run_command(Tree& tree, const SetAttributes& command) {

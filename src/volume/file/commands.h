@@ -116,6 +116,7 @@ struct GetAttributes {
     Attributes attributes;
     std::uint32_t granted_access = 0;  // R_OK, W_OK and X_OK bits.
     Timestamp current_time = 0;        // On the owner's clock.
+    bool may_change_mode = false;      // The caller is root or the owner, and its export is not read-only.
   };
   InodeNumber inode = 0;
   bool is_opening = false;  // Fails with ESTALE for an unlinked file that Caller::session no longer holds.

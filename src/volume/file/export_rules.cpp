@@ -92,6 +92,7 @@ FileResult<void> apply_export_rules(Tree& tree, bool is_mutation) {
   for (const ExportRule& rule : load_export_rules(tree)) {
     if (!matches_address(rule, tree.caller.export_address)) continue;
     if (rule.is_read_only && is_mutation) return std::unexpected(EROFS);
+    tree.is_export_read_only = rule.is_read_only;
     if (rule.squashes_root) squash_root(tree.caller);
     return {};
   }

@@ -96,6 +96,7 @@ class Tree {
 
   Transaction& transaction;
   Caller caller;
+  bool is_export_read_only = false;
   const Bytes& payload;
   const Timestamp current_time;
   std::optional<Error> format_error;

@@ -184,6 +184,18 @@ TEST_F(FileTreeTest, AppliesTheFirstMatchingExportRule) {
   EXPECT_EQ(create_from("127.0.0.1"), -kExportDenied);
 }
 
+TEST_F(FileTreeTest, ExportRulesDecideWhoMayChangeAMode) {
+  ASSERT_TRUE(tree.execute(
+      {}, SetExportRules{{*parse_export_rule("10.0.0.1,no_root_squash"),
+                          *parse_export_rule("10.0.0.2,ro,no_root_squash"), *parse_export_rule("10.0.0.3")}}));
+  const auto may_change_from = [&](const std::string& address) {
+    return tree.execute({.export_address = *parse_export_address(address)}, GetAttributes{kRootInode})->may_change_mode;
+  };
+  EXPECT_TRUE(may_change_from("10.0.0.1"));
+  EXPECT_FALSE(may_change_from("10.0.0.2"));
+  EXPECT_FALSE(may_change_from("10.0.0.3"));
+}
+
 TEST(ExportRule, ParsesAndFormats) {
   EXPECT_EQ(format_export_rule(*parse_export_rule("10.0.0.0/8")), "10.0.0.0/8,rw,root_squash");
   EXPECT_EQ(format_export_rule(*parse_export_rule("fd00::/16,ro,no_root_squash")), "fd00::/16,ro,no_root_squash");
