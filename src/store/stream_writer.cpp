@@ -26,7 +26,7 @@ constexpr std::uint64_t kWritesPerCreation = 64;
 // Prewriting doubles the bytes written, and saves the file system's metadata update, which is about 8 KiB and two more
 // requests. Above that size it pays only for a stream whose throughput is limited by the latency of its writes.
 constexpr std::uint64_t kMaxPrewrittenWriteSize = 16 * kKiB;
-constexpr std::uint64_t kMaxBusyPrewrittenWriteSize = 96 * kKiB;
+constexpr std::uint64_t kMaxBusyPrewrittenWriteSize = 56 * kKiB;
 constexpr Duration kBusyWriteInterval = 1ms;
 constexpr std::uint64_t kWritesBeforePrewrite = 32;
 // A log write can wait for a whole prewrite, so a stream of small writes has small ones.
