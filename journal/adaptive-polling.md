@@ -37,3 +37,40 @@ other side.
 Forced on at a load average of 55 to 88, polling was a loss: depth-1 reads fell from 1,980 (643–2,813) to 1,138 (818–1,138)
 per second, and depth-32 writes from 6,230 (4,740–9,921) to 3,919 (2,755–5,467). The policy therefore reads the current
 number of runnable threads from `/proc/loadavg`, at most every 10 ms and only while events are frequent.
+
+## Polling only where it pays
+
+The guess above, that polling spends only CPUs that nothing else wants, ignored that the CPU per write is a target too.
+Three rules followed. Each figure is from alternating runs with only that rule switched.
+
+**Only clients' messages count.** A transfer's fragments and timers made short waits, so both ends of every move polled. The
+policy now sums the waits between two frames outside the bulk channel. On an idle 8-vCPU VM (with the non-temporal stores of
+[block-io-path.md](block-io-path.md), which cannot affect the senders):
+
+| measure | before | after |
+|---|---|---|
+| `bench/move --data-size 1G`, six moves: MiB/s | 506 to 628 | 517 to 592 |
+| CPU s per GiB at each sender; at the destination | 1.15 to 1.42; 1.40 to 1.61 | 0.59 to 0.80; 1.04 to 1.13 |
+| Cores of the nodes in a drain of 10 nodes at 100 Mbit/s | 2.76, 2.63, 2.33 | 2.45, 2.24, 2.19 |
+| Its ratio | 1.42, 1.62, 1.65 | 1.30, 1.63, 1.42 |
+
+**Hysteresis.** Summing the waits made more of them exceed 500 µs, and polling kept stopping. Once it has started, the limit
+is now 1 ms. On an idle 32-vCPU VM:
+
+| measure | 500 µs | 1 ms once started |
+|---|---|---|
+| Depth-1 writes/s | 2,138, 2,251, 2,139 | 2,386, 2,355, 2,425 |
+| Their p99 in µs | 889, 897, 823 | 684, 684, 717 |
+| 1 MiB writes/s | 815, 962, 702 | 926, 996, 973 |
+
+**No polling under deep queues.** A node stops for 10 ms when a volume has 24 unapplied writes and another volume is active,
+and an NBD gateway when it has more than 64 requests in progress. Four volumes at depth 32:
+
+| VM | polling: writes/s; CPU s per million | suspended |
+|---|---|---|
+| 32 vCPUs | 63,286, 66,077, 64,126; 93, 91, 92 | 54,606, 61,099, 56,479; 53, 49, 50 |
+| 8 vCPUs, medians of five | 42,387; 92 | 41,185; 79 |
+
+That trades 12% of the writes for 45% of the CPU. One volume at depth 32 still polls, since it loses a quarter to a half of
+its writes otherwise. A rule on the requests' latency was rejected without a trial: without polling, one volume's latency
+(1.6 ms) is that of four volumes with it, so the rule would never start again.

@@ -60,3 +60,58 @@ took 933 MiB/s with new data, and 1,045 and 1,267 when fio reused its buffers.
 At depth 32 the owner's loop is 84% busy with reads: 41% of that is the submission to the virtual disk, and 28% is sockets.
 
 Not yet tried: writing a depth-1 request as 5 KiB instead of padding it to 8 KiB.
+
+## Third round
+
+Alternating runs of 1 to 3 s. The 8-vCPU VM's host had slow and fast periods: one binary read 39,000 and 74,000 blocks per
+second within ten minutes, with no stolen time. Only figures in one row are comparable.
+
+| change | before | after | kept |
+|---|---|---|---|
+| `IORING_SETUP_COOP_TASKRUN`; depth-32 reads/s | 38,667, 37,617, 33,920, 34,530 | 44,075, 42,864, 43,360, 39,455 | yes |
+| The same on 32 vCPUs | 53,521, 48,607, 47,936 | 54,067, 51,002, 43,001 | |
+| A confirmation waits 50 µs after the previous one's reply; depth-32 reads/s, fast period | 69,396, 74,101 | 80,143, 82,189 | as an interval of 70 µs |
+| No interval against 70 µs, on 32 vCPUs | 47,475, 53,895, 44,460 | 54,067, 51,002, 43,001 | |
+| `IORING_SETUP_SQPOLL`, which takes all submission off the loop; depth-32 reads/s | 44,075, 42,864, 43,360, 39,455 | 47,699, 47,073, 43,544, 47,429 | no: it costs a core |
+| The same on 32 vCPUs | 54,067, 51,002, 43,001 | 53,058, 47,712, 53,690 | |
+| The same; depth-1 writes/s | 1,806, 1,903, 1,646, 1,758 | 1,150, 1,602, 1,412, 1,490 | |
+| A second log write waits until it is half as large as the first; depth-32 writes/s on 32 vCPUs | 29,899, 30,260, 28,749 | 36,289, 30,422, 34,145 | yes |
+| The same; four volumes | 54,606, 61,099, 56,479 | 59,079, 62,606, 59,823 | |
+| Non-temporal stores into the log's buffers; CPU s per million 1 MiB writes | 2,844, 2,560, 2,883, 3,043, 3,140 | 2,530, 2,289, 2,669, 2,889, 2,311 | yes; no rate changed |
+| Prewrites that are not durable; depth-1 writes/s | 3,859, 2,513, 2,926, 2,982 | 3,358, 2,487, 2,652, 2,850 | no |
+| Estimated slots and prefetching in the extent cache; its share of a node's profile under sustained writes | 8.7% | 4.4% | yes; no rate changed beyond the noise |
+| Prewriting only below a mean write of 48 KiB instead of 96; four volumes, writes/s | 49,371, 42,975, 55,377, 54,057, 52,042 | 53,835, 49,507, 53,757, 62,311, 58,621 | as 56 KiB |
+| The same; their disk bytes per byte | 4.2 | 2.1 | |
+| Sleeping 50 µs before each wait, to enlarge batches; four volumes | the same writes/s | 43,909, 44,055, 44,706, 50,761, 56,106 | no; it saved no CPU |
+| Three or four log writes in flight; depth-32 writes/s, medians of six | 31,069 | 31,826; 29,421 | no |
+| The write buffer on huge pages; p99 of four volumes in ms | 5.5 | 12.0 | no |
+
+The encoder also reserves its buffer once; that was not timed alone.
+
+The guess was that submission limits deep reads, since it is two fifths of the owner's time. Taking all of it off the loop
+gained 10% on one VM and nothing on the other. Registered buffers and files (3% of the profile) and reads from the mirror,
+which would relieve the same thread, were therefore not built. Timers in the code divide a mean read of 890 µs, in a slow
+period, like this:
+
+| stage | µs |
+|---|---|
+| The disk, as the block layer sees it | 316 |
+| Waiting at the owner for a submission, or for the pass that takes the completion | 190 |
+| The rest of the owner, confirmation included | 40 |
+| The gateway and both ways over TCP | 175 |
+| fio and the Unix socket | 170 |
+
+Reads of holes, which use no disk, reach 92,000 to 112,000 per second with fio's one thread over 90% busy. Every stage is
+thus near its limit at 80,000, and each batches, so none can be removed alone.
+
+A kernel trace of a depth-1 write of 548 µs, in a slow period:
+
+| stage | µs |
+|---|---|
+| From fio's send until both disk writes are issued | 74 |
+| The writes | 103 |
+| Kernel workers start the first flush | 32 |
+| The owner's flush | 71 |
+| The mirror's flush, which waits for it because the copies share one device | 101 |
+| The replies, up to the gateway's send | 100 |
+| fio wakes up | 67 |

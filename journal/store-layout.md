@@ -9,8 +9,8 @@ must be atomic, and must stay revocable until both copies hold it, so an in-plac
 
 Commit d31f305 has both behind `bench/store_benchmark` (`IN_PLACE=1`); the commit "Remove the in-place extent layout"
 takes the loser out. The in-place side is an upper bound: no checksums, no stamp index, no recovery, and large writes go
-in place once, without atomicity. It was compared on the store alone, not in a drain; `merge_256k` and `read_changes` are
-the drain's two halves.
+in place once, without atomicity. This first comparison is of the store alone; `merge_256k` and `read_changes` are the
+drain's two halves. The last section compares whole drains.
 
 Three alternating runs, 2 s per job, four 1 GiB volumes, on a 32-vCPU EPYC VM with one virtio disk. Other programs kept
 the load average between 67 and 167 and used the same disk, so only the large differences mean anything. Requests per
@@ -113,4 +113,31 @@ The redirect-on-write reads ran beside garbage collection, which the 1 MiB job h
 its queue depth. In place wins reads, large overwrites and both halves of a transfer, helped by having no checksums and no
 index. Redirect-on-write stays: it wins small writes by 1.3 to 6.7 times at depth 32 and above, and its slowest transfer, 516
 MiB/s, is still 40 times a 100 Mbit/s link. On 10 Gbit/s links a fragmented volume would be bound by the source's disk.
-The in-place layout has no stamps, so it cannot run under a node or in a drain.
+
+## The comparison in a drain
+
+That in-place layout had no stamps, so it could not run under a node. Commit f16efee has one that can (`FHV_IN_PLACE=1`),
+and 2b0358b removes it. The index keeps the stamps, each object is a sparse file, a tenant's write goes to the log and is
+written back a second later, and a merge is written once, in place. It is again an upper bound: the files have no
+checksums and are never freed.
+
+`bench/drain --nodes 20 --copies 100 --data-size 1600M --kinds block --before 4s --generators 2`, seeds 1 to 3, alternating on
+an otherwise idle 8-vCPU VM. The unthrottled runs add `--tenant-iops 300 --probe-count 4`. All twelve read every byte back
+with no wrong block and no tenant error. The binary was built on e3471d8.
+
+| measure | redirect-on-write | in place |
+|---|---|---|
+| 100 Mbit/s links: drain ratio, at a roofline of 7.5 s | 1.47, 1.45, 1.43 | 1.54, 1.42, 1.32 |
+| p99 of unmoved tenants during that drain, in ms | 68, 62, 66 | 80, 72, 66 |
+| Unthrottled links: drain in s | 2.04, 2.13, 2.60 | 3.38, 3.09, 3.05 |
+| p99 of unmoved tenants before that drain, in ms | 5.1, 3.5, 3.9 | 62, 58, 10 |
+| The same during it | 78, 75, 96 | 43, 73, 67 |
+| `bench/move --data-size 1G`, contiguous: MiB/s | 535, 550, 622 | 409, 466, 535 |
+| Its destination's CPU s per GiB | 1.5, 1.5, 1.4 | 3.3, 2.9, 3.0 |
+| 64 MiB in random 4 KiB blocks of a 4 GiB disk, in s | 0.91, 0.49, 0.37 | 1.03, 0.67, 0.70 |
+
+The guess from the store benchmark was that in place wins both halves of a transfer. On throttled links the layouts are
+equal within the spread. On unthrottled links in place loses, probably because a destination writes into holes and syncs each
+file separately, where one bulk stream serves all volumes. These volumes were written sequentially, so the source's advantage
+on fragmented data did not show. Under the in-place layout, the 4 TiB disk of `bench/move` lost its owner before its moves
+ended; that was not investigated.

@@ -36,3 +36,22 @@ The tree is own code. Debian 12 has no tlx, and Abseil's B-tree fixes a node at 
 |---|---|
 | Collecting at 12.5% live instead of 25% | One run: 64,368 writes/s against 61,545, and 3.0 disk bytes per byte against 3.2. By calculation it needs a fifth more space |
 | Compacting the extent index after 4 checkpoints instead of 2 | Timed only together with the rarer checkpoints. It adds sorted runs to every cache miss, and a crash test then met no compaction |
+
+## Collecting later while space is plentiful
+
+Collecting at 12.5% live was first rejected for its space. But space that nothing else needs costs nothing, so the limit now
+depends on the free space: 12.5% up to half full, and the former 25% at three quarters. Two alternating runs of 35 s on an
+idle 8-vCPU VM, whose host was slower in the second:
+
+| limit | writes/s | CPU s per million | MiB/s that collection reads |
+|---|---|---|---|
+| 25% | 40,143, 43,100 | 95, 90 | 180, 194 |
+| 12.5% | 52,006, 41,523 | 75, 90 | 84, 68 |
+| 6.25% | 54,033, 46,095 | 73, 82 | 31, 26 |
+
+By calculation the segments take 1.85, 2.4 and 3.0 times the live data, and the last step was not worth its space. In runs of
+45 s on 2 GiB, all changes of that day together gave 39,445 and 37,995 writes/s against 37,114 and 36,325.
+
+The guess was that the disk's bandwidth limits this job. On that VM it does not: with and without prewriting, at 690 and
+346 MiB/s of disk writes, a growing store took 41,778 and 39,089 writes/s, and the steady state took as many. The loops were
+55% busy, so the limit is the latency of a batch through four sleeping threads and the flush.
