@@ -19,4 +19,6 @@ copies had lost kept a repairable block waiting for more than a minute. Each ran
 
 A repair needs two complete copies, so it does not help a new mirror whose two sources, the owner and the superseded copy,
 have different damage in one chunk. A transfer therefore halves a failed pull until it has everything before the damage,
-and keeps that position for the next source.
+and keeps that position for the next source. Seed 242211617 showed that this is not enough: the superseded copy was
+damaged in data that the owner had since overwritten, and the owner's first byte after that was damaged too, so neither
+could advance. A pull of one byte now returns the hole before that byte first.

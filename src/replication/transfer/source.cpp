@@ -15,6 +15,16 @@ constexpr std::size_t kMaxInlineBytes = kKiB;
 constexpr std::size_t kMaxStagedBytes = 512 * kMiB;
 constexpr Duration kStagedLifetime = 30s;
 
+// A pull of one byte ends a search for damage. If a hole precedes that byte, the receiver gets the hole first, because
+// an older source can have damaged data there. Returns nullopt if no hole does.
+std::optional<Address> find_data_start(Store& store, VolumeId volume, const ChangeRange& range) {
+  Result<std::vector<ChangeChunk>> chunks = store.split_changes(volume, range, 1, 1);
+  if (!chunks || chunks->front().end.offset == 0) return std::nullopt;
+  Address& address = chunks->front().end;
+  --address.offset;
+  return address > range.start ? std::optional(address) : std::nullopt;
+}
+
 }  // namespace
 
 TransferSource::TransferSource(Store& store, Transport& transport)
@@ -43,6 +53,7 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
   }
   PullChangesReply reply{.tombstone_horizon = copy.tombstone_horizon};
   const std::size_t max_bytes = std::clamp<std::size_t>(request.max_bytes, 1, kMaxPullBytes);
+  if (max_bytes == 1) request.range.end = find_data_start(store_, request.target.volume, range).value_or(range.end);
   Result<ChangeBatch> batch = co_await store_.read_changes(request.target.volume, range, max_bytes);
   if (!batch) co_return std::unexpected(std::move(batch.error()));
   reply.batch = std::move(*batch);

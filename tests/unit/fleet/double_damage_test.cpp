@@ -12,11 +12,13 @@ class DoubleDamage : public LostDiskFixture {
 
   void SetUp() override {
     LostDiskFixture::SetUp();
-    for (std::uint64_t index = 0; index < kBlockCount; ++index) {
-      const Bytes data = Bytes::copy_from(std::string(kBlockSize, static_cast<char>('a' + index)));
-      ASSERT_TRUE(caller->run_task(execute_command(block::Write{.offset = index * kBlockSize}, data)));
-    }
+    for (std::uint64_t index = 0; index < kBlockCount; ++index) write_block(index);
     cluster->simulator.run_for(10s);
+  }
+
+  void write_block(std::uint64_t index) {
+    const Bytes data = Bytes::copy_from(std::string(kBlockSize, static_cast<char>('a' + index)));
+    ASSERT_TRUE(caller->run_task(execute_command(block::Write{.offset = index * kBlockSize}, data)));
   }
 
   void damage_block(const Member& copy, std::uint64_t index) {
@@ -41,6 +43,22 @@ class DoubleDamage : public LostDiskFixture {
   Result<IoReply> read_blocks(std::uint64_t first_index, std::uint64_t count) {
     return caller->run_task(
         execute_command(block::Read{.offset = first_index * kBlockSize, .length = count * kBlockSize}, {}));
+  }
+
+  void replace_mirror() {
+    const VerbRequest failover{.target = get_owner_target(configuration), .verb = Verb::failover};
+    ASSERT_TRUE(caller->call_node(configuration.owner.name, failover));
+  }
+
+  void expect_original_content() {
+    cluster->simulator.run_for(5min);
+    const Result<IoReply> reply = read_blocks(0, kBlockCount);
+    ASSERT_TRUE(reply) << reply.error().message;
+    const Bytes data = Bytes::concatenate(reply->data);
+    for (std::uint64_t index = 0; index < kBlockCount; ++index)
+      EXPECT_EQ(data.view().substr(index * kBlockSize, kBlockSize),
+                std::string(kBlockSize, static_cast<char>('a' + index)));
+    EXPECT_TRUE(is_redundant(scan().volumes.at(configuration.volume)));
   }
 };
 
@@ -69,16 +87,18 @@ TEST_F(DoubleDamage, BlockThatBothCopiesLostDoesNotBlockTheRepairOfOthers) {
 TEST_F(DoubleDamage, NewMirrorIsFilledFromADamagedOwnerAndADamagedSupersededCopy) {
   for (const std::uint64_t index : {1, 3, 5}) damage_block(configuration.owner, index);
   for (const std::uint64_t index : {2, 4, 6}) damage_block(configuration.mirror, index);
-  const VerbRequest failover{.target = get_owner_target(configuration), .verb = Verb::failover};
-  ASSERT_TRUE(caller->call_node(configuration.owner.name, failover));
-  cluster->simulator.run_for(5min);
-  const Result<IoReply> reply = read_blocks(0, kBlockCount);
-  ASSERT_TRUE(reply) << reply.error().message;
-  const Bytes data = Bytes::concatenate(reply->data);
-  for (std::uint64_t index = 0; index < kBlockCount; ++index)
-    EXPECT_EQ(data.view().substr(index * kBlockSize, kBlockSize),
-              std::string(kBlockSize, static_cast<char>('a' + index)));
-  EXPECT_TRUE(is_redundant(scan().volumes.at(configuration.volume)));
+  replace_mirror();
+  expect_original_content();
+}
+
+TEST_F(DoubleDamage, NewMirrorIsFilledIfTheSupersededCopyIsDamagedInOverwrittenData) {
+  damage_block(configuration.mirror, 2);
+  damage_block(configuration.owner, 3);
+  stop_node(configuration.mirror);
+  replace_mirror();
+  write_block(2);
+  start_node(configuration.mirror);
+  expect_original_content();
 }
 
 }  // namespace
