@@ -11,6 +11,12 @@
 namespace fhv {
 namespace {
 
+std::string_view describe_absence(const Member& member, const NodeTable& nodes) {
+  const NodeView* node = nodes.find_node(member.name);
+  if (node == nullptr) return "not in cluster.toml";
+  return node->status ? "erased" : "unreachable";
+}
+
 std::string describe_incomplete_mirror(const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
   if (is_witness_displaced(configuration) && configuration.displacement->is_planned) {
@@ -37,7 +43,7 @@ std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
     const RecordSummary* record = find_record(volume, member.id);
     std::string condition;
     if (nodes.find_status(member) == nullptr) {
-      condition = "unreachable";
+      condition = describe_absence(member, nodes);
     } else if (record == nullptr || record->generation != configuration.generation) {
       condition = "outdated";
     } else if (record->state == LocalState::recovering || record->state == LocalState::catching_up) {
