@@ -40,7 +40,7 @@ MUTATIONS = [
     force_false("R2-sealed-mirror-accepts", "node/peer_handlers.cpp", "!(*volume)->is_active_copy()"),
     Mutation("R3-final-sequence-omits-writes", "ownership/successor.cpp",
              "current.start_sequence, input.proposer.copy.last_sequence,", "current.start_sequence,"),
-    Mutation("R3-incomplete-owner-serves", "node/owner_role.cpp", "co_await volume_.backfill_copy();", ""),
+    Mutation("R3-incomplete-owner-serves", "node/owner_role.cpp", "co_await volume_.backfill_copy();", "co_return;"),
     Mutation("R3-destination-ready-with-gaps", "node/destination.cpp",
              "StreamState::live && volume_.get_copy().gaps.empty();", "StreamState::live;"),
     Mutation("R4-timeout-decides-vote", "node/proposer_ballots.cpp", "if (!has_majority(round)) co_return;", ""),
