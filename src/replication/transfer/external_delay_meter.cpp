@@ -17,6 +17,8 @@ constexpr double kConfirmedShare = 0.75;
 constexpr double kMaximumSampleShare = 1.5;  // Bounds the effect of one stall.
 constexpr double kDelaySmoothing = 0.5;
 constexpr double kDeviationFactor = 1.5;
+// A longer delay comes from lost packets, for which a lower rate is right.
+constexpr double kMaximumSampleSeconds = 8e-3;
 
 }  // namespace
 
@@ -44,7 +46,7 @@ void ExternalDelayMeter::finish_measurement(double target) {
   measured_interval_count_ = -1;
   is_confirmed_ = minimum_delay_ < kConfirmedShare * target;
   has_exceeded_target_ = false;
-  const double error = std::min(minimum_delay_, kMaximumSampleShare * target) - mean_;
+  const double error = std::min({minimum_delay_, kMaximumSampleShare * target, kMaximumSampleSeconds}) - mean_;
   mean_ += kDelaySmoothing * error;
   deviation_ += kDelaySmoothing * (std::abs(error) - deviation_);
 }

@@ -29,9 +29,12 @@ constexpr int kIntervalSampleCount = 4;
 // The gain is 1 at the target delay, and changes by this much per target delay.
 constexpr double kGainSlope = 0.04;
 constexpr double kMinimumGain = 0.5;
-constexpr double kIntegralGainStep = 0.02;  // Per interval.
+constexpr double kIntegralGainPerSecond = 1;
+constexpr double kIntegralDecrease = 0.7;
+constexpr double kMaximumIntegralStep = 0.03;
 // The rate limits the traffic if the pacer is idle for less than this share of an interval.
 constexpr double kIdleShare = 0.15;
+constexpr double kEmptyQueueShare = 0.45;  // Of the queue's target.
 // Every node holds its own queue at the target, so a delay well above it is this link's.
 constexpr double kCongestedDelayRatio = 2;
 constexpr double kCongestedShare = 0.8;  // Of a period's intervals.
@@ -42,26 +45,15 @@ constexpr double kMaximumPeriodSpeedup = 15;
 constexpr int kPeriodSampleCount = 8;
 constexpr double kSmoothing = 0.5;
 constexpr double kProbeGainPerGrowth = 3;
+// A fragment that takes this long has probably been retransmitted.
+constexpr Duration kLateDelay = 40ms;
+constexpr double kLateShare = 0.3;
 constexpr double kLimitingShare = 0.9;
 constexpr double kMinimumCapacityShare = 0.7;
-
-constexpr double kMinimumFragmentBytes = 1300;
-constexpr double kSlowLinkFragmentBytes = 8500;  // Six packets of 1,500 bytes, with all headers.
-constexpr double kSlowLinkFragmentSeconds = 4e-3;
-constexpr double kFragmentSeconds = 0.4e-3;
-constexpr double kFragmentExternalDelayShare = 0.25;  // Shorter fragments would not lower the delay.
 
 double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
-
-std::size_t RateEstimator::get_fragment_size() const {
-  // Small fragments cost CPU and headers, so a slow link gets longer ones, down to a single packet.
-  const double minimum =
-      std::clamp(capacity_ * kSlowLinkFragmentSeconds, kMinimumFragmentBytes, kSlowLinkFragmentBytes);
-  const double seconds = std::max(kFragmentSeconds, kFragmentExternalDelayShare * external_delay_.get_delay());
-  return static_cast<std::size_t>(std::clamp(capacity_ * seconds, minimum, 1.0 * kMiB));
-}
 
 void RateEstimator::restart_if_idle(Instant now) {
   if (now - last_sample_time_ < kRestartGap || is_restarted_) return;
@@ -77,6 +69,7 @@ void RateEstimator::add_delivery(Instant now, const Delivery& delivery) {
     unsent_foreground_bytes_ = 0;
     interval_ = {now};
     period_ = {};
+    external_delay_.cancel_measurement();
     return;
   }
   const double foreground_bytes = std::min(unsent_foreground_bytes_, capacity_ * convert_to_seconds(elapsed));
@@ -89,6 +82,7 @@ void RateEstimator::add_delivery(Instant now, const Delivery& delivery) {
   }
   if (delivery.is_delay_outdated) return;
   ++period_.sample_count;
+  if (1us * delivery.queueing_delay_us > kLateDelay) ++period_.late_sample_count;
   interval_.minimum_delay = std::min<Duration>(interval_.minimum_delay, 1us * delivery.queueing_delay_us);
   if (++interval_.sample_count < kIntervalSampleCount) return;
   const double interval_seconds =
@@ -100,7 +94,7 @@ double RateEstimator::get_target_seconds() const { return get_queue_target_secon
 
 double RateEstimator::get_queue_target_seconds() const {
   return std::clamp(kTargetQueueBytes / capacity_, kMinimumTargetSeconds, kMaximumTargetSeconds) +
-         kTargetFragmentCount * static_cast<double>(get_fragment_size()) / capacity_;
+         kTargetFragmentCount * FragmentSizer::compute_base_size(capacity_, external_delay_.get_delay()) / capacity_;
 }
 
 void RateEstimator::finish_interval(Instant now) {
@@ -114,7 +108,7 @@ void RateEstimator::finish_interval(Instant now) {
     external_delay_.add_interval(now, delay, get_target_seconds());
   }
   if (external_delay_.is_measuring()) {
-    gain_ = kMeasurementGain * std::min(1.0, delivered_rate_ / capacity_);
+    gain_ = kMeasurementGain * std::clamp(delivered_rate_ / capacity_, kMinimumGain, 1.0);
     return;
   }
   const double delay_ratio = delay / get_target_seconds();
@@ -122,17 +116,21 @@ void RateEstimator::finish_interval(Instant now) {
   if (delay_ratio >= kCongestedDelayRatio) ++period_.congested_interval_count;
   const double period_seconds = kPeriodSeconds / (1 + (kMaximumPeriodSpeedup - 1) * probe_gain_);
   if (period_.sample_count >= kPeriodSampleCount && period_.seconds >= period_seconds) finish_period();
-  update_gain(delay_ratio, convert_to_seconds(interval.idle_time) < kIdleShare * seconds);
+  fragment_sizer_.add_interval(delay, get_target_seconds());
+  const bool is_queue_empty = delay < external_delay_.get_delay() + kEmptyQueueShare * get_queue_target_seconds();
+  const bool is_rate_limiting = is_queue_empty && convert_to_seconds(interval.idle_time) < kIdleShare * seconds;
+  const double step = std::min(kIntegralGainPerSecond * seconds, kMaximumIntegralStep);
+  update_gain(delay_ratio, is_rate_limiting ? step : -step);
 }
 
-void RateEstimator::update_gain(double delay_ratio, bool is_rate_limiting) {
+void RateEstimator::update_gain(double delay_ratio, double integral_step) {
   gain_ = std::max(kMinimumGain, 1 + kGainSlope * (1 - delay_ratio));
   if (delay_ratio > 1) {
     probe_gain_ /= 2;
-    integral_gain_ /= 2;
+    integral_gain_ *= kIntegralDecrease;
     return;
   }
-  integral_gain_ = std::clamp(integral_gain_ + (is_rate_limiting ? kIntegralGainStep : -kIntegralGainStep), 0.0, 1.0);
+  integral_gain_ = std::clamp(integral_gain_ + integral_step, 0.0, 1.0);
   gain_ += std::max(probe_gain_, integral_gain_);
 }
 
@@ -140,11 +138,15 @@ void RateEstimator::finish_period() {
   const Period period = std::exchange(period_, {});
   // More than was allowed can arrive only when a stalled receiver catches up.
   const double delivered = std::min(period.delivered_bytes, period.allowed_bytes) / period.seconds;
-  delivered_rate_ = std::max(delivered, kMinimumCapacity);
+  delivered_rate_ = delivered;
   const double growth = delivered / capacity_ - 1;
   if (growth > 0) {
     capacity_ += std::max(kSmoothing, probe_gain_) * (delivered - capacity_);
     minimum_capacity_ = kMinimumCapacityShare * capacity_;
+  } else if (period.late_sample_count > kLateShare * period.sample_count && delivered < capacity_ / 2) {
+    // A flooded link loses packets. Its queue is then often empty, so the minimum delay does not show the congestion.
+    capacity_ = delivered / kMinimumCapacityShare;
+    minimum_capacity_ = std::min(minimum_capacity_, kMinimumCapacityShare * delivered);
   } else if (period.congested_interval_count >= kCongestedShare * period.interval_count) {
     // If the link delivers all that is sent, the queue may be at another node, and backing off would never end it.
     const bool is_link_limiting = period.delivered_bytes < kLimitingShare * period.allowed_bytes;

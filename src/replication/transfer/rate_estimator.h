@@ -3,6 +3,7 @@
 #include "io/scheduler.h"
 #include "protocol/peer_messages.h"
 #include "replication/transfer/external_delay_meter.h"
+#include "replication/transfer/fragment_sizer.h"
 
 namespace fhv {
 
@@ -19,8 +20,7 @@ class RateEstimator {
   double get_capacity() const { return capacity_; }
   double get_rate() const { return capacity_ * gain_; }
   double get_external_delay_seconds() const { return external_delay_.get_delay(); }
-  // The unit of pacing: 0.4 to 4 ms of the link.
-  std::size_t get_fragment_size() const;
+  std::size_t get_fragment_size() const { return fragment_sizer_.get_size(capacity_, external_delay_.get_delay()); }
 
   void add_foreground_bytes(std::uint64_t byte_count) { unsent_foreground_bytes_ += static_cast<double>(byte_count); }
   // Time in which the rate would have allowed a fragment, but none was waiting.
@@ -44,6 +44,7 @@ class RateEstimator {
     int sample_count = 0;
     double delivered_bytes = 0;
     double allowed_bytes = 0;
+    int late_sample_count = 0;
     int interval_count = 0;
     int congested_interval_count = 0;
   };
@@ -51,7 +52,7 @@ class RateEstimator {
   double get_target_seconds() const;
   double get_queue_target_seconds() const;
   void finish_interval(Instant now);
-  void update_gain(double delay_ratio, bool is_rate_limiting);
+  void update_gain(double delay_ratio, double integral_step);
   void finish_period();
 
   double capacity_ = kInitialRate;
@@ -65,6 +66,7 @@ class RateEstimator {
   Instant last_sample_time_;
   double unsent_foreground_bytes_ = 0;  // A burst is reported at once, but occupies the link for a while.
   ExternalDelayMeter external_delay_;
+  FragmentSizer fragment_sizer_;
   Interval interval_;
   Period period_;
 };

@@ -151,6 +151,32 @@ TEST_F(RateEstimatorTest, KeepsTheQueueOfASharedLinkShort) {
   EXPECT_GT(link.run(12.5e6, 1).utilization, 0.9);
 }
 
+TEST_F(RateEstimatorTest, LengthensFragmentsThatCauseNoQueue) {
+  RateEstimator estimator;
+  double now = 10;
+  const auto deliver_slowly = [&](std::uint64_t delay_us) {
+    for (int index = 0; index < 1000; ++index)
+      estimator.add_delivery(convert_to_instant(now += 0.01), {1000, delay_us});
+  };
+  deliver_slowly(0);
+  EXPECT_GT(estimator.get_fragment_size(), 8000U);
+  deliver_slowly(20'000);
+  EXPECT_LT(estimator.get_fragment_size(), 1500U);
+}
+
+TEST_F(RateEstimatorTest, SlowsDownWhenManyFragmentsAreRetransmitted) {
+  RateEstimator estimator;
+  double now = 10;
+  while (estimator.get_capacity() < 5e6) {
+    now += static_cast<double>(estimator.get_fragment_size()) / estimator.get_rate();
+    estimator.add_delivery(convert_to_instant(now), {estimator.get_fragment_size(), 0});
+  }
+  for (std::uint64_t index = 0; index < 100; ++index) {
+    estimator.add_delivery(convert_to_instant(now += 0.01), {4000, index % 2 * 200'000});
+  }
+  EXPECT_LT(estimator.get_capacity(), 800e3);
+}
+
 TEST_F(RateEstimatorTest, KeepsItsRateAfterAQueueAtAnotherNode) {
   link_.run(12.5e6, 10);
   link_.run(12.5e6, 2, 1);
