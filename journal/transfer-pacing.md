@@ -114,13 +114,10 @@ rose 1.6 to 2.3 times. Five or six runs of each option, rotated over the VMs (30
 - A profile is flat: four wake-ups per fragment, with cold caches. Fragments of 14 KB instead of 8 took 16.6 cores
   instead of 19.5.
 
-## Open: jitter
+## Separate machines
 
 All of the tuning above was on one machine at a time, which was a mistake. With 600 nodes on 100 one-core VMs, the drain took
-114 s, against about 73 s with the first estimator. The links were a quarter busy. We have not traced it, but the design
-predicts it: the capacity grows only while the gain is above 1, so delay that this link did not cause, and that lasts for whole
-intervals, holds the capacity at its starting value. The next thing to try is to add to the target any delay that stays while
-the link delivers all that is sent. The unit test needs a link with such jitter first.
+114 s, against about 73 s with the first estimator. [external-delay.md](external-delay.md) has the causes and the changes.
 
 ## The floor
 
