@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kMaxQueryNameCount = 256;
 // A query continues past its timeout, and a query by name ends before it, once no reply has arrived for this long.
 constexpr Duration kReplyGap = 500ms;
+// Without any reply for this long, the missing reports of mirrors are no longer expected soon.
+constexpr Duration kConfirmationDelay = 150ms;
 constexpr Duration kCallTimeout = 60s;
 constexpr int kMaxRepeatCount = 4;
 constexpr Duration kRepeatBudget = 700ms;  // No repeated query starts later than this after the first.
@@ -175,9 +177,28 @@ class RecordQuery {
   // If every owner asked its mirror, a scan would open a connection per volume. So the mirror's own report is the
   // confirmation, and only the other owners ask, while the scan waits for the silent nodes.
   Task<> wait_and_confirm_authority() {
-    const Instant deadline = get_time() + options_.timeout;
-    while (!pending_nodes_.empty() && co_await replied_.wait_for(std::min(kReplyGap, options_.timeout))) {
+    TaskScope early_requests;
+    early_requests.spawn(ask_owners_between_replies());
+    co_await wait_for_replies(options_.timeout, false);
+    early_requests.cancel();
+    ask_unconfirmed_owners();
+    co_await confirmations_.join();
+    for (auto& [id, reports] : reports_) {
+      for (VolumeStatus& report : reports) report.is_authoritative |= is_confirmed_by_mirror(report, reports);
     }
+  }
+
+  Task<> ask_owners_between_replies() {
+    while (true) {
+      co_await replied_.wait();
+      while (co_await replied_.wait_for(kConfirmationDelay)) {
+      }
+      ask_unconfirmed_owners();
+    }
+  }
+
+  // Asks each node at most once.
+  void ask_unconfirmed_owners() {
     std::map<std::string, std::vector<VolumeId>> volumes_by_owner;
     for (const auto& [id, reports] : reports_) {
       for (const VolumeStatus& report : reports) {
@@ -185,12 +206,8 @@ class RecordQuery {
         if (is_owner && !is_confirmed_by_mirror(report, reports)) volumes_by_owner[report.node.name].push_back(id);
       }
     }
-    TaskScope confirmations;
-    for (auto& [name, ids] : volumes_by_owner) confirmations.spawn(ask_for_authority(name, std::move(ids)));
-    co_await wait_for_replies(deadline - get_time(), false);
-    co_await confirmations.join();
-    for (auto& [id, reports] : reports_) {
-      for (VolumeStatus& report : reports) report.is_authoritative |= is_confirmed_by_mirror(report, reports);
+    for (auto& [name, ids] : volumes_by_owner) {
+      if (asked_owners_.insert(name).second) confirmations_.spawn(ask_for_authority(name, std::move(ids)));
     }
   }
 
@@ -301,6 +318,8 @@ class RecordQuery {
   std::set<std::string> pending_nodes_;
   Instant last_reply_time_;
   Signal replied_;
+  std::set<std::string> asked_owners_;
+  TaskScope confirmations_;
   TaskScope calls_;
 };
 
