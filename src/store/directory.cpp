@@ -242,10 +242,14 @@ Result<SegmentFile> Directory::create_segment(SegmentId segment, std::optional<S
   return make_result(status, SegmentFile{*file, is_prewritten});
 }
 
-Status Directory::delete_segment(SegmentId segment) const {
+Status Directory::shrink_segment(SegmentId segment, std::uint64_t size) const {
   std::error_code code;
-  fs::remove(get_segment_path(segment), code);
-  return check_error_code(code, "remove", get_segment_path(segment));
+  if (size == 0) {
+    fs::remove(get_segment_path(segment), code);
+  } else {
+    fs::resize_file(get_segment_path(segment), size, code);
+  }
+  return check_error_code(code, size == 0 ? "remove" : "truncate", get_segment_path(segment));
 }
 
 Status Directory::resize_reserve_file(std::uint64_t size) const {

@@ -36,7 +36,8 @@ class Directory {
   Result<std::shared_ptr<File>> open_segment(SegmentId segment) const;
   // Durably creates the file of `segment`, by renaming that of `recycled` if it is given.
   Result<SegmentFile> create_segment(SegmentId segment, std::optional<SegmentId> recycled, bool should_allocate) const;
-  Status delete_segment(SegmentId segment) const;
+  // Truncates the file to `size`, and removes it if that is 0.
+  Status shrink_segment(SegmentId segment, std::uint64_t size) const;
 
   // Sets the size of the file that holds space for the time when another program has filled the file system.
   Status resize_reserve_file(std::uint64_t size) const;

@@ -16,7 +16,8 @@ constexpr std::uint64_t kReservedIndexBytes = 4 * kMiB;
 constexpr std::uint64_t kMinReserveFileSize = 4 * kMiB;
 constexpr std::uint64_t kMaxReserveFileSize = 128 * kMiB;
 constexpr int kDeletionPauseFactor = 15;
-constexpr Duration kMaxDeletionPause = 200ms;
+constexpr Duration kMaxDeletionPause = 25ms;
+constexpr std::uint64_t kDeletionStepSize = 4 * kMiB;
 constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kSpaceRecoveryInterval = 1s;
 
@@ -69,18 +70,22 @@ void SegmentFiles::trim_recycled_segments(bool is_idle) {
   retire_segments(std::exchange(recycled_, {}));
 }
 
-// On a file system that is mounted with `discard`, a deletion occupies the device, so deletions are paced by their
-// duration unless space is short.
+// On a file system that is mounted with `discard`, freeing blocks occupies the device, and the log waits for that. So
+// unless space is short, a file is freed in steps, which are paced by their duration.
 Task<> SegmentFiles::run_deletions() {
   while (!pending_deletions_.empty()) {
     const SegmentId segment = pending_deletions_.back();
     pending_deletions_.pop_back();
-    const Instant start = get_time();
-    const Status status = co_await worker_.run([this, segment] { return directory_.delete_segment(segment); });
-    if (!status) log_message(LogLevel::warning, "cannot free a segment: {}", status.error().message);
-    next_sample_time_ = {};
-    const Duration pause = std::min(kDeletionPauseFactor * (get_time() - start), kMaxDeletionPause);
-    if (has_spare_space()) co_await sleep_for(pause);
+    for (std::uint64_t size = get_layout().segment_size; size > 0;) {
+      size = has_spare_space() ? subtract_saturating(size, kDeletionStepSize) : 0;
+      const Instant start = get_time();
+      const Status status =
+          co_await worker_.run([this, segment, size] { return directory_.shrink_segment(segment, size); });
+      if (!status) log_message(LogLevel::warning, "cannot free a segment: {}", status.error().message);
+      next_sample_time_ = {};
+      const Duration pause = std::min(kDeletionPauseFactor * (get_time() - start), kMaxDeletionPause);
+      if (has_spare_space()) co_await sleep_for(pause);
+    }
   }
 }
 

@@ -20,6 +20,7 @@ constexpr std::size_t kMaxSmallWritesInFlight = 2;
 // Behind a larger write, a small one waits for no more than half of this size.
 constexpr std::uint64_t kMaxAwaitedWriteSize = 256 * kKiB;
 constexpr std::size_t kMaxLargeWritesInFlight = 8;
+constexpr std::uint64_t kMaxBackgroundFrames = kMiB / kFrameSize;
 // The next segment file is created this many writes before it is needed.
 constexpr std::uint64_t kWritesPerCreation = 64;
 
@@ -153,7 +154,8 @@ void StreamWriter::submit_writes() {
   std::atomic_thread_fence(std::memory_order_seq_cst);  // Completes the non-temporal stores.
   const StreamRange batch{submitted_end_, end_ / kFramePayloadSize - submitted_end_};
   submitted_end_ += batch.length;
-  split_range(batch, std::min(kMaxWriteFrames, layout_.get_segment_frame_count()), [&](StreamRange frames) {
+  const std::uint64_t max_frames = options_.is_background ? kMaxBackgroundFrames : kMaxWriteFrames;
+  split_range(batch, std::min(max_frames, layout_.get_segment_frame_count()), [&](StreamRange frames) {
     ByteChain chain;
     split_range(frames, kBufferFrames, [&](StreamRange part) {
       const Bytes& buffer = buffers_[part.position / kBufferFrames - durable_end_ / kBufferFrames];
@@ -174,6 +176,7 @@ void StreamWriter::submit_writes() {
 
 Task<> StreamWriter::write_batch(StreamRange frames, ByteChain chain, PendingWrite& write) {
   while (prewrite_start_ && write.end > *prewrite_start_) co_await prewrite_completed_.wait();
+  while (options_.is_background && write.end > durable_end_ + kMaxBackgroundFrames) co_await state_changed_.wait();
   co_await write_frames(frames.position, std::move(chain));
   write.is_complete = true;
   complete_writes();

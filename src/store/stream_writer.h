@@ -16,6 +16,7 @@ class StreamWriter {
     std::shared_ptr<File> first_file;  // If null, it is created on first use.
     Duration write_interval{};         // The minimum time between two small writes.
     bool should_prewrite = false;      // Write zeros ahead of small writes.
+    bool is_background = false;        // Keep little in flight, since the log's writes wait behind it at the disk.
   };
   StreamWriter(SegmentFiles& files, Options options);
 
