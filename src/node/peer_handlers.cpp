@@ -1,5 +1,6 @@
 // Requests from the other members of a volume, and between an owner and a destination.
 
+#include "io/scoped_amount.h"
 #include "node/destination.h"
 #include "node/handlers.h"
 #include "node/mirror_role.h"
@@ -11,6 +12,9 @@ namespace fhv {
 namespace {
 
 constexpr Duration kActiveMoveLifetime = 4s;
+// A tenant's write waits behind the reads of each running pull, at the disk and in the event loop.
+constexpr std::uint64_t kSharedPullCount = 2;
+constexpr std::uint64_t kSharedPullBytes = 256 * kKiB;
 
 Status check_peers(HandlerContext& context, NodeId receiver, const Member& sender) {
   if (!context.node.is_banned(sender.id)) return context.volumes.check_receiver(receiver);
@@ -169,6 +173,11 @@ Task<Result<SplitChangesReply>> handle_split(HandlerContext& context, SplitChang
 }
 
 Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesRequest request) {
+  if (context.node.neighbours.has_active_volume()) {
+    request.max_bytes = std::min<std::uint64_t>(request.max_bytes, kSharedPullBytes);
+    while (context.running_pull_count >= kSharedPullCount) co_await context.pull_finished.wait();
+  }
+  const ScopedAmount running(context.running_pull_count, 1, context.pull_finished);
   if (Status prepared = prepare_source(context, request.target, request.range.through); !prepared) {
     co_return std::unexpected(std::move(prepared.error()));
   }

@@ -24,6 +24,7 @@ class NeighbourTracker {
       Scheduler::get_current().record_deep_queue();
     }
   }
+  bool has_active_volume() const { return last_volume_time_ > get_time() - kActiveDuration; }
   bool has_active_neighbour(VolumeId volume) const {
     return (volume == last_volume_ ? other_volume_time_ : last_volume_time_) > get_time() - kActiveDuration;
   }
