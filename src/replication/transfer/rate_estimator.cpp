@@ -12,6 +12,7 @@ constexpr double kMaximumBurstSeconds = 0.3;
 constexpr Duration kIdleGap = 2s;
 constexpr Duration kRestartGap = 5s;
 constexpr double kRestartShare = 1.0 / 32;
+constexpr double kMaximumRestartRate = 700e3;  // Above it, the rate doubles every 15 ms anyway.
 
 // A tenant's request takes less time on a faster link, so the queue is limited in bytes, between these times. A
 // fragment is also delayed by part of its own transmission.
@@ -57,7 +58,7 @@ double convert_to_seconds(Duration duration) { return std::chrono::duration<doub
 
 void RateEstimator::restart_if_idle(Instant now) {
   if (now - last_sample_time_ < kRestartGap || is_restarted_) return;
-  const double capacity = std::max(kInitialRate, kRestartShare * capacity_);
+  const double capacity = std::clamp(kRestartShare * capacity_, kInitialRate, kMaximumRestartRate);
   *this = {};
   capacity_ = capacity;
 }
