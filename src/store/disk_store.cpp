@@ -62,8 +62,7 @@ class DiskStore final : public Store {
         StreamWriter::Options{
             .first_segment = recovered->log_segment, .first_file = recovered->log_file, .should_prewrite = true},
         StreamWriter::Options{.first_segment = recovered->bulk_segment,
-                              .write_interval = options.merge_write_interval,
-                              .is_background = true});
+                              .write_interval = options.merge_write_interval});
     const Components components{*database_, index_, catalog_, files_, *streams_, worker_};
     checkpointer_.emplace(components, recovered->checkpoint_number, options);
     reclaimer_.emplace(components, *checkpointer_);

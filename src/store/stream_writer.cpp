@@ -20,7 +20,9 @@ constexpr std::size_t kMaxSmallWritesInFlight = 2;
 // Behind a larger write, a small one waits for no more than half of this size.
 constexpr std::uint64_t kMaxAwaitedWriteSize = 256 * kKiB;
 constexpr std::size_t kMaxLargeWritesInFlight = 8;
-constexpr std::uint64_t kMaxBackgroundFrames = kMiB / kFrameSize;
+// A writer keeps this much in flight, for this long after a write of its foreground stream.
+constexpr std::uint64_t kMaxYieldingFrames = kMiB / kFrameSize;
+constexpr Duration kYieldDuration = 100ms;
 // The next segment file is created this many writes before it is needed.
 constexpr std::uint64_t kWritesPerCreation = 64;
 
@@ -57,10 +59,11 @@ Bytes allocate_zero_buffer() {
 
 }  // namespace
 
-StreamWriter::StreamWriter(SegmentFiles& files, Options options)
+StreamWriter::StreamWriter(SegmentFiles& files, Options options, const StreamWriter* foreground)
     : files_(files),
       layout_(files.get_layout()),
       options_(std::move(options)),
+      foreground_(foreground),
       end_(layout_.get_segment_start(options_.first_segment)),
       submitted_end_(end_ / kFramePayloadSize),
       durable_end_(submitted_end_) {
@@ -154,15 +157,16 @@ void StreamWriter::submit_writes() {
   std::atomic_thread_fence(std::memory_order_seq_cst);  // Completes the non-temporal stores.
   const StreamRange batch{submitted_end_, end_ / kFramePayloadSize - submitted_end_};
   submitted_end_ += batch.length;
-  const std::uint64_t max_frames = options_.is_background ? kMaxBackgroundFrames : kMaxWriteFrames;
+  const bool is_yielding = foreground_ != nullptr && get_time() < foreground_->last_write_time_ + kYieldDuration;
+  const std::uint64_t max_frames = is_yielding ? kMaxYieldingFrames : kMaxWriteFrames;
   split_range(batch, std::min(max_frames, layout_.get_segment_frame_count()), [&](StreamRange frames) {
     ByteChain chain;
     split_range(frames, kBufferFrames, [&](StreamRange part) {
       const Bytes& buffer = buffers_[part.position / kBufferFrames - durable_end_ / kBufferFrames];
       chain.push_back(buffer.slice(part.position % kBufferFrames * kFrameSize, part.length * kFrameSize));
     });
-    scope_.spawn(
-        write_batch(frames, std::move(chain), writes_.emplace_back(PendingWrite{frames.position + frames.length})));
+    scope_.spawn(write_batch(frames, std::move(chain),
+                             writes_.emplace_back(PendingWrite{frames.position + frames.length}), is_yielding));
   });
   const Instant now = get_time();
   const Duration interval = std::min(now - std::exchange(last_write_time_, now), 16 * kBusyWriteInterval);
@@ -174,9 +178,9 @@ void StreamWriter::submit_writes() {
   prepare_segment(layout_.get_segment(end_ + lead));
 }
 
-Task<> StreamWriter::write_batch(StreamRange frames, ByteChain chain, PendingWrite& write) {
+Task<> StreamWriter::write_batch(StreamRange frames, ByteChain chain, PendingWrite& write, bool is_yielding) {
   while (prewrite_start_ && write.end > *prewrite_start_) co_await prewrite_completed_.wait();
-  while (options_.is_background && write.end > durable_end_ + kMaxBackgroundFrames) co_await state_changed_.wait();
+  while (is_yielding && write.end > durable_end_ + kMaxYieldingFrames) co_await state_changed_.wait();
   co_await write_frames(frames.position, std::move(chain));
   write.is_complete = true;
   complete_writes();

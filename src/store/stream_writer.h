@@ -16,9 +16,9 @@ class StreamWriter {
     std::shared_ptr<File> first_file;  // If null, it is created on first use.
     Duration write_interval{};         // The minimum time between two small writes.
     bool should_prewrite = false;      // Write zeros ahead of small writes.
-    bool is_background = false;        // Keep little in flight, since the log's writes wait behind it at the disk.
   };
-  StreamWriter(SegmentFiles& files, Options options);
+  // While `foreground` is in use, this writer keeps little in flight, since the disk serves both in one queue.
+  StreamWriter(SegmentFiles& files, Options options, const StreamWriter* foreground = nullptr);
 
   Position get_end() const { return end_; }
   Position get_durable_end() const { return durable_end_ * kFramePayloadSize; }
@@ -55,7 +55,7 @@ class StreamWriter {
   bool can_start_write() const;
   Task<> run_flusher();
   void submit_writes();
-  Task<> write_batch(StreamRange frames, ByteChain chain, PendingWrite& write);
+  Task<> write_batch(StreamRange frames, ByteChain chain, PendingWrite& write, bool is_yielding);
   Task<> write_frames(FrameIndex first, ByteChain chain);
   void complete_writes();
   std::shared_ptr<OpenSegment> prepare_segment(SegmentId segment);
@@ -66,6 +66,7 @@ class StreamWriter {
   SegmentFiles& files_;
   const Layout& layout_;
   Options options_;
+  const StreamWriter* foreground_;
   Position end_;
   FrameIndex submitted_end_;
   FrameIndex durable_end_;

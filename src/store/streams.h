@@ -21,7 +21,10 @@ class Streams {
  public:
   Streams(SegmentFiles& files, SegmentUsage& usage, StreamWriter::Options log_options,
           StreamWriter::Options bulk_options)
-      : files_(files), usage_(usage), log_(files, std::move(log_options)), bulk_(files, std::move(bulk_options)) {}
+      : files_(files),
+        usage_(usage),
+        log_(files, std::move(log_options)),
+        bulk_(files, std::move(bulk_options), &log_) {}
 
   StreamWriter& get_log() { return log_; }
   StreamWriter& get_bulk() { return bulk_; }
