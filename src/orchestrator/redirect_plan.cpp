@@ -24,6 +24,14 @@ bool is_late(const Host& host, double limit_seconds) {
   return host.get_receive_seconds() > add_tolerance(limit_seconds);
 }
 
+// A move that waits for its volume's backfill can be redirected too.
+bool is_restartable(const VolumeView& volume) {
+  return volume.state == VolumeState::attached ||
+         (volume.state == VolumeState::degraded &&
+          volume.complete_copies == std::vector{volume.configuration.owner.name} &&
+          volume.move->plan.source == volume.configuration.owner.id);
+}
+
 class RedirectPlanner {
  public:
   RedirectPlanner(Planner& planner, RedirectBudget& budget) : planner_(planner), budget_(budget) {}
@@ -68,7 +76,7 @@ class RedirectPlanner {
       own_bytes += static_cast<double>(get_planned_bytes(volume));
       // A failover can replace the source while the destination still reports the move.
       if (!is_copy(get_source_role(volume))) continue;
-      if (!planner_.get_attempts(volume).is_waiting && volume.state == VolumeState::attached &&
+      if (!planner_.get_attempts(volume).is_waiting && is_restartable(volume) &&
           volume.move->phase < MovePhase::ready) {
         own_moves_[destination->host].push_back(&volume);
       }

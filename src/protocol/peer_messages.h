@@ -9,6 +9,9 @@
 
 namespace fhv {
 
+// The backlog that a source reports if moves are to use it only when their other source fails.
+inline constexpr std::uint64_t kAvoidedBacklogMs = 1ULL << 40;
+
 struct ProbeReply {
   Member node;
   std::uint64_t sync_stall_ms = 0;

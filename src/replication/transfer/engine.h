@@ -29,6 +29,8 @@ struct JobSource {
   Instant retry_time;                       // After a failure, the source is avoided until then.
   std::optional<std::uint64_t> backlog_ms;  // The time that its link needs for all its transfers.
   Duration chunk_time = Duration::max();    // How long its last chunk took.
+
+  bool is_avoided() const { return kind == Kind::leaving && backlog_ms == kAvoidedBacklogMs; }
 };
 
 // One volume's transfer. Its owner may change the limits and read the progress while it runs.

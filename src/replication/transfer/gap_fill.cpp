@@ -25,6 +25,7 @@ constexpr Duration kTakeoverAge = 1s;
 // A source that loses its share gives up a chunk of which it has sent less than this part.
 constexpr std::uint64_t kAbandonedChunkDivisor = 4;
 constexpr Duration kStallTime = 2s;
+constexpr Duration kAvoidedSourceStallTime = 10s;
 constexpr Duration kSourceRetryDelay = 3s;
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kRebalanceInterval = 200ms;
@@ -47,9 +48,8 @@ class GapFill::Worker final : public FetchObserver {
     fill_.unmerged_bytes_ += reply.data.size();
     fill_.record_progress(source);
     fill_.rebalance_sources();
-    if (!fill_.is_preferred(source) && fetched_bytes < chunk->byte_count / kAbandonedChunkDivisor) {
-      fill_.release_chunk(*chunk, *this);
-    }
+    const bool may_abandon = source.is_avoided() || fetched_bytes < chunk->byte_count / kAbandonedChunkDivisor;
+    if (may_abandon && !fill_.is_preferred(source)) fill_.release_chunk(*chunk, *this);
     return chunk->worker == this;
   }
 
@@ -137,6 +137,7 @@ bool GapFill::is_usable(const JobSource& source) const { return source.retry_tim
 bool GapFill::is_preferred(const JobSource& source) const {
   if (source.kind == JobSource::Kind::staying) return true;
   const JobSource& staying = job_.sources.front();
+  if (source.is_avoided() && is_shared()) return get_time() - last_staying_time_ > kAvoidedSourceStallTime;
   const bool has_share = source.kind == JobSource::Kind::leaving && staying.state != JobSource::State::backfilling &&
                          (job_.leaving_share >= kMinimumShare || !is_shared());
   return has_share || !is_usable(staying) || get_time() - last_staying_time_ > kStallTime;
@@ -335,7 +336,7 @@ void GapFill::rebalance_sources() {
   const auto staying_ms = static_cast<double>(*staying.backlog_ms);
   const auto leaving_ms = static_cast<double>(*leaving.backlog_ms);
   const double step = kRebalanceGain * (staying_ms - leaving_ms) / (staying_ms + leaving_ms + 1);
-  job_.leaving_share = std::clamp(job_.leaving_share + step, 0.0, 1.0);
+  job_.leaving_share = leaving.is_avoided() ? 0 : std::clamp(job_.leaving_share + step, 0.0, 1.0);
 }
 
 }  // namespace fhv

@@ -21,9 +21,8 @@ class TransferSource {
   void hold_flows(const HoldFlowsRequest& request);
 
   std::uint64_t get_sent_bytes() const { return sent_bytes_; }
-  // An avoided source reports an endless backlog, so that each move shifts its whole share to its other source.
   void set_avoided(bool is_avoided);
-  std::uint64_t get_backlog_ms() { return (is_avoided_ ? Duration::max() : pacer_.get_backlog()) / 1ms; }
+  std::uint64_t get_backlog_ms() { return is_avoided_ ? kAvoidedBacklogMs : pacer_.get_backlog() / 1ms; }
 
  private:
   struct StagedPull {

@@ -100,6 +100,15 @@ TEST_F(RedirectTest, KeepsTheOnlyMoveOfASlowHostIfTheHostHasSeveralNodes) {
   EXPECT_TRUE(list_aborts().empty());
 }
 
+TEST_F(RedirectTest, RedirectsMoveThatWaitsForABackfill) {
+  input.link_rates["n10"].transfer = 10e6;
+  for (std::size_t index = 18; index < 200; index += 20) {
+    fleet.nodes[10 + index % 20].records.at(VolumeId{index + 1}).is_complete = false;
+    fleet.nodes[10 + index % 20].records.at(VolumeId{index + 1}).allocated_bytes = 100 * kMiB;
+  }
+  EXPECT_EQ(list_aborts().count("n10"), 9);
+}
+
 TEST_F(RedirectTest, LeavesAdoptedMovesAndLimitedDrainsAlone) {
   input.link_rates["n10"].transfer = 10e6;
   fleet.nodes[0].status.intent.drain_rate_limit = kMiB;
