@@ -46,6 +46,7 @@ class Options(ClusterOptions):
     kinds: list[str]
     faults: list[str]
     before: float
+    scan_interval: float
     tenant_iops: float | None
     probe_count: int | None
     probe_interval: float
@@ -108,6 +109,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--kinds", type=parse_kinds, default=",".join(KINDS), help="the kinds of volume")
     add("--fault", dest="faults", choices=FAULTS, action="append", default=[], help="may be repeated")
     add("--before", type=parse_duration, default="10s", help="how long to measure the tenants before the drain")
+    add("--scan-interval", type=parse_duration, default="1s", help="between the scans before and during the drain")
     add("--tenant-iops", type=parse_count, help="of all tenants; without it, 2%% of the fleet's link rate")
     add("--probe-count", type=parse_count, help="concurrent 4 KiB writers; without it, 2%% of the fleet's link rate")
     add("--probe-interval", type=parse_duration, default="2ms", help="the least time between a probe's writes, or 0")

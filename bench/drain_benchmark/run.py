@@ -27,7 +27,6 @@ RACK = "r0"
 BULK_LINK_RATE = 10_000_000_000  # While the data is written and read back.
 SLOW_HOST_FACTOR = 10
 WARM_UP_SECONDS = 2.0
-SCAN_INTERVAL_SECONDS = 1.0
 FAULT_ROOFLINE_FRACTION = 0.3  # When the faults are injected.
 DISK_SPACE_FACTOR = 3  # Two copies, and the new one before the old one is deleted.
 MAX_VIOLATION_COUNT = 20
@@ -151,7 +150,7 @@ class DrainRun:
         start_time = time.monotonic_ns()
         # The scans run in both phases, so that their cost is not attributed to the drain.
         while True:
-            time.sleep(SCAN_INTERVAL_SECONDS)
+            time.sleep(self.options.scan_interval)
             self.probes.rotate_probes(self.list_remaining())
             if time.monotonic_ns() - start_time >= self.options.before * 1e9:
                 self.busy_cores["before"] = meter.measure_cores()
@@ -182,7 +181,7 @@ class DrainRun:
         exit_time = concurrent.futures.ThreadPoolExecutor(1).submit(record_exit_time, drain)
         concurrent.futures.wait([exit_time], FAULT_ROOFLINE_FRACTION * (roofline or 0))
         further_drains = self.inject_faults()
-        while not concurrent.futures.wait([exit_time], SCAN_INTERVAL_SECONDS).done:
+        while not concurrent.futures.wait([exit_time], self.options.scan_interval).done:
             remaining = self.list_remaining()
             self.probes.rotate_probes(remaining)
             log_progress(f"{len(remaining)} volumes have a copy in the rack")
@@ -201,7 +200,7 @@ class DrainRun:
             if {entry["owner"], entry["mirror"], entry["witness"]} & set(self.rack_nodes):
                 self.add_violation(f"the drain ended while {name} had a member in the rack: {entry}")
         if self.killed_nodes:
-            wait_until(lambda: not self.list_unhealthy(), self.options.timeout, SCAN_INTERVAL_SECONDS)
+            wait_until(lambda: not self.list_unhealthy(), self.options.timeout, self.options.scan_interval)
             return round((time.monotonic_ns() - end_time) / 1e9, 3)
         return None
 
