@@ -6,6 +6,10 @@
 
 namespace fhv {
 
+// Polling is suspended while two clients each have this many requests in progress. A single one is still limited by
+// latency at this depth, and so is a client with few requests beside it.
+inline constexpr std::size_t kDeepQueueCount = 24;
+
 // Decides how long an event loop polls before it sleeps. Waking a sleeping thread costs both threads tens of
 // microseconds on a virtual machine, so polling pays while clients' messages follow each other closely and CPUs are
 // spare. See journal/adaptive-polling.md.

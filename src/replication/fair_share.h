@@ -8,33 +8,45 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
-#include "io/scheduler.h"
+#include "io/poll_policy.h"
 
 namespace fhv {
+
+// Tells whether another volume than a given one was recorded in the last 100 ms.
+class RecentVolumes {
+ public:
+  void record_volume(VolumeId volume) {
+    if (volume != std::exchange(last_volume_, volume)) other_volume_time_ = last_volume_time_;
+    last_volume_time_ = get_time();
+  }
+  bool has_any_volume() const { return last_volume_time_ > get_time() - kRecentDuration; }
+  bool has_other_volume(VolumeId volume) const {
+    return (volume == last_volume_ ? other_volume_time_ : last_volume_time_) > get_time() - kRecentDuration;
+  }
+
+ private:
+  static constexpr Duration kRecentDuration = 100ms;
+  VolumeId last_volume_;
+  Instant last_volume_time_ = Instant::min();
+  Instant other_volume_time_ = Instant::min();  // Of the last record of any other volume.
+};
 
 // Tells whether more than one volume uses a node, as owner or as mirror.
 class NeighbourTracker {
  public:
   // `pending_write_count` is the number of the volume's mutations that are logged and not applied.
   void record_request(VolumeId volume, std::size_t pending_write_count = 0) {
-    if (volume != std::exchange(last_volume_, volume)) other_volume_time_ = last_volume_time_;
-    last_volume_time_ = get_time();
-    // A single volume is still limited by latency at this depth. See journal/adaptive-polling.md.
-    if (pending_write_count >= kDeepQueueCount && has_active_neighbour(volume)) {
-      Scheduler::get_current().record_deep_queue();
-    }
+    active_volumes_.record_volume(volume);
+    if (pending_write_count < kDeepQueueCount) return;
+    deep_volumes_.record_volume(volume);
+    if (deep_volumes_.has_other_volume(volume)) Scheduler::get_current().record_deep_queue();
   }
-  bool has_active_volume() const { return last_volume_time_ > get_time() - kActiveDuration; }
-  bool has_active_neighbour(VolumeId volume) const {
-    return (volume == last_volume_ ? other_volume_time_ : last_volume_time_) > get_time() - kActiveDuration;
-  }
+  bool has_active_volume() const { return active_volumes_.has_any_volume(); }
+  bool has_active_neighbour(VolumeId volume) const { return active_volumes_.has_other_volume(volume); }
 
  private:
-  static constexpr Duration kActiveDuration = 100ms;
-  static constexpr std::size_t kDeepQueueCount = 24;
-  VolumeId last_volume_;
-  Instant last_volume_time_ = Instant::min();
-  Instant other_volume_time_ = Instant::min();  // Of the last request for any other volume.
+  RecentVolumes active_volumes_;
+  RecentVolumes deep_volumes_;
 };
 
 // How much a volume may have in progress while it has an active neighbour. The window grows with the volume's shortest

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "gateway/nbd/session.h"
 #include "gateway/nbd/wire.h"
+#include "io/poll_policy.h"
 
 namespace fhv::nbd {
 namespace {
@@ -69,14 +70,16 @@ void count_request(const Request& request) {
 // Counts a request in progress. The count covers all threads, since their connections share the nodes and disks.
 class RequestCounter {
  public:
-  RequestCounter() {
-    if (++count_ > kDeepQueueCount) Scheduler::get_current().record_deep_queue();
+  // `own_count` is the number in progress on the request's connection, which includes the request.
+  explicit RequestCounter(std::size_t own_count) {
+    if (++count_ >= own_count + kDeepQueueCount && own_count >= kDeepQueueCount) {
+      Scheduler::get_current().record_deep_queue();
+    }
   }
   RequestCounter(const RequestCounter&) = delete;
   ~RequestCounter() { --count_; }
 
  private:
-  static constexpr std::size_t kDeepQueueCount = 64;
   static inline std::atomic<std::size_t> count_ = 0;
 };
 
@@ -198,7 +201,7 @@ class Transmission {
   }
 
   Task<> serve_request(Request request, std::size_t buffer_size) {
-    const RequestCounter counter;
+    const RequestCounter counter(request_count_);
     Status status = validate_request(request);
     if (status) status = co_await execute_request(request);
     if (!status) handle_failure(request, status.error());

@@ -21,6 +21,33 @@ TEST(NeighbourTracker, ReportsOnlyOtherVolumesAndOnlyForAWhile) {
   EXPECT_GE(get_time() - start, 100ms);
 }
 
+class DeepQueueCounter final : public Scheduler {
+ public:
+  DeepQueueCounter() { set_current(this); }
+  ~DeepQueueCounter() override { set_current(nullptr); }
+  Instant get_time() override { return now; }
+  std::chrono::system_clock::time_point get_wall_time() override { return {}; }
+  std::uint64_t draw_random() override { return 0; }
+  void record_deep_queue() override { ++report_count; }
+
+  Instant now;
+  int report_count = 0;
+};
+
+TEST(NeighbourTracker, ReportsDeepQueueOnlyBesideAnotherDeepQueue) {
+  DeepQueueCounter scheduler;
+  NeighbourTracker tracker;
+  tracker.record_request(VolumeId{1}, 1);
+  tracker.record_request(VolumeId{2}, 256);
+  tracker.record_request(VolumeId{1}, kDeepQueueCount - 1);
+  EXPECT_EQ(scheduler.report_count, 0);
+  tracker.record_request(VolumeId{1}, kDeepQueueCount);
+  EXPECT_EQ(scheduler.report_count, 1);
+  scheduler.now += 1s;
+  tracker.record_request(VolumeId{1}, kDeepQueueCount);
+  EXPECT_EQ(scheduler.report_count, 1);
+}
+
 TEST(SharedWindow, GrowsWithTheShortestCommitTime) {
   SharedWindow window;
   EXPECT_FALSE(window.is_full(4096, 16 * kMiB));
