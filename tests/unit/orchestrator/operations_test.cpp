@@ -193,6 +193,18 @@ TEST_F(SimulatedFleet, F28TwoOrchestratorsAdoptMovesOfKilledDrainAndCopyNothingT
   expect_drained("r0");
 }
 
+TEST_F(SimulatedFleet, DrainStartsTheMovesOfANodeGraduallyAndWithinASecond) {
+  start_cluster(4, 4, 200);
+  auto drainer = cluster->create_caller("drainer");
+  const FleetView view = scan();
+  const NodeStatus& source = *view.nodes.find_node(get_rack("r0").front().name)->status;
+  static_cast<void>(start_on(*drainer, drain_nodes(drainer->get_transport(), get_rack("r0"), kKiB, {})));
+  cluster->simulator.run_for(100ms);
+  EXPECT_LT(list_move_ids(scan()).size(), 25);
+  cluster->simulator.run_for(1s);
+  EXPECT_EQ(list_move_ids(scan()).size(), source.owner_count + source.mirror_count);
+}
+
 TEST_F(SimulatedFleet, OrchestratorsDrainFromStoredIntentAlone) {
   start_cluster(12, 4, 40);
   const auto first = start_orchestrator("first");
