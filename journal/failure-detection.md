@@ -63,11 +63,16 @@ alone holds a packet for longer than that would still look like a failure.
 Phase 1 of a recovery ballot had a second timeout of 2 s, after which it rotated the other copy out. It now waits for the
 same verdict. No trace showed that path, but the simulated test with delayed connections covers it.
 
-## Still open: an overloaded machine
+## An overloaded machine
 
-Creating 100,000 volumes on 1,000 nodes that share 8 cores and one disk makes some of them fail over: 137 and 133 volumes,
+Creating 100,000 volumes on 1,000 nodes that share 8 cores and one disk made some of them fail over: 137 and 133 volumes,
 against 784 and 523 at 8c7a3bb in alternating runs. In one run's logs they came from eight nodes, in two bursts of a few seconds.
-A node that gets no CPU for 1.75 s, or whose log stalls for 3 s, looks frozen; which of the two it was is not known.
+
+The guess was that a node got no CPU for 1.75 s, and the plan was to answer echoes from a second thread. A log of the verdicts
+refuted it: all 195 and 254 of two runs were for a stalled log, the longest for 4.3 s, and none was for silence. Those volumes
+had no client, so their failovers gained nothing. The limit is now 10 s unless a client waits, and then still 3 s. The next
+run had 75 probes that saw a stall above 3 s, and no failover. Raising the limit for all would have made tenants wait that long
+for a disk that has really hung.
 
 ## Idle connections
 
@@ -80,3 +85,11 @@ With 1,000 nodes that left 35 sockets at the median and 24.0 MiB at most. The co
 open 100,000 connections, which took 5.9 and 6.1 s against 3.0 to 3.8 s with all nodes on one 8-core machine. Before, the same
 cost arose after two idle minutes. With an orchestrator running, an idle node exchanges 2.1 kB/s, against 2.0 before (100 nodes
 with 300 roles each): the scans keep those connections open.
+
+## Scans without those connections
+
+The confirmation that an owner fetched from its mirror is also in the mirror's own scan report. If both report the same
+generation as started and unsealed, in their listed boots, the owner was authoritative at the earlier of the two reports. A full
+scan now uses that, and asks only the remaining owners, while it waits for the silent nodes. The first scan of 1,000 nodes fell
+from 6.5 to 7.2 s to 3.5 s. The price: a volume with no I/O, whose copies reach the scan but not each other, is listed as
+attached and no longer as degraded. `fhv volume show` still makes the owner ask.

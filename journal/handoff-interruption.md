@@ -44,6 +44,47 @@ TCP timeouts and the new pacer, `--shape largest-volume-bound` had no rollback e
 Timed alternately with 8c7a3bb later, when the same VM was slower, the idle-link benchmark had medians of 7.2, 6.6 and 6.6 ms against
 10.3, 11.3 and 10.7, and a p99 of 17, 13 and 12 ms against 29, 22 and 36. That includes the other changes to the store and the pacer.
 
+## The longest gap in a drain
+
+After those changes a writer's longest gap in a drain still had a median of about 110 ms. A scratch build wrote every frame,
+sync, disk request and long pass of the event loop to a binary trace, and a script printed the events within each writer's
+longest gap. All runs were on 8-vCPU VMs, with 35 Mbit/s links unless stated.
+
+The suspects were lost packets, handshakes in the handoff, and the catch-up. None of them explained one of the longest gaps. Of 10
+traced writers on 30 nodes, six had theirs in the first 0.6 s of the drain (81 to 185 ms; the others, 23 to 68 ms). The planner
+started all 80 moves and 40 witness changes of a node at once. Their handshakes and first reads made passes of 20 to 55 ms, and a
+sync, which takes several passes, up to 110 ms. It was the same with 20 nodes and more than half of the CPUs idle.
+
+| change | median of the longest gap: no drain; drain | kept |
+|---|---|---|
+| None (30 nodes; 20 nodes) | 62; 114 ms. 26; 50 ms | |
+| A node's role changes start 10 ms apart, within 1 s in all (24 nodes, 6 samples) | 46; 53 ms | Yes |
+| The same with 24 writers, two seeds, about 48 samples each | 43; 44 ms. 44; 58 ms | |
+| Requests of 64 KiB or more on their own connection (9801f1b), same seeds | 35; 48 ms. 33; 48 ms | No: tenants' p99 in the drain was 194 to 239 ms against 191 to 222 |
+| Scheduler slices of 0.3 ms; no polling (500 Mbit/s) | drain: 19; 23 ms, against 18 | No |
+
+What remains is the link. A tenant's 256 KiB write takes 61 ms per hop, and a later write of that volume commits after it. The
+handoff itself is 12 one-way trips through the pacer's standing queue, which delays a small frame by 1 to 2 ms at the median and 7 to
+10 ms at p90. The gap across it has a median of 22 to 30 ms. At 250 and 500 Mbit/s that queue did not shrink in proportion (p90 2 to
+6 ms), and the longest gap had a median of 15 to 27 ms. TCP multiplies it for larger requests: after 20 ms of silence it restarts
+from ten packets, so a 64 KiB write took 25 to 40 ms per hop through a queue of 5 to 12 ms.
+
+## The longest gap on idle links
+
+The gap across the handoff had a p99 of 6 to 10 ms. Nearly all longer ones were a log write that waited at the shared disk, behind
+4 to 8 MiB of the move's reads, 4 MiB of its writes, or the discard of a deleted segment (10 to 36 ms).
+
+| change, each on top of the last | p99 of the longest gap, one figure per run | cost |
+|---|---|---|
+| None | 12.3, 9.4, 10.9, 15.7, 13.8, 15.7, 16.5 ms | |
+| A source serves one pull at a time | 10.9, 11.6 ms; the maximum was still 38 ms | None in `bench/move`, but it would leave a disk with a long latency idle |
+| Segments are freed in steps of 4 MiB, and 1 MiB of merged data is in flight | 10.5, 10.3 ms; maximum 12 ms | `bench/move`: 518 to 532 MiB/s against 602 to 651 |
+| Two pulls of 256 KiB instead (one: 10.3, 8.0 ms) | 10.1, 9.3 ms | |
+
+Both limits now apply only for 100 ms after a tenant's request or a log write, so a node without tenants moves data as before.
+With tenants, a source reads 512 KiB per latency of its disk, which limits it to 2 Gbit/s if that is 2 ms. Periods with no move had
+a p99 of 7 to 9 ms on this disk.
+
 ## Not done
 
 - **Overlapping the prepare with the owner's vote, or the vote with its sending.** Each saves a sync, and breaks R4 or R1.

@@ -124,3 +124,18 @@ All of the tuning above was on one machine at a time, which was a mistake. With 
 On a 1,500-byte MTU, headers, acknowledgements and requests take 8% of a link, and the benchmark's tenants and probes
 another 7%. Full links therefore give a ratio of 1.17. The start costs 0.02. The rest is the tail: the largest volumes fill
 most of a link each, so one that falls behind finishes alone.
+
+## Bytes sent twice
+
+S2 on shared links sent 1.11 to 1.16 bytes per byte, and `bench/fleet` 1.11 to 1.12. A log of every discarded fetch, in the S2 of 120
+nodes, accounted for it. Its volumes have 0.8 MB, and a chunk had 256 KiB whatever the volume's size.
+
+| MB, of 126 moved | chunks of 256 KiB | at most 1/16 of the volume, and at least 32 KiB |
+|---|---|---|
+| Discarded when the other source took the chunk over | 12.5 | 2.1 |
+| Discarded when a source lost its share | 3.8 | 0.8 |
+| Discarded by a cancelled or failed pull | 1.2 | 1.0 |
+| Catch-up of live writes | 0.5 | 0.3 |
+| Bytes sent per byte; drain time | 1.164; 71 s | 1.053; 58 s |
+
+A takeover cannot continue the other source's pull, because two copies may encode the same range differently.
