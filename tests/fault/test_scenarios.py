@@ -47,7 +47,7 @@ def test_heavy_campaign_during_drains(run_scenario, arguments):
     pytest.param("--all-operations --rounds 1 --faults kill freeze gateway_restart total_power_loss", id="small"),
     pytest.param("--linux-nfs --rounds 3", id="large", marks=pytest.mark.large)])
 def test_campaign_with_all_operations(run_scenario, arguments):
-    report = run_scenario(f"campaign --nodes 5 --volumes 3 {arguments}")
+    report = run_scenario(f"campaign --nodes 5 --volumes 3 --idle-volumes 2 {arguments}")
     assert report["answered_steps"]["MountTenant"] and report["answered_steps"]["ObjectTenant"]
     assert report["events"]["revoked_key"] > 0
 

@@ -37,7 +37,8 @@ class ExtendedLoad:
                 self.tenants[name] = create(name, SharedState())
                 for call in self.tenants[name][-1].list_setup_calls():
                     repeat_until_acknowledged(call)
-        self.metadata_tenants = [tenant for name in workload.clients for tenant in self.create_metadata_tenants(name)]
+        self.metadata_tenants = [tenant for name in workload.active_names
+                                 for tenant in self.create_metadata_tenants(name)]
         if uses_linux_nfs:
             self.add_linux_tenants()
 

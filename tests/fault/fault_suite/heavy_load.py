@@ -11,7 +11,7 @@ from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
 from fault_suite.extended_load import ExtendedLoad
 from fault_suite.history import FAILED, OK, REFUSED, UNKNOWN, Operation
 from fault_suite.operator_load import start_operators
-from fault_suite.workload import RETRY_TIMEOUTS, Workload, log_progress, repeat_until_success
+from fault_suite.workload import RETRY_TIMEOUTS, Workload, list_volume_specs, log_progress, repeat_until_success
 
 LARGE_KEY_COUNT = 16
 NBD_QUEUE_DEPTH = 24
@@ -21,6 +21,8 @@ MOUNT_THREAD_COUNT = 3
 def add_load_options(parser):
     parser.add_argument("--drain-rack", action="append", default=[], help="drain and uncordon these racks in turn")
     parser.add_argument("--drain-rate-limit", default="0", help="stretches each drain")
+    parser.add_argument("--idle-volumes", type=int, default=0,
+                        help="add disks that are written at the start, and not used until they are read at the end")
     parser.add_argument("--heavy", action="store_true",
                         help="add values of up to 3 MB, concurrent requests on one connection or mount, resizes, "
                         "changes of limits, and `rebalance --spread` after each drain")
@@ -97,7 +99,8 @@ def run_mount_thread(workload, client):
 
 
 def start_concurrent_tenants(workload):
-    for name, clients in workload.clients.items():
+    for name in workload.active_names:
+        clients = workload.clients[name]
         if clients[-1].kind == "block":
             workload.start_thread(PipelinedBlockClient(workload, name).run_batches)
         elif clients[-1].kind == "file":
@@ -123,8 +126,9 @@ def drain_racks(workload, options):
 
 
 def create_workload(cluster, specs, options, history, key_count, interval):
-    return Workload(cluster, specs, options.seed, key_count, interval, history=history,
-                    large_key_count=LARGE_KEY_COUNT if options.heavy else 0)
+    idle_specs = list_volume_specs(options.idle_volumes, ["block"], f"idle{options.seed}")
+    return Workload(cluster, specs + idle_specs, options.seed, key_count, interval, history=history,
+                    tenant_count=len(specs), large_key_count=LARGE_KEY_COUNT if options.heavy else 0)
 
 
 def start_load(workload, options, operator_count):

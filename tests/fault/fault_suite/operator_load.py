@@ -108,7 +108,7 @@ class OperatorLoad:
 
 
 def start_operators(workload, thread_count, changes_settings=False):
-    names = list(workload.clients)
+    names = workload.active_names
     node_names = [node["name"] for node in workload.cluster.run_json("node", "list")["nodes"]]
     for index in range(min(thread_count, len(names))):
         operator_load = OperatorLoad(workload, names[index::thread_count], node_names, changes_settings)
