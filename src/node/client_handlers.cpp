@@ -69,8 +69,9 @@ Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest 
   Volume* volume =
       request.volume ? context.volumes.find_volume(request.volume) : find_best_record(context, request.name);
   if (volume == nullptr) {
-    auto absence = make_error(ErrorCode::not_found, "node {} has no record of volume {:?}", context.node.self.name,
-                              request.name.substr(0, kMaxVolumeNameLength));
+    auto absence = make_error(
+        ErrorCode::not_found, "node {} has no record of volume {:?}", context.node.self.name,
+        request.volume ? fmt::format("{:016x}", request.volume.value) : request.name.substr(0, kMaxVolumeNameLength));
     if (!request.volume && context.node.may_lack_records)
       absence.error().detail = encode(VolumeStatus{.may_lack_records = true});
     co_return absence;

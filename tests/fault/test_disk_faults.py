@@ -7,11 +7,13 @@ import time
 import pytest
 
 from fault_suite.history import OK, REFUSED
-from fault_suite.machines import start_orchestrator
+from fault_suite.machines import Machines, start_orchestrator
+from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, Workload, list_volume_specs
 from harness import wait_until
 
 pytestmark = pytest.mark.root
 DAMAGED_KEYS = ("3", "11", "19", "27")  # Those of 64 KiB, which every kind of volume stores in extents.
+COMMIT_NOTICE_SECONDS = 1.5  # Until then the owner still contacts the mirror about its last write.
 
 
 def test_all_nodes_lose_power_and_recover_without_an_operator(create_machines):
@@ -161,4 +163,24 @@ def test_damaged_log_is_not_taken_for_a_torn_tail(create_machines, node_name):
     wait_for_repair(machines, workload, node_name)
     # The kill can leave the bytes of a repair in a segment without their log record, and that wait counts them.
     wait_until(lambda: "is corrupt" not in machines.cluster.run("verify", expected_status=None).stdout, "the repair")
+    workload.assert_promises()
+
+
+@pytest.mark.parametrize("drained_name", ["n0", "n1", "n2"])
+@pytest.mark.parametrize("old_name", ["n0", "n1"])
+def test_idle_volume_is_drained_after_a_disk_that_predates_it(create_cluster, old_name, drained_name):
+    """No client reports the member with the old disk, and it has no record that would make it ask."""
+    cluster = create_cluster(None)
+    machines = Machines(cluster, 4, disk_names=[old_name])
+    machines.kill(old_name)
+    machines.disks[old_name].save_snapshot()
+    machines.start(old_name)
+    cluster.run("node", "cordon", "n3")
+    workload = Workload(cluster, list_volume_specs(1, owner="n0", mirror="n1"), key_count=4)
+    cluster.run("node", "uncordon", "n3")
+    time.sleep(COMMIT_NOTICE_SECONDS)
+    machines.kill(old_name)
+    machines.disks[old_name].restore_snapshot()
+    machines.start(old_name)
+    cluster.run("drain", "--node", drained_name, timeout=RECOVERY_TIMEOUT_SECONDS)
     workload.assert_promises()

@@ -95,6 +95,16 @@ TEST_F(PlannerTest, DrainWaitsForNewWitnessAndCompleteCopies) {
   EXPECT_TRUE(make_drain_plan(fleet).pending.empty());
 }
 
+TEST_F(PlannerTest, DrainInformsOwnerWhoseDiskPredatesTheVolume) {
+  FakeFleet fleet(4, 4);
+  fleet.add_volume(0, 1, 2);
+  fleet.nodes[0].records.clear();
+  for (const char* name : {"n0", "n1", "n2"}) {
+    input.draining_nodes = {name};
+    EXPECT_EQ(list_descriptions(make_drain_plan(fleet)), Descriptions{"inform n0 of generation 1"}) << name;
+  }
+}
+
 TEST_F(PlannerTest, F30AbortsMoveToDeadDestinationButNeverSlowMove) {
   FakeFleet fleet(5, 5);
   add_move(fleet, fleet.add_volume(0, 1, 2), "n3").idle_ms = 24 * 3'600'000;
