@@ -144,13 +144,6 @@ bool Planner::add_move(const VolumeView& volume, Role source_role, Candidate* de
       {configuration.volume, destination_name, SeedRequest{target, plan, configuration.owner},
        fmt::format("move the {} from {} to {}{}", get_role_name(source_role), source.name, destination_name,
                    plan.new_witness_name.empty() ? "" : " and the witness to " + plan.new_witness_name)});
-  if (initiator == kDrainInitiator && source_role == Role::owner && volume.state == VolumeState::attached &&
-      !volume.move) {
-    plan_.actions.back().preceding_swap = {.target = get_owner_target(configuration),
-                                           .verb = Verb::handoff,
-                                           .node_name = staying_name,
-                                           .initiator = plan.initiator};
-  }
   return true;
 }
 

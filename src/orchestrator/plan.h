@@ -25,7 +25,6 @@ struct PlannedAction {
   std::string description;
   // For a seed that replaces a move: the abort, which goes to the owner first and must succeed.
   std::optional<VerbRequest> preceding_abort;
-  std::optional<VerbRequest> preceding_swap;  // For a seed: sent to the owner first. The seed follows even if it fails.
 };
 
 // A volume that has not reached the planner's goal.

@@ -49,14 +49,7 @@ std::string_view get_leaving_node(const FleetView& view, const PlannedAction& ac
   return view.volumes.at(action.volume).configuration.witness.name;
 }
 
-Task<Result<VolumeStatus>> send_requests(Transport& transport, PlannedAction& action) {
-  if (action.preceding_swap) {
-    auto& seed = std::get<SeedRequest>(action.request);
-    if (const auto swapped = co_await transport.call(seed.owner.name, *action.preceding_swap, kActionCall)) {
-      seed.target.generation = swapped->configuration.generation;
-      seed.owner = swapped->configuration.owner;
-    }
-  }
+Task<Result<VolumeStatus>> send_requests(Transport& transport, const PlannedAction& action) {
   if (action.preceding_abort) {
     const std::string& owner_name = std::get<SeedRequest>(action.request).owner.name;
     Result<VolumeStatus> aborted = co_await transport.call(owner_name, *action.preceding_abort, kActionCall);
