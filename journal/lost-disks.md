@@ -105,6 +105,10 @@ When only the owner hears of the position, other clients may have written, and t
 cannot be a gap then, so it is a count in the configuration, and the volume stops for everybody. Refusing only that client
 was simpler, but an S3 or NFS gateway keeps its handle for ever, and the other clients would not be told.
 
+The first version kept the position in each thread's client. A fault test reconnected to an S3 gateway, reached its other
+thread and read the old value. The threads now share one position per volume, and lock it only when theirs advances or the
+generation has changed.
+
 What remains is a loss that no surviving process has seen: the gateway died with the two disks, or never sends another
 request. Nothing short of a third durable write per acknowledgement can reveal that. A tenant can stop its own volume with
 a false position. It could overwrite that volume anyway, and a bound keeps it from exhausting the sequences.

@@ -27,7 +27,7 @@ Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
   const Result<std::unique_ptr<Listener>> listener = open_listener(address);
   if (!listener) co_return std::unexpected(listener.error());
 
-  const std::unique_ptr<Client> client = create_client(transport, {arguments.get_duration("--retry-timeout")});
+  const std::unique_ptr<Client> client = create_gateway_client(transport, {arguments.get_duration("--retry-timeout")});
   const file::NfsService service{*client, file::FileHandleCodec(secret->nfs_secret)};
   TaskScope scope;
   scope.spawn(file::serve_nfs(service, **listener));

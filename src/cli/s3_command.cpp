@@ -41,7 +41,7 @@ Task<Status> serve_s3(GatewayPlan& plan, std::size_t thread_index) {
     metrics_server = std::move(server);
   }
   FHV_TRY_VALUE(co_return, transport, open_transport(arguments.cluster_directory));
-  const std::unique_ptr<Client> client = create_client(*transport, {arguments.get_duration("--retry-timeout")});
+  const std::unique_ptr<Client> client = create_gateway_client(*transport, {arguments.get_duration("--retry-timeout")});
   s3::Gateway gateway(*transport, *client, plan.gateway);
   FHV_TRY_VALUE(co_return, server,
                 start_http_server(plan.http, [&](HttpExchange& exchange) { return serve_request(gateway, exchange); }));

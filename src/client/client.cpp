@@ -50,6 +50,11 @@ std::unique_ptr<Client> create_client(Transport& transport, ClientOptions option
   return std::make_unique<CachingClient>(transport, options);
 }
 
+std::unique_ptr<Client> create_gateway_client(Transport& transport, ClientOptions options) {
+  options.shared_positions = &SharedPositions::get_process_instance();
+  return create_client(transport, options);
+}
+
 bool is_retryable(const Error& error) {
   switch (error.code) {
     case ErrorCode::unknown:

@@ -7,10 +7,14 @@
 
 namespace fhv {
 
+class SharedPositions;
+
 struct ClientOptions {
   // How long to retry a request that is refused, or left unanswered, during a move or a failover. With zero, such a
   // refusal is returned at once; redirects to a new owner and resends after a lost connection still happen.
   Duration retry_timeout{};
+  // Lets each thread's client reveal the loss of what another has seen. It must outlive the client.
+  SharedPositions* shared_positions = nullptr;
 };
 
 struct IoCall {
@@ -47,6 +51,8 @@ class Client {
 };
 
 std::unique_ptr<Client> create_client(Transport& transport, ClientOptions options);
+// For a thread of a gateway: all such clients of the process share their positions.
+std::unique_ptr<Client> create_gateway_client(Transport& transport, ClientOptions options);
 
 // True if `error` reports a move, a failover or overload, which a gateway passes on in its protocol's retryable form.
 bool is_retryable(const Error& error);

@@ -79,6 +79,7 @@ Task<> OwnerTracker::run_poll(PollKey key) {
   const bool awaits_handoff = !next_owner_name_.empty() && !is_owner_suspected_ &&
                               (node_name == next_owner_name_ || node_name == configuration_.owner.name);
   const CallOptions options{.channel = awaits_handoff ? Channel::data : Channel::control};
+  share_position();
   const LocateRequest request{.name = configuration_.properties.name,
                               .volume = configuration_.volume,
                               .generation = generation,

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/locator.h"
+#include "client/shared_positions.h"
 
 namespace fhv {
 
@@ -15,12 +16,13 @@ inline constexpr Duration kSilenceTimeout = 400ms;
 class OwnerTracker {
  public:
   // `handle_advance` is called whenever the configuration has been replaced by a later one.
-  OwnerTracker(Transport& transport, Locator& locator, Configuration configuration,
+  OwnerTracker(Transport& transport, Locator& locator, Configuration configuration, SharedPositions* shared_positions,
                std::function<void()> handle_advance)
       : transport_(transport),
         locator_(locator),
         configuration_(std::move(configuration)),
-        handle_advance_(std::move(handle_advance)) {}
+        handle_advance_(std::move(handle_advance)),
+        shared_position_(shared_positions != nullptr ? &shared_positions->get_entry(configuration_.volume) : nullptr) {}
 
   const Configuration& get_configuration() const { return configuration_; }
   // Counts the polls that the owner has answered as attached or detached. An increase is a reason to resend.
@@ -31,8 +33,16 @@ class OwnerTracker {
 
   // Adopts the configuration if it is later than the cached one (F28), and notes the destination of a move.
   void observe_status(const VolumeStatus& status);
-  HistoryPosition get_observed_position() const { return observed_position_; }
-  void observe_position(HistoryPosition position) { observed_position_ = std::max(observed_position_, position); }
+  // An owner checks only positions of earlier generations, so other threads are consulted only until it has replied.
+  HistoryPosition get_observed_position() {
+    if (observed_position_.generation < configuration_.generation) share_position();
+    return observed_position_;
+  }
+  void observe_position(HistoryPosition position) {
+    if (position <= observed_position_) return;
+    observed_position_ = position;
+    share_position();
+  }
   // Makes the next polls involve the other members, until the owner answers.
   void suspect_owner() { is_owner_suspected_ = true; }
   // Starts the polls that are due, and returns at once.
@@ -43,6 +53,9 @@ class OwnerTracker {
  private:
   using PollKey = std::pair<std::string, Generation>;
 
+  void share_position() {
+    if (shared_position_ != nullptr) observed_position_ = shared_position_->merge_position(observed_position_);
+  }
   void start_poll(const std::string& node_name, Generation generation);
   Task<> run_poll(PollKey key);
   void record_owner_answer(LocalState state);
@@ -54,6 +67,7 @@ class OwnerTracker {
   Locator& locator_;
   Configuration configuration_;
   std::function<void()> handle_advance_;
+  SharedPositions::Entry* shared_position_;
   std::uint64_t report_count_ = 0;
   Instant serving_time_;
   bool is_serving_ = false;

@@ -51,7 +51,8 @@ class RoutedVolume::MutationGuard {
 RoutedVolume::RoutedVolume(Transport& transport, Locator& locator, ClientOptions options, Configuration configuration)
     : transport_(transport),
       options_(options),
-      tracker_(transport, locator, std::move(configuration), [this] { abandon_superseded_attempts(); }) {}
+      tracker_(transport, locator, std::move(configuration), options.shared_positions,
+               [this] { abandon_superseded_attempts(); }) {}
 
 Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   static Metric& retry_count = get_metric(MetricType::counter, "fhv_client_retries_total", "I/O requests resent.");

@@ -46,7 +46,7 @@ class Worker {
   Task<Status> serve_connections(const ServerOptions& options) {
     const Result<std::unique_ptr<Transport>> transport = open_transport(options.cluster_directory);
     if (!transport) co_return std::unexpected(transport.error());
-    const std::unique_ptr<Client> client = create_client(**transport, options.client);
+    const std::unique_ptr<Client> client = create_gateway_client(**transport, options.client);
     SessionContext context{options.exports, *client, [&transport] { return list_block_volumes(**transport); }};
     const auto clear_loop = [](Worker* worker) { worker->set_loop(nullptr); };
     const std::unique_ptr<Worker, decltype(clear_loop)> guard(this);

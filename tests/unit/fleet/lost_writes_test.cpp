@@ -1,5 +1,6 @@
 // A volume whose two copies lose acknowledged writes stops until an operator accepts the loss (R18).
 
+#include "client/shared_positions.h"
 #include "lost_disk_fixture.h"
 #include "orchestrator/summary.h"
 #include "protocol/peer_messages.h"
@@ -227,6 +228,8 @@ class SurvivingClient : public LostWrites {
     const ProcessContext context(caller->get_process());
     persistent_client.reset();
   }
+
+  SharedPositions shared_positions;
 };
 
 TEST_F(SurvivingClient, TellsTheWitnessDuringTheOutageSoThatTheRightDiskCanReturn) {
@@ -257,6 +260,15 @@ TEST_F(SurvivingClient, DoesNotStopAVolumeThatKeptItsWritesThroughAPowerLoss) {
   for (SimulatedHost& host : cluster->hosts) host.crash(true);
   cluster->start_hosts();
   expect_content("abc");
+}
+
+TEST_F(SurvivingClient, AnotherThreadOfItsGatewayRevealsTheLoss) {
+  persistent_client = create_client(get_transport(), {10s, &shared_positions});
+  write_block(3, 'd');
+  roll_back_copies();
+  cluster->simulator.run_for(10s);
+  persistent_client = create_client(get_transport(), {10s, &shared_positions});
+  expect_refusal(3);
 }
 
 TEST_F(SurvivingClient, StoppedVolumeCanBeDeleted) {
