@@ -35,12 +35,16 @@ Task<Status> run_move(const Arguments& arguments, Transport& transport) {
     co_return make_error(ErrorCode::invalid_argument, "--to is required to move volume {:?}", name);
   }
   ProgressLine progress;
+  std::string last_error;
   const auto show_progress = [&](const LocatedVolume& located) {
     const std::optional<MoveStatus>& move = located.get_volume().move;
-    if (!move) return;
-    const Result<NodeStatus> destination = located.view.nodes.get_status(move->plan.destination_name);
-    progress.show(fmt::format("{}: {} {}", name, describe_move(*move),
-                              destination ? move->last_error : destination.error().message));
+    const NodeView* destination = located.view.nodes.find_node(arguments.get_text("--to"));
+    if (destination != nullptr && !destination->status) {
+      last_error = describe_silence(*destination);
+    } else if (move) {
+      last_error = move->last_error;
+    }
+    progress.show(fmt::format("{}: {} {}", name, move ? describe_move(*move) : "waiting", last_error));
   };
   const Result<VolumeView> volume = co_await move_volume(transport,
                                                          {.volume_name = name,
@@ -51,6 +55,7 @@ Task<Status> run_move(const Arguments& arguments, Transport& transport) {
                                                           .initiator = get_initiator()},
                                                          show_progress);
   progress.clear();
+  if (!volume && !last_error.empty()) progress.print_note(fmt::format("{}: last error: {}", name, last_error));
   if (!volume) co_return std::unexpected(volume.error());
   // Only an inspection confirms the authority, which the document lists.
   const Result<VolumeView> inspected = arguments.is_json ? co_await inspect_volume(transport, name) : volume;

@@ -92,9 +92,12 @@ Task<MoveOutcome> get_move_outcome(Transport& transport, const LocatedVolume& lo
   if (is_listed || !has_all_answers) co_return MoveOutcome::pending;
   const Result<VolumeStatus> status =
       co_await transport.call(request.destination_name, LocateRequest{.volume = located.id});
-  const bool has_seed =
-      status ? status->move && status->move->plan.id == id : status.error().code != ErrorCode::not_found;
-  co_return has_seed ? MoveOutcome::pending : MoveOutcome::absent;
+  if (status) co_return status->move && status->move->plan.id == id ? MoveOutcome::pending : MoveOutcome::absent;
+  if (status.error().code == ErrorCode::not_found) co_return MoveOutcome::absent;
+  // The destination may never return.
+  const Result<VolumeStatus> owner = co_await transport.call(
+      volume.configuration.owner.name, LocateRequest{.volume = located.id, .includes_history = true});
+  co_return owner&& std::ranges::count(owner->aborted_moves, id) > 0 ? MoveOutcome::aborted : MoveOutcome::pending;
 }
 
 Task<Status> wait_for_move(Transport& transport, LocatedVolume& located, const MoveRequest& request, MoveId id,

@@ -197,3 +197,19 @@ def test_s3_new_orchestrator_adopts_every_move_in_flight():
     report = json.loads(subprocess.check_output([REPOSITORY / "bench/fleet", *options]))
     assert report["moves_in_flight"] == 20
     assert report["sent_bytes_per_moved_byte"] <= 1.1
+
+
+@pytest.mark.root
+def test_move_command_ends_when_the_move_to_a_dead_node_is_aborted(create_cluster):
+    cluster = create_cluster(4, link_rate="1gbit")
+    cluster.run("node", "cordon", "n3")
+    cluster.create_volume("disk", size="64M", owner="n0", mirror="n1")
+    cluster.run("node", "uncordon", "n3")
+    connect_nbd(cluster.start_gateway("nbd"), "disk").pwrite(os.urandom(16 << 20), 0)
+    cluster.run("cluster", "throttle", "n3", "1mbit")
+    command = cluster.spawn("move", "disk", "--to", "n3")
+    wait_until(lambda: any(move["copied_bytes"] > 0 for move in list_moves(cluster)), "the copy to start")
+    cluster.kill("n3")
+    assert any("Connection refused" in line for line in command.stderr)
+    cluster.run("verb", "abort", "disk", "--node", "n0", "--generation", 1)
+    assert "was aborted" in command.communicate(timeout=60)[1] and command.returncode == 1
