@@ -10,6 +10,7 @@ namespace fhv {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kSilenceTimeout = 10s;
 
 // Fails if a volume of `node` would lose its majority, or its only complete copy, while the node is stopped.
 Status check_other_members(const FleetView& view, const Member& node) {
@@ -63,10 +64,18 @@ Task<Status> set_maintenance(Transport& transport, NodeEntry node, bool is_enabl
   }
   // A cordoned node does not take its roles back.
   if (!is_enabled && initial->intent.is_cordoned) co_return Status();
+  Instant answer_time = get_time();
   while (true) {
     const std::vector<std::string> silent_names = view.nodes.list_unreachable();
     view = co_await scan_fleet(transport,
                                {.includes_tombstones = false, .timeout = silent_names.empty() ? 2500ms : 500ms});
+    if (view.nodes.find_status(initial->node) != nullptr) {
+      answer_time = get_time();
+    } else if (get_time() > answer_time + kSilenceTimeout) {
+      co_return make_error(ErrorCode::unreachable,
+                           "node '{}' has not answered for {} s; it continues by itself if it returns with its disk",
+                           node.name, kSilenceTimeout / 1s);
+    }
     std::vector<VolumeId> pending_ids;
     for (const auto& [id, volume] : view.volumes) {
       if (is_pending(volume, initial->node.id, is_enabled)) pending_ids.push_back(id);

@@ -213,3 +213,16 @@ def test_move_command_ends_when_the_move_to_a_dead_node_is_aborted(create_cluste
     assert any("Connection refused" in line for line in command.stderr)
     cluster.run("verb", "abort", "disk", "--node", "n0", "--generation", 1)
     assert "was aborted" in command.communicate(timeout=60)[1] and command.returncode == 1
+
+
+@pytest.mark.root
+def test_maintenance_command_ends_when_its_node_dies(create_cluster):
+    cluster = create_cluster(3, link_rate="1gbit")
+    cluster.create_volume("disk", size="64M", owner="n0", mirror="n1")
+    cluster.run("node", "maintenance", "n0")
+    connect_nbd(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk").pwrite(os.urandom(16 << 20), 0)
+    cluster.run("cluster", "throttle", "n0", "1mbit")
+    command = cluster.spawn("node", "maintenance", "n0", "--end")
+    assert "waiting for 1 volume" in command.stderr.readline()
+    cluster.kill("n0")
+    assert "has not answered" in command.communicate(timeout=60)[1] and command.returncode == 1
