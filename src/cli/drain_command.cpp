@@ -103,6 +103,9 @@ void print_dry_run(const DryRun& dry_run, bool is_json) {
     rows.push_back({name, "-", "blocked: " + pending.cause});
   }
   document["total_bytes"] = total_bytes;
+  const std::vector<std::string> unreachable = dry_run.view.nodes.list_unreachable();
+  document["unreachable"] = unreachable;
+  if (!is_json && !unreachable.empty()) print_line("Planned without the unreachable " + join_names(unreachable));
   if (!is_json && !rows.empty()) print_table({"VOLUME", "BYTES", "ACTION"}, rows);
   print_result(is_json, document,
                fmt::format("Dry run: {}, {} to copy, {} blocked", format_count(document["actions"].size(), "action"),

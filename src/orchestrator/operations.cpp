@@ -200,6 +200,10 @@ Task<Status> rebalance_fleet(Transport& transport, RebalanceGoal goal, ProgressO
     if (plan.pending.empty()) reconciler.request_scan();
     co_await reconciler.wait_for_pass();
   }
+  if (const NodeTable& nodes = reconciler.get_view().nodes;
+      nodes.size() > 0 && nodes.list_unreachable().size() == nodes.size()) {
+    co_return make_error(ErrorCode::unreachable, "no node answered; {}", nodes.begin()->error);
+  }
   const auto failure_count = std::ranges::count_if(moves, [&](const auto& entry) {
     const auto volume = reconciler.get_view().volumes.find(entry.first);
     if (volume == reconciler.get_view().volumes.end() || !is_live(volume->second)) return false;

@@ -226,3 +226,9 @@ def test_maintenance_command_ends_when_its_node_dies(create_cluster):
     assert "waiting for 1 volume" in command.stderr.readline()
     cluster.kill("n0")
     assert "has not answered" in command.communicate(timeout=60)[1] and command.returncode == 1
+
+
+def test_rebalance_fails_if_no_node_answers(cluster):
+    cluster.run("cluster", "down")
+    assert "no node answered" in cluster.run("rebalance", expected_status=1).stderr
+    assert cluster.run_json("rebalance", "--dry-run")["unreachable"] == ["n0", "n1", "n2", "n3"]
