@@ -25,7 +25,7 @@ def add_load_options(parser):
                         help="add disks that are written at the start, and not used until they are read at the end")
     parser.add_argument("--heavy", action="store_true",
                         help="add values of up to 3 MB, concurrent requests on one connection or mount, resizes, "
-                        "changes of limits, and `rebalance --spread` after each drain")
+                        "offline moves, changes of limits, and `rebalance --spread` after each drain")
     parser.add_argument("--all-operations", action="store_true",
                         help="add listings, renames, links, locks, memory mappings, multipart uploads, copies, "
                         "takeovers of a disk, creations and deletions of volumes, key revocations, rotations of "
@@ -134,7 +134,7 @@ def create_workload(cluster, specs, options, history, key_count, interval):
 def start_load(workload, options, operator_count):
     if options.all_operations or options.linux_nfs:
         ExtendedLoad(workload, options.linux_nfs).start()
-    start_operators(workload, operator_count, changes_settings=options.heavy)
+    start_operators(workload, operator_count, is_heavy=options.heavy)
     if options.drain_rack:
         workload.start_thread(drain_racks, workload, options)
     if options.heavy:

@@ -26,9 +26,9 @@ def await_idle_client(client, locks):
 class OperatorLoad:
     """Issues one command at a time on the volumes `names`, which no other OperatorLoad may have."""
 
-    def __init__(self, workload, names, node_names, changes_settings):
+    def __init__(self, workload, names, node_names, is_heavy):
         self.workload, self.names, self.node_names = workload, names, node_names
-        self.changes_settings = changes_settings
+        self.is_heavy = is_heavy
         self.generator = random.Random(f"{workload.seed}/{names[0]}")
 
     def send_verb(self, verb, volume, generation, node_name=None):
@@ -38,7 +38,11 @@ class OperatorLoad:
     def move_copy(self, volume):
         source = volume[self.generator.choice(["owner", "mirror"])]
         destination = self.generator.choice([name for name in self.node_names if name != source])
-        self.workload.record_command("move", "move", volume["name"], "--from", source, "--to", destination)
+        arguments = ("move", volume["name"], "--from", source, "--to", destination)
+        if self.is_heavy and self.generator.random() < 0.1:
+            self.workload.record_command("offline_move", *arguments, "--offline")
+        else:
+            self.workload.record_command("move", *arguments)
 
     def has_manual_handoff(self, volume):
         """An earlier `fhv move` that outlived its command ends a detachment. A drain or a repair must not."""
@@ -101,15 +105,15 @@ class OperatorLoad:
                 self.detach_briefly(volume)
             elif choice < 0.25 and volume["generation"] > 1:
                 self.send_stale_verb(volume)
-            elif choice > 0.85 and self.changes_settings:
+            elif choice > 0.85 and self.is_heavy:
                 self.change_settings(volume)
             else:
                 self.move_copy(volume)
 
 
-def start_operators(workload, thread_count, changes_settings=False):
+def start_operators(workload, thread_count, is_heavy=False):
     names = workload.active_names
     node_names = [node["name"] for node in workload.cluster.run_json("node", "list")["nodes"]]
     for index in range(min(thread_count, len(names))):
-        operator_load = OperatorLoad(workload, names[index::thread_count], node_names, changes_settings)
+        operator_load = OperatorLoad(workload, names[index::thread_count], node_names, is_heavy)
         workload.start_thread(operator_load.run_commands)
