@@ -82,3 +82,55 @@ Each of these defects was put into the binary in turn, and run under `campaign -
 
 Wrong guess: a gateway that could not bind its port after SIGKILL looked like a listener that the kernel closes late. 60
 immediate restarts showed none. That machine's ephemeral ports began at 16384, inside the harness's range.
+
+## The third audit
+
+The histories had no listing, lock, mapping or multipart upload, and no request from Linux's NFS client. Most of these
+reduce to the existing checks. An update under a lock is recorded as a swap of the value that it read, so a second holder
+forks the chain. A multipart upload is one write, whose failures before the completion count as refusals. Only listings
+needed a new check, and since a listing is not a snapshot, it treats each name by itself.
+
+A page fault holds Python's global lock until the tree answers, which would stop the thread that ends the fault. So a small
+C program makes those calls. Being static, it also runs in the guest that has the NFS module.
+
+| symptom | cause | fix |
+|---|---|---|
+| Seed 306: one `setxattr` failed with `EOPNOTSUPP` | The mount refused it with `EAGAIN`, which Linux's `__vfs_setxattr_noperm` replaces | `f7299b3`: it is refused with `EBUSY` |
+| Seed 321: a drain never ended, and an idle volume kept one copy | Its owner had returned with a disk that predated the volume. The drain planner took the volume from the repair planner, but did not inform that node. Every earlier campaign had clients on every volume, who report such an owner | `ea0080b`, and `--idle-volumes` |
+| After both copies lost a write, the S3 gateway that had acknowledged it returned the old object | The new connection reached another thread, and each thread had its own observed position | `5b35b03`: the threads share it |
+
+### Requests that outlasted a detachment
+
+The second audit left 103 requests that began in a detachment and succeeded after it. Their histories were not kept, so
+`campaign --seed 7` was repeated with the times of each connection and `attach` verb. In its 107 detachments, 27 such
+requests came through gateways without `--retry-timeout`:
+
+| count | cause |
+|---|---|
+| 24 | An NBD handshake, which waits up to 1 s for the volume. The request itself was sent afterwards; the longest wait was 0.74 s |
+| 2 | Every node had lost power, and the gateway waited its 5 s for a failover |
+| 1 | A put began 0.23 s before the `attach` verb, while a node was being rolled back and the load average was above 30. Not traced further |
+
+The guess had been the NFS resend rule, which explained none. The real gap was that no check could tell a queued request from
+one that raced with the attach. A bound on the wait would be a timing threshold. Instead the volume now stays detached until
+each of those clients has its answer, which a queueing gateway never gives.
+
+### Can the new checks fail?
+
+Each defect was put into the binary and run under a campaign of 8 to 24 faults.
+
+| defect | violations |
+|---|---|
+| An S3 continuation token skips keys | 73 |
+| `If-None-Match` is ignored | 19 |
+| A revoked key is accepted | 6 |
+| An attachment's epoch is ignored | 476 |
+| A creator does not check the name after its claim | 20 duplicate names |
+| An unlinked file is freed while open | 3 |
+| A mount carries on after it has lost its locks | 20 |
+| A refused writeback is dropped | **0**; 2 after the pages stayed dirty for 100 ms instead of 20, and an `EIO` without a killed mount became a violation |
+| NFS calls are not deduplicated | **0**; 585 after the client began to close 5% of its connections before the reply |
+| Gateways retry for 600 s whatever their option | **0**; 12 after the check included a request that began before the `detach` verb returned |
+
+Letting only a fenced session's writes through was not detected, but is harmless alone: the lookup before the write finds
+the fence.

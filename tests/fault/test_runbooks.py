@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fault_suite.heavy_load import start_concurrent_tenants
-from fault_suite.history import OK
+from fault_suite.history import OK, REFUSED
 from fault_suite.machines import Machines, start_orchestrator
 from fault_suite.rack_drain import Rack
 from fault_suite.workload import (Workload, is_redundant, list_volume_specs, repeat_until_acknowledged,
@@ -53,19 +53,32 @@ def test_stopped_volumes_resume_when_a_current_disk_returns(create_machines):
     workload.assert_promises()
 
 
-def test_gateway_reveals_a_loss_that_the_witness_never_heard_of(create_machines):
-    machines, workload = create_machines(key_count=4, disk_names=["n0", "n1"])
+def lose_unreported_writes(machines, workload):
+    """Rolls both copies back, past writes that the witness has not heard of. Leaves them down and the witness cut off.
+
+    Returns the clients, their writes, and an image of the mirror's disk that has those.
+    """
     save_disks(machines, workload)
     machines.isolate("n2")
     clients = [clients[0] for clients in workload.clients.values()]
-    for client in clients:
-        repeat_until_acknowledged(lambda: client.write("0"))
+    writes = [repeat_until_acknowledged(lambda: client.write(key)) for client in clients for key in "012"]
     machines.kill("n0", "n1")
+    current_image = workload.cluster.root / "current.image"
+    machines.disks["n1"].copy_image(machines.disks["n1"].image, current_image)
     for disk in machines.disks.values():
         disk.restore_snapshot()
+    return clients, writes, current_image
+
+
+def test_gateway_reveals_a_loss_that_the_witness_never_heard_of(create_machines):
+    machines, workload = create_machines(key_count=4, disk_names=["n0", "n1"])
+    clients, _, _ = lose_unreported_writes(machines, workload)
+    for client in clients:  # The next connection may reach another thread of the gateway.
+        client.close()
+        if client.kind == "bucket":
+            client.s3_client.close()
     machines.heal()
     machines.start("n0", "n1")
-    # An earlier refusal would close the NBD connection, and the next one may reach another thread of the gateway.
     wait_until(lambda: all(volume["lost_writes"] or is_redundant(volume)
                            for volume in workload.scan_volumes().values()), "the restart of every volume")
     assert all(client.read("0").outcome != OK for client in clients)
@@ -73,6 +86,28 @@ def test_gateway_reveals_a_loss_that_the_witness_never_heard_of(create_machines)
     for client in clients:
         repeat_until_success(workload.cluster, "volume", "accept-loss", client.volume)
         repeat_until_acknowledged(lambda: client.read("0"))
+
+
+def test_diverged_disk_is_rebuilt_after_more_generations_than_the_history_holds(create_machines):
+    machines, workload = create_machines(("block", "bucket"), key_count=4, disk_names=["n0", "n1"])
+    clients, writes, diverged_image = lose_unreported_writes(machines, workload)
+    for server in workload.servers:
+        server.kill()
+        server.start()
+    for write in writes:
+        write.outcome = REFUSED  # The checker then fails if a lost write becomes visible again.
+    machines.kill("n2")  # The closed connections to it would still deliver their reports.
+    machines.heal()
+    machines.start("n0", "n1", "n2")
+    for client in clients:
+        for _ in range(9):  # More than were lost, so that the diverged copy is not ahead.
+            repeat_until_acknowledged(lambda: client.write("3"))
+        for index in range(40):
+            repeat_until_success(workload.cluster, "volume", "limit", client.volume, "--iops", str(100000 + index))
+    machines.kill("n1")
+    machines.disks["n1"].copy_image(diverged_image, machines.disks["n1"].image)
+    machines.start("n1")
+    workload.assert_promises()
 
 
 @pytest.mark.large

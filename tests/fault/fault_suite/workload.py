@@ -67,7 +67,9 @@ def repeat_until_success(cluster, *arguments):
 
 
 def repeat_until_acknowledged(call):
-    wait_until(lambda: call().outcome == OK, "a request outside the load", RECOVERY_TIMEOUT_SECONDS)
+    """Returns the first Operation of `call` whose outcome is OK."""
+    return wait_until(lambda: (operation := call()).outcome == OK and operation, "a request outside the load",
+                      RECOVERY_TIMEOUT_SECONDS)
 
 
 def list_volume_specs(count, kinds=KINDS, prefix="volume", **fields):
