@@ -89,7 +89,8 @@ class ExtendedLoad:
         generator = random.Random(f"{self.workload.seed}/mounts")
         while not self.workload.stop_requested.wait(generator.uniform(0, MOUNT_FAULT_INTERVAL_SECONDS)):
             tenant, is_crash = generator.choice(self.mount_tenants), generator.random() < 0.3
-            tenant.has_lock.wait(generator.choice([0, 3, 3]))
+            tenant.has_mount_state.wait(generator.choice([0, 3, 3]))
+            time.sleep(generator.uniform(0, 0.05))
             mount, start = tenant.mount, time.monotonic()
             if is_crash:
                 tenant.last_kill_time = math.inf

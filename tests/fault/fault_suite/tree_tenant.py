@@ -110,7 +110,7 @@ class MountTenant(TreeTenant):
         super().__init__(*arguments, mount.path)
         self.mount = mount
         self.mapped_keys, self.mapped_key = mapped_keys, mapped_keys[index]
-        self.has_lock = threading.Event()
+        self.has_mount_state = threading.Event()  # A lock or a dirty page, at which faults are aimed.
         self.last_kill_time = -math.inf  # Infinite while the mount is being killed.
 
     def write_mapped_file(self, _generator):
@@ -118,8 +118,10 @@ class MountTenant(TreeTenant):
         key, value = self.mapped_key, self.create_value()
         if not HAS_SHARED_MAPPINGS:
             return self.write(key, value)
+        self.has_mount_state.set()
         write = self.record("write", key, lambda: self.agent.call("write_mapped", key, data=self.encode(key, value)),
                             value)
+        self.has_mount_state.clear()
         if os.strerror(errno.EIO) in write.detail and self.last_kill_time < write.start:
             write.outcome = FAILED
         return write
@@ -143,9 +145,9 @@ class MountTenant(TreeTenant):
         read = self.read_under_lock(generator.choice(list(LOCKED_KEYS)))
         if read.outcome != OK:
             return read
-        self.has_lock.set()
+        self.has_mount_state.set()
         time.sleep(generator.choice([0.01, 0.01, 0.05, 0.3]))
-        self.has_lock.clear()
+        self.has_mount_state.clear()
         value = self.create_value()
         swap = self.record("swap", read.key, lambda: self.write_bytes(read.key, self.encode(read.key, value)), value,
                            read.value)
