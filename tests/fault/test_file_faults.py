@@ -1,13 +1,16 @@
 """Changes to a file tree while its nodes are killed, frozen and replaced. Each outcome is checked on another mount."""
 
 import concurrent.futures
+import contextlib
 import errno
+import mmap
 import os
 import random
 import threading
 
 import pytest
 
+from fault_suite.tree_tenant import HAS_SHARED_MAPPINGS
 from harness import wait_until
 from harness.files import RETRY_OPTIONS, create_tree, move_owner
 
@@ -93,3 +96,22 @@ def test_changes_take_effect_once_and_refused_changes_never(cluster, seed):
         index for index, outcome in enumerate(outcomes) if outcome == 0]
     cluster.wait_until_healthy(name)
     cluster.run("verify", name)
+
+
+@pytest.mark.skipif(not HAS_SHARED_MAPPINGS, reason="shared mappings need Linux 6.6")
+def test_msync_fails_if_the_mount_died_with_dirty_pages(cluster):
+    """The first msync lets the kernel learn whether the mount wants FUSE_FSYNC requests."""
+    cluster.create_volume("tree", kind="file")
+    mount = cluster.start_mount("tree")
+    (mount.path / "file").write_bytes(b"old")
+    descriptor = os.open(mount.path / "file", os.O_RDWR)
+    mapping = mmap.mmap(descriptor, 3)
+    mapping.flush()
+    mapping[:] = b"new"
+    mount.process.kill()
+    mount.process.wait()
+    with pytest.raises(OSError):
+        mapping.flush()
+    mapping.close()
+    with contextlib.suppress(OSError):
+        os.close(descriptor)

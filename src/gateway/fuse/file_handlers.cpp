@@ -1,5 +1,6 @@
-// Files are opened for direct I/O, so each read and write system call reaches the owner. There is no fsync handler,
-// because a write is durable when it returns; the kernel writes dirty mapped pages before it would send one.
+// Files are opened for direct I/O, so each read and write system call reaches the owner. A write is durable when it
+// returns, so the fsync handler only replies. Without one the kernel stops sending fsync, and msync then succeeds for
+// dirty pages that were lost with this process.
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -192,6 +193,7 @@ void add_file_handlers(fuse_lowlevel_ops& operations) {
   operations.create = start_handler<create_file>;
   operations.flush = start_handler<flush_file>;
   operations.release = start_handler<release_file>;
+  operations.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info*) { fuse_reply_err(request, 0); };
   operations.read = start_handler<read_file>;
   operations.write = write_file;
   operations.fallocate = start_handler<allocate_range>;
