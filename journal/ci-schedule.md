@@ -3,6 +3,7 @@
 ## Problem
 
 `.ci/run` took 923 s on 32 cores, and tests keep being added. It used 216 minutes of CPU, which is 405 s of the machine.
+That omits the nodes of the tests, which run as daemons.
 
 | step | elapsed s | CPU s |
 |---|---|---|
@@ -24,3 +25,9 @@ The three test phases mostly wait for timeouts, and the steps ran one after anot
 | Skip `model_test` under ASan | Chosen. It took over 160 s of workers' time, and runs no product code. |
 | One build for the fuzzers and ASan | Not tried. The coverage instrumentation would slow the tests. |
 | Precompiled headers | Not tried. Parsing is a third of clang-tidy's time, and its matchers walk the headers either way. |
+
+## Result
+
+The new schedule has not been timed on 32 idle cores. Its sanitizer half passed on six shared CPUs, where the ASan and TSan
+tests took 524 and 515 s side by side. On two shared CPUs with a warm compiler cache, a whole run took 40 minutes: 5 for the
+build, 19 for the tests, and 35 for the lint, which started with the tests.

@@ -10,6 +10,8 @@ program accepted or reported, and the tests had missed them because they only ma
 | `drain --cancel` on the wrong rack uncordoned it and reported success | Cancelling is idempotent | Refused, unless a move of an interrupted cancellation remains |
 | The drain of a dead host showed "0 B of 0 B" while 700 MiB were copied | Backfills are not moves | They count as progress |
 | Racks `A` and `a` were two failure domains | Any text is a rack | Refused |
+| `fhv move` waited forever after a move to a dead node was aborted, and `fhv node maintenance` if its node died | Only the dead node was asked | The owner is asked too; a timeout of 10 s |
+| `fhv rebalance` succeeded when no node answered | An empty plan is a finished one | It fails |
 | A silent NFS connection held a slot for 6 minutes | The idle timeout also covered the first call | 10 s |
 | Old and new nodes both called themselves 0.1.0, and no command showed a node's version | | `NodeStatus` carries it |
 
