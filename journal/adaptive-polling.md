@@ -63,8 +63,8 @@ is now 1 ms. On an idle 32-vCPU VM:
 | Their p99 in µs | 889, 897, 823 | 684, 684, 717 |
 | 1 MiB writes/s | 815, 962, 702 | 926, 996, 973 |
 
-**No polling under deep queues.** A node stops for 10 ms when a volume has 24 unapplied writes and another volume is active,
-and an NBD gateway when it has more than 64 requests in progress. Four volumes at depth 32:
+**No polling under deep queues.** At first, a node stopped for 10 ms when a volume had 24 unapplied writes and another
+volume was active, and an NBD gateway when it had more than 64 requests in progress. Four volumes at depth 32:
 
 | VM | polling: writes/s; CPU s per million | suspended |
 |---|---|---|
@@ -74,3 +74,8 @@ and an NBD gateway when it has more than 64 requests in progress. Four volumes a
 That trades 12% of the writes for 45% of the CPU. One volume at depth 32 still polls, since it loses a quarter to a half of
 its writes otherwise. A rule on the requests' latency was rejected without a trial: without polling, one volume's latency
 (1.6 ms) is that of four volumes with it, so the rule would never start again.
+
+That first rule also stopped polling for a depth-1 writer beside one hot volume. On 32 vCPUs it got 899, 671 and 645 writes/s
+against 1,083, 904 and 871 at e3471d8. The rule now needs two deep queues. Whether that restores the rate is not shown: it was
+not timed alternately on 32 vCPUs, and on 8 the three versions were equal within the noise (e3471d8: 690, 725, 786, 590; first
+rule: 738, 811, 266, 632; two queues: 836, 694, 349, 634).

@@ -115,3 +115,23 @@ A kernel trace of a depth-1 write of 548 µs, in a slow period:
 | The mirror's flush, which waits for it because the copies share one device | 101 |
 | The replies, up to the gateway's send | 100 |
 | fio wakes up | 67 |
+
+### All changes together
+
+`bench/io --duration 2s --data-size 1G` on an idle 32-vCPU VM, alternating, per second in run order. The disk was about a
+fifth slower in the last run of 8cd001c for reads and large writes.
+
+| job | e3471d8 | 8cd001c |
+|---|---|---|
+| 4 KiB write, depth 1 | 2,540, 2,406, 1,981 | 2,438, 2,306, 2,275 |
+| depth 32 | 33,249, 31,684, 26,431 | 33,524, 31,786, 29,730 |
+| its p99 in ms | 2.0, 2.5, 2.3 | 2.6, 2.8, 3.4 |
+| depth 32, Zipf | 31,706, 32,920, 29,878 | 35,557, 37,881, 29,882 |
+| four prefilled volumes | 73,100, 80,152, 72,650 | 66,371, 66,190, 63,137 |
+| their CPU s per million; disk bytes per byte | 100, 94, 98; 3.2 | 50, 50, 51; 2.1 |
+| 4 KiB read, depth 1 | 4,920, 5,120, 4,741 | 5,565, 5,340, 5,175 |
+| depth 32 | 43,034, 43,548, 46,398 | 55,042, 50,465, 43,962 |
+| 1 MiB write | 908, 966, 845 | 875, 924, 730 |
+
+The CPU per write and the depth-1 reads are clear gains. The gains that single changes showed on one volume's writes did not
+survive in the sum. The p99 at depth 32 and the 1 MiB writes were worse in each pair; the cause was not isolated.

@@ -55,3 +55,15 @@ By calculation the segments take 1.85, 2.4 and 3.0 times the live data, and the 
 The guess was that the disk's bandwidth limits this job. On that VM it does not: with and without prewriting, at 690 and
 346 MiB/s of disk writes, a growing store took 41,778 and 39,089 writes/s, and the steady state took as many. The loops were
 55% busy, so the limit is the latency of a batch through four sleeping threads and the flush.
+
+Five minutes with `--data-size 2G`, alternating, each kind on an idle 8-vCPU VM of its own:
+
+| measure | e3471d8 | 8cd001c |
+|---|---|---|
+| Prefilled: writes/s | 37,957, 32,354, 30,580 | 40,260, 35,273, 41,473 |
+| Their CPU s per million | 107, 115, 117 | 86, 89, 83 |
+| Thin: writes/s | 43,593, 40,088, 39,779 | 51,257, 44,476, 49,603 |
+| Their CPU s per million | 92, 99, 100 | 69, 78, 70 |
+
+On 32 vCPUs one run of 44b1481 gave 46,004 writes/s at 64 CPU s per million, and an earlier one with polling, on another VM,
+51,132 at 109. The two were not timed alternately, so giving up polling may have cost sustained writes there.
