@@ -93,3 +93,6 @@ generation as started and unsealed, in their listed boots, the owner was authori
 scan now uses that, and asks only the remaining owners, while it waits for the silent nodes. The first scan of 1,000 nodes fell
 from 6.5 to 7.2 s to 3.5 s. The price: a volume with no I/O, whose copies reach the scan but not each other, is listed as
 attached and no longer as degraded. `fhv volume show` still makes the owner ask.
+
+With 50 nodes frozen the scan did not get faster: 4.1 to 5.0 s, against 4.0 to 5.0 s on the same VMs. Overlapping the query for
+archived records with the owners' confirmations gave 4.4 to 4.8 s, and was not kept.

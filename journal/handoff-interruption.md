@@ -50,7 +50,7 @@ After those changes a writer's longest gap in a drain still had a median of abou
 sync, disk request and long pass of the event loop to a binary trace, and a script printed the events within each writer's
 longest gap. All runs were on 8-vCPU VMs, with 35 Mbit/s links unless stated.
 
-The suspects were lost packets, handshakes in the handoff, and the catch-up. None of them explained one of the longest gaps. Of 10
+The suspects were lost packets, handshakes in the handoff, and the catch-up. The traces pointed to none of them. Of 10
 traced writers on 30 nodes, six had theirs in the first 0.6 s of the drain (81 to 185 ms; the others, 23 to 68 ms). The planner
 started all 80 moves and 40 witness changes of a node at once. Their handshakes and first reads made passes of 20 to 55 ms, and a
 sync, which takes several passes, up to 110 ms. It was the same with 20 nodes and more than half of the CPUs idle.
@@ -62,6 +62,13 @@ sync, which takes several passes, up to 110 ms. It was the same with 20 nodes an
 | The same with 24 writers, two seeds, about 48 samples each | 43; 44 ms. 44; 58 ms | |
 | Requests of 64 KiB or more on their own connection (9801f1b), same seeds | 35; 48 ms. 33; 48 ms | No: tenants' p99 in the drain was 194 to 239 ms against 191 to 222 |
 | Scheduler slices of 0.3 ms; no polling (500 Mbit/s) | drain: 19; 23 ms, against 18 | No |
+
+With that day's later pacer, seeds 3 and 4 of the 24-writer run had medians of 66 and 75 ms, against 51 and 39 ms with no drain. Over
+all moves of a 50-node drain, the p90 of the time from detach to activation fell from 194 to 44 ms.
+
+With `--shape largest-volume-bound`, one run on 100 nodes had raised tenants' p99 fourfold. Seven runs on 20 to 50 nodes gave 1.1 to 1.7,
+so the cause is not established. Moved and unmoved volumes rose alike and the longest gap was 0.6 s, which suggests one stall of the
+whole machine, such as this burst at the start or the shared disk's rate limit.
 
 What remains is the link. A tenant's 256 KiB write takes 61 ms per hop, and a later write of that volume commits after it. The
 handoff itself is 12 one-way trips through the pacer's standing queue, which delays a small frame by 1 to 2 ms at the median and 7 to
@@ -80,8 +87,9 @@ The gap across the handoff had a p99 of 6 to 10 ms. Nearly all longer ones were 
 | A source serves one pull at a time | 10.9, 11.6 ms; the maximum was still 38 ms | None in `bench/move`, but it would leave a disk with a long latency idle |
 | Segments are freed in steps of 4 MiB, and 1 MiB of merged data is in flight | 10.5, 10.3 ms; maximum 12 ms | `bench/move`: 518 to 532 MiB/s against 602 to 651 |
 | Two pulls of 256 KiB instead (one: 10.3, 8.0 ms) | 10.1, 9.3 ms | |
+| The limit on merged data applies only while the log is in use | 8.9, 8.6, 7.0 ms, alternating with 15.5, 13.1, 10.7 for none | `bench/move`: 385 to 710 MiB/s against 468 to 637, on a disk whose own rate varied from 483 to 680 |
 
-Both limits now apply only for 100 ms after a tenant's request or a log write, so a node without tenants moves data as before.
+The limits on pulls and on merged data apply only for 100 ms after a tenant's request or a log write, so a node without tenants moves data as before.
 With tenants, a source reads 512 KiB per latency of its disk, which limits it to 2 Gbit/s if that is 2 ms. Periods with no move had
 a p99 of 7 to 9 ms on this disk.
 
