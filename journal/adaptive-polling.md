@@ -78,4 +78,5 @@ its writes otherwise. A rule on the requests' latency was rejected without a tri
 That first rule also stopped polling for a depth-1 writer beside one hot volume. On 32 vCPUs it got 899, 671 and 645 writes/s
 against 1,083, 904 and 871 at e3471d8. The rule now needs two deep queues. Whether that restores the rate is not shown: it was
 not timed alternately on 32 vCPUs, and on 8 the three versions were equal within the noise (e3471d8: 690, 725, 786, 590; first
-rule: 738, 811, 266, 632; two queues: 836, 694, 349, 634).
+rule: 738, 811, 266, 632; two queues: 836, 694, 349, 634). With the new rule, four volumes took 51,491 to 57,434 writes/s,
+against 63,137 to 66,371 before; the VM and the data size differed too, so the rule's share of that is unknown.
