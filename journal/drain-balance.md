@@ -113,7 +113,7 @@ That was too few seeds. At 14a7986, seven gave 1.52 to 2.14, with a median of 1.
 The slow link stayed full. Pulling nothing from a source that is five times slower than the other (39ce82c, removed by the next
 commit) did not help: 1.51 to 1.82 in seven runs, with p99 ratios of 0.4 to 52. An eighth run took 6.3 times the roofline. Its
 tenants alone overloaded the slow link, with a p99 of 25 s before the drain, and handoffs from it rolled back 20 times. Swapping
-the owners first should help there, and is not built.
+the owners first was tried later ([below](#the-slow-host-again)).
 
 ## A volume that is written faster than its share
 
@@ -134,3 +134,109 @@ Seeds 72 to 75, one per VM. These links of 20 Mbit/s carry data at about 85% of 
 | a killed node, a new orchestrator and duplicate drains | 2.30, 1.79, 2.26, 2.79 | 0.92 to 1.02 |
 
 The last row is worse than with 5 racks. In the three slow runs one host received 1.4 to 1.6 times the mean.
+
+# The second round
+
+From here on, figures are from `bench/drain --nodes 30 --copies 240 --link-rate 35mbit --data-size 2280M --before 5s
+--probe-count 2 --probe-interval 3ms` on tmpfs, on three 8-core VMs, with a new seed per run and without the read-back. The
+roofline is 20 s. The pacer changed several times meanwhile, so again only one comparison's figures belong together.
+
+"The model" is a scratch program that drives the real planners every 0.2 s over 100 fluid links, 20 seeds per figure. It gave
+1.34 with no fault and 1.64 (at most 2.07) with a killed node, close to the real runs, in a fraction of a second per drain.
+
+## Why some hosts received 1.7 times the mean
+
+The guess was that the planner balances nodes instead of hosts. It does not: the first plan is per host. With
+`--nodes 180 --nodes-per-link 6` on one VM, the busiest link received 1.29, 1.46, 1.90 and 2.00 times the mean, and 1.06 with
+redirects switched off. The log of the redirects showed the chain. A host's six nodes share its link equally, so a large move
+crawls until the small ones on both of its hosts are done. Its destination was measured at a quarter of the typical rate and
+taken for a slow host. The move started again elsewhere, was as slow there, and displaced other moves.
+
+A host with several nodes is now judged by its other moves: the threshold falls with its largest move's share. With
+`--nodes 120 --racks 5 --nodes-per-link 6` the busiest link went from 1.24, 1.36 and 1.43 to 1.09, 1.14 and 1.14, and the ratio
+from 1.52, 1.82 and 1.84 to 1.51, 1.57 and 1.52; the pacer changed between the two. The price is that a slow host with
+several nodes keeps a large move unless it is ten times slower. In the model, a threshold of 70% instead of 45% suits hosts that
+are really slow (1.61 against 1.80), and harms the misleading case more (2.79 against 2.31), so it stayed.
+
+The rest of that ratio is the same crawl. Keeping the planner's split between the two sources (1.60, 1.59), or limiting the
+rack's share to a half (1.53, 1.63), did not beat shifting it by backlog (1.52, 1.57, 1.52). The nodes of a host would have to share their weights.
+
+## A killed node, again
+
+| change, in the model | ratio: mean; maximum |
+|---|---|
+| Before | 1.64; 2.07 |
+| A large move avoids hosts that have another large one, or a backfill | 1.62; 2.06 |
+| Also, it may displace a host's small moves | 1.50; 2.10 |
+| Also, the abort and the new seed are one action | 1.44; 1.72 |
+
+The last row explains why displacement failed in the first round. A pass aborted the large move, and the next pass, which saw
+the relieved host as the emptiest, seeded it on the same host.
+
+Twelve real runs with `--racks 5 --copies 215 --data-size 2000M` and all three faults gave 1.40 to 1.75, and six exceeded 1.6.
+I read four of those, and in each the last volume had a probe. In two, its only source sent both the probe's writes and the backfill.
+In two, its move started again beside one that followed a backfill and could not be redirected; now it can. These runs
+sent 1.07 to 1.12 bytes per byte, of which the dead node's share, a 24th of the data, is 0.04.
+
+## The slow host, again
+
+| option | ratio | longest handoff (ms) |
+|---|---|---|
+| Before | 1.51, 1.44, 1.39 | 210, 1,953, 229 |
+| Swap every draining owner with its mirror first (b062ff2, removed by the next commit) | 1.44, 1.75, 1.43 | 2,206, 2,519, 1,394 |
+| A later pacer | 2.71, 1.45, 1.75 | 20,290, 545, 7,873 |
+| The same, pulling nothing from the slow host (by name, as a bound) | 1.82, 1.42, 1.58 | 329, 134, 157 |
+| The planner detects it, with a still later pacer (kept) | 1.45, 1.39, 1.37 | 176, 257, 236 |
+
+A swap crosses the slow link as often as the handoff that it was to protect, and all of them come at once. With no slow host it
+left the ratio alone (1.41, 1.38, 1.41 against 1.44, 1.38, 1.36), and raised the p99 of the handoffs from 64 to 71 ms to 112 to 159.
+
+The slow link adds a thousandth to the bandwidth of 100 nodes, and the sources' backlogs keep it full by design. Only the planner can
+tell it from a link that six nodes share, so the planner marks it, 3 to 7 s into the drain. The first version let the shares decay
+and the started chunks finish, which kept the link full for most of the drain. The first seconds were bad for another reason: the
+slow link's pacer restarted from a 32nd of the rate of the benchmark's spread, several times its link. With `--no-spread` its tenants'
+longest request took 0.75 s.
+
+A probe on the slow host can still wait for over a second (0.3, 0.4 and 1.8 s in the last row's runs). A tenant's 256 KiB write occupies
+that link for 0.6 s each way, and such requests took 0.7 to 7 s before the drain.
+
+## The tail
+
+The largest volumes ended last because weights in proportion to the remaining bytes never make up a deficit. The weight now also
+grows with the cube of the part of the transfer that remains. Moves already started within 0.1 s of the command.
+
+| option | runs | mean ratio | mean holder limit / roofline |
+|---|---|---|---|
+| Both changes of the next two rows (kept) | 9 | 1.32 | 1.00 |
+| Without the cube | 9 | 1.36 | 1.02 |
+| Without counting a host's largest move a tenth extra | 8 | 1.33 | 0.99 |
+| Remaining bytes to the power 1.25, so that the largest lead | 3 | 1.38 | 1.02 |
+| Shifting shares between the sources three times as fast | 6 | 1.31 | 0.97 |
+
+The cube gains about 0.03. The extra tenth gains nothing measurable, here or with six nodes per link (1.46 against 1.47, three
+runs each), and 0.01 in the model; it is a candidate for removal. With the largest volume setting the roofline, three runs gave 1.22, 1.25 and 1.29.
+
+The cube has a cost. The moved volumes' p99 ratio was 1.0 to 1.7 in the nine runs without it, and above 2.5 in four of the nine with it. In such
+runs one rack node's estimate overshot to as much as twice its link at the start, and its own queue of 10 ms then counted as external delay
+for about 12 s. I suspect that its low-weight flows report mostly delays that count as outdated. Twelve runs of each:
+
+| a delay is outdated after | mean ratio | runs in which 7 or more requests to owners in the rack took over 250 ms |
+|---|---|---|
+| 20 ms | 1.35 | 3 |
+| 200 ms | 1.32 | 0 |
+| 20 ms, with the cube at the senders only | 1.35 | 1 |
+
+With six nodes per link, 200 ms gained nothing (1.51 against 1.46, three runs each).
+
+## Every volume's interruption
+
+In those 36 runs the nodes' own times, from detach to attach for 240 volumes each, had medians of 17 to 27 ms, a p99 of 54 to 91 ms and a
+maximum of 195 ms. The two probes' longest gaps were 65 to 348 ms, so most of what a writer sees is still not the handoff.
+
+## Without a spread
+
+Three runs had ratios of 1.46, 1.55 and 1.66, with holder limits of 1.13, 1.23 and 1.15. Headers and tenants add 0.12 to a sender's load, so
+no order of a drain's moves reaches 1.3 from such a placement: every byte must leave one of its two holders, and a relay does not change that.
+
+An orchestrator that spreads by itself would get the gain, and I did not build it. A first spread copies a quarter of all stored bytes,
+which is 2.5 rack drains, to save a tenth of one. It would also undo the moves that operators make by hand.
