@@ -11,7 +11,7 @@
 | Page cache, revalidated by size and modification time | Rejected on reasoning. `utimes` can restore both (now a test), the kernel splits unaligned writes, and it computes the offset of an append from a cached size |
 | Cache directory entries and let the last request of a path walk validate them, with `ESTALE` forcing a new walk | Rejected on reasoning. Linux retries once, does not retry `fstat`, and checks no search permission on a cached entry |
 | Direct I/O, zero timeouts, `default_permissions` | Not built. The kernel then fetches attributes before each permission check, which doubles the round trips of a path |
-| Direct I/O, zero timeouts, permissions checked by the owner | **Chosen.** `strace -c` on the mount shows 2,001 sends for 1,000 `stat` calls of one name: a lookup and a getattr |
+| Direct I/O, zero timeouts, permissions checked by the owner | **Chosen.** `strace -c` on the mount showed 2,001 sends for 1,000 `stat` calls of one name: a lookup and a getattr |
 
 `--cache-timeout` remains as a switch. It is off by default because it gives up P3 for names and attributes.
 docs/performance.md has what it gains.
@@ -19,12 +19,51 @@ docs/performance.md has what it gains.
 ## Round trips that were removed
 
 - **open.** With zero timeouts, the same system call has just looked the name up, so the mount checks the access mode
-  against that reply. The same shortcut for the getattr of `stat` is not safe: an `O_PATH` open also ends with a lookup,
-  and the `fstat` that follows it can come after another mount's write.
+  against that reply.
+- **stat.** The next section.
 - **close.** The mount knows which owners may hold locks, and sends nothing for the others.
-- **fsync.** Writes are already durable.
+- **fsync.** Writes are already durable. The mount must still answer it: with no handler, the kernel stopped asking, and
+  `msync` succeeded for pages that were lost when the mount process died. The fault campaign found that.
 - **getxattr** of `security.*` and `system.*`, which the kernel and `ls` ask for, is answered locally.
 - **readdir** fetches 1,024 entries and an end flag at a time, whatever the size of the kernel's buffer.
+
+## One round trip for a stat
+
+A `stat` sends a lookup and a getattr. An `O_PATH` open and a later `fstat` send the same two requests, and another mount's
+write can come between them. Nothing in the requests tells the two apart, so the evidence must come from elsewhere.
+
+| option | result |
+|---|---|
+| Reuse the thread's previous lookup always | Built to find the limit: median 132 µs against 226. The `fstat` is stale |
+| Reuse it within a time limit | Rejected: a write can be acknowledged within any limit, and R8 trusts no clock |
+| Answer the lookup from a cache, and check it in the getattr | Rejected: `stat("name/child")` fails with a stale `ENOTDIR` and sends no getattr |
+| Require the same line in `/proc/TID/syscall` at both requests | Rejected: `stat("file/")` ends after its lookup, and the next `stat` from the same call site can reach the file through `/proc/self/fd` or a bind mount |
+| Read the path from the caller's memory | Rejected: the read can wait for a page fault that this mount must answer |
+| Read `/proc/TID/syscall` at the lookup, and track which inodes anything but a `stat` has received | **Chosen** |
+| Give such a lookup an attribute timeout, so that no getattr is sent | Not built. It would save the 25 µs of one exchange with the kernel. But Linux drops the later of two overlapping attribute updates, so an `O_PATH` open under another name could inherit the timeout |
+
+A file other than a directory can be reached without a lookup only through a reference, and a `stat` leaves none. While every
+reply for an inode has gone to a `stat`, each getattr therefore has its lookup in the same system call. Any doubt, such as
+an unreadable `/proc`, marks the inode as referenced. Three details keep that true:
+
+- Lookups are counted, because the forget of an evicted inode can arrive after a new lookup.
+- An inode returns with a new generation, because `open_by_handle_at` finds a cached inode without a request.
+- A `close` does not clear the mark, because `/proc/self/fd` turns an open file into an `O_PATH` descriptor without a
+  request. Only the kernel knows that no reference is left, so the mount asks it to prune the inode and waits for the forget.
+
+`test_getattr_without_a_lookup_sees_the_latest_change` fails in all three cases when the mark is ignored. In a 40 s run
+with six writers, hard links and a move every 2 s, 169,000 stats and 5,400 `fstat` calls saw every acknowledged append;
+119,000 reused their lookup.
+
+On an 8-vCPU VM, nine alternating runs of 0.3 s, as the median (quartiles) per second:
+
+| job | before | after |
+|---|---|---|
+| stat, 1 process | 5,739 (5,386–6,033) | 7,482 (6,950–7,801) |
+| stat, 16 processes | 22,807 (21,886–23,286) | 17,943 (16,012–18,697); [file-throughput.md](file-throughput.md) has the fix |
+| open, read, close | 3,681 (3,415–4,143) | 3,471 (3,258–3,683), since the kernel rebuilds pruned inodes |
+
+Of the 130 µs that remain, two exchanges with the kernel take 24 µs each, the confirmed read 74 µs, and reading `/proc` about 7.
 
 ## What the choice cost
 
@@ -63,3 +102,6 @@ A refusal reached the kernel as `EAGAIN` whatever had caused the request. For th
 kernel then marked the page clean: `msync` failed once, and the stores were gone. For a page fault it sent `SIGBUS`, which
 would end any program that runs from the mount during a handoff. Both were found by review and reproduced with a detached
 tree. These two requests are now repeated without a limit. A limit would only make the same loss rarer.
+
+A refused `setxattr` reached its caller as `EOPNOTSUPP`, to which Linux converts that call's `EAGAIN`. The fault campaign
+found it. The mount now replies `EBUSY`.

@@ -106,3 +106,19 @@ owner's event loop. A write at offset 0 now loads none, which leaves 4%. On the 
 An owner also searched its index for each new key twice, to execute the put and to apply it. The second search now uses the
 cached result of the first. `Table::find_value` fell from 13% to 9% of the samples in which the loop ran requests; the
 machine was too busy to show a change in the rate.
+
+## The 1 MiB put that seemed slower
+
+Three runs on one 8-vCPU VM had given 742 MiB/s against 886 for 0.1.0. The suspects were the two changes that send a large
+request before the next is read. On another such VM the loss did not appear, and one of them is a gain. Seven alternating runs:
+
+| variant | MiB/s, median (minimum–maximum) |
+|---|---|
+| 0.1.0 | 1,192 (1,032–1,433) |
+| e3471d8 | 1,491 (1,394–1,611) |
+| a later build | 1,441 (1,267–1,572) |
+| that, deferring every batch as 0.1.0 did | 1,472 (1,413–1,602) |
+| that, without ending the node's pass after a large request | 1,245 (1,180–1,465) |
+
+With the other S3 jobs before it, as in the first measurement, three runs gave 837 (757–966) for 0.1.0 and 1,210 (945–1,276)
+for e3471d8. Nothing was changed. The first VM's disk was slower, so a loss on such a disk is not ruled out.
