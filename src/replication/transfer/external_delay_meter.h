@@ -26,7 +26,9 @@ class ExternalDelayMeter {
   std::int64_t cycle_index_ = 0;
   bool has_exceeded_target_ = false;  // Since the last measurement.
   bool is_confirmed_ = false;         // The last measurement was well below the target.
+  int significant_count_ = 0;         // Recent significant measurements, less the others.
   int measured_interval_count_ = -1;
+  Instant measurement_start_;
   double minimum_delay_ = 0;  // Of the measurement in progress.
 };
 
