@@ -227,10 +227,6 @@ Future<std::int64_t> EventLoop::write_file(int descriptor, std::uint64_t offset,
       {DiskOperation::Kind::write, descriptor, offset, is_durable ? RWF_DSYNC : 0, std::move(buffers)});
 }
 
-Future<std::int64_t> EventLoop::sync_file(int descriptor) {
-  return state_->start_disk_operation({DiskOperation::Kind::sync, descriptor});
-}
-
 // The signal is left pending, so that every waiter of every thread sees it.
 Task<> EventLoop::wait_for_termination() {
   const sigset_t signals = get_termination_signals();

@@ -59,7 +59,6 @@ class EventLoop final : public Scheduler {
   // `descriptor` open until they complete.
   Future<std::int64_t> read_file(int descriptor, std::uint64_t offset, Bytes buffer);
   Future<std::int64_t> write_file(int descriptor, std::uint64_t offset, ByteChain buffers, bool is_durable);
-  Future<std::int64_t> sync_file(int descriptor);  // fdatasync
 
   // Yields at SIGINT or SIGTERM. Precondition: block_termination_signals ran before any thread was started.
   Task<> wait_for_termination();

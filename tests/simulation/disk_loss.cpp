@@ -117,7 +117,7 @@ std::optional<Operation> DiskLoss::corrupt_extent(SimulatedHost& host, VolumeId 
       extents.push_back(operation);
   }
   if (extents.empty()) return std::nullopt;
-  const Operation extent = cluster_.simulator.draw_element(extents);
+  Operation extent = cluster_.simulator.draw_element(extents);
   const ProcessContext context(host.get_process());
   host.get_store().inject_corruption(volume, get_start_address(extent));
   return extent;

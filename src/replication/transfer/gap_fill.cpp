@@ -236,7 +236,10 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
       continue;
     }
     // Takes what precedes the damage, since the next source can be damaged there.
-    if (!reply && reply.error().code == ErrorCode::corrupt && (max_bytes /= 2) > 0) continue;
+    if (!reply && reply.error().code == ErrorCode::corrupt && max_bytes > 1) {
+      max_bytes /= 2;
+      continue;
+    }
     if (!reply) co_return std::unexpected(std::move(reply.error()));
     max_bytes = std::min(2 * max_bytes, kMaxPullBytes);
     if (reply->staged_id != 0) {

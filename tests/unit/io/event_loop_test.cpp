@@ -80,7 +80,6 @@ TEST_P(DiskIo, CompletesMoreOperationsThanTheRingHolds) {
   }
   for (const auto& write : writes) ASSERT_EQ(loop.run(await_future(write)), 8);
   EXPECT_EQ(loop.run(await_future(loop.write_file(file.get(), expected.size(), records, true))), expected.size());
-  EXPECT_EQ(loop.run(await_future(loop.sync_file(file.get()))), 0);
   const Bytes contents = Bytes::allocate(expected.size() * 2);
   EXPECT_EQ(loop.run(await_future(loop.read_file(file.get(), 0, contents))), contents.size());
   EXPECT_EQ(contents.view(), expected + expected);
