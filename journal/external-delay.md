@@ -53,10 +53,27 @@ The first VM of the last row was short of CPU: 6.9 of 8 cores, and links 81% bus
 - **Fixed fragments of 8 ms** helped three nodes on a link (1.66 to 1.71, with half the spare requests), but cost a 10 Mbit/s link
   0.1 (1.52 to 1.65 against 1.41 to 1.55).
 
+- **The estimate still rose on fast links**, as traces of tenants' frames showed. At 250 Mbit/s two intervals are shorter than
+  a queue of 5 ms and its report, so a measurement ended before the lower rate showed. Eight nodes on each of four VMs:
+
+  | variant | ratio | tenant p99, from about 18 ms |
+  |---|---|---|
+  | e3471d8 | 1.20, 1.24, 1.24 | 32, 44, 34 |
+  | 598fdde | 1.38, 1.42, 1.38 | 48, 39, 45 |
+  | The lower of two measurements (fails the model with jitter) | 1.37, 1.24, 1.33 | 38, 37, 39 |
+  | Samples of up to 200 ms of age instead of 20 | 1.25, 1.24, 1.45 | 43, 43, 49 |
+  | The same, with almost no external delay (cannot learn jitter) | 1.28, 1.21, 1.23, 1.23 | 33, 35, 34, 35 |
+  | Wait for three delays, and let isolated measurements count little (kept) | 1.21, 1.23, 1.22 | 37, 35, 31 |
+
+- **Restarting from 1/32 of the last estimate** still flooded a link that had become slow. The restart is now at most 700 kB/s. The
+  ramp to 1 GB/s takes 0.4 s, and a single move of 2 GiB is about a tenth slower than with e3471d8.
+
 ## Left as it is
 
 - Sixteen spare requests, fragments of 14 KB, and no margin on a tenant's burst each left the links at 87 to 91%, where they were,
   and none improved the tenants' p99.
+- Nodes that share a link divide it by chance, not by their backlogs. With six on each of 100 two-core VMs, one host received half
+  its rate in mid-drain, and the last moves ended 9 s after the links had begun to empty.
 - At 100 Mbit/s a one-core VM is the limit (ratio 1.80): its tunnel and the node use the core, and the host takes 10 to 17% of it.
 - The pause for a tenant's large request is computed from its size. Holding bulk traffic until the request is complete might
   shorten the p99, but would idle the link behind a slow sender. It is not built.

@@ -45,7 +45,8 @@ each measurement lowers it again. With the caps removed, those volumes still too
 lowering the rate when the previous reduction did not lower the delay. It is not built.
 
 The second run (2cc2996) had that machine replaced, so it does not show that the problem is gone. It took 41.5 s. In both
-runs the scan that began a second after the drain took about 7 s instead of 0.6 s; I did not find the cause.
+runs the scan that began a second after the drain took about 7 s instead of 0.6 s; I did not find the cause. It was the
+benchmark: it waits for 30% of the roofline, the time at which it injects faults, before its first scan.
 
 ## S1 to S3
 
@@ -62,7 +63,7 @@ At bbc5822, 600 nodes on 100 VMs with one vCPU drained in 114 s, a ratio of 5.41
 in, the fleet moved 131 MB/s of a possible 562, and the median node received 152 kB/s. Version 0.1.0 on the same VMs needed
 about 73 s (read from the progress log; 900 copies, no spreading, not read back), so both the machines and the new pacer
 cost time. With one node per VM the ratio was 2.64. My guess is that a shared core and the tunnel delay fragments by more than the
-estimator's target, so that its capacity never grows. I did not trace the estimator.
+estimator's target, so that its capacity never grows. I did not trace the estimator then; [external-delay.md](external-delay.md) has the trace and the fix.
 
 A first attempt with 21.6 GB was abandoned in `rebalance --spread`. One VM had a quarter of its CPU time stolen and received 2 to
 5 MB/s on an uncapped link, and its node had been failed over during the fill.
