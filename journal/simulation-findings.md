@@ -119,3 +119,16 @@ entries for each backfill source. A longer history would only have moved the lim
 | `24788bf` | nearly 200,000; two VMs were stopped early | not summed | 64 vCPUs | 189216509, 34210387, 186224088, and ten like 186209114 |
 | `6c569e2` | 160,000 | 3,036,179 | 376 s on 64 vCPUs | 187418748, an error in the check |
 | `bbc5822` | 120,000 | 2,296,192 | 288 s on 64 vCPUs | none |
+| `20a85ad` | 50,000 | 955,078 | 464 s on 16 vCPUs | none |
+| `abaccb0`, with damage on both copies | 80,000 | 1,522,731 | 840 s on 16 vCPUs | 242211617 (`double-damage.md`) |
+| `096ae75` | 100,000 | 1,909,577 | 1,159 s on 16 vCPUs | none |
+| `5b35b03` | about 145,000; one VM was stopped early | at least 2,767,352 | 16 vCPUs | 242405099, 243427684 (below) |
+| `778cb45` | 30,000 | 571,510 | 331 s on 16 vCPUs | none |
+
+## Open: the grace period outlives its reason
+
+A displacement stays in the configuration if its node never takes its role back. In seeds 242405099 and 243427684 a mirror
+started from nothing long afterwards, and waited for that node's grace period, which is up to 30 minutes after a
+maintenance. The volume served, but with one complete copy. Both seeds pass if `Volume::get_backfill_start` skips the grace
+period when the displaced node is no longer a backfill source. That change has not been through a campaign and is not
+applied.
