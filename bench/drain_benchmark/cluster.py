@@ -114,7 +114,12 @@ class LocalCluster(Generic[OptionsType]):
         return address if address.startswith("127.") else address.rpartition(":")[0]
 
     def set_link_rates(self, node_names: list[str], bits_per_second: int) -> None:
-        self.run_commands([["cluster", "throttle", name, f"{bits_per_second // 1000}kbit"] for name in node_names])
+        """If `node_names` lists every node, all processes must be running, since one command then sets all links."""
+        rate = f"{bits_per_second // 1000}kbit"
+        if len(node_names) == self.options.nodes:
+            self.run_command("cluster", "up", "--link-rate", rate, *self.options.cluster_arguments)
+        else:
+            self.run_commands([["cluster", "throttle", name, rate] for name in node_names])
 
     def kill_processes(self, names: list[str]) -> None:
         processes = self.list_processes()
