@@ -125,10 +125,9 @@ entries for each backfill source. A longer history would only have moved the lim
 | `5b35b03` | about 145,000; one VM was stopped early | at least 2,767,352 | 16 vCPUs | 242405099, 243427684 (below) |
 | `778cb45` | 30,000 | 571,510 | 331 s on 16 vCPUs | none |
 
-## Open: the grace period outlives its reason
+## The grace period outlived its reason
 
 A displacement stays in the configuration if its node never takes its role back. In seeds 242405099 and 243427684 a mirror
 started from nothing long afterwards, and waited for that node's grace period, which is up to 30 minutes after a
-maintenance. The volume served, but with one complete copy. Both seeds pass if `Volume::get_backfill_start` skips the grace
-period when the displaced node is no longer a backfill source. That change has not been through a campaign and is not
-applied.
+maintenance. The volume served, but with one complete copy. Both seeds pass now that `Volume::get_backfill_start` skips the grace
+period when the displaced node is no longer a backfill source.

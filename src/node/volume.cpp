@@ -227,6 +227,9 @@ Status Volume::check_generation(Generation generation) const {
 Instant Volume::get_backfill_start() const {
   const std::optional<Displacement>& displacement = get_configuration().displacement;
   if (!displacement || node_.is_banned(displacement->node)) return displacement_time_;
+  // Once both copies have been complete, the displaced node has no data to wait for.
+  if (std::ranges::count(get_configuration().backfill_sources, displacement->node, &Member::id) == 0)
+    return displacement_time_;
   return displacement_time_ + node_.options.backfill_grace * (displacement->is_planned ? kPlannedGraceFactor : 1);
 }
 
