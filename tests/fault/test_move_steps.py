@@ -110,3 +110,24 @@ def test_orchestrator_is_killed(cluster, moved_role, step):
         volume = wait_for_copies(cluster, {parties["other_copy"], "n3"})
         assert volume["witness"] == "n2"
     cluster.run("verify")
+
+
+@pytest.mark.xfail(strict=True, reason="only an abort attaches the volume; a failover keeps it detached")
+def test_offline_move_attaches_after_a_failover_ends_it(create_cluster):
+    """The failover makes the destination the mirror, so the move cannot continue."""
+    cluster = create_cluster(3)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    cluster.set_breakpoint("n2", "seed")
+    move = cluster.spawn("move", "disk", "--from", "n1", "--to", "n2", "--offline")
+    cluster.wait_for_breakpoint("n2")
+    wait_until(lambda: cluster.get_volume("disk")["state"] == "detached", "the detach")
+    cluster.kill("n0")
+    cluster.resume("n2")
+    cluster.run("verb", "failover", "disk", "--node", "n1", "--generation", 1, expected_status=None)
+    move.wait(60)
+
+    def find_settled_volume():
+        volume = cluster.get_volume("disk")
+        return volume["authoritative"] == ["n1"] and not volume["move"] and volume
+
+    assert wait_until(find_settled_volume, "the end of the move")["state"] != "detached"
