@@ -27,6 +27,7 @@ TableRow make_volume_row(const VolumeView& volume) {
 Task<Status> run_scan(const Arguments& arguments, Transport& transport) {
   const FleetView view =
       co_await scan_fleet(transport, {.confirms_authority = true, .timeout = arguments.get_duration("--timeout")});
+  if (Status access = view.nodes.check_access(); !access) co_return access;
   if (arguments.is_json) {
     std::puts(dump_scan(view).c_str());
     co_return Status();

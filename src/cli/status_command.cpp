@@ -76,6 +76,7 @@ void print_summary(const FleetView& view) {
 
 Task<Status> run_status(const Arguments& arguments, Transport& transport) {
   const FleetView view = co_await scan_fleet(transport);
+  if (Status access = view.nodes.check_access(); !access) co_return access;
   if (arguments.is_json) {
     print_json(format_status(view));
   } else {

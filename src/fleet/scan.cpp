@@ -23,6 +23,11 @@ void record_failure(NodeView& node, std::string error) {
   node.error = std::move(error);
 }
 
+void record_failure(NodeView& node, Error error) {
+  record_failure(node, std::move(error.message));
+  node.has_denied_access = error.code == ErrorCode::permission_denied;
+}
+
 // Returns false if `status` is from another node that listens on the address of `node`.
 bool record_status(NodeView& node, NodeStatus status) {
   if (status.node.name != node.entry.name) {
@@ -143,7 +148,7 @@ class RecordQuery {
     Result<ScanReply> reply = co_await call;
     NodeView& node = *view_.nodes.find_node(name);
     if (!reply) {
-      record_failure(node, std::move(reply.error().message));
+      record_failure(node, std::move(reply.error()));
     } else if (record_status(node, std::move(reply->node))) {
       for (VolumeStatus& report : reply->volumes) {
         std::vector<VolumeStatus>& reports = reports_[report.configuration.volume];
@@ -349,7 +354,7 @@ Task<std::vector<VolumeId>> poll_moves(Transport& transport, FleetView& view, st
   std::set<VolumeId> outdated(volumes.begin(), volumes.end());
   for (auto& [node, call] : calls) {
     Result<ScanReply> reply = co_await call;
-    if (!reply) record_failure(*node, std::move(reply.error().message));
+    if (!reply) record_failure(*node, std::move(reply.error()));
     if (!reply || !record_status(*node, std::move(reply->node))) continue;
     for (VolumeStatus& report : reply->volumes) {
       const auto found = view.volumes.find(report.configuration.volume);
@@ -386,7 +391,7 @@ Task<NodeTable> broadcast_request(Transport& transport, std::vector<NodeEntry> e
     if (status) {
       record_status(node, std::move(*status));
     } else {
-      record_failure(node, std::move(status.error().message));
+      record_failure(node, std::move(status.error()));
     }
   }
   exclude_retired_nodes(nodes);

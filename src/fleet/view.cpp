@@ -48,6 +48,12 @@ std::vector<std::string> NodeTable::list_unreachable() const {
   return names;
 }
 
+Status NodeTable::check_access() const {
+  const auto denying = std::ranges::find_if(nodes_, &NodeView::has_denied_access);
+  if (denying == nodes_.end() || list_unreachable().size() < nodes_.size()) return {};
+  return make_error(ErrorCode::permission_denied, "{}", denying->error);
+}
+
 bool NodeTable::can_hide_volume() const {
   std::size_t silent_count = 0;
   std::size_t lost_record_count = 0;

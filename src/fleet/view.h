@@ -17,6 +17,7 @@ struct NodeView {
   NodeEntry entry;
   std::optional<NodeStatus> status;  // Absent if the node did not answer.
   std::string error;                 // Why it did not answer.
+  bool has_denied_access = false;
 };
 
 enum class VolumeState : std::uint8_t {
@@ -64,6 +65,8 @@ class NodeTable {
   // Fails with `not_found` if `name` is not in the inventory, and with `unreachable` if the node did not answer.
   Result<NodeStatus> get_status(const std::string& name) const;
   std::vector<std::string> list_unreachable() const;
+  // Fails with `permission_denied` if a node refused the caller's credential and none accepted it.
+  Status check_access() const;
   // True if no record of some volume may be on the nodes that answered (R16). One of those that may lack records is
   // assumed to lack it.
   bool can_hide_volume() const;

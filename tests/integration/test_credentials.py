@@ -116,8 +116,8 @@ def test_operator_administers_until_revoked_and_issues_nothing(cluster):
         assert "administrator's" in cluster.run(*command, "--cluster", operator, expected_status=REFUSED).stderr
     cluster.run("credential", "revoke", "operator")
     assert "is revoked" in cluster.run("node", "cordon", "n1", "--cluster", operator, expected_status=None).stderr
-    status = cluster.run("status", "--cluster", operator).stdout
-    assert "is revoked" in status and "none that is known" in status
+    for command in ("status", "scan"):
+        assert "is revoked" in cluster.run(command, "--cluster", operator, expected_status=REFUSED).stderr
     assert [node["state"] for node in cluster.run_json("node", "list")["nodes"]].count("cordoned") == 0
     cluster.run("volume", "delete", "disk")
 

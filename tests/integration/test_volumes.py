@@ -122,4 +122,5 @@ def test_status_warns_when_unreachable_nodes_may_hide_volumes(cluster):
     cluster.create_volume("disk")
     assert "not counted" not in cluster.run("status").stdout
     cluster.run("cluster", "down")
-    assert "may hold volumes that are not counted" in cluster.run("status").stdout
+    status = cluster.run("status").stdout
+    assert "may hold volumes that are not counted" in status and "none that is known" in status
