@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "protocol/client_messages.h"
 
@@ -147,7 +148,16 @@ Task<Status> refresh_volume(Transport& transport, LocatedVolume& located) {
 
 Task<bool> GenerationRetry::prepare_retry(Transport& transport, LocatedVolume& located, const Error& error) {
   const Configuration& configuration = located.get_configuration();
-  if (get_time() >= deadline_ || !is_caused_by_generation_change(error, configuration.generation)) co_return false;
+  // The owner's disk can predate the volume. Without a client or an orchestrator, nothing else informs it.
+  const bool is_owner_uninformed =
+      error.code == ErrorCode::not_found && find_record(located.get_volume(), configuration.owner.id) == nullptr;
+  const bool is_transient = is_owner_uninformed || is_caused_by_generation_change(error, configuration.generation);
+  if (get_time() >= deadline_ || !is_transient) co_return false;
+  if (is_owner_uninformed) {
+    for (const auto& [name, request] : list_inform_requests(located.get_volume(), located.view.nodes)) {
+      co_await transport.call(name, request);
+    }
+  }
   if (error.code == ErrorCode::unreachable) {
     // An idle volume does not notice a silent owner by itself.
     const Target mirror{configuration.volume, configuration.mirror.id, configuration.generation};

@@ -184,3 +184,17 @@ def test_idle_volume_is_drained_after_a_disk_that_predates_it(create_cluster, ol
     machines.start(old_name)
     cluster.run("drain", "--node", drained_name, timeout=RECOVERY_TIMEOUT_SECONDS)
     workload.assert_promises()
+
+
+def test_idle_volume_is_deleted_after_a_disk_that_predates_it(create_cluster):
+    cluster = create_cluster(None)
+    machines = Machines(cluster, 3, disk_names=["n0"])
+    machines.kill("n0")
+    machines.disks["n0"].save_snapshot()
+    machines.start("n0")
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    machines.kill("n0")
+    machines.disks["n0"].restore_snapshot()
+    machines.start("n0")
+    cluster.run("volume", "delete", "disk")
+    assert cluster.run_json("scan")["volumes"] == []
