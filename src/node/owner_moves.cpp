@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kAbandonedMoveAge = 60s;
 // A destination subscribes every two seconds. After this long without that, the owner asks it for the move.
 constexpr Duration kMoveCheckInterval = 10s;
+// How long a new owner waits for the destination of an offline move to subscribe.
+constexpr Duration kOfflineResumeTimeout = 20s;
 constexpr Duration kReadyTimeout = 2s;
 constexpr Duration kAbortNoticeTimeout = 300ms;
 
@@ -49,6 +51,24 @@ Task<> OwnerRole::run_move_watch(MoveId move) {
   }
 }
 
+// A new owner learns of a move only from its destination, so nothing else ends the detach if that has failed too.
+Task<> OwnerRole::run_detach_watch() {
+  while (true) {
+    co_await sleep_for(kOfflineResumeTimeout);
+    if (!is_active() || is_operation_running_ || (outgoing_move_ && outgoing_move_->status.plan.is_offline)) continue;
+    spawn_operation(roll_back_offline_move(make_provenance(Cause::rollback, {})), {});
+  }
+}
+
+// Attaches the volume, unless the detach verb detached it.
+Task<Status> OwnerRole::roll_back_offline_move(Provenance provenance) {
+  const std::optional<DetachingMove> move = volume_.get_record().detaching_move;
+  if (!move) co_return Status{};
+  co_return co_await change_generation(std::move(provenance), [&](Configuration& next) {
+    if (!has_move_ended(volume_.get_record(), move->id)) next.ended_moves.push_back(move->id);
+  });
+}
+
 Result<SubscribeReply> OwnerRole::handle_subscribe(const SubscribeRequest& request) {
   const MovePlan& plan = request.move.plan;
   if (!is_active() || is_copy(find_role(volume_.get_configuration(), request.destination.id))) {
@@ -86,7 +106,7 @@ Result<SubscribeReply> OwnerRole::handle_subscribe(const SubscribeRequest& reque
     primary_->start_seed_stream(request.destination, plan.id);
     reply.has_new_stream = true;
   }
-  if (must_detach) spawn_operation(run_detach(), {});
+  if (must_detach) spawn_operation(run_detach(DetachingMove{plan.id, request.destination.id}), {});
   move_changed_.notify_all();
   return reply;
 }
@@ -116,8 +136,7 @@ Task<Status> OwnerRole::run_abort(MoveId move, Provenance provenance) {
   ExchangeRequest notice = volume_.make_exchange(aborted.destination, Action::notify);
   notice.aborted_move = aborted.status.plan.id;
   co_await volume_.exchange(aborted.destination, std::move(notice), kAbortNoticeTimeout);
-  if (!aborted.status.plan.is_offline || !volume_.get_record().is_detached) co_return Status{};
-  co_return co_await change_generation(std::move(provenance), [](Configuration& next) { next.is_detached = false; });
+  co_return co_await roll_back_offline_move(std::move(provenance));
 }
 
 // Keeps handshakes out of the interruption. One reply decides the vote, so the witness is not awaited.

@@ -60,6 +60,7 @@ Task<> OwnerRole::run_activation() {
   // From here on, the owner's content defines the volume.
   if (volume_.get_record().needs_rebuild) volume_.update_record([](Record& record) { record.needs_rebuild = false; });
   if (volume_.get_record().is_detached) primary_->pause();
+  if (volume_.get_record().detaching_move) volume_.spawn(run_detach_watch());
   primary_->start();
 }
 

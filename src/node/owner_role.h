@@ -63,7 +63,7 @@ class OwnerRole {
   void update_witness_boot();
 
   Task<Status> run_verb(VerbRequest request);
-  Task<Status> run_detach();
+  Task<Status> run_detach(std::optional<DetachingMove> move);
   Task<Status> run_swap(Provenance provenance);
   Task<Status> run_witness_replacement(std::string node_name, Provenance provenance);
   Task<Status> run_update(VolumeProperties properties, Provenance provenance);
@@ -74,6 +74,8 @@ class OwnerRole {
   Task<Result<EmptyReply>> prepare_destination();
   Task<Status> run_abort(MoveId move, Provenance provenance);
   Task<> run_move_watch(MoveId move);
+  Task<> run_detach_watch();
+  Task<Status> roll_back_offline_move(Provenance provenance);
   Status check_current_move(MoveId move) const;
   void end_move();
 

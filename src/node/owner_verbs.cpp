@@ -27,7 +27,7 @@ Task<Status> OwnerRole::run_verb(VerbRequest request) {
   switch (request.verb) {
     case Verb::detach:
       if (volume_.get_record().is_detached) co_return volume_.refuse_in_state("detach");
-      co_return co_await run_detach();
+      co_return co_await run_detach(std::nullopt);
     case Verb::attach:
       if (!volume_.get_record().is_detached) co_return volume_.refuse_in_state("attach");
       // The bump keeps a request that was refused while detached from landing later (R4).
@@ -51,13 +51,15 @@ Task<Status> OwnerRole::run_verb(VerbRequest request) {
   }
 }
 
-Task<Status> OwnerRole::run_detach() {
+Task<Status> OwnerRole::run_detach(std::optional<DetachingMove> move) {
   if (!co_await detach_primary()) co_return volume_.refuse_in_state("detach");
-  volume_.update_record([](Record& record) { record.is_detached = true; });
+  volume_.update_record([&](Record& record) { detach_record(record, move); });
+  if (move) volume_.spawn(run_detach_watch());
   const Future<Done> synced = node_.store.sync();
   const Member& mirror = volume_.get_other_copy();
-  const Result<ExchangeReply> reply =
-      co_await volume_.exchange(mirror, volume_.make_exchange(mirror, Action::detach), kPeerTimeout);
+  ExchangeRequest request = volume_.make_exchange(mirror, Action::detach);
+  request.detaching_move = move;
+  const Result<ExchangeReply> reply = co_await volume_.exchange(mirror, std::move(request), kPeerTimeout);
   co_await synced;
   if (reply && reply->is_granted) co_return Status{};
   volume_.get_proposer()->start_recovery();

@@ -101,7 +101,7 @@ void Proposer::adopt_reply(const ExchangeReply& reply) {
   volume_.learn_commit(reply.committed_sequence);
   if (!reply.is_detached && reply.aborted_moves.empty()) return;
   volume_.update_record([&](Record& record) {
-    record.is_detached |= reply.is_detached;
+    if (reply.is_detached) detach_record(record, reply.detaching_move);
     for (const MoveId move : reply.aborted_moves) {
       if (!has_move_ended(record, move)) record.aborted_moves.push_back(move);
     }

@@ -57,6 +57,7 @@ Task<Result<ExchangeReply>> Volume::handle_exchange(ExchangeRequest request) {
     reply.copy = get_copy_report(get_copy());
     reply.is_complete = is_active_copy() && is_complete();
     reply.is_detached = record_.is_detached;
+    reply.detaching_move = record_.detaching_move;
     reply.can_host_copy = node_.can_host_copy();
     reply.aborted_moves = record_.aborted_moves;
     reply.is_relearned = record_.is_relearned;
@@ -85,7 +86,7 @@ bool Volume::perform_action(const ExchangeRequest& request) {
       return true;
     case Action::detach:
       if (!mirror_ || !is_active_copy() || sender_role != Role::owner) return false;
-      update_record([](Record& record) { record.is_detached = true; });
+      update_record([&](Record& record) { detach_record(record, request.detaching_move); });
       return true;
     case Action::catch_up:
       // Otherwise a delayed reply from the sender's earlier boot could complete a write that this answer omits.

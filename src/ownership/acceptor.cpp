@@ -31,6 +31,7 @@ Ballot make_recovery_ballot(const Record& record, const Ballot& highest_seen, co
 Record make_installed_record(const Record& previous, Configuration next, NodeId node) {
   Record record{.configuration = std::move(next)};
   record.is_detached = record.configuration.is_detached;
+  record.detaching_move = record.configuration.detaching_move;
   // Becoming a copy ends a node's move, so that a late abort cannot delete that copy (R6).
   const bool can_continue_move = previous.incoming_move && !record.configuration.is_deleted &&
                                  !is_copy(find_role(record.configuration, node)) &&

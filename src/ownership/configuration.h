@@ -100,6 +100,13 @@ struct ReportedLoss {
   bool operator==(const ReportedLoss&) const = default;
 };
 
+// The offline move that detached a volume. Unlike that of the detach verb, its detach ends with the move.
+struct DetachingMove {
+  MoveId id;
+  NodeId destination;
+  bool operator==(const DetachingMove&) const = default;
+};
+
 inline constexpr std::size_t kHistoryLimit = 32;
 
 // The immutable value that the members of the previous generation chose (R1).
@@ -132,6 +139,7 @@ struct Configuration {
   // and the start sequence 0. Empty in a claim, and if a version without this field chose the configuration.
   std::vector<BranchPoint> branch_points;
   ReportedLoss reported_loss;
+  std::optional<DetachingMove> detaching_move;
   bool operator==(const Configuration&) const = default;
 };
 

@@ -56,7 +56,14 @@ struct Record {
   bool is_relearned = false;
   Sequence committed_sequence = 0;  // The highest that it has learned to be committed (R18).
   bool needs_rebuild = false;       // After an accepted loss. The copy is dropped once an owner can supply it.
+  std::optional<DetachingMove> detaching_move;
 };
+
+// A generation has at most one detach, so its reports agree, except that version 0.1.0 omits `move`.
+inline void detach_record(Record& record, const std::optional<DetachingMove>& move) {
+  record.is_detached = true;
+  if (move) record.detaching_move = move;
+}
 
 inline bool is_sealed(const Record& record) { return record.promise.round != 0; }
 

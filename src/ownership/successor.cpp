@@ -103,6 +103,16 @@ void trim_branch_points(Configuration& successor) {
   }
 }
 
+// Becoming a copy ends a destination's move too (R6).
+void attach_after_offline_move(Configuration& successor) {
+  const std::optional<DetachingMove>& move = successor.detaching_move;
+  if (!move) return;
+  if (std::ranges::count(successor.ended_moves, move->id) > 0 || is_copy(find_role(successor, move->destination))) {
+    successor.is_detached = false;
+  }
+  if (!successor.is_detached) successor.detaching_move.reset();
+}
+
 Configuration inherit_configuration(const Record& record, Sequence final_sequence) {
   Configuration successor = record.configuration;
   if (successor.branch_points.empty()) successor.branch_points.push_back({.generation = successor.generation});
@@ -112,6 +122,7 @@ Configuration inherit_configuration(const Record& record, Sequence final_sequenc
   successor.unreported_copy = {};
   successor.stopped_since = 0;
   successor.is_detached = record.is_detached;
+  successor.detaching_move = record.detaching_move;
   std::ranges::copy(record.aborted_moves, std::back_inserter(successor.ended_moves));
   return successor;
 }
@@ -129,6 +140,7 @@ void finish_successor(Configuration& successor, const Provenance& provenance) {
   std::erase_if(successor.backfill_sources, [&](const Member& source) { return is_current_copy(source.id); });
   if (successor.displacement && is_current_copy(successor.displacement->node)) successor.displacement.reset();
   if (provenance.move) successor.ended_moves.push_back(provenance.move);
+  attach_after_offline_move(successor);
   successor.history.push_back({.generation = successor.generation,
                                .start_sequence = successor.start_sequence,
                                .unix_ms = provenance.unix_ms,

@@ -52,6 +52,7 @@ struct ExchangeReply {
   Sequence committed_sequence = 0;  // The highest that this node knows to be committed.
   std::vector<Gap> gaps;
   std::vector<Mutation> tail;  // Consecutive, from ExchangeRequest::tail_after + 1.
+  std::optional<DetachingMove> detaching_move;
 };
 
 // Every step of the ownership protocol. Whichever side has the earlier generation learns the other's. Everything that
@@ -68,6 +69,7 @@ struct ExchangeRequest {
   bool is_sender_complete = false;         // For notify, from the mirror.
   MoveId aborted_move;                     // For notify, from the owner to a destination.
   std::optional<Sequence> tail_after;  // Asks for some unapplied mutations after this one, up to the start sequence.
+  std::optional<DetachingMove> detaching_move;  // For detach.
 };
 
 // From the owner to the witness, which can then tell if both copies lose committed mutations (R18).

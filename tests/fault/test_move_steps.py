@@ -5,7 +5,7 @@ import re
 import pytest
 
 from harness import REPOSITORY, wait_until
-from harness.block_writer import BlockWriter
+from harness.block_writer import BlockWriter, connect_nbd
 
 # In protocol order, with the party that performs each step.
 STEPS = {
@@ -33,10 +33,14 @@ def test_every_step_of_the_node_is_listed():
     assert set(re.findall(r'observe_step\("(\w+)"\)', sources)) == set(STEPS)
 
 
-def create_writer(cluster):
+def create_disk(cluster):
     cluster.run("node", "cordon", "n3")
     assert cluster.create_volume("disk", owner="n0", mirror="n1")["witness"] == "n2"
     cluster.run("node", "uncordon", "n3")
+
+
+def create_writer(cluster):
+    create_disk(cluster)
     return BlockWriter(cluster.start_gateway("nbd", "--retry-timeout", "120s"), "disk")
 
 
@@ -112,15 +116,20 @@ def test_orchestrator_is_killed(cluster, moved_role, step):
     cluster.run("verify")
 
 
-@pytest.mark.xfail(strict=True, reason="only an abort attaches the volume; a failover keeps it detached")
+def start_offline_move(cluster, destination):
+    """Returns the command's process once the volume is detached, with the destination stopped in its seed."""
+    cluster.set_breakpoint(destination, "seed")
+    move = cluster.spawn("move", "disk", "--from", "n1", "--to", destination, "--offline")
+    cluster.wait_for_breakpoint(destination)
+    wait_until(lambda: cluster.get_volume("disk")["state"] == "detached", "the detach")
+    return move
+
+
 def test_offline_move_attaches_after_a_failover_ends_it(create_cluster):
     """The failover makes the destination the mirror, so the move cannot continue."""
     cluster = create_cluster(3)
     cluster.create_volume("disk", owner="n0", mirror="n1")
-    cluster.set_breakpoint("n2", "seed")
-    move = cluster.spawn("move", "disk", "--from", "n1", "--to", "n2", "--offline")
-    cluster.wait_for_breakpoint("n2")
-    wait_until(lambda: cluster.get_volume("disk")["state"] == "detached", "the detach")
+    move = start_offline_move(cluster, "n2")
     cluster.kill("n0")
     cluster.resume("n2")
     cluster.run("verb", "failover", "disk", "--node", "n1", "--generation", 1, expected_status=None)
@@ -131,3 +140,32 @@ def test_offline_move_attaches_after_a_failover_ends_it(create_cluster):
         return volume["authoritative"] == ["n1"] and not volume["move"] and volume
 
     assert wait_until(find_settled_volume, "the end of the move")["state"] != "detached"
+
+
+def create_written_disk(cluster):
+    create_disk(cluster)
+    # The handoff of an empty volume starts before the breakpoint.
+    connect_nbd(cluster.start_gateway("nbd"), "disk").pwrite(b"x" * 4096, 0)
+
+
+def test_offline_move_attaches_after_its_owner_and_destination_die(create_cluster):
+    """The restarted owner has no move to abort."""
+    cluster = create_cluster(4)
+    create_written_disk(cluster)
+    move = start_offline_move(cluster, "n3")
+    cluster.kill("n3")
+    cluster.kill("n0")
+    cluster.start("n0")
+    wait_until(lambda: cluster.get_volume("disk")["state"] == "attached", "the rollback", 90)
+    move.wait(60)
+
+
+def test_aborted_offline_move_keeps_an_earlier_detach(create_cluster):
+    cluster = create_cluster(4)
+    create_written_disk(cluster)
+    cluster.run("verb", "detach", "disk", "--node", "n0", "--generation", 1)
+    move = start_offline_move(cluster, "n3")
+    cluster.run("verb", "abort", "disk", "--node", "n0", "--generation", 1)
+    cluster.resume("n3")
+    move.wait(60)
+    assert cluster.get_volume("disk")["state"] == "detached"

@@ -18,7 +18,7 @@ constexpr Duration kFailoverTimeout = 30s;
 constexpr Duration kQuietTimeout = 15min;
 constexpr Duration kQuietPeriod = 5min;
 
-// Undoes what the operators left to an operator: intents, detached volumes, and moves that wait for a handoff.
+// Undoes what the operators left to an operator: intents, detach verbs, and moves that wait for a handoff.
 Task<> run_operator(SimulatedCluster& cluster, Oracle& oracle, Transport& transport) {
   for (Duration interval = 1s;; interval = std::min<Duration>(interval * 2, 30s)) {
     co_await set_intent(transport, transport.list_nodes(),
@@ -34,7 +34,7 @@ Task<> run_operator(SimulatedCluster& cluster, Oracle& oracle, Transport& transp
       }
       request.verb = Verb::attach;
       const auto record = oracle.find_record(cluster.get_host(latest.owner.name), id);
-      if (record && record->is_detached) co_await transport.call(latest.owner.name, request);
+      if (record && record->is_detached && !record->detaching_move) co_await transport.call(latest.owner.name, request);
     }
     co_await sleep_for(interval);
   }

@@ -122,14 +122,7 @@ void Oracle::observe_configuration(VolumeHistory& history, const Configuration& 
     report_.record_violation("acknowledged write lost: {} omits sequence {}", format_configuration(configuration),
                              sequence);
   }
-  const Cause cause = configuration.history.back().cause;
-  const bool may_attach =
-      cause == Cause::attach || cause == Cause::move || cause == Cause::swap || cause == Cause::rollback;
-  if (configuration.is_detached) {
-    history.held_generations.insert(configuration.generation);
-  } else if (!may_attach && history.held_generations.contains(configuration.generation - 1)) {
-    report_.record_violation("attached without a verb: {}", format_configuration(configuration));
-  }
+  check_detachment(history, configuration);
   for (const auto& [generation, sequence] : history.acknowledged_sequences) {
     if (history.is_discarded(sequence) && !history.is_loss_accepted)
       report_.record_violation("acknowledged write discarded: {} omits sequence {}",
@@ -141,6 +134,24 @@ void Oracle::observe_configuration(VolumeHistory& history, const Configuration& 
       std::ranges::count(previous->second.backfill_sources, configuration.owner.id, &Member::id) != 0 &&
       !configuration.history.back().move) {
     report_.increment_counter("base_merges");
+  }
+}
+
+void Oracle::check_detachment(VolumeHistory& history, const Configuration& configuration) {
+  const bool was_held = history.held_generations.contains(configuration.generation - 1);
+  if (configuration.is_detached) {
+    if (was_held || !configuration.detaching_move) history.held_generations.insert(configuration.generation);
+    return;
+  }
+  const Cause cause = configuration.history.back().cause;
+  if (cause == Cause::attach || cause == Cause::move || cause == Cause::swap) return;
+  if (was_held) report_.record_violation("attached without a verb: {}", format_configuration(configuration));
+  const auto previous = history.configurations.find(configuration.generation - 1);
+  if (previous == history.configurations.end()) return;
+  const std::optional<DetachingMove>& move = previous->second.detaching_move;
+  if (move && std::ranges::count(configuration.ended_moves, move->id) == 0 &&
+      !is_copy(find_role(configuration, move->destination))) {
+    report_.record_violation("attached during an offline move: {}", format_configuration(configuration));
   }
 }
 

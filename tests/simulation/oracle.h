@@ -62,6 +62,7 @@ class Oracle {
   void observe_durable_copy(const SimulatedHost& host, VolumeId volume);
   void check_drop(const SimulatedHost& host, VolumeId volume);
   void check_authority(VolumeId volume);
+  void check_detachment(VolumeHistory& history, const Configuration& configuration);
   void check_name(const Configuration& configuration);
   bool is_unsealed_in_listed_boot(const Member& member, const Configuration& configuration);
 

@@ -40,22 +40,9 @@ class OperatorLoad:
         destination = self.generator.choice([name for name in self.node_names if name != source])
         arguments = ("move", volume["name"], "--from", source, "--to", destination)
         if self.is_heavy and self.generator.random() < 0.1:
-            if not self.workload.record_command("offline_move", *arguments, "--offline"):
-                self.attach_after_rollback(volume["name"])
+            self.workload.record_command("offline_move", *arguments, "--offline")
         else:
             self.workload.record_command("move", *arguments)
-
-    def attach_after_rollback(self, name):
-        """Works around, and counts, the defect of test_offline_move_attaches_after_a_failover_ends_it."""
-        def find_settled_volume():
-            volume = self.workload.cluster.get_volume(name)
-            return volume and volume["state"] in ("attached", "detached") and not volume["move"] and volume
-
-        start = time.monotonic()
-        volume = wait_until(find_settled_volume, f"the end of the move of {name}", RECOVERY_TIMEOUT_SECONDS, 0.2)
-        if volume["state"] == "detached":
-            self.workload.history.add_event("offline_move_left_detached", start, time.monotonic(), volume=name)
-            self.attach_volume(name)
 
     def has_manual_handoff(self, volume):
         """An earlier `fhv move` that outlived its command ends a detachment. A drain or a repair must not."""
