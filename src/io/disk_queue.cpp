@@ -22,18 +22,8 @@ constexpr std::size_t kBusyReadCount = 6;
 std::int64_t DiskOperation::execute_blocking() const {
   const auto count = static_cast<int>(vectors.size());
   const auto position = static_cast<off_t>(offset);
-  std::int64_t value = 0;
-  switch (kind) {
-    case Kind::read:
-      value = ::preadv2(descriptor, vectors.data(), count, position, flags);
-      break;
-    case Kind::write:
-      value = ::pwritev2(descriptor, vectors.data(), count, position, flags);
-      break;
-    case Kind::sync:
-      value = ::fdatasync(descriptor);
-      break;
-  }
+  const auto transfer = kind == Kind::read ? ::preadv2 : ::pwritev2;
+  const std::int64_t value = transfer(descriptor, vectors.data(), count, position, flags);
   return value < 0 ? -errno : value;
 }
 
@@ -72,15 +62,11 @@ int DiskQueue::get_descriptor() const { return ring_->ring_fd; }
 void DiskQueue::enqueue(std::unique_ptr<DiskOperation> operation) {
   if (io_uring_sq_space_left(ring_.get()) == 0) submit_pending();
   io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-  if (operation->kind == DiskOperation::Kind::sync) {
-    io_uring_prep_fsync(entry, operation->descriptor, IORING_FSYNC_DATASYNC);
-  } else {
-    const auto prepare = operation->kind == DiskOperation::Kind::read ? io_uring_prep_readv2 : io_uring_prep_writev2;
-    prepare(entry, operation->descriptor, operation->vectors.data(), operation->vectors.size(), operation->offset,
-            operation->flags);
-  }
-  // A lone read has nothing to be batched with, and the disk then works while the pass sends its messages.
   const bool is_read = operation->kind == DiskOperation::Kind::read;
+  const auto prepare = is_read ? io_uring_prep_readv2 : io_uring_prep_writev2;
+  prepare(entry, operation->descriptor, operation->vectors.data(), operation->vectors.size(), operation->offset,
+          operation->flags);
+  // A lone read has nothing to be batched with, and the disk then works while the pass sends its messages.
   const bool is_urgent = is_read && operation_count_ == 0;
   read_count_ += is_read;
   has_pending_write_ |= !is_read;

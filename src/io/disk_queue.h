@@ -12,7 +12,7 @@ struct io_uring;
 namespace fhv {
 
 struct DiskOperation {
-  enum class Kind : std::uint8_t { read, write, sync };
+  enum class Kind : std::uint8_t { read, write };
   Kind kind = Kind::read;
   int descriptor = -1;
   std::uint64_t offset = 0;
