@@ -214,7 +214,7 @@ grows with the cube of the part of the transfer that remains. Moves already star
 | Shifting shares between the sources three times as fast | 6 | 1.31 | 0.97 |
 
 The cube gains about 0.03. The extra tenth gains nothing measurable, here or with six nodes per link (1.46 against 1.47, three
-runs each), and 0.01 in the model; it is a candidate for removal. With the largest volume setting the roofline, three runs gave 1.22, 1.25 and 1.29.
+runs each), and 0.01 in the model, one of whose tests fails without it. With the largest volume setting the roofline, three runs gave 1.22, 1.25 and 1.29.
 
 The cube has a cost. The moved volumes' p99 ratio was 1.0 to 1.7 in the nine runs without it, and above 2.5 in four of the nine with it. In such
 runs one rack node's estimate overshot to as much as twice its link at the start, and its own queue of 10 ms then counted as external delay

@@ -28,7 +28,7 @@ BULK_LINK_RATE = 10_000_000_000  # While the data is written and read back.
 SLOW_HOST_FACTOR = 10
 WARM_UP_SECONDS = 2.0
 FAULT_ROOFLINE_FRACTION = 0.3  # When the faults are injected.
-DISK_SPACE_FACTOR = 3  # Two copies, and the new one before the old one is deleted.
+DISK_SPACE_FACTOR = 4  # Two copies, the new one before the old one is deleted, and the spread's and the logs' share.
 MAX_VIOLATION_COUNT = 20
 
 
