@@ -22,3 +22,20 @@ have different damage in one chunk. A transfer therefore halves a failed pull un
 and keeps that position for the next source. Seed 242211617 showed that this is not enough: the superseded copy was
 damaged in data that the owner had since overwritten, and the owner's first byte after that was damaged too, so neither
 could advance. A pull of one byte now returns the hole before that byte first.
+
+## A read of bytes that both copies lost
+
+**Problem.** A review damaged block X on both copies and block Y on the mirror. The owner treated the failed repair of X
+like any other, and gave up its copy. The new mirror could not copy past X, so the volume stayed degraded, and Y failed
+although the former owner had it. A repairable block next to X did the same, since a repair includes a margin of 4 KiB.
+The existing test read X last, and did not check the generation.
+
+| option | verdict |
+|---|---|
+| Never give up a copy after a failed repair | That request also ends an incomplete mirror's grace period, which is what lets the repair succeed later |
+| A distinct error code from `repair_range` | The bisection of extensive damage can exceed the read's timeout of 10 s, and then there is no code |
+| `repair_range` reports the source's damage as soon as it sees any | Chosen: the owner repeats the read, and returns its result without a failover |
+
+**What remains.** A transfer cannot express "these bytes are lost", so no new copy becomes complete until X is overwritten
+or deleted. That needs a new type of change in the protocol and the log. A crashed copy that returns receives only what
+changed, so it does resume its role.

@@ -60,12 +60,18 @@ class Primary {
   Task<bool> converge_seed_stream();
 
  private:
+  enum class RepairOutcome : std::uint8_t {
+    complete,
+    partial,  // The mirror is damaged in a range too, or within its margin.
+    failed,
+  };
+
   bool must_wait(bool is_mutation) const;
   bool exceeds_fair_share(bool is_mutation) const;
   Status check_admission(const IoRequest& request);
   Task<Result<IoReply>> execute_mutation(const IoRequest& request);
   Task<Result<IoReply>> execute_read(const IoRequest& request);
-  Task<bool> repair_extents(std::vector<ExtentRange> ranges);
+  Task<RepairOutcome> repair_extents(std::vector<ExtentRange> ranges);
   std::uint64_t get_free_bytes();
   void charge_limits(std::size_t byte_count);
 

@@ -1,6 +1,7 @@
 // The primary's handling of client requests: admission, execution and replies.
 
 #include <algorithm>
+#include <memory>
 
 #include "io/scoped_amount.h"
 #include "replication/command.h"
@@ -121,7 +122,7 @@ Task<Result<IoReply>> Primary::execute_mutation(const IoRequest& request) {
 Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
   const Future<bool> confirmation = confirm_generation();
   Result<IoReply> reply;
-  for (bool may_repair = true; is_active(); may_repair = false) {
+  for (std::optional<RepairOutcome> repair; is_active();) {
     OwnerTransaction transaction(store_, configuration_, nullptr, get_free_bytes());
     Result<Bytes> result = run_command(transaction, request);
     if (!result) {
@@ -147,11 +148,16 @@ Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
       reply->data.push_back(std::move(*data));
     }
     if (!is_corrupt(reply)) break;
-    if (may_repair && co_await repair_extents(transaction.get_attached_extents())) continue;
+    if (!repair) {
+      repair = co_await repair_extents(transaction.get_attached_extents());
+      if (repair != RepairOutcome::failed) continue;
+    }
+    // The mirror cannot serve this read either, and after a failover no new mirror could copy past the damage.
+    if (repair == RepairOutcome::partial) break;
     if (is_active()) events_.on_unrepairable_corruption();
     // The mirror has just supplied the range, so the client can read it there once this copy is given up.
     const Instant deadline = get_time() + kEvacuationTimeout;
-    while (!may_repair && is_active() && co_await progress_.wait_until(deadline)) {
+    while (repair == RepairOutcome::complete && is_active() && co_await progress_.wait_until(deadline)) {
     }
     break;
   }
@@ -159,18 +165,24 @@ Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
   co_return reply;
 }
 
-Task<bool> Primary::repair_extents(std::vector<ExtentRange> ranges) {
+Task<Primary::RepairOutcome> Primary::repair_extents(std::vector<ExtentRange> ranges) {
+  RepairOutcome outcome = RepairOutcome::complete;
   for (const ExtentRange& range : ranges) {
     const std::uint64_t start = range.offset - std::min(range.offset, kRepairMargin);
     const std::uint64_t end = std::min(range.offset + range.length + kRepairMargin, kMaxObjectSize);
     const Address start_address{Address::Space::extents, {}, range.object, start};
     const Address end_address{Address::Space::extents, {}, range.object, end};
-    if (!is_active()) co_return false;
-    const Future<Status> repaired = start_task(
-        scope_, repair_range(store_, transport_, configuration_, configuration_.mirror, start_address, end_address));
-    if (!co_await repaired.wait_for(kRepairTimeout) || !repaired.get_value()) co_return false;
+    if (!is_active()) co_return RepairOutcome::failed;
+    // Shared, because the bisection of extensive damage continues after the timeout.
+    const auto is_mirror_damaged = std::make_shared<bool>(false);
+    const Future<Status> repaired =
+        start_task(scope_, repair_range(store_, transport_, configuration_, configuration_.mirror, start_address,
+                                        end_address, [is_mirror_damaged] { *is_mirror_damaged = true; }));
+    if (co_await repaired.wait_for(kRepairTimeout) && repaired.get_value()) continue;
+    if (!*is_mirror_damaged) co_return RepairOutcome::failed;
+    outcome = RepairOutcome::partial;
   }
-  co_return true;
+  co_return outcome;
 }
 
 std::uint64_t Primary::get_free_bytes() {

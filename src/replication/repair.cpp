@@ -59,7 +59,7 @@ std::optional<Address> find_midpoint(Store& store, VolumeId volume, const Change
 }  // namespace
 
 Task<Status> repair_range(Store& store, Transport& transport, Configuration configuration, Member source, Address start,
-                          Address end) {
+                          Address end, std::function<void()> on_source_damage) {
   const VolumeId volume = configuration.volume;
   log_message(LogLevel::warning, "volume '{}': checksum mismatch at object {} offset {}; repairing from {}",
               configuration.properties.name, start.object, start.offset, source.name);
@@ -72,6 +72,7 @@ Task<Status> repair_range(Store& store, Transport& transport, Configuration conf
     Status pulled = co_await pull_range(store, transport, configuration, source, range);
     if (pulled) continue;
     if (pulled.error().code != ErrorCode::corrupt) co_return pulled;
+    if (on_source_damage) on_source_damage();
     // The source can be damaged at other addresses, so the halves that are damaged here are pulled separately.
     const std::optional<Address> midpoint = find_midpoint(store, volume, range);
     if (!midpoint) {
@@ -95,7 +96,7 @@ Task<Result<ScrubResult>> scrub_chunk(Store& store, Transport& transport, Config
   range.end = chunks->front().end;
   Status status = co_await read_range(store, volume, range);
   if (!status) {
-    status = co_await repair_range(store, transport, configuration, source, range.start, range.end);
+    status = co_await repair_range(store, transport, configuration, source, range.start, range.end, nullptr);
     co_await store.sync();  // A restart forgets the report of the damage.
     if (status) status = co_await read_range(store, volume, range);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "protocol/peer_messages.h"
 #include "rpc/transport.h"
 
@@ -9,9 +11,9 @@ inline constexpr Duration kRepairTimeout = 10s;
 
 // Rewrites the local content in [start, end) from the copy on `source` (R14). It stops without effect if the local copy
 // is dropped meanwhile. If that copy is damaged too, it repairs every sector that is intact there, and fails with
-// `unreachable` if any is not.
+// `unreachable` if any is not. It calls `on_source_damage`, if set, whenever `source` reports damage.
 Task<Status> repair_range(Store& store, Transport& transport, Configuration configuration, Member source, Address start,
-                          Address end);
+                          Address end, std::function<void()> on_source_damage);
 
 struct ScrubResult {
   Address next;

@@ -105,10 +105,10 @@ def find_stored_keys(machines, workload, node_name):
     return {key: entries for key, entries in found.items() if entries}
 
 
-def flip_stored_bits(machines, workload, node_name):
+def flip_stored_bits(machines, workload, node_name, keys=DAMAGED_KEYS):
     locations = find_stored_keys(machines, workload, node_name)
     assert len(locations) == len(DAMAGED_KEYS) * len(workload.clients)
-    for path, offset in itertools.chain(*locations.values()):
+    for path, offset in itertools.chain(*(entries for (_, key), entries in locations.items() if key in keys)):
         with path.open("r+b") as segment:
             byte = os.pread(segment.fileno(), 1, offset)[0]
             os.pwrite(segment.fileno(), bytes([byte ^ 1]), offset)
@@ -136,6 +136,23 @@ def test_flipped_bits_are_repaired_on_read(create_machines):
     # The first client has not seen these keys, so no gateway cache answers for the node.
     assert all(clients[0].read(key).outcome == OK for clients in workload.clients.values() for key in DAMAGED_KEYS)
     assert_repair(machines, workload, "n0", "n1")
+
+
+def test_damage_on_both_copies_fails_only_the_reads_that_cover_it(create_machines):
+    machines, workload = create_machines(arguments=["--scrub-period", "0"])
+    lost_key, owner_key, mirror_key, _ = DAMAGED_KEYS
+    flip_stored_bits(machines, workload, "n0", [lost_key, owner_key])
+    flip_stored_bits(machines, workload, "n1", [lost_key, mirror_key])
+    for volume, (client, _) in workload.clients.items():
+        generation = machines.cluster.get_volume(volume)["generation"]
+        client.connect()
+        with pytest.raises(client.error_types, match="Input/output error|InternalError"):
+            client.read_bytes(lost_key)  # Not recorded, since the checker assumes one intact copy.
+        assert all(client.read(key).outcome == OK for key in DAMAGED_KEYS if key != lost_key)
+        assert machines.cluster.get_volume(volume)["generation"] == generation
+        assert client.write(lost_key).outcome == OK
+    wait_until(lambda: machines.cluster.run("verify", expected_status=None).returncode == 0, "the repair")
+    workload.assert_promises()
 
 
 @pytest.mark.parametrize("node_name, other_copy", [("n0", "n1"), ("n1", "n0")])

@@ -50,6 +50,12 @@ class DoubleDamage : public LostDiskFixture {
     ASSERT_TRUE(caller->call_node(configuration.owner.name, failover));
   }
 
+  void expect_original_copies() {
+    cluster->simulator.run_for(2min);
+    EXPECT_EQ(scan().volumes.at(configuration.volume).configuration.generation, configuration.generation);
+    EXPECT_TRUE(is_redundant(scan().volumes.at(configuration.volume)));
+  }
+
   void expect_original_content() {
     cluster->simulator.run_for(5min);
     const Result<IoReply> reply = read_blocks(0, kBlockCount);
@@ -82,6 +88,41 @@ TEST_F(DoubleDamage, BlockThatBothCopiesLostDoesNotBlockTheRepairOfOthers) {
     EXPECT_EQ(list_damaged_blocks(copy), std::vector<std::uint64_t>{3}) << copy.name;
   EXPECT_TRUE(read_blocks(4, 12));
   EXPECT_FALSE(read_blocks(3, 1));
+}
+
+TEST_F(DoubleDamage, ReadOfABlockThatBothCopiesLostFailsWithoutAFailover) {
+  damage_block(configuration.owner, 3);
+  for (const std::uint64_t index : {3, 70}) damage_block(configuration.mirror, index);
+  const Result<IoReply> reply = read_blocks(3, 1);
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::corrupt);
+  expect_original_copies();
+  EXPECT_TRUE(read_blocks(4, kBlockCount - 4));
+  write_block(3);
+  expect_original_content();
+}
+
+TEST_F(DoubleDamage, ReadRepairsABlockAdjacentToOneThatBothCopiesLost) {
+  for (const std::uint64_t index : {3, 4}) damage_block(configuration.owner, index);
+  damage_block(configuration.mirror, 3);
+  const Result<IoReply> reply = read_blocks(4, 1);
+  ASSERT_TRUE(reply) << reply.error().message;
+  EXPECT_EQ(Bytes::concatenate(reply->data).view(), std::string(kBlockSize, 'e'));
+  expect_original_copies();
+}
+
+TEST_F(DoubleDamage, CrashedOwnerResumesItsRoleDespiteABlockThatBothCopiesLost) {
+  damage_block(configuration.owner, 3);
+  for (const std::uint64_t index : {3, 70}) damage_block(configuration.mirror, index);
+  stop_node(configuration.owner);
+  write_block(0);
+  cluster->simulator.run_for(2min);
+  start_node(configuration.owner);
+  cluster->simulator.run_for(1min);
+  EXPECT_FALSE(read_blocks(3, 1));
+  cluster->simulator.run_for(1min);
+  EXPECT_TRUE(is_redundant(scan().volumes.at(configuration.volume)));
+  EXPECT_TRUE(read_blocks(4, kBlockCount - 4));
 }
 
 TEST_F(DoubleDamage, NewMirrorIsFilledFromADamagedOwnerAndADamagedSupersededCopy) {
