@@ -97,7 +97,7 @@ C program makes those calls. Being static, it also runs in the guest that has th
 |---|---|---|
 | Seed 306: one `setxattr` failed with `EOPNOTSUPP` | The mount refused it with `EAGAIN`, which Linux's `__vfs_setxattr_noperm` replaces | `f7299b3`: it is refused with `EBUSY` |
 | Seed 328: `msync` returned 0 for stores that were lost, 70 ms after its mount was killed | Without an fsync handler the kernel sends no request, and it drops a writeback on a dead connection without an error. One hit in a dozen campaigns, since crashes were aimed at lock holders; they now also aim at dirty pages | `ee73e22`: the mount answers fsync |
-| Seed 502: a file tree stayed detached, with no move, until the run timed out | A failover had made the destination of an offline move the mirror. Only an abort attaches the volume. Restarts of the owner, or of both copies, were tried first and do not reproduce it | The record now says which move detached the volume, and every successor that ends that move attaches it. A timer covers a new owner that never hears from the destination. The simulation had missed it because its operator attached every volume at the end. The first version forgot that another move's abort must end the offline one too: 4 of 1,500 seeds |
+| Seed 502: a file tree stayed detached, with no move, until the run timed out | A failover had made the destination of an offline move the mirror. Only an abort attaches the volume. Restarts of the owner, or of both copies, were tried first and do not reproduce it | The record now says which move detached the volume, and every successor that ends that move attaches it. A timer covers a new owner that never hears from the destination. The simulation had missed it because its operator attached every volume at the end. The first version forgot that another move's abort must end the offline one too: 4 of 1,500 seeds. Reading then showed that an offline move which replaced an abandoned one kept that one's id, and was attached too early; 3,000 seeds did not reach it |
 | Seed 321: a drain never ended, and an idle volume kept one copy | Its owner had returned with a disk that predated the volume. The drain planner took the volume from the repair planner, but did not inform that node. Every earlier campaign had clients on every volume, who report such an owner | `ea0080b`, and `--idle-volumes` |
 | After both copies lost a write, the S3 gateway that had acknowledged it returned the old object | The new connection reached another thread, and each thread had its own observed position | `5b35b03`: the threads share it |
 

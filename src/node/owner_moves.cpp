@@ -55,9 +55,13 @@ Task<> OwnerRole::run_move_watch(MoveId move) {
 Task<> OwnerRole::run_detach_watch() {
   while (true) {
     co_await sleep_for(kOfflineResumeTimeout);
-    if (!is_active() || is_operation_running_ || (outgoing_move_ && outgoing_move_->status.plan.is_offline)) continue;
-    spawn_operation(roll_back_offline_move(make_provenance(Cause::rollback, {})), {});
+    if (!outgoing_move_) start_offline_rollback();
   }
+}
+
+void OwnerRole::start_offline_rollback() {
+  if (!is_active() || is_operation_running_) return;
+  spawn_operation(roll_back_offline_move(make_provenance(Cause::rollback, {})), {});
 }
 
 // Attaches the volume, unless the detach verb detached it.
@@ -89,6 +93,12 @@ Result<SubscribeReply> OwnerRole::handle_subscribe(const SubscribeRequest& reque
                             outgoing_move_->destination.name);
     }
     end_move();
+  }
+  // Another move's detach ends first, since a generation has only one. The destination then subscribes again.
+  if (const auto& detaching_move = volume_.get_record().detaching_move;
+      detaching_move && detaching_move->id != plan.id) {
+    start_offline_rollback();
+    return volume_.refuse_in_state("seed");
   }
   SubscribeReply reply{volume_.get_copy().allocated_bytes};
   // A handoff relies on the destination's boot and stream as they were when it began.

@@ -75,6 +75,7 @@ class OwnerRole {
   Task<Status> run_abort(MoveId move, Provenance provenance);
   Task<> run_move_watch(MoveId move);
   Task<> run_detach_watch();
+  void start_offline_rollback();
   Task<Status> roll_back_offline_move(Provenance provenance);
   Status check_current_move(MoveId move) const;
   void end_move();

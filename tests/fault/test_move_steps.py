@@ -1,12 +1,14 @@
 """Kills each party of a move at each durable step, while a tenant writes and checks its data (P1, P3, P4)."""
 
 import re
+import time
 
 import pytest
 
 from harness import REPOSITORY, wait_until
 from harness.block_writer import BlockWriter, connect_nbd
 
+ABANDONED_MOVE_SECONDS = 61  # Just over the owner's kAbandonedMoveAge.
 # In protocol order, with the party that performs each step.
 STEPS = {
     "admit": "destination",
@@ -169,3 +171,17 @@ def test_aborted_offline_move_keeps_an_earlier_detach(create_cluster):
     cluster.resume("n3")
     move.wait(60)
     assert cluster.get_volume("disk")["state"] == "detached"
+
+
+def test_offline_move_that_replaces_an_abandoned_one_stays_detached(create_cluster):
+    cluster = create_cluster(4)
+    create_written_disk(cluster)
+    start_offline_move(cluster, "n3")
+    cluster.kill("n3")
+    time.sleep(ABANDONED_MOVE_SECONDS)
+    move = start_offline_move(cluster, "n2")
+    cluster.run("volume", "resize", "disk", "--size", "1G")
+    wait_until(lambda: cluster.get_volume("disk")["state"] == "detached", "the detached successor")
+    cluster.resume("n2")
+    assert move.wait(60) == 0
+    assert cluster.wait_until_healthy("disk")["mirror"] == "n2"

@@ -41,6 +41,9 @@ ReplyObserver CallChecker::observe_call(const ReceivedCall& call) {
       oracle_.extend_history(started.volume, started.start_sequence);
       break;
     }
+    case Method::subscribe:
+      check = observe_subscription(decode_request<SubscribeRequest>(call));
+      break;
     case Method::forward:
       check = observe_forward(host, decode_request<ForwardRequest>(call));
       break;
@@ -147,6 +150,15 @@ ReplyObserver CallChecker::observe_verb(const SimulatedHost& host, const VerbReq
     VolumeHistory& history = oracle_.get_volumes().at(request.target.volume);
     history.detached_generations.insert(generation);
     history.held_generations.insert(generation);
+  };
+}
+
+ReplyObserver CallChecker::observe_subscription(const SubscribeRequest& request) {
+  if (!request.move.plan.is_offline) return nullptr;
+  return [this, request](const Result<Bytes>& reply) {
+    if (!reply) return;
+    VolumeHistory& history = oracle_.get_volumes().at(request.target.volume);
+    history.offline_moves[request.target.generation] = {request.move.plan.id, request.destination.id};
   };
 }
 

@@ -28,6 +28,7 @@ class CallChecker {
   ReplyObserver observe_io(const SimulatedHost& host, const IoRequest& request);
   void check_acknowledgement(const Arrival& arrival, const RequestId& id);
   ReplyObserver observe_verb(const SimulatedHost& host, const VerbRequest& request);
+  ReplyObserver observe_subscription(const SubscribeRequest& request);
   ReplyObserver observe_scan(const SimulatedHost& host);
   ReplyObserver observe_exchange(const SimulatedHost& host, const ExchangeRequest& request);
   ReplyObserver observe_forward(const SimulatedHost& host, const ForwardRequest& request);

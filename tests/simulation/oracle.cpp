@@ -147,11 +147,12 @@ void Oracle::check_detachment(VolumeHistory& history, const Configuration& confi
   if (cause == Cause::attach || cause == Cause::move || cause == Cause::swap) return;
   if (was_held) report_.record_violation("attached without a verb: {}", format_configuration(configuration));
   const auto previous = history.configurations.find(configuration.generation - 1);
-  if (previous == history.configurations.end()) return;
-  const std::optional<DetachingMove>& move = previous->second.detaching_move;
-  if (move && std::ranges::count(configuration.ended_moves, move->id) == 0 &&
-      !is_copy(find_role(configuration, move->destination))) {
-    report_.record_violation("attached during an offline move: {}", format_configuration(configuration));
+  if (previous == history.configurations.end() || !previous->second.is_detached) return;
+  for (const auto& move : {previous->second.detaching_move, history.offline_moves[previous->first]}) {
+    if (move && std::ranges::count(configuration.ended_moves, move->id) == 0 &&
+        !is_copy(find_role(configuration, move->destination))) {
+      report_.record_violation("attached during an offline move: {}", format_configuration(configuration));
+    }
   }
 }
 

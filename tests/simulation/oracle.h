@@ -21,8 +21,9 @@ struct VolumeHistory {
   // Those whose owners have confirmed a detach, or begun to prepare a destination.
   std::set<Generation> detached_generations;
   std::set<Generation> held_generations;  // Detached until an operator attaches or moves the volume.
-  bool is_loss_accepted = false;          // The copies then no longer match the history.
-  bool may_branch = false;                // Sequences can be reused, so the copies are only compared with each other.
+  std::map<Generation, std::optional<DetachingMove>> offline_moves;  // The last that each owner admitted.
+  bool is_loss_accepted = false;                                     // The copies then no longer match the history.
+  bool may_branch = false;  // Sequences can be reused, so the copies are only compared with each other.
 
   const Configuration& get_latest() const { return configurations.rbegin()->second; }
   bool is_live() const { return get_latest().generation > 0 && !get_latest().is_deleted; }
