@@ -206,11 +206,11 @@ class DrainRun:
 
     def erase_and_verify(self) -> None:
         """Reads everything back through new gateways, which have no cached routes, and compares the two copies."""
+        if self.options.link_rate is not None:
+            self.cluster.set_link_rates([name for name in self.links if name not in self.killed_nodes], BULK_LINK_RATE)
         self.cluster.erase_nodes(self.rack_nodes)
         if unhealthy := self.list_unhealthy():
             self.add_violation(f"{len(unhealthy)} volumes, such as {unhealthy[0]}, are not healthy without the rack")
-        if self.options.link_rate is not None:
-            self.cluster.set_link_rates(self.other_nodes, BULK_LINK_RATE)
         self.tenants.restart_gateways()
         self.tenants.broadcast_command("verify")
         for message in self.tenants.list_messages():
