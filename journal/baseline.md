@@ -45,7 +45,7 @@ p99 needs several seeds or a higher `--probe-count`.
 
 ## The baseline commit
 
-The tag `baseline` is be85e26b4c2e. It has the first transfer code: four transfers per node, two 256 KiB pulls per source,
+The baseline is commit be85e26b4c2e. It has the first transfer code: four transfers per node, two 256 KiB pulls per source,
 and no pacing. On a machine with no other job, `bench/drain --link-rate 50mbit --data-size 10800M --before 8s` (roofline
 20.1 s) gave:
 
