@@ -334,6 +334,21 @@ def test_lock_serializes_increments_while_the_tree_moves(shared_cluster, tree, m
     assert int((mounts[0] / "counter").read_text()) == sum(counts) > 0
 
 
+def test_closing_a_file_with_two_locks_keeps_the_flock_of_the_next_open(mounts):
+    """The kernel identifies a lock owner by the address of its open file, which the next open can reuse."""
+    with (mounts[1] / "file").open("wb") as competitor:
+        for _ in range(50):
+            with (mounts[0] / "file").open("r+b", 0) as first:
+                lock_description(first, fcntl.LOCK_EX)
+                fcntl.flock(first, fcntl.LOCK_EX)
+            with contextlib.ExitStack() as stack:
+                descriptor = os.open(mounts[0] / "file", os.O_RDWR)
+                stack.callback(os.close, descriptor)
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
+                time.sleep(0.02)  # The locks of `first` are released asynchronously.
+                assert not try_lock(fcntl.flock, competitor)
+
+
 def test_waiting_for_a_lock_can_be_interrupted(mounts):
     with (mounts[0] / "file").open("wb") as file:
         fcntl.flock(file, fcntl.LOCK_EX)

@@ -48,16 +48,26 @@ Task<FileResult<std::optional<Lock>>> LockTable::set_lock(LockOwner owner, std::
 Task<> LockTable::release_owner(LockOwner owner) {
   co_await wait_until_idle(owner);
   const auto node = entries_.extract(owner);
-  if (!node) co_return;
+  if (node) co_await unlock_removed_entry(owner, node.mapped());
+}
+
+Task<> LockTable::unlock_removed_entry(LockOwner owner, Entry entry) {
   if (has_lost_locks_) update_lost_locks();
-  const SetLock command{owner.inode, {.is_flock = owner.is_flock, .owner = node.mapped().token}};
-  if (!co_await try_unlock(node.mapped().session, command)) scope_.spawn(retry_unlock(node.mapped().session, command));
+  const SetLock command{owner.inode, {.is_flock = owner.is_flock, .owner = entry.token}};
+  if (!co_await try_unlock(entry.session, command)) scope_.spawn(retry_unlock(entry.session, command));
 }
 
 Task<> LockTable::release_handle(InodeNumber inode, std::uint64_t handle) {
   std::vector<Task<>> releases;
-  for (auto entry = entries_.lower_bound({inode}); entry != entries_.end() && entry->first.inode == inode; ++entry) {
-    if (entry->second.handle == handle) releases.push_back(release_owner(entry->first));
+  // All entries of `handle` are removed before the first suspension, because the next open can reuse their kernel_id.
+  // None is busy: the kernel releases a file only after its lock requests have been answered.
+  for (auto entry = entries_.lower_bound({inode}); entry != entries_.end() && entry->first.inode == inode;) {
+    if (entry->second.handle != handle) {
+      ++entry;
+      continue;
+    }
+    releases.push_back(unlock_removed_entry(entry->first, entry->second));
+    entry = entries_.erase(entry);
   }
   for (Task<>& release : releases) co_await release;
 }

@@ -40,6 +40,7 @@ class LockTable {
   };
 
   Task<> wait_until_idle(LockOwner owner);
+  Task<> unlock_removed_entry(LockOwner owner, Entry entry);
   Task<bool> try_unlock(SessionId session, SetLock command);
   Task<> retry_unlock(SessionId session, SetLock command);
 
