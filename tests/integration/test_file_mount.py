@@ -395,6 +395,16 @@ def test_cached_mount_enforces_permissions(shared_cluster, tree):
         (path / "private/file").read_text()
 
 
+def test_cached_mount_opens_a_file_that_another_process_made_readable(shared_cluster, tree, mounts):
+    path = shared_cluster.mount(tree, "--cache-timeout", "1m")
+    for name in ["first", "second"]:  # A session renewal during one iteration discards that lookup.
+        (mounts[0] / name).touch(0o600)
+        (path / name).stat()
+        subprocess.run(["chmod", "644", path / name], check=True)
+        with switch_user(1001, 1001):
+            os.close(os.open(path / name, os.O_RDONLY))
+
+
 def test_mount_names_the_cause_of_bad_arguments(shared_cluster, tree):
     shared_cluster.create_volume("disk")
     directory = shared_cluster.root

@@ -68,7 +68,8 @@ fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attri
 Task<FileResult<void>> check_open(const FuseRequest& request, InodeNumber inode, std::uint32_t mask) {
   const Caller caller = request.get_caller();
   std::optional<Attributes> attributes = request.previous_lookup;
-  if (!attributes || attributes->inode != inode) {
+  // With a cache_timeout, the lookup can belong to an earlier system call, so only current attributes deny access.
+  if (!attributes || attributes->inode != inode || !has_access(caller, *attributes, mask)) {
     co_await request.mount.session.wait_for_removals();
     const auto reply = co_await request.mount.session.execute(caller, GetAttributes{inode, true});
     if (!reply) co_return std::unexpected(reply.error());
