@@ -444,3 +444,16 @@ def test_removed_fifo_and_directory_keep_their_attributes_while_open(mounts):
     for descriptor, mode in zip(descriptors, modes):
         assert (os.fstat(descriptor).st_mode, os.fstat(descriptor).st_nlink) == (mode, 0)
         os.close(descriptor)
+
+
+@pytest.mark.parametrize("create_file, flags", [(os.mkfifo, os.O_RDWR), (os.mkdir, os.O_RDONLY)])
+def test_fifo_or_directory_replaced_by_a_rename_keeps_its_attributes_while_open(mounts, create_file, flags):
+    create_file(mounts[0] / "source")
+    create_file(mounts[0] / "target")
+    descriptor = os.open(mounts[0] / "target", flags)
+    try:
+        inode = os.fstat(descriptor).st_ino
+        os.rename(mounts[0] / "source", mounts[0] / "target")
+        assert (os.fstat(descriptor).st_ino, os.fstat(descriptor).st_nlink) == (inode, 0)
+    finally:
+        os.close(descriptor)

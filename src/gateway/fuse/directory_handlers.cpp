@@ -90,6 +90,9 @@ Task<> rename_entry(FuseRequest request, InodeNumber directory, std::string name
   }
   const auto reply = co_await request.mount.session.execute(request.get_caller(), std::move(command));
   if (reply && reply->orphan != 0) request.mount.session.add_orphan(reply->orphan);
+  if (reply && reply->freed_special_file) {
+    request.mount.removed_special_files[reply->freed_special_file->inode] = *reply->freed_special_file;
+  }
   request.reply_status(reply);
 }
 

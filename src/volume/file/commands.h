@@ -175,6 +175,7 @@ struct Rename {
     Attributes source_directory;
     Attributes target_directory;
     InodeNumber orphan = 0;
+    std::optional<Attributes> freed_special_file;  // As in Remove::Reply, for the replaced file.
   };
   EntryName source;
   EntryName target;

@@ -220,14 +220,17 @@ Rename::Reply apply_rename(Tree& tree, Slot& source, Slot& target, const Rename&
   move_file(tree, target_directory, target.entry, cookie, *source.file);
 
   InodeNumber orphan = 0;
+  std::optional<Attributes> freed_special_file;
   if (command.mode == Rename::Mode::exchange) {
     move_file(tree, source.directory, source.entry, source.cookie, *target.file);
   } else if (target.file) {
     orphan = drop_link(tree, *target.file, std::nullopt);
+    const Attributes& replaced = target.file->attributes;
+    if (replaced.link_count == 0 && !S_ISREG(replaced.mode)) freed_special_file = replaced;
   }
   store_directory(tree, source.directory);
   if (!is_same_directory) store_directory(tree, target_directory);
-  return {source.directory.attributes, target_directory.attributes, orphan};
+  return {source.directory.attributes, target_directory.attributes, orphan, freed_special_file};
 }
 
 }  // namespace
