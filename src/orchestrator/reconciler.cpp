@@ -18,6 +18,8 @@ constexpr Duration kActiveScanInterval = 5s;
 constexpr Duration kIdleScanInterval = 30s;
 // The archived records are read this often, and while a restarted node may lack some.
 constexpr Duration kFullAuditInterval = 1h;
+// No audit confirms a restarted node while a member of some volume is silent, so its retries back off up to this.
+constexpr Duration kMaxAuditBackoff = 5min;
 constexpr Duration kBlockedRefreshInterval = 1s;
 constexpr Duration kBackgroundPassInterval = 500ms;
 constexpr Duration kMinPassInterval = 20ms;
@@ -69,6 +71,7 @@ void count_action(const PlannedAction& action, bool is_accepted) {
 }  // namespace
 
 Task<bool> Reconciler::update_view() {
+  update_answering_boots();
   const bool is_full_scan = is_scan_due();
   if (is_full_scan) {
     co_await run_scan();
@@ -76,6 +79,16 @@ Task<bool> Reconciler::update_view() {
     co_await refresh_pending();
   }
   co_return is_full_scan;
+}
+
+// Resets the audit's backoff if a node has restarted or returned.
+void Reconciler::update_answering_boots() {
+  std::set<BootId> boots;
+  for (const auto& [name, health] : monitor_.get_nodes()) {
+    if (health.last_status && !health.silent_since) boots.insert(health.last_status->node.boot);
+  }
+  if (!std::ranges::includes(answering_boots_, boots)) node_return_time_ = audit_retry_time_ = get_time();
+  answering_boots_ = std::move(boots);
 }
 
 bool Reconciler::is_scan_due() const {
@@ -104,11 +117,12 @@ Task<> Reconciler::run_scan() {
   is_scan_requested_ = false;
   outdated_volumes_.clear();
   ScanOptions scan_options{.includes_archived = options_.is_background && get_time() >= full_audit_time_};
+  const bool may_retry_audit = options_.is_background && get_time() >= audit_retry_time_;
   std::vector<Member> running_boots;
   for (const auto& [name, health] : monitor_.get_nodes()) {
     if (health.last_status) running_boots.push_back(health.last_status->node);
-    if (health.last_status && health.last_status->may_lack_records && !health.silent_since)
-      scan_options.includes_archived = options_.is_background;
+    if (health.last_status && health.last_status->may_lack_records && !health.silent_since && may_retry_audit)
+      scan_options.includes_archived = true;
     if (health.silent_since) scan_options.skipped_nodes.insert(name);
   }
   const Instant start_time = get_time();
@@ -117,8 +131,10 @@ Task<> Reconciler::run_scan() {
   is_scanning_ = false;
   if (options_.is_background) {
     RecordAudit audit = plan_record_audit(view_, running_boots);
-    if (view_.includes_archived)
+    if (view_.includes_archived) {
       full_audit_time_ = get_time() + (audit.deletion_copies.empty() ? kFullAuditInterval : 0s);
+      audit_retry_time_ = get_time() + std::min(start_time - node_return_time_, kMaxAuditBackoff);
+    }
     actions_.spawn(send_record_audit(transport_, std::move(audit)));
   }
   plan_ = {};

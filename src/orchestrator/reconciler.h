@@ -49,6 +49,7 @@ class Reconciler {
     std::optional<MovePlan> unconfirmed_move;  // A seed that a scan may not show yet.
   };
 
+  void update_answering_boots();
   bool is_scan_due() const;
   Task<> run_scan();
   Task<> refresh_pending();
@@ -71,6 +72,9 @@ class Reconciler {
   Duration scan_duration_{};
   Instant blocked_refresh_time_;
   Instant full_audit_time_ = Instant::min();
+  Instant audit_retry_time_;  // Until then, a node that may lack records causes no read of the archived records.
+  Instant node_return_time_;  // When answering_boots_ last gained an element.
+  std::set<BootId> answering_boots_;
   std::map<std::string, NodeStatus> scanned_statuses_;  // Of the nodes that answered the last full scan.
   TaskScope actions_;
 };

@@ -330,6 +330,61 @@ TEST_F(SimulatedFleet, ReplacedMirrorKeepsItsAcknowledgedTailAfterManyGeneration
   }
 }
 
+// The witness of the only volume is down and cannot be replaced, so no audit confirms the restarted owner.
+class IncompleteAudit : public SimulatedFleet {
+ protected:
+  void SetUp() override {
+    start_cluster(3, 3, 1);
+    configuration = scan().volumes.begin()->second.configuration;
+    orchestrator = start_orchestrator("orchestrator");
+    cluster->network.set_call_observer([this](const ReceivedCall& call) {
+      if (call.method == std::to_underlying(Method::scan) && call.server_name == configuration.mirror.name) {
+        const ScanRequest request = decode<ScanRequest>(call.body).value();
+        if (request.volumes.empty() && request.includes_archived) ++archive_scan_count;
+      }
+      return ReplyObserver();
+    });
+    cluster->get_host(configuration.witness.name).crash(false);
+    restart_owner();
+    cluster->simulator.run_for(1000s);
+    archive_scan_count = 0;
+  }
+
+  void restart_owner() {
+    cluster->get_host(configuration.owner.name).crash(false);
+    cluster->get_host(configuration.owner.name).start();
+  }
+
+  bool wait_for_archive_scan(Duration timeout) {
+    archive_scan_count = 0;
+    return cluster->simulator.run_until([&] { return archive_scan_count > 0; }, timeout);
+  }
+
+  Configuration configuration;
+  std::unique_ptr<SimulatedCaller> orchestrator;
+  int archive_scan_count = 0;
+};
+
+TEST_F(IncompleteAudit, IsRepeatedEveryFiveMinutes) {
+  cluster->simulator.run_for(900s);
+  EXPECT_GE(archive_scan_count, 2);
+  EXPECT_LE(archive_scan_count, 3);
+}
+
+TEST_F(IncompleteAudit, IsRepeatedImmediatelyAfterARestart) {
+  ASSERT_TRUE(wait_for_archive_scan(400s));
+  restart_owner();
+  EXPECT_TRUE(wait_for_archive_scan(5s));
+}
+
+TEST_F(IncompleteAudit, CompletesImmediatelyAfterTheSilentNodeReturns) {
+  ASSERT_TRUE(wait_for_archive_scan(400s));
+  ASSERT_TRUE(scan().nodes.get_status(configuration.owner.name).value().may_lack_records);
+  cluster->get_host(configuration.witness.name).start();
+  cluster->simulator.run_for(5s);
+  for (const NodeView& node : scan().nodes) EXPECT_FALSE(node.status->may_lack_records) << node.entry.name;
+}
+
 class LostVolume : public SimulatedFleet {
  protected:
   void SetUp() override {
