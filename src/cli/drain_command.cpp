@@ -79,7 +79,8 @@ class ProgressPrinter {
   std::map<std::string, Cause> causes_;
 };
 
-void print_dry_run(const DryRun& dry_run, bool is_json) {
+Status print_dry_run(const DryRun& dry_run, bool is_json) {
+  if (Status access = dry_run.view.nodes.check_access(); !access) return access;
   Json document = {{"actions", Json::array()}, {"blocked", Json::array()}};
   std::vector<TableRow> rows;
   std::uint64_t total_bytes = 0;
@@ -110,12 +111,14 @@ void print_dry_run(const DryRun& dry_run, bool is_json) {
   print_result(is_json, document,
                fmt::format("Dry run: {}, {} to copy, {} blocked", format_count(document["actions"].size(), "action"),
                            format_size(total_bytes), format_count(document["blocked"].size(), "volume")));
+  return dry_run.view.nodes.require_any_answer();
 }
 
 // Changes the settings of a drain in progress, without waiting for it.
 Task<Status> adjust_drain(const Arguments& arguments, Transport& transport, std::vector<NodeEntry> nodes,
                           std::string label) {
   const NodeTable current = co_await query_nodes(transport, nodes);
+  if (Status status = current.require_any_answer(); !status) co_return status;
   std::erase_if(nodes, [&](const NodeEntry& node) {
     const Result<NodeStatus> status = current.get_status(node.name);
     return !status || !status->intent.is_draining;
@@ -166,8 +169,7 @@ Task<Status> run_drain(const Arguments& arguments, Transport& transport) {
   if (!nodes) co_return std::unexpected(nodes.error());
   const std::string label = rack.empty() ? join_names(arguments.get_list("--node")) : "rack " + rack;
   if (arguments.has_value("--dry-run")) {
-    print_dry_run(co_await preview_drain(transport, *nodes), arguments.is_json);
-    co_return Status();
+    co_return print_dry_run(co_await preview_drain(transport, *nodes), arguments.is_json);
   }
   if (arguments.has_value("--pause") || arguments.has_value("--resume"))
     co_return co_await adjust_drain(arguments, transport, *nodes, label);
@@ -181,8 +183,7 @@ Task<Status> run_drain(const Arguments& arguments, Transport& transport) {
 Task<Status> run_rebalance(const Arguments& arguments, Transport& transport) {
   const RebalanceGoal goal = arguments.has_value("--spread") ? RebalanceGoal::spread : RebalanceGoal::fill;
   if (arguments.has_value("--dry-run")) {
-    print_dry_run(co_await preview_rebalance(transport, goal), arguments.is_json);
-    co_return Status();
+    co_return print_dry_run(co_await preview_rebalance(transport, goal), arguments.is_json);
   }
   ProgressPrinter printer;
   const Status status = co_await rebalance_fleet(transport, goal, printer.make_observer());

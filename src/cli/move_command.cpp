@@ -11,6 +11,7 @@ namespace {
 
 Task<Status> list_moves(const Arguments& arguments, Transport& transport) {
   const FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
+  if (Status status = view.nodes.require_any_answer(); !status) co_return status;
   if (arguments.is_json) {
     print_json(format_moves(view));
     co_return Status();

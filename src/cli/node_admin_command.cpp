@@ -38,7 +38,9 @@ void print_nodes(const NodeTable& nodes, bool is_json) {
 }
 
 Task<Status> run_list(const Arguments& arguments, Transport& transport) {
-  print_nodes(co_await query_nodes(transport, transport.list_nodes()), arguments.is_json);
+  const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+  if (Status access = nodes.check_access(); !access) co_return access;
+  print_nodes(nodes, arguments.is_json);
   co_return Status();
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/try.h"
 #include "fleet/scan.h"
 
 namespace fhv {
@@ -45,6 +46,7 @@ std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const s
 }
 
 Result<std::vector<NodeEntry>> list_survivors(const NodeTable& nodes, const std::set<std::string>& retired_names) {
+  FHV_TRY(return, nodes.require_any_answer());
   std::vector<NodeEntry> survivors;
   for (const NodeView& node : nodes) {
     if (node.status) {

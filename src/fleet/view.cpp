@@ -54,6 +54,12 @@ Status NodeTable::check_access() const {
   return make_error(ErrorCode::permission_denied, "{}", denying->error);
 }
 
+Status NodeTable::require_any_answer() const {
+  if (Status access = check_access(); !access) return access;
+  if (nodes_.empty() || list_unreachable().size() < nodes_.size()) return {};
+  return make_error(ErrorCode::unreachable, "no node answered; {}", nodes_.front().error);
+}
+
 bool NodeTable::can_hide_volume() const {
   std::size_t silent_count = 0;
   std::size_t lost_record_count = 0;

@@ -67,6 +67,8 @@ class NodeTable {
   std::vector<std::string> list_unreachable() const;
   // Fails with `permission_denied` if a node refused the caller's credential and none accepted it.
   Status check_access() const;
+  // Like check_access, and also fails with `unreachable` if there are nodes and none answered.
+  Status require_any_answer() const;
   // True if no record of some volume may be on the nodes that answered (R16). One of those that may lack records is
   // assumed to lack it.
   bool can_hide_volume() const;

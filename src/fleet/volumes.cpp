@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/try.h"
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "protocol/client_messages.h"
@@ -89,6 +90,7 @@ std::unexpected<Error> make_refusal(ErrorCode code, const VolumeView& volume, st
 
 Task<Result<std::vector<Configuration>>> list_volumes(Transport& transport) {
   const FleetView view = co_await scan_fleet(transport);
+  FHV_TRY(co_return, view.nodes.check_access());
   if (view.nodes.can_hide_volume()) {
     co_return make_error(ErrorCode::unreachable, "volumes may exist on the unreachable nodes {}",
                          fmt::join(view.nodes.list_unreachable(), ", "));
@@ -100,6 +102,7 @@ Task<Result<std::vector<Configuration>>> list_volumes(Transport& transport) {
 
 Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, std::string required_node) {
   LocatedVolume located{co_await scan_fleet(transport, {.names = {name}, .required_nodes = {required_node}})};
+  FHV_TRY(co_return, located.view.nodes.check_access());
   for (const VolumeView* volume : list_live_volumes(located.view)) {
     // An outdated record of a deleted volume can share the name, and is then `unknown`.
     if (!located.id || volume->state != VolumeState::unknown) located.id = volume->configuration.volume;

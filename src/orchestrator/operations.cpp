@@ -91,6 +91,7 @@ class DrainIntent {
 
 // A node that answers lists its own roles. Those of a silent one are known only from the other members.
 Status check_hidden_volumes(const NodeTable& table, const std::vector<NodeEntry>& nodes) {
+  if (Status status = table.require_any_answer(); !status) return status;
   const bool has_silent_node =
       std::ranges::any_of(nodes, [&](const NodeEntry& node) { return !table.get_status(node.name); });
   if (!has_silent_node || !table.can_hide_volume()) return {};
@@ -200,10 +201,7 @@ Task<Status> rebalance_fleet(Transport& transport, RebalanceGoal goal, ProgressO
     if (plan.pending.empty()) reconciler.request_scan();
     co_await reconciler.wait_for_pass();
   }
-  if (const NodeTable& nodes = reconciler.get_view().nodes;
-      nodes.size() > 0 && nodes.list_unreachable().size() == nodes.size()) {
-    co_return make_error(ErrorCode::unreachable, "no node answered; {}", nodes.begin()->error);
-  }
+  if (Status status = reconciler.get_view().nodes.require_any_answer(); !status) co_return status;
   const auto failure_count = std::ranges::count_if(moves, [&](const auto& entry) {
     const auto volume = reconciler.get_view().volumes.find(entry.first);
     if (volume == reconciler.get_view().volumes.end() || !is_live(volume->second)) return false;

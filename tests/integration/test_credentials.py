@@ -122,6 +122,48 @@ def test_operator_administers_until_revoked_and_issues_nothing(cluster):
     cluster.run("volume", "delete", "disk")
 
 
+# These print the unreachable nodes as their result.
+HEALTH_COMMANDS = ["status", "scan", "volume list", "node list"]
+FLEET_COMMANDS = ["drain --node n0", "drain --node n0 --dry-run", "drain --node n0 --pause", "rebalance",
+                  "rebalance --dry-run", "move list", "move disk --to n0", "verify", "verify disk", "key list",
+                  "volume show disk", "volume history disk", "volume delete disk", "node retire n0 n1 n2 n3",
+                  "node retire n0 n1 n2 n3 --dry-run"]
+OTHER_COMMANDS = ["cluster check", "drain --node n0 --cancel", "node cordon n0", "node maintenance n0",
+                  "volume create new --kind file", "key list --volume disk", "attachment show disk", "export show disk"]
+
+
+def run_commands(cluster, commands, *arguments):
+    """Runs `commands` concurrently, and returns the exit status and the standard error of each."""
+    processes = {command: cluster.spawn(*command.split(), *arguments) for command in commands}
+    errors = {command: process.communicate(timeout=120)[1] for command, process in processes.items()}
+    return {command: (process.returncode, errors[command]) for command, process in processes.items()}
+
+
+def test_no_command_succeeds_with_a_revoked_credential(cluster):
+    cluster.create_volume("disk")
+    operator = cluster.root / "operator"
+    cluster.run("credential", "create", "operator", "--operator", "--output", operator)
+    cluster.run("credential", "revoke", "operator")
+    time.sleep(RELOAD_SECONDS)
+    results = run_commands(cluster, HEALTH_COMMANDS + FLEET_COMMANDS, "--cluster", operator)
+    assert [command for command, (status, error) in results.items()
+            if status != REFUSED or "is revoked" not in error] == [], results
+    results = run_commands(cluster, OTHER_COMMANDS, "--cluster", operator)
+    assert all(status in (1, REFUSED) for status, _ in results.values()), results
+
+
+def test_only_health_commands_succeed_if_no_node_answers(create_cluster):
+    cluster = create_cluster(4, orchestrator=True)
+    cluster.create_volume("disk")
+    for index in range(4):
+        cluster.kill(f"n{index}")
+    for command in HEALTH_COMMANDS:
+        assert "unreachable" in cluster.run(*command.split()).stdout.lower()
+    results = run_commands(cluster, FLEET_COMMANDS + OTHER_COMMANDS)
+    assert [command for command, (status, _) in results.items() if status != 1] == [], results
+    assert get_api_status(cluster, create_token(cluster), "moves") == 503
+
+
 def test_rotation_waits_until_every_node_has_the_previous_step(cluster):
     workstation = cluster.root / "workstation"
     workstation.mkdir()
@@ -140,9 +182,9 @@ def test_rotation_waits_until_every_node_has_the_previous_step(cluster):
     assert "another cluster.toml" in cluster.run("cluster", "check", "--cluster", workstation, expected_status=1).stdout
 
 
-def get_api_status(cluster, token):
+def get_api_status(cluster, token, resource="nodes"):
     url = cluster.get_process("orchestrator")["url"]
-    request = urllib.request.Request(f"{url}/api/v1/nodes", headers={"Authorization": f"Bearer {token}"})
+    request = urllib.request.Request(f"{url}/api/v1/{resource}", headers={"Authorization": f"Bearer {token}"})
     try:
         with urllib.request.urlopen(request) as response:
             return response.status

@@ -231,4 +231,4 @@ def test_maintenance_command_ends_when_its_node_dies(create_cluster):
 def test_rebalance_fails_if_no_node_answers(cluster):
     cluster.run("cluster", "down")
     assert "no node answered" in cluster.run("rebalance", expected_status=1).stderr
-    assert cluster.run_json("rebalance", "--dry-run")["unreachable"] == ["n0", "n1", "n2", "n3"]
+    assert cluster.run_json("rebalance", "--dry-run", expected_status=1)["unreachable"] == ["n0", "n1", "n2", "n3"]
