@@ -90,6 +90,11 @@ def test_volume_named_list_moves_in_every_direction(shared_cluster):
         assert cluster.run_json("move", "list", *options, expected_status=3)["error"] == expected_error
 
 
+def test_cordon_with_an_empty_rack_name_is_a_usage_error(cluster):
+    for command in ("cordon", "uncordon"):
+        assert "--rack" in cluster.run("node", command, "--rack", "", expected_status=2).stderr
+
+
 def test_cordoned_node_gets_no_role(cluster):
     cluster.run("node", "cordon", "n0")
     cluster.run("volume", "create", *"abcdef", "--kind", "file")
