@@ -31,14 +31,18 @@ std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const s
     const Configuration& configuration = volume->configuration;
     AffectedVolume affected{configuration.properties.name, configuration.generation};
     int survivor_count = 0;
+    bool has_retired_member = false;
     for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
       const Member& member = get_member(configuration, role);
-      if (retired_ids.contains(member.id)) continue;
+      const bool is_retired = retired_ids.contains(member.id);
+      has_retired_member |= is_retired;
+      // A member that is erased, or was removed from the inventory, does not survive either.
+      if (is_retired || view.nodes.find_status(member) == nullptr) continue;
       ++survivor_count;
       if (is_copy(role)) affected.surviving_copies.push_back(member.name);
     }
     affected.is_cross_checked = survivor_count >= 2;
-    if (survivor_count < 3) volumes.push_back(std::move(affected));
+    if (has_retired_member) volumes.push_back(std::move(affected));
   }
   std::ranges::sort(volumes, {},
                     [](const AffectedVolume& volume) { return std::tie(volume.is_cross_checked, volume.name); });

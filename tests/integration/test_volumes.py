@@ -1,6 +1,7 @@
 """The volume, move and node commands on a cluster with no orchestrator."""
 
 import json
+import shutil
 from pathlib import Path
 
 import pytest
@@ -121,6 +122,16 @@ def test_silent_members_make_volume_unknown_until_they_are_retired(create_cluste
         {"name": "disk", "generation": 1, "surviving_copies": ["n1"], "cross_checked": False}]
     assert cluster.wait_until_healthy("disk")["owner"] == "n1"
     assert connect_nbd(gateway, "disk").pread(4096, 0) == b"x" * 4096
+
+
+def test_retire_does_not_count_an_erased_copy_as_a_survivor(cluster):
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    cluster.run("cluster", "down")
+    shutil.rmtree(cluster.get_process("n0")["data_directory"])
+    for name in ("n0", "n2", "n3"):
+        cluster.start(name)
+    [volume] = cluster.run_json("node", "retire", "n1", "--dry-run")["volumes"]
+    assert (volume["surviving_copies"], volume["cross_checked"]) == ([], False)
 
 
 def test_status_warns_when_unreachable_nodes_may_hide_volumes(cluster):
