@@ -129,6 +129,7 @@ Task<Status> adjust_drain(const Arguments& arguments, Transport& transport, std:
   const NodeTable changed = co_await set_intent(
       transport, nodes, {.is_drain_paused = is_paused, .drain_rate_limit = arguments.find_number("--rate-limit")});
   if (Status status = require_answers(changed); !status) co_return status;
+  if (Status status = require_answers(current); !status) co_return status;
   print_result(arguments.is_json, format_nodes(changed),
                fmt::format("{} the drain of {}", is_paused ? "Paused" : "Resumed", label));
   co_return Status();

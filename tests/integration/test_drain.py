@@ -129,6 +129,14 @@ def test_drain_is_paused_and_cancelled(loaded_cluster):
     cluster.run("drain", "--rack", "r0", "--resume", expected_status=3)
 
 
+def test_pause_and_resume_fail_for_an_unreachable_node(create_cluster):
+    cluster = create_cluster(8, racks=4)
+    cluster.run("drain", "--rack", "r0")
+    cluster.kill("n4")
+    for option in ("--pause", "--resume"):
+        assert "not confirmed on n4" in cluster.run("drain", "--rack", "r0", option, expected_status=1).stderr
+
+
 def test_drain_empties_rack_with_frozen_node(loaded_cluster):
     loaded_cluster.pause("n4")
     loaded_cluster.run("drain", "--rack", "r0")
