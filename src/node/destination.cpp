@@ -45,6 +45,7 @@ Task<> Destination::run_tasks() {
 
 void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
   job_ = {.total_bytes = total_bytes, .last_progress = get_time()};
+  failure_.reset();
   last_error_.clear();
   forwarded_bytes_ = 0;
   volume_.update_record([&](Record& record) { record.incoming_move = plan; });
@@ -123,7 +124,7 @@ std::optional<MoveStatus> Destination::get_move_status() const {
                     .phase = is_ready() ? MovePhase::ready : waiting_phase,
                     .copied_bytes = is_ready() ? job_.total_bytes : stored_bytes,
                     .total_bytes = job_.total_bytes,
-                    .idle_ms = static_cast<std::uint64_t>((get_time() - job_.last_progress) / 1ms),
+                    .idle_ms = static_cast<std::uint64_t>(get_idle_time() / 1ms),
                     .last_error = last_error_};
 }
 
@@ -242,7 +243,7 @@ Task<> Destination::run_transfer() {
     for (Backoff backoff(20ms, 2s);; co_await sleep_for(backoff.draw_delay())) {
       const Status filled = co_await node_.transfers.fill_gaps(job_);
       if (filled) break;
-      last_error_ = filled.error().message;
+      record_transfer_failure(filled.error());
     }
   }
   last_error_.clear();
@@ -257,6 +258,20 @@ Task<> Destination::run_transfer() {
   if (!is_ready()) co_return co_await run_transfer();
   node_.observe_step("seed");
   changed_.notify_all();
+}
+
+void Destination::record_transfer_failure(const Error& error) {
+  const bool is_repeated = is_failure_current();
+  if (!is_repeated) failure_ = {volume_.get_copy().gaps, job_.last_progress};
+  // An attempt that only finds its sources in their retry delay fails with `wrong_state`, which would hide the cause.
+  if (!is_repeated || error.code != ErrorCode::wrong_state) last_error_ = error.message;
+}
+
+bool Destination::is_failure_current() const { return failure_ && failure_->gaps == volume_.get_copy().gaps; }
+
+// An attempt that fails at the same cursor pulls the chunks after it again, which is no progress.
+Duration Destination::get_idle_time() const {
+  return get_time() - (is_failure_current() ? failure_->last_progress : job_.last_progress);
 }
 
 // The operator's pause and rate limit are stored on the source. If it is silent, the last known ones apply.

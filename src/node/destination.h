@@ -25,6 +25,11 @@ class Destination {
   std::uint64_t get_reserved_bytes() const;
 
  private:
+  // The first failed attempt since the cursor last advanced.
+  struct TransferFailure {
+    std::vector<Gap> gaps;
+    Instant last_progress;
+  };
   // A busy volume's stream is suspended once per move, until the old data has arrived. Its overwrites are then sent
   // once, and paced with the other bulk data, which costs less than forwarding each of them.
   enum class StreamState : std::uint8_t { absent, live, suspended, restarting };
@@ -41,6 +46,9 @@ class Destination {
   Task<> run_tasks();
   Task<> run_move();
   Task<> run_transfer();
+  void record_transfer_failure(const Error& error);
+  bool is_failure_current() const;
+  Duration get_idle_time() const;
   Task<> run_limit_updates();
   Task<> fetch_limits();
   Task<> request_handoff();
@@ -52,6 +60,7 @@ class Destination {
   NodeContext& node_;
   TransferJob job_;
   std::string last_error_;
+  std::optional<TransferFailure> failure_;
   bool has_limits_from_owner_ = false;  // The last subscription brought them. An owner of version 0.1 never does.
   StreamState stream_state_ = StreamState::absent;
   std::uint64_t forwarded_bytes_ = 0;

@@ -79,6 +79,7 @@ struct Gap {
   Sequence after = 0;
   Sequence through = 0;
   Address cursor;
+  bool operator==(const Gap&) const = default;
 };
 
 struct CopyState {

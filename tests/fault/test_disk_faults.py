@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 import time
 
 import pytest
@@ -152,6 +153,22 @@ def test_damage_on_both_copies_fails_only_the_reads_that_cover_it(create_machine
         assert machines.cluster.get_volume(volume)["generation"] == generation
         assert client.write(lost_key).outcome == OK
     wait_until(lambda: machines.cluster.run("verify", expected_status=None).returncode == 0, "the repair")
+    workload.assert_promises()
+
+
+def test_status_reports_a_drain_that_damage_on_both_copies_stalls(create_machines):
+    machines, workload = create_machines(arguments=["--scrub-period", "0"])
+    for node_name in ("n0", "n1"):
+        flip_stored_bits(machines, workload, node_name, DAMAGED_KEYS[:1])
+    drain = machines.cluster.spawn("drain", "--node", "n0")
+
+    def count_stalled_moves():
+        return len(re.findall("no progress for .*checksum mismatch", machines.cluster.run("status").stdout))
+
+    wait_until(lambda: count_stalled_moves() == len(workload.clients), "the stalled moves")
+    for client, _ in workload.clients.values():
+        assert client.write(DAMAGED_KEYS[0]).outcome == OK
+    assert drain.wait(RECOVERY_TIMEOUT_SECONDS) == 0
     workload.assert_promises()
 
 
