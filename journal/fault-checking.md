@@ -136,3 +136,14 @@ Each defect was put into the binary and run under a campaign of 8 to 24 faults.
 
 Letting only a fenced session's writes through was not detected, but is harmless alone: the lookup before the write finds
 the fence.
+
+## The fourth audit
+
+The fix for seed 502 changed offline moves, and the recorder had two gaps there:
+
+- The defect had occurred once in 235 offline moves, so an audit of the same size would often pass without the fix. With
+  `--offline-probability 1` on 4 nodes, `eee8fb0` left a volume detached within a minute.
+- P5 was checked only after the `detach` verb. A binary whose offline moves record the detach but keep serving **passed**. The
+  client cannot see when such a detach begins, so the check takes the interval from two scans of one detached generation. The
+  same history then had 2,069 violations. It does not span generations, because a failover may drop a detach that had not
+  reached the mirror. The simulation's oracle checks that a successor does not attach too early.

@@ -62,6 +62,10 @@ def make_scan(start, generation, owner, authoritative):
     return {"type": "scan", "start": start, "end": start + 1, "volumes": {"volume": [generation, owner, authoritative]}}
 
 
+def make_detached_scan(start, generation):
+    return {**make_scan(start, generation, "n0", ["n0"]), "detached": ["volume"]}
+
+
 def make_stale_verb(status, generation):
     return {"type": "stale_verb", "start": 0, "end": 1, "status": status, "answer": {"generation": generation}}
 
@@ -145,6 +149,10 @@ CASES = {
     "revived generation": ("P4", [make_scan(0, 2, "n1", ["n1"]), make_scan(2, 1, "n0", ["n0"])]),
     "served while detached": ("P5", [FIRST, make_final("a"), {"type": "detached", "start": -1, "end": 2,
                                                               "volume": "volume"}]),
+    "served between detached scans": ("P5", [FIRST, make_final("a"), make_detached_scan(-2, 1),
+                                             make_detached_scan(2, 1)]),
+    "served between two detachments": (None, [FIRST, make_final("a"), make_detached_scan(-2, 1),
+                                              make_detached_scan(2, 2)]),
     "retried while detached": (None, [FIRST, make_final("a"), make_detachment("nfs0")]),
     "queued while detached": ("queued", [FIRST, make_final("a"), make_detachment("c0")]),
     "NFS change is queued while detached": ("queued", [NFS_FIRST, make_final("a"), make_detachment("nfs0")]),

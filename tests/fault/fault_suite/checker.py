@@ -186,13 +186,25 @@ def has_failure(history, start, end):
     return any(event["start"] < end and start < event["end"] for event in events)
 
 
+def list_scanned_detachments(scans):
+    """Returns the intervals between scans that find one generation detached, since an attach starts a new one."""
+    scans_by_generation = collections.defaultdict(list)
+    for scan in scans:
+        for name in scan.get("detached", []):
+            scans_by_generation[name, scan["volumes"][name][0]].append(scan)
+    events = [{"volume": name, "generation": generation, "start": min(scan["end"] for scan in group),
+               "end": max(scan["start"] for scan in group)}
+              for (name, generation), group in scans_by_generation.items()]
+    return [event for event in events if event["start"] < event["end"]]
+
+
 def check_detachments(history):
     """A detachment lasts until its `awaited_clients`, whose gateways do not retry, have no request in progress.
 
     An NFS gateway holds a change whose outcome a failure has left unknown, because no answer to it would be safe.
     """
     operations = group_by(history.operations, "volume")
-    for event in history.list_events("detached"):
+    for event in history.list_events("detached") + list_scanned_detachments(history.list_events("scan")):
         for operation in operations[event["volume"]]:
             if operation.outcome in (OK, CONFLICT) and event["start"] < operation.start < operation.end < event["end"]:
                 yield f"P5: {operation} was served during {event}"

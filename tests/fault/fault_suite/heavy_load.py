@@ -26,6 +26,8 @@ def add_load_options(parser):
     parser.add_argument("--heavy", action="store_true",
                         help="add values of up to 3 MB, concurrent requests on one connection or mount, resizes, "
                         "offline moves, changes of limits, and `rebalance --spread` after each drain")
+    parser.add_argument("--offline-probability", type=float, default=0.1,
+                        help="with --heavy: the probability that an operator's move is offline")
     parser.add_argument("--all-operations", action="store_true",
                         help="add listings, renames, links, locks, memory mappings, multipart uploads, copies, "
                         "takeovers of a disk, creations and deletions of volumes, key revocations, rotations of "
@@ -134,7 +136,7 @@ def create_workload(cluster, specs, options, history, key_count, interval):
 def start_load(workload, options, operator_count):
     if options.all_operations or options.linux_nfs:
         ExtendedLoad(workload, options.linux_nfs).start()
-    start_operators(workload, operator_count, is_heavy=options.heavy)
+    start_operators(workload, operator_count, options.heavy, options.offline_probability)
     if options.drain_rack:
         workload.start_thread(drain_racks, workload, options)
     if options.heavy:

@@ -26,9 +26,9 @@ def await_idle_client(client, locks):
 class OperatorLoad:
     """Issues one command at a time on the volumes `names`, which no other OperatorLoad may have."""
 
-    def __init__(self, workload, names, node_names, is_heavy):
+    def __init__(self, workload, names, node_names, is_heavy, offline_probability):
         self.workload, self.names, self.node_names = workload, names, node_names
-        self.is_heavy = is_heavy
+        self.is_heavy, self.offline_probability = is_heavy, offline_probability
         self.generator = random.Random(f"{workload.seed}/{names[0]}")
 
     def send_verb(self, verb, volume, generation, node_name=None):
@@ -39,7 +39,7 @@ class OperatorLoad:
         source = volume[self.generator.choice(["owner", "mirror"])]
         destination = self.generator.choice([name for name in self.node_names if name != source])
         arguments = ("move", volume["name"], "--from", source, "--to", destination)
-        if self.is_heavy and self.generator.random() < 0.1:
+        if self.is_heavy and self.generator.random() < self.offline_probability:
             self.workload.record_command("offline_move", *arguments, "--offline")
         else:
             self.workload.record_command("move", *arguments)
@@ -111,9 +111,9 @@ class OperatorLoad:
                 self.move_copy(volume)
 
 
-def start_operators(workload, thread_count, is_heavy=False):
+def start_operators(workload, thread_count, is_heavy, offline_probability):
     names = workload.active_names
     node_names = [node["name"] for node in workload.cluster.run_json("node", "list")["nodes"]]
     for index in range(min(thread_count, len(names))):
-        operator_load = OperatorLoad(workload, names[index::thread_count], node_names, is_heavy)
+        operator_load = OperatorLoad(workload, names[index::thread_count], node_names, is_heavy, offline_probability)
         workload.start_thread(operator_load.run_commands)

@@ -205,9 +205,11 @@ class Workload:
         start = time.monotonic()
         scan = self.cluster.scan()
         volumes = {volume["name"]: volume for volume in scan["volumes"]}
-        self.history.add_event("scan", start, time.monotonic(), unreachable=len(scan["unreachable"]), volumes={
-            name: [volume["generation"], volume["owner"], volume["authoritative"]]
-            for name, volume in volumes.items() if name in self.clients or len(volume["authoritative"]) > 1})
+        ownerships = {name: [volume["generation"], volume["owner"], volume["authoritative"]]
+                      for name, volume in volumes.items() if name in self.clients or len(volume["authoritative"]) > 1}
+        self.history.add_event("scan", start, time.monotonic(), unreachable=len(scan["unreachable"]),
+                               volumes=ownerships,
+                               detached=[name for name in ownerships if volumes[name]["state"] == "detached"])
         self.volumes = volumes
         return volumes
 
