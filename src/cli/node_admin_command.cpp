@@ -81,6 +81,12 @@ Task<Status> run_maintenance(const Arguments& arguments, Transport& transport) {
   co_return status;
 }
 
+const char* describe_cross_check(const AffectedVolume& volume) {
+  if (volume.is_cross_checked) return "yes";
+  if (volume.surviving_copies.empty()) return "NO: no copy survives";
+  return volume.may_lose_backfill ? "NO: the survivor may be incomplete" : "NO: the survivor may be outdated";
+}
+
 Task<Status> run_retire(const Arguments& arguments, Transport& transport) {
   const bool is_dry_run = arguments.has_value("--dry-run");
   const Result<Retirement> retirement = co_await prepare_retirement(transport, arguments.get_list("NODE"), is_dry_run);
@@ -92,11 +98,10 @@ Task<Status> run_retire(const Arguments& arguments, Transport& transport) {
     document["volumes"].push_back({{"name", volume.name},
                                    {"generation", volume.generation},
                                    {"surviving_copies", volume.surviving_copies},
-                                   {"cross_checked", volume.is_cross_checked}});
-    const char* unchecked =
-        volume.surviving_copies.empty() ? "NO: no copy survives" : "NO: the survivor may be outdated";
+                                   {"cross_checked", volume.is_cross_checked},
+                                   {"may_lose_backfill", volume.may_lose_backfill}});
     rows.push_back({volume.name, std::to_string(volume.generation), join_names(volume.surviving_copies),
-                    volume.is_cross_checked ? "yes" : unchecked});
+                    describe_cross_check(volume)});
   }
   if (!arguments.is_json) print_table({"VOLUME", "GENERATION", "SURVIVING COPIES", "CROSS-CHECKED"}, rows);
   if (!is_dry_run) {

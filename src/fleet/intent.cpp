@@ -25,6 +25,17 @@ std::set<NodeId> find_silent_ids(const FleetView& view, const std::set<std::stri
   return ids;
 }
 
+bool may_lose_backfill(const VolumeView& volume, const std::set<NodeId>& retired_ids) {
+  const Configuration& configuration = volume.configuration;
+  const std::array copies{configuration.owner, configuration.mirror};
+  const auto is_retired = [&](const Member& member) { return retired_ids.contains(member.id); };
+  const auto is_complete_survivor = [&](const Member& copy) {
+    return !is_retired(copy) && std::ranges::count(volume.complete_copies, copy.name) > 0;
+  };
+  return !configuration.backfill_sources.empty() && std::ranges::none_of(copies, is_complete_survivor) &&
+         (std::ranges::any_of(copies, is_retired) || std::ranges::any_of(configuration.backfill_sources, is_retired));
+}
+
 std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const std::set<NodeId>& retired_ids) {
   std::vector<AffectedVolume> volumes;
   for (const VolumeView* volume : list_live_volumes(view)) {
@@ -41,8 +52,9 @@ std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const s
       ++survivor_count;
       if (is_copy(role)) affected.surviving_copies.push_back(member.name);
     }
-    affected.is_cross_checked = survivor_count >= 2;
-    if (has_retired_member) volumes.push_back(std::move(affected));
+    affected.may_lose_backfill = may_lose_backfill(*volume, retired_ids);
+    affected.is_cross_checked = survivor_count >= 2 && !affected.may_lose_backfill;
+    if (has_retired_member || affected.may_lose_backfill) volumes.push_back(std::move(affected));
   }
   std::ranges::sort(volumes, {},
                     [](const AffectedVolume& volume) { return std::tie(volume.is_cross_checked, volume.name); });

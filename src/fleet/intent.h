@@ -29,6 +29,8 @@ struct AffectedVolume {
   std::vector<std::string> surviving_copies;
   // False if fewer than two members survive, so that nothing can show whether the survivor's disk is outdated.
   bool is_cross_checked = false;
+  // No surviving copy is known to be complete, and a retired node may hold what they lack. Clears is_cross_checked.
+  bool may_lose_backfill = false;
 };
 
 struct Retirement {

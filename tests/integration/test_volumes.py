@@ -1,11 +1,13 @@
 """The volume, move and node commands on a cluster with no orchestrator."""
 
 import json
+import os
 import shutil
 from pathlib import Path
 
 import pytest
 
+from harness import wait_until
 from harness.block_writer import BlockWriter, connect_nbd
 
 
@@ -119,7 +121,8 @@ def test_silent_members_make_volume_unknown_until_they_are_retired(create_cluste
     cluster.run("volume", "create", "disk", "--kind", "file", expected_status=1)
     assert witness in cluster.run("node", "retire", "n0", expected_status=1).stderr
     assert cluster.run_json("node", "retire", "n0", witness)["volumes"] == [
-        {"name": "disk", "generation": 1, "surviving_copies": ["n1"], "cross_checked": False}]
+        {"name": "disk", "generation": 1, "surviving_copies": ["n1"], "cross_checked": False,
+         "may_lose_backfill": False}]
     assert cluster.wait_until_healthy("disk")["owner"] == "n1"
     assert connect_nbd(gateway, "disk").pread(4096, 0) == b"x" * 4096
 
@@ -132,6 +135,20 @@ def test_retire_does_not_count_an_erased_copy_as_a_survivor(cluster):
         cluster.start(name)
     [volume] = cluster.run_json("node", "retire", "n1", "--dry-run")["volumes"]
     assert (volume["surviving_copies"], volume["cross_checked"]) == ([], False)
+
+
+@pytest.mark.root
+def test_retire_warns_of_an_incomplete_survivor(create_cluster):
+    cluster = create_cluster(3, link_rate="1gbit")
+    cluster.create_volume("disk", size="64M", owner="n0", mirror="n1")
+    connect_nbd(cluster.start_gateway("nbd"), "disk").pwrite(os.urandom(32 << 20), 0)
+    cluster.run("cluster", "throttle", "n2", "2mbit")
+    cluster.kill("n0")
+    cluster.run("verb", "failover", "disk", "--node", "n1", "--generation", 1)
+    wait_until(lambda: cluster.get_volume("disk")["complete_copies"] == ["n1"])
+    assert "NO:" not in cluster.run("node", "retire", "n0", "--dry-run").stdout
+    cluster.kill("n1")
+    assert "NO: the survivor may be incomplete" in cluster.run("node", "retire", "n0", "n1", "--dry-run").stdout
 
 
 def test_status_warns_when_unreachable_nodes_may_hide_volumes(cluster):
