@@ -147,3 +147,8 @@ The fix for seed 502 changed offline moves, and the recorder had two gaps there:
   client cannot see when such a detach begins, so the check takes the interval from two scans of one detached generation. The
   same history then had 2,069 violations. It does not span generations, because a failover may drop a detach that had not
   reached the mirror. The simulation's oracle checks that a successor does not attach too early.
+
+In the first pass (`5bcf6ec`), seed 607 left an idle volume with one copy, and its drain never ended. This was seed 321 again,
+but the owner's old disk had a tombstone of the volume instead of no record. A tombstone contacts nobody either, and `ea0080b`
+had tested only for a missing record. `fhv volume delete` failed in the same state. Both now use `is_member_uninformed`. It
+ignores other outdated records: those catch up by themselves, and scans see them during ordinary handoffs.

@@ -182,4 +182,9 @@ std::vector<std::pair<std::string, InformRequest>> list_inform_requests(const Vo
   return requests;
 }
 
+bool is_member_uninformed(const VolumeView& volume, const Member& member) {
+  const RecordSummary* record = find_record(volume, member.id);
+  return record == nullptr || (record->state == LocalState::superseded && !record->has_data);
+}
+
 }  // namespace fhv

@@ -151,9 +151,9 @@ Task<Status> refresh_volume(Transport& transport, LocatedVolume& located) {
 
 Task<bool> GenerationRetry::prepare_retry(Transport& transport, LocatedVolume& located, const Error& error) {
   const Configuration& configuration = located.get_configuration();
-  // The owner's disk can predate the volume. Without a client or an orchestrator, nothing else informs it.
-  const bool is_owner_uninformed =
-      error.code == ErrorCode::not_found && find_record(located.get_volume(), configuration.owner.id) == nullptr;
+  // Without a client or an orchestrator, nothing else informs the owner.
+  const bool is_owner_uninformed = (error.code == ErrorCode::not_found || error.code == ErrorCode::wrong_state) &&
+                                   is_member_uninformed(located.get_volume(), configuration.owner);
   const bool is_transient = is_owner_uninformed || is_caused_by_generation_change(error, configuration.generation);
   if (get_time() >= deadline_ || !is_transient) co_return false;
   if (is_owner_uninformed) {

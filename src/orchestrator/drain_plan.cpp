@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fleet/intent.h"
 #include "orchestrator/planners.h"
 
 namespace fhv {
@@ -32,11 +33,10 @@ bool has_recent_role(const Planner& planner, const VolumeView& volume) {
                              [&](const Member& member) { return planner.is_draining(member.name); });
 }
 
-// A copy whose disk predates the volume starts its recovery only when it is informed.
-bool has_copy_without_record(const Planner& planner, const VolumeView& volume) {
+bool has_uninformed_copy(const Planner& planner, const VolumeView& volume) {
   return std::ranges::any_of(
       std::array{&volume.configuration.owner, &volume.configuration.mirror},
-      [&](const Member* copy) { return !planner.is_silent(*copy) && find_record(volume, copy->id) == nullptr; });
+      [&](const Member* copy) { return !planner.is_silent(*copy) && is_member_uninformed(volume, *copy); });
 }
 
 // Returns the first member on a node whose drain is paused, or nullptr.
@@ -125,7 +125,7 @@ void plan_volume(Planner& planner, const VolumeView& volume) {
     // A first refusal is routine: another planner was faster, or the generation changed.
     return planner.add_pending(volume, attempts.count > 2 ? attempts.last_error : "");
   }
-  if (has_copy_without_record(planner, volume) && planner.add_informs(volume)) return planner.add_pending(volume);
+  if (has_uninformed_copy(planner, volume) && planner.add_informs(volume)) return planner.add_pending(volume);
   if (volume.state == VolumeState::unknown) {
     return planner.add_pending(volume,
                                fmt::format("its state is unknown without {}", fmt::join(volume.needed_nodes, ", ")));

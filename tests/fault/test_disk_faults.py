@@ -232,3 +232,38 @@ def test_idle_volume_is_deleted_after_a_disk_that_predates_it(create_cluster):
     machines.start("n0")
     cluster.run("volume", "delete", "disk")
     assert cluster.run_json("scan")["volumes"] == []
+
+
+def create_owner_with_tombstone(cluster):
+    """The idle volume's owner n0 returns with a disk from a generation in which it had no role."""
+    machines = Machines(cluster, 5, disk_names=["n0"])
+    cluster.run("node", "cordon", "n3", "n4")
+    workload = Workload(cluster, list_volume_specs(1, owner="n0", mirror="n1"), key_count=4)
+    cluster.run("node", "uncordon", "n3", "n4")
+    cluster.run("move", "volume-0", "--from", "n0", "--to", "n3")
+    wait_until(lambda: cluster.run_json("node", "list")["nodes"][0]["allocated_bytes"] == 0, "the cleanup on n0")
+    cluster.run("cluster", "stop", "n0")
+    machines.disks["n0"].save_snapshot()
+    machines.start("n0")
+    cluster.run("move", "volume-0", "--from", "n3", "--to", "n0")
+    time.sleep(COMMIT_NOTICE_SECONDS)
+    machines.kill("n0")
+    machines.disks["n0"].restore_snapshot()
+    machines.start("n0")
+    return workload
+
+
+@pytest.mark.parametrize("drained_role", ["owner", "mirror", "witness"])
+def test_idle_volume_is_drained_after_a_disk_that_predates_its_move(create_cluster, drained_role):
+    cluster = create_cluster(None)
+    workload = create_owner_with_tombstone(cluster)
+    cluster.run("drain", "--node", cluster.get_volume("volume-0")[drained_role], timeout=RECOVERY_TIMEOUT_SECONDS)
+    workload.assert_promises()
+
+
+@pytest.mark.parametrize("command", ["volume delete volume-0", "volume resize volume-0 --size 2G",
+                                     "move volume-0 --to n4"])
+def test_command_succeeds_after_a_disk_that_predates_the_last_move(create_cluster, command):
+    cluster = create_cluster(None)
+    create_owner_with_tombstone(cluster)
+    cluster.run(*command.split())
