@@ -77,3 +77,19 @@ The first VM of the last row was short of CPU: 6.9 of 8 cores, and links 81% bus
 - At 100 Mbit/s a one-core VM is the limit (ratio 1.80): its tunnel and the node use the core, and the host takes 10 to 17% of it.
 - The pause for a tenant's large request is computed from its size. Holding bulk traffic until the request is complete might
   shorten the p99, but would idle the link behind a slow sender. It is not built.
+
+## At 100 nodes on one machine
+
+Seed 74 gave 1.30, 1.33 (under a profiler) and 1.30, and then 1.44 with almost no probes while the VM was slower (23 busy
+cores instead of 19). Three new seeds gave 1.36 to 1.40, so the first seed was a favourable one, and the gain over bbc5822
+(1.35 to 1.41) is within the noise. The gains are in the tenants' latency beside the largest volume and after a killed node.
+
+The router's counters in a run of 26.2 s showed the destinations' links at 78% in the first half second, 90 to 93% from 1.5 to
+24.2 s, and 46% at 25.2 s. They received 1.13 bytes per moved byte. The profile was flat: a fifth of all samples were in the
+nodes' own code, and a quarter in the kernel's soft interrupts for the emulated links.
+
+With the largest volume setting the roofline, seven of the last eight volumes had received over 1,000 writes, because the
+probes gather on whatever remains. That explains little: without probes the same seed gave 1.28 instead of 1.34.
+
+100 nodes at 100 Mbit/s filled the disk, which had 3.6 times the data size free. Tenants got `ENOSPC`, and the drain ended
+after 81 s. The benchmark now requires four times.
