@@ -135,3 +135,8 @@ fifth slower in the last run of 8cd001c for reads and large writes.
 
 The CPU per write and the depth-1 reads are clear gains. The gains that single changes showed on one volume's writes did not
 survive in the sum. The p99 at depth 32 and the 1 MiB writes were worse in each pair; the cause was not isolated.
+
+Three more alternating runs of 3 s on another such VM, e3471d8 against 7508a68, did not repeat the worse p99 (medians of 2.5
+and 2.0 ms). Their median rates were 2,443 and 2,578 writes/s at depth 1, 30,557 and 34,197 at depth 32, 56,523 and 55,982
+reads/s at depth 32, and 972 and 927 MiB/s. The disk's own rates varied by a third. A suspected loss of 9% in cached S3 gets did
+not repeat in four further pairs: 137, 145, 151 and 171 thousand against 137, 149, 142 and 181.
