@@ -65,7 +65,7 @@ echo "$1" >>'{tmp_path}/steps'
     arguments = ["--cluster", cluster.directory, "--hook", hook]
     report = json.loads(run_script("drain", *arguments).stdout)
     assert report["population"]["links"] == 8 and report["verified_bytes"] >= 47 << 20
-    assert (tmp_path / "steps").read_text().split() == ["throttle", "throttle", "erase", "throttle"]
+    assert (tmp_path / "steps").read_text().split() == ["throttle", "throttle", "throttle", "erase"]
     assert "expected none" in run_script("drain", *arguments, expected_status=1).stderr
 
 
