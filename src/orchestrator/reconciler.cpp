@@ -125,6 +125,8 @@ Task<> Reconciler::run_scan() {
       scan_options.includes_archived = true;
     if (health.silent_since) scan_options.skipped_nodes.insert(name);
   }
+  // The view must show why no node answers, which can be a refused credential.
+  if (scan_options.skipped_nodes.size() == monitor_.get_nodes().size()) scan_options.skipped_nodes.clear();
   const Instant start_time = get_time();
   is_scanning_ = true;
   view_ = co_await scan_fleet(transport_, std::move(scan_options));
