@@ -61,13 +61,15 @@ Task<> read_link(FuseRequest request, InodeNumber inode) {
   fuse_reply_readlink(request.release(), target->c_str());
 }
 
+void record_freed_special_file(const FuseRequest& request, const std::optional<Attributes>& file) {
+  if (file) request.mount.removed_special_files[file->inode] = *file;
+}
+
 template <bool kIsDirectory>
 Task<> remove_entry(FuseRequest request, InodeNumber directory, std::string name) {
   const auto reply =
       co_await request.mount.session.execute_remove(request.get_caller(), {{directory, std::move(name)}, kIsDirectory});
-  if (reply && reply->freed_special_file) {
-    request.mount.removed_special_files[reply->freed_special_file->inode] = *reply->freed_special_file;
-  }
+  if (reply) record_freed_special_file(request, reply->freed_special_file);
   request.reply_status(reply);
 }
 
@@ -90,9 +92,7 @@ Task<> rename_entry(FuseRequest request, InodeNumber directory, std::string name
   }
   const auto reply = co_await request.mount.session.execute(request.get_caller(), std::move(command));
   if (reply && reply->orphan != 0) request.mount.session.add_orphan(reply->orphan);
-  if (reply && reply->freed_special_file) {
-    request.mount.removed_special_files[reply->freed_special_file->inode] = *reply->freed_special_file;
-  }
+  if (reply) record_freed_special_file(request, reply->freed_special_file);
   request.reply_status(reply);
 }
 

@@ -97,6 +97,11 @@ InodeNumber drop_link(Tree& tree, Inode& file, const OpenInodes& open_inodes) {
   return 0;
 }
 
+std::optional<Attributes> get_freed_special_file(const Attributes& file) {
+  if (file.link_count > 0 || S_ISREG(file.mode)) return std::nullopt;
+  return file;
+}
+
 FileResult<void> check_removal_as(const Caller& caller, const Slot& slot, bool expects_directory) {
   FHV_RETURN_IF_ERROR(check_removal(caller, slot.directory.attributes, slot.file->attributes));
   if (is_directory(*slot.file) != expects_directory) return std::unexpected(expects_directory ? ENOTDIR : EISDIR);
@@ -225,8 +230,7 @@ Rename::Reply apply_rename(Tree& tree, Slot& source, Slot& target, const Rename&
     move_file(tree, source.directory, source.entry, source.cookie, *target.file);
   } else if (target.file) {
     orphan = drop_link(tree, *target.file, std::nullopt);
-    const Attributes& replaced = target.file->attributes;
-    if (replaced.link_count == 0 && !S_ISREG(replaced.mode)) freed_special_file = replaced;
+    freed_special_file = get_freed_special_file(target.file->attributes);
   }
   store_directory(tree, source.directory);
   if (!is_same_directory) store_directory(tree, target_directory);
@@ -291,8 +295,7 @@ FileResult<Remove::Reply> run_command(Tree& tree, const Remove& command) {
   erase_entry(tree, slot->directory, *slot);
   store_directory(tree, slot->directory);
   Remove::Reply reply{slot->directory.attributes, drop_link(tree, *slot->file, command.open_inodes)};
-  const Attributes& file = slot->file->attributes;
-  if (file.link_count == 0 && !S_ISREG(file.mode)) reply.freed_special_file = file;
+  reply.freed_special_file = get_freed_special_file(slot->file->attributes);
   return reply;
 }
 
