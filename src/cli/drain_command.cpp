@@ -1,6 +1,7 @@
 #include <deque>
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/intent.h"
@@ -80,7 +81,7 @@ class ProgressPrinter {
 };
 
 Status print_dry_run(const DryRun& dry_run, bool is_json) {
-  if (Status access = dry_run.view.nodes.check_access(); !access) return access;
+  FHV_TRY(return, dry_run.view.nodes.check_access());
   Json document = {{"actions", Json::array()}, {"blocked", Json::array()}};
   std::vector<TableRow> rows;
   std::uint64_t total_bytes = 0;
@@ -118,7 +119,7 @@ Status print_dry_run(const DryRun& dry_run, bool is_json) {
 Task<Status> adjust_drain(const Arguments& arguments, Transport& transport, std::vector<NodeEntry> nodes,
                           std::string label) {
   const NodeTable current = co_await query_nodes(transport, nodes);
-  if (Status status = current.require_any_answer(); !status) co_return status;
+  FHV_TRY(co_return, current.require_any_answer());
   std::erase_if(nodes, [&](const NodeEntry& node) {
     const Result<NodeStatus> status = current.get_status(node.name);
     return !status || !status->intent.is_draining;
@@ -128,8 +129,8 @@ Task<Status> adjust_drain(const Arguments& arguments, Transport& transport, std:
   const bool is_paused = arguments.has_value("--pause");
   const NodeTable changed = co_await set_intent(
       transport, nodes, {.is_drain_paused = is_paused, .drain_rate_limit = arguments.find_number("--rate-limit")});
-  if (Status status = require_answers(changed); !status) co_return status;
-  if (Status status = require_answers(current); !status) co_return status;
+  FHV_TRY(co_return, require_answers(changed));
+  FHV_TRY(co_return, require_answers(current));
   print_result(arguments.is_json, format_nodes(changed),
                fmt::format("{} the drain of {}", is_paused ? "Paused" : "Resumed", label));
   co_return Status();

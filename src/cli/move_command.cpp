@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/move.h"
@@ -11,7 +12,7 @@ namespace {
 
 Task<Status> list_moves(const Arguments& arguments, Transport& transport) {
   const FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
-  if (Status status = view.nodes.require_any_answer(); !status) co_return status;
+  FHV_TRY(co_return, view.nodes.require_any_answer());
   if (arguments.is_json) {
     print_json(format_moves(view));
     co_return Status();

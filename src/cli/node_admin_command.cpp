@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/intent.h"
@@ -39,7 +40,7 @@ void print_nodes(const NodeTable& nodes, bool is_json) {
 
 Task<Status> run_list(const Arguments& arguments, Transport& transport) {
   const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
-  if (Status access = nodes.check_access(); !access) co_return access;
+  FHV_TRY(co_return, nodes.check_access());
   print_nodes(nodes, arguments.is_json);
   co_return Status();
 }

@@ -1,5 +1,6 @@
 #include <cstdio>
 
+#include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/scan.h"
@@ -27,7 +28,7 @@ TableRow make_volume_row(const VolumeView& volume) {
 Task<Status> run_scan(const Arguments& arguments, Transport& transport) {
   const FleetView view =
       co_await scan_fleet(transport, {.confirms_authority = true, .timeout = arguments.get_duration("--timeout")});
-  if (Status access = view.nodes.check_access(); !access) co_return access;
+  FHV_TRY(co_return, view.nodes.check_access());
   if (arguments.is_json) {
     std::puts(dump_scan(view).c_str());
     co_return Status();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/scan.h"
@@ -76,7 +77,7 @@ void print_summary(const FleetView& view) {
 
 Task<Status> run_status(const Arguments& arguments, Transport& transport) {
   const FleetView view = co_await scan_fleet(transport);
-  if (Status access = view.nodes.check_access(); !access) co_return access;
+  FHV_TRY(co_return, view.nodes.check_access());
   if (arguments.is_json) {
     print_json(format_status(view));
   } else {

@@ -4,6 +4,8 @@
 #include <array>
 #include <set>
 
+#include "base/try.h"
+
 namespace fhv {
 
 namespace {
@@ -55,7 +57,7 @@ Status NodeTable::check_access() const {
 }
 
 Status NodeTable::require_any_answer() const {
-  if (Status access = check_access(); !access) return access;
+  FHV_TRY(return, check_access());
   if (nodes_.empty() || list_unreachable().size() < nodes_.size()) return {};
   return make_error(ErrorCode::unreachable, "no node answered; {}", nodes_.front().error);
 }

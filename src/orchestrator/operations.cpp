@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/try.h"
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
@@ -91,7 +92,7 @@ class DrainIntent {
 
 // A node that answers lists its own roles. Those of a silent one are known only from the other members.
 Status check_hidden_volumes(const NodeTable& table, const std::vector<NodeEntry>& nodes) {
-  if (Status status = table.require_any_answer(); !status) return status;
+  FHV_TRY(return, table.require_any_answer());
   const bool has_silent_node =
       std::ranges::any_of(nodes, [&](const NodeEntry& node) { return !table.get_status(node.name); });
   if (!has_silent_node || !table.can_hide_volume()) return {};
@@ -201,7 +202,7 @@ Task<Status> rebalance_fleet(Transport& transport, RebalanceGoal goal, ProgressO
     if (plan.pending.empty()) reconciler.request_scan();
     co_await reconciler.wait_for_pass();
   }
-  if (Status status = reconciler.get_view().nodes.require_any_answer(); !status) co_return status;
+  FHV_TRY(co_return, reconciler.get_view().nodes.require_any_answer());
   const auto failure_count = std::ranges::count_if(moves, [&](const auto& entry) {
     const auto volume = reconciler.get_view().volumes.find(entry.first);
     if (volume == reconciler.get_view().volumes.end() || !is_live(volume->second)) return false;
