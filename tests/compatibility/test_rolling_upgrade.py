@@ -15,7 +15,7 @@ from harness.files import RETRY_OPTIONS
 from harness.s3 import S3Endpoint
 
 pytestmark = [pytest.mark.large, pytest.mark.root]
-PREVIOUS_RELEASE_COMMIT = "8c7a3bb"
+PREVIOUS_RELEASE_COMMIT = "8336441"
 NODE_NAMES = ("n0", "n1", "n2", "n3")
 VOLUME_NAMES = ("disk", "tree", "bucket")
 
@@ -78,7 +78,7 @@ def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_bi
                 (spare,) = set(NODE_NAMES) - {volume["owner"], volume["mirror"], volume["witness"]}
                 cluster.run("move", name, "--to", spare)
                 cluster.run("move", name, "--to", volume["owner"])
-            assert (" with version 0.1.0" in cluster.run("status").stdout) == (node_name != NODE_NAMES[-1])
+            assert (" with version 0.2.0" in cluster.run("status").stdout) == (node_name != NODE_NAMES[-1])
             cluster.create_volume(f"created-after-{node_name}")
             cluster.run("verify")
         cluster.restart("orchestrator")
