@@ -36,6 +36,7 @@ Json describe_processes(const LocalCluster& cluster) {
   for (const NodeEntry& node : cluster.inventory.nodes) {
     const std::string network_namespace = cluster.get_network_namespace(node.name);
     nodes.push_back({{"name", node.name},
+                     {"host", get_host_name(node)},
                      {"rack", node.rack},
                      {"pid", find_pid_json(cluster, node.name)},
                      {"address", node.address},
@@ -101,9 +102,8 @@ Status configure_cluster(const Arguments& arguments, LocalCluster& cluster, bool
   if (is_new) {
     settings.rack_count = arguments.get_number("--racks");
     settings.nodes_per_link = arguments.find_number("--nodes-per-link").value_or(1);
-    if (settings.nodes_per_link > 1 && (settings.rack_count == 0 || !arguments.has_value("--link-rate"))) {
-      return make_error(ErrorCode::invalid_argument, "--nodes-per-link {} needs --racks and --link-rate",
-                        settings.nodes_per_link);
+    if (settings.nodes_per_link > 1 && settings.rack_count == 0) {
+      return make_error(ErrorCode::invalid_argument, "--nodes-per-link {} needs --racks", settings.nodes_per_link);
     }
     cluster.inventory.encrypt = !arguments.has_value("--no-encryption");
   } else if (Status compatible = check_compatibility(arguments, cluster); !compatible) {
@@ -244,7 +244,7 @@ std::vector<Parameter> list_up_parameters() {
        .help = "Cap each node's traffic, each way, in the kernel; needs root",
        .type = ValueType::link_rate},
       {.name = "--nodes-per-link",
-       .help = "With --link-rate, how many nodes of a rack share one address and one link (default: 1)",
+       .help = "How many nodes of a rack form one host, which has one link (default: 1)",
        .type = ValueType::integer},
       {.name = "--grace", .help = "The --grace of 'orchestrator run'", .type = ValueType::duration},
       {.name = "--no-orchestrator", .help = "Start only the nodes", .type = ValueType::flag},

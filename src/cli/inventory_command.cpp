@@ -21,7 +21,8 @@ namespace {
 Status print_inventory(const Arguments& arguments, const Inventory& inventory, const std::string& line) {
   Json nodes = Json::array();
   for (const NodeEntry& node : inventory.nodes) {
-    nodes.push_back({{"name", node.name}, {"rack", node.rack}, {"address", node.address}});
+    nodes.push_back(
+        {{"name", node.name}, {"host", get_host_name(node)}, {"rack", node.rack}, {"address", node.address}});
   }
   print_result(arguments.is_json, {{"nodes", nodes}}, line);
   return {};
@@ -81,7 +82,8 @@ Status add_node(const Arguments& arguments) {
     if (entry != nodes.end()) {
       return make_error(ErrorCode::invalid_argument, "node '{}' is already in cluster.toml", entry->name);
     }
-    nodes.push_back({arguments.get_text("NAME"), arguments.get_text("--address"), arguments.get_text("--rack")});
+    nodes.push_back({arguments.get_text("NAME"), arguments.get_text("--address"), arguments.get_text("--rack"),
+                     arguments.get_text("--host")});
     return {};
   });
 }
@@ -89,11 +91,12 @@ Status add_node(const Arguments& arguments) {
 Status update_node(const Arguments& arguments) {
   return edit_inventory(arguments, "Updated", [&](std::vector<NodeEntry>& nodes, auto entry) -> Status {
     if (entry == nodes.end()) return refuse_unknown_node(arguments);
-    if (!arguments.has_value("--address") && !arguments.has_value("--rack")) {
-      return make_error(ErrorCode::invalid_argument, "pass --address, --rack or both");
+    if (!arguments.has_value("--address") && !arguments.has_value("--rack") && !arguments.has_value("--host")) {
+      return make_error(ErrorCode::invalid_argument, "pass --address, --rack or --host");
     }
     if (arguments.has_value("--address")) entry->address = arguments.get_text("--address");
     if (arguments.has_value("--rack")) entry->rack = arguments.get_text("--rack");
+    if (arguments.has_value("--host")) entry->host = arguments.get_text("--host");
     return {};
   });
 }
@@ -176,12 +179,14 @@ Task<Status> check_cluster_files(const Arguments& arguments, Transport& transpor
 const Parameter kNodeName{.name = "NAME", .help = "The node's name", .is_required = true};
 
 std::vector<Parameter> list_entry_parameters(bool is_required) {
-  return {kNodeName,
-          {.name = "--address",
-           .help = "HOST:PORT at which the node is reached",
-           .type = ValueType::address,
-           .is_required = is_required},
-          {.name = "--rack", .help = "The node's failure domain", .is_required = is_required}};
+  return {
+      kNodeName,
+      {.name = "--address",
+       .help = "HOST:PORT at which the node is reached",
+       .type = ValueType::address,
+       .is_required = is_required},
+      {.name = "--rack", .help = "The node's rack, the second failure domain", .is_required = is_required},
+      {.name = "--host", .help = "The node's machine, the first failure domain (default: the host of its address)"}};
 }
 
 const CommandRegistration kInit({
@@ -203,7 +208,7 @@ const CommandRegistration kAddNode({
 });
 const CommandRegistration kUpdateNode({
     .name = "cluster update-node",
-    .summary = "Change a node's address or rack in the inventory",
+    .summary = "Change a node's address, rack or host in the inventory",
     .parameters = list_entry_parameters(false),
     .run = update_node,
 });

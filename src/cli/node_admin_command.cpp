@@ -21,8 +21,8 @@ void print_nodes(const NodeTable& nodes, bool is_json) {
   }
   std::vector<TableRow> rows;
   for (const NodeView& node : nodes) {
-    TableRow& row =
-        rows.emplace_back(TableRow{node.entry.name, node.entry.rack, std::string(get_node_state_name(node))});
+    TableRow& row = rows.emplace_back(
+        TableRow{node.entry.name, get_host_name(node.entry), node.entry.rack, std::string(get_node_state_name(node))});
     if (!node.status) continue;
     const NodeStatus& status = *node.status;
     row.insert(row.end(), {std::to_string(status.owner_count), std::to_string(status.mirror_count),
@@ -30,9 +30,9 @@ void print_nodes(const NodeTable& nodes, bool is_json) {
                            format_size(status.free_bytes), format_size(status.transfer_bytes_sent),
                            std::string(get_version(status))});
   }
-  print_table(
-      {"NAME", "RACK", "STATE", "OWNERS", "MIRRORS", "WITNESSES", "ALLOCATED", "FREE", "TRANSFER SENT", "VERSION"},
-      rows);
+  print_table({"NAME", "HOST", "RACK", "STATE", "OWNERS", "MIRRORS", "WITNESSES", "ALLOCATED", "FREE", "TRANSFER SENT",
+               "VERSION"},
+              rows);
   for (const NodeView& node : nodes) {
     if (!node.status) print_line(describe_silence(node));
   }

@@ -13,15 +13,6 @@ constexpr double kLargestMoveOverhead = 0.1;
 constexpr std::uint64_t kBusyRateFactor = 3;
 constexpr std::uint64_t kMinBusyRate = 256 * kKiB;
 
-std::string_view get_host_name(const NodeEntry& entry) {
-  const std::string_view address = entry.address;
-  const bool is_loopback =
-      address.starts_with("127.") || address.starts_with("localhost:") || address.starts_with("[::1]");
-  // The whole address is unique, and the name of a host has no port.
-  if (is_loopback) return address;
-  return address.contains(':') ? address.substr(0, address.rfind(':')) : entry.name;
-}
-
 // Returns a pseudo-random number in [0, 1) that depends only on the volume and the node.
 double hash_pair(VolumeId volume, const Candidate& candidate) {
   std::uint64_t hash = (volume.value * 0x9e3779b97f4a7c15) ^ candidate.node->status->node.id.value;

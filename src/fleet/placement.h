@@ -107,7 +107,7 @@ class Placement {
   std::vector<Candidate> candidates_;
   std::unordered_map<std::string_view, std::size_t> index_by_name_;
   std::unordered_map<std::string_view, std::size_t> rack_by_node_name_;
-  std::unordered_map<std::string_view, Host> hosts_;
+  std::unordered_map<std::string, Host> hosts_;
   std::unordered_map<std::string_view, Host*> host_by_node_name_;
   std::set<std::size_t> candidate_racks_;
   std::uint64_t busy_foreground_rate_ = 0;

@@ -30,6 +30,7 @@ Json format_configuration(const Configuration& configuration, std::string_view s
 Json format_node(const NodeView& node) {
   const NodeStatus status = node.status.value_or(NodeStatus());
   Json document = {{"name", node.entry.name},
+                   {"host", get_host_name(node.entry)},
                    {"rack", node.entry.rack},
                    {"address", node.entry.address},
                    {"state", get_node_state_name(node)},

@@ -6,6 +6,33 @@
 
 namespace fhv {
 
+namespace {
+
+// An inventory without explicit hosts has the bytes that version 0.2.0 digests, so `cluster check` works during an
+// upgrade.
+std::string serialize_inventory(const Inventory& inventory) {
+  struct EntryWithoutHost {
+    std::string name;
+    std::string address;
+    std::string rack;
+  };
+  struct InventoryWithoutHosts {
+    std::vector<EntryWithoutHost> nodes;
+    std::string orchestrator_address;
+    bool encrypt = true;
+    bool encrypt_loopback = false;
+  };
+  InventoryWithoutHosts base{{}, inventory.orchestrator_address, inventory.encrypt, inventory.encrypt_loopback};
+  std::string hosts;
+  for (const NodeEntry& node : inventory.nodes) {
+    base.nodes.push_back({node.name, node.address, node.rack});
+    if (!node.host.empty()) hosts += fmt::format("{} {}\n", node.name, node.host);
+  }
+  return std::string(encode(base).view()) + hosts;
+}
+
+}  // namespace
+
 bool report_reload(const Status& status) {
   if (!status) log_message(LogLevel::warning, "{}; the previous contents stay in use", status.error().message);
   return status.has_value();
@@ -37,7 +64,7 @@ ClusterFileDigests ClusterFiles::compute_digests() const {
   std::string credential(view_as_bytes(credential_->reference));
   for (const Block256& root_key : credential_->root_keys) credential += view_as_bytes(root_key);
   credential += encode(credential_->revoked_names).view();
-  return {format_secret(compute_digest(encode(inventory_).view())), format_secret(compute_digest(credential))};
+  return {format_secret(compute_digest(serialize_inventory(inventory_))), format_secret(compute_digest(credential))};
 }
 
 const NodeEntry* ClusterFiles::find_node(const std::string& name) const {

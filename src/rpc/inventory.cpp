@@ -3,6 +3,7 @@
 #include <cctype>
 #include <unordered_set>
 
+#include "base/try.h"
 #include "io/file.h"
 #include "io/socket_address.h"
 #include "rpc/cluster.h"
@@ -21,6 +22,21 @@ Status validate_name(std::string_view key, const std::string& name) {
                     key, name, kMaxNameLength);
 }
 
+std::string fold_case(std::string_view text) {
+  std::string folded(text);
+  for (char& character : folded) character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
+  return folded;
+}
+
+// Returns nullopt if `address` identifies no machine.
+std::optional<std::string> find_address_host(std::string_view address) {
+  const std::size_t colon = address.rfind(':');
+  if (colon == std::string_view::npos || address.starts_with("unix:")) return std::nullopt;
+  std::string host = fold_case(address.starts_with('[') ? address.substr(1, colon - 2) : address.substr(0, colon));
+  if (host.starts_with("127.") || host == "localhost" || host == "::1") return std::nullopt;
+  return host;
+}
+
 // Checks the entries of one inventory, one at a time.
 class NodeValidator {
  public:
@@ -35,10 +51,7 @@ class NodeValidator {
                         node.name);
     }
     // A misspelled rack would let two copies share a real one, and hide the node from that rack's drain.
-    std::string folded_rack = node.rack;
-    for (char& character : folded_rack)
-      character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
-    if (const std::string& rack = racks_by_folded_name_.emplace(folded_rack, node.rack).first->second;
+    if (const std::string& rack = racks_by_folded_name_.emplace(fold_case(node.rack), node.rack).first->second;
         rack != node.rack) {
       return make_error(ErrorCode::invalid_argument, "racks '{}' and '{}' differ only in letter case", rack, node.rack);
     }
@@ -49,10 +62,37 @@ class NodeValidator {
       return make_error(ErrorCode::invalid_argument, "nodes '{}' and '{}' have the same address '{}'", other->second,
                         node.name, node.address);
     }
-    return {};
+    return validate_host(node);
   }
 
  private:
+  // Refuses the entries that probably split one machine into two hosts, or merge two machines.
+  Status validate_host(const NodeEntry& node) {
+    if (!node.host.empty()) FHV_TRY(return, validate_name("host", node.host));
+    const std::string host = get_host_name(node);
+    const NodeEntry& sibling = first_nodes_by_folded_host_.emplace(fold_case(host), node).first->second;
+    if (!node.host.empty() || !sibling.host.empty()) {
+      if (get_host_name(sibling) != host) {
+        return make_error(ErrorCode::invalid_argument, "hosts '{}' and '{}' differ only in letter case",
+                          get_host_name(sibling), host);
+      }
+      if (sibling.rack != node.rack) {
+        return make_error(ErrorCode::invalid_argument,
+                          "host '{}' has node '{}' in rack '{}' and node '{}' in rack '{}'", host, sibling.name,
+                          sibling.rack, node.name, node.rack);
+      }
+    }
+    const std::optional<std::string> address_host = find_address_host(node.address);
+    if (!address_host) return {};
+    const NodeEntry& other = first_nodes_by_address_host_.emplace(*address_host, node).first->second;
+    if (other.host.empty() == node.host.empty() || get_host_name(other) == host) return {};
+    return make_error(ErrorCode::invalid_argument,
+                      "nodes '{}' and '{}' share the address '{}', but only '{}' has a host: give both one", other.name,
+                      node.name, *address_host, node.host.empty() ? other.name : node.name);
+  }
+
+  std::unordered_map<std::string, NodeEntry> first_nodes_by_folded_host_;
+  std::unordered_map<std::string, NodeEntry> first_nodes_by_address_host_;
   std::unordered_set<std::string> names_;
   std::unordered_map<std::string, std::string> names_by_address_;
   std::unordered_map<std::string, std::string> racks_by_folded_name_;
@@ -63,6 +103,10 @@ Status validate_orchestrator_address(const std::string& address) {
 }
 
 }  // namespace
+
+std::string get_host_name(const NodeEntry& entry) {
+  return entry.host.empty() ? find_address_host(entry.address).value_or(entry.name) : entry.host;
+}
 
 Result<Inventory> load_inventory(const std::filesystem::path& cluster_directory) {
   TomlFile file(cluster_directory / kInventoryFileName, kFormatVersion);
@@ -79,9 +123,9 @@ Result<Inventory> load_inventory(const std::filesystem::path& cluster_directory)
   inventory.nodes.reserve(tables.size());
   NodeValidator validator;
   for (const toml::table* table : tables) {
-    file.check_keys(*table, {"name", "address", "rack"});
-    inventory.nodes.push_back(
-        {file.get_string(*table, "name"), file.get_string(*table, "address"), file.get_string(*table, "rack")});
+    file.check_keys(*table, {"name", "address", "rack", "host"});
+    inventory.nodes.push_back({file.get_string(*table, "name"), file.get_string(*table, "address"),
+                               file.get_string(*table, "rack"), file.get_string(*table, "host", "")});
     if (const Status status = validator.validate_node(inventory.nodes.back()); !status) {
       file.add_error(*table, status.error().message);
     }
@@ -101,6 +145,7 @@ Status save_inventory(const std::filesystem::path& cluster_directory, const Inve
     if (Status status = validator.validate_node(node); !status) return status;
     text += fmt::format("\n[[node]]\nname = {}\naddress = {}\nrack = {}\n", format_toml_string(node.name),
                         format_toml_string(node.address), format_toml_string(node.rack));
+    if (!node.host.empty()) text += fmt::format("host = {}\n", format_toml_string(node.host));
   }
   return write_file_atomically(cluster_directory / kInventoryFileName, text, 0644);
 }

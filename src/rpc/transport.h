@@ -32,7 +32,12 @@ struct NodeEntry {
   std::string name;
   std::string address;
   std::string rack;
+  std::string host;  // Empty selects the default. Read it with get_host_name.
 };
+
+// The machine of a node: `entry.host`, or else the host of its address in lower case. A loopback address or a Unix
+// socket identifies no machine, so such a node is a host of its own, under the node's name.
+std::string get_host_name(const NodeEntry& entry);
 
 // What the caller's credential allows.
 struct Identity {

@@ -149,6 +149,10 @@ Status LocalCluster::add_nodes(std::size_t node_count) {
          .address = *address,
          .rack = fmt::format("r{}", settings.rack_count == 0 ? index : index % settings.rack_count)});
   }
+  if (settings.nodes_per_link == 1) return {};
+  for (std::size_t index = 0; index < inventory.nodes.size(); ++index) {
+    if (std::string& host = inventory.nodes[index].host; host.empty()) host = fmt::format("h{}", get_link_index(index));
+  }
   return {};
 }
 

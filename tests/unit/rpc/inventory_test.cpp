@@ -14,7 +14,8 @@ class InventoryTest : public TemporaryDirectoryTest {
 TEST_F(InventoryTest, RoundTripsAThousandNodesInOrder) {
   Inventory saved{.orchestrator_address = "[::1]:80", .encrypt = false};
   for (int index = 999; index >= 0; --index) {
-    saved.nodes.push_back({fmt::format("n\"{}\\é", index), fmt::format("host{}:7000", index), "r#0"});
+    saved.nodes.push_back(
+        {fmt::format("n\"{}\\é", index), fmt::format("host{}:7000", index), "r#0", index % 2 == 0 ? "" : "h\"0"});
   }
   ASSERT_TRUE(save_inventory(root_, saved));
   EXPECT_EQ(encode(load_inventory(root_).value()), encode(saved));
@@ -36,6 +37,13 @@ TEST_F(InventoryTest, NamesTheLineAndTheCause) {
       {"[[node]]\nname = 'n0 '\naddress = 'a:1'\nrack = 'r'", ":1: name 'n0 ' must have"},
       {"[[node]]\nname = 'n0'\naddress = 'a:1'\nrack = 7", ":4: 'rack' must be a quoted string"},
       {"[node]\nname = 'n0'", ":1: 'node' must be written [[node]]"},
+      {node + "host = 'h 0'", ":1: host 'h 0' must have"},
+      {node + "host = 'h'\n[[node]]\nname = 'n1'\naddress = 'b:1'\nrack = 'r0'\nhost = 'H'",
+       ":6: hosts 'h' and 'H' differ only in letter case"},
+      {node + "host = 'h'\n[[node]]\nname = 'n1'\naddress = 'b:1'\nrack = 'r1'\nhost = 'h'",
+       ":6: host 'h' has node 'n0' in rack 'r0' and node 'n1' in rack 'r1'"},
+      {node + "host = 'h'\n[[node]]\nname = 'n1'\naddress = 'a:2'\nrack = 'r0'",
+       ":6: nodes 'n0' and 'n1' share the address 'a', but only 'n0' has a host"},
       {"\nencrpyt = false", ":2: unknown key 'encrpyt'"},
       {node + "encrypt = false", ":5: unknown key 'encrypt'"},
       {"encrypt = 'false'", ":1: 'encrypt' must be true or false"},
@@ -47,6 +55,17 @@ TEST_F(InventoryTest, NamesTheLineAndTheCause) {
     const Result<Inventory> inventory = load_text(text);
     ASSERT_FALSE(inventory) << text;
     EXPECT_TRUE(inventory.error().message.contains("cluster.toml" + expected)) << inventory.error().message;
+  }
+}
+
+TEST(GetHostName, DefaultsToTheHostOfAnAddressThatIdentifiesAMachine) {
+  const std::pair<std::string, std::string> test_cases[] = {
+      {"10.0.0.1:7400", "10.0.0.1"}, {"Storage1:7400", "storage1"}, {"[fd00::1]:7400", "fd00::1"},
+      {"127.0.0.1:7400", "n0"},      {"localhost:7400", "n0"},      {"[::1]:7400", "n0"},
+      {"unix:/run/n0", "n0"}};
+  for (const auto& [address, expected] : test_cases) {
+    EXPECT_EQ(get_host_name({"n0", address, "r0"}), expected);
+    EXPECT_EQ(get_host_name({"n0", address, "r0", "h7"}), "h7");
   }
 }
 
