@@ -51,6 +51,18 @@ void Decoder::read(Bytes& bytes) {
   bytes = can_share ? source_->slice(contents.data() - source_->data(), contents.size()) : Bytes::copy_from(contents);
 }
 
+std::unexpected<Error> Decoder::get_error(std::size_t input_size) const {
+  if (!has_unknown_field_) return make_error(ErrorCode::corrupt, "malformed encoding of {} bytes", input_size);
+  return make_error(ErrorCode::unsupported, "an encoding of {} bytes uses a field of a later version: upgrade fhv",
+                    input_size);
+}
+
+void Decoder::reject_unknown_fields() {
+  if (failed_ || std::string_view(position_, end_).find_first_not_of('\0') == std::string_view::npos) return;
+  has_unknown_field_ = true;
+  fail();
+}
+
 std::uint64_t Decoder::read_varint() {
   std::uint64_t value = 0;
   for (int shift = 0; shift < 64 && position_ != end_; shift += 7) {

@@ -9,6 +9,10 @@
 //
 // A decoder skips trailing fields that it does not know and leaves missing ones at their defaults. A format therefore
 // stays compatible if fields, enumerators and variant alternatives are only appended.
+//
+// An aggregate that no decoder may alter declares `kBaseFieldCount`, the number of fields that every version knows. A
+// later field must encode as zero bytes while it is unused. If one is in use, bit 31 of the length is set, and a
+// decoder that lacks that field fails. So do versions up to 0.2.0, for which such a length exceeds the input.
 
 #include <cstring>
 #include <limits>
@@ -26,6 +30,11 @@
 
 namespace fhv {
 
+template <typename T>
+concept ExactAggregate = requires { T::kBaseFieldCount; };
+
+inline constexpr std::uint32_t kExtendedAggregateFlag = 1U << 31;
+
 class Encoder {
  public:
   Encoder() { buffer_.reserve(kInitialCapacity); }
@@ -42,8 +51,8 @@ class Encoder {
       const std::size_t length_offset = buffer_.size();
       buffer_.append(sizeof(std::uint32_t), '\0');
       const std::size_t start = get_size();
-      for_each_field(value, [this](const auto& field) { this->write(field); });
-      const auto length = static_cast<std::uint32_t>(get_size() - start);
+      const std::uint32_t flag = write_fields(value) ? kExtendedAggregateFlag : 0;
+      const auto length = static_cast<std::uint32_t>(get_size() - start) | flag;
       std::memcpy(&buffer_[length_offset], &length, sizeof length);
     }
   }
@@ -76,6 +85,22 @@ class Encoder {
  private:
   static constexpr std::size_t kInitialCapacity = 255;  // Covers the fields of an I/O request.
 
+  // Returns true if `value` uses a field beyond its kBaseFieldCount.
+  template <typename T>
+  bool write_fields(const T& value) {
+    if constexpr (ExactAggregate<T>) {
+      std::size_t index = 0;
+      std::size_t extension_offset = std::string::npos;
+      for_each_field(value, [&](const auto& field) {
+        if (index++ == T::kBaseFieldCount) extension_offset = buffer_.size();
+        this->write(field);
+      });
+      return buffer_.find_first_not_of('\0', extension_offset) != std::string::npos;
+    } else {
+      for_each_field(value, [this](const auto& field) { this->write(field); });
+      return false;
+    }
+  }
   void write_varint(std::uint64_t value) {
     for (; value >= 0x80; value >>= 7) buffer_ += static_cast<char>(value | 0x80);
     buffer_ += static_cast<char>(value);
@@ -108,13 +133,15 @@ class Decoder {
       const std::uint64_t number = read_varint();
       value = static_cast<T>(number >> 1 ^ -(number & 1));
     } else {
-      const std::string_view fields = take(read_fixed<std::uint32_t>());
+      const auto length = read_fixed<std::uint32_t>();
+      const std::string_view fields = take(ExactAggregate<T> ? length & ~kExtendedAggregateFlag : length);
       if (failed_) return;
       const char* outer_end = std::exchange(end_, position_);
       position_ = fields.data();
       for_each_field(value, [this](auto& field) {
         if (position_ != end_) this->read(field);
       });
+      if (ExactAggregate<T> && position_ != end_) reject_unknown_fields();
       position_ = std::exchange(end_, outer_end);
     }
   }
@@ -144,6 +171,8 @@ class Decoder {
   void read(Bytes& bytes);
 
   bool is_complete() const { return !failed_ && position_ == end_; }
+  // Precondition: !is_complete().
+  std::unexpected<Error> get_error(std::size_t input_size) const;
 
  private:
   template <typename T>
@@ -154,6 +183,7 @@ class Decoder {
   }
   std::uint64_t read_varint();
   std::string_view take(std::uint64_t length);
+  void reject_unknown_fields();
   void fail() {
     failed_ = true;
     position_ = end_;
@@ -163,6 +193,7 @@ class Decoder {
   const char* end_;
   const Bytes* source_;
   bool failed_ = false;
+  bool has_unknown_field_ = false;
 };
 
 template <typename T>
@@ -179,13 +210,14 @@ Bytes encode(const T& value) {
   return std::move(encoder).finish_contiguous();
 }
 
-// Fails with `corrupt` if `input` is truncated or malformed.
+// Fails with `corrupt` if `input` is truncated or malformed, and with `unsupported` if an ExactAggregate uses a field
+// that this version lacks.
 template <typename T>
 Result<T> decode(std::string_view input, const Bytes* source = nullptr) {
   Result<T> value{std::in_place};
   Decoder decoder(input, source);
   decoder.read(*value);
-  if (!decoder.is_complete()) value = make_error(ErrorCode::corrupt, "malformed encoding of {} bytes", input.size());
+  if (!decoder.is_complete()) value = decoder.get_error(input.size());
   return value;
 }
 

@@ -115,7 +115,8 @@ NodeStatus VolumeTable::get_node_status() const {
                     .transfer_bytes_received = node_.transfers.get_received_bytes(),
                     .failover_count = node_.failover_count,
                     .may_lack_records = node_.may_lack_records,
-                    .version = node_.options.version};
+                    .version = node_.options.version,
+                    .feature_level = kFeatureLevel};
   const Traffic traffic = node_.transport.get_foreground_traffic();
   status.foreground_bytes_received = traffic.received_bytes;
   status.recent_foreground_rate = measure_foreground_rate(traffic.received_bytes);

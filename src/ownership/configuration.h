@@ -1,5 +1,9 @@
 #pragma once
 
+// A member must store exactly the value that it votes for (R1), so every aggregate in a Configuration declares
+// kBaseFieldCount (base/codec.h). A node cannot decode a configuration that uses a field which it lacks: set such a
+// field only after require_feature_level (fleet/feature_level.h) has succeeded.
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -15,6 +19,7 @@ enum class Role : std::uint8_t { owner, mirror, witness, none };
 
 // One boot of one node. `name` only locates it in the inventory.
 struct Member {
+  static constexpr std::size_t kBaseFieldCount = 3;
   NodeId id;
   BootId boot;
   std::string name;
@@ -22,6 +27,7 @@ struct Member {
 };
 
 struct VolumeProperties {
+  static constexpr std::size_t kBaseFieldCount = 7;
   std::string name;
   VolumeKind kind = VolumeKind::block;
   std::uint64_t size_bytes = 0;  // A disk's size, or the quota of a tree or bucket, where 0 is unlimited.
@@ -49,6 +55,7 @@ enum class Cause : std::uint8_t {
 };
 
 struct HistoryEntry {
+  static constexpr std::size_t kBaseFieldCount = 9;
   Generation generation = 0;
   Sequence start_sequence = 0;
   std::uint64_t unix_ms = 0;
@@ -63,6 +70,7 @@ struct HistoryEntry {
 
 // A copy that a failover or maintenance rotated out, and that takes `role` back when it returns.
 struct Displacement {
+  static constexpr std::size_t kBaseFieldCount = 3;
   NodeId node;
   Role role = Role::mirror;
   bool is_planned = false;
@@ -71,6 +79,7 @@ struct Displacement {
 
 // Mutations that no node held, and that count as empty from `generation` on (R18).
 struct DiscardedRange {
+  static constexpr std::size_t kBaseFieldCount = 4;
   Generation generation = 0;
   Sequence after = 0;
   Sequence through = 0;
@@ -81,6 +90,7 @@ struct DiscardedRange {
 // A generation whose start sequence came from disks alone, which may all have been old. If an earlier generation
 // committed mutations beyond it, their sequences now denote other mutations (R19).
 struct BranchPoint {
+  static constexpr std::size_t kBaseFieldCount = 2;
   Generation generation = 0;
   Sequence start_sequence = 0;
   bool operator==(const BranchPoint&) const = default;
@@ -95,6 +105,7 @@ struct HistoryPosition {
 
 // Mutations that a client has seen and that a branch point cut off, so that they are not a gap of any copy (R20).
 struct ReportedLoss {
+  static constexpr std::size_t kBaseFieldCount = 2;
   std::uint64_t mutation_count = 0;    // Unless 0, the owner refuses I/O.
   Generation accepted_generation = 0;  // An operator has accepted every loss before this generation.
   bool operator==(const ReportedLoss&) const = default;
@@ -102,6 +113,7 @@ struct ReportedLoss {
 
 // The offline move that detached a volume. Unlike that of the detach verb, its detach ends with the move.
 struct DetachingMove {
+  static constexpr std::size_t kBaseFieldCount = 2;
   MoveId id;
   NodeId destination;
   bool operator==(const DetachingMove&) const = default;
@@ -111,6 +123,7 @@ inline constexpr std::size_t kHistoryLimit = 32;
 
 // The immutable value that the members of the previous generation chose (R1).
 struct Configuration {
+  static constexpr std::size_t kBaseFieldCount = 20;
   VolumeId volume;
   Generation generation = 0;
   VolumeProperties properties;

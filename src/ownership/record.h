@@ -8,6 +8,7 @@ namespace fhv {
 
 // Round 0 is no ballot, round 1 is the owner's handoff, and higher rounds are recovery (R1).
 struct Ballot {
+  static constexpr std::size_t kBaseFieldCount = 3;
   std::uint64_t round = 0;
   NodeId node;
   BootId boot;
@@ -16,6 +17,7 @@ struct Ballot {
 inline constexpr Ballot kHandoffBallot{.round = 1};
 
 struct Vote {
+  static constexpr std::size_t kBaseFieldCount = 2;
   Ballot ballot;
   Configuration successor;
 };

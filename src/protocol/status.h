@@ -71,6 +71,13 @@ struct RackShare {
   std::uint32_t copy_count = 0;
 };
 
+// What a node implements. Each level includes the earlier ones. The values are part of the wire format: append only.
+enum class FeatureLevel : std::uint32_t {
+  base,                  // Up to version 0.2.0.
+  exact_configurations,  // Never drops a field of a configuration.
+};
+inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::exact_configurations;
+
 struct NodeStatus {
   Member node;
   NodeIntent intent;
@@ -90,6 +97,7 @@ struct NodeStatus {
   std::vector<RackShare> rack_shares;     // Only if the request asks for them.
   std::uint64_t recent_foreground_rate = 0;  // Bytes received per second, since a status of at least 2 s ago.
   std::string version;                       // Of the program. Read it with get_version.
+  FeatureLevel feature_level = FeatureLevel::base;
 };
 
 std::string_view get_state_name(LocalState state);
