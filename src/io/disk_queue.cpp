@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "io/disk_error.h"
 
 namespace fhv {
 namespace {
@@ -19,12 +20,31 @@ constexpr std::size_t kBusyReadCount = 6;
 
 }  // namespace
 
-std::int64_t DiskOperation::execute_blocking() const {
-  const auto count = static_cast<int>(vectors.size());
-  const auto position = static_cast<off_t>(offset);
+std::optional<std::int64_t> DiskOperation::record_result(std::int64_t call_result) {
+  if (call_result < 0) {
+    if (classify_disk_error(static_cast<int>(-call_result)) == DiskErrorKind::interrupted) return std::nullopt;
+    // A direct read that has reached the unaligned end of a file cannot continue there.
+    return kind == Kind::read && call_result == -EINVAL && transferred_size > 0 ? transferred_size : call_result;
+  }
+  transferred_size += call_result;
+  offset += call_result;
+  auto remainder = static_cast<std::size_t>(call_result);
+  auto next = vectors.begin();
+  for (; next != vectors.end() && next->iov_len <= remainder; ++next) remainder -= next->iov_len;
+  if (next == vectors.end()) return transferred_size;
+  if (call_result == 0) return kind == Kind::read ? transferred_size : -EIO;
+  *next = {static_cast<char*>(next->iov_base) + remainder, next->iov_len - remainder};
+  vectors.erase(vectors.begin(), next);
+  return std::nullopt;
+}
+
+std::int64_t DiskOperation::execute_blocking() {
   const auto transfer = kind == Kind::read ? ::preadv2 : ::pwritev2;
-  const std::int64_t value = transfer(descriptor, vectors.data(), count, position, flags);
-  return value < 0 ? -errno : value;
+  for (;;) {
+    const std::int64_t size =
+        transfer(descriptor, vectors.data(), static_cast<int>(vectors.size()), static_cast<off_t>(offset), flags);
+    if (const auto total = record_result(size < 0 ? -errno : size)) return *total;
+  }
 }
 
 std::unique_ptr<DiskQueue> DiskQueue::create() {
@@ -60,19 +80,23 @@ DiskQueue::~DiskQueue() {
 int DiskQueue::get_descriptor() const { return ring_->ring_fd; }
 
 void DiskQueue::enqueue(std::unique_ptr<DiskOperation> operation) {
-  if (io_uring_sq_space_left(ring_.get()) == 0) submit_pending();
-  io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
   const bool is_read = operation->kind == DiskOperation::Kind::read;
-  const auto prepare = is_read ? io_uring_prep_readv2 : io_uring_prep_writev2;
-  prepare(entry, operation->descriptor, operation->vectors.data(), operation->vectors.size(), operation->offset,
-          operation->flags);
+  prepare_entry(std::move(operation));
   // A lone read has nothing to be batched with, and the disk then works while the pass sends its messages.
   const bool is_urgent = is_read && operation_count_ == 0;
   read_count_ += is_read;
   has_pending_write_ |= !is_read;
-  io_uring_sqe_set_data(entry, operation.release());
   ++operation_count_;
   if (is_urgent) submit_pending();
+}
+
+void DiskQueue::prepare_entry(std::unique_ptr<DiskOperation> operation) {
+  if (io_uring_sq_space_left(ring_.get()) == 0) submit_pending();
+  io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
+  const auto prepare = operation->kind == DiskOperation::Kind::read ? io_uring_prep_readv2 : io_uring_prep_writev2;
+  prepare(entry, operation->descriptor, operation->vectors.data(), operation->vectors.size(), operation->offset,
+          operation->flags);
+  io_uring_sqe_set_data(entry, operation.release());
 }
 
 void DiskQueue::submit_batch() {
@@ -94,9 +118,15 @@ bool DiskQueue::reap_completions() {
   const std::size_t initial_count = operation_count_;
   io_uring_cqe* completion = nullptr;
   while (has_operations() && io_uring_peek_cqe(ring_.get(), &completion) == 0) {
-    const std::unique_ptr<DiskOperation> operation(static_cast<DiskOperation*>(io_uring_cqe_get_data(completion)));
-    operation->result.set_value(completion->res);
+    std::unique_ptr<DiskOperation> operation(static_cast<DiskOperation*>(io_uring_cqe_get_data(completion)));
+    const std::optional<std::int64_t> total = operation->record_result(completion->res);
     io_uring_cqe_seen(ring_.get(), completion);
+    if (!total) {
+      prepare_entry(std::move(operation));
+      submit_pending();
+      continue;
+    }
+    operation->result.set_value(*total);
     --operation_count_;
     read_count_ -= operation->kind == DiskOperation::Kind::read;
   }

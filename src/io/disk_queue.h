@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <memory>
+#include <optional>
 
 #include "base/bytes.h"
 #include "io/future.h"
@@ -20,9 +21,13 @@ struct DiskOperation {
   ByteChain buffers;
   std::vector<iovec> vectors;  // Point into `buffers`.
   Future<std::int64_t> result;
+  std::int64_t transferred_size = 0;  // By the system calls so far. `offset` and `vectors` describe the rest.
 
-  // Returns the system call's result, or -errno.
-  std::int64_t execute_blocking() const;
+  // Takes the result of one system call, or -errno. Returns nullopt if the operation needs another call, which is so
+  // after a short or interrupted one. Otherwise returns the total size, or -errno. Only a read can end short.
+  std::optional<std::int64_t> record_result(std::int64_t call_result);
+  // Returns the final value of record_result.
+  std::int64_t execute_blocking();
 };
 
 // Runs disk operations through one io_uring. The destructor waits for those in progress.
@@ -41,11 +46,13 @@ class DiskQueue {
   // The same, but keeps reads back while more than as many are in progress, since a submission costs a virtual machine
   // about as much as the rest of a read.
   void submit_batch();
-  // Sets the results of the completed operations, with no system call. Returns true if there were any.
+  // Sets the results of the completed operations, and resubmits the unfinished ones. Returns true if there were any.
   bool reap_completions();
   bool has_operations() const { return operation_count_ > 0; }
 
  private:
+  void prepare_entry(std::unique_ptr<DiskOperation> operation);
+
   std::unique_ptr<io_uring> ring_;
   std::size_t operation_count_ = 0;
   std::size_t read_count_ = 0;  // Pending or in progress.

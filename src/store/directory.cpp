@@ -11,16 +11,22 @@
 #include <charconv>
 
 #include "base/log.h"
+#include "base/try.h"
+#include "store/index_schema.h"
 
 namespace fhv::store {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::uint64_t kFormatVersion = 2;
 constexpr std::array<char, 8> kMagic = {'f', 'h', 'v', 's', 't', 'o', 'r', 'e'};
 constexpr const char* kFormatName = "format";
 constexpr const char* kPendingFormatName = "format.new";
+// Unlike kPendingFormatName, it does not permit formatting if the format file is missing.
+constexpr const char* kUpdatedFormatName = "format.update";
+// The format file holds its contents twice, in different blocks.
+constexpr std::array<std::uint64_t, 2> kFormatOffsets = {0, 2 * kBlockSize};
 constexpr const char* kIndexName = "index";
 constexpr const char* kSegmentsName = "segments";
 constexpr const char* kReserveName = "reserve";
@@ -47,17 +53,6 @@ bool is_present(const fs::path& path) { return ::access(path.c_str(), F_OK) == 0
 Status check_error_code(const std::error_code& code, std::string_view operation, const fs::path& path) {
   if (code) return make_system_error(code.value(), fmt::format("{} {}", operation, path.string()));
   return {};
-}
-
-Status rename_file(const fs::path& source, const fs::path& target) {
-  std::error_code code;
-  fs::rename(source, target, code);
-  return check_error_code(code, "rename", source);
-}
-
-Status sync_path(const fs::path& path, int flags = 0) {
-  const auto file = File::open(path, O_RDONLY | flags);
-  return file ? (*file)->sync() : std::unexpected(file.error());
 }
 
 // Creates `path` and its missing ancestors, and syncs the parent of each.
@@ -89,11 +84,22 @@ std::string find_foreign_entry(const fs::path& directory) {
 Status write_format_file(const fs::path& path, const Layout& layout) {
   FormatFile contents{.layout = layout};
   contents.checksum = contents.compute_checksum();
-  const auto file = File::open(path, O_WRONLY | O_CREAT | O_TRUNC);
-  if (!file) return std::unexpected(file.error());
-  const ssize_t written = ::write((*file)->get_descriptor(), &contents, sizeof contents);
-  if (written != sizeof contents) return (*file)->describe_failure(written < 0 ? errno : ENOSPC, "write");
-  return (*file)->sync();
+  FHV_TRY_VALUE(return, file, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
+  for (const std::uint64_t offset : kFormatOffsets) FHV_TRY(return, file->write_data(offset, view_object(contents)));
+  return file->sync();
+}
+
+Result<FormatFile> read_format_copy(const File& file, std::uint64_t offset) {
+  FormatFile contents;
+  FHV_TRY(return, file.read_with_retries(offset, {reinterpret_cast<char*>(&contents), sizeof contents}));
+  if (contents.checksum != contents.compute_checksum() || !is_valid_segment_size(contents.layout.segment_size)) {
+    return make_error(ErrorCode::corrupt, "{} is truncated or has a checksum mismatch", file.get_path().string());
+  }
+  if (contents.version > kFormatVersion) {
+    return make_error(ErrorCode::unsupported, "{} has store format version {}, but this program reads only up to {}",
+                      file.get_path().string(), contents.version, kFormatVersion);
+  }
+  return contents;
 }
 
 }  // namespace
@@ -106,13 +112,14 @@ Result<Directory> Directory::open(const DiskStoreOptions& options, const IndexFo
   if (status) status = directory.lock();
   directory.is_new_ = !is_present(directory.path_ / kFormatName);
   if (status && directory.is_new_) status = directory.format(options, format_index);
-  if (status) status = directory.read_format_file();
   if (status && directory.get_available_bytes() < kStartupSpace) status = directory.resize_reserve_file(0);
+  if (status) status = directory.load_format_file();
   if (status) status = directory.root_->sync();
   if (!status) return std::unexpected(status.error());
   directory.probe_direct_io();
 
   auto segments = File::open(directory.path_ / kSegmentsName, O_RDONLY | O_DIRECTORY);
+  if (!segments && segments.error().code != ErrorCode::not_found) return std::unexpected(segments.error());
   if (!segments) return make_error(ErrorCode::corrupt, "the store is incomplete: {}", segments.error().message);
   directory.segments_ = std::move(*segments);
   return directory;
@@ -164,35 +171,40 @@ Status Directory::format(const DiskStoreOptions& options, const IndexFormatter& 
   return status;
 }
 
-Status Directory::read_format_file() {
+// Rewrites the file if it has an earlier version or a damaged copy. Format 2 reads all of format 1, so nothing else has
+// to change at once.
+Status Directory::load_format_file() {
   const fs::path path = path_ / kFormatName;
-  const auto file = File::open(path, O_RDONLY);
-  if (!file) return std::unexpected(file.error());
-  FormatFile contents;
-  const ssize_t size = ::read((*file)->get_descriptor(), &contents, sizeof contents);
-  if (size < 0) return (*file)->describe_failure(errno, "read");
-  if (contents.magic == kMagic && contents.version != kFormatVersion) {
-    return make_error(ErrorCode::unsupported, "{} has store format version {}, but this program reads only version {}",
-                      path.string(), contents.version, kFormatVersion);
-  }
-  if (size != sizeof contents || contents.checksum != contents.compute_checksum() ||
-      !is_valid_segment_size(contents.layout.segment_size)) {
-    return make_error(ErrorCode::corrupt, "{} is truncated or has a checksum mismatch", path.string());
-  }
+  FHV_TRY_VALUE(return, file, File::open(path, O_RDONLY));
+  const Result<FormatFile> first = read_format_copy(*file, kFormatOffsets[0]);
+  const Result<FormatFile> second = read_format_copy(*file, kFormatOffsets[1]);
+  FHV_TRY_VALUE(return, contents, is_corrupt(first) ? second : first);
   layout_ = contents.layout;
-  return {};
+  if (first && second && contents.version == kFormatVersion) return {};
+  log_message(LogLevel::info, "rewriting {}, which has version {}, with two intact copies of version {}", path.string(),
+              contents.version, kFormatVersion);
+  FHV_TRY(return, write_format_file(path_ / kUpdatedFormatName, layout_));
+  return rename_file(path_ / kUpdatedFormatName, path);
 }
 
 void Directory::probe_direct_io() {
   const auto file = File::open(path_ / kFormatName, O_RDONLY | O_DIRECT);
   const Bytes buffer = Bytes::allocate(kBlockSize, kBlockSize);
   for (const std::uint64_t alignment : {kFrameSize, kBlockSize}) {
-    if (!file || ::pread((*file)->get_descriptor(), buffer.mutable_data(), alignment, 0) < 0) continue;
+    if (!file || !(*file)->read_with_retries(0, {buffer.mutable_data(), alignment})) continue;
     segment_flags_ = O_DIRECT;
     read_alignment_ = alignment;
     return;
   }
   log_message(LogLevel::info, "the file system of {} refuses O_DIRECT; using buffered I/O", path_.string());
+}
+
+Status Directory::check_device() const {
+  FHV_TRY_VALUE(return, file, File::open(path_ / kFormatName, O_RDONLY | segment_flags_));
+  const Bytes buffer = Bytes::allocate(kBlockSize, kBlockSize);
+  const Result<std::size_t> size = file->read_once(0, {buffer.mutable_data(), buffer.size()});
+  if (!size) return make_error(ErrorCode::io_error, "the disk does not answer: {}", size.error().message);
+  return {};
 }
 
 fs::path Directory::get_index_path() const { return path_ / kIndexName; }
@@ -227,7 +239,7 @@ Result<SegmentFile> Directory::create_segment(SegmentId segment, std::optional<S
                                               bool should_allocate) const {
   // If the rename fails, a new file serves as well, and the next start deletes the old one.
   if (recycled) std::ignore = rename_file(get_segment_path(*recycled), get_segment_path(segment));
-  const auto file = File::open(get_segment_path(segment), O_RDWR | O_CREAT | segment_flags_);
+  const auto file = File::open_essential(get_segment_path(segment), O_RDWR | O_CREAT | segment_flags_);
   if (!file) return std::unexpected(file.error());
   const int descriptor = (*file)->get_descriptor();
   const auto size = static_cast<off_t>(layout_.segment_size);

@@ -30,6 +30,8 @@ class Directory {
   std::filesystem::path get_segment_path(SegmentId segment) const;
   // Returns 0 if the file system does not answer.
   std::uint64_t get_available_bytes() const;
+  // Fails with `io_error` if the device cannot read the format file either, so that other read errors prove no damage.
+  Status check_device() const;
 
   // Returns the ids in ascending order.
   Result<std::vector<SegmentId>> list_segments() const;
@@ -45,7 +47,7 @@ class Directory {
  private:
   Status lock();
   Status format(const DiskStoreOptions& options, const IndexFormatter& format_index) const;
-  Status read_format_file();
+  Status load_format_file();
   void probe_direct_io();
 
   std::filesystem::path path_;

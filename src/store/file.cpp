@@ -1,21 +1,127 @@
 #include "store/file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <mutex>
+#include <thread>
+
 #include "base/log.h"
+#include "base/try.h"
+#include "io/descriptor.h"
+#include "io/disk_error.h"
+#include "io/disk_queue.h"
 
 namespace fhv::store {
+namespace {
 
-Result<std::shared_ptr<File>> File::open(const std::filesystem::path& path, int flags) {
-  const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0600);
-  if (descriptor >= 0) return std::make_shared<File>(descriptor, path);
-  if (errno == ENOENT) return make_error(ErrorCode::not_found, "{} does not exist", path.string());
-  const int error_number = errno;
-  return make_system_error(error_number, "open " + path.string());
+// Descriptors that are held only to be closed when connections have taken all others. Thread-safe.
+class DescriptorReserve {
+ public:
+  // It is never destroyed, since RocksDB's threads can close files while the process exits.
+  static DescriptorReserve& get_instance() {
+    static auto* const reserve = new DescriptorReserve;
+    return *reserve;
+  }
+
+  // Returns the descriptor, or -errno.
+  int open_file(const char* path, int flags, bool is_essential) {
+    int result = open_once(path, flags);
+    if (result >= 0 || !is_essential) return result;
+    const std::lock_guard lock(mutex_);
+    while (result < 0 && classify_disk_error(-result) == DiskErrorKind::exhausted && !descriptors_.empty()) {
+      descriptors_.pop_back();
+      result = open_once(path, flags);
+    }
+    return result;
+  }
+
+  void refill() {
+    const std::lock_guard lock(mutex_);
+    while (descriptors_.size() < kReservedCount) {
+      UniqueDescriptor descriptor(::open("/", O_PATH | O_CLOEXEC));
+      if (!descriptor) return;
+      descriptors_.push_back(std::move(descriptor));
+    }
+  }
+
+ private:
+  // Covers the files of a checkpoint and a compaction, and the next segment of each stream.
+  static constexpr std::size_t kReservedCount = 16;
+
+  DescriptorReserve() { refill(); }
+
+  static int open_once(const char* path, int flags) {
+    const int descriptor = TEMP_FAILURE_RETRY(::open(path, flags | O_CLOEXEC, 0600));
+    return descriptor < 0 ? -errno : descriptor;
+  }
+
+  std::mutex mutex_;
+  std::vector<UniqueDescriptor> descriptors_;
+};
+
+Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, int flags, bool is_essential) {
+  const int result = DescriptorReserve::get_instance().open_file(path.c_str(), flags, is_essential);
+  if (result >= 0) return std::make_shared<File>(result, path);
+  if (result == -ENOENT) return make_error(ErrorCode::not_found, "{} does not exist", path.string());
+  return make_system_error(-result, "open " + path.string());
 }
 
-File::~File() { ::close(descriptor_); }
+std::int64_t transfer_data(DiskOperation::Kind kind, int descriptor, std::uint64_t offset, std::span<char> data) {
+  if (data.empty()) return 0;
+  return DiskOperation{
+      .kind = kind, .descriptor = descriptor, .offset = offset, .vectors = {{data.data(), data.size()}}}
+      .execute_blocking();
+}
+
+}  // namespace
+
+Result<std::shared_ptr<File>> File::open(const std::filesystem::path& path, int flags) {
+  return open_file(path, flags, /*is_essential=*/false);
+}
+
+Result<std::shared_ptr<File>> File::open_essential(const std::filesystem::path& path, int flags) {
+  return open_file(path, flags, /*is_essential=*/true);
+}
+
+File::~File() {
+  ::close(descriptor_);
+  DescriptorReserve::get_instance().refill();
+}
+
+Result<std::uint64_t> File::get_size() const {
+  struct stat status{};
+  if (::fstat(descriptor_, &status) != 0) return describe_failure(errno, "stat");
+  return status.st_size;
+}
+
+Result<std::size_t> File::read_once(std::uint64_t offset, std::span<char> output) const {
+  const std::int64_t size = transfer_data(DiskOperation::Kind::read, descriptor_, offset, output);
+  std::ranges::fill(output.subspan(std::max<std::int64_t>(size, 0)), 0);
+  if (size >= 0) return size;
+  const int error_number = static_cast<int>(-size);
+  Error error = describe_failure(error_number, fmt::format("read at offset {} of", offset)).error();
+  if (classify_disk_error(error_number) == DiskErrorKind::media) error.code = ErrorCode::corrupt;
+  return std::unexpected(std::move(error));
+}
+
+Result<std::size_t> File::read_with_retries(std::uint64_t offset, std::span<char> output) const {
+  Result<std::size_t> size = read_once(offset, output);
+  for (const Duration delay : kReadRetryDelays) {
+    if (!is_corrupt(size)) break;
+    std::this_thread::sleep_for(delay);
+    size = read_once(offset, output);
+  }
+  return size;
+}
+
+Status File::write_data(std::uint64_t offset, std::string_view data) const {
+  const std::int64_t size =
+      transfer_data(DiskOperation::Kind::write, descriptor_, offset, {const_cast<char*>(data.data()), data.size()});
+  if (size < 0) return describe_failure(static_cast<int>(-size), "write");
+  return {};
+}
 
 Status File::sync() const {
   if (::fsync(descriptor_) != 0) return describe_failure(errno, "fsync");
@@ -29,6 +135,17 @@ std::unexpected<Error> File::describe_failure(int error_number, std::string_view
 Bytes attach_file(Bytes buffer, std::shared_ptr<File> file) {
   const auto owner = std::make_shared<std::pair<Bytes, std::shared_ptr<File>>>(std::move(buffer), std::move(file));
   return {owner, owner->first.mutable_data(), owner->first.size()};
+}
+
+Status rename_file(const std::filesystem::path& source, const std::filesystem::path& target) {
+  if (::rename(source.c_str(), target.c_str()) == 0) return {};
+  const int error_number = errno;
+  return make_system_error(error_number, "rename " + source.string());
+}
+
+Status sync_path(const std::filesystem::path& path, int flags) {
+  FHV_TRY_VALUE(return, file, File::open_essential(path, O_RDONLY | flags));
+  return file->sync();
 }
 
 void terminate_process(const Error& error) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <span>
 
 #include "store/result.h"
 
@@ -12,12 +13,22 @@ class File {
  public:
   // A missing file is reported as `not_found`.
   static Result<std::shared_ptr<File>> open(const std::filesystem::path& path, int flags);
+  // The same for a file without which the store cannot continue. At the descriptor limit it uses a reserved descriptor.
+  static Result<std::shared_ptr<File>> open_essential(const std::filesystem::path& path, int flags);
   File(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {}
   File(const File&) = delete;
   File& operator=(const File&) = delete;
   ~File();
 
   int get_descriptor() const { return descriptor_; }
+  const std::filesystem::path& get_path() const { return path_; }
+  Result<std::uint64_t> get_size() const;
+  // Fills `output` with one attempt, and with zeros beyond the end of the file. Returns the count of bytes before that
+  // end. Only DiskErrorKind::media fails with `corrupt`.
+  Result<std::size_t> read_once(std::uint64_t offset, std::span<char> output) const;
+  // The same, but retries a media error after each of kReadRetryDelays.
+  Result<std::size_t> read_with_retries(std::uint64_t offset, std::span<char> output) const;
+  Status write_data(std::uint64_t offset, std::string_view data) const;
   Status sync() const;
   // Returns the error "<operation> <path>: <strerror>".
   std::unexpected<Error> describe_failure(int error_number, std::string_view operation) const;
@@ -29,6 +40,15 @@ class File {
 
 // Returns `buffer` with shared ownership of `file`, so that the descriptor stays open during asynchronous I/O.
 Bytes attach_file(Bytes buffer, std::shared_ptr<File> file);
+
+Status rename_file(const std::filesystem::path& source, const std::filesystem::path& target);
+// Opens `path` for reading, with the additional `flags`, and syncs it.
+Status sync_path(const std::filesystem::path& path, int flags = 0);
+
+template <typename T>
+bool is_corrupt(const Result<T>& result) {
+  return !result && result.error().code == ErrorCode::corrupt;
+}
 
 // Logs `error` and exits: after a failed write, neither the page cache nor a retry can be trusted (R14).
 [[noreturn]] void terminate_process(const Error& error);

@@ -1,5 +1,7 @@
 // Bit flips, torn writes and lost files (F23).
 
+#include <xxhash.h>
+
 #include <fstream>
 
 #include "store_fixture.h"
@@ -163,15 +165,30 @@ TEST_F(DamageTest, FailsReadsOfAMissingSegment) {
   EXPECT_EQ(read_extent({0, 0, 100}).error().code, ErrorCode::corrupt);
 }
 
-TEST_F(DamageTest, RefusesALaterFormatVersionAndADamagedFormatFile) {
+TEST_F(DamageTest, RefusesALaterFormatVersion) {
   store_.reset();
-  const auto overwrite_byte = [&](std::streamoff offset, char value) {
-    std::fstream(options_.directory / "format", std::ios::in | std::ios::out).seekp(offset).put(value);
-  };
-  overwrite_byte(8, 2);
+  std::fstream file(options_.directory / "format", std::ios::in | std::ios::out | std::ios::binary);
+  std::array<std::uint64_t, 5> fields{};
+  file.read(reinterpret_cast<char*>(fields.data()), sizeof fields);
+  ++fields[1];
+  fields[4] = XXH3_64bits(fields.data(), 4 * sizeof fields[0]);
+  file.seekp(0).write(reinterpret_cast<const char*>(fields.data()), sizeof fields).flush();
   EXPECT_EQ(get_open_error(), ErrorCode::unsupported);
-  overwrite_byte(8, 1);
-  overwrite_byte(18, 8);
+}
+
+TEST_F(DamageTest, RestoresEitherCopyInTheFormatFileAndRefusesTheLossOfBoth) {
+  put_synced_metadata("a");
+  const auto damage_copy = [&](std::streamoff offset) {
+    store_.reset();
+    std::fstream(options_.directory / "format", std::ios::in | std::ios::out).seekp(offset + 8).put(100);
+  };
+  for (const std::streamoff offset : {0, 8192, 0}) {
+    damage_copy(offset);
+    open_store();
+    EXPECT_EQ(list_metadata_keys(), "a");
+  }
+  damage_copy(0);
+  damage_copy(8192);
   EXPECT_EQ(get_open_error(), ErrorCode::corrupt);
 }
 
