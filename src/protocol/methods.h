@@ -37,6 +37,8 @@ enum class Method : std::uint16_t {
   confirm_records,
   get_file_digests,
   report_commit,
+  compare_index,
+  release_copy,
 };
 
 // Names what a request is meant for. The receiver checks all three fields (F06).

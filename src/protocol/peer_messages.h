@@ -153,6 +153,7 @@ struct ForwardRequest {
   std::vector<Mutation> mutations;
   // The prepare step: succeeds once the destination holds everything up to this sequence on stable storage.
   std::optional<Sequence> final_sequence;
+  std::optional<std::uint64_t> checksum;  // Of `mutations`. Version 0.2 sends none.
 };
 
 struct SplitChangesReply {
@@ -178,6 +179,7 @@ struct PullChangesReply {
   // If not 0, batch.changes is empty, and staged_size bytes from encode_changes wait at the source to be fetched.
   std::uint64_t staged_id = 0;
   std::uint64_t staged_size = 0;
+  std::optional<std::uint64_t> checksum;  // Of the batch with all its changes. Version 0.2 sends none.
 };
 
 struct PullChangesRequest {
@@ -187,6 +189,7 @@ struct PullChangesRequest {
   ChangeRange range;
   std::uint64_t max_bytes = 0;
   bool may_stage = false;
+  bool accepts_lost_extents = false;  // Otherwise unreadable extent data fails the pull with `corrupt`.
 };
 
 // One volume's transfer from one source, as the pacers of both links see it.
@@ -242,6 +245,36 @@ struct DigestRequest {
   using Reply = DigestReply;
   Target target;
   ChangeRange range;
+  bool is_scrub = false;  // The sender continues after damage, so the receiver need not check the rest of its copy.
+};
+
+struct AddressRange {
+  Address start;
+  Address end;
+  bool operator==(const AddressRange&) const = default;
+};
+
+struct CompareIndexReply {
+  Address next;                       // The reply covers the range up to here.
+  std::uint64_t digest = 0;           // Of the live keys and extent ranges stamped up to range.through.
+  std::vector<AddressRange> changed;  // What is stamped later, in address order.
+};
+
+// To a node that has applied range.through or more. It reads no extent data.
+struct CompareIndexRequest {
+  static constexpr Method kMethod = Method::compare_index;
+  using Reply = CompareIndexReply;
+  Target target;
+  ChangeRange range;
+};
+
+// From a superseded copy to each current one. Succeeds once the receiver no longer needs the sender's data (R6), and
+// fails with `busy` while it checks that.
+struct ReleaseCopyRequest {
+  static constexpr Method kMethod = Method::release_copy;
+  using Reply = EmptyReply;
+  Target target;
+  Member sender;
 };
 
 }  // namespace fhv

@@ -30,9 +30,10 @@ Bytes encode_copy(const Copy& copy) {
 
 bool is_valid_operation(const Operation& operation) {
   if (operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key) return true;
-  const bool is_punch = operation.type == Operation::Type::punch_extent;
-  const std::uint64_t length = is_punch ? operation.length : get_extent_size(operation);
-  return (is_punch || (operation.type == Operation::Type::write_extent && length <= kMaxMutationSize)) &&
+  const bool has_no_data =
+      operation.type == Operation::Type::punch_extent || operation.type == Operation::Type::lose_extent;
+  const std::uint64_t length = has_no_data ? operation.length : get_extent_size(operation);
+  return (has_no_data || (operation.type == Operation::Type::write_extent && length <= kMaxMutationSize)) &&
          operation.offset <= kMaxObjectSize && length <= kMaxObjectSize - operation.offset;
 }
 

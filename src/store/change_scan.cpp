@@ -148,16 +148,27 @@ struct PlanBuilder {
     return copy;
   }
 
-  void add_extent(const Extent& extent) {
+  void list_extent(const Extent& extent) {
     const auto& [object, offset, length] = extent.range;
     const auto type = extent.is_allocated() ? Operation::Type::write_extent : Operation::Type::punch_extent;
     plan.batch.changes.push_back({extent.stamp, {.type = type, .object = object, .offset = offset, .length = length}});
+  }
+
+  void add_extent(const Extent& extent) {
+    list_extent(extent);
     if (!extent.is_allocated()) return;
+    const std::uint64_t length = extent.range.length;
     if (!extent.has_data()) status = make_lost_extent_error(extent.range);
     plan.pieces.push_back({{extent.position, length}, plan.extent_bytes});
     plan.extent_bytes += length;
     remaining_bytes -= length;
   }
+};
+
+// Plans no read, so an extent of any length is listed whole.
+struct ListBuilder : PlanBuilder {
+  std::uint64_t get_remaining_bytes() const { return remaining_bytes == 0 ? 0 : kMaxObjectSize; }
+  void add_extent(const Extent& extent) { list_extent(extent); }
 };
 
 struct ChunkBuilder {
@@ -202,6 +213,14 @@ Result<ChangePlan> plan_changes(ContentIndex& index, const ContentSummary& copy,
   if (!next) return std::unexpected(next.error());
   builder.plan.batch.next = std::move(*next);
   return make_result(builder.status, std::move(builder.plan));
+}
+
+Result<ChangeBatch> list_changes(ContentIndex& index, const ContentSummary& copy, const ChangeRange& range,
+                                 std::size_t max_bytes) {
+  ListBuilder builder{{.remaining_bytes = std::max<std::size_t>(max_bytes, 1)}};
+  Result<Address> next = ChangeScan(index, copy, range, builder).run();
+  if (!next) return std::unexpected(next.error());
+  return ChangeBatch{std::move(builder.plan.batch.changes), std::move(*next)};
 }
 
 Result<std::vector<ChangeChunk>> split_changes(ContentIndex& index, const ContentSummary& copy,

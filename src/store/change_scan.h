@@ -12,9 +12,11 @@ struct ChangePlan {
   std::uint64_t extent_bytes = 0;
 };
 
-// These implement Store::read_changes and Store::split_changes on the index.
+// These implement Store::read_changes, list_changes and split_changes on the index.
 Result<ChangePlan> plan_changes(ContentIndex& index, const ContentSummary& copy, const ChangeRange& range,
                                 std::size_t max_bytes);
+Result<ChangeBatch> list_changes(ContentIndex& index, const ContentSummary& copy, const ChangeRange& range,
+                                 std::size_t max_bytes);
 Result<std::vector<ChangeChunk>> split_changes(ContentIndex& index, const ContentSummary& copy,
                                                const ChangeRange& range, std::size_t chunk_bytes,
                                                std::size_t max_count);

@@ -32,7 +32,9 @@ void ContentIndex::store_operation(ContentSummary& copy, DeferredPunches& punche
       return store_key(copy, operation, stamp);
     case Operation::Type::write_extent:
       extent.range.length = get_extent_size(operation);
-      extent.position = data_position;
+      [[fallthrough]];
+    case Operation::Type::lose_extent:
+      extent.position = operation.type == Operation::Type::lose_extent ? Extent::kLost : data_position;
       if (!punches.is_empty()) copy.allocated_bytes += punches.complete_range(extents_, copy.id, extent.range);
       copy.allocated_bytes += extents_.store_extent(copy.id, extent);
       break;

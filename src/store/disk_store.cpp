@@ -144,6 +144,10 @@ class DiskStore final : public Store {
                                                                 range, max_bytes)));
   }
 
+  Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
+    return store::list_changes(index_, prepare_read(volume, get_extent_range(range)), range, max_bytes);
+  }
+
   Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range, std::size_t chunk_bytes,
                                                  std::size_t max_count) override {
     return store::split_changes(index_, prepare_read(volume, get_extent_range(range)), range, chunk_bytes, max_count);

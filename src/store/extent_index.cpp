@@ -30,7 +30,7 @@ std::int64_t ExtentIndex::store_prefix(CopyId copy, Extent& remainder, std::size
     deletion_count = 0;
   };
   for (const Extent& existing : covered) {
-    if (existing.stamp > extent.stamp) {
+    if (existing.stamp > extent.stamp || (existing.stamp == extent.stamp && extent.position == Extent::kLost)) {
       store_up_to(existing.range.offset);
       stored_end = existing.get_end();
       continue;

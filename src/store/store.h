@@ -24,12 +24,13 @@ inline constexpr std::size_t kMaxMutationSize = 40 * kMiB;
 inline constexpr std::uint64_t kMaxObjectSize = 1ULL << 63;  // Bounds offset + length.
 
 struct Operation {
-  enum class Type : std::uint8_t { put_key, delete_key, write_extent, punch_extent };
+  // lose_extent occurs only in a Change. It stands for allocated bytes that are unreadable at its source.
+  enum class Type : std::uint8_t { put_key, delete_key, write_extent, punch_extent, lose_extent };
   Type type = Type::put_key;
   std::string key;
   std::uint64_t object = 0;
   std::uint64_t offset = 0;
-  std::uint64_t length = 0;  // punch_extent only. The cost of a punch depends on the data it removes, not on this.
+  std::uint64_t length = 0;  // Of an extent without `data`. The cost of a punch depends on the data it removes.
   Bytes data;                // The value, or the extent's bytes.
 };
 
@@ -152,6 +153,7 @@ class Store {
   // that started before the horizon was raised is in progress.
   virtual void raise_tombstone_horizon(VolumeId volume, Sequence horizon) = 0;
   // Stores each change wherever the existing stamp is not higher; an equal stamp is replaced, which repairs corruption.
+  // A lose_extent replaces only lower stamps, and its bytes then read as `corrupt`.
   // It counts as a modification from the moment the result is ready, and is discarded if drop is called before that.
   virtual Future<Done> merge(VolumeId volume, std::vector<Change> changes) = 0;
   // Resets the copy to an empty CopyState. Space is reclaimed in the background.
@@ -167,10 +169,12 @@ class Store {
   // Returns the first `max_count` maximal allocated ranges within `range`.
   virtual Result<std::vector<ExtentRange>> list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) = 0;
 
-  // Both bound the index entries that they examine, so they can stop early, even with no change, but always advance.
+  // These bound the index entries that they examine, so they can stop early, even with no change, but always advance.
   // Yields about `max_bytes` of changes; the limit is exceeded by at most one key and value.
   virtual Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range,
                                                    std::size_t max_bytes) = 0;
+  // The same from the index alone: each write_extent has `length` instead of `data`, and does not count in `max_bytes`.
+  virtual Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) = 0;
   // Splits a prefix of `range` into 1 to `max_count` chunks of about `chunk_bytes` each, without reading extent data.
   // A chunk of small keys can be smaller.
   virtual Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range,

@@ -36,7 +36,7 @@ constexpr auto kChecks =
                 InformRequest, GetMetricsRequest, GetFileDigestsRequest, ProbeRequest, ExchangeRequest,
                 StartGenerationRequest, ReplicateRequest, ConfirmRequest, SubscribeRequest, ForwardRequest,
                 SplitChangesRequest, PullChangesRequest, DigestRequest, FetchFragmentRequest, HoldFlowsRequest,
-                ConfirmRecordsRequest, ReportCommitRequest>();
+                ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest, ReleaseCopyRequest>();
 
 }  // namespace
 }  // namespace fhv

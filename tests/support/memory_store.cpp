@@ -277,6 +277,23 @@ Future<Result<ChangeBatch>> MemoryStore::read_changes(VolumeId volume, const Cha
   return delay_read(std::move(result));
 }
 
+Result<ChangeBatch> MemoryStore::list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) {
+  ChangeRange keys = range, extents = range;
+  keys.end = std::min(range.end, make_extent_address(0, 0));
+  extents.start = std::max(range.start, keys.end);
+  bool has_corruption = false;
+  ChangeBatch batch = select_changes(volume, keys, max_bytes, has_corruption);
+  if (has_corruption) return make_corruption_error(volume);
+  if (batch.next < keys.end) return batch;
+  ChangeBatch listed = select_changes(volume, extents, kMaxObjectSize, has_corruption);
+  for (Change& change : listed.changes) {
+    if (!is_tombstone(change.operation)) change.operation.length = std::exchange(change.operation.data, {}).size();
+    batch.changes.push_back(std::move(change));
+  }
+  batch.next = std::move(listed.next);
+  return batch;
+}
+
 Result<std::vector<ChangeChunk>> MemoryStore::split_changes(VolumeId volume, const ChangeRange& range,
                                                             std::size_t chunk_bytes, std::size_t max_count) {
   FHV_CHECK(max_count > 0);

@@ -69,6 +69,7 @@ class MemoryStore final : public Store {
   Future<Result<Bytes>> read_extent(VolumeId volume, ExtentRange range) override;
   Result<std::vector<ExtentRange>> list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) override;
   Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override;
+  Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override;
   Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range, std::size_t chunk_bytes,
                                                  std::size_t max_count) override;
 

@@ -67,7 +67,13 @@ void StampedContent::split_extent_at(const Address& address) {
   insert_entry({clip_extent_change(entry.change, address.offset, end.offset), entry.is_corrupt});
 }
 
-void StampedContent::store_change(const Change& change) {
+void StampedContent::store_change(const Change& original) {
+  const bool is_lost = original.operation.type == Operation::Type::lose_extent;
+  Change change = original;
+  if (is_lost) {
+    change.operation.type = Operation::Type::write_extent;
+    change.operation.data = Bytes::allocate_zeroed(std::exchange(change.operation.length, 0));
+  }
   const Address start = get_start_address(change.operation);
   if (is_key_operation(change.operation)) {
     if (const auto existing = entries_.find(start); existing != entries_.end()) {
@@ -83,10 +89,11 @@ void StampedContent::store_change(const Change& change) {
   split_extent_at(end);
   std::uint64_t unwritten_offset = start.offset;
   const auto write_until = [&](std::uint64_t offset) {
-    if (unwritten_offset < offset) insert_entry({clip_extent_change(change, unwritten_offset, offset)});
+    if (unwritten_offset < offset) insert_entry({clip_extent_change(change, unwritten_offset, offset), is_lost});
   };
   for (auto position = entries_.lower_bound(start); position != entries_.end() && position->first < end;) {
-    if (position->second.change.sequence <= change.sequence) {
+    if (const Sequence stamp = position->second.change.sequence;
+        stamp < change.sequence || (stamp == change.sequence && !is_lost)) {
       position = erase_entry(position);
       continue;
     }
