@@ -46,7 +46,8 @@ S3Status parse_expected_checksum(const S3Request& request, BodyFormat& format) {
 
 }  // namespace
 
-S3Result<BodyFormat> parse_body_format(const S3Request& request, std::string_view payload_hash) {
+S3Result<BodyFormat> parse_body_format(const S3Request& request, std::string_view payload_hash,
+                                       bool has_object_checksum) {
   BodyFormat format{.size = request.http->content_length};
   FHV_TRY(return, parse_payload_hash(payload_hash, format));
   if (format.is_chunked) {
@@ -67,7 +68,9 @@ S3Result<BodyFormat> parse_body_format(const S3Request& request, std::string_vie
       return make_s3_error(kInvalidDigest, "Content-MD5 must be 16 bytes in base64, but is '{}'.", *text);
     }
   }
-  FHV_TRY(return, parse_expected_checksum(request, format));
+  if (!has_object_checksum || request.find_header("x-amz-trailer")) {
+    FHV_TRY(return, parse_expected_checksum(request, format));
+  }
   return format;
 }
 
@@ -106,10 +109,10 @@ Task<S3Result<Bytes>> BodyReader::read_decoded(std::size_t max_length) {
   co_return buffer.slice(0, buffer.size() - output.size());
 }
 
-Task<S3Result<Bytes>> BodyReader::read_chunk() {
+Task<S3Result<Bytes>> BodyReader::read_chunk(std::size_t max_length) {
   // At the stated size, one more byte is requested to confirm the end.
   const std::uint64_t size = format_.size.value_or(std::numeric_limits<std::uint64_t>::max());
-  const std::size_t max_length = std::clamp<std::uint64_t>(size - received_size_, 1, bucket::kChunkSize);
+  max_length = std::clamp<std::uint64_t>(size - received_size_, 1, max_length);
   FHV_TRY_VALUE(co_return, data, co_await (decoder_ ? read_decoded(max_length) : read_raw(max_length)));
   received_size_ += data.size();
   if (format_.size && (data.empty() ? received_size_ < size : received_size_ > size)) {

@@ -16,14 +16,16 @@ struct BodyFormat {
   bool has_checksum_trailer = false;
 };
 
-S3Result<BodyFormat> parse_body_format(const S3Request& request, std::string_view payload_hash);
+// With `has_object_checksum`, a checksum header is not about the body.
+S3Result<BodyFormat> parse_body_format(const S3Request& request, std::string_view payload_hash,
+                                       bool has_object_checksum = false);
 
 // Reads a request body, and checks its signatures and its length.
 class BodyReader final : public ContentSource {
  public:
   BodyReader(HttpExchange& exchange, BodyFormat format, const Signer& signer);
 
-  Task<S3Result<Bytes>> read_chunk() override;
+  Task<S3Result<Bytes>> read_chunk(std::size_t max_length) override;
   // Compares the digests of the whole body with those that the request stated. Precondition: read_chunk reached the
   // end.
   S3Status verify_digests(const ContentDigests& digests) const;

@@ -9,9 +9,8 @@ namespace fhv::s3 {
 class ContentSource {
  public:
   virtual ~ContentSource() = default;
-  // Yields the next 1 to bucket::kChunkSize bytes. Yields none at the end, and only if the content is complete and
-  // intact.
-  virtual Task<S3Result<Bytes>> read_chunk() = 0;
+  // Yields the next 1 to `max_length` bytes. Yields none at the end, and only if the content is complete and intact.
+  virtual Task<S3Result<Bytes>> read_chunk(std::size_t max_length) = 0;
 };
 
 struct ContentDigests {

@@ -21,13 +21,12 @@ Task<S3Status> Context::send_xml(XmlWriter& writer, HttpResponse response) const
 
 Task<S3Result<std::string>> Context::read_document(bool has_object_checksum) const {
   constexpr std::size_t kMaxDocumentSize = 8 * kMiB;  // 1,000 keys of the greatest length, with every byte escaped.
-  FHV_TRY_VALUE(co_return, format, parse_body_format(request, authentication.payload_hash));
-  if (has_object_checksum && !format.has_checksum_trailer) format.checksum = {};
+  FHV_TRY_VALUE(co_return, format, parse_body_format(request, authentication.payload_hash, has_object_checksum));
   ContentHasher hasher(format.checksum.algorithm);
   BodyReader body(exchange, format, authentication.signer);
   std::string text;
   while (std::max(text.size(), format.size.value_or(0)) <= kMaxDocumentSize) {
-    FHV_TRY_VALUE(co_return, chunk, co_await body.read_chunk());
+    FHV_TRY_VALUE(co_return, chunk, co_await body.read_chunk(bucket::kChunkSize));
     text += chunk.view();
     hasher.update(chunk.view());
     if (!chunk.empty()) continue;

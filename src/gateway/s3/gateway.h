@@ -24,8 +24,6 @@ struct Gateway {
   Client& client;
   const GatewayOptions options;
   Authenticator authenticator{options.cluster_secret};
-  // Every transfer may have one chunk in progress. Those beyond that come from this pool, which bounds memory.
-  std::size_t spare_chunk_count = 96;
   Reclaimer reclaimer;
   VersionChecker version_checker;
 };

@@ -200,7 +200,7 @@ S3Result<Checksum> parse_checksum(const ChecksumNames& names, std::string_view v
                        value);
 }
 
-S3Result<Checksum> parse_checksum_header(const S3Request& request) {
+S3Result<Checksum> parse_checksum_header(const S3Request& request, std::size_t part_count) {
   Checksum result;
   for (const ChecksumNames& names : kChecksums) {
     auto value = request.find_header(names.header);
@@ -209,8 +209,13 @@ S3Result<Checksum> parse_checksum_header(const S3Request& request) {
       return make_s3_error(kInvalidRequest, "The request has both {} and {}; only one checksum is allowed.",
                            get_checksum_names(result.algorithm).header, names.header);
     }
-    FHV_TRY_VALUE(return, checksum, parse_checksum(names, take_token(*value, '-')));
-    result = std::move(checksum);
+    const bool is_composite = part_count != 0 && value->contains('-');
+    FHV_TRY_VALUE(return, checksum, parse_checksum(names, is_composite ? take_token(*value, '-') : *value));
+    if (is_composite && parse_unsigned(*value) != part_count) {
+      return make_s3_error(kBadDigest, "{} has the suffix '-{}', but the object has {} parts.", names.header, *value,
+                           part_count);
+    }
+    result = {checksum.algorithm, std::move(checksum.digest), is_composite};
   }
   return result;
 }

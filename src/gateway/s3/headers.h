@@ -30,8 +30,9 @@ S3Result<std::uint32_t> parse_part_number(const S3Request& request);
 S3Result<ChecksumAlgorithm> parse_checksum_algorithm(const S3Request& request, std::string_view name);
 // Parses the base64 `value` of the header or trailer that `names` describes.
 S3Result<Checksum> parse_checksum(const ChecksumNames& names, std::string_view value);
-// Returns the one x-amz-checksum-<algorithm> header; its algorithm is `none` if there is none.
-S3Result<Checksum> parse_checksum_header(const S3Request& request);
+// Returns the one x-amz-checksum-<algorithm> header; its algorithm is `none` if there is none. It may have the suffix
+// "-<part_count>" unless `part_count` is 0, and is then composite.
+S3Result<Checksum> parse_checksum_header(const S3Request& request, std::size_t part_count = 0);
 
 inline std::string format_etag(std::string_view etag) { return std::string(1, '"').append(etag) += '"'; }
 void add_checksum_header(HttpResponse& response, const Checksum& checksum, std::uint32_t part_count = 0);

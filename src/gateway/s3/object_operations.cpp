@@ -86,10 +86,10 @@ Task<bool> send_chunk(HttpExchange& exchange, Bytes chunk) {
 }
 
 // After the first chunk, a failure can only be reported by closing the connection short of Content-Length.
-Task<> stream_object(Context& context, const ObjectResult& object) {
-  ObjectReader reader(context.bucket, object);
+Task<> stream_object(Context& context, ObjectResult& object) {
+  ObjectReader reader(context.bucket, context.request.key, object);
   while (true) {
-    S3Result<Bytes> chunk = co_await reader.read_chunk();
+    S3Result<Bytes> chunk = co_await reader.read_chunk(bucket::kChunkSize);
     if (!chunk) {
       log_message(LogLevel::warning, "S3 request {} was cut short: {}", context.request_id, chunk.error().message);
       context.exchange.abort_response();
@@ -178,7 +178,7 @@ Task<S3Status> get_object(Context& context) {
     co_return error;
   }
   context.exchange.start_response(describe_object(context, command, object->reply), object->reply.selection.length);
-  if (!object->reply.remainder.empty()) {
+  if (!object->reply.remainder.empty() || object->data.size() > kSmallChunkSize) {
     co_await stream_object(context, *object);
   } else if (!object->data.empty()) {
     co_await send_chunk(context.exchange, std::move(object->data));

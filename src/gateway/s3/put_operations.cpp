@@ -10,6 +10,8 @@ namespace {
 
 using ObjectResult = bucket::ClientResult<bucket::ObjectReply>;
 
+constexpr int kMaxCopyAttempts = 3;
+
 struct Content {
   ContentSource& source;
   std::uint64_t size = 0;
@@ -39,9 +41,16 @@ Task<S3Result<Stored>> publish_content(Context& context, ContentWriter& writer, 
   co_return stored;
 }
 
-Task<S3Result<Stored>> store_object(Context& context, Content content, std::vector<bucket::Header> headers) {
+// With `expected_object`, the content replaces only that object.
+Task<S3Result<Stored>> store_object(Context& context, Content content, std::vector<bucket::Header> headers,
+                                    const bucket::ObjectInfo* expected_object = nullptr) {
   const std::string& key = context.request.key;
   FHV_TRY_VALUE(co_return, condition, parse_write_condition(context.request));
+  if (expected_object != nullptr) {
+    condition.if_unchanged = *expected_object;
+    // An owner of release 0.2 compares only the ETag.
+    if (condition.if_match.value_or("*") == "*") condition.if_match = expected_object->attributes.etag;
+  }
   FHV_TRY(co_return, co_await context.bucket.open_volume());  // Before "100 Continue".
   ContentWriter writer(context.bucket);
   FHV_TRY_VALUE(co_return, stored, co_await write_and_verify(writer, content, {key, content.size, 0, condition}));
@@ -128,19 +137,30 @@ Task<S3Status> copy_object(Context& context) {
   if (request.find_header("x-amz-copy-source-range")) {
     co_return make_s3_error(kInvalidRequest, "x-amz-copy-source-range applies only to the copy of a part.");
   }
-  if (directive == "COPY" && algorithm == ChecksumAlgorithm::none && address.bucket == request.bucket &&
-      address.key == request.key) {
+  const bool is_in_place = address.bucket == request.bucket && address.key == request.key;
+  if (is_in_place && directive == "COPY" && algorithm == ChecksumAlgorithm::none) {
     co_return make_s3_error(kInvalidRequest, "A copy of an object to itself must replace its metadata or checksum.");
   }
   BucketHandle source_bucket(context.gateway, context.authentication.key, address.bucket);
-  FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, {address.key}));
-  const bucket::Attributes& attributes = source.reply.info.attributes;
-  if (directive == "COPY") headers = attributes.headers;
-  if (algorithm == ChecksumAlgorithm::none) algorithm = attributes.checksum.algorithm;
-  ObjectReader reader(source_bucket, source);
-  FHV_TRY_VALUE(co_return, stored,
-                co_await store_object(context, {reader, source.reply.info.size, algorithm}, std::move(headers)));
-  co_return co_await send_copy_result(context, "CopyObjectResult", stored);
+  // A copy in place would erase a write that lands between its read and its publication, so it starts again after one.
+  std::optional<bucket::ObjectInfo> previous_source;
+  for (int attempt = 0; attempt < kMaxCopyAttempts; ++attempt) {
+    FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, {address.key}));
+    const bucket::ObjectInfo& info = source.reply.info;
+    // With an unchanged source, it was the request's own condition that failed.
+    if (previous_source == info) co_return translate_outcome(bucket::Outcome::precondition_failed, "");
+    ObjectReader reader(source_bucket, address.key, source);
+    const Content content{reader, info.size,
+                          algorithm == ChecksumAlgorithm::none ? info.attributes.checksum.algorithm : algorithm};
+    auto stored = co_await store_object(context, content, directive == "COPY" ? info.attributes.headers : headers,
+                                        is_in_place ? &info : nullptr);
+    if (stored) co_return co_await send_copy_result(context, "CopyObjectResult", *stored);
+    if (!is_in_place || !stored.error().has_kind(kPreconditionFailed))
+      co_return std::unexpected(std::move(stored.error()));
+    previous_source = info;
+  }
+  co_return make_s3_error(kConditionalRequestConflict, "The object was replaced during each of {} attempts to copy it.",
+                          kMaxCopyAttempts);
 }
 
 Task<S3Status> copy_part(Context& context) {
@@ -157,7 +177,7 @@ Task<S3Status> copy_part(Context& context) {
     co_return make_s3_error(kInvalidArgument, "The range '{}' is outside the source's {} bytes.", *range_text,
                             source.reply.info.size);
   }
-  ObjectReader reader(source_bucket, source);
+  ObjectReader reader(source_bucket, address.key, source);
   FHV_TRY_VALUE(co_return, stored, co_await store_part(context, {reader, source.reply.selection.length}));
   co_return co_await send_copy_result(context, "CopyPartResult", stored);
 }

@@ -21,6 +21,7 @@ inline constexpr ErrorKind kBadDigest{"BadDigest", 400};
 inline constexpr ErrorKind kBucketAlreadyExists{"BucketAlreadyExists", 409};
 inline constexpr ErrorKind kBucketAlreadyOwnedByYou{"BucketAlreadyOwnedByYou", 409};
 inline constexpr ErrorKind kBucketNotEmpty{"BucketNotEmpty", 409};
+inline constexpr ErrorKind kConditionalRequestConflict{"ConditionalRequestConflict", 409};
 inline constexpr ErrorKind kContentSha256Mismatch{"XAmzContentSHA256Mismatch", 400};
 inline constexpr ErrorKind kEntityTooLarge{"EntityTooLarge", 400};
 inline constexpr ErrorKind kEntityTooSmall{"EntityTooSmall", 400};

@@ -160,9 +160,11 @@ std::string format_iso_date(std::uint64_t unix_ms) {
 std::optional<std::int64_t> parse_http_date(std::string_view text) {
   const std::string terminated(text);
   // The three forms of RFC 9110, section 5.6.7, and the numeric zone that some S3 clients send.
-  for (const char* format : {"%a, %d %b %Y %T GMT", "%a, %d-%b-%y %T GMT", "%a %b %e %T %Y", "%a, %d %b %Y %T +0000"}) {
+  for (const char* format : {"%a, %d %b %Y %T GMT", "%a, %d-%b-%y %T GMT", "%a %b %e %T %Y", "%a, %d %b %Y %T %z"}) {
     std::tm time{};
-    if (strptime(terminated.c_str(), format, &time) == terminated.c_str() + terminated.size()) return timegm(&time);
+    if (strptime(terminated.c_str(), format, &time) != terminated.c_str() + terminated.size()) continue;
+    const std::int64_t zone_offset = time.tm_gmtoff;  // timegm resets it.
+    return timegm(&time) - zone_offset;
   }
   return std::nullopt;
 }

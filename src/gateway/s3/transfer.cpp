@@ -1,18 +1,35 @@
 #include "gateway/s3/transfer.h"
 
+#include <atomic>
+
 namespace fhv::s3 {
 namespace {
 
-constexpr std::size_t kMaxPipelineDepth = 4;
+constexpr std::size_t kMaxPipelineDepth = 5;
+// The process's slots. Only the first kMaxPipeliningSlotCount can be a transfer's second or later one.
+constexpr std::size_t kMaxSlotCount = 192;
+constexpr std::size_t kMaxPipeliningSlotCount = 128;
+
+std::atomic<std::size_t> used_slot_count = 0;
+
+bool acquire_slot(std::size_t limit) {
+  if (used_slot_count.fetch_add(1, std::memory_order_relaxed) < limit) return true;
+  used_slot_count.fetch_sub(1, std::memory_order_relaxed);
+  return false;
+}
 
 }  // namespace
 
-bool ChunkPipeline::reserve_slot() {
-  if (pending_.size() <= spare_count_) return true;
-  if (pending_.size() == kMaxPipelineDepth || gateway_.spare_chunk_count == 0) return false;
-  --gateway_.spare_chunk_count;
-  ++spare_count_;
-  return true;
+ChunkPipeline::~ChunkPipeline() { used_slot_count.fetch_sub(slot_count_, std::memory_order_relaxed); }
+
+std::size_t ChunkPipeline::reserve_chunk(std::size_t held_count) {
+  const std::size_t chunk_count = pending_.size() + held_count;
+  if (chunk_count == slot_count_ && slot_count_ < kMaxPipelineDepth &&
+      acquire_slot(slot_count_ == 0 ? kMaxSlotCount : kMaxPipeliningSlotCount)) {
+    ++slot_count_;
+  }
+  if (chunk_count < slot_count_) return bucket::kChunkSize;
+  return chunk_count == 0 ? kSmallChunkSize : 0;
 }
 
 Task<S3Result<Bytes>> ChunkPipeline::take_result() {
@@ -21,39 +38,62 @@ Task<S3Result<Bytes>> ChunkPipeline::take_result() {
   co_return result;
 }
 
-ObjectReader::ObjectReader(BucketHandle& bucket, const bucket::ClientResult<bucket::ObjectReply>& object)
+ObjectReader::ObjectReader(BucketHandle& bucket, const std::string& key,
+                           bucket::ClientResult<bucket::ObjectReply>& object)
     : bucket_(bucket),
-      blob_(object.reply.info.blob),
-      first_chunk_(object.data),
-      remainder_(object.reply.remainder.begin(), object.reply.remainder.end()),
-      pipeline_(bucket.get_gateway()) {
-  if (!remainder_.empty()) scope_.spawn(renew_if_retired());
+      key_(key),
+      info_(object.reply.info),
+      unread_(std::exchange(object.data, {})),
+      remainder_(object.reply.remainder.begin(), object.reply.remainder.end()) {
+  // What exceeds the budget is dropped, and read again when the client is ready for it.
+  if (const auto [offset, length] = object.reply.attached;
+      length > kSmallChunkSize && length > pipeline_.reserve_chunk()) {
+    unread_ = Bytes::copy_from(unread_.view().substr(0, kSmallChunkSize));
+    remainder_.push_front({offset + kSmallChunkSize, length - kSmallChunkSize});
+  }
+  if (!remainder_.empty() && bucket::has_blob_record(info_)) scope_.spawn(renew_if_retired());
 }
 
-Task<S3Result<Bytes>> ObjectReader::read_chunk() {
-  while (!remainder_.empty() && pipeline_.reserve_slot()) {
+Task<S3Result<Bytes>> ObjectReader::read_chunk(std::size_t max_length) {
+  while (!remainder_.empty()) {
     bucket::Segment& segment = remainder_.front();
-    const std::uint64_t length = std::min<std::uint64_t>(segment.length, bucket::kChunkSize);
-    pipeline_.start_command(fetch_chunk({segment.offset, length}));
+    const auto length = std::min<std::uint64_t>(segment.length, pipeline_.reserve_chunk(unread_.empty() ? 0 : 1));
+    if (length == 0) break;
+    const bucket::Segment chunk{segment.offset, length};
+    pipeline_.start_command(bucket::has_blob_record(info_) ? fetch_chunk(chunk) : fetch_range(chunk));
     segment = {segment.offset + length, segment.length - length};
     if (segment.length == 0) remainder_.pop_front();
   }
-  if (!first_chunk_.empty() || pipeline_.is_empty()) co_return std::exchange(first_chunk_, {});
-  co_return co_await pipeline_.take_result();
+  if (unread_.empty() && !pipeline_.is_empty()) {
+    FHV_TRY_VALUE(co_return, chunk, co_await pipeline_.take_result());
+    unread_ = std::move(chunk);
+  }
+  if (unread_.size() <= max_length) co_return std::exchange(unread_, {});
+  co_return std::exchange(unread_, unread_.slice(max_length)).slice(0, max_length);
 }
 
 Task<S3Result<Bytes>> ObjectReader::fetch_chunk(bucket::Segment segment) {
-  FHV_TRY_VALUE(co_return, chunk, co_await bucket_.execute(bucket::ReadChunk{blob_, segment}, {}, Step::continuation));
+  FHV_TRY_VALUE(co_return, chunk,
+                co_await bucket_.execute(bucket::ReadChunk{info_.blob, segment}, {}, Step::continuation));
   co_return std::move(chunk.data);
+}
+
+// An object without a blob record is readable only by its key, and only until it is replaced.
+Task<S3Result<Bytes>> ObjectReader::fetch_range(bucket::Segment segment) {
+  const bucket::ByteRange range{segment.offset, segment.offset + segment.length - 1};
+  FHV_TRY_VALUE(co_return, object,
+                co_await bucket_.execute(bucket::GetObject{key_, true, range}, {}, Step::continuation));
+  if (object.reply.info != info_) co_return translate_outcome(bucket::Outcome::blob_expired, "");
+  co_return std::move(object.data);
 }
 
 // Polls with reads, so that a get writes nothing unless its object is replaced.
 Task<> ObjectReader::renew_if_retired() {
   while (true) {
     co_await sleep_for(std::chrono::milliseconds(bucket::kRetirementGraceMs / 4));
-    const auto state = co_await bucket_.execute(bucket::ReadChunk{blob_}, {}, Step::continuation);
+    const auto state = co_await bucket_.execute(bucket::ReadChunk{info_.blob}, {}, Step::continuation);
     if (!state || !state->reply.is_retired) continue;
-    static_cast<void>(co_await bucket_.execute(bucket::RenewBlob{blob_}, {}, Step::continuation));
+    static_cast<void>(co_await bucket_.execute(bucket::RenewBlob{info_.blob}, {}, Step::continuation));
   }
 }
 
@@ -75,7 +115,7 @@ Task<S3Result<ContentDigests>> ContentWriter::write_content(ContentSource& sourc
     co_return hasher.finish();
   }
   while (true) {
-    FHV_TRY_VALUE(co_return, chunk, co_await source.read_chunk());
+    FHV_TRY_VALUE(co_return, chunk, co_await source.read_chunk(bucket::kChunkSize));
     if (chunk.empty()) co_return hasher.finish();
     hasher.update(chunk.view());
     unstaged_.push_back(std::move(chunk));
@@ -83,15 +123,17 @@ Task<S3Result<ContentDigests>> ContentWriter::write_content(ContentSource& sourc
 }
 
 Task<S3Status> ContentWriter::write_blob(ContentSource& source, ContentHasher& hasher) {
-  ChunkPipeline pipeline(bucket_.get_gateway());
+  ChunkPipeline pipeline;
   TaskScope scope;
   scope.spawn(renew_lease());
   for (std::uint64_t offset = 0;;) {
-    FHV_TRY_VALUE(co_return, chunk, co_await source.read_chunk());
-    if (chunk.empty()) break;
-    if (!pipeline.reserve_slot()) {
+    const std::size_t max_length = pipeline.reserve_chunk();
+    if (max_length == 0) {
       FHV_TRY(co_return, co_await pipeline.take_result());
+      continue;
     }
+    FHV_TRY_VALUE(co_return, chunk, co_await source.read_chunk(max_length));
+    if (chunk.empty()) break;
     pipeline.start_command(send_chunk(offset, chunk));
     offset += chunk.size();
     // Lets the chunk leave, and other requests run, before it is hashed.

@@ -9,23 +9,27 @@
 
 namespace fhv::s3 {
 
-// The chunk commands that one transfer has in progress.
+// What any transfer may hold without a share of the process's budget.
+inline constexpr std::size_t kSmallChunkSize = 128 * kKiB;
+
+// The chunks that one transfer holds. Each slot is bucket::kChunkSize bytes of a budget that the whole process shares.
+// A transfer that gets no slot proceeds with one small chunk at a time, so stalled clients never block another one.
 class ChunkPipeline {
  public:
-  explicit ChunkPipeline(Gateway& gateway) : gateway_(gateway) {}
-  ~ChunkPipeline() { gateway_.spare_chunk_count += spare_count_; }
+  ChunkPipeline() = default;
+  ChunkPipeline(const ChunkPipeline&) = delete;
+  ~ChunkPipeline();
 
-  // False if the pipeline is full, or the gateway has no memory to spare. True if the pipeline is empty.
-  bool reserve_slot();
-  // Precondition: reserve_slot returned true.
+  // Returns the permitted size of a further chunk, beside those of the pending commands and `held_count` others. It is
+  // 0 only if there is such a chunk.
+  std::size_t reserve_chunk(std::size_t held_count = 0);
   void start_command(Task<S3Result<Bytes>> command) { pending_.push_back(start_task(scope_, std::move(command))); }
   bool is_empty() const { return pending_.empty(); }
   // Yields the result of the oldest command. Precondition: !is_empty().
   Task<S3Result<Bytes>> take_result();
 
  private:
-  Gateway& gateway_;
-  std::size_t spare_count_ = 0;
+  std::size_t slot_count_ = 0;
   std::deque<Future<S3Result<Bytes>>> pending_;
   TaskScope scope_;
 };
@@ -33,16 +37,20 @@ class ChunkPipeline {
 // Reads the selection of one GetObject. If the object is replaced meanwhile, it keeps the old version's blob alive.
 class ObjectReader final : public ContentSource {
  public:
-  ObjectReader(BucketHandle& bucket, const bucket::ClientResult<bucket::ObjectReply>& object);
-  Task<S3Result<Bytes>> read_chunk() override;
+  // Takes `object.data`. The arguments must outlive the reader.
+  ObjectReader(BucketHandle& bucket, const std::string& key, bucket::ClientResult<bucket::ObjectReply>& object);
+  // The caller releases each chunk before it reads the next.
+  Task<S3Result<Bytes>> read_chunk(std::size_t max_length) override;
 
  private:
   Task<S3Result<Bytes>> fetch_chunk(bucket::Segment segment);
+  Task<S3Result<Bytes>> fetch_range(bucket::Segment segment);
   Task<> renew_if_retired();
 
   BucketHandle& bucket_;
-  bucket::BlobId blob_;
-  Bytes first_chunk_;
+  const std::string& key_;
+  const bucket::ObjectInfo& info_;
+  Bytes unread_;
   std::deque<bucket::Segment> remainder_;
   ChunkPipeline pipeline_;
   TaskScope scope_;

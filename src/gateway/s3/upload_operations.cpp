@@ -8,6 +8,23 @@ namespace {
 constexpr std::uint64_t kMinimumPartSize = 5 * kMiB;  // Except for the last part.
 constexpr std::uint64_t kMaxUploadSize = 5 * kTiB;
 
+// Returns the checksum in a Part element. One that cannot be compared is an error, since ignoring it would confirm it.
+S3Result<Checksum> parse_part_checksum(const pugi::xml_node& part, std::uint64_t number) {
+  Checksum result;
+  for (const pugi::xml_node& element : part.children()) {
+    const std::string_view name = element.name();
+    const std::string value = get_element_text(element);
+    if (!name.starts_with("Checksum") || value.empty()) continue;
+    const auto* names = std::ranges::find(kChecksums, name, &ChecksumNames::element);
+    if (names == std::end(kChecksums) || result.algorithm != ChecksumAlgorithm::none) {
+      return make_s3_error(kInvalidPart, "Part {} was not uploaded with the {} '{}'.", number, name, value);
+    }
+    FHV_TRY_VALUE(return, checksum, parse_checksum(*names, value));
+    result = std::move(checksum);
+  }
+  return result;
+}
+
 // Returns the parts that the request names, with their numbers, ETags and optional checksums.
 S3Result<std::vector<bucket::Part>> parse_part_list(std::string_view text) {
   FHV_TRY_VALUE(return, document, parse_xml(text, "CompleteMultipartUpload"));
@@ -24,12 +41,8 @@ S3Result<std::vector<bucket::Part>> parse_part_list(std::string_view text) {
     }
     bucket::Part& part = parts.emplace_back(bucket::Part{.number = static_cast<std::uint32_t>(number)});
     part.etag = strip_quotes(trim_spaces(get_element_text(element.child("ETag"))));
-    for (const ChecksumNames& names : kChecksums) {
-      const std::string value = get_element_text(element.child(std::string(names.element).c_str()));
-      if (value.empty()) continue;
-      FHV_TRY_VALUE(return, checksum, parse_checksum(names, value));
-      part.checksum = std::move(checksum);
-    }
+    FHV_TRY_VALUE(return, checksum, parse_part_checksum(element, number));
+    part.checksum = std::move(checksum);
   }
   if (parts.empty()) return make_s3_error(kMalformedXml, "CompleteMultipartUpload lists no parts.");
   return parts;
@@ -58,7 +71,7 @@ S3Result<std::uint64_t> resolve_parts(std::vector<bucket::Part>& parts, const st
   for (bucket::Part& part : parts) {
     const auto stored = std::ranges::lower_bound(stored_parts, part.number, {}, &bucket::Part::number);
     if (stored == stored_parts.end() || stored->number != part.number || stored->etag != part.etag ||
-        (!part.checksum.digest.empty() && part.checksum.digest != stored->checksum.digest)) {
+        (!part.checksum.digest.empty() && part.checksum != stored->checksum)) {
       return make_s3_error(kInvalidPart, "No part {} with the ETag '{}' and the stated checksum was uploaded.",
                            part.number, part.etag);
     }
@@ -74,42 +87,68 @@ S3Result<std::uint64_t> resolve_parts(std::vector<bucket::Part>& parts, const st
   return size;
 }
 
-// `declared` is what CreateMultipartUpload chose. The result is checked against the request's own checksum header.
+// `declared` is what CreateMultipartUpload chose.
 S3Result<Checksum> compute_upload_checksum(const S3Request& request, Checksum declared,
                                            std::span<const bucket::Part> parts) {
-  FHV_TRY_VALUE(return, stated, parse_checksum_header(request));
-  if (declared.algorithm == ChecksumAlgorithm::none) declared = {stated.algorithm, {}, !is_crc(stated.algorithm)};
-  if (declared.algorithm == ChecksumAlgorithm::none) return Checksum();
-  const std::string_view name = get_checksum_names(declared.algorithm).name;
-  const std::string type = convert_to_lower_case(get_checksum_type(declared));
-  if (convert_to_lower_case(request.find_header("x-amz-checksum-type").value_or(type)) != type) {
-    return make_s3_error(kInvalidRequest, "The upload's checksum type is {}.", get_checksum_type(declared));
+  FHV_TRY_VALUE(return, stated, parse_checksum_header(request, parts.size()));
+  if (declared.algorithm == ChecksumAlgorithm::none) {
+    declared = {stated.algorithm, {}, stated.is_composite || !is_crc(stated.algorithm)};
   }
+  if (declared.algorithm == ChecksumAlgorithm::none) return Checksum();
   for (const bucket::Part& part : parts) {
     if (part.checksum.algorithm != declared.algorithm) {
-      return make_s3_error(kInvalidRequest, "Part {} was uploaded without a {} checksum.", part.number, name);
+      return make_s3_error(kInvalidRequest, "Part {} was uploaded without a {} checksum.", part.number,
+                           get_checksum_names(declared.algorithm).name);
     }
   }
-  Checksum checksum = combine_checksums(declared.algorithm, declared.is_composite, parts);
-  if (!stated.digest.empty() && (stated.algorithm != checksum.algorithm || stated.digest != checksum.digest)) {
-    return make_s3_error(kBadDigest, "The object's {} is {}, but the request states {}.", name,
-                         encode_base64(checksum.digest), encode_base64(stated.digest));
+  return combine_checksums(declared.algorithm, declared.is_composite, parts);
+}
+
+// Compares what the headers of a completion state about the object with `info`.
+S3Status check_stated_object(const S3Request& request, const bucket::ObjectInfo& info) {
+  if (const auto size = request.find_header("x-amz-mp-object-size"); size && parse_unsigned(*size) != info.size) {
+    return make_s3_error(kInvalidRequest, "The object has {} bytes, but x-amz-mp-object-size is '{}'.", info.size,
+                         *size);
   }
-  return checksum;
+  const Checksum& checksum = info.attributes.checksum;
+  if (const auto type = request.find_header("x-amz-checksum-type");
+      type && !checksum.digest.empty() &&
+      convert_to_lower_case(*type) != convert_to_lower_case(get_checksum_type(checksum))) {
+    return make_s3_error(kInvalidRequest, "The upload's checksum type is {}.", get_checksum_type(checksum));
+  }
+  FHV_TRY_VALUE(return, stated, parse_checksum_header(request, info.part_count));
+  // The suffix of a composite checksum is optional.
+  if (stated.digest.empty() || (stated.algorithm == checksum.algorithm && stated.digest == checksum.digest &&
+                                (checksum.is_composite || !stated.is_composite))) {
+    return {};
+  }
+  return make_s3_error(kBadDigest, "The object's checksum is '{}', but the request states the {} '{}'.",
+                       format_checksum(checksum, info.part_count), get_checksum_names(stated.algorithm).name,
+                       format_checksum(stated, info.part_count));
+}
+
+// Covers all that the request says about `parts`, whose records do not outlive the upload.
+std::string compute_part_list_digest(std::span<const bucket::Part> parts) {
+  Hasher md5 = Hasher::create_md5();
+  for (const bucket::Part& part : parts) {
+    md5.update(fmt::format("{} {} {} {}\n", part.number, encode_hex(part.etag),
+                           std::to_underlying(part.checksum.algorithm), encode_hex(part.checksum.digest)));
+  }
+  return md5.finish();
 }
 
 Task<S3Result<bucket::Attributes>> publish_upload(Context& context, std::vector<bucket::Part> parts) {
   const S3Request& request = context.request;
   FHV_TRY_VALUE(co_return, condition, parse_write_condition(request));
   FHV_TRY_VALUE(co_return, upload, co_await fetch_all_parts(context));
+  const std::string part_list_digest = compute_part_list_digest(parts);
   FHV_TRY_VALUE(co_return, size, resolve_parts(parts, upload.parts));
-  if (const auto stated_size = request.find_header("x-amz-mp-object-size");
-      stated_size && parse_unsigned(*stated_size) != size) {
-    co_return make_s3_error(kInvalidRequest, "The object has {} bytes, but x-amz-mp-object-size is '{}'.", size,
-                            *stated_size);
-  }
   FHV_TRY_VALUE(co_return, checksum, compute_upload_checksum(request, upload.attributes.checksum, parts));
-  const bucket::Attributes attributes{compute_upload_etag(parts), std::move(upload.attributes.headers), checksum};
+  const bucket::Attributes attributes{compute_upload_etag(parts), std::move(upload.attributes.headers), checksum,
+                                      part_list_digest};
+  FHV_TRY(co_return, check_stated_object(request, {.attributes = attributes,
+                                                   .size = size,
+                                                   .part_count = static_cast<std::uint32_t>(parts.size())}));
   bucket::CompleteUpload command{request.key, get_request_upload(context), upload.revision, {}, attributes, condition};
   for (const bucket::Part& part : parts) command.segments.push_back(part.segment);
   FHV_TRY(co_return, co_await context.bucket.execute(std::move(command)));
@@ -117,14 +156,20 @@ Task<S3Result<bucket::Attributes>> publish_upload(Context& context, std::vector<
 }
 
 // A client that lost the response repeats the request, which succeeds while the upload's object is the current one.
-Task<S3Result<bucket::Attributes>> find_completed_upload(Context& context, std::string etag) {
+Task<S3Result<bucket::Attributes>> find_completed_upload(Context& context, std::span<const bucket::Part> parts) {
   auto object = co_await context.bucket.execute(bucket::GetObject{context.request.key, false});
   if (!object && !object.error().has_kind(kNoSuchKey)) co_return std::unexpected(std::move(object.error()));
-  if (object && object->reply.info.attributes.etag == etag &&
-      context.request.find_parameter("uploadId") == format_upload_id(context.bucket, object->reply.info.blob)) {
-    co_return std::move(object->reply.info.attributes);
+  if (!object || object->reply.info.attributes.etag != compute_upload_etag(parts) ||
+      context.request.find_parameter("uploadId") != format_upload_id(context.bucket, object->reply.info.blob)) {
+    co_return translate_outcome(bucket::Outcome::no_such_upload, context.request.bucket);
   }
-  co_return translate_outcome(bucket::Outcome::no_such_upload, context.request.bucket);
+  bucket::ObjectInfo& info = object->reply.info;
+  if (const std::string& digest = info.attributes.part_list_digest;
+      !digest.empty() && digest != compute_part_list_digest(parts)) {
+    co_return make_s3_error(kInvalidPart, "The upload was completed with other part numbers or checksums.");
+  }
+  FHV_TRY(co_return, check_stated_object(context.request, info));
+  co_return std::move(info.attributes);
 }
 
 XmlWriter start_document(const Context& context, std::string_view root_name) {
@@ -213,7 +258,7 @@ Task<S3Status> complete_upload(Context& context) {
   FHV_TRY_VALUE(co_return, parts, parse_part_list(text));
   auto attributes = co_await publish_upload(context, parts);
   if (!attributes && attributes.error().has_kind(kNoSuchUpload)) {
-    attributes = co_await find_completed_upload(context, compute_upload_etag(parts));
+    attributes = co_await find_completed_upload(context, parts);
   }
   if (!attributes) co_return std::unexpected(std::move(attributes.error()));
   const HttpRequest& http = *context.request.http;

@@ -66,6 +66,7 @@ struct Checksum {
   ChecksumAlgorithm algorithm = ChecksumAlgorithm::none;
   std::string digest;         // Binary, big endian.
   bool is_composite = false;  // A digest of the parts' digests, not of the object's bytes.
+  bool operator==(const Checksum&) const = default;
 };
 
 // What the writer of an object chooses. The node does not interpret it, except to compare `etag`.
@@ -73,6 +74,8 @@ struct Attributes {
   std::string etag;  // Without quotes.
   std::vector<Header> headers;
   Checksum checksum;
+  std::string part_list_digest;  // Of the request that completed the upload. Empty before release 0.3.
+  bool operator==(const Attributes&) const = default;
 };
 
 struct ObjectInfo {
@@ -81,12 +84,17 @@ struct ObjectInfo {
   std::uint64_t modified_unix_ms = 0;
   BlobId blob = 0;
   std::uint32_t part_count = 0;  // 0 unless a multipart upload created the object.
+  bool operator==(const ObjectInfo&) const = default;
 };
+
+// True if ReadChunk can read the object, also for a while after it is replaced.
+inline bool has_blob_record(const ObjectInfo& info) { return info.size > kChunkSize || info.part_count != 0; }
 
 // A precondition on the current object. With if_match, a missing object is `no_such_object`; "*" matches any ETag.
 struct Condition {
   bool requires_absence = false;
   std::optional<std::string> if_match;
+  std::optional<ObjectInfo> if_unchanged;  // The current object must equal it. Requires if_match.
 };
 
 // A byte range of a blob.
@@ -152,6 +160,7 @@ struct ObjectReply {
   Bytes inline_data;
   std::vector<Segment> remainder;  // The selected bytes after those returned, as offsets in info.blob.
   bool is_cached = false;          // The object is the caller's cached_version, so no data is returned.
+  Segment attached;                // The attached data, as offsets in info.blob. Empty before release 0.3.
 };
 
 // Returns at most the first kChunkSize selected bytes, as inline_data or as attached data.

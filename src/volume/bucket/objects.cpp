@@ -5,8 +5,6 @@ namespace {
 
 constexpr std::size_t kMaxDigestSize = 64;
 
-bool has_blob_record(const ObjectInfo& info) { return info.size > kChunkSize || info.part_count != 0; }
-
 // Uncharges an object whose index entry is being replaced or deleted, and frees or retires its extents.
 void free_object(Bucket& bucket, const ObjectInfo& info) {
   bucket.get_state().object_count -= 1;
@@ -70,6 +68,7 @@ void attach_first_chunk(Bucket& bucket, ObjectReply& reply) {
   Segment& first = reply.remainder.front();
   const std::uint64_t length = std::min<std::uint64_t>(first.length, kChunkSize);
   bucket.get_transaction().attach_extent({reply.info.blob, first.offset, length});
+  reply.attached = {first.offset, length};
   first = {first.offset + length, first.length - length};
   if (first.length == 0) reply.remainder.erase(reply.remainder.begin());
 }
@@ -87,6 +86,7 @@ Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes) {
   if (size > kMaxAttributesSize)
     return bucket.reject("headers have {} bytes; the limit is {}", size, kMaxAttributesSize);
   if (attributes.etag.size() > kMaxDigestSize || attributes.checksum.digest.size() > kMaxDigestSize ||
+      attributes.part_list_digest.size() > kMaxDigestSize ||
       attributes.checksum.algorithm > ChecksumAlgorithm::sha256) {
     return bucket.reject("invalid ETag of {} bytes, or checksum of {} bytes with algorithm {}", attributes.etag.size(),
                          attributes.checksum.digest.size(), std::to_underlying(attributes.checksum.algorithm));
@@ -103,7 +103,8 @@ Handled<std::optional<ObjectInfo>> find_replaced_object(Bucket& bucket, std::str
     return std::nullopt;
   }
   const std::string expected_etag = condition.if_match.value_or("*");
-  if (condition.requires_absence || (expected_etag != "*" && expected_etag != record->info.attributes.etag)) {
+  if (condition.requires_absence || (expected_etag != "*" && expected_etag != record->info.attributes.etag) ||
+      (condition.if_unchanged && *condition.if_unchanged != record->info)) {
     return std::unexpected(Outcome::precondition_failed);
   }
   return std::move(record->info);
