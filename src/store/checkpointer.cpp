@@ -52,6 +52,14 @@ Task<> Checkpointer::wait_for_capacity() {
   while (exceeds_limits(2)) co_await progress_.wait();
 }
 
+Task<Done> Checkpointer::require_checkpoint() {
+  required_number_ = components_.catalog.get_next_checkpoint_number();
+  is_active_ = true;
+  wake_.notify_all();
+  while (committed_number_ < required_number_) co_await progress_.wait();
+  co_return Done{};
+}
+
 bool Checkpointer::exceeds_limits(std::uint64_t factor) const {
   ContentIndex& index = components_.index;
   const std::uint64_t skipped =
@@ -73,7 +81,7 @@ Task<> Checkpointer::run() {
       co_await handle_tick();
       while (!is_active_) co_await wake_.wait();
       tick_time = get_time() + tick_interval_;
-    } else if (exceeds_limits(1)) {
+    } else if (exceeds_limits(1) || committed_number_ < required_number_) {
       co_await take_checkpoint();
     } else {
       co_await wake_.wait_until(tick_time);
@@ -90,7 +98,7 @@ Task<> Checkpointer::handle_tick() {
   index.get_key_table().release_iterators();
   if (is_log_idle_ && log_.get_end() != marker_position_) {
     co_await log_.sync();
-    write_record(log_, MarkerRecord{});
+    log_.write_record(MarkerRecord{});
     co_await log_.sync();
     marker_position_ = tick_position_ = log_.get_durable_end();
   }

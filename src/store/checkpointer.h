@@ -16,6 +16,8 @@ class Checkpointer {
   void record_copy_deletion();
   // Yields once the uncommitted changes are within their memory limit.
   Task<> wait_for_capacity();
+  // Yields once a checkpoint holds every earlier change.
+  Task<Done> require_checkpoint();
 
   std::uint64_t get_committed_number() const { return committed_number_; }
   Duration get_tick_interval() const { return tick_interval_; }
@@ -36,8 +38,9 @@ class Checkpointer {
   Task<> commit_buffers(WriteBuffers buffers);
 
   Components components_;
-  StreamWriter& log_;
+  LogWriter& log_;
   std::uint64_t committed_number_;
+  std::uint64_t required_number_ = 0;
   std::uint64_t max_log_bytes_;
   Duration tick_interval_;
   Position checkpoint_position_;

@@ -65,12 +65,13 @@ class DiskStore final : public Store {
                               .write_interval = options.merge_write_interval});
     const Components components{*database_, index_, catalog_, files_, *streams_, worker_};
     checkpointer_.emplace(components, recovered->checkpoint_number, options);
-    reclaimer_.emplace(components, *checkpointer_);
+    reclaimer_.emplace(components, *checkpointer_, recovered->damaged_ranges);
     return {};
   }
 
   Future<Done> sync() override { return streams_->get_log().sync(); }
   StoreUsage get_usage() override { return streams_->get_usage(); }
+  Future<Done> take_checkpoint() override { return start_task(scope_, checkpointer_->require_checkpoint()); }
   void set_damage_observer(const DamageObserver& observer) override { reclaimer_->set_damage_observer(observer); }
   std::map<std::string, Bytes> load_metadata() override { return require_success(catalog_.load_metadata()); }
   std::optional<Bytes> find_metadata(const std::string& key) override {
@@ -84,7 +85,7 @@ class DiskStore final : public Store {
     LogRecord record = AppendRecord{volume, std::move(mutation)};
     Mutation& logged = std::get<AppendRecord>(record).mutation;
     for (Operation& operation : logged.operations) detach_extent_data(operation, extent_data_);
-    const Position data_position = write_record(streams_->get_log(), record, extent_data_);
+    const Position data_position = streams_->get_log().write_record(record, extent_data_);
     attach_extent_data(logged, [data = extent_data_.begin()](std::size_t) mutable { return std::move(*data++); });
     extent_data_.clear();
     execute(std::move(record), data_position);
@@ -165,7 +166,7 @@ class DiskStore final : public Store {
   }
 
   void modify(LogRecord record) {
-    const Position position = write_record(streams_->get_log(), record);
+    const Position position = streams_->get_log().write_record(record);
     execute(std::move(record), position);
   }
 

@@ -46,7 +46,7 @@ struct MetadataRecord {
   std::string key;
   Bytes value;
 };
-// Has no effect. Its frames prove that the earlier ones were durable, which exposes later damage to them (F23).
+// Has no effect. Its write proves that the earlier ones were durable, and carries the duplicates of their records.
 struct MarkerRecord {};
 
 // Part of the stored format: append only.
@@ -55,8 +55,23 @@ using LogRecord = std::variant<AppendRecord, ApplyRecord, TruncateRecord, SkipRe
 
 // Precedes each encoded record. A zero byte in place of `tag` starts padding up to the next block.
 struct [[gnu::packed]] RecordHeader {
-  static constexpr std::uint8_t kTag = 1;
+  static constexpr std::uint8_t kTag = 1, kDuplicatesTag = 2;
   std::uint8_t tag = kTag;
+  std::uint32_t encoded_size = 0;
+};
+
+// Precedes `record.encoded_size` bytes of duplicates of earlier records. After damage, recovery finds it by the salt.
+struct [[gnu::packed]] DuplicateBatchHeader {
+  RecordHeader record;
+  std::uint64_t salt = 0;
+  Position position = 0;  // Of this header.
+};
+
+// Precedes each duplicate. The `covered_size` bytes of log before `end` hold no other record, and end with this one and
+// its extent data. If `encoded_size` is 0, they hold no record at all.
+struct [[gnu::packed]] DuplicateHeader {
+  Position end = 0;
+  std::uint32_t covered_size = 0;
   std::uint32_t encoded_size = 0;
 };
 

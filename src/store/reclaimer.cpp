@@ -25,6 +25,8 @@ constexpr ReadLimits kBackgroundReadLimits{.request_count = 2, .merged_size = 12
 constexpr std::uint64_t kRelocationBatchSize = kMiB;
 // Bounds the time on the event loop between two polls.
 constexpr std::size_t kRelocationsPerStep = 32;
+// A segment with unreadable sectors is collected again after this many ticks.
+constexpr int kUnreadableRetryTicks = 60;
 
 constexpr std::array<std::pair<Family, KeyKind>, 4> kCopyKeyKinds = {{{Family::extents, KeyKind::extent},
                                                                       {Family::keys, KeyKind::live_key},
@@ -46,9 +48,10 @@ Result<std::map<SegmentId, std::uint64_t>> sum_live_bytes(const Database& databa
 
 }  // namespace
 
-Reclaimer::Reclaimer(Components components, Checkpointer& checkpointer)
+Reclaimer::Reclaimer(Components components, Checkpointer& checkpointer, std::vector<DamagedRange> damaged_ranges)
     : components_(components), checkpointer_(checkpointer) {
   for (int count = 0; count < kCollectorCount; ++count) scope_.spawn(run_collector());
+  scope_.spawn(report_recovered_damage(std::move(damaged_ranges)));
   scope_.spawn(run_copy_deletion());
   scope_.spawn(run_tombstone_removal());
   scope_.spawn(run_deferred_punches());
@@ -129,8 +132,7 @@ Task<Status> Reclaimer::relocate_extents(std::span<const LiveExtent> extents) {
   co_return Status();
 }
 
-// Bisects `extents` down to the damaged frames, and marks their bytes as lost, so that reads keep failing until a merge
-// repairs them.
+// Bisects `extents` down to the damaged frames.
 Task<Status> Reclaimer::relocate_damaged_extents(std::span<const LiveExtent> extents) {
   std::vector<LiveExtent> parts(extents.begin(), extents.end());
   if (extents.size() == 1) {
@@ -143,17 +145,50 @@ Task<Status> Reclaimer::relocate_damaged_extents(std::span<const LiveExtent> ext
     if (Status status = co_await relocate_extents(all.first(all.size() / 2)); !status) co_return status;
     co_return co_await relocate_extents(all.subspan(all.size() / 2));
   }
-  if (components_.catalog.is_live(parts[0].copy)) {
-    const ExtentRange& range = parts[0].extent.range;
-    log_message(LogLevel::error, "garbage collection found {} damaged bytes at offset {} of object {}", range.length,
-                range.offset, range.object);
-    components_.index.get_extent_index().relocate_extent(parts[0].copy, parts[0].extent, Extent::kLost);
+  co_return co_await handle_damaged_frame(parts[0]);
+}
+
+// Bytes that fail their checksum are marked as lost, so that reads keep failing until a merge repairs them. Bytes that
+// the disk does not deliver may be intact, so they stay where they are.
+Task<Status> Reclaimer::handle_damaged_frame(LiveExtent live) {
+  const ExtentRange& range = live.extent.range;
+  const std::vector<ReadPiece> pieces{{{live.extent.position, range.length}}};
+  const Result<Bytes> data = co_await components_.streams.read_pieces(pieces, Bytes::allocate(range.length),
+                                                                      {.media_error_code = ErrorCode::io_error});
+  if (!components_.catalog.is_live(live.copy)) co_return Status();
+  if (is_corrupt(data)) {
+    components_.index.get_extent_index().relocate_extent(live.copy, live.extent, Extent::kLost);
     require_success(components_.index.take_status());
-    for (const auto& [volume, copy] : components_.catalog.get_copies()) {
-      if (damage_observer_ && copy.content.id == parts[0].copy) damage_observer_(volume, range);
-    }
+  } else {
+    scope_.spawn(return_victim_later(components_.files.get_layout().get_segment(live.extent.position)));
+  }
+  if (data) co_return Status();
+  log_message(LogLevel::error, "garbage collection found {} damaged bytes at offset {} of object {}: {}", range.length,
+              range.offset, range.object, data.error().message);
+  for (const auto& [volume, copy] : components_.catalog.get_copies()) {
+    if (damage_observer_ && copy.content.id == live.copy) damage_observer_(volume, range);
   }
   co_return Status();
+}
+
+Task<> Reclaimer::return_victim_later(SegmentId segment) {
+  if (!unreadable_segments_.insert(segment).second) co_return;
+  SegmentUsage& usage = components_.index.get_segment_usage();
+  {
+    const SegmentUsage::Pin pin(usage, {components_.files.get_layout().get_segment_start(segment), 1});
+    co_await sleep_for(kUnreadableRetryTicks * checkpointer_.get_tick_interval());
+    usage.return_victim(segment);
+  }
+  unreadable_segments_.erase(segment);
+  checkpointer_.record_activity();
+}
+
+Task<> Reclaimer::report_recovered_damage(std::vector<DamagedRange> ranges) {
+  if (ranges.empty()) co_return;
+  do {
+    co_await sleep_for(checkpointer_.get_tick_interval());
+  } while (!damage_observer_);
+  for (const auto& [volume, range] : ranges) damage_observer_(volume, range);
 }
 
 Task<> Reclaimer::run_copy_deletion() {

@@ -2,6 +2,7 @@
 
 #include "store/checkpointer.h"
 #include "store/live_extents.h"
+#include "store/recovery.h"
 
 namespace fhv::store {
 
@@ -9,7 +10,8 @@ namespace fhv::store {
 // tombstones. None of this is logged. It changes no content, and is redone if its checkpoint is lost.
 class Reclaimer {
  public:
-  Reclaimer(Components components, Checkpointer& checkpointer);
+  // `damaged_ranges` are reported to the first damage observer.
+  Reclaimer(Components components, Checkpointer& checkpointer, std::vector<DamagedRange> damaged_ranges);
   void set_damage_observer(const Store::DamageObserver& observer) { damage_observer_ = observer; }
 
  private:
@@ -20,6 +22,9 @@ class Reclaimer {
   Task<Status> collect_segment(SegmentId segment);
   Task<Status> relocate_extents(std::span<const LiveExtent> extents);
   Task<Status> relocate_damaged_extents(std::span<const LiveExtent> extents);
+  Task<Status> handle_damaged_frame(LiveExtent live);
+  Task<> return_victim_later(SegmentId segment);
+  Task<> report_recovered_damage(std::vector<DamagedRange> ranges);
   Task<> run_copy_deletion();
   Task<> run_tombstone_removal();
   Task<> run_deferred_punches();
@@ -27,6 +32,7 @@ class Reclaimer {
   Components components_;
   Checkpointer& checkpointer_;
   Store::DamageObserver damage_observer_;
+  std::set<SegmentId> unreadable_segments_;  // Those that return_victim_later waits for.
   TaskScope scope_;
 };
 

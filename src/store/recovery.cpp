@@ -1,16 +1,12 @@
 #include "store/recovery.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/try.h"
 #include "store/log_reader.h"
 
 namespace fhv::store {
 namespace {
-
-constexpr std::uint64_t kReadSize = kMiB;
 
 Status commit_tables(Database& database, ContentIndex& index) {
   Status status = database.commit({index.get_extent_table().freeze(), index.get_key_table().freeze()});
@@ -19,88 +15,68 @@ Status commit_tables(Database& database, ContentIndex& index) {
   return status;
 }
 
-// Reads segment files, each synced first, so that nothing is recovered from the page cache alone (F21, F22).
-class SegmentSource {
- public:
-  explicit SegmentSource(const Directory& directory) : directory_(directory) {}
-
-  Result<Bytes> operator()(FrameIndex frame) {
-    const Layout& layout = directory_.get_layout();
-    if (const SegmentId segment = frame / layout.get_segment_frame_count(); !file_ || segment != segment_) {
-      auto file = directory_.open_segment(segment);
-      if (!file) return file.error().code == ErrorCode::not_found ? Result<Bytes>() : std::unexpected(file.error());
-      if (const Status status = (*file)->sync(); !status) return std::unexpected(status.error());
-      ::posix_fadvise((*file)->get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
-      file_ = std::move(*file);
-      segment_ = segment;
-    }
-    const std::uint64_t offset = layout.get_file_offset(frame);
-    // After a media error, a single block is tried, so that the frames before the bad sector are kept.
-    for (const std::uint64_t limit : {std::min(kReadSize, layout.segment_size - offset), kBlockSize}) {
-      const ssize_t size = ::pread(file_->get_descriptor(), buffer_.mutable_data(), limit, static_cast<off_t>(offset));
-      if (size >= 0) return buffer_.slice(0, size);
-      if (errno != EIO) return file_->describe_failure(errno, "read");
-    }
-    return Bytes();
-  }
-
- private:
-  const Directory& directory_;
-  SegmentId segment_ = 0;
-  std::shared_ptr<File> file_;
-  Bytes buffer_ = Bytes::allocate(kReadSize, kBlockSize);
-};
-
-std::string describe_position(const Directory& directory, Position position) {
+std::string describe_frame(const Directory& directory, FrameIndex frame) {
   const Layout& layout = directory.get_layout();
-  return fmt::format("offset {} of {}", layout.get_file_offset(position / kFramePayloadSize),
-                     directory.get_segment_path(layout.get_segment(position)).string());
+  return fmt::format("offset {} of {}", layout.get_file_offset(frame),
+                     directory.get_segment_path(frame / layout.get_segment_frame_count()).string());
 }
 
-void report_damage(const Directory& directory, Position position, std::string_view consequence) {
-  ++get_metric(MetricType::counter, "fhv_store_log_damage_total", "Acknowledged log records found damaged at start.");
+void report_damage(const Directory& directory, FrameIndex frame, std::string_view consequence) {
+  ++get_metric(MetricType::counter, "fhv_store_log_damage_total", "Damage to the acknowledged log found at start.");
   log_message(LogLevel::error, "the log is damaged at {}, which is not a torn tail; {}",
-              describe_position(directory, position), consequence);
+              describe_frame(directory, frame), consequence);
 }
 
-Status replay_log(const Directory& directory, Catalog& catalog, Position start, Position limit) {
-  LogReader reader(directory.get_layout(), SegmentSource(directory), start);
+void list_written_ranges(const AppendRecord& record, std::vector<DamagedRange>& ranges) {
+  for (const Operation& operation : record.mutation.operations) {
+    if (get_extent_size(operation) == 0) continue;
+    ranges.push_back({record.volume, {operation.object, operation.offset, operation.length}});
+  }
+}
+
+// Returns the ranges whose data may be damaged.
+Result<std::vector<DamagedRange>> replay_log(const Directory& directory, Catalog& catalog, Position start,
+                                             Position limit) {
+  LogReader reader(directory, start, limit);
+  std::vector<DamagedRange> damaged_ranges;
   for (;;) {
-    auto entry = reader.read_record();
-    if (!entry) return std::unexpected(entry.error());
-    if (!*entry) break;
-    if (const Status status = catalog.execute_record(std::move((*entry)->record), (*entry)->data_position); !status) {
-      return make_error(ErrorCode::corrupt, "cannot replay the log: {}", status.error().message);
+    FHV_TRY_VALUE(return, entry, reader.read_record());
+    if (!entry) break;
+    ++get_metric(MetricType::counter, "fhv_store_replayed_records_total", "Log records replayed at start.");
+    if (entry->has_damaged_data) list_written_ranges(std::get<AppendRecord>(entry->record), damaged_ranges);
+    if (const Status status = catalog.execute_record(std::move(entry->record), entry->data_position); !status) {
+      const ErrorCode code = status.error().code == ErrorCode::io_error ? ErrorCode::io_error : ErrorCode::corrupt;
+      return make_error(code, "cannot replay the log: {}", status.error().message);
     }
   }
-  const Result<bool> is_damaged = reader.is_damaged(limit);
-  if (!is_damaged) return std::unexpected(is_damaged.error());
   const bool is_empty = !catalog.has_metadata() && catalog.get_copies().empty();
+  const auto first_file = directory.open_segment(directory.get_layout().get_segment(start));
   // A checkpoint can precede the creation of the segment that it names only if it was taken at a segment boundary.
-  const bool is_missing = !directory.open_segment(directory.get_layout().get_segment(start)) &&
+  const bool is_missing = !first_file && first_file.error().code == ErrorCode::not_found &&
+                          reader.get_position() == start &&
                           (is_empty || start % directory.get_layout().get_segment_payload_size() != 0);
-  if (!*is_damaged && !is_missing) return {};
-  if (is_empty) {
-    return make_error(ErrorCode::corrupt, "the log is damaged at {}, and no record precedes the damage",
-                      describe_position(directory, reader.get_position()));
+  const FrameIndex end_frame = reader.get_position() / kFramePayloadSize;
+  if (reader.has_lost_records() || is_missing) {
+    if (is_empty) {
+      return make_error(ErrorCode::corrupt, "the log is damaged at {}, and no record precedes the damage",
+                        describe_frame(directory, end_frame));
+    }
+    report_damage(directory, end_frame, "no duplicate is intact, so the later records are lost, as on an old disk");
+  } else if (reader.get_first_damage()) {
+    report_damage(directory, *reader.get_first_damage(), "every record is recovered");
   }
-  report_damage(directory, reader.get_position(), "the later records are lost, as on an old disk");
-  return {};
+  return damaged_ranges;
 }
 
 // Reads the extent data of the tail of `volume`, and truncates the tail where that is damaged.
-Status load_tail_data(const Directory& directory, const SegmentSource& source, Catalog& catalog, VolumeId volume) {
+Status load_tail_data(const Directory& directory, FrameReader& reader, Catalog& catalog, VolumeId volume) {
   Copy& copy = catalog.get_copies().at(volume);
-  LogReader reader(directory.get_layout(), source, 0);
   for (std::size_t index = 0; index < copy.state.tail.size(); ++index) {
-    const StreamRange range = copy.tail_data[index].get_range();
-    reader.set_position(range.position);
     std::string data;
-    const Result<bool> is_intact = reader.read_bytes(range.length, &data);
-    if (!is_intact) return std::unexpected(is_intact.error());
-    if (!*is_intact) {
+    FHV_TRY_VALUE(return, invalid_frame, reader.read_bytes(copy.tail_data[index].get_range(), data));
+    if (invalid_frame) {
       const Sequence last_kept = copy.state.applied + index;
-      report_damage(directory, reader.get_position(),
+      report_damage(directory, *invalid_frame,
                     fmt::format("volume {:016x} loses its mutations above sequence {}", volume.value, last_kept));
       return catalog.execute_record(TruncateRecord{volume, last_kept}, 0);
     }
@@ -137,13 +113,15 @@ Result<RecoveryResult> recover_store(const Directory& directory, Database& datab
   RecoveryResult result{checkpoint->number,
                         directory.is_new() ? 0 : usage.find_unused_id(start_segment + 1, kFirstBulkSegment)};
   const Position log_start = layout.get_segment_start(result.log_segment);
-  Status status = directory.is_new() ? Status() : replay_log(directory, catalog, checkpoint->replay_start, log_start);
-  if (status) status = catalog.complete_all_punches();
-  const SegmentSource source(directory);
-  for (const auto& [volume, copy] : catalog.get_copies()) {
-    if (status) status = load_tail_data(directory, source, catalog, volume);
+  if (!directory.is_new()) {
+    FHV_TRY_VALUE(return, damaged_ranges, replay_log(directory, catalog, checkpoint->replay_start, log_start));
+    result.damaged_ranges = std::move(damaged_ranges);
   }
-  if (!status) return std::unexpected(status.error());
+  FHV_TRY(return, catalog.complete_all_punches());
+  FrameReader reader(directory);
+  for (const auto& [volume, copy] : catalog.get_copies()) {
+    FHV_TRY(return, load_tail_data(directory, reader, catalog, volume));
+  }
 
   const Result<SegmentFile> log = directory.create_segment(result.log_segment, {}, /*should_allocate=*/false);
   if (!log) return std::unexpected(log.error());

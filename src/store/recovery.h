@@ -5,18 +5,24 @@
 
 namespace fhv::store {
 
+struct DamagedRange {
+  VolumeId volume;
+  ExtentRange range;
+};
+
 // Where the streams continue. They never continue in an old segment, where intact frames may follow a torn one.
 struct RecoveryResult {
   std::uint64_t checkpoint_number = 0;
   SegmentId log_segment = 0;
   std::shared_ptr<File> log_file;
   SegmentId bulk_segment = 0;
+  std::vector<DamagedRange> damaged_ranges;  // What the mutations with damaged extent data have written.
 };
 
 // Creates an index that holds the checkpoint of an empty store.
 Status format_index(const std::filesystem::path& path);
 
-// Loads the checkpoint, replays the log up to its first invalid frame, and commits the result. Blocks.
+// Loads the checkpoint, replays the log, and commits the result. Blocks.
 Result<RecoveryResult> recover_store(const Directory& directory, Database& database, ContentIndex& index,
                                      Catalog& catalog);
 

@@ -124,6 +124,8 @@ class Store {
 
   // Yields once every earlier modification is on stable storage. Syncs complete in call order and share disk writes.
   virtual Future<Done> sync() = 0;
+  // The same, and a start then needs no log record for those modifications. A clean stop ends with it.
+  virtual Future<Done> take_checkpoint() { return sync(); }
   virtual StoreUsage get_usage() = 0;
   // `observer` is called with content that fails its checksum in the background, where no caller gets the error. It
   // must not modify the store. An empty function removes it.

@@ -1,6 +1,8 @@
 #include "store/streams.h"
 
 #include "base/metrics.h"
+#include "base/try.h"
+#include "io/disk_error.h"
 
 namespace fhv::store {
 namespace {
@@ -78,9 +80,35 @@ Task<Result<Bytes>> Streams::read_pieces(std::vector<ReadPiece> pieces, Bytes ou
     }
     const DiskRead read = std::move(reads[finished_count]);
     co_await read.result;
-    if (const Status status = finish_read(read, output); !status) co_return std::unexpected(status.error());
+    if (has_media_error(read)) {
+      FHV_TRY(co_return, co_await retry_read(read, output, limits));
+    } else {
+      FHV_TRY(co_return, finish_read(read, output, limits.media_error_code));
+    }
   }
   co_return output;
+}
+
+bool Streams::has_media_error(const DiskRead& read) {
+  const std::int64_t size = read.result.get_value();
+  return size < 0 && classify_disk_error(static_cast<int>(-size)) == DiskErrorKind::media;
+}
+
+Task<Status> Streams::retry_read(DiskRead read, Bytes output, ReadLimits limits) {
+  // The bad sector can lie between two pieces.
+  if (read.pieces.size() > 1) {
+    limits.merged_size = 0;
+    FHV_TRY(co_return, co_await read_pieces(std::vector(read.pieces.begin(), read.pieces.end()), output, limits));
+    co_return Status();
+  }
+  for (const Duration delay : kReadRetryDelays) {
+    if (!has_media_error(read)) break;
+    co_await sleep_for(delay);
+    FHV_TRY_VALUE(co_return, repeated, start_read(read.pieces));
+    read = std::move(repeated);
+    co_await read.result;
+  }
+  co_return finish_read(read, output, limits.media_error_code);
 }
 
 Result<Streams::DiskRead> Streams::start_read(std::span<const ReadPiece> pieces) {
@@ -98,10 +126,10 @@ Result<Streams::DiskRead> Streams::start_read(std::span<const ReadPiece> pieces)
                   EventLoop::get_current().read_file((*file)->get_descriptor(), layout.get_file_offset(first), buffer)};
 }
 
-Status Streams::finish_read(const DiskRead& read, const Bytes& output) const {
+Status Streams::finish_read(const DiskRead& read, const Bytes& output, ErrorCode media_error_code) const {
   const Layout& layout = files_.get_layout();
   const std::int64_t size = read.result.get_value();
-  if (size < 0 && size != -EIO) return make_system_error(static_cast<int>(-size), "read segment");
+  if (size < 0 && !has_media_error(read)) return make_system_error(static_cast<int>(-size), "read segment");
   std::optional<FrameIndex> damaged_frame;
   for (const ReadPiece& piece : read.pieces) {
     char* destination = output.mutable_data() + piece.output_offset;
@@ -119,7 +147,8 @@ Status Streams::finish_read(const DiskRead& read, const Bytes& output) const {
   if (!damaged_frame) return {};
   ++get_metric(MetricType::counter, "fhv_store_corrupt_reads_total", "Segment reads that failed verification.");
   return make_error(
-      ErrorCode::corrupt, "{} at offset {} of {}", size < 0 ? "I/O error" : "checksum mismatch",
+      size < 0 ? media_error_code : ErrorCode::corrupt, "{} at offset {} of {}",
+      size < 0 ? std::generic_category().message(static_cast<int>(-size)) : "checksum mismatch",
       layout.get_file_offset(*damaged_frame),
       files_.get_directory().get_segment_path(*damaged_frame / layout.get_segment_frame_count()).string());
 }

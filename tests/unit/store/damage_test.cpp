@@ -57,11 +57,77 @@ TEST_F(DamageTest, DiscardsTornTailWithoutReportingDamage) {
   EXPECT_EQ(list_metadata_keys(), "ad");
 }
 
-TEST_F(DamageTest, ReportsDamageInTheMiddleAndKeepsThePrefix) {
+TEST_F(DamageTest, RecoversADamagedRecordFromItsDuplicate) {
   put_synced_metadata("a");
   const Bytes damaged = put_synced_metadata("b");
   put_synced_metadata("c");
   EXPECT_EQ(reopen_after_flip(damaged), 1);
+  EXPECT_EQ(list_metadata_keys(), "abc");
+  EXPECT_TRUE(store_->find_metadata("b") == damaged);
+}
+
+TEST_F(DamageTest, KeepsThePrefixIfARecordAndItsDuplicateAreDamaged) {
+  put_synced_metadata("a");
+  const Bytes damaged = put_synced_metadata("b");
+  put_synced_metadata("c");
+  put_synced_metadata("d");
+  store_.reset();
+  flip_bit(get_segment_directory(), damaged.view());
+  EXPECT_EQ(reopen_after_flip(damaged), 1);
+  EXPECT_EQ(list_metadata_keys(), "a");
+}
+
+TEST_F(DamageTest, LosesOnlyTheDamagedExtentBytesOfTheLogAndReportsThem) {
+  constexpr VolumeId kOtherVolume{2};
+  const Bytes data = make_random_bytes(20'000), other_data = make_random_bytes(20'000);
+  commit({make_write(0, data)});
+  sync_store();
+  commit({make_write(0, other_data)}, kOtherVolume);
+  sync_store();
+  options_.maintenance_interval = 20ms;
+  EXPECT_EQ(reopen_after_flip(data.slice(10'000)), 1);
+  EXPECT_EQ(read_extent({0, 10'000, 1}).error().code, ErrorCode::corrupt);
+  EXPECT_TRUE(read_extent({0, 0, 8000}).value() == data.slice(0, 8000));
+  EXPECT_TRUE(read_extent({0, 12'000, 8000}).value() == data.slice(12'000));
+  EXPECT_TRUE(read_extent({0, 0, 20'000}, kOtherVolume).value() == other_data);
+
+  std::vector<std::pair<VolumeId, std::uint64_t>> reports;
+  store_->set_damage_observer([&](VolumeId volume, ExtentRange range) { reports.emplace_back(volume, range.length); });
+  ASSERT_TRUE(wait_until([&] { return !reports.empty(); }));
+  EXPECT_EQ(reports, (decltype(reports){{kVolume, 20'000}}));
+}
+
+TEST_F(DamageTest, RecoversEveryRecordOfALongRunOfBadSectors) {
+  options_.segment_bytes = 4 * kMiB;
+  options_.checkpoint_log_bytes = kGiB;
+  options_.directory = root_ / "large";
+  open_store();
+  constexpr std::uint64_t kWriteCount = 150, kRunSize = 200 * kKiB;
+  const Bytes data = make_random_bytes(kWriteCount * 4096);
+  for (std::uint64_t offset = 0; offset < data.size(); offset += 4096) {
+    commit({make_write(offset, data.slice(offset, 4096))});
+    sync_store();
+  }
+  store_.reset();
+  std::fstream(get_segment_directory() / "000000000", std::ios::in | std::ios::out).seekp(100 * kKiB)
+      << std::string(kRunSize, 'x');
+  open_store();
+  ASSERT_EQ(store_->get_copy(kVolume).applied, kWriteCount);
+  std::uint64_t lost_count = 0;
+  for (std::uint64_t offset = 0; offset < data.size(); offset += 4096) {
+    const Result<Bytes> block = read_extent({0, offset, 4096});
+    lost_count += !block;
+    EXPECT_TRUE(block ? *block == data.slice(offset, 4096) : block.error().code == ErrorCode::corrupt);
+  }
+  EXPECT_LE(lost_count, kRunSize / 8192 + 1);  // Each write takes two blocks.
+}
+
+TEST_F(DamageTest, ReplaysNothingAfterACheckpoint) {
+  const Bytes damaged = put_synced_metadata("a");
+  wait_for_result(store_->take_checkpoint());
+  const std::int64_t replayed_before = get_counter("fhv_store_replayed_records_total");
+  EXPECT_EQ(reopen_after_flip(damaged), 0);
+  EXPECT_EQ(get_counter("fhv_store_replayed_records_total"), replayed_before);
   EXPECT_EQ(list_metadata_keys(), "a");
 }
 
@@ -76,13 +142,16 @@ TEST_F(DamageTest, ReportsDamageToTheLastRecordOfAnIdleStore) {
   ASSERT_TRUE(wait_until([&] { return get_counter("fhv_store_written_bytes_total") - written_before > 4096; }));
   sync_store();
   EXPECT_EQ(reopen_after_flip(damaged), 1);
+  EXPECT_EQ(list_metadata_keys(), "ab");
 }
 
 TEST_F(DamageTest, RefusesToOpenAsEmptyAfterLosingTheFirstRecord) {
   const Bytes damaged = put_synced_metadata("a");
   put_synced_metadata("b");
+  put_synced_metadata("c");
   store_.reset();
   flip_bit(get_segment_directory(), damaged.view());
+  flip_bit(get_segment_directory(), damaged.view());  // Its duplicate.
   EXPECT_EQ(get_open_error(), ErrorCode::corrupt);
 }
 
