@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "cli/metrics_server.h"
 #include "cli/service_manager.h"
+#include "io/disk_probe.h"
 #include "node/node.h"
 #include "rpc/credential.h"
 #include "store/disk_store.h"
@@ -66,7 +67,10 @@ Task<Status> run_node(const Arguments& arguments, Transport& transport) {
                                        .capacity_bytes = arguments.get_number("--capacity")};
   const auto store = co_await open_with_retry(ErrorCode::busy, [&] { return open_disk_store(store_options); });
   if (!store) co_return make_failure(store.error());
-  const auto node = co_await start_node(get_node_options(arguments), **store, transport);
+  const DiskProbe disk_probe(store_options.directory);
+  NodeOptions options = get_node_options(arguments);
+  options.get_probe_stall = [&disk_probe] { return disk_probe.get_stall(); };
+  const auto node = co_await start_node(std::move(options), **store, transport);
   if (!node) co_return make_failure(node.error());
   const auto server = co_await open_with_retry(ErrorCode::io_error, [&] {
     return start_rpc_server(arguments.cluster_directory, address, (*node)->get_dispatcher());

@@ -21,6 +21,8 @@ struct NodeOptions {
   // Called with the step's name after each durable step of a move, and before its result is sent. For fault tests.
   std::function<void(std::string_view step)> step_observer;
   std::string version;  // Reported in NodeStatus.
+  // Returns the stall of a disk probe, if there is one. Otherwise only the log's syncs reveal a hung disk.
+  std::function<Duration()> get_probe_stall;
 };
 
 // A storage node on the current scheduler. It does all its I/O through `store` and `transport`, which must outlive it.

@@ -28,9 +28,14 @@ struct NodeContext {
   bool is_banned(NodeId node) const { return std::ranges::count(intent.banned_nodes, node) > 0; }
   bool is_retired(NodeId node) const { return std::ranges::count(intent.retired_nodes, node) > 0; }
   bool is_cordoned() const { return intent.is_cordoned || intent.is_draining || intent.is_in_maintenance; }
+  std::uint64_t get_disk_stall_ms() const {
+    const Duration probe_stall = options.get_probe_stall ? options.get_probe_stall() : Duration();
+    return std::max(store.get_usage().sync_stall, probe_stall) / 1ms;
+  }
+  bool has_hung_disk() const { return get_disk_stall_ms() >= kHungDiskStallMs; }
   bool can_host_copy() const {
     const StoreUsage usage = store.get_usage();
-    return !is_cordoned() && usage.free_bytes > std::min(usage.capacity_bytes / 50, kGiB);
+    return !is_cordoned() && !has_hung_disk() && usage.free_bytes > std::min(usage.capacity_bytes / 50, kGiB);
   }
   void observe_step(std::string_view step) const {
     if (options.step_observer) options.step_observer(step);

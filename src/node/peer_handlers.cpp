@@ -33,7 +33,7 @@ Result<Volume*> find_mirror(HandlerContext& context, const Target& target) {
 ProbeReply make_probe_reply(HandlerContext& context, const ProbeRequest& request) {
   NodeContext& node = context.node;
   ProbeReply reply{.node = node.self,
-                   .sync_stall_ms = static_cast<std::uint64_t>(node.store.get_usage().sync_stall / 1ms),
+                   .sync_stall_ms = node.get_disk_stall_ms(),
                    .can_host_copy = node.can_host_copy(),
                    .is_cordoned = node.is_cordoned(),
                    .is_drain_paused = node.intent.is_drain_paused,

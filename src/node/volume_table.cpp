@@ -117,6 +117,7 @@ NodeStatus VolumeTable::get_node_status() const {
                     .may_lack_records = node_.may_lack_records,
                     .version = node_.options.version,
                     .feature_level = kFeatureLevel};
+  status.disk_stall_ms = node_.get_disk_stall_ms();
   const Traffic traffic = node_.transport.get_foreground_traffic();
   status.foreground_bytes_received = traffic.received_bytes;
   status.recent_foreground_rate = measure_foreground_rate(traffic.received_bytes);

@@ -27,7 +27,11 @@ struct MoveStatus {
   std::uint64_t total_bytes = 0;
   std::uint64_t idle_ms = 0;  // Time since copied_bytes last grew.
   std::string last_error;
+  std::uint64_t disconnected_ms = 0;  // For how long the destination and the owner have failed to reach each other.
 };
+
+// Beyond this, a move whose destination and owner both run is taken to be cut by a partition.
+inline constexpr std::uint64_t kMoveDisconnectionLimitMs = 10'000;
 
 // A period in which a volume refused I/O because its owner ended a generation.
 struct Interruption {
@@ -98,7 +102,15 @@ struct NodeStatus {
   std::uint64_t recent_foreground_rate = 0;  // Bytes received per second, since a status of at least 2 s ago.
   std::string version;                       // Of the program. Read it with get_version.
   FeatureLevel feature_level = FeatureLevel::base;
+  std::uint64_t disk_stall_ms = 0;  // The age of the oldest durable write that has not completed.
 };
+
+// A node whose disk has stalled for this long takes no new role, and orchestrators treat it as silent.
+inline constexpr std::uint64_t kHungDiskStallMs = 5000;
+inline bool has_hung_disk(const NodeStatus& status) { return status.disk_stall_ms >= kHungDiskStallMs; }
+
+// A node in maintenance may be away for this many grace periods before its volumes are repaired.
+inline constexpr int kMaintenanceGraceFactor = 15;
 
 std::string_view get_state_name(LocalState state);
 std::string_view get_phase_name(MovePhase phase);
