@@ -81,7 +81,11 @@ class DrainRun:
         return entries
 
     def list_remaining(self) -> set[str]:
-        return {name for name, entry in self.scan_volumes().items() if count_copies(entry, self.rack_nodes) > 0}
+        """A volume that the scan omits, or whose members it does not know, may still be in the rack."""
+        entries = self.scan_volumes()
+        departed = {name for name, entry in entries.items()
+                    if entry["state"] != "unknown" and count_copies(entry, self.rack_nodes) == 0}
+        return {volume.name for volume in self.volumes if volume.is_moved} - departed
 
     def list_unhealthy(self) -> list[str]:
         """Lists the volumes that lack two complete copies and a witness on running nodes outside the rack."""
@@ -196,7 +200,11 @@ class DrainRun:
 
     def check_rack_empty(self, end_time: int) -> float | None:
         """After a node was killed, also waits for the repair, and returns how long after `end_time` that finished."""
-        for name, entry in self.scan_volumes().items():
+        entries = self.scan_volumes()
+        for volume in self.volumes:
+            if volume.name not in entries or entries[volume.name]["state"] == "unknown":
+                self.add_violation(f"the drain ended, but a scan does not know the members of {volume.name}")
+        for name, entry in entries.items():
             if {entry["owner"], entry["mirror"], entry["witness"]} & set(self.rack_nodes):
                 self.add_violation(f"the drain ended while {name} had a member in the rack: {entry}")
         if self.killed_nodes:

@@ -1,4 +1,5 @@
 #include <cstdio>
+#include <nlohmann/json.hpp>
 
 #include "base/try.h"
 #include "cli/fleet_output.h"
@@ -29,6 +30,15 @@ Task<Status> run_scan(const Arguments& arguments, Transport& transport) {
   const FleetView view =
       co_await scan_fleet(transport, {.confirms_authority = true, .timeout = arguments.get_duration("--timeout")});
   FHV_TRY(co_return, view.nodes.check_access());
+  // An empty list would state an absence.
+  if (const Status answered = view.nodes.require_any_answer(); !answered) {
+    if (arguments.is_json) {
+      Json document = format_error(answered.error());
+      document.update(Json::parse(dump_scan(view)));
+      print_json(document);
+    }
+    co_return answered;
+  }
   if (arguments.is_json) {
     std::puts(dump_scan(view).c_str());
     co_return Status();
@@ -40,7 +50,7 @@ Task<Status> run_scan(const Arguments& arguments, Transport& transport) {
       rows);
   if (const std::vector<std::string> names = view.nodes.list_unreachable(); !names.empty()) {
     print_line(fmt::format("Unreachable: {}{}", join_names(names, names.size()),
-                           view.nodes.can_hide_volume() ? " (they may hold volumes that are not listed)" : ""));
+                           view.nodes.can_hide_all_members() ? " (they may hold volumes that are not listed)" : ""));
     print_line(describe_silence(*view.nodes.find_node(names.front())));
   }
   co_return Status();

@@ -40,6 +40,17 @@ void plan_deletion_copies(const VolumeView& volume, const NodeTable& nodes, Reco
   }
 }
 
+// True if the silence of one rack would leave no trace of `volume`, as after a cluster of one rack has grown.
+bool is_confined_to_rack(const VolumeView& volume, const NodeTable& nodes) {
+  const std::string* rack = nullptr;
+  for (const RecordSummary& record : volume.records) {
+    const std::string& record_rack = nodes.find_node(record.node.name)->entry.rack;
+    if (rack != nullptr && *rack != record_rack) return false;
+    rack = &record_rack;
+  }
+  return rack != nullptr && std::ranges::any_of(nodes, [&](const NodeView& node) { return node.entry.rack != *rack; });
+}
+
 template <typename Request>
 void start_calls(Transport& transport, const std::vector<std::pair<std::string, Request>>& requests, TaskScope& calls) {
   for (const auto& [name, request] : requests) {
@@ -54,7 +65,7 @@ RecordAudit plan_record_audit(const FleetView& view, const std::vector<Member>& 
   bool has_all_records = view.includes_archived && !view.nodes.can_hide_volume();
   for (const auto& [id, volume] : view.volumes) {
     if (!volume.configuration.is_deleted) {
-      has_all_records &= volume.records.size() >= kRecordCount;
+      has_all_records &= volume.records.size() >= kRecordCount && !is_confined_to_rack(volume, view.nodes);
     } else if (audit.deletion_copies.size() < kMaxDeletionCopyCount) {
       plan_deletion_copies(volume, view.nodes, audit);
     }

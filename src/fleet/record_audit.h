@@ -1,7 +1,8 @@
 #pragma once
 
 // A node that starts may have an old or empty disk, and so may lack the record of a volume that nothing reminds it of.
-// Until an audit has found three records of every volume, the absence of a name on that node proves nothing (R16).
+// Until an audit has found three records of every volume, in two racks if there are two, the absence of a name on that
+// node proves nothing (R16).
 
 #include "fleet/view.h"
 #include "protocol/admin_messages.h"

@@ -17,6 +17,12 @@ constexpr Duration kCallTimeout = 60s;
 constexpr int kMaxRepeatCount = 4;
 constexpr Duration kRepeatBudget = 700ms;  // No repeated query starts later than this after the first.
 constexpr Duration kRepeatTimeout = 1500ms;
+// While most of the nodes have not answered, the cause is more likely this process or its link. It then waits this long
+// per node, if that exceeds the timeout.
+constexpr Duration kMajorityTimeoutPerNode = 20ms;
+constexpr Duration kStallCheckInterval = 100ms;
+constexpr int kMaxStalledAttemptCount = 4;
+constexpr std::size_t kMemberCount = 3;
 
 void record_failure(NodeView& node, std::string error) {
   node.status.reset();
@@ -76,30 +82,16 @@ class RecordQuery {
       : transport_(transport), view_(view), options_(std::move(options)) {}
 
   Task<> query_fleet() {
-    const bool uses_names = !options_.names.empty() && options_.names.size() <= kMaxQueryNameCount;
+    is_fleet_query_ = true;
     view_.includes_archived = options_.includes_archived || !options_.names.empty();
-    for (const NodeView& node : view_.nodes) {
-      const std::string& name = node.entry.name;
-      if (options_.skipped_nodes.contains(name)) continue;
-      uses_names ? send_request(name, FindNamesRequest{options_.names, options_.includes_rack_shares})
-                 : send_request(name, make_fleet_request());
-    }
-    if (options_.confirms_authority && !uses_names) {
-      co_await wait_and_confirm_authority();
-    } else {
-      co_await wait_for_replies(options_.timeout, !options_.names.empty());
-    }
+    co_await ask_all_nodes();
     const bool may_need_archived = options_.includes_tombstones && !view_.includes_archived;
-    if (may_need_archived && view_.nodes.can_hide_volume()) {
+    if (may_need_archived && (view_.nodes.can_hide_volume() || view_.nodes.list_unreachable().size() >= kMemberCount)) {
       // An archived record can be the only sign of a volume whose members are all silent.
       view_.includes_archived = true;
       co_await ask_answering_nodes({.confirms_authority = false, .includes_only_tombstones = true});
     }
-    std::vector<VolumeId> volumes;
-    volumes.reserve(reports_.size());
-    for (const auto& [id, reports] : reports_) volumes.push_back(id);
-    std::ranges::sort(volumes);
-    co_await resolve_and_repeat(std::move(volumes));
+    co_await resolve_and_repeat(list_reported_volumes());
     if (may_need_archived && !view_.includes_archived) co_await query_archived_records();
   }
 
@@ -109,6 +101,87 @@ class RecordQuery {
   }
 
  private:
+  bool uses_names() const { return !options_.names.empty() && options_.names.size() <= kMaxQueryNameCount; }
+
+  std::vector<VolumeId> list_reported_volumes() const {
+    std::vector<VolumeId> volumes;
+    volumes.reserve(reports_.size());
+    for (const auto& [id, reports] : reports_) volumes.push_back(id);
+    std::ranges::sort(volumes);
+    return volumes;
+  }
+
+  void send_fleet_request(const std::string& name) {
+    uses_names() ? send_request(name, FindNamesRequest{options_.names, options_.includes_rack_shares})
+                 : send_request(name, make_fleet_request());
+  }
+
+  // A timeout during which this process did not run says nothing about a node, so the silent ones are then asked again.
+  Task<> ask_all_nodes() {
+    TaskScope stall_watch;
+    stall_watch.spawn(run_stall_watch());
+    for (int attempt = 0; attempt < kMaxStalledAttemptCount; ++attempt) {
+      for (const NodeView& node : view_.nodes) {
+        if (!node.status && !options_.skipped_nodes.contains(node.entry.name)) send_fleet_request(node.entry.name);
+      }
+      if (options_.confirms_authority && !uses_names()) {
+        co_await wait_and_confirm_authority();
+      } else {
+        co_await wait_for_replies(options_.timeout, !options_.names.empty());
+      }
+      if (!std::exchange(has_stalled_, false)) break;
+    }
+  }
+
+  Task<> run_stall_watch() {
+    while (true) {
+      const Instant due_time = get_time() + kStallCheckInterval;
+      co_await sleep_until(due_time);
+      has_stalled_ |= get_time() > due_time + options_.timeout / 2;
+    }
+  }
+
+  // Adds the members and destinations of `volumes` that the inventory lacks, if another node's has them, and returns
+  // their names.
+  Task<std::vector<std::string>> add_unlisted_nodes(const std::vector<VolumeId>& volumes) {
+    std::vector<Future<std::optional<NodeEntry>>> lookups;
+    const auto look_up = [&](const std::string& name) {
+      if (view_.nodes.find_node(name) == nullptr && unlisted_names_.insert(name).second)
+        lookups.push_back(transport_.look_up_node(name));
+    };
+    for (const VolumeId id : volumes) {
+      const VolumeView& volume = view_.volumes.at(id);
+      if (volume.configuration.is_deleted) continue;
+      for (const Role role : {Role::owner, Role::mirror, Role::witness})
+        look_up(get_member(volume.configuration, role).name);
+      if (volume.move) look_up(volume.move->plan.destination_name);
+    }
+    std::vector<std::string> names;
+    for (const Future<std::optional<NodeEntry>>& lookup : lookups) {
+      co_await lookup.wait_until(Instant::max());
+      if (!lookup.get_value()) continue;
+      view_.nodes.add_node(*lookup.get_value()).is_unlisted = true;
+      names.push_back(lookup.get_value()->name);
+    }
+    co_return names;
+  }
+
+  // Like resolve_all. A node that is missing from the local inventory has not failed, so it is asked first.
+  Task<std::vector<VolumeId>> resolve_with_unlisted_nodes(std::vector<VolumeId> volumes) {
+    while (true) {
+      std::vector<VolumeId> disputed = resolve_all(volumes);
+      const std::vector<std::string> names = co_await add_unlisted_nodes(volumes);
+      if (names.empty()) co_return disputed;
+      for (const std::string& name : names) {
+        if (options_.skipped_nodes.contains(name)) continue;
+        is_fleet_query_ ? send_fleet_request(name)
+                        : send_request(name, ScanRequest{volumes, options_.confirms_authority});
+      }
+      co_await wait_for_replies(options_.timeout, false);
+      if (is_fleet_query_) volumes = list_reported_volumes();
+    }
+  }
+
   ScanRequest make_fleet_request() const {
     return {.confirms_authority = false,
             .includes_tombstones = options_.includes_tombstones,
@@ -165,12 +238,15 @@ class RecordQuery {
   Task<> wait_for_replies(Duration timeout, bool may_end_early) {
     last_reply_time_ = get_time();
     const Instant deadline = get_time() + timeout;
+    const std::size_t asked_count = pending_nodes_.size();
+    const Instant majority_deadline =
+        std::max(deadline, get_time() + static_cast<std::int64_t>(asked_count) * kMajorityTimeoutPerNode);
     while (!pending_nodes_.empty() && !(may_end_early && has_required_replies() && is_volume_found(true))) {
       if (co_await replied_.wait_until(last_reply_time_ + kReplyGap)) continue;
       // This process may have been too busy to poll, so replies may be waiting in its sockets.
       if (co_await replied_.wait_for(10ms) || get_time() < last_reply_time_ + kReplyGap) continue;
       if (may_end_early && has_required_replies() && (is_volume_found(false) || is_absence_proven())) break;
-      if (!co_await replied_.wait_until(deadline)) break;
+      if (!co_await replied_.wait_until(2 * pending_nodes_.size() > asked_count ? majority_deadline : deadline)) break;
     }
     calls_.cancel();
     for (const std::string& name : std::exchange(pending_nodes_, {})) {
@@ -287,12 +363,12 @@ class RecordQuery {
   }
 
   Task<> resolve_and_repeat(std::vector<VolumeId> volumes) {
-    volumes = resolve_all(volumes);
+    volumes = co_await resolve_with_unlisted_nodes(std::move(volumes));
     const Instant end_time = get_time() + kRepeatBudget;
     for (int round = 0; round < kMaxRepeatCount && !volumes.empty() && get_time() < end_time; ++round) {
       co_await sleep_for(round * round * 5ms);
       co_await ask_involved_nodes(volumes, std::min(options_.timeout, kRepeatTimeout));
-      volumes = resolve_all(volumes);
+      volumes = co_await resolve_with_unlisted_nodes(std::move(volumes));
     }
   }
 
@@ -323,6 +399,9 @@ class RecordQuery {
   std::set<std::string> pending_nodes_;
   Instant last_reply_time_;
   Signal replied_;
+  bool is_fleet_query_ = false;
+  bool has_stalled_ = false;
+  std::set<std::string> unlisted_names_;  // Those that were looked up.
   std::set<std::string> asked_owners_;
   TaskScope confirmations_;
   TaskScope calls_;

@@ -15,10 +15,12 @@ constexpr std::size_t kMemberCount = 3;
 }  // namespace
 
 NodeTable::NodeTable(std::vector<NodeEntry> entries) {
-  for (NodeEntry& entry : entries) {
-    index_by_name_.emplace(entry.name, nodes_.size());
-    nodes_.push_back({.entry = std::move(entry), .error = "no reply"});
-  }
+  for (NodeEntry& entry : entries) add_node(std::move(entry));
+}
+
+NodeView& NodeTable::add_node(NodeEntry entry) {
+  index_by_name_.emplace(entry.name, nodes_.size());
+  return nodes_.emplace_back(NodeView{.entry = std::move(entry), .error = "no reply"});
 }
 
 const NodeView* NodeTable::find_node(const std::string& name) const {
@@ -92,6 +94,20 @@ bool NodeTable::can_hide_name() const {
   return can_hide_volume() || (list_unreachable().size() >= kMemberCount && 2 * silent_racks.size() >= racks.size());
 }
 
+bool NodeTable::can_hide_all_members() const {
+  std::set<std::string> silent_hosts;
+  std::set<std::string_view> silent_racks;
+  bool is_audited = true;
+  for (const NodeView& node : nodes_) {
+    if (node.status && node.status->may_lack_records) is_audited = false;
+    if (node.status) continue;
+    silent_hosts.insert(get_host_name(node.entry));
+    silent_racks.insert(node.entry.rack);
+  }
+  // An audit confirms a node only once every volume has records in two racks.
+  return can_hide_volume() || (silent_hosts.size() >= kMemberCount && (silent_racks.size() > 1 || !is_audited));
+}
+
 bool is_live(const VolumeView& volume) {
   return !volume.configuration.is_deleted &&
          (volume.configuration.generation > 0 || volume.state == VolumeState::unknown);
@@ -136,7 +152,7 @@ bool is_witness_displaced(const Configuration& configuration) {
 }
 
 bool is_schedulable(const NodeView& node) {
-  if (!node.status) return false;
+  if (!node.status || has_hung_disk(*node.status)) return false;
   const NodeIntent& intent = node.status->intent;
   return !intent.is_cordoned && !intent.is_draining && !intent.is_in_maintenance;
 }

@@ -18,6 +18,7 @@ struct NodeView {
   std::optional<NodeStatus> status;  // Absent if the node did not answer.
   std::string error;                 // Why it did not answer.
   bool has_denied_access = false;
+  bool is_unlisted = false;  // The entry is from another node's inventory, since the local one lacks it.
 };
 
 enum class VolumeState : std::uint8_t {
@@ -56,6 +57,8 @@ class NodeTable {
  public:
   NodeTable() = default;
   explicit NodeTable(std::vector<NodeEntry> entries);
+  // Invalidates the pointers into the table.
+  NodeView& add_node(NodeEntry entry);
 
   // The find methods return nullptr if there is no such node.
   const NodeView* find_node(const std::string& name) const;
@@ -75,6 +78,8 @@ class NodeTable {
   // Stricter, for a creator. A claim that was made while racks were silent spans only the others, so beyond two silent
   // nodes, the silent racks must be a minority.
   bool can_hide_name() const;
+  // Stricter, before nodes are erased. It does not assume that the members of a volume span all the racks they could.
+  bool can_hide_all_members() const;
 
   auto begin() const { return nodes_.begin(); }
   auto end() const { return nodes_.end(); }

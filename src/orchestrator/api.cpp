@@ -180,8 +180,8 @@ Task<Result<ApiHandler::Reply>> ApiHandler::get_scan(HttpExchange& exchange, Par
   ++scan_count_;
   const FleetView view = co_await scan_fleet(transport_, {.confirms_authority = path.ends_with("scan")});
   --scan_count_;
-  // The other documents list the unreachable nodes.
-  const Status status = path.ends_with("moves") ? view.nodes.require_any_answer() : view.nodes.check_access();
+  // An empty list would state an absence, whereas a status describes the unreachable nodes.
+  const Status status = path.ends_with("status") ? view.nodes.check_access() : view.nodes.require_any_answer();
   if (!status) co_return std::unexpected(status.error());
   if (path.ends_with("scan")) co_return Reply{kJsonType, dump_scan(view)};
   co_return Reply{kJsonType, dump_json(path.ends_with("moves") ? format_moves(view) : format_status(view))};

@@ -142,7 +142,8 @@ std::string dump_scan(const FleetView& view) {
     if (!text.ends_with('[')) text += ',';
     text += dump_json(format_volume(*volume));
   }
-  text += fmt::format(R"(],"unreachable":{}}})", dump_json(view.nodes.list_unreachable()));
+  text += fmt::format(R"(],"unreachable":{},"complete":{}}})", dump_json(view.nodes.list_unreachable()),
+                      !view.nodes.can_hide_all_members());
   return text;
 }
 

@@ -90,12 +90,35 @@ class DrainIntent {
   std::set<NodeId> confirmed_ids_;
 };
 
+// A drain of all the listed nodes of a rack is a drain of the rack, which must not overlook the unlisted ones.
+Status check_unlisted_nodes(const NodeTable& table, const std::vector<NodeEntry>& nodes) {
+  const std::set<std::string> names = get_names(nodes);
+  for (const NodeView& node : table) {
+    if (!node.is_unlisted || std::ranges::count(nodes, node.entry.rack, &NodeEntry::rack) == 0) continue;
+    const auto is_remaining = [&](const NodeView& other) {
+      return !other.is_unlisted && other.entry.rack == node.entry.rack && !names.contains(other.entry.name);
+    };
+    if (std::ranges::any_of(table, is_remaining)) continue;
+    return make_error(ErrorCode::io_error, "rack {} is not empty: its node '{}' is missing from this cluster.toml",
+                      node.entry.rack, node.entry.name);
+  }
+  return {};
+}
+
 // A node that answers lists its own roles. Those of a silent one are known only from the other members.
-Status check_hidden_volumes(const NodeTable& table, const std::vector<NodeEntry>& nodes) {
+Status check_hidden_volumes(const FleetView& view, const std::vector<NodeEntry>& nodes) {
+  const NodeTable& table = view.nodes;
   FHV_TRY(return, table.require_any_answer());
-  const bool has_silent_node =
-      std::ranges::any_of(nodes, [&](const NodeEntry& node) { return !table.get_status(node.name); });
-  if (!has_silent_node || !table.can_hide_volume()) return {};
+  FHV_TRY(return, check_unlisted_nodes(table, nodes));
+  if (std::ranges::all_of(nodes, [&](const NodeEntry& node) { return table.get_status(node.name).has_value(); }))
+    return {};
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    if (volume->state != VolumeState::unknown) continue;
+    return make_error(ErrorCode::unreachable,
+                      "volume '{}' may have moved to an unreachable node of the drain: its state is unknown without {}",
+                      volume->configuration.properties.name, fmt::join(volume->needed_nodes, ", "));
+  }
+  if (!table.can_hide_all_members()) return {};
   return make_error(ErrorCode::unreachable,
                     "every visible volume is drained, but others may exist on the unreachable nodes {}",
                     fmt::join(table.list_unreachable(), ", "));
@@ -140,7 +163,7 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
     reconciler.send_actions();
     const Progress progress = tracker.report_progress(reconciler.get_view(), plan);
     if (plan.pending.empty()) {
-      if (is_full_scan) co_return check_hidden_volumes(reconciler.get_view().nodes, nodes);
+      if (is_full_scan) co_return check_hidden_volumes(reconciler.get_view(), nodes);
       reconciler.request_scan();
     }
     if (plan.pending.empty() || !std::ranges::all_of(plan.pending, &PendingVolume::is_permanent)) {

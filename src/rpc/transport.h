@@ -75,6 +75,10 @@ class Transport {
   virtual void disconnect(const std::string& node_name) = 0;
   // The current inventory, in file order.
   virtual std::vector<NodeEntry> list_nodes() = 0;
+  // Yields the entry under which calls reach `node_name`. If the inventory lacks it, those of other nodes are asked.
+  virtual Future<std::optional<NodeEntry>> look_up_node(const std::string& /*node_name*/) {
+    return Future<std::optional<NodeEntry>>::make_ready(std::nullopt);
+  }
   // Describes the files in use, after rereading those that changed.
   virtual ClusterFileDigests compute_file_digests() { return {}; }
   // Counts the calls and the served requests of the current thread, so that bulk transfers can yield to them.

@@ -75,7 +75,10 @@ class Cluster:
                  *([] if orchestrator else ["--no-orchestrator"]), *arguments, timeout=300)
 
     def scan(self):
-        return self.run_json("scan")
+        """If no node answers, the document lists them all as unreachable."""
+        document = self.run_json("scan", expected_status=None)
+        assert "volumes" in document, document
+        return document
 
     def get_volume(self, name):
         """Returns the volume's entry in a scan, or None."""

@@ -123,11 +123,11 @@ def test_operator_administers_until_revoked_and_issues_nothing(cluster):
 
 
 # These print the unreachable nodes as their result.
-HEALTH_COMMANDS = ["status", "scan", "volume list", "node list"]
+HEALTH_COMMANDS = ["status", "node list"]
 FLEET_COMMANDS = ["drain --node n0", "drain --node n0 --dry-run", "drain --node n0 --pause", "rebalance",
                   "rebalance --dry-run", "move list", "move disk --to n0", "verify", "verify disk", "key list",
                   "volume show disk", "volume history disk", "volume delete disk", "node retire n0 n1 n2 n3",
-                  "node retire n0 n1 n2 n3 --dry-run"]
+                  "node retire n0 n1 n2 n3 --dry-run", "scan", "volume list"]
 OTHER_COMMANDS = ["cluster check", "drain --node n0 --cancel", "node cordon n0", "node maintenance n0",
                   "volume create new --kind file", "key list --volume disk", "attachment show disk", "export show disk"]
 
@@ -161,7 +161,8 @@ def test_only_health_commands_succeed_if_no_node_answers(create_cluster):
         assert "unreachable" in cluster.run(*command.split()).stdout.lower()
     results = run_commands(cluster, FLEET_COMMANDS + OTHER_COMMANDS)
     assert [command for command, (status, _) in results.items() if status != 1] == [], results
-    assert get_api_status(cluster, create_token(cluster), "moves") == 503
+    token = create_token(cluster)
+    assert [get_api_status(cluster, token, path) for path in ("moves", "scan")] == [503, 503]
 
 
 def test_rotation_waits_until_every_node_has_the_previous_step(cluster):
