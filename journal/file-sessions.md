@@ -33,3 +33,19 @@ The slot of a call was first the low 12 bits of its transaction id. Linux sends 
 order (`xprt_alloc_xid`), so on x86 a slot was reused after 256 calls. The test client counted in network order and hid
 that. Taking only the swapped id would have moved the fault to other clients, and one ring per address would let a busy
 connection of an `nconnect` mount overwrite the slots of one that reconnects. The low 12 bits of both orders are used.
+
+**Reused transaction ids.** A client that restarted with the same ids and wrote the same bytes got the stored reply, and
+its write was dropped. The id and the contents cannot tell that from a resend; only the connection can.
+
+| option | result |
+|---|---|
+| Keep all results for 2 minutes | Rejected: a restart takes less, and a resend after a longer outage would remove or rename twice |
+| Add the source port to the id | Rejected: nothing obliges a client to reconnect from the same port, or to restart from another |
+| Forget an address's results when it mounts | Rejected: clients share addresses, so one's mount would make another's resend run twice |
+| Store the connection's id with the result | Rejected: an attempt that a frozen gateway delayed would not match the result of its own resend |
+| Store the mutation's position. A call that is no resend ignores results from before its connection's first new mutation | **Chosen.** It costs one read per connection and tree, and no clock |
+
+A call that is new can now run although a result exists, so a resend must not be taken for one. The 5 s therefore count
+only the time in which the gateway waits for a call: with 64 calls pending during a move, it reads no further resends.
+A restart that keeps its handles and does not mount stays ambiguous. There a WRITE, whose repetition gives the same reply,
+matches a result for 2 minutes only.

@@ -6,6 +6,13 @@ namespace fhv::file {
 
 Bytes FileClient::encode_request(const FileRequest& request) { return encode(request); }
 
+Task<FileResult<HistoryPosition>> FileClient::fetch_position() const {
+  IoCall call{encode_request({{}, GetUsage{}})};
+  const Result<IoReply> reply = co_await volume_->execute(std::move(call));
+  if (!reply) co_return std::unexpected(convert_error(*volume_, reply.error(), /*is_mutation=*/false));
+  co_return HistoryPosition{volume_->get_configuration().generation, reply->committed};
+}
+
 int FileClient::convert_error(const VolumeClient& volume, const Error& error, bool is_mutation) {
   if (is_mutation && is_outcome_unknown(error.code)) return kOutcomeUnknown;
   if (is_retryable(error)) return kRefused;

@@ -26,6 +26,9 @@ class FileClient {
         previous_attributes);
   }
 
+  // Yields a position at or after every acknowledged mutation, and before every mutation that is sent afterwards.
+  Task<FileResult<HistoryPosition>> fetch_position() const;
+
   VolumeClient& get_volume() const { return *volume_; }
 
  private:

@@ -19,6 +19,10 @@ struct RequestId {
   // If set, numbers increase within a slot and a lower one is refused as `fenced`. Otherwise they are only compared for
   // equality, which suits ids derived from another protocol's, such as NFS transaction ids.
   bool is_ordered = true;
+  // A derived id recurs when its sender restarts. The stored result of an equal number is then another request's, and
+  // is ignored: if it was stored at or before `first_use_bound`, or more than a nonzero `max_age_seconds` ago.
+  HistoryPosition first_use_bound;
+  std::uint32_t max_age_seconds = 0;
 };
 
 struct IoReply {

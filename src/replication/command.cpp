@@ -22,17 +22,23 @@ CommandExecutor get_executor(VolumeKind kind) {
   return kind == VolumeKind::file ? execute_file_command : execute_bucket_command;
 }
 
+bool is_repeat(const RequestId& id, const SlotValue& slot, std::uint64_t unix_seconds) {
+  if (slot.number != id.number || (slot.position && *slot.position <= id.first_use_bound)) return false;
+  return id.max_age_seconds == 0 || unix_seconds <= slot.unix_seconds + id.max_age_seconds;
+}
+
 Result<Bytes> run_mutation(Transaction& transaction, const IoRequest& request, CommandExecutor execute) {
   const RequestId& id = *request.request_id;
   if (id.slot >= kMaxSlotCount) {
     return make_error(ErrorCode::invalid_argument, "slot {} must be below {}", id.slot, kMaxSlotCount);
   }
+  const std::uint64_t unix_seconds = transaction.get_unix_nanoseconds() / 1'000'000'000;
   std::string key = make_slot_key(id.client, id.slot);
   const std::optional<Bytes> stored = transaction.get_value(key);
   if (stored) {
     Result<SlotValue> slot = decode<SlotValue>(*stored);
     if (!slot) return std::unexpected(std::move(slot.error()));
-    if (slot->number == id.number) return std::move(slot->result);
+    if (is_repeat(id, *slot, unix_seconds)) return std::move(slot->result);
     if (id.is_ordered && id.number < slot->number) {
       return make_error(ErrorCode::fenced, "request {} in slot {} was superseded by request {}", id.number, id.slot,
                         slot->number);
@@ -40,9 +46,10 @@ Result<Bytes> run_mutation(Transaction& transaction, const IoRequest& request, C
   }
   Result<Bytes> result = execute(transaction, request.command, request.data);
   if (!result) return result;
-  const std::uint64_t unix_seconds = transaction.get_unix_nanoseconds() / 1'000'000'000;
   if (!stored) expire_slots(transaction, unix_seconds);
-  transaction.put_value(std::move(key), encode(SlotValue{id.number, unix_seconds, *result}));
+  SlotValue slot{id.number, unix_seconds, *result};
+  if (!id.is_ordered) slot.position = {request.target.generation, transaction.get_sequence()};
+  transaction.put_value(std::move(key), encode(slot));
   return result;
 }
 

@@ -12,6 +12,7 @@ struct SlotValue {
   std::uint64_t number = 0;
   std::uint64_t unix_seconds = 0;
   Bytes result;
+  std::optional<HistoryPosition> position;  // Of the mutation, if its id is not ordered. Version 0.2.0 omits it.
 };
 
 std::string make_slot_key(ClientId client, std::uint32_t slot);

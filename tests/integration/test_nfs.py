@@ -4,6 +4,7 @@ import os
 import re
 import socket
 import subprocess
+import time
 import urllib.request
 
 import pytest
@@ -160,6 +161,62 @@ def test_resent_calls_run_once_across_a_move_and_another_gateway(shared_cluster,
     assert client.call(nfs.LOOKUP, root, b"a")[0] == nfs.NOENT
     assert client.call(*calls[1], xid=100)[0] == nfs.EXIST
     assert client.call(nfs.REMOVE, root, b"another name", xid=3)[0] == nfs.NOENT
+
+
+@pytest.mark.parametrize("evidence", ["MNT", "FSINFO", "idle time"])
+def test_restarted_client_that_reuses_its_xids_has_its_calls_applied(shared_cluster, gateway, tree, evidence):
+    client, other_client = NfsClient(gateway), NfsClient(gateway)
+    root = client.mount(tree)
+    file = client.create_file(root, b"file")
+    calls = [(nfs.WRITE, file, 0, 0, 4, nfs.FILE_SYNC, b"same"), (nfs.MKDIR, root, b"d", *nfs.NO_ATTRIBUTES)]
+
+    def send_calls(sender):
+        return [sender.call(*call, xid=xid) for xid, call in enumerate(calls)]
+
+    def overwrite_effects(name):
+        assert other_client.call(nfs.WRITE, file, 0, 0, 4, nfs.FILE_SYNC, b"else")[0] == nfs.OK
+        assert other_client.call(nfs.RENAME, root, b"d", root, name)[0] == nfs.OK
+
+    def read_effects():
+        return other_client.call(nfs.READ, file, 0, 0, 4)[1][-4:], other_client.call(nfs.LOOKUP, root, b"d")[0]
+
+    send_calls(client)
+    client.close()
+    overwrite_effects(b"first")
+    restarted = NfsClient(gateway)
+    if evidence == "idle time":
+        assert restarted.call(nfs.GETATTR, root)[0] == nfs.OK
+        time.sleep(5.5)
+    else:
+        assert (restarted.try_mount(f"/{tree}") if evidence == "MNT" else restarted.call(nfs.FSINFO, root))[0] == nfs.OK
+    replies = send_calls(restarted)
+    assert read_effects() == (b"same", nfs.OK)
+
+    # The restarted client's own resends still run once.
+    overwrite_effects(b"second")
+    move_owner(shared_cluster, tree)
+    reconnected = NfsClient(gateway)
+    assert send_calls(restarted) == send_calls(reconnected) == replies
+    reconnected.mount(tree)
+    assert send_calls(reconnected) == replies
+    assert read_effects() == (b"else", nfs.NOENT)
+
+
+@pytest.mark.parametrize("change", ["uid", "write", "chmod"])
+def test_exclusive_create_is_repeatable_only_by_its_user_until_the_file_changes(gateway, tree, change):
+    client = NfsClient(gateway)
+    call = (nfs.CREATE, client.mount(tree), b"lock", nfs.EXCLUSIVE, 12, 34)
+    file = nfs.decode_opaque(client.call(*call)[1][4:])
+    status, result = client.call(*call)
+    assert (status, nfs.decode_opaque(result[4:])) == (nfs.OK, file)
+    assert client.call(*call[:-1], 35)[0] == nfs.EXIST
+    if change == "uid":
+        client.uid += 1
+    elif change == "write":
+        assert client.call(nfs.WRITE, file, 0, 0, 4, nfs.FILE_SYNC, b"data")[0] == nfs.OK
+    else:
+        assert client.call(nfs.SETATTR, file, 1, 0o644, *nfs.NO_ATTRIBUTES)[0] == nfs.OK
+    assert client.call(*call)[0] == nfs.EXIST
 
 
 @pytest.mark.parametrize("byte_order", ["big", "little"])

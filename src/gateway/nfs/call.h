@@ -26,7 +26,7 @@ class NfsCall {
 
   std::uint64_t get_number() const { return id_.number; }
   // True if the client may have sent this call on an earlier connection too.
-  bool may_be_resend() const { return start_time_ < peer.resend_deadline; }
+  bool may_be_resend() const { return peer.possible_resends.contains(id_.number); }
 
   // Runs `command` in the call's tree.
   //
@@ -35,8 +35,14 @@ class NfsCall {
   template <typename Request>
   Task<FileResult<typename Request::Reply>> execute(Request command, Bytes payload = {}) {
     bool may_have_run = Request::kIsMutation && may_be_resend();
+    if (may_have_run && std::is_same_v<Request, Write>) id_.max_age_seconds = kMaxWriteResendAge / 1s;
     while (true) {
-      const FileResult<FileClient> tree = co_await open_tree();
+      FileResult<FileClient> tree = co_await open_tree();
+      if (tree && Request::kIsMutation && !may_be_resend()) {
+        if (const FileResult<void> bounded = co_await bound_first_use(*tree); !bounded) {
+          tree = std::unexpected(bounded.error());
+        }
+      }
       FileResult<typename Request::Reply> reply = std::unexpected(tree ? 0 : tree.error());
       if (tree) reply = co_await tree->execute(caller, command, payload, id_, &previous_attributes_);
       if (reply) co_return reply;
@@ -70,10 +76,15 @@ class NfsCall {
  private:
   static constexpr Duration kUnknownOutcomeTimeout = 30s;
   static constexpr Duration kRepeatInterval = 20ms;
+  // A client that restarts with its file handles, as from a saved VM, can send a new call that looks like a resend. A
+  // WRITE that runs twice before its reply does less harm than one that is acknowledged and never runs.
+  static constexpr Duration kMaxWriteResendAge = 2min;
 
   Task<FileResult<FileClient>> open_tree() const;
+  // Keeps the results of earlier connections' calls from answering this call, which is no resend.
+  Task<FileResult<void>> bound_first_use(const FileClient& tree);
 
-  const RequestId id_;
+  RequestId id_;
   const Instant start_time_ = get_time();
   std::vector<PreviousAttributes> previous_attributes_;
 };

@@ -48,6 +48,7 @@ Task<Result<InodeNumber>> resolve_mount_path(NfsCall& call, std::string path) {
 }
 
 Task<FileResult<void>> mount_directory(NfsCall& call, const name3& arguments) {
+  call.peer.may_carry_resends = false;
   const std::string path(view_opaque(arguments));
   if (path.size() > kMaxMountPathLength) co_return std::unexpected(ENAMETOOLONG);
   const Result<InodeNumber> inode = co_await resolve_mount_path(call, path);

@@ -249,7 +249,7 @@ Outcome get_usage(NfsCall& call, const nfs_fh3& handle) {
 }
 
 Outcome get_transfer_limits(NfsCall& call, const nfs_fh3& handle) {
-  call.peer.resend_deadline = {};  // Clients ask when they mount, so this connection replaces no earlier one.
+  call.peer.may_carry_resends = false;  // Clients ask when they mount, so this connection replaces no earlier one.
   const auto inode = call.resolve_handle(handle);
   FHV_CO_RETURN_IF_ERROR(inode);
   co_return call.add_result(xdr_FSINFO3resok,

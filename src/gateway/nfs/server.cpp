@@ -22,12 +22,14 @@ constexpr std::uint32_t kLastFragmentBit = 1U << 31;
 constexpr Duration kFirstCallTimeout = 10s;
 constexpr Duration kRecordTimeout = 60s;
 constexpr Duration kIdleTimeout = 6min;  // Linux closes an idle connection itself after 5 minutes.
+// A connection can carry resends until it has waited this long for calls, in total and after its first. Time in which
+// the gateway does not read, or a record is in transit, delays the resends too and does not count.
 constexpr Duration kResendPeriod = 5s;
 
 class Connection {
  public:
   Connection(const NfsService& service, Stream& stream, std::string address)
-      : service_(service), stream_(stream), peer_{std::move(address), get_time() + kResendPeriod} {}
+      : service_(service), stream_(stream), peer_{std::move(address)} {}
 
   Task<> serve() {
     for (Duration timeout = kFirstCallTimeout;; timeout = kIdleTimeout) {
@@ -49,8 +51,11 @@ class Connection {
     ByteChain fragments;
     std::size_t size = 0;
     for (std::uint32_t mark = 0; (mark & kLastFragmentBit) == 0;) {
+      const Instant wait_start = get_time();
       const Result<Bytes> header = co_await reader_.read_exactly(sizeof mark);
       if (!header) co_return header;
+      if (!peer_.possible_resends.empty()) idle_time_ += get_time() - wait_start;
+      peer_.may_carry_resends &= idle_time_ < kResendPeriod;
       if (fragments.empty()) timer_.set_timeout(kRecordTimeout);
       std::memcpy(&mark, header->data(), sizeof mark);
       mark = std::byteswap(mark);
@@ -92,6 +97,7 @@ class Connection {
   BatchWriter writer_{stream_};
   DeadlineTimer timer_{[this] { stream_.shut_down(); }};
   std::size_t pending_count_ = 0;
+  Duration idle_time_{};
   Signal call_finished_;
   TaskScope scope_;
 };

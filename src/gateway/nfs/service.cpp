@@ -86,6 +86,16 @@ FileResult<EntryName> NfsCall::resolve_entry(const diropargs3& entry) {
   return EntryName{*directory, std::string(view_opaque(entry.name))};
 }
 
+Task<FileResult<void>> NfsCall::bound_first_use(const FileClient& tree) {
+  if (!peer.first_use_bounds.contains(volume)) {
+    const FileResult<HistoryPosition> position = co_await tree.fetch_position();
+    FHV_CO_RETURN_IF_ERROR(position);
+    peer.first_use_bounds.try_emplace(volume, *position);  // A concurrent call may have used an earlier position.
+  }
+  id_.first_use_bound = peer.first_use_bounds.at(volume);
+  co_return FileResult<void>{};
+}
+
 Task<FileResult<FileClient>> NfsCall::open_tree() const {
   Result<std::shared_ptr<VolumeClient>> tree = co_await service.client.open_volume_by_id(volume);
   if (tree) co_return FileClient(std::move(*tree));
@@ -121,6 +131,8 @@ Task<Result<ByteChain>> execute_rpc_call(const NfsService& service, NfsPeer& pee
   const RequestId request_id = derive_request_id(*caller, *header, arguments.view());
   // A duplicate could be refused while the original goes on to succeed.
   if (!peer.pending_calls.insert(request_id.number).second) co_return ByteChain{};
+  peer.may_carry_resends &= peer.possible_resends.size() < kMaxSlotCount;
+  if (peer.may_carry_resends) peer.possible_resends.insert(request_id.number);
   NfsCall call(service, peer, std::move(*caller), request_id, arguments);
   Result<ByteChain> reply = co_await run_procedure(procedure, call, xid);
   peer.pending_calls.erase(request_id.number);

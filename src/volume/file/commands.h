@@ -141,7 +141,8 @@ struct Create {
   AttributeChanges changes;  // Applied to a new file. Of these, an existing file takes only `size`.
   // If set, an existing regular file is returned instead of EEXIST, provided that it grants this access mask.
   std::optional<std::uint32_t> existing_file_access;
-  std::optional<std::uint64_t> verifier;  // An existing file that was created with the same value is returned.
+  // An existing file is returned if the caller created it with the same value, and nothing has changed it since.
+  std::optional<std::uint64_t> verifier;
 };
 
 struct Link {

@@ -152,10 +152,20 @@ Inode make_inode(const Tree& tree, const Attributes& directory, const Create& co
   return {.attributes = attributes, .create_verifier = command.verifier};
 }
 
+// True if `command` repeats the exclusive create of `file`. Verifiers recur, since clients derive them from a clock and
+// a process id, but the creator changes the file only after it has the reply.
+bool is_repeated_create(const Caller& caller, const Inode& file, const Create& command) {
+  const Attributes& attributes = file.attributes;
+  // A create sets the change time 1 ns after the other two, and every later change increases it.
+  const bool is_unchanged = attributes.size == 0 && attributes.access_time == attributes.modify_time &&
+                            attributes.change_time - 1 == attributes.modify_time;
+  return command.verifier && command.verifier == file.create_verifier && caller.uid == attributes.uid && is_unchanged;
+}
+
 FileResult<EntryReply> open_existing_file(Tree& tree, Slot& slot, const Create& command) {
   Inode& file = *slot.file;
   if (!S_ISREG(file.attributes.mode)) return std::unexpected(EEXIST);
-  if (!command.verifier || command.verifier != file.create_verifier) {
+  if (!is_repeated_create(tree.caller, file, command)) {
     if (!command.existing_file_access) return std::unexpected(EEXIST);
     if (!has_access(tree.caller, file.attributes, *command.existing_file_access)) return std::unexpected(EACCES);
     if (const AttributeChanges changes{.size = command.changes.size}; changes.size) {
