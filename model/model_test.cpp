@@ -14,7 +14,7 @@ TEST(Model, SmallBoundsHaveNoViolation) {
        {"restarts=0 old_disk=0", "nodes=3 restarts=0 ballots=1", "generations=2 restarts=0 ballots=1",
         "discards restarts=0 old_disk=0 data_losses=1 ballots=1",
         "discards generations=2 restarts=0 old_disk=0 data_losses=2 ballots=1", "names nodes=5 restarts=0", "racks=2",
-        "racks=3", "racks=4", "revival nodes=4", "lineage generations=5 writes=2 replacements=5"}) {
+        "racks=3", "racks=4", "revival nodes=4", "lineage generations=5 writes=2 replacements=5", "retired=2"}) {
     EXPECT_TRUE(run_search(bounds).is_exhaustive) << bounds;
   }
 }
@@ -75,6 +75,13 @@ const SwitchCase kSwitchCases[] = {
     {"no_branch_points", "lineage generations=5 writes=2 clients=0", Violation::diverged_copies},
     {"no_branch_summary", "lineage generations=5 writes=2 clients=0 replacements=5", Violation::diverged_copies},
     {"no_client_position", "lineage generations=3 writes=1", Violation::stale_read},
+    {"no_recorder", "retired=2", Violation::two_authoritative},
+    {"recorder_only_answers", "retired=2", Violation::two_authoritative},
+    {"recorder_not_inherited", "retired=2", Violation::two_authoritative},
+    {"no_recorder_after_move", "retired=2", Violation::two_authoritative},
+    {"scan_before_ban", "retired=2", Violation::two_authoritative},
+    {"learns_from_banned", "retired=2", Violation::two_authoritative},
+    {"no_ban_fetch", "retired=2 nodes=5 generations=2", Violation::two_authoritative},
 };
 
 INSTANTIATE_TEST_SUITE_P(, ModelSwitch, testing::ValuesIn(kSwitchCases),

@@ -32,6 +32,7 @@ const std::map<std::string, OptionField> kFields = {
     {"lineage", {&Options::lineage}},
     {"replacements", {&Options::replacement_limit, 0, 8}},
     {"clients", {&Options::client_count}},
+    {"retired", {&Options::retired_count, 1, 3}},
     {"table_bits", {&Options::table_bits, 10, 34}},
     {"depth_first", {&Options::depth_first}},
     {"no_witness", {&Options::no_witness}},
@@ -67,6 +68,13 @@ const std::map<std::string, OptionField> kFields = {
     {"no_branch_points", {&Options::no_branch_points}},
     {"no_branch_summary", {&Options::no_branch_summary}},
     {"no_client_position", {&Options::no_client_position}},
+    {"no_recorder", {&Options::no_recorder}},
+    {"recorder_only_answers", {&Options::recorder_only_answers}},
+    {"recorder_not_inherited", {&Options::recorder_not_inherited}},
+    {"no_recorder_after_move", {&Options::no_recorder_after_move}},
+    {"scan_before_ban", {&Options::scan_before_ban}},
+    {"learns_from_banned", {&Options::learns_from_banned}},
+    {"no_ban_fetch", {&Options::no_ban_fetch}},
 };
 
 }  // namespace

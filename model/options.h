@@ -23,6 +23,7 @@ struct Options {
   int lineage = 0;          // Searches LineageProtocol instead.
   int replacement_limit = 3;  // Its restarts with another disk.
   int client_count = 1;       // Its clients that survive and present their position.
+  int retired_count = 0;      // Unless 0, searches RetirementProtocol instead.
   int table_bits = 26;        // The table of visited states has 2^table_bits slots.
   int depth_first = 0;        // Needs less memory, but gives no trace.
 
@@ -60,6 +61,13 @@ struct Options {
   int no_branch_points = 0;
   int no_branch_summary = 0;
   int no_client_position = 0;
+  int no_recorder = 0;
+  int recorder_only_answers = 0;
+  int recorder_not_inherited = 0;
+  int no_recorder_after_move = 0;
+  int scan_before_ban = 0;
+  int learns_from_banned = 0;
+  int no_ban_fetch = 0;
 };
 
 // `text` holds words of the form name=value, or name for name=1.

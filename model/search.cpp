@@ -8,6 +8,7 @@
 #include "name_protocol.h"
 #include "protocol.h"
 #include "rack_protocol.h"
+#include "retirement_protocol.h"
 #include "revival_protocol.h"
 
 namespace fhv::model {
@@ -103,6 +104,7 @@ SearchResult search_protocol(const Options& options) {
 
 SearchResult search_states(const Options& options) {
   if (options.rack_count != 0) return search_protocol<RackProtocol>(options);
+  if (options.retired_count != 0) return search_protocol<RetirementProtocol>(options);
   if (options.revival) return search_protocol<RevivalProtocol>(options);
   if (options.lineage) return search_protocol<LineageProtocol>(options);
   return options.names ? search_protocol<NameProtocol>(options) : search_protocol<Protocol>(options);
