@@ -27,8 +27,8 @@ TableRow make_volume_row(const VolumeView& volume) {
 }
 
 Task<Status> run_scan(const Arguments& arguments, Transport& transport) {
-  const FleetView view =
-      co_await scan_fleet(transport, {.confirms_authority = true, .timeout = arguments.get_duration("--timeout")});
+  const FleetView view = co_await scan_fleet(
+      transport, {.confirms_authority = true, .proves_absence = true, .timeout = arguments.get_duration("--timeout")});
   FHV_TRY(co_return, view.nodes.check_access());
   // An empty list would state an absence.
   if (const Status answered = view.nodes.require_any_answer(); !answered) {

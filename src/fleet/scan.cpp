@@ -86,7 +86,8 @@ class RecordQuery {
     view_.includes_archived = options_.includes_archived || !options_.names.empty();
     co_await ask_all_nodes();
     const bool may_need_archived = options_.includes_tombstones && !view_.includes_archived;
-    if (may_need_archived && (view_.nodes.can_hide_volume() || view_.nodes.list_unreachable().size() >= kMemberCount)) {
+    const bool may_miss_rack = options_.proves_absence && view_.nodes.list_unreachable().size() >= kMemberCount;
+    if (may_need_archived && (may_miss_rack || view_.nodes.can_hide_volume())) {
       // An archived record can be the only sign of a volume whose members are all silent.
       view_.includes_archived = true;
       co_await ask_answering_nodes({.confirms_authority = false, .includes_only_tombstones = true});

@@ -20,6 +20,8 @@ struct ScanOptions {
   bool includes_rack_shares = false;     // Fills in NodeStatus::rack_shares, for the placement of new volumes.
   // Reads every archived record. Otherwise they are read where they can change what is known about a live volume.
   bool includes_archived = false;
+  // Also reads them while one rack is silent, which the result of NodeTable::can_hide_all_members relies on.
+  bool proves_absence = false;
   // How long a node may take to answer. It is extended while other nodes' replies still arrive, and while most nodes of
   // a large fleet have not answered. It restarts if the caller's process stalls.
   Duration timeout = 2500ms;

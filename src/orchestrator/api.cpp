@@ -178,7 +178,8 @@ Task<Result<ApiHandler::Reply>> ApiHandler::get_scan(HttpExchange& exchange, Par
     co_return make_error(ErrorCode::busy, "{} scans are already in progress", scan_count_);
   const std::string_view path = exchange.get_request().get_path();
   ++scan_count_;
-  const FleetView view = co_await scan_fleet(transport_, {.confirms_authority = path.ends_with("scan")});
+  const FleetView view =
+      co_await scan_fleet(transport_, {.confirms_authority = path.ends_with("scan"), .proves_absence = true});
   --scan_count_;
   // An empty list would state an absence, whereas a status describes the unreachable nodes.
   const Status status = path.ends_with("status") ? view.nodes.check_access() : view.nodes.require_any_answer();

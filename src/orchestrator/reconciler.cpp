@@ -116,7 +116,8 @@ bool Reconciler::is_scan_due() const {
 Task<> Reconciler::run_scan() {
   is_scan_requested_ = false;
   outdated_volumes_.clear();
-  ScanOptions scan_options{.includes_archived = options_.is_background && get_time() >= full_audit_time_};
+  ScanOptions scan_options{.includes_archived = options_.is_background && get_time() >= full_audit_time_,
+                           .proves_absence = !options_.is_background};
   const bool may_retry_audit = options_.is_background && get_time() >= audit_retry_time_;
   std::vector<Member> running_boots;
   for (const auto& [name, health] : monitor_.get_nodes()) {
