@@ -1,16 +1,21 @@
 #include "store/database.h"
 
+#include <fcntl.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
+#include <sys/stat.h>
 
 #include <thread>
 
 #include "base/codec.h"
+#include "base/log.h"
 #include "store/index_schema.h"
+#include "store/parity_file.h"
+#include "store/parity_file_system.h"
 
 namespace fhv::store {
 namespace {
@@ -25,10 +30,14 @@ constexpr std::size_t kDeletionTrigger = 3072;
 constexpr std::uint64_t kMinCompactedRangeSize = 256 * kKiB;
 constexpr const char* kStampProperty = "fhv.highest_stamps";
 
-Status convert_status(const rocksdb::Status& status) {
+constexpr const char* kDamageMarkerName = "DAMAGED";
+
+// The marker makes the next start salvage the database. If it is lost, the damage is met again.
+Status convert_status(const rocksdb::Status& status, const std::filesystem::path& path) {
   if (status.ok()) return {};
   ErrorCode code = status.IsIOError() && !status.IsPathNotFound() ? ErrorCode::io_error : ErrorCode::corrupt;
   if (status.IsNoSpace()) code = ErrorCode::no_space;
+  if (code == ErrorCode::corrupt) std::ignore = File::open(path / kDamageMarkerName, O_RDONLY | O_CREAT);
   return make_error(code, "store index: {}", status.ToString());
 }
 
@@ -97,7 +106,9 @@ bool may_hold_selected_entry(const rocksdb::TableProperties& file, StampFilter f
 
 class RocksIterator final : public DatabaseIterator {
  public:
-  RocksIterator(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, std::optional<StampFilter> filter) {
+  RocksIterator(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, std::optional<StampFilter> filter,
+                const std::filesystem::path& path)
+      : path_(path) {
     rocksdb::ReadOptions options;
     options.iterate_upper_bound = &upper_bound_;
     if (filter) options.table_filter = [filter](const auto& file) { return may_hold_selected_entry(file, *filter); };
@@ -115,9 +126,10 @@ class RocksIterator final : public DatabaseIterator {
   }
   std::string_view get_key() const override { return iterator_->key().ToStringView(); }
   std::string_view get_value() const override { return iterator_->value().ToStringView(); }
-  Status get_status() const override { return convert_status(iterator_->status()); }
+  Status get_status() const override { return convert_status(iterator_->status(), path_); }
 
  private:
+  const std::filesystem::path& path_;
   std::string end_;
   rocksdb::Slice upper_bound_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
@@ -126,6 +138,7 @@ class RocksIterator final : public DatabaseIterator {
 rocksdb::DBOptions make_database_options(bool should_create) {
   rocksdb::DBOptions options;
   options.create_if_missing = options.create_missing_column_families = should_create;
+  options.env = get_parity_environment();
   options.atomic_flush = true;
   options.avoid_flush_during_shutdown = true;
   options.avoid_unnecessary_blocking_io = true;  // Keeps file deletion off the event loop.
@@ -141,6 +154,8 @@ rocksdb::DBOptions make_database_options(bool should_create) {
   // to open a manifest whose last record fails its checksum.
   options.max_manifest_file_size = 1;
   options.max_open_files = kMaxOpenFiles;
+  // The check reports any error as corruption. A missing or truncated file is found when it is opened.
+  options.skip_checking_sst_file_sizes_on_db_open = true;
   options.table_cache_numshardbits = 2;
   options.skip_stats_update_on_db_open = true;
   options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
@@ -207,16 +222,52 @@ rocksdb::Status wait_for_flush(rocksdb::DB& database, const rocksdb::WriteOption
   }
 }
 
+std::vector<rocksdb::ColumnFamilyDescriptor> list_families() {
+  return {{rocksdb::kDefaultColumnFamilyName, make_family_options(Family::extents)},
+          {"keys", make_family_options(Family::keys)}};
+}
+
+// Converts the tables of format 1. RocksDB rewrites its other files at each start. A table that cannot be converted
+// stays readable, and the next start tries again.
+void add_parity_to_tables(const std::filesystem::path& path) {
+  std::vector<std::filesystem::path> tables;
+  std::error_code code;
+  for (std::filesystem::directory_iterator entry(path, code), end; !code && entry != end; entry.increment(code)) {
+    if (entry->path().extension() == ".sst") tables.push_back(entry->path());
+  }
+  for (const std::filesystem::path& table : tables) {
+    const Status status = add_parity(table);
+    if (!status) log_message(LogLevel::warning, "cannot add parity to {}: {}", table.string(), status.error().message);
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& path, bool should_create) {
-  auto database = std::make_unique<Database>();
-  const std::vector<rocksdb::ColumnFamilyDescriptor> families = {
-      {rocksdb::kDefaultColumnFamilyName, make_family_options(Family::extents)},
-      {"keys", make_family_options(Family::keys)}};
-  const rocksdb::Status status = rocksdb::DB::Open(make_database_options(should_create), path, families,
+  // RocksDB creates world-readable directories, and the files hold small files and objects.
+  if (should_create && ::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
+    const int error_number = errno;
+    return make_system_error(error_number, "create directory " + path.string());
+  }
+  add_parity_to_tables(path);
+  auto database = std::make_unique<Database>(path);
+  const rocksdb::Status status = rocksdb::DB::Open(make_database_options(should_create), path, list_families(),
                                                    &database->handles_, &database->database_);
-  return make_result(convert_status(status), std::move(database));
+  return make_result(convert_status(status, path), std::move(database));
+}
+
+Result<std::unique_ptr<Database>> Database::open_for_salvage(const std::filesystem::path& path) {
+  rocksdb::DBOptions options = make_database_options(/*should_create=*/false);
+  options.paranoid_checks = false;
+  auto database = std::make_unique<Database>(path);
+  const rocksdb::Status status =
+      rocksdb::DB::OpenForReadOnly(options, path, list_families(), &database->handles_, &database->database_);
+  return make_result(convert_status(status, path), std::move(database));
+}
+
+bool Database::is_marked_damaged(const std::filesystem::path& path) {
+  std::error_code code;
+  return std::filesystem::exists(path / kDamageMarkerName, code);
 }
 
 Database::~Database() {
@@ -227,11 +278,11 @@ Database::~Database() {
 Result<bool> Database::read_value(Family family, std::string_view key, std::string& value) const {
   const rocksdb::Status status = database_->Get({}, get_handle(family), key, &value);
   if (status.IsNotFound()) return false;
-  return make_result(convert_status(status), true);
+  return make_result(convert_status(status, path_), true);
 }
 
 std::unique_ptr<DatabaseIterator> Database::create_iterator(Family family, std::optional<StampFilter> filter) const {
-  return std::make_unique<RocksIterator>(*database_, get_handle(family), filter);
+  return std::make_unique<RocksIterator>(*database_, get_handle(family), filter, path_);
 }
 
 std::uint64_t Database::get_file_bytes() const {
@@ -261,7 +312,7 @@ Status Database::commit(const WriteBuffers& buffers) {
   if (status.ok()) status = database_->Flush(flush_options, handles_);
   if (status.ok()) status = wait_for_flush(*database_, options);
   needs_resume_ = status.IsNoSpace();
-  return convert_status(status);
+  return convert_status(status, path_);
 }
 
 Status Database::compact_range(Family family, const KeyRange& range) {
@@ -275,7 +326,7 @@ Status Database::compact_range(Family family, const KeyRange& range) {
     options.exclusive_manual_compaction = false;
     status = database_->CompactRange(options, get_handle(family), &bounds.start, &bounds.limit);
   }
-  return convert_status(status);
+  return convert_status(status, path_);
 }
 
 void Database::cancel_compactions() { database_->DisableManualCompaction(); }

@@ -45,7 +45,11 @@ class DatabaseIterator {
 class Database {
  public:
   static Result<std::unique_ptr<Database>> open(const std::filesystem::path& path, bool should_create);
-  Database() = default;
+  // Opens it read-only, even if some of its files are missing or unreadable.
+  static Result<std::unique_ptr<Database>> open_for_salvage(const std::filesystem::path& path);
+  // Whether any call on the database at `path` has ever failed with `corrupt`.
+  static bool is_marked_damaged(const std::filesystem::path& path);
+  explicit Database(std::filesystem::path path) : path_(std::move(path)) {}
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
   ~Database();
@@ -67,6 +71,7 @@ class Database {
  private:
   rocksdb::ColumnFamilyHandle* get_handle(Family family) const { return handles_[std::to_underlying(family)]; }
 
+  std::filesystem::path path_;
   rocksdb::DB* database_ = nullptr;
   std::vector<rocksdb::ColumnFamilyHandle*> handles_;
   bool needs_resume_ = false;

@@ -1,7 +1,9 @@
 #include "store/disk_store.h"
 
 #include "base/log.h"
+#include "base/try.h"
 #include "store/change_scan.h"
+#include "store/index_salvage.h"
 #include "store/reclaimer.h"
 #include "store/recovery.h"
 
@@ -240,19 +242,33 @@ class DiskStore final : public Store {
   TaskScope scope_;
 };
 
+Result<std::unique_ptr<Store>> open_store(const DiskStoreOptions& options, bool& needs_salvage) {
+  FHV_TRY_VALUE(return, directory, Directory::open(options, format_index));
+  const std::filesystem::path index_path = directory.get_index_path();
+  const bool was_marked = Database::is_marked_damaged(index_path);
+  // The store can still serve whatever does not need the damaged entries.
+  if (const Status status = salvage_index(index_path, directory.get_layout()); !status) {
+    log_message(LogLevel::error, "cannot salvage {}: {}", index_path.string(), status.error().message);
+  }
+  auto result = [&]() -> Result<std::unique_ptr<Store>> {
+    FHV_TRY_VALUE(return, database, Database::open(index_path, /*should_create=*/false));
+    auto store = std::make_unique<DiskStore>(std::move(directory), std::move(database), options.capacity_bytes);
+    FHV_TRY(return, store->start(options));
+    return store;
+  }();
+  needs_salvage = !result && !was_marked && Database::is_marked_damaged(index_path);
+  return result;
+}
+
 }  // namespace
 }  // namespace fhv::store
 
 namespace fhv {
 
 Result<std::unique_ptr<Store>> open_disk_store(const DiskStoreOptions& options) {
-  auto directory = store::Directory::open(options, store::format_index);
-  if (!directory) return std::unexpected(directory.error());
-  auto database = store::Database::open(directory->get_index_path(), /*should_create=*/false);
-  if (!database) return std::unexpected(database.error());
-  auto result = std::make_unique<store::DiskStore>(std::move(*directory), std::move(*database), options.capacity_bytes);
-  if (const Status status = result->start(options); !status) return std::unexpected(status.error());
-  return result;
+  bool needs_salvage = false;
+  Result<std::unique_ptr<Store>> result = store::open_store(options, needs_salvage);
+  return needs_salvage ? store::open_store(options, needs_salvage) : std::move(result);
 }
 
 }  // namespace fhv

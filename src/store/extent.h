@@ -43,6 +43,12 @@ struct ExtentValue {
   }
 };
 
+inline Extent decode_extent(std::string_view key, std::string_view encoded_value) {
+  ExtentValue value;
+  std::memcpy(&value, encoded_value.data(), sizeof value);
+  return value.make_extent(get_key_number(key, 1), get_key_number(key, 2));
+}
+
 struct ByteAddress {
   std::uint64_t object = 0;
   std::uint64_t offset = 0;
@@ -57,11 +63,7 @@ class ExtentCursor {
   bool is_valid() const { return cursor_.is_valid(); }
   void advance() { cursor_.advance(); }
 
-  Extent get_extent() const {
-    ExtentValue value;
-    std::memcpy(&value, cursor_.get_value().data(), sizeof value);
-    return value.make_extent(get_key_number(cursor_.get_key(), 1), get_key_number(cursor_.get_key(), 2));
-  }
+  Extent get_extent() const { return decode_extent(cursor_.get_key(), cursor_.get_value()); }
 
  private:
   static IndexKey make_bound(CopyId copy, ByteAddress address) {

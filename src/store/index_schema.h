@@ -14,6 +14,7 @@ using CopyId = std::uint64_t;
 
 enum class KeyKind : char {
   // Family::extents
+  salvage = 'S',          // none
   checkpoint = 'a',       // none
   copy = 'b',             // volume id
   dropped_copy = 'c',     // copy

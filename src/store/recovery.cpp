@@ -3,17 +3,11 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/try.h"
+#include "store/index_salvage.h"
 #include "store/log_reader.h"
 
 namespace fhv::store {
 namespace {
-
-Status commit_tables(Database& database, ContentIndex& index) {
-  Status status = database.commit({index.get_extent_table().freeze(), index.get_key_table().freeze()});
-  index.get_extent_table().release_frozen();
-  index.get_key_table().release_frozen();
-  return status;
-}
 
 std::string describe_frame(const Directory& directory, FrameIndex frame) {
   const Layout& layout = directory.get_layout();
@@ -90,6 +84,13 @@ Status load_tail_data(const Directory& directory, FrameReader& reader, Catalog& 
 
 }  // namespace
 
+Status commit_tables(Database& database, ContentIndex& index) {
+  Status status = database.commit({index.get_extent_table().freeze(), index.get_key_table().freeze()});
+  index.get_extent_table().release_frozen();
+  index.get_key_table().release_frozen();
+  return status;
+}
+
 Status format_index(const std::filesystem::path& path) {
   const auto database = Database::open(path, /*should_create=*/true);
   if (!database) return std::unexpected(database.error());
@@ -105,6 +106,7 @@ Result<RecoveryResult> recover_store(const Directory& directory, Database& datab
   SegmentUsage& usage = index.get_segment_usage();
   const Result<CheckpointRecord> checkpoint = catalog.load();
   if (!checkpoint) return std::unexpected(checkpoint.error());
+  FHV_TRY_VALUE(return, lost_addresses, load_salvage_result(index, catalog));
   const auto segments = directory.list_segments();
   if (!segments) return std::unexpected(segments.error());
   for (const SegmentId segment : *segments) usage.add_segment(segment);
@@ -118,6 +120,7 @@ Result<RecoveryResult> recover_store(const Directory& directory, Database& datab
     result.damaged_ranges = std::move(damaged_ranges);
   }
   FHV_TRY(return, catalog.complete_all_punches());
+  FHV_TRY(return, add_salvage_gaps(lost_addresses, catalog));
   FrameReader reader(directory);
   for (const auto& [volume, copy] : catalog.get_copies()) {
     FHV_TRY(return, load_tail_data(directory, reader, catalog, volume));

@@ -19,6 +19,9 @@ struct RecoveryResult {
   std::vector<DamagedRange> damaged_ranges;  // What the mutations with damaged extent data have written.
 };
 
+// Commits the buffered changes of `index`. Blocks.
+Status commit_tables(Database& database, ContentIndex& index);
+
 // Creates an index that holds the checkpoint of an empty store.
 Status format_index(const std::filesystem::path& path);
 

@@ -169,14 +169,6 @@ TEST_F(DamageTest, RefusesToOpenWithAMissingFile) {
   EXPECT_EQ(list_metadata_keys(), "a");
 }
 
-TEST_F(DamageTest, RefusesToOpenWithDamagedCheckpointedMetadata) {
-  const Bytes damaged = put_synced_metadata("a");
-  open_store();
-  store_.reset();
-  flip_bit(options_.directory / "index", damaged.view());
-  EXPECT_EQ(get_open_error(), ErrorCode::corrupt);
-}
-
 TEST_F(DamageTest, TruncatesACheckpointedTailAtDamagedData) {
   const Bytes intact = make_random_bytes(5000), damaged = make_random_bytes(5000);
   store_->append(kVolume, {1, {make_write(0, intact)}});
@@ -187,17 +179,6 @@ TEST_F(DamageTest, TruncatesACheckpointedTailAtDamagedData) {
   EXPECT_EQ(reopen_after_flip(damaged), 1);
   ASSERT_EQ(store_->get_copy(kVolume).get_last_sequence(), 1U);
   EXPECT_TRUE(store_->get_copy(kVolume).tail[0].operations[0].data == intact);
-}
-
-TEST_F(DamageTest, FailsReadsOfADamagedValue) {
-  const Bytes value = make_random_bytes(100);
-  commit({make_put("key", value)});
-  sync_store();
-  open_store();
-  flip_bit(options_.directory / "index", value.view());
-  EXPECT_EQ(store_->get_value(kVolume, "key").error().code, ErrorCode::corrupt);
-  EXPECT_EQ(store_->scan_keys(kVolume, "a", "z", 10).error().code, ErrorCode::corrupt);
-  EXPECT_EQ(wait_for_result(store_->read_changes(kVolume, {}, kMiB)).error().code, ErrorCode::corrupt);
 }
 
 TEST_F(DamageTest, KeepsAnExtentCorruptThroughCollectionUntilItIsRepaired) {

@@ -1,0 +1,156 @@
+#include "store/parity_file_system.h"
+
+#include <fcntl.h>
+#include <rocksdb/env.h>
+#include <rocksdb/file_system.h>
+
+#include "base/try.h"
+#include "store/parity_file.h"
+
+namespace fhv::store {
+namespace {
+
+using rocksdb::FileOptions;
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+using rocksdb::Slice;
+
+template <typename T>
+IOStatus convert_result(const Result<T>& result) {
+  if (result) return IOStatus::OK();
+  const std::string& message = result.error().message;
+  if (result.error().code == ErrorCode::corrupt) return IOStatus::Corruption(message);
+  if (result.error().code == ErrorCode::not_found) return IOStatus::PathNotFound(message);
+  if (result.error().code != ErrorCode::no_space) return IOStatus::IOError(message);
+  IOStatus status = IOStatus::NoSpace(message);
+  status.SetRetryable(true);  // Otherwise DB::Resume refuses to continue.
+  return status;
+}
+
+IOStatus read_slice(const ParityFile& file, std::uint64_t offset, std::span<char> scratch, Slice& result) {
+  const Result<std::size_t> size = file.read_data(offset, scratch);
+  result = {scratch.data(), size.value_or(0)};
+  return convert_result(size);
+}
+
+class SequentialFile final : public rocksdb::FSSequentialFile {
+ public:
+  explicit SequentialFile(std::unique_ptr<ParityFile> file) : file_(std::move(file)) {}
+
+  IOStatus Read(std::size_t size, const IOOptions&, Slice* result, char* scratch, IODebugContext*) override {
+    IOStatus status = read_slice(*file_, offset_, {scratch, size}, *result);
+    offset_ += result->size();
+    return status;
+  }
+  IOStatus Skip(std::uint64_t size) override {
+    offset_ += size;
+    return IOStatus::OK();
+  }
+
+ private:
+  std::unique_ptr<ParityFile> file_;
+  std::uint64_t offset_ = 0;
+};
+
+class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
+ public:
+  explicit RandomAccessFile(std::unique_ptr<ParityFile> file) : file_(std::move(file)) {}
+
+  IOStatus Read(std::uint64_t offset, std::size_t size, const IOOptions&, Slice* result, char* scratch,
+                IODebugContext*) const override {
+    return read_slice(*file_, offset, {scratch, size}, *result);
+  }
+  // Without it RocksDB would read ahead by itself, and fail on damage in blocks that it does not need.
+  IOStatus Prefetch(std::uint64_t offset, std::size_t size, const IOOptions&, IODebugContext*) override {
+    ::readahead(file_->get_file().get_descriptor(), static_cast<off_t>(offset), size);
+    return IOStatus::OK();
+  }
+  void Hint(AccessPattern pattern) override {
+    ::posix_fadvise(file_->get_file().get_descriptor(), 0, 0,
+                    pattern == kRandom ? POSIX_FADV_RANDOM : POSIX_FADV_NORMAL);
+  }
+
+ private:
+  std::unique_ptr<ParityFile> file_;
+};
+
+class WritableFile final : public rocksdb::FSWritableFile {
+ public:
+  explicit WritableFile(std::shared_ptr<File> file) : file_(std::move(file)) {}
+
+  using FSWritableFile::Append;
+  IOStatus Append(const Slice& data, const IOOptions&, IODebugContext*) override {
+    if (is_finished_) return IOStatus::NotSupported("append after the parity of", file_->get_path().string());
+    const Status status = file_->write_data(encoder_.get_data_size(), data.ToStringView());
+    if (status) encoder_.add_data(data.ToStringView());
+    return convert_result(status);
+  }
+  IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  IOStatus RangeSync(std::uint64_t offset, std::uint64_t size, const IOOptions&, IODebugContext*) override {
+    // This only starts the writeback. Sync reports its errors.
+    ::sync_file_range(file_->get_descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                      SYNC_FILE_RANGE_WRITE);
+    return IOStatus::OK();
+  }
+  IOStatus Sync(const IOOptions&, IODebugContext*) override {
+    const Status status = finish_file();
+    return convert_result(status ? file_->sync() : status);
+  }
+  IOStatus Close(const IOOptions&, IODebugContext*) override { return convert_result(finish_file()); }
+  std::uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return encoder_.get_data_size(); }
+
+ private:
+  Status finish_file() {
+    if (encoder_.get_data_size() > 0 && !std::exchange(is_finished_, true)) {
+      trailer_status_ = file_->write_data(encoder_.get_data_size(), encoder_.finish_trailer());
+    }
+    return trailer_status_;
+  }
+
+  std::shared_ptr<File> file_;
+  ParityEncoder encoder_;
+  bool is_finished_ = false;
+  Status trailer_status_;
+};
+
+class ParityFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  ParityFileSystem() : FileSystemWrapper(FileSystem::Default()) {}
+  const char* Name() const override { return "fhv.ParityFileSystem"; }
+
+  IOStatus NewSequentialFile(const std::string& path, const FileOptions&,
+                             std::unique_ptr<rocksdb::FSSequentialFile>* result, IODebugContext*) override {
+    return wrap_file<SequentialFile>(ParityFile::open(path), *result);
+  }
+  IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
+                               std::unique_ptr<rocksdb::FSRandomAccessFile>* result, IODebugContext*) override {
+    return wrap_file<RandomAccessFile>(ParityFile::open(path), *result);
+  }
+  IOStatus NewWritableFile(const std::string& path, const FileOptions&,
+                           std::unique_ptr<rocksdb::FSWritableFile>* result, IODebugContext*) override {
+    return wrap_file<WritableFile>(File::open_essential(path, O_WRONLY | O_CREAT | O_TRUNC), *result);
+  }
+  IOStatus GetFileSize(const std::string& path, const IOOptions&, std::uint64_t* size, IODebugContext*) override {
+    const auto file = ParityFile::open(path);
+    *size = file ? (*file)->get_data_size() : 0;
+    return convert_result(file);
+  }
+
+ private:
+  template <typename Wrapper, typename Opened, typename Interface>
+  static IOStatus wrap_file(Result<Opened> file, std::unique_ptr<Interface>& result) {
+    if (file) result = std::make_unique<Wrapper>(std::move(*file));
+    return convert_result(file);
+  }
+};
+
+}  // namespace
+
+rocksdb::Env* get_parity_environment() {
+  // It is never destroyed, like the default environment, whose threads it shares.
+  static rocksdb::Env* const environment = rocksdb::NewCompositeEnv(std::make_shared<ParityFileSystem>()).release();
+  return environment;
+}
+
+}  // namespace fhv::store
