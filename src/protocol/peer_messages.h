@@ -20,6 +20,7 @@ struct ProbeReply {
   bool is_drain_paused = false;
   std::uint64_t move_rate_limit = 0;  // Bytes per second for `active_move`; 0 is unlimited.
   std::uint64_t backlog_ms = 0;       // The time that its link needs for all its outgoing transfers.
+  std::vector<Member> reached_nodes;  // Those of ProbeRequest::relayed_names that answered.
 };
 
 // Answered without disk I/O.
@@ -27,6 +28,7 @@ struct ProbeRequest {
   static constexpr Method kMethod = Method::probe;
   using Reply = ProbeReply;
   MoveId active_move;  // A move off the receiver that is transferring data and shares its drain rate limit.
+  std::vector<std::string> relayed_names;  // The receiver first probes these nodes, for up to a second.
 };
 
 enum class Action : std::uint8_t {

@@ -18,6 +18,14 @@ std::string_view get_phase_name(MovePhase phase) {
   return std::to_underlying(phase) < kNames.size() ? kNames[std::to_underlying(phase)] : "unknown";
 }
 
+bool add_node_ids(std::vector<NodeId>& ids, const std::vector<NodeId>& additions) {
+  const std::size_t previous_count = ids.size();
+  for (const NodeId id : additions) {
+    if (std::ranges::count(ids, id) == 0) ids.push_back(id);
+  }
+  return ids.size() > previous_count;
+}
+
 std::optional<VolumeStatus> get_refusal_status(const Error& error) {
   if (error.detail.empty()) return std::nullopt;
   Result<VolumeStatus> status = decode<VolumeStatus>(error.detail);

@@ -55,6 +55,7 @@ struct VolumeStatus {
   bool may_lack_records = false;  // As in NodeStatus. Set only for a LocateRequest, also in the detail of `not_found`.
   std::uint64_t lost_mutation_count = 0;    // If not 0, the owner refuses I/O until an operator accepts the loss (R18).
   std::vector<Interruption> interruptions;  // The last few that began on this node, in this boot.
+  std::vector<NodeId> banned_nodes;         // As in NodeIntent. Set only for a LocateRequest, like may_lack_records.
 };
 
 // Operator intent, stored on the node that it concerns.
@@ -64,7 +65,7 @@ struct NodeIntent {
   bool is_in_maintenance = false;  // Rotates its copies out, and takes them back when this is cleared.
   bool is_drain_paused = false;
   std::uint64_t drain_rate_limit = 0;  // Bytes per second for all moves whose source is this node; 0 is unlimited.
-  std::vector<NodeId> banned_nodes;    // Their messages are refused.
+  std::vector<NodeId> banned_nodes;    // Their messages are refused. A retired node can list itself.
   std::vector<NodeId> retired_nodes;   // Banned on every node, so catch-up and ballots no longer wait for them.
 };
 
@@ -121,6 +122,9 @@ inline std::uint32_t count_roles(const NodeStatus& status) {
 inline std::string_view get_version(const NodeStatus& status) {
   return status.version.empty() ? std::string_view("0.1.0") : status.version;
 }
+
+// Appends the ids of `additions` that `ids` lacks. Returns true if there were any.
+bool add_node_ids(std::vector<NodeId>& ids, const std::vector<NodeId>& additions);
 
 // Returns the status that a node attached to its refusal (R5), if any.
 std::optional<VolumeStatus> get_refusal_status(const Error& error);
