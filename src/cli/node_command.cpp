@@ -16,6 +16,9 @@
 namespace fhv {
 namespace {
 
+// `cluster down` kills a node that has not exited after 10 s.
+constexpr Duration kStopCheckpointTimeout = 5s;
+
 // The kernel releases a killed predecessor's file lock and ports only after cancelling its asynchronous I/O.
 constexpr Duration kPredecessorExitTimeout = 2s;
 
@@ -70,9 +73,9 @@ Task<Status> run_node(const Arguments& arguments, Transport& transport) {
   const DiskProbe disk_probe(store_options.directory);
   NodeOptions options = get_node_options(arguments);
   options.get_probe_stall = [&disk_probe] { return disk_probe.get_stall(); };
-  const auto node = co_await start_node(std::move(options), **store, transport);
+  auto node = co_await start_node(std::move(options), **store, transport);
   if (!node) co_return make_failure(node.error());
-  const auto server = co_await open_with_retry(ErrorCode::io_error, [&] {
+  auto server = co_await open_with_retry(ErrorCode::io_error, [&] {
     return start_rpc_server(arguments.cluster_directory, address, (*node)->get_dispatcher());
   });
   if (!server) co_return make_failure(server.error());
@@ -84,6 +87,11 @@ Task<Status> run_node(const Arguments& arguments, Transport& transport) {
   notify_readiness();
   co_await EventLoop::get_current().wait_for_termination();
   log_message(LogLevel::info, "node {} stops", name);
+  server->reset();
+  node->reset();
+  if (!co_await (*store)->take_checkpoint().wait_for(kStopCheckpointTimeout)) {
+    log_message(LogLevel::warning, "the final checkpoint timed out, so the next start replays the log");
+  }
   co_return Status{};
 }
 
