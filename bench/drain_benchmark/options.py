@@ -2,11 +2,13 @@
 
 import argparse
 import dataclasses
+import math
 import os
 import re
 import shlex
-import tempfile
 from pathlib import Path
+
+from drain_benchmark.free_space import get_free_bytes
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 KINDS = ("block", "file", "bucket")
@@ -15,6 +17,8 @@ SIZE_UNITS = {"": 1, "k": 1 << 10, "m": 1 << 20, "g": 1 << 30, "t": 1 << 40}
 RATE_UNITS = {"kbit": 1e3, "mbit": 1e6, "gbit": 1e9}
 DURATION_UNITS = {"ms": 1e-3, "s": 1.0, "m": 60.0}
 KILL_NODE_GRACE = "5s"  # The default of 60 s would be most of the repair time.
+SPACE_FACTOR = 6  # Two copies, their garbage, the new copy before the old one is deleted, and the other volumes.
+MAX_DEFAULT_SECONDS = 20
 MIN_RACK_COUNT = 4  # Three racks must remain for the members of each volume.
 
 
@@ -39,10 +43,11 @@ class Options(ClusterOptions):
     seed: int
     link_rate: int | None
     nodes_per_link: int
+    oversubscription: float | None
     copies: int
     data_size: int
     shape: str
-    spread: bool
+    aged: bool
     kinds: list[str]
     faults: list[str]
     before: float
@@ -80,6 +85,10 @@ def parse_count(text: str) -> int:
     return int(text)
 
 
+def parse_factor(text: str) -> float:
+    return parse_quantity(text, {"": 1})
+
+
 def parse_kinds(text: str) -> list[str]:
     kinds = text.split(",")
     if not set(kinds) <= set(KINDS):
@@ -93,19 +102,24 @@ def create_parser() -> argparse.ArgumentParser:
     add = parser.add_argument
     add("--fhv", type=Path, default=REPOSITORY / "build" / "fhv", help="the binary to measure")
     add("--load-generator", type=Path, help="a built fhv-load; without it, this checkout's is built")
-    add("--directory", type=Path, default=tempfile.gettempdir(), help="where to create the temporary cluster")
+    add("--directory", type=Path, default="/dev/shm",
+        help="where to create the temporary cluster; tmpfs stands in for one fast disk per node")
     add("--log-directory", type=Path, help="where to keep the logs and the latency samples")
     add("--seed", type=int, default=1, help="selects the sizes, the rates, the data and the probed volumes")
-    add("--nodes", type=parse_count, default=100, help="the number of nodes")
-    add("--racks", type=parse_count, default=10, help=f"the number of racks, at least {MIN_RACK_COUNT}")
-    add("--link-rate", type=parse_link_rate, default="100mbit", help="per link and direction, or 'none'")
-    add("--nodes-per-link", type=parse_count, default=1, help="how many nodes of a rack share one link")
+    add("--nodes", type=parse_count, default=16, help="the number of nodes")
+    add("--racks", type=parse_count, default=4, help=f"the number of racks, at least {MIN_RACK_COUNT}")
+    add("--link-rate", type=parse_link_rate, default="10gbit", help="per link and direction, or 'none'")
+    add("--nodes-per-link", type=parse_count, default=4, help="how many nodes, or disks, a host has")
+    add("--oversubscription", type=parse_factor,
+        help="gives each rack an uplink with the total rate of its hosts divided by this, such as 3")
     add("--copies", type=parse_count, default=800, help="the minimum number of owners and mirrors in the rack")
-    add("--data-size", type=parse_size, default="8G", help="the data in the rack; three times this must fit on disk")
+    add("--data-size", type=parse_size, default=argparse.SUPPRESS,
+        help=f"the data in the rack; without it, 1/{SPACE_FACTOR} of the free space, up to {MAX_DEFAULT_SECONDS} s "
+             "of the destinations' links")
     add("--shape", choices=("fleet-bound", "largest-volume-bound"), default="fleet-bound",
         help="which term sets the roofline")
-    add("--spread", action=argparse.BooleanOptionalAction, default=True,
-        help="run 'fhv rebalance --spread' once the volumes are written")
+    add("--aged", action=argparse.BooleanOptionalAction, default=True,
+        help="overwrite nine tenths of each disk in random requests of 4 to 16 KiB, and use only entries of that size")
     add("--kinds", type=parse_kinds, default=",".join(KINDS), help="the kinds of volume")
     add("--fault", dest="faults", choices=FAULTS, action="append", default=[], help="may be repeated")
     add("--before", type=parse_duration, default="10s", help="how long to measure the tenants before the drain")
@@ -123,15 +137,26 @@ def create_parser() -> argparse.ArgumentParser:
     return parser
 
 
+def choose_data_size(values: argparse.Namespace) -> int:
+    destination_count = values.nodes / values.nodes_per_link * (1 - 1 / values.racks)
+    link_limit = MAX_DEFAULT_SECONDS * destination_count * (values.link_rate or math.inf) / 8
+    return int(min(get_free_bytes(values.directory) / SPACE_FACTOR, link_limit)) >> 20 << 20
+
+
 def parse_options(arguments: list[str]) -> Options:
     parser = create_parser()
-    options = Options(**vars(parser.parse_args(arguments)))
+    values = parser.parse_args(arguments)
+    if not values.directory.is_dir():
+        parser.error(f"--directory {values.directory} is not a directory")
+    options = Options(**{"data_size": choose_data_size(values), **vars(values)})
     if not MIN_RACK_COUNT <= options.racks <= options.nodes:
         parser.error(f"--racks {options.racks} is not between {MIN_RACK_COUNT} and --nodes {options.nodes}")
     if options.link_rate is None and {"slow-host", "hot-volume"} & set(options.faults):
         parser.error("--fault slow-host and --fault hot-volume need a --link-rate")
     if options.cluster_directory and (not options.hook or set(options.faults) - {"duplicate-drain", "hot-volume"}):
         parser.error("--cluster needs --hook, and allows no --fault except duplicate-drain and hot-volume")
+    if options.oversubscription and (options.link_rate is None or options.cluster_directory):
+        parser.error("--oversubscription needs a --link-rate, and no --cluster")
     if options.link_rate is not None and not options.cluster_directory and os.geteuid() != 0:
         parser.error("throttled links need root; pass --link-rate none to run without them")
     if not os.access(options.fhv, os.X_OK):

@@ -32,6 +32,7 @@ class Volume:
     kind: str
     is_moved: bool  # It has a copy in the rack.
     data_bytes: int = 0
+    is_aged: bool = False
     seed: int = 0
     mean_iops: float = 0
     burst_iops: float = 0
@@ -61,7 +62,8 @@ def create_volumes(cluster: Cluster, rack_nodes: list[str], node_count: int, gen
         cluster.run_command("volume", "create", "--from", list_file)
         entries = cluster.scan_volumes()
 
-    volumes = [Volume(name, entry["kind"], count_copies(entry, rack_nodes) > 0, seed=generator.getrandbits(63))
+    volumes = [Volume(name, entry["kind"], count_copies(entry, rack_nodes) > 0, is_aged=options.aged,
+                      seed=generator.getrandbits(63))
                for name, entry in sorted(entries.items())]
     buckets = [volume for volume in volumes if volume.kind == "bucket"]
     keys = cluster.run_commands([["key", "create", "--volume", bucket.name] for bucket in buckets])
@@ -105,7 +107,8 @@ def assign_sizes(volumes: list[Volume], options: Options, destination_count: int
 def assign_rates(volumes: list[Volume], options: Options, link_count: int, generator: random.Random) -> float:
     """Returns the total request rate. Moved and unmoved volumes get the same mean."""
     link_iops = options.link_rate / 8 / MEAN_REQUEST_BYTES if options.link_rate else math.inf
-    total_iops = options.tenant_iops or link_count * min(UNTHROTTLED_IOPS_PER_NODE, LOAD_FRACTION * link_iops)
+    total_iops = options.tenant_iops or link_count * (LOAD_FRACTION * link_iops if options.link_rate
+                                                      else UNTHROTTLED_IOPS_PER_NODE)
     limit = min(total_iops, MAX_TENANT_LINK_FRACTION * link_iops)
     for is_moved in (True, False):
         group = [volume for volume in volumes if volume.is_moved == is_moved]

@@ -8,7 +8,6 @@ import json
 import os
 import random
 import resource
-import shutil
 import subprocess
 import time
 
@@ -16,19 +15,24 @@ from drain_benchmark.cluster import BenchmarkError, Cluster, Document, log_progr
 from drain_benchmark.cpu_meter import CpuMeter
 from drain_benchmark.existing_cluster import open_existing_cluster
 from drain_benchmark.footprint import measure_footprint
+from drain_benchmark.free_space import get_free_bytes, is_in_memory
 from drain_benchmark.limits import Transfer, compute_holder_limit
+from drain_benchmark.link_meter import LinkMeter
 from drain_benchmark.options import Options
 from drain_benchmark.population import assign_rates, assign_sizes, count_copies, create_volumes
 from drain_benchmark.report import (Interval, compute_ratio, summarize_interruptions, summarize_latencies,
                                     summarize_values)
+from drain_benchmark.storage import measure_disk_copy, measure_new_page_cost
 from drain_benchmark.tenants import ProbeRotation, Tenants, build_load_generator
+from drain_benchmark.uplinks import RackUplinks
 
 RACK = "r0"
-BULK_LINK_RATE = 10_000_000_000  # While the data is written and read back.
+BULK_LINK_RATE = 100_000_000_000  # While the data is written and read back.
 SLOW_HOST_FACTOR = 10
 WARM_UP_SECONDS = 2.0
 FAULT_ROOFLINE_FRACTION = 0.3  # When the faults are injected.
-DISK_SPACE_FACTOR = 4  # Two copies, the new one before the old one is deleted, and the spread's and the logs' share.
+MIN_SPACE_FACTOR = 4  # Of --data-size.
+DISK_SAMPLE_BYTES = 2 << 30
 MAX_VIOLATION_COUNT = 20
 
 
@@ -55,8 +59,11 @@ class DrainRun:
         if not self.rack_nodes or self.count_links(self.rack_nodes) + self.count_links(self.other_nodes) != link_count:
             raise BenchmarkError(f"rack {RACK} has no node, or shares a host with another rack")
         load_generator = build_load_generator(options)
+        self.link_pids = {self.links[name]: nodes[name]["pid"] for name in self.other_nodes if nodes[name]["pid"]}
+        self.link_use: Document | None = None
+        self.uplinks = RackUplinks(list(nodes.values())) if options.oversubscription else None
         if options.link_rate is not None:
-            cluster.set_link_rates(list(racks), BULK_LINK_RATE)
+            self.set_link_rates(BULK_LINK_RATE)
         self.volumes = create_volumes(cluster, self.rack_nodes, len(nodes), self.random)
         self.tenant_iops = assign_rates(self.volumes, options, link_count, self.random)
         assign_sizes(self.volumes, options, self.count_links(self.other_nodes), self.random)
@@ -65,6 +72,11 @@ class DrainRun:
 
     def count_links(self, node_names: list[str]) -> int:
         return len({self.links[name] for name in node_names})
+
+    def set_link_rates(self, bits_per_second: int) -> None:
+        self.cluster.set_link_rates([name for name in self.links if name not in self.killed_nodes], bits_per_second)
+        if self.uplinks and self.options.oversubscription:
+            self.uplinks.set_rates(bits_per_second / self.options.oversubscription)
 
     def add_violation(self, message: str) -> None:
         if len(self.violations) < MAX_VIOLATION_COUNT:
@@ -140,10 +152,17 @@ class DrainRun:
                 received_bytes[self.links[name]] += before["allocated_bytes"]
         return round(max(received_bytes.values(), default=0) * 8 / self.options.link_rate, 3)
 
+    def find_uplink_limit(self, moved_bytes: int) -> float | None:
+        """A new copy is in another rack than both old ones, so each byte crosses the uplink of a rack that stays."""
+        if not self.options.oversubscription or not self.options.link_rate:
+            return None
+        total_rate = self.count_links(self.other_nodes) * self.options.link_rate / self.options.oversubscription
+        return round(moved_bytes * 8 / total_rate, 3)
+
     def measure_before(self) -> tuple[Interval, list[float]]:
         """Throttles the links and starts the tenants. Returns the measured interval and the probes' longest gaps."""
         if self.options.link_rate is not None:
-            self.cluster.set_link_rates(self.rack_nodes + self.other_nodes, self.options.link_rate)
+            self.set_link_rates(self.options.link_rate)
             if "slow-host" in self.options.faults:
                 self.cluster.set_link_rates(self.rack_nodes[:1], self.options.link_rate // SLOW_HOST_FACTOR)
         self.tenants.broadcast_command("start")
@@ -180,6 +199,8 @@ class DrainRun:
     def drain_rack(self, roofline: float | None) -> Interval:
         """The drain lasts from the start of the first `fhv drain` to its exit."""
         meter = CpuMeter(self.cluster, self.tenants.list_pids())
+        link_rate, link_pids = self.options.link_rate, list(self.link_pids.values())
+        link_meter = LinkMeter(link_pids, link_rate) if link_rate and link_pids else None
         start_time = time.monotonic_ns()
         drain = self.start_drain()
         exit_time = concurrent.futures.ThreadPoolExecutor(1).submit(record_exit_time, drain)
@@ -191,8 +212,9 @@ class DrainRun:
             log_progress(f"{len(remaining)} volumes have a copy in the rack")
             if time.monotonic_ns() - start_time > self.options.timeout * 1e9:
                 raise BenchmarkError(f"the drain exceeded --timeout: {self.cluster.read_log_tail('drain')}")
-        self.probes.rotate_probes(set())
         self.busy_cores["during"] = meter.measure_cores()
+        self.link_use = link_meter.summarize_use(exit_time.result() / 1e9) if link_meter else None
+        self.probes.rotate_probes(set())
         for process in (drain, *further_drains):
             if process.wait(self.options.timeout) != 0:
                 raise BenchmarkError(f"drain exited with {process.returncode}: {self.cluster.read_log_tail('drain')}")
@@ -215,7 +237,7 @@ class DrainRun:
     def erase_and_verify(self) -> None:
         """Reads everything back through new gateways, which have no cached routes, and compares the two copies."""
         if self.options.link_rate is not None:
-            self.cluster.set_link_rates([name for name in self.links if name not in self.killed_nodes], BULK_LINK_RATE)
+            self.set_link_rates(BULK_LINK_RATE)
         self.cluster.erase_nodes(self.rack_nodes)
         if unhealthy := self.list_unhealthy():
             self.add_violation(f"{len(unhealthy)} volumes, such as {unhealthy[0]}, are not healthy without the rack")
@@ -231,20 +253,21 @@ class DrainRun:
         except BenchmarkError as error:
             self.add_violation(str(error))
 
-    def spread_copies(self) -> Document:
-        """The gateways then learn the new routes, so that the latency before the drain includes no redirection."""
-        holder_limit = self.find_holder_limit(list(self.scan_volumes().values()))
-        log_progress("Running rebalance --spread")
-        result = self.cluster.run_command("rebalance", "--spread")
-        self.tenants.broadcast_command("locate")
-        return {"holder_limit_seconds_before": holder_limit,
-                **{field: result[field] for field in ("volume_count", "moved_bytes", "seconds")}}
+    def describe_costs(self, moved_bytes: int, drain_seconds: float) -> Document:
+        """The nodes' CPU time counts what they used beyond their rate before the drain."""
+        if self.options.cluster_directory:
+            return {}
+        added_cores = self.busy_cores["during"]["nodes"] - self.busy_cores["before"]["nodes"]
+        costs = {"cpu_seconds_per_gib": compute_ratio(added_cores * drain_seconds, moved_bytes / 2**30)}
+        if is_in_memory(self.cluster.root):
+            return {**costs, "new_page_cpu_seconds_per_gib": measure_new_page_cost(self.cluster.root)}
+        disk_rate = measure_disk_copy(self.cluster.root, min(moved_bytes, DISK_SAMPLE_BYTES), self.options.aged)
+        return {**costs, "disk_limit_seconds": compute_ratio(moved_bytes / 2**20, disk_rate)}
 
     def run_phases(self) -> Document:
         log_progress(f"Writing {sum(volume.data_bytes for volume in self.volumes) >> 20} MiB to "
                      f"{len(self.volumes)} volumes ({', '.join(self.options.kinds)})")
         self.tenants.fill_volumes()
-        spread = self.spread_copies() if self.options.spread else None
         entries = list(self.scan_volumes().values())
         population = self.describe_population(entries)
         roofline, source_limit = self.compute_limits(population)
@@ -275,7 +298,6 @@ class DrainRun:
         return {
             "parameters": json.loads(json.dumps(dataclasses.asdict(self.options), default=str)),
             "population": population,
-            "spread": spread,
             "tenant_latency_ms": summarize_latencies(self.volumes, samples, before, during),
             "interruption_ms": {
                 "method": f"longest gap between the acknowledgements of a 4 KiB writer that sends at most once per "
@@ -294,7 +316,10 @@ class DrainRun:
             "scan_seconds": scan_seconds,
             "per_node": footprint,
             "busy_cores": self.busy_cores,
+            **self.describe_costs(population["bytes_in_rack"], drain_seconds),
+            "link_utilization": self.link_use,
             "violations": self.violations,
+            "uplink_limit_seconds": self.find_uplink_limit(population["bytes_in_rack"]),
             "source_limit_seconds": source_limit,
             "holder_limit_seconds": self.find_holder_limit(entries),
             "destination_limit_seconds": destination_limit,
@@ -307,9 +332,9 @@ class DrainRun:
 def open_benchmark_cluster(options: Options) -> contextlib.AbstractContextManager[Cluster]:
     if options.cluster_directory:
         return open_existing_cluster(options, options.cluster_directory, options.hook)
-    free_bytes = shutil.disk_usage(options.directory).free
-    if free_bytes < DISK_SPACE_FACTOR * options.data_size:
-        raise BenchmarkError(f"--data-size {options.data_size} needs {DISK_SPACE_FACTOR} times as many bytes, "
+    free_bytes = get_free_bytes(options.directory)
+    if free_bytes < MIN_SPACE_FACTOR * options.data_size:
+        raise BenchmarkError(f"--data-size {options.data_size} needs {MIN_SPACE_FACTOR} times as many bytes, "
                              f"but {options.directory} has {free_bytes} free")
     log_progress(f"Starting {options.nodes} nodes in {options.racks} racks")
     # The rate at creation fixes the links' segmentation offload size, so it must be the one that is measured.

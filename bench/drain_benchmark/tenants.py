@@ -100,6 +100,7 @@ class Tenants:
         self.broadcast_command("fill", lambda generator: {"volumes": [
             {**dataclasses.asdict(volume), "address": f"127.0.0.1:{generator.get_port(volume.kind)}"}
             for volume in generator.volumes.values()]})
+        self.broadcast_command("age")
         if self.get_total("error_count") > 0:
             raise BenchmarkError(f"writing the initial data failed: {self.list_messages()}")
 

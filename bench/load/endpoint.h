@@ -20,6 +20,7 @@ struct VolumeSpecification {
   std::string access_key;
   std::string secret_key;
   std::uint64_t data_bytes = 0;
+  bool is_aged = false;
   std::uint64_t seed = 0;
   double mean_iops = 0;
   double burst_iops = 0;  // 0 for a tenant with a steady rate.

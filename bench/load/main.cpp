@@ -9,16 +9,18 @@
 
 namespace fhv::load {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeSpecification, name, kind, address, access_key, secret_key, data_bytes, seed,
-                                   mean_iops, burst_iops)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeSpecification, name, kind, address, access_key, secret_key, data_bytes,
+                                   is_aged, seed, mean_iops, burst_iops)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Totals, error_count, wrong_block_count, verified_bytes, messages)
 
 namespace {
 
 using Json = nlohmann::json;
-using SegmentOperation = Task<> (Tenant::*)(std::size_t);
+using RangeOperation = Task<> (Tenant::*)(Tenant::Range);
+using RangeQueue = std::vector<std::pair<Tenant*, Tenant::Range>>;
 
-constexpr std::size_t kBulkDepth = 16;
+constexpr std::size_t kBulkDepth = 64;
+constexpr std::size_t kAgeingDepth = 512;
 constexpr std::size_t kConnectBatchSize = 512;
 
 class LoadGenerator {
@@ -41,9 +43,9 @@ class LoadGenerator {
     Json reply = Json::object();
     if (name == "fill") {
       for (const VolumeSpecification volume : command.at("volumes")) tenants_.try_emplace(volume.name, volume, totals_);
-      co_await process_segments(&Tenant::fill_segment);
-    } else if (name == "locate") {
-      co_await process_segments(&Tenant::verify_segment, 1);
+      co_await process_segments(&Tenant::write_range);
+    } else if (name == "age") {
+      co_await age_volumes();
     } else if (name == "start") {
       for (auto& [volume_name, tenant] : tenants_) tenant.start_load();
     } else if (name == "probe") {
@@ -52,7 +54,7 @@ class LoadGenerator {
       reply["samples"] = co_await stop_tenants();
     } else if (name == "verify") {
       totals_.verified_bytes = 0;
-      co_await process_segments(&Tenant::verify_segment);
+      co_await process_segments(&Tenant::verify_range);
     }
     co_return reply;
   }
@@ -82,9 +84,9 @@ class LoadGenerator {
     co_return samples;
   }
 
-  // Connects every volume anew, then applies `operation` to the first `segment_limit` segments of each, interleaved.
-  Task<> process_segments(SegmentOperation operation, std::size_t segment_limit = SIZE_MAX) {
-    std::vector<std::pair<std::size_t, Tenant*>> queue;
+  // Connects every volume anew, then applies `operation` to all their segments, interleaved.
+  Task<> process_segments(RangeOperation operation) {
+    RangeQueue queue;
     for (auto next = tenants_.begin(); next != tenants_.end();) {
       auto entry = next;
       std::vector<Task<bool>> connections;
@@ -93,22 +95,35 @@ class LoadGenerator {
       }
       for (const bool is_connected : co_await await_all(std::move(connections))) {
         Tenant& tenant = entry++->second;
-        for (std::size_t index = 0; is_connected && index < std::min(tenant.get_segment_count(), segment_limit);
-             ++index)
-          queue.emplace_back(index, &tenant);
+        if (!is_connected) continue;
+        for (const Tenant::Range& segment : tenant.get_segments()) queue.emplace_back(&tenant, segment);
       }
     }
-    std::ranges::sort(queue, std::greater{}, [](const auto& item) { return item.first; });
+    std::ranges::sort(queue, std::greater{}, [](const auto& item) { return item.second.segment; });
+    co_await process_ranges(std::move(queue), operation, kBulkDepth);
+  }
+
+  // The order is random across the volumes too, so a node's log interleaves them.
+  Task<> age_volumes() {
+    RangeQueue queue;
+    for (auto& [name, tenant] : tenants_) {
+      for (const Tenant::Range& range : tenant.draw_ageing_ranges()) queue.emplace_back(&tenant, range);
+    }
+    std::ranges::shuffle(queue, std::mt19937_64(queue.size()));
+    return process_ranges(std::move(queue), &Tenant::write_range, kAgeingDepth);
+  }
+
+  static Task<> process_ranges(RangeQueue queue, RangeOperation operation, std::size_t depth) {
     TaskScope workers;
-    for (std::size_t index = 0; index < kBulkDepth; ++index) workers.spawn(process_queue(queue, operation));
+    for (std::size_t index = 0; index < depth; ++index) workers.spawn(process_queue(queue, operation));
     co_await workers.join();
   }
 
-  static Task<> process_queue(std::vector<std::pair<std::size_t, Tenant*>>& queue, SegmentOperation operation) {
+  static Task<> process_queue(RangeQueue& queue, RangeOperation operation) {
     while (!queue.empty()) {
-      const auto [segment, tenant] = queue.back();
+      const auto [tenant, range] = queue.back();
       queue.pop_back();
-      co_await (tenant->*operation)(segment);
+      co_await (tenant->*operation)(range);
     }
   }
 

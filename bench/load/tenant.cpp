@@ -14,6 +14,8 @@ constexpr double kBurstTrafficFraction = 0.5;  // Of a bursting tenant's request
 constexpr Duration kRateInterval = 200ms;      // A tenant is in or out of a burst for this long.
 constexpr Duration kMaxLookahead = 10s;        // Bounds the search for a nearly idle tenant's next request.
 constexpr double kLargeSegmentFraction = 0.1;  // Of the files or objects.
+constexpr double kAgedFraction = 0.9;          // Of an aged disk's blocks.
+constexpr std::size_t kMaxAgedBlocks = 4;
 constexpr int kRangeDrawCount = 8;
 constexpr std::size_t kMaxMessageCount = 10;
 
@@ -36,11 +38,11 @@ Tenant::Tenant(VolumeSpecification volume, Totals& totals)
   // Requests go to a bucket's small objects only, and must not wait for each other.
   const auto min_small_count = static_cast<std::size_t>(kRangeDrawCount + volume_.mean_iops + volume_.burst_iops);
   for (std::size_t first_block = 1; first_block < blocks_.size(); first_block += segments_.back().block_count) {
-    const bool may_be_large = segments_.size() > min_small_count;
+    const bool may_be_large = !volume_.is_aged && segments_.size() > min_small_count;
     const bool is_large =
         volume_.kind == "block" || (may_be_large && std::bernoulli_distribution(kLargeSegmentFraction)(random_));
-    const std::size_t count =
-        std::min(is_large ? large_size(random_) : draw_request_blocks(), blocks_.size() - first_block);
+    const std::size_t small_count = volume_.is_aged ? draw_aged_blocks() : draw_request_blocks();
+    const std::size_t count = std::min(is_large ? large_size(random_) : small_count, blocks_.size() - first_block);
     if (volume_.kind != "bucket" || count <= kMaxRequestBlocks) request_segments_.push_back(segments_.size());
     segments_.push_back({segments_.size(), first_block, count});
   }
@@ -62,6 +64,22 @@ std::size_t Tenant::get_segment_offset(const Range& range) const {
 std::size_t Tenant::draw_request_blocks() {
   static std::discrete_distribution<int> distribution(kRequestSizeWeights.begin(), kRequestSizeWeights.end());
   return std::size_t{1} << distribution(random_);
+}
+
+std::size_t Tenant::draw_aged_blocks() { return 1 + random_() % kMaxAgedBlocks; }
+
+std::vector<Tenant::Range> Tenant::draw_ageing_ranges() {
+  std::vector<Range> ranges;
+  if (!volume_.is_aged || volume_.kind != "block") return ranges;
+  for (Range rest : segments_) {
+    while (rest.block_count > 0) {
+      const std::size_t count = std::min(draw_aged_blocks(), rest.block_count);
+      if (std::bernoulli_distribution(kAgedFraction)(random_))
+        ranges.push_back({rest.segment, rest.first_block, count});
+      rest = {rest.segment, rest.first_block + count, rest.block_count - count};
+    }
+  }
+  return ranges;
 }
 
 Tenant::Range Tenant::draw_range() {

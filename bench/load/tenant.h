@@ -25,16 +25,24 @@ struct Totals {
 // has exactly one correct result.
 class Tenant {
  public:
+  struct Range {
+    std::size_t segment = 0;
+    std::size_t first_block = 0;  // Within the volume.
+    std::size_t block_count = 0;
+  };
+
   Tenant(VolumeSpecification volume, Totals& totals);
 
   const std::string& get_name() const { return volume_.name; }
-  std::size_t get_segment_count() const { return segments_.size(); }
+  const std::vector<Range>& get_segments() const { return segments_; }
+  // Returns the disjoint ranges whose overwriting, in random order, ages the volume.
+  std::vector<Range> draw_ageing_ranges();
   const std::vector<Sample>& get_samples() const { return samples_; }
 
   // Replaces the connection, and yields whether that succeeded. Precondition: no transfer is in progress.
   Task<bool> connect_volume();
-  Task<> fill_segment(std::size_t segment) { return write_range(get_whole_segment(segment)); }
-  Task<> verify_segment(std::size_t segment) { return verify_range(get_whole_segment(segment)); }
+  Task<> write_range(Range range);
+  Task<> verify_range(Range range);
 
   // Starts open-loop Poisson arrivals.
   void start_load() { arrivals_.spawn(generate_arrivals()); }
@@ -47,29 +55,22 @@ class Tenant {
   Task<> join_transfers() { return transfers_.join(); }
 
  private:
-  struct Range {
-    std::size_t segment = 0;
-    std::size_t first_block = 0;  // Within the volume.
-    std::size_t block_count = 0;
-  };
   struct Block {
     std::uint32_t version = 0;
     bool is_busy = false;
     bool is_uncertain = false;  // Its last write failed.
   };
 
-  Range get_whole_segment(std::size_t segment) const { return segments_[segment]; }
   std::size_t get_segment_offset(const Range& range) const;
   std::span<Block> get_blocks(const Range& range) {
     return std::span(blocks_).subspan(range.first_block, range.block_count);
   }
   std::size_t draw_request_blocks();
+  std::size_t draw_aged_blocks();
   Range draw_range();
   Task<> generate_arrivals();
   Task<> run_request(Instant intended_time);
   Task<> run_probe(Duration interval);
-  Task<> write_range(Range range);
-  Task<> verify_range(Range range);
   Bytes generate_content(const Range& range) const;
   void record_problem(std::uint64_t& counter, std::string_view message);
 

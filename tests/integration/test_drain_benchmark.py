@@ -5,6 +5,7 @@ import itertools
 import json
 import random
 import subprocess
+import tempfile
 
 import pytest
 
@@ -12,7 +13,7 @@ from harness import BINARY, BUILD_DIRECTORY, REPOSITORY
 
 SMALL_RUN = ["--fhv", BINARY, "--load-generator", BUILD_DIRECTORY / "fhv-load", "--nodes=8", "--racks=4",
              "--copies=12", "--data-size=48M", "--before=1s", "--generators=1", "--probe-count=2",
-             "--probe-interval=10ms", "--timeout=5m"]
+             "--probe-interval=10ms", "--timeout=5m", "--nodes-per-link=1", "--directory", tempfile.gettempdir()]
 
 
 def run_script(script_name, *arguments, expected_status=0):
@@ -51,6 +52,14 @@ def test_nodes_that_share_a_link_count_as_one_in_the_roofline():
     assert (population["nodes"], population["links"], report["violations"]) == (8, 4, [])
     assert report["roofline_seconds"] == pytest.approx(population["bytes_in_rack"] / (3 * 12.5e6), rel=0.01)
     assert report["detach_to_attach_ms"]["count"] == population["copies_in_rack"]
+
+
+@pytest.mark.root
+def test_rack_uplinks_limit_the_drain():
+    report = json.loads(run_script("drain", "--link-rate=100mbit", "--oversubscription=3", "--no-aged").stdout)
+    assert report["uplink_limit_seconds"] == pytest.approx(3 * report["roofline_seconds"], rel=0.01)
+    assert report["drain_seconds"] > report["uplink_limit_seconds"] and report["violations"] == []
+    assert 0 < report["link_utilization"]["median"] < 0.4
 
 
 @pytest.mark.root
