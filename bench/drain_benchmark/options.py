@@ -148,7 +148,8 @@ def parse_options(arguments: list[str]) -> Options:
     values = parser.parse_args(arguments)
     if not values.directory.is_dir():
         parser.error(f"--directory {values.directory} is not a directory")
-    options = Options(**{"data_size": choose_data_size(values), **vars(values)})
+    vars(values).setdefault("data_size", choose_data_size(values))
+    options = Options(**vars(values))
     if not MIN_RACK_COUNT <= options.racks <= options.nodes:
         parser.error(f"--racks {options.racks} is not between {MIN_RACK_COUNT} and --nodes {options.nodes}")
     if options.link_rate is None and {"slow-host", "hot-volume"} & set(options.faults):
