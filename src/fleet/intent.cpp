@@ -6,6 +6,7 @@
 
 #include "base/try.h"
 #include "fleet/scan.h"
+#include "protocol/peer_messages.h"
 
 namespace fhv {
 namespace {
@@ -76,6 +77,33 @@ Result<std::vector<NodeEntry>> list_survivors(const NodeTable& nodes, const std:
   return survivors;
 }
 
+bool have_all_bans(const NodeTable& nodes, const std::vector<NodeId>& ids) {
+  return std::ranges::all_of(nodes, [&](const NodeView& node) {
+    const auto is_banned = [&](NodeId id) { return std::ranges::count(node.status->intent.banned_nodes, id) > 0; };
+    return !node.status || std::ranges::all_of(ids, is_banned);
+  });
+}
+
+// Fails if one of `survivors` reaches a node with one of `names` and `ids` that it has not banned. Such a node is only
+// cut off from the caller.
+Task<Status> check_unreachable(Transport& transport, const NodeTable& nodes, const std::vector<NodeEntry>& survivors,
+                               const std::set<std::string>& names, const std::set<NodeId>& ids) {
+  const ProbeRequest request{.relayed_names = {names.begin(), names.end()}};
+  std::vector<Task<Result<ProbeReply>>> probes;
+  probes.reserve(survivors.size());
+  for (const NodeEntry& survivor : survivors) probes.push_back(transport.call(survivor.name, request));
+  for (const Result<ProbeReply>& reply : co_await await_all(std::move(probes))) {
+    const NodeStatus* status = reply ? nodes.find_status(reply->node) : nullptr;
+    if (status == nullptr) continue;
+    for (const Member& reached : reply->reached_nodes) {
+      if (!ids.contains(reached.id) || std::ranges::count(status->intent.banned_nodes, reached.id) > 0) continue;
+      co_return make_error(ErrorCode::wrong_state, "node '{}' is running, and node '{}' reaches it: stop or drain it",
+                           reached.name, reply->node.name);
+    }
+  }
+  co_return Status{};
+}
+
 }  // namespace
 
 Result<std::vector<NodeEntry>> select_nodes(Transport& transport, const std::string& rack,
@@ -128,7 +156,11 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
     const std::size_t previous_count = banned_ids.size();
     banned_ids.merge(find_silent_ids(view, names));
     const std::vector<NodeId> ids(banned_ids.begin(), banned_ids.end());
-    if (is_dry_run || ids.size() == previous_count) {
+    if (previous_count == 0) {
+      FHV_TRY(co_return, co_await check_unreachable(transport, view.nodes, *survivors, names, banned_ids));
+    }
+    // A node that is new, or back with an old disk, answered the scan without the ban.
+    if (is_dry_run || (ids.size() == previous_count && have_all_bans(view.nodes, ids))) {
       co_return Retirement{ids, list_affected_volumes(view, banned_ids), std::move(*survivors)};
     }
     const Status status = require_answers(co_await set_intent(transport, *survivors, {.banned_nodes = ids}));

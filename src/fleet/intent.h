@@ -41,7 +41,8 @@ struct Retirement {
 
 // The first phase of retiring nodes that will never return: bans their ids on every other node, and only then scans
 // for later generations. `node_names` selects each id that a volume lists under that name and that does not answer.
-// Fails if a node that is not being retired is unreachable. With `is_dry_run`, nothing is banned.
+// Fails if a node that is not being retired is unreachable, or reaches one that is. With `is_dry_run`, nothing is
+// banned.
 Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<std::string> node_names, bool is_dry_run);
 // The second phase: lets the survivors continue without the banned nodes.
 Task<Status> commit_retirement(Transport& transport, const Retirement& retirement);

@@ -47,13 +47,13 @@ bool record_status(NodeView& node, NodeStatus status) {
   return true;
 }
 
-// A retired node that restarts with its disk does not know of its ban. Its peers refuse it, so it must count as silent.
+// A banned node may not know of its ban, and hold a generation of its own. Its peers refuse it, so it counts as silent.
 // Returns the ids of such nodes.
 std::set<NodeId> exclude_retired_nodes(NodeTable& nodes) {
   std::set<NodeId> retired_ids;
   for (const NodeView& node : nodes) {
     if (!node.status) continue;
-    retired_ids.insert(node.status->intent.retired_nodes.begin(), node.status->intent.retired_nodes.end());
+    retired_ids.insert(node.status->intent.banned_nodes.begin(), node.status->intent.banned_nodes.end());
   }
   std::set<NodeId> excluded_ids;
   for (const NodeView& node : nodes) {

@@ -1,6 +1,8 @@
 // Requests that read a node's records, change its intent, or create volumes.
 
 #include "base/metrics.h"
+#include "base/try.h"
+#include "node/bans.h"
 #include "node/destination.h"
 #include "node/evacuation.h"
 #include "node/handlers.h"
@@ -19,12 +21,6 @@ Task<Result<NodeStatus>> handle_get_node(HandlerContext& context, GetNodeRequest
   co_return context.volumes.get_node_status();
 }
 
-void add_nodes(std::vector<NodeId>& list, const std::vector<NodeId>& additions) {
-  for (const NodeId node : additions) {
-    if (std::ranges::count(list, node) == 0) list.push_back(node);
-  }
-}
-
 Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentRequest request) {
   NodeContext& node = context.node;
   NodeIntent& intent = node.intent;
@@ -36,15 +32,14 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   intent.is_drain_paused = request.is_drain_paused.value_or(intent.is_drain_paused);
   intent.drain_rate_limit = request.drain_rate_limit.value_or(intent.drain_rate_limit);
   if (request.is_slow_source || !intent.is_draining) node.transfers.get_source().set_avoided(intent.is_draining);
-  add_nodes(intent.banned_nodes, request.banned_nodes);
-  add_nodes(intent.banned_nodes, request.retired_nodes);
-  add_nodes(intent.retired_nodes, request.retired_nodes);
+  add_node_ids(intent.retired_nodes, request.retired_nodes);
+  add_node_ids(request.banned_nodes, request.retired_nodes);
+  add_bans(node, context.volumes, request.banned_nodes);
   save_node_metadata(node.store, {.id = node.self.id, .name = node.self.name, .intent = intent});
 
   for (const auto& [id, volume] : context.volumes.get_volumes()) {
     if (volume->get_configuration().is_deleted) continue;
     if (is_copy(volume->get_role())) {
-      if (node.is_banned(volume->get_other_copy().id)) volume->get_proposer()->handle_silent_copy();
       if (!was_in_maintenance) volume->spawn(run_maintenance(*volume));
     } else if (was_cordoned && !node.is_cordoned() && !volume->get_record().incoming_move) {
       volume->get_destination().start();
@@ -190,6 +185,7 @@ Task<Result<VolumeStatus>> handle_inform(HandlerContext& context, InformRequest 
   const Result<VolumeStatus> known = co_await context.node.transport.call(
       request.source.name, LocateRequest{.volume = request.volume, .includes_history = true});
   if (!known) co_return std::unexpected(known.error());
+  FHV_TRY(co_return, context.node.check_peer(known->node));
   const Volume& volume = context.volumes.install(known->configuration);
   co_await context.node.store.sync();
   co_return volume.get_status();

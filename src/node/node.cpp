@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "base/log.h"
+#include "node/bans.h"
 #include "node/handlers.h"
 #include "node/metadata.h"
 #include "node/proposer.h"
@@ -19,12 +20,14 @@ class StorageNode final : public Node {
                  .intent = metadata.node->intent,
                  .monitor = {store, transport,
                              [this](NodeId peer, std::optional<BootId> boot) { handle_probe_result(peer, boot); }},
+                 .ban_fetcher = {transport, [this](const NodeStatus& status) { adopt_bans(status); }},
                  .transfers = {store, transport}} {
     add_client_handlers(dispatcher_, handlers_);
     add_peer_handlers(dispatcher_, handlers_);
     add_admin_handlers(dispatcher_, handlers_);
     add_verb_handlers(dispatcher_, handlers_);
     for (Record& record : metadata.records) volumes_.start_record(std::move(record));
+    context_.ban_fetcher.start(context_.self.name);
   }
 
   const Dispatcher& get_dispatcher() const override { return dispatcher_; }
@@ -40,6 +43,11 @@ class StorageNode final : public Node {
         volume->get_proposer()->start_recovery();
       }
     }
+  }
+
+  // Only the bans spread: what `retired_nodes` permits is safe only on a node that the retirement's scan has informed.
+  void adopt_bans(const NodeStatus& peer) {
+    if (!context_.is_banned(peer.node.id)) add_bans(context_, volumes_, peer.intent.banned_nodes);
   }
 
   NodeContext context_;

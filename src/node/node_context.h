@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/ban_fetcher.h"
 #include "node/node.h"
 #include "node/peer_monitor.h"
 #include "replication/fair_share.h"
@@ -20,14 +21,23 @@ struct NodeContext {
   Member self;
   NodeIntent intent;
   PeerMonitor monitor;
+  BanFetcher ban_fetcher;
   TransferEngine transfers;
   std::uint64_t failover_count = 0;
   NeighbourTracker neighbours;
   bool may_lack_records = true;
 
   bool is_banned(NodeId node) const { return std::ranges::count(intent.banned_nodes, node) > 0; }
+  bool is_self_banned() const { return is_banned(self.id); }
+  // Fails if either node is banned. A node takes no configuration and no vote from a peer that fails this.
+  Status check_peer(const Member& peer) const {
+    if (!is_banned(peer.id) && !is_self_banned()) return {};
+    return make_error(ErrorCode::permission_denied, "node {} is retired", is_self_banned() ? self.name : peer.name);
+  }
   bool is_retired(NodeId node) const { return std::ranges::count(intent.retired_nodes, node) > 0; }
-  bool is_cordoned() const { return intent.is_cordoned || intent.is_draining || intent.is_in_maintenance; }
+  bool is_cordoned() const {
+    return intent.is_cordoned || intent.is_draining || intent.is_in_maintenance || is_self_banned();
+  }
   std::uint64_t get_disk_stall_ms() const {
     const Duration probe_stall = options.get_probe_stall ? options.get_probe_stall() : Duration();
     return std::max(store.get_usage().sync_stall, probe_stall) / 1ms;

@@ -6,6 +6,7 @@
 #include "node/evacuation.h"
 #include "node/lost_tail.h"
 #include "node/proposer.h"
+#include "node/recorder.h"
 #include "replication/copy.h"
 
 namespace fhv {
@@ -50,6 +51,7 @@ Task<> OwnerRole::run_activation() {
     if (!volume_.is_active_copy()) co_return;
     co_await fill_copy(volume_.get_configuration().start_sequence);
   }
+  co_await record_generation(volume_);
   if (!volume_.is_active_copy()) co_return;
   if (volume_.get_configuration().stopped_since != 0) co_return volume_.get_proposer()->start_recovery();
   if (const std::uint64_t lost_count = volume_.get_configuration().reported_loss.mutation_count; lost_count > 0) {

@@ -12,13 +12,21 @@ namespace fhv {
 namespace {
 
 constexpr Duration kActiveMoveLifetime = 4s;
+constexpr Duration kRelayedProbeTimeout = 1s;
 // A tenant's write waits behind the reads of each running pull, at the disk and in the event loop.
 constexpr std::uint64_t kSharedPullCount = 2;
 constexpr std::uint64_t kSharedPullBytes = 256 * kKiB;
 
 Status check_peers(HandlerContext& context, NodeId receiver, const Member& sender) {
-  if (!context.node.is_banned(sender.id)) return context.volumes.check_receiver(receiver);
-  return make_error(ErrorCode::permission_denied, "node {} is retired", sender.name);
+  const Status checked = context.node.check_peer(sender);
+  return checked ? context.volumes.check_receiver(receiver) : checked;
+}
+
+// A node that has just started may lack a ban, and so must not become the third node of a retired pair (R21).
+bool must_await_bans(HandlerContext& context, VolumeId id) {
+  if (context.node.ban_fetcher.get_initial_fetch().is_ready()) return false;
+  const Volume* volume = context.volumes.find_volume(id);
+  return volume == nullptr || volume->get_role() == Role::none;
 }
 
 // The check and the logging of a write happen in one step, with no suspension between them (F01).
@@ -49,10 +57,19 @@ ProbeReply make_probe_reply(HandlerContext& context, const ProbeRequest& request
 }
 
 Task<Result<ProbeReply>> handle_probe(HandlerContext& context, ProbeRequest request) {
-  co_return make_probe_reply(context, request);
+  std::vector<Task<Result<ProbeReply>>> probes;
+  probes.reserve(request.relayed_names.size());
+  for (const std::string& name : request.relayed_names)
+    probes.push_back(context.node.transport.call(name, ProbeRequest{}, {.timeout = kRelayedProbeTimeout}));
+  ProbeReply reply = make_probe_reply(context, request);
+  for (Task<Result<ProbeReply>>& probe : probes) {
+    if (const Result<ProbeReply> relayed = co_await probe) reply.reached_nodes.push_back(relayed->node);
+  }
+  co_return reply;
 }
 
 Task<Result<ExchangeReply>> handle_exchange(HandlerContext& context, ExchangeRequest request) {
+  if (must_await_bans(context, request.configuration.volume)) co_await context.node.ban_fetcher.get_initial_fetch();
   if (Status checked = check_peers(context, request.receiver, request.sender); !checked) {
     co_return std::unexpected(std::move(checked.error()));
   }
@@ -72,6 +89,7 @@ Task<Result<EmptyReply>> handle_report_commit(HandlerContext& context, ReportCom
 
 Task<Result<ReplicateReply>> handle_start_generation(HandlerContext& context, StartGenerationRequest request) {
   const Configuration& configuration = request.configuration;
+  if (must_await_bans(context, configuration.volume)) co_await context.node.ban_fetcher.get_initial_fetch();
   if (Status checked = check_peers(context, request.receiver, configuration.owner); !checked) {
     co_return std::unexpected(std::move(checked.error()));
   }

@@ -18,6 +18,9 @@ constexpr Duration kClaimLifetime = 60s;
 void Proposer::start() {
   if (!volume_.is_in_listed_boot()) {
     volume_.spawn(run_catch_up());
+  } else if (is_copy(volume_.get_role()) && node_.is_banned(volume_.get_other_copy().id)) {
+    is_other_copy_silent_ = true;
+    volume_.spawn(run_delayed_recovery(1ms));  // After the roles have started.
   } else if (volume_.get_configuration().generation == 0) {
     volume_.spawn(run_claim_expiry());
   }
@@ -88,11 +91,23 @@ Task<> Proposer::catch_up_from(Member peer) {
       adopt_reply(*reply);
       if (!reply->is_relearned) ++original_record_count_;
       if (reply->node == peer) ++listed_peer_count_;
-      if (is_copy(find_role(volume_.get_configuration(), peer.id))) adopted_sequence_ = reply->copy.last_sequence;
+      if (is_copy(find_role(volume_.get_configuration(), peer.id))) {
+        adopted_sequence_ = reply->copy.last_sequence;
+        has_listed_copy_ |= reply->node == peer;
+      }
       co_return;
     }
+    // The listed copy holds every acknowledged write, and a successor that served without its vote has a third record,
+    // which the fleet query finds (R21).
+    if (has_listed_copy_ && reply.error().code == ErrorCode::wrong_node && co_await has_lost_disk(peer)) co_return;
     co_await contacts_[peer.id].wait_for(backoff.draw_delay());
   }
+}
+
+Task<bool> Proposer::has_lost_disk(const Member& peer) {
+  const Result<ProbeReply> probe =
+      co_await node_.transport.call(peer.name, ProbeRequest{}, {.timeout = kCatchUpTimeout});
+  co_return probe && probe->node.name == peer.name && probe->node.id != peer.id;
 }
 
 // Takes over the state that a successor inherits.
@@ -129,7 +144,7 @@ Task<> Proposer::run_delayed_recovery(Duration delay) {
 }
 
 Task<> Proposer::run_recovery() {
-  for (Backoff backoff(20ms, 1s);;) {
+  for (Backoff backoff(20ms, 1s); can_vote();) {
     co_await run_recovery_ballot();
     co_await retry_.wait_for(backoff.draw_delay());
   }

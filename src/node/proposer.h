@@ -11,7 +11,7 @@ class Proposer {
   explicit Proposer(Volume& volume) : volume_(volume), node_(volume.get_node()) {}
 
   void start();
-  bool can_vote() const { return has_caught_up_ || volume_.is_in_listed_boot(); }
+  bool can_vote() const { return (has_caught_up_ || volume_.is_in_listed_boot()) && !node_.is_self_banned(); }
 
   // Seals the copy, and runs ballots until a successor is known.
   void start_recovery();
@@ -38,6 +38,7 @@ class Proposer {
   std::vector<Member> list_other_members() const;
   Task<> run_catch_up();
   Task<> catch_up_from(Member peer);
+  Task<bool> has_lost_disk(const Member& peer);
   Task<> run_claim_expiry();
   Task<> run_delayed_recovery(Duration delay);
   Task<> run_recovery();
@@ -60,6 +61,7 @@ class Proposer {
   Sequence adopted_sequence_ = 0;
   int original_record_count_ = 0;  // The members that the catch-up found with a record that is not relearned.
   int listed_peer_count_ = 0;      // The other members that it found in their listed boots.
+  bool has_listed_copy_ = false;   // One of those is a copy.
   Ballot highest_ballot_;
   std::map<NodeId, Signal> contacts_;
   Signal retry_;

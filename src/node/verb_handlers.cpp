@@ -22,6 +22,7 @@ Status check_seed(const NodeContext& node, VolumeTable& volumes, const SeedReque
   const Configuration& configuration = owner.configuration;
   const MovePlan& plan = request.plan;
   const std::string& name = configuration.properties.name;
+  if (Status checked = node.check_peer(owner.node); !checked) return checked;
   if (configuration.generation != request.target.generation) {
     return make_error(
         request.target.generation < configuration.generation ? ErrorCode::stale_generation : ErrorCode::wrong_state,

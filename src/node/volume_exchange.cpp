@@ -1,5 +1,6 @@
 // The exchange of configurations and votes between a volume's members.
 
+#include "base/try.h"
 #include "node/destination.h"
 #include "node/lost_tail.h"
 #include "node/owner_role.h"
@@ -21,10 +22,10 @@ ExchangeRequest Volume::make_exchange(const Member& peer, Action action) const {
 }
 
 Task<Result<ExchangeReply>> Volume::exchange(Member peer, ExchangeRequest request, Duration timeout) {
-  Result<ExchangeReply> reply = make_error(ErrorCode::unreachable, "node {} is banned", peer.name);
-  if (node_.is_banned(peer.id)) co_return reply;
+  FHV_TRY(co_return, node_.check_peer(peer));
   Result<ExchangeReply> received = co_await node_.transport.call(peer.name, request, {.timeout = timeout});
-  if (node_.is_banned(peer.id)) co_return reply;
+  FHV_TRY(co_return, node_.check_peer(peer));
+  if (!received && received.error().code == ErrorCode::permission_denied) node_.ban_fetcher.fetch_from(peer.name);
   if (received && received->later_configuration) co_await learn(std::move(*received->later_configuration));
   co_return received;
 }
@@ -35,8 +36,7 @@ Task<Result<ExchangeReply>> Volume::notify_peer(const Member& peer) {
 
 Task<> Volume::announce_to(Member peer, bool is_persistent) {
   Backoff backoff(50ms, 30s);
-  for (int attempt = 0; (is_persistent || attempt < kAnnouncementAttemptCount) && !node_.is_banned(peer.id);
-       ++attempt) {
+  for (int attempt = 0; (is_persistent || attempt < kAnnouncementAttemptCount) && node_.check_peer(peer); ++attempt) {
     const Result<ExchangeReply> reply = co_await notify_peer(peer);
     if (reply && owner_ && peer.id == get_configuration().witness.id) owner_->confirm_witness(reply->node);
     if (reply || reply.error().code == ErrorCode::wrong_node) co_return;

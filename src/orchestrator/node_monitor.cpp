@@ -39,12 +39,20 @@ void NodeMonitor::extend_grace(Instant outage_start) {
   }
 }
 
+Task<> NodeMonitor::spread_bans(NodeStatus status) {
+  std::vector<NodeId>& known_bans = status.intent.banned_nodes;
+  if (std::ranges::count(banned_nodes_, status.node.id) == 0) add_node_ids(banned_nodes_, known_bans);
+  if (add_node_ids(known_bans, banned_nodes_))
+    co_await transport_.call(status.node.name, SetIntentRequest{.banned_nodes = banned_nodes_});
+}
+
 Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
   const Instant start_time = get_time();
   Result<NodeStatus> status = co_await transport_.call(name, GetNodeRequest{}, {.timeout = timeout});
   NodeHealth& health = nodes_.at(name);
   health.is_probing = false;
   if (status && status->node.name == name) {
+    if (status->intent.banned_nodes.size() + banned_nodes_.size() > 0) tasks_.spawn(spread_bans(*status));
     health.link_meter.add_sample(*status, get_time());
     health.last_status = std::move(*status);
     if (const std::optional<Instant> silent_since = std::exchange(health.silent_since, {})) extend_grace(*silent_since);

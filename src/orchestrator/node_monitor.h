@@ -14,6 +14,7 @@ struct NodeHealth {
 };
 
 // Asks each node for its status once a second, independently, so that a silent node delays nothing else (F32).
+// It also passes each ban on to the nodes that lack it, including the banned one (R21).
 class NodeMonitor {
  public:
   // `transport` must outlive the monitor.
@@ -23,10 +24,12 @@ class NodeMonitor {
  private:
   Task<> run_probes();
   void extend_grace(Instant outage_start);
+  Task<> spread_bans(NodeStatus status);
   Task<> probe_node(std::string name, Duration timeout);
 
   Transport& transport_;
   std::map<std::string, NodeHealth> nodes_;
+  std::vector<NodeId> banned_nodes_;
   TaskScope tasks_;
 };
 

@@ -93,6 +93,8 @@ void SimulatedHost::replace_disk(StoreImage image) {
 
 SimulatedProcess& SimulatedHost::get_process() { return instance_->process; }
 
+SimulatedTransport& SimulatedHost::get_transport() { return instance_->transport; }
+
 MemoryStore& SimulatedHost::get_store() { return instance_->store; }
 
 std::optional<Member> SimulatedHost::get_member() const {

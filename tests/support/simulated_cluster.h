@@ -71,6 +71,7 @@ class SimulatedHost {
   // Precondition: is_running().
   SimulatedProcess& get_process();
   MemoryStore& get_store();
+  SimulatedTransport& get_transport();
 
   // The node's id and boot id. Absent until it has booted, and from the moment of a crash.
   std::optional<Member> get_member() const;

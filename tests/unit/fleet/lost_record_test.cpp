@@ -90,7 +90,13 @@ TEST_F(LostRecord, DetachedOwnerThatMissedItsSuccessorLearnsItFromARefusedClient
   const std::array peers{configuration.mirror, configuration.witness};
   for (const Member& peer : peers) cluster->network.block_link(peer.name, host.get_name());
   const Target mirror{configuration.volume, configuration.mirror.id, configuration.generation};
-  cluster->simulator.run_for(600s);  // Closes the idle connections, which would deliver the announcements late.
+  cluster->simulator.run_for(600s);
+  // An open connection would deliver the announcements late.
+  for (const Member& peer : peers) {
+    SimulatedHost& sender = cluster->get_host(peer.name);
+    const ProcessContext context(sender.get_process());
+    sender.get_transport().disconnect(host.get_name());
+  }
   ASSERT_TRUE(caller->call_node(configuration.mirror.name, VerbRequest{.target = mirror, .verb = Verb::failover}));
   // A witness is told of its generation until it answers, and any other node for a few minutes.
   const auto outsider = std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& other) {

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "node/volume_table.h"
+
+namespace fhv {
+
+// Logs the bans of `banned_ids`, and replaces the copies on those nodes. If one is this node's own id, it never serves
+// or votes again (R21). Not callable from a task that a volume has spawned.
+void add_bans(NodeContext& node, VolumeTable& volumes, const std::vector<NodeId>& banned_ids);
+
+}  // namespace fhv
