@@ -19,10 +19,12 @@ constexpr std::size_t kMaxNameCount = 6;
 
 void add_problems(std::vector<TableRow>& rows, std::string title, const std::vector<VolumeProblem>& problems,
                   bool is_partial) {
-  const char* none = is_partial ? "none that is known" : "none";
-  rows.push_back({std::move(title), problems.empty() ? none : std::to_string(problems.size())});
+  const auto count = std::ranges::count_if(problems, [](const VolumeProblem& problem) { return problem.volume; });
+  std::string total = fmt::format("{}{}", is_partial ? "at least " : "", count);
+  if (count == 0) total = !problems.empty() ? "unknown" : (is_partial ? "none that is known" : "none");
+  rows.push_back({std::move(title), std::move(total)});
   for (const VolumeProblem& problem : std::span(problems).first(std::min(problems.size(), kMaxRowCount))) {
-    rows.push_back({"", fmt::format("{}: {}", problem.volume->configuration.properties.name, problem.cause)});
+    rows.push_back({"", fmt::format("{}: {}", problem.get_name(), problem.cause)});
   }
 }
 
@@ -57,8 +59,7 @@ void print_summary(const FleetView& view) {
         fmt::format("{} {}", summary.volume_counts[index], get_state_name(static_cast<VolumeState>(index))));
   }
   rows.push_back({"Volumes", fmt::format("{}", fmt::join(volume_counts, ", "))});
-  const bool is_partial = view.nodes.can_hide_volume();
-  if (is_partial) rows.push_back({"", "the unreachable nodes may hold volumes that are not counted"});
+  const bool is_partial = view.nodes.can_hide_all_members();
   rows.push_back({"Space", fmt::format("{} allocated of {}", format_size(summary.allocated_bytes),
                                        format_size(summary.capacity_bytes))});
   rows.push_back(

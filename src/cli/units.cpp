@@ -100,14 +100,6 @@ Result<std::uint64_t> parse_link_rate(std::string_view text) {
   return rate;
 }
 
-std::string format_size(std::uint64_t byte_count) {
-  if (byte_count < kKiB) return fmt::format("{} B", byte_count);
-  std::string_view prefixes = "KMGTPE";
-  double value = static_cast<double>(byte_count) / kKiB;
-  for (; value >= kKiB; value /= kKiB) prefixes.remove_prefix(1);
-  return fmt::format("{:.1f} {}iB", value, prefixes.front());
-}
-
 std::string format_duration(Duration duration) {
   if (duration < 1s) return fmt::format("{} ms", duration / 1ms);
   if (duration < 1min) return fmt::format("{:.1f} s", duration / 1.0s);

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "base/size_format.h"
 #include "io/scheduler.h"
 
 namespace fhv {
@@ -19,8 +20,6 @@ Result<Duration> parse_duration(std::string_view text);
 // kbit, mbit or gbit (powers of 1000). Returns a positive number of bits per second.
 Result<std::uint64_t> parse_link_rate(std::string_view text);
 
-// For tables: "512 B", "1.5 GiB".
-std::string format_size(std::uint64_t byte_count);
 // For tables: "250 ms", "3.2 s", "4m05s", "2h03m".
 std::string format_duration(Duration duration);
 

@@ -6,10 +6,10 @@
 #include <span>
 #include <unordered_set>
 
-#include "fleet/placement.h"
 #include "fleet/record_audit.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
+#include "placement/placement.h"
 
 namespace fhv {
 namespace {
@@ -83,35 +83,54 @@ Result<Candidate*> find_requested_node(const NodeTable& nodes, Placement& placem
   return make_error(ErrorCode::wrong_state, "node '{}' is cordoned or in maintenance, and accepts no new volume", name);
 }
 
+Error describe_placement_failure(const VolumeSpec& spec, const NodeTable& nodes, Placement& placement) {
+  const std::size_t node_count = placement.get_candidates().size();
+  const std::size_t host_count = placement.get_host_count();
+  if (node_count >= 3 && host_count < 3) {
+    return make_error(ErrorCode::unreachable,
+                      "volume '{}' needs 3 hosts, but the {} reachable, uncordoned nodes are on {}; a node's host is "
+                      "its 'host' in cluster.toml, or else the host of its address",
+                      spec.properties.name, node_count, host_count)
+        .error();
+  }
+  return make_error(node_count < 3 ? ErrorCode::unreachable : ErrorCode::no_space,
+                    "volume '{}' needs 3 reachable, uncordoned nodes, 2 of them on different hosts and at most {:.0f}% "
+                    "full; {} of {} nodes are reachable and uncordoned",
+                    spec.properties.name, 100 * kMaxPlacedFill, node_count, nodes.size())
+      .error();
+}
+
 Result<Configuration> place_volume(const VolumeSpec& spec, const NodeTable& nodes, Placement& placement) {
   const auto id = draw_id<VolumeId>();
+  PlacementRequest request{.volume = id, .copy = CopyLoad::from_volume(spec.properties, 0)};
   const std::array<const std::string*, 2> requested_names = {&spec.owner_name, &spec.mirror_name};
   std::array<Candidate*, 2> copies{};
-  std::vector<Separation> separations;
   for (std::size_t index = 0; index < copies.size(); ++index) {
     if (requested_names[index]->empty()) continue;
     const Result<Candidate*> candidate = find_requested_node(nodes, placement, *requested_names[index]);
     if (!candidate) return std::unexpected(candidate.error());
+    if (index > 0 && copies[0] != nullptr && copies[0]->host == (*candidate)->host) {
+      return make_error(ErrorCode::wrong_state, "owner {} and mirror {} of volume '{}' are both on host '{}'",
+                        spec.owner_name, spec.mirror_name, spec.properties.name, get_host_name(copies[0]->node->entry));
+    }
     copies[index] = *candidate;
-    separations.push_back({copies[index]->get_name()});
+    request.copy_name = *requested_names[index];
   }
-  const bool chooses_roles = separations.empty();
+  const bool chooses_roles = request.copy_name.empty();
   for (Candidate*& copy : copies) {
     if (copy != nullptr) continue;
-    copy = placement.choose_copy(id, separations);
-    if (copy != nullptr) separations.push_back({copy->get_name()});
+    copy = placement.choose_node(request);
+    if (copy == nullptr) return std::unexpected(describe_placement_failure(spec, nodes, placement));
+    request.copy_name = copy->get_name();
   }
   auto [owner, mirror] = copies;
-  Candidate* witness = owner && mirror ? placement.choose_witness(id, owner->get_name(), mirror->get_name()) : nullptr;
-  if (witness == nullptr) {
-    const std::size_t candidate_count = placement.get_candidates().size();
-    return make_error(candidate_count < 3 ? ErrorCode::unreachable : ErrorCode::no_space,
-                      "volume '{}' needs 3 reachable, uncordoned nodes, 2 of them with free space; {} of {} nodes are "
-                      "reachable and uncordoned",
-                      spec.properties.name, candidate_count, nodes.size());
-  }
+  request.purpose = Purpose::witness;
+  request.copy_name = owner->get_name();
+  request.other_member_name = mirror->get_name();
+  Candidate* witness = placement.choose_node(request);
+  if (witness == nullptr) return std::unexpected(describe_placement_failure(spec, nodes, placement));
   if (chooses_roles && mirror->owner_count < owner->owner_count) std::swap(owner, mirror);
-  Placement::assign_new_volume(*owner, *mirror);
+  placement.assign_new_volume(*owner, *mirror, request.copy);
   ++owner->owner_count;
   ++witness->witness_count;
   Configuration claim{.volume = id,

@@ -151,12 +151,6 @@ bool is_witness_displaced(const Configuration& configuration) {
   return configuration.displacement && configuration.displacement->node == configuration.witness.id;
 }
 
-bool is_schedulable(const NodeView& node) {
-  if (!node.status || has_hung_disk(*node.status)) return false;
-  const NodeIntent& intent = node.status->intent;
-  return !intent.is_cordoned && !intent.is_draining && !intent.is_in_maintenance;
-}
-
 std::string_view get_state_name(VolumeState state) {
   static constexpr auto kNames =
       std::to_array<std::string_view>({"attached", "detached", "moving", "degraded", "unknown"});

@@ -8,18 +8,9 @@
 #include <unordered_map>
 #include <vector>
 
-#include "protocol/status.h"
-#include "rpc/transport.h"
+#include "placement/node_view.h"
 
 namespace fhv {
-
-struct NodeView {
-  NodeEntry entry;
-  std::optional<NodeStatus> status;  // Absent if the node did not answer.
-  std::string error;                 // Why it did not answer.
-  bool has_denied_access = false;
-  bool is_unlisted = false;  // The entry is from another node's inventory, since the local one lacks it.
-};
 
 enum class VolumeState : std::uint8_t {
   attached,  // Serves, with two complete copies.
@@ -109,8 +100,6 @@ bool is_redundant(const VolumeView& volume);
 bool has_redundant_deletion(const VolumeView& volume);
 // True if a failover or maintenance rotated the witness out of a copy, and the nodes wait for it to return.
 bool is_witness_displaced(const Configuration& configuration);
-// True if the node answered and accepts new roles.
-bool is_schedulable(const NodeView& node);
 std::string_view get_state_name(VolumeState state);
 
 // Derives a volume's state from what the nodes reported about it (R15, F26, F27). `latest` is the configuration with

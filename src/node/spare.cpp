@@ -1,36 +1,77 @@
 #include "node/spare.h"
 
+#include "placement/placement.h"
+#include "protocol/admin_messages.h"
+
 namespace fhv {
 namespace {
 
-constexpr Duration kSpareProbeTimeout = 500ms;
+constexpr Duration kSpareQueryTimeout = 500ms;
+// A failover waits only this long for a better spare than the first.
+constexpr Duration kAlternativeWaitLimit = 20ms;
 constexpr std::size_t kSpareCandidateCount = 8;
+
+// Returns the nodes to query, followed by the other members. A member's name can denote a new node with an empty disk.
+std::pair<std::vector<NodeView>, std::size_t> sample_nodes(const NodeContext& node, const Configuration& current) {
+  std::vector<NodeEntry> entries = node.transport.list_nodes();
+  const Topology topology(entries);
+  const auto is_member = [&](const NodeEntry& entry) {
+    return entry.name == current.owner.name || entry.name == current.mirror.name || entry.name == current.witness.name;
+  };
+  std::vector<std::tuple<Proximity, bool, Proximity, std::uint64_t, NodeEntry*>> ranks;
+  ranks.reserve(entries.size());
+  for (NodeEntry& entry : entries) {
+    ranks.emplace_back(topology.get_proximity(entry.name, node.self.name), is_member(entry),
+                       topology.get_proximity(entry.name, current.witness.name), draw_random(), &entry);
+  }
+  std::ranges::sort(ranks);
+  std::vector<NodeView> nodes;
+  std::size_t query_count = 0;
+  for (const auto& rank : ranks) {
+    NodeEntry& entry = *std::get<NodeEntry*>(rank);
+    const bool is_queried = query_count < kSpareCandidateCount && std::get<0>(rank) != Proximity::same_host;
+    query_count += is_queried ? 1 : 0;
+    if (is_queried || is_member(entry)) nodes.push_back({.entry = std::move(entry)});
+  }
+  return {std::move(nodes), query_count};
+}
+
+const Candidate* choose_spare(Placement& placement, PlacementRequest request, const Member& witness) {
+  request.other_member_name = witness.name;
+  if (const Candidate* spare = placement.choose_node(request)) return spare;
+  request.other_member_name = {};
+  return placement.choose_node(request);
+}
 
 }  // namespace
 
-Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current) {
-  std::vector<NodeEntry> nodes = node.transport.list_nodes();
-  const auto self = std::ranges::find(nodes, node.self.name, &NodeEntry::name);
-  const std::string own_rack = self == nodes.end() ? "" : self->rack;
-  std::vector<std::tuple<bool, std::uint64_t, std::string>> candidates;
-  for (NodeEntry& entry : nodes) {
-    if (entry.name != node.self.name)
-      candidates.emplace_back(entry.rack == own_rack, draw_random(), std::move(entry.name));
+Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current, bool may_use_headroom) {
+  auto [nodes, query_count] = sample_nodes(node, current);
+  const PlacementRequest request{
+      .purpose = Purpose::moved_copy,
+      .volume = current.volume,
+      .copy = CopyLoad::from_volume(current.properties, node.store.get_copy(current.volume).allocated_bytes),
+      .copy_name = node.self.name,
+      .limits = {.max_fill = may_use_headroom ? 1 : kMaxPlacedFill}};
+  std::vector<Future<Result<Bytes>>> queries;
+  queries.reserve(query_count);
+  for (const NodeView& candidate : std::span(nodes).first(query_count))
+    queries.push_back(
+        node.transport.start_request(candidate.entry.name, GetNodeRequest{}, {.timeout = kSpareQueryTimeout}));
+  Instant deadline = get_time() + kSpareQueryTimeout;
+  std::optional<Member> spare;
+  for (std::size_t index = 0; index < query_count; ++index) {
+    if (!co_await queries[index].wait_until(deadline)) continue;
+    Result<NodeStatus> status = co_await Transport::decode_reply<NodeStatus>(queries[index]);
+    if (!status || node.is_banned(status->node.id) || find_role(current, status->node.id) != Role::none) continue;
+    nodes[index].status = std::move(*status);
+    Placement placement(nodes);
+    if (const Candidate* best = choose_spare(placement, request, current.witness)) {
+      spare = best->node->status->node;
+      deadline = std::min(deadline, get_time() + kAlternativeWaitLimit);
+    }
   }
-  std::ranges::sort(candidates);
-  candidates.resize(std::min(candidates.size(), kSpareCandidateCount));
-  std::vector<Task<Result<ProbeReply>>> probes;
-  probes.reserve(candidates.size());
-  for (const auto& candidate : candidates) {
-    probes.push_back(
-        node.transport.call(std::get<std::string>(candidate), ProbeRequest{}, {.timeout = kSpareProbeTimeout}));
-  }
-  for (Task<Result<ProbeReply>>& probe : probes) {
-    const Result<ProbeReply> reply = co_await probe;
-    if (!reply || !reply->can_host_copy || node.is_banned(reply->node.id)) continue;
-    if (find_role(current, reply->node.id) == Role::none) co_return reply->node;
-  }
-  co_return std::nullopt;
+  co_return spare;
 }
 
 }  // namespace fhv

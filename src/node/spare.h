@@ -4,8 +4,9 @@
 
 namespace fhv {
 
-// Yields a node outside `current` that can host a copy. Probes a few random ones, preferring other racks than this
-// one's.
-Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current);
+// Yields a node outside `current`, and on another host than this one, that can take a copy. It is chosen among a few
+// random ones, from the farthest racks. It may be on the witness's host if no other qualifies. With `may_use_headroom`,
+// for a volume that cannot serve otherwise, the copy only has to fit.
+Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current, bool may_use_headroom = false);
 
 }  // namespace fhv

@@ -2,6 +2,7 @@
 
 #include "node/destination.h"
 #include "node/metadata.h"
+#include "placement/placement.h"
 
 namespace fhv {
 namespace {
@@ -105,6 +106,15 @@ Result<Volume*> VolumeTable::find_target(const Target& target) {
                     target.volume.value);
 }
 
+namespace {
+
+std::uint64_t get_provisioned_bytes(const Volume& volume) {
+  return CopyLoad::from_volume(volume.get_configuration().properties, volume.get_copy().allocated_bytes)
+      .provisioned_bytes;
+}
+
+}  // namespace
+
 NodeStatus VolumeTable::get_node_status() const {
   const StoreUsage usage = node_.store.get_usage();
   NodeStatus status{.node = node_.self,
@@ -117,6 +127,7 @@ NodeStatus VolumeTable::get_node_status() const {
                     .may_lack_records = node_.may_lack_records,
                     .version = node_.options.version,
                     .feature_level = kFeatureLevel};
+  status.provisioned_bytes = 0;
   status.disk_stall_ms = node_.get_disk_stall_ms();
   const Traffic traffic = node_.transport.get_foreground_traffic();
   status.foreground_bytes_received = traffic.received_bytes;
@@ -124,8 +135,12 @@ NodeStatus VolumeTable::get_node_status() const {
   status.bulk_bytes_received = traffic.bulk_received_bytes;
   for (const auto& [id, volume] : volumes_) {
     status.allocated_bytes += volume->get_copy().allocated_bytes;
-    status.free_bytes -= std::min(status.free_bytes, volume->get_destination().get_reserved_bytes());
+    const std::uint64_t reserved_bytes = std::min(status.free_bytes, volume->get_destination().get_reserved_bytes());
+    status.free_bytes -= reserved_bytes;
+    status.reserved_bytes += reserved_bytes;
     const Role role = volume->get_role();
+    if (is_copy(role) || volume->get_record().incoming_move)
+      *status.provisioned_bytes += get_provisioned_bytes(*volume);
     status.owner_count += role == Role::owner ? 1 : 0;
     status.mirror_count += role == Role::mirror ? 1 : 0;
     status.witness_count += role == Role::witness ? 1 : 0;
@@ -153,6 +168,7 @@ std::vector<RackShare> VolumeTable::list_rack_shares() const {
     const auto found = std::ranges::find(shares, rack, &RackShare::rack);
     RackShare& share = found == shares.end() ? shares.emplace_back(RackShare{std::string(rack)}) : *found;
     share.allocated_bytes += volume->get_copy().allocated_bytes;
+    share.provisioned_bytes += get_provisioned_bytes(*volume);
     ++share.copy_count;
   }
   return shares;

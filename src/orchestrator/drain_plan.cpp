@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fleet/intent.h"
+#include "orchestrator/drain_admission.h"
 #include "orchestrator/planners.h"
 
 namespace fhv {
@@ -79,9 +80,19 @@ void plan_slow_sources(Planner& planner, const std::vector<const VolumeView*>& v
   }
 }
 
+void plan_relocation(Planner& planner, const VolumeView& volume, Role role, const PlacementLimits& limits) {
+  if (planner.add_relocation(volume, planner.choose_relocation(volume, role, limits), kDrainInitiator))
+    return planner.add_pending(volume);
+  const Obstacle obstacle =
+      find_obstacle(planner, volume, MemberNames::from_configuration(volume.configuration), role, limits);
+  planner.add_pending(volume, describe_obstacle(planner, volume, role, obstacle), true);
+}
+
 void plan_witness(Planner& planner, const VolumeView& volume) {
-  if (planner.add_witness_change(volume, kDrainInitiator)) return planner.add_pending(volume);
-  planner.add_pending(volume, "no reachable, uncordoned node is left to be its witness", true);
+  // A volume needs a witness that answers more than it needs a third rack.
+  const Member& witness = volume.configuration.witness;
+  const bool is_lost = planner.is_silent(witness) && !planner.is_draining(witness.name);
+  plan_relocation(planner, volume, Role::witness, is_lost ? PlacementLimits() : planner.get_drain_limits(volume));
 }
 
 void plan_copy(Planner& planner, const VolumeView& volume, Role role) {
@@ -94,19 +105,14 @@ void plan_copy(Planner& planner, const VolumeView& volume, Role role) {
     return planner.add_pending(volume,
                                fmt::format("its owner {} is not complete yet", volume.configuration.owner.name));
   }
-  Candidate* destination = planner.choose_destination(volume, role);
-  if (planner.add_move(volume, role, destination, kDrainInitiator)) return planner.add_pending(volume);
-  planner.add_pending(
-      volume,
-      destination == nullptr
-          ? fmt::format("no reachable, uncordoned node without a copy has {} bytes free", get_planned_bytes(volume))
-          : "it needs three reachable, uncordoned nodes",
-      true);
+  plan_relocation(planner, volume, role, planner.get_drain_limits(volume));
 }
 
 // The volume has no role left on a draining node.
 void plan_confirmation(Planner& planner, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
+  if (planner.add_backfill_relocation(volume, kDrainInitiator, planner.get_drain_limits(volume)))
+    return planner.add_pending(volume);
   if (volume.complete_copies.size() < 2) {
     return planner.add_pending(
         volume, fmt::format("it waits for a backfill, with {} of 2 copies complete", volume.complete_copies.size()));

@@ -45,6 +45,7 @@ Json format_node(const NodeView& node) {
                         {"capacity_bytes", status.capacity_bytes},
                         {"allocated_bytes", status.allocated_bytes},
                         {"free_bytes", status.free_bytes},
+                        {"provisioned_bytes", status.provisioned_bytes ? Json(*status.provisioned_bytes) : Json()},
                         {"transfer_bytes_sent", status.transfer_bytes_sent},
                         {"transfer_bytes_received", status.transfer_bytes_received},
                         {"owner_count", status.owner_count},
@@ -59,7 +60,7 @@ Json format_node(const NodeView& node) {
 Json format_problems(const std::vector<VolumeProblem>& problems) {
   Json elements = Json::array();
   for (const VolumeProblem& problem : std::span(problems).first(std::min<std::size_t>(problems.size(), 100))) {
-    elements.push_back({{"name", problem.volume->configuration.properties.name}, {"cause", problem.cause}});
+    elements.push_back({{"name", problem.get_name()}, {"cause", problem.cause}});
   }
   return elements;
 }
@@ -85,6 +86,9 @@ Json format_status(const FleetView& view) {
                    {"remaining_move_bytes", summary.remaining_move_bytes},
                    {"at_risk_count", summary.volumes_at_risk.size()},
                    {"at_risk", format_problems(summary.volumes_at_risk)},
+                   {"shared_host_count", summary.shared_host_count},
+                   {"shared_rack_count", summary.shared_rack_count},
+                   {"complete", !view.nodes.can_hide_all_members()},
                    {"stalled_move_count", summary.stalled_moves.size()},
                    {"stalled_moves", format_problems(summary.stalled_moves)},
                    {"unreachable", view.nodes.list_unreachable()},
@@ -196,6 +200,7 @@ Json format_record(const VolumeStatus& status) {
 
 std::string_view get_node_state_name(const NodeView& node) {
   if (!node.status) return "unreachable";
+  if (has_hung_disk(*node.status)) return "disk_hung";
   const NodeIntent& intent = node.status->intent;
   if (intent.is_in_maintenance) return "maintenance";
   if (intent.is_draining && count_roles(*node.status) == 0 && node.status->allocated_bytes == 0) return "drained";

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "fleet/placement.h"
+#include "placement/placement.h"
 
 namespace fhv {
 

@@ -3,15 +3,11 @@
 // Drains and rebalancing, driven by the caller's process, so that they need no running orchestrator. Cancelling one of
 // these tasks cancels nothing on the nodes.
 
+#include "orchestrator/drain_admission.h"
 #include "orchestrator/planners.h"
 #include "orchestrator/reconciler.h"
 
 namespace fhv {
-
-struct BlockedVolume {
-  std::string name;
-  std::string cause;
-};
 
 struct Progress {
   std::size_t volume_count = 0;  // Every volume that has been pending since this task started.

@@ -40,12 +40,34 @@ Planner::Planner(const PlanInput& input)
         is_silent(configuration.witness)) {
       maintenance_nodes_.insert(configuration.witness.name);
     }
-    if (!volume.move) continue;
-    if (Candidate* destination = placement_.find_candidate(volume.move->plan.destination_name)) {
+  }
+  count_copies();
+  typical_rate_ = estimate_receive_rates(placement_, input.link_rates);
+}
+
+// A node's status can predate the moves that earlier passes started, and omits what its backfills still lack.
+void Planner::count_copies() {
+  const std::span<Candidate> candidates = placement_.get_candidates();
+  std::vector<CopyLoad> loads(candidates.size());
+  const auto count_copy = [&](const std::string& node_name, const VolumeView& volume) {
+    Candidate* candidate = placement_.find_candidate(node_name);
+    if (candidate != nullptr) loads[candidate - candidates.data()].add_load(get_copy_load(volume));
+    return candidate;
+  };
+  for (const auto& [id, volume] : input_.view.volumes) {
+    if (!is_live(volume)) continue;
+    const Configuration& configuration = volume.configuration;
+    count_copy(configuration.owner.name, volume);
+    count_copy(configuration.mirror.name, volume);
+    if (!volume.move) {
+      if (const std::uint64_t byte_count = get_backfill_bytes(volume); byte_count > 0)
+        backfill_bytes_[configuration.mirror.name] += byte_count;
+    } else if (Candidate* destination = count_copy(volume.move->plan.destination_name, volume)) {
       Placement::add_incoming_bytes(*destination, get_uncopied_bytes(volume));
     }
   }
-  typical_rate_ = estimate_receive_rates(placement_, input.link_rates);
+  for (std::size_t index = 0; index < candidates.size(); ++index)
+    placement_.raise_load(candidates[index], loads[index]);
 }
 
 Plan Planner::finish() && {
@@ -98,81 +120,152 @@ const AttemptHistory& Planner::get_attempts(const VolumeView& volume) const {
   return found == input_.attempts.end() ? kNone : found->second;
 }
 
-int Planner::count_shared_racks(std::string_view witness_name, std::string_view first_name,
-                                std::string_view second_name) const {
-  return int{placement_.is_same_rack(witness_name, first_name)} +
-         int{placement_.is_same_rack(witness_name, second_name)};
+PlacementLimits Planner::get_separation_limits(const VolumeView& volume) const {
+  return {.max_sharing_cost = get_topology().get_sharing_cost(MemberNames::from_configuration(volume.configuration))};
 }
 
-Candidate* Planner::choose_destination(const VolumeView& volume, Role source_role) {
+PlacementLimits Planner::get_drain_limits(const VolumeView& volume) const {
   const Configuration& configuration = volume.configuration;
-  const Separation separations[] = {{get_other_copy(configuration, source_role).name},
-                                    {get_member(configuration, source_role).name, 0}};
-  return placement_.choose_destination(configuration.volume, get_planned_bytes(volume), separations);
+  const auto keeps_racks_apart = [&](const Member* member) {
+    const NodeStatus* status = input_.view.nodes.find_status(*member);
+    return status != nullptr && status->intent.keeps_racks_apart && is_draining(member->name);
+  };
+  const std::array members{&configuration.owner, &configuration.mirror, &configuration.witness};
+  return keeps_racks_apart_ || std::ranges::any_of(members, keeps_racks_apart) ? get_separation_limits(volume)
+                                                                               : PlacementLimits();
 }
 
-bool Planner::add_move(const VolumeView& volume, Role source_role, Candidate* destination, std::string_view initiator) {
-  if (destination == nullptr) return false;
+PlacementRequest Planner::make_request(const VolumeView& volume, Purpose purpose) const {
+  const auto peers = input_.unreachable_peers.find(volume.configuration.owner.name);
+  return {.purpose = purpose,
+          .volume = volume.configuration.volume,
+          .copy = get_copy_load(volume),
+          .avoided_nodes = peers == input_.unreachable_peers.end() ? nullptr : &peers->second};
+}
+
+std::optional<Relocation> Planner::choose_relocation(const VolumeView& volume, const MemberNames& members, Role role,
+                                                     const PlacementLimits& limits) {
+  const Topology& topology = get_topology();
+  const Member& witness = volume.configuration.witness;
+  Relocation relocation{.role = role, .members = members};
+  MemberNames& result = relocation.members;
+  const auto choose_witness = [&](std::string_view excluded_name) {
+    PlacementRequest request = make_request(volume, Purpose::witness);
+    request.copy_name = result.owner;
+    request.other_member_name = result.mirror;
+    request.excluded_name = excluded_name;
+    request.limits.max_sharing_cost =
+        limits.max_sharing_cost - topology.get_sharing_cost({.owner = result.owner, .mirror = result.mirror});
+    return placement_.choose_node(request);
+  };
+  if (role == Role::witness) {
+    // A new node under the name of the old witness is a candidate.
+    relocation.destination = choose_witness(is_silent(witness) ? "" : members.witness);
+    if (relocation.destination == nullptr) return std::nullopt;
+    result.witness = relocation.destination->get_name();
+    return relocation;
+  }
+
+  // A witness in maintenance takes its copy's role back only if it is still the witness.
+  const bool keeps_witness =
+      members.witness == witness.name && is_in_maintenance(witness) && !is_draining(witness.name);
+  const std::string_view source_name = result.get_name(role);
+  PlacementRequest request = make_request(volume, Purpose::moved_copy);
+  request.copy_name = members.get_other_copy(role);
+  if (keeps_witness) request.other_member_name = members.witness;
+  request.excluded_name = source_name;
+  request.limits = limits;
+  for (const RecordSummary& record : volume.records) {
+    const bool is_seed = volume.move && volume.move->plan.destination_name == record.node.name;
+    if (is_seed || is_copy(find_role(volume.configuration, record.node.id)) ||
+        record.allocated_bytes <= request.retained_bytes)
+      continue;
+    request.retaining_name = record.node.name;
+    request.retained_bytes = record.allocated_bytes;
+  }
+  relocation.destination = placement_.choose_node(request);
+  if (relocation.destination == nullptr) return std::nullopt;
+  result.get_name(role) = relocation.destination->get_name();
+  if (topology.is_same_host(result.witness, result.get_name(role))) result.witness = source_name;
+  const bool is_witness_draining = is_draining(std::string(result.witness));
+  if (Candidate* other = keeps_witness ? nullptr : choose_witness({})) {
+    const MemberNames alternative{result.owner, result.mirror, other->get_name()};
+    if (is_witness_draining || topology.get_sharing_cost(alternative) < topology.get_sharing_cost(result)) {
+      relocation.new_witness = other;
+      result = alternative;
+    }
+  } else if (is_witness_draining) {
+    return std::nullopt;
+  }
+  return topology.get_sharing_cost(result) <= limits.max_sharing_cost ? std::optional(relocation) : std::nullopt;
+}
+
+void Planner::assign_relocation(const VolumeView& volume, const Relocation& relocation) {
+  if (relocation.new_witness != nullptr) ++relocation.new_witness->witness_count;
+  if (relocation.role == Role::witness) {
+    ++relocation.destination->witness_count;
+    return;
+  }
+  placement_.assign_copy(*relocation.destination, get_copy_load(volume));
+  Placement::add_incoming_bytes(*relocation.destination, get_planned_bytes(volume));
+}
+
+bool Planner::add_relocation(const VolumeView& volume, const std::optional<Relocation>& relocation,
+                             std::string_view initiator) {
+  if (!relocation) return false;
+  assign_relocation(volume, *relocation);
+  const std::string& name = relocation->destination->get_name();
+  if (relocation->role == Role::witness) {
+    add_verb(volume, {.verb = Verb::replace_witness, .node_name = name, .initiator = std::string(initiator)},
+             fmt::format("move the witness from {} to {}", volume.configuration.witness.name, name));
+  } else {
+    add_move(volume, *relocation, initiator);
+  }
+  return true;
+}
+
+void Planner::add_move(const VolumeView& volume, const Relocation& relocation, std::string_view initiator) {
   const Configuration& configuration = volume.configuration;
-  const Member& source = get_member(configuration, source_role);
-  const std::string& staying_name = get_other_copy(configuration, source_role).name;
-  const std::string& destination_name = destination->get_name();
+  const Member& source = get_member(configuration, relocation.role);
+  const std::string& destination_name = relocation.destination->get_name();
   MovePlan plan{.source = source.id,
                 .source_name = source.name,
                 .destination_name = destination_name,
                 .hands_off_when_ready = true,
-                .is_repair = source_role == Role::mirror && volume.complete_copies.size() < 2,
+                .is_repair = relocation.role == Role::mirror && volume.complete_copies.size() < 2,
                 .initiator = std::string(initiator),
                 .keeps_detached = true};
-
   // Without a new witness, a move to the witness makes the source the witness.
   const std::string& default_witness =
       destination_name == configuration.witness.name ? source.name : configuration.witness.name;
-  Candidate* witness = placement_.choose_witness(configuration.volume, staying_name, destination_name);
-  if (witness == nullptr && is_draining(default_witness)) return false;
-  // A witness in maintenance takes its copy's role back only if it is still the witness.
-  const bool keeps_witness = is_in_maintenance(configuration.witness) && !is_draining(default_witness);
-  if (witness != nullptr && !keeps_witness &&
-      (is_draining(default_witness) || count_shared_racks(witness->get_name(), staying_name, destination_name) <
-                                           count_shared_racks(default_witness, staying_name, destination_name))) {
-    plan.new_witness_name = witness->get_name();
-    ++witness->witness_count;
-  }
-  Placement::assign_copy(*destination, get_planned_bytes(volume));
-  const Target target{configuration.volume, destination->node->status->node.id, configuration.generation};
+  if (relocation.members.witness != default_witness) plan.new_witness_name = relocation.members.witness;
+  const Target target{configuration.volume, relocation.destination->node->status->node.id, configuration.generation};
   plan_.actions.push_back(
       {configuration.volume, destination_name, SeedRequest{target, plan, configuration.owner},
-       fmt::format("move the {} from {} to {}{}", get_role_name(source_role), source.name, destination_name,
+       fmt::format("move the {} from {} to {}{}", get_role_name(relocation.role), source.name, destination_name,
                    plan.new_witness_name.empty() ? "" : " and the witness to " + plan.new_witness_name)});
-  return true;
 }
 
-bool Planner::add_redirect(const VolumeView& volume, Candidate& destination) {
+void Planner::add_redirect(const VolumeView& volume, const Relocation& relocation) {
   const MovePlan& plan = volume.move->plan;
-  if (!add_move(volume, find_role(volume.configuration, plan.source), &destination, plan.initiator)) return false;
+  add_relocation(volume, relocation, plan.initiator);
   PlannedAction& action = plan_.actions.back();
   action.preceding_abort = make_abort(volume);
   action.description =
       fmt::format("abort {}, whose host would finish late, and {}", describe_move(plan), action.description);
-  return true;
 }
 
-bool Planner::add_witness_change(const VolumeView& volume, std::string_view initiator, bool needs_better_rack) {
-  const Configuration& configuration = volume.configuration;
-  const std::string& owner_name = configuration.owner.name;
-  const std::string& mirror_name = configuration.mirror.name;
-  const std::string& witness_name = configuration.witness.name;
-  // A new node under the name of the old witness is a candidate.
-  Candidate* witness = placement_.choose_witness(configuration.volume, owner_name, mirror_name,
-                                                 is_silent(configuration.witness) ? "" : witness_name);
-  if (witness == nullptr || (needs_better_rack && count_shared_racks(witness->get_name(), owner_name, mirror_name) >=
-                                                      count_shared_racks(witness_name, owner_name, mirror_name))) {
+bool Planner::add_backfill_relocation(const VolumeView& volume, std::string_view initiator,
+                                      const PlacementLimits& limits) {
+  const Member& mirror = volume.configuration.mirror;
+  const std::uint64_t byte_count = get_backfill_bytes(volume);
+  const NodeStatus* status = input_.view.nodes.find_status(mirror);
+  if (byte_count == 0 || volume.move || volume.state == VolumeState::detached || status == nullptr ||
+      backfill_bytes_[mirror.name] <= get_placeable_bytes(*status) ||
+      !add_relocation(volume, choose_relocation(volume, Role::mirror, limits), initiator)) {
     return false;
   }
-  ++witness->witness_count;
-  add_verb(volume,
-           {.verb = Verb::replace_witness, .node_name = witness->get_name(), .initiator = std::string(initiator)},
-           fmt::format("move the witness from {} to {}", witness_name, witness->get_name()));
+  backfill_bytes_[mirror.name] -= byte_count;
   return true;
 }
 
@@ -240,12 +333,6 @@ void Planner::add_verb(const VolumeView& volume, VerbRequest request, std::strin
 
 const Member& get_other_copy(const Configuration& configuration, Role role) {
   return role == Role::owner ? configuration.mirror : configuration.owner;
-}
-
-std::uint64_t get_planned_bytes(const VolumeView& volume) {
-  // At most 1/64 of the size, or 256 KiB.
-  const std::uint64_t unit = std::max(256 * kKiB, std::bit_floor(volume.allocated_bytes) / 64);
-  return (volume.allocated_bytes / unit + 1) * unit;
 }
 
 std::uint64_t get_uncopied_bytes(const VolumeView& volume) {

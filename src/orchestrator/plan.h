@@ -3,9 +3,11 @@
 // Planning turns a view of the fleet into requests. It is pure: no I/O, no clock and no randomness, so that two
 // orchestrators with one view send the same requests, and the nodes refuse the second of each (F28).
 
+#include <optional>
 #include <set>
 #include <variant>
 
+#include "fleet/view.h"
 #include "orchestrator/link_rate.h"
 #include "orchestrator/sender_balance.h"
 #include "protocol/admin_messages.h"
@@ -55,11 +57,21 @@ struct PlanInput {
   std::map<VolumeId, AttemptHistory> attempts;
   std::map<std::string, LinkRates> link_rates;  // By node name.
   std::set<MoveId> own_moves;                   // The moves that this planner started.
-  Duration grace = 60s;                         // How long a silent node may take to return before it loses its roles.
+  // By an owner's name, the nodes that it cannot reach. They get a role in its volumes only if no other node qualifies.
+  std::map<std::string, std::set<std::string>> unreachable_peers;
+  Duration grace = 60s;  // How long a silent node may take to return before it loses its roles.
 };
 
-// Collects the actions of one pass, and accounts for each in the placement of the next. Each add method returns false,
-// and adds nothing, if no node qualifies. `input` must outlive it.
+// A new node for one member of a volume.
+struct Relocation {
+  Role role = Role::none;
+  Candidate* destination = nullptr;
+  Candidate* new_witness = nullptr;  // For a copy, if its handoff also replaces the witness.
+  MemberNames members;               // The result.
+};
+
+// Collects the actions of one pass, and accounts for each in the placement of the next. An add method that returns
+// false has added nothing. `input` must outlive it.
 class Planner {
  public:
   explicit Planner(const PlanInput& input);
@@ -71,6 +83,7 @@ class Planner {
   // The bytes per second that a typical host's link receives, if that has been measured.
   std::optional<double> get_typical_rate() const { return typical_rate_; }
   bool has_new_moves() const;
+  const std::vector<PlannedAction>& get_actions() const { return plan_.actions; }
   // True if the operator has paused a drain or limited its rate, so that measured rates say nothing about the links.
   bool is_drain_limited() const;
   // Zero if the member answers. A node that was retired, removed or replaced by an empty disk is silent forever.
@@ -80,20 +93,35 @@ class Planner {
     return maintenance_nodes_.contains(member.name) && get_silence(member) != Duration::max();
   }
   bool is_draining(const std::string& node_name) const { return input_.draining_nodes.contains(node_name); }
+  // For the drain of nodes that cannot store NodeIntent::keeps_racks_apart, because they are silent or too old.
+  void keep_racks_apart() { keeps_racks_apart_ = true; }
+  // The separation limits, unless the drain of the volume's members may use shared racks.
+  PlacementLimits get_drain_limits(const VolumeView& volume) const;
   const AttemptHistory& get_attempts(const VolumeView& volume) const;
-  // The number of the two copies that share a rack with `witness_name`.
-  int count_shared_racks(std::string_view witness_name, std::string_view first_name,
-                         std::string_view second_name) const;
+  const Topology& get_topology() const { return placement_.get_topology(); }
+  // The limits under which the volume's members share no more racks or hosts than they do now.
+  PlacementLimits get_separation_limits(const VolumeView& volume) const;
 
-  // Returns a node on the host that would finish first, in another rack than the copy that stays if there is
-  // one.
-  Candidate* choose_destination(const VolumeView& volume, Role source_role);
-  // The handoff also replaces a witness that is the destination, is draining, or shares a rack needlessly.
-  bool add_move(const VolumeView& volume, Role source_role, Candidate* destination, std::string_view initiator);
-  // Aborts the volume's move, and starts it again towards `destination`.
-  bool add_redirect(const VolumeView& volume, Candidate& destination);
-  // With `needs_better_rack`, only if the new witness shares fewer racks with the copies than the current one.
-  bool add_witness_change(const VolumeView& volume, std::string_view initiator, bool needs_better_rack = false);
+  // Replaces the member with `role` in `members`, which are the volume's or follow from them. The relocation of a copy
+  // also replaces a witness that is draining, is on the destination's host, or shares a rack needlessly. Returns
+  // nullopt if no node qualifies.
+  std::optional<Relocation> choose_relocation(const VolumeView& volume, const MemberNames& members, Role role,
+                                              const PlacementLimits& limits);
+  std::optional<Relocation> choose_relocation(const VolumeView& volume, Role role, const PlacementLimits& limits) {
+    return choose_relocation(volume, MemberNames::from_configuration(volume.configuration), role, limits);
+  }
+  // Accounts for `relocation` in later choices, without an action.
+  void assign_relocation(const VolumeView& volume, const Relocation& relocation);
+  // `relocation` must have been chosen for the volume's current members.
+  bool add_relocation(const VolumeView& volume, const std::optional<Relocation>& relocation,
+                      std::string_view initiator);
+  // Aborts the volume's move, and starts `relocation` instead.
+  void add_redirect(const VolumeView& volume, const Relocation& relocation);
+  bool add_witness_change(const VolumeView& volume, std::string_view initiator, const PlacementLimits& limits = {}) {
+    return add_relocation(volume, choose_relocation(volume, Role::witness, limits), initiator);
+  }
+  // Moves an incomplete mirror if the backfills of its node would use that node's headroom.
+  bool add_backfill_relocation(const VolumeView& volume, std::string_view initiator, const PlacementLimits& limits);
   // Adds nothing unless exactly one copy is silent.
   bool add_silence_report(const VolumeView& volume);
   bool add_informs(const VolumeView& volume);
@@ -105,6 +133,9 @@ class Planner {
   void add_pending(const VolumeView& volume, std::string cause = {}, bool is_permanent = false);
 
  private:
+  void count_copies();
+  PlacementRequest make_request(const VolumeView& volume, Purpose purpose) const;
+  void add_move(const VolumeView& volume, const Relocation& relocation, std::string_view initiator);
   // `reason` is a relative clause about the destination.
   void add_abort(const VolumeView& volume, std::string_view reason);
   void add_verb(const VolumeView& volume, VerbRequest request, std::string description);
@@ -113,14 +144,17 @@ class Planner {
   Placement placement_;
   std::set<std::string> maintenance_nodes_;
   std::set<NodeId> retired_nodes_;
+  std::map<std::string_view, std::uint64_t> backfill_bytes_;  // By the mirror's name.
   std::optional<double> typical_rate_;
+  bool keeps_racks_apart_ = false;
   Plan plan_;
 };
 
 const Member& get_other_copy(const Configuration& configuration, Role role);
-// The size by which moves are ordered and balanced. It is rounded up, so that live writes seldom change a plan and an
-// empty volume still counts.
-std::uint64_t get_planned_bytes(const VolumeView& volume);
+inline std::uint64_t get_planned_bytes(const VolumeView& volume) { return round_planned_bytes(volume.allocated_bytes); }
+inline CopyLoad get_copy_load(const VolumeView& volume) {
+  return CopyLoad::from_volume(volume.configuration.properties, volume.allocated_bytes);
+}
 // The planned bytes that the destination of the volume's move, if any, has yet to receive.
 std::uint64_t get_uncopied_bytes(const VolumeView& volume);
 Transfer make_transfer(const Placement& placement, const VolumeView& volume, const MovePlan& plan);

@@ -21,9 +21,16 @@ struct RedirectBudget {
 // (F30).
 void plan_redirects(Planner& planner, RedirectBudget& budget);
 
-// Restores redundancy and rack separation for the volumes that are not in `skipped`. A mirror that shares a rack with
-// its owner is moved only if the volume is in `overdue`. Returns the volumes with such a mirror.
+// Restores redundancy and the separation of hosts and racks for the volumes that are not in `skipped`, and then runs
+// plan_evictions. A mirror that shares only a rack with its owner is moved only if the volume is in `overdue`. Returns
+// the volumes whose copies share a rack or a host.
 std::set<VolumeId> plan_repair(Planner& planner, const std::set<VolumeId>& skipped, const std::set<VolumeId>& overdue);
+
+// Moves copies off the nodes that are more than three quarters full, before their tenants run out of space. A
+// destination stays a tenth of its space emptier than the source was, so only growth can bring a copy back.
+void plan_evictions(Planner& planner, const std::set<VolumeId>& skipped);
+// True if a node has grown so much since the status `scanned` that plan_evictions needs a new view.
+bool may_need_eviction(const NodeStatus& scanned, const NodeStatus& current);
 
 enum class RebalanceGoal : std::uint8_t {
   fill,  // Equal fill of all nodes.

@@ -43,8 +43,9 @@ class RebalancePlanner {
     for (Candidate& candidate : placement_.get_candidates()) {
       BinGroup& bins = empty_groups_[get_group_rack(candidate)];
       const std::size_t index =
-          spreads_ ? index_by_host.try_emplace({candidate.rack_index, candidate.host}, bins.size()).first->second
-                   : bins.size();
+          spreads_
+              ? index_by_host.try_emplace({candidate.location.rack_index, candidate.host}, bins.size()).first->second
+              : bins.size();
       Bin& bin = index == bins.size() ? bins.emplace_back() : bins[index];
       bin.nodes.push_back(&candidate);
       bin.capacity_bytes += static_cast<double>(std::max(candidate.node->status->capacity_bytes, kMiB));
@@ -64,15 +65,17 @@ class RebalancePlanner {
   }
 
  private:
-  std::size_t get_group_rack(const Candidate& candidate) const { return spreads_ ? candidate.rack_index : 0; }
+  std::size_t get_group_rack(const Candidate& candidate) const { return spreads_ ? candidate.location.rack_index : 0; }
 
   void add_copy(Copy copy, const MoveLog& moves) {
     const VolumeView& volume = *copy.volume;
     const Candidate* node = placement_.find_candidate(get_member(volume.configuration, copy.role).name);
     if (node == nullptr) return;
     const std::size_t rack = get_group_rack(*node);
-    const std::optional<std::size_t> other_rack =
-        spreads_ ? placement_.find_rack(get_other_copy(volume.configuration, copy.role).name) : std::nullopt;
+    const std::optional<Location> other =
+        spreads_ ? planner_.get_topology().find_location(get_other_copy(volume.configuration, copy.role).name)
+                 : std::nullopt;
+    const std::optional<std::size_t> other_rack = other ? std::optional(other->rack_index) : std::nullopt;
     if (spreads_ && other_rack.value_or(rack) == rack) return;
     BinGroup& bins = groups_.try_emplace({rack, other_rack.value_or(0)}, empty_groups_.at(rack)).first->second;
     Bin& bin = bins[bin_indexes_.at(node)];
@@ -107,32 +110,25 @@ class RebalancePlanner {
     return false;
   }
 
-  // True if the copy would be as far from the volume's other copy on `destination` as it is now.
-  bool keeps_separation(const Copy& copy, const Candidate& destination) const {
-    const Configuration& configuration = copy.volume->configuration;
-    const std::string& staying_name = get_other_copy(configuration, copy.role).name;
-    return placement_.get_proximity(staying_name, destination.get_name()) <=
-           placement_.get_proximity(staying_name, get_member(configuration, copy.role).name);
-  }
-
   // Moves the copy that leaves the two bins closest to equal, if it takes away at least a tenth of its size from the
   // higher of their fills.
   bool add_best_move(Bin& source, Bin& destination) {
-    Candidate* node = std::ranges::max(destination.nodes, {}, &Candidate::free_bytes);
-    const Copy* best = nullptr;
-    double best_fill = source.get_fill();
+    std::vector<std::pair<double, const Copy*>> options;
     for (const Copy& copy : source.movable_copies) {
       const auto bytes = static_cast<double>(get_planned_bytes(*copy.volume));
       const double fill = std::max(source.get_fill(-bytes), destination.get_fill(bytes));
-      if (fill >= best_fill || (source.get_fill() - fill) * source.capacity_bytes < bytes / 10 ||
-          planned_.contains(copy.volume) || !Placement::has_headroom(*node, copy.volume->allocated_bytes) ||
-          !keeps_separation(copy, *node)) {
-        continue;
-      }
-      best = &copy;
-      best_fill = fill;
+      if ((source.get_fill() - fill) * source.capacity_bytes >= bytes / 10 && !planned_.contains(copy.volume))
+        options.emplace_back(fill, &copy);
     }
-    if (best == nullptr || !planner_.add_move(*best->volume, best->role, node, kRebalanceInitiator)) return false;
+    std::ranges::sort(options);
+    const auto chosen = std::ranges::find_if(options, [&](const auto& option) {
+      const auto& [volume, role] = *option.second;
+      PlacementLimits limits = planner_.get_separation_limits(*volume);
+      limits.scope = destination.nodes;
+      return planner_.add_relocation(*volume, planner_.choose_relocation(*volume, role, limits), kRebalanceInitiator);
+    });
+    if (chosen == options.end()) return false;
+    const Copy* best = chosen->second;
     planner_.add_pending(*best->volume);
     planned_.insert(best->volume);
     source.bytes -= static_cast<double>(get_planned_bytes(*best->volume));

@@ -127,17 +127,18 @@ class RedirectPlanner {
   bool add_best_redirect(Host& host, double limit_seconds, bool displaces_moves) {
     std::vector<const VolumeView*>& volumes = own_moves_.at(&host);
     const VolumeView* best = nullptr;
-    Candidate* best_destination = nullptr;
+    Relocation best_relocation;
     std::pair<double, std::uint64_t> best_rank{host.get_receive_seconds(), 0};
     for (const VolumeView* volume : volumes) {
       const std::uint64_t byte_count = get_planned_bytes(*volume);
       // A move that is mostly copied costs the fleet more than it relieves this host.
       if (volume->move->copied_bytes > byte_count * 2 / 3) continue;
-      Candidate* destination = planner_.choose_destination(*volume, get_source_role(*volume));
-      if (destination == nullptr || destination->host == &host ||
+      const std::optional<Relocation> relocation =
+          planner_.choose_relocation(*volume, get_source_role(*volume), planner_.get_drain_limits(*volume));
+      if (!relocation || relocation->destination->host == &host ||
           budget_.discarded_bytes + get_abort_cost(*volume) > budget_.limit_bytes)
         continue;
-      const Host& other_host = *destination->host;
+      const Host& other_host = *relocation->destination->host;
       const double destination_seconds =
           displaces_moves
               ? get_seconds_after_displacement(other_host, own_moves_[&other_host], byte_count, limit_seconds)
@@ -150,10 +151,11 @@ class RedirectPlanner {
       const bool is_clear_gain = destination_seconds < std::midpoint(host.get_receive_seconds(), limit_seconds);
       if (rank >= best_rank || !is_clear_gain) continue;
       best = volume;
-      best_destination = destination;
+      best_relocation = *relocation;
       best_rank = rank;
     }
-    if (best == nullptr || !planner_.add_redirect(*best, *best_destination)) return false;
+    if (best == nullptr) return false;
+    planner_.add_redirect(*best, best_relocation);
     budget_.discarded_bytes += get_abort_cost(*best);
     host.remove_move(get_uncopied_bytes(*best));
     std::erase(volumes, best);

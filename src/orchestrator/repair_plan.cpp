@@ -32,8 +32,10 @@ class RepairPlanner {
   }
 
   void plan_volume(const VolumeView& volume) {
-    const bool shares_rack = is_live(volume) && planner_.get_placement().is_same_rack(volume.configuration.owner.name,
-                                                                                      volume.configuration.mirror.name);
+    const Configuration& configuration = volume.configuration;
+    const Proximity copy_proximity =
+        planner_.get_topology().get_proximity(configuration.owner.name, configuration.mirror.name);
+    const bool shares_rack = is_live(volume) && copy_proximity != Proximity::different_racks;
     if (shares_rack) shared_rack_volumes.insert(volume.configuration.volume);
     const AttemptHistory& attempts = planner_.get_attempts(volume);
     if (attempts.is_waiting || volume.state == VolumeState::moving) return;
@@ -43,12 +45,13 @@ class RepairPlanner {
       return;
     if (planner_.add_informs(volume) || !is_repairable) return;
     if (volume.move) return planner_.add_pending(volume, planner_.supervise_move(volume));
-    if (volume.state != VolumeState::detached && lacks_space(volume) && move_mirror(volume)) return;
+    if (planner_.add_backfill_relocation(volume, kRepairInitiator, {})) return;
     if (is_mass_failure_ || !is_redundant(volume) || volume.state != VolumeState::attached ||
         is_witness_displaced(volume.configuration)) {
       return;
     }
-    if (shares_rack && overdue_.contains(volume.configuration.volume) && move_mirror(volume)) return;
+    const bool is_due = copy_proximity == Proximity::same_host || overdue_.contains(configuration.volume);
+    if (shares_rack && is_due && separate_mirror(volume, copy_proximity)) return;
     separate_witness(volume);
   }
 
@@ -80,45 +83,28 @@ class RepairPlanner {
     return planner_.is_silent(witness) ? planner_.get_silence(witness) >= grace_ : attempts.count >= kMaxInformCount;
   }
 
-  // True if the mirror's node cannot hold the rest of the copy, or is full.
-  bool lacks_space(const VolumeView& volume) const {
-    const Member& mirror = volume.configuration.mirror;
-    const NodeStatus& node = *planner_.get_input().view.nodes.find_status(mirror);
-    const RecordSummary* record = find_record(volume, mirror.id);
-    if (record == nullptr || volume.allocated_bytes == 0) return false;
-    const std::uint64_t missing_bytes =
-        volume.allocated_bytes - std::min(volume.allocated_bytes, record->allocated_bytes);
-    return node.free_bytes < missing_bytes + node.capacity_bytes / 100;
-  }
-
-  bool move_mirror(const VolumeView& volume) {
-    const Configuration& configuration = volume.configuration;
-    // An incomplete mirror counts as a transfer itself, and its replacement must not wait for it.
-    const bool is_urgent = volume.complete_copies.size() < 2;
-    if (!is_urgent && transfer_counts_[configuration.mirror.name] >= kMaxTransfersPerNode) return false;
-    Candidate* destination = planner_.choose_destination(volume, Role::mirror);
-    if (destination == nullptr || transfer_counts_[destination->get_name()] >= kMaxTransfersPerNode ||
-        !Placement::has_headroom(*destination, volume.allocated_bytes) ||
-        (!lacks_space(volume) &&
-         planner_.get_placement().is_same_rack(destination->get_name(), configuration.owner.name)) ||
-        !planner_.add_move(volume, Role::mirror, destination, kRepairInitiator)) {
-      return false;
-    }
-    count_transfer(configuration.mirror.name, destination->get_name());
-    return true;
+  bool separate_mirror(const VolumeView& volume, Proximity copy_proximity) {
+    const std::string& mirror_name = volume.configuration.mirror.name;
+    if (transfer_counts_[mirror_name] >= kMaxTransfersPerNode) return false;
+    const std::optional<Relocation> relocation = planner_.choose_relocation(
+        volume, Role::mirror, {.max_sharing_cost = kSharedCopyFactor * get_sharing_cost(copy_proximity) - 1});
+    if (!relocation || transfer_counts_[relocation->destination->get_name()] >= kMaxTransfersPerNode) return false;
+    count_transfer(mirror_name, relocation->destination->get_name());
+    return planner_.add_relocation(volume, relocation, kRepairInitiator);
   }
 
   void separate_witness(const VolumeView& volume) {
     const Configuration& configuration = volume.configuration;
-    if (planner_.count_shared_racks(configuration.witness.name, configuration.owner.name, configuration.mirror.name) ==
-            0 ||
-        planner_.is_in_maintenance(configuration.witness)) {
-      return;
-    }
+    const Topology& topology = planner_.get_topology();
+    const Proximity proximity = std::max(topology.get_proximity(configuration.witness.name, configuration.owner.name),
+                                         topology.get_proximity(configuration.witness.name, configuration.mirror.name));
+    if (proximity == Proximity::different_racks || planner_.is_in_maintenance(configuration.witness)) return;
     // With two usable racks no witness can be separated, and each search would cost a pass over all nodes.
     const std::size_t copy_rack_count = shared_rack_volumes.contains(configuration.volume) ? 1 : 2;
-    if (planner_.get_placement().get_rack_count() > copy_rack_count)
-      planner_.add_witness_change(volume, kRepairInitiator, true);
+    if (proximity == Proximity::same_rack && planner_.get_placement().get_rack_count() <= copy_rack_count) return;
+    PlacementLimits limits = planner_.get_separation_limits(volume);
+    --limits.max_sharing_cost;
+    planner_.add_witness_change(volume, kRepairInitiator, limits);
   }
 
   Planner& planner_;
@@ -135,6 +121,7 @@ std::set<VolumeId> plan_repair(Planner& planner, const std::set<VolumeId>& skipp
   for (const auto& [id, volume] : planner.get_input().view.volumes) {
     if (!skipped.contains(id)) repair.plan_volume(volume);
   }
+  plan_evictions(planner, skipped);
   return std::move(repair.shared_rack_volumes);
 }
 

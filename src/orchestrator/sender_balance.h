@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <span>
 
-#include "fleet/placement.h"
+#include "placement/placement.h"
 
 namespace fhv {
 

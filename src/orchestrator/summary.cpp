@@ -7,6 +7,7 @@
 
 #include "base/metrics.h"
 #include "orchestrator/json.h"
+#include "placement/placement.h"
 
 namespace fhv {
 namespace {
@@ -42,8 +43,11 @@ std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
     const Member& member = get_member(configuration, role);
     const RecordSummary* record = find_record(volume, member.id);
     std::string condition;
-    if (nodes.find_status(member) == nullptr) {
+    const NodeStatus* status = nodes.find_status(member);
+    if (status == nullptr) {
       condition = describe_absence(member, nodes);
+    } else if (has_hung_disk(*status)) {
+      condition = fmt::format("on a disk that has hung for {} s", status->disk_stall_ms / 1000);
     } else if (record == nullptr || record->generation != configuration.generation) {
       condition = "outdated";
     } else if (record->state == LocalState::recovering || record->state == LocalState::catching_up) {
@@ -54,6 +58,33 @@ std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
     if (!condition.empty()) return fmt::format("{} {} is {}", get_role_name(role), member.name, condition);
   }
   return {};
+}
+
+// The two closest members of a volume.
+struct MemberPair {
+  Proximity proximity = Proximity::different_racks;
+  Role first = Role::none;
+  Role second = Role::none;
+};
+
+MemberPair find_closest_members(const Configuration& configuration, const Topology& topology) {
+  MemberPair closest;
+  for (const auto& [first, second] :
+       {std::pair(Role::owner, Role::mirror), {Role::owner, Role::witness}, {Role::mirror, Role::witness}}) {
+    const Proximity proximity =
+        topology.get_proximity(get_member(configuration, first).name, get_member(configuration, second).name);
+    if (proximity > closest.proximity) closest = {proximity, first, second};
+  }
+  return closest;
+}
+
+std::string describe_sharing(const Configuration& configuration, const MemberPair& pair, const NodeTable& nodes) {
+  const std::string& name = get_member(configuration, pair.first).name;
+  const NodeView* node = nodes.find_node(name);
+  const NodeEntry entry = node != nullptr ? node->entry : NodeEntry{name};
+  return fmt::format("{} {} and {} {} share {}", get_role_name(pair.first), name, get_role_name(pair.second),
+                     get_member(configuration, pair.second).name,
+                     pair.proximity == Proximity::same_host ? "host " + get_host_name(entry) : "rack " + entry.rack);
 }
 
 // Returns why the move makes no progress, or an empty string. A queued move waits its turn and is not stalled.
@@ -88,10 +119,17 @@ void add_node(FleetSummary& summary, const NodeView& node) {
   summary.fullest_nodes.push_back(&node);
 }
 
-void add_volume(FleetSummary& summary, const VolumeView& volume, const NodeTable& nodes) {
+void add_volume(FleetSummary& summary, const VolumeView& volume, const NodeTable& nodes, const Topology& topology) {
   ++summary.volume_counts.at(std::to_underlying(volume.state));
-  if (std::string cause = describe_risk(volume, nodes); !cause.empty())
+  const MemberPair closest = find_closest_members(volume.configuration, topology);
+  summary.shared_host_count += closest.proximity == Proximity::same_host ? 1 : 0;
+  summary.shared_rack_count += closest.proximity == Proximity::same_rack ? 1 : 0;
+  if (std::string cause = describe_risk(volume, nodes); !cause.empty()) {
     summary.volumes_at_risk.push_back({&volume, std::move(cause)});
+  } else if (closest.proximity != Proximity::different_racks) {
+    summary.volumes_at_risk.push_back(
+        {&volume, describe_sharing(volume.configuration, closest, nodes), closest.proximity});
+  }
   if (!volume.move) return;
   ++summary.move_count;
   summary.remaining_move_bytes += get_remaining_bytes(*volume.move);
@@ -134,16 +172,27 @@ class GaugeWriter {
 
 FleetSummary summarize_fleet(const FleetView& view) {
   FleetSummary summary;
-  for (const NodeView& node : view.nodes) add_node(summary, node);
+  Topology topology;
+  for (const NodeView& node : view.nodes) {
+    add_node(summary, node);
+    topology.add_node(node.entry);
+  }
   for (const auto& [id, volume] : view.volumes) {
-    if (is_live(volume)) add_volume(summary, volume, view.nodes);
+    if (is_live(volume)) add_volume(summary, volume, view.nodes, topology);
   }
   const auto get_severity = [](const VolumeProblem& problem) {
     const VolumeView& volume = *problem.volume;
     return std::tuple(volume.state != VolumeState::unknown, volume.complete_copies.size(),
+                      problem.sharing != Proximity::different_racks, problem.sharing == Proximity::same_rack,
                       std::string_view(volume.configuration.properties.name));
   };
   std::ranges::sort(summary.volumes_at_risk, {}, get_severity);
+  if (view.nodes.can_hide_all_members()) {
+    summary.volumes_at_risk.insert(
+        summary.volumes_at_risk.begin(),
+        {.cause = fmt::format("{} of {} nodes are unreachable, and may hold volumes that are not counted",
+                              view.nodes.list_unreachable().size(), view.nodes.size())});
+  }
   std::ranges::sort(summary.stalled_moves, {}, get_severity);
   std::ranges::sort(summary.fullest_nodes, std::greater(), [](const NodeView* node) {
     return std::pair(std::lround(100 * get_used_fraction(*node->status)), node->status->allocated_bytes);
@@ -157,7 +206,7 @@ std::uint64_t get_remaining_bytes(const MoveStatus& move) {
 
 double get_used_fraction(const NodeStatus& status) {
   return 1 - static_cast<double>(status.free_bytes) /
-                 static_cast<double>(std::max<std::uint64_t>(status.capacity_bytes, 1));
+                 static_cast<double>(std::max<std::uint64_t>(get_usable_bytes(status), 1));
 }
 
 std::string format_fleet_metrics(const FleetView& view) {
@@ -168,9 +217,17 @@ std::string format_fleet_metrics(const FleetView& view) {
     writer.add_series(format_metric_label("state", get_state_name(static_cast<VolumeState>(index))),
                       summary.volume_counts[index]);
   }
-  writer.add_gauge("fhv_fleet_volumes_at_risk", "Volumes with a member that is unreachable, outdated or incomplete",
+  writer.add_gauge("fhv_fleet_volumes_at_risk",
+                   "Volumes with a member that is unreachable, hung, outdated or incomplete, or shares a rack",
                    summary.volumes_at_risk.size());
-  const auto has_lost_writes = [](const VolumeProblem& problem) { return problem.volume->lost_mutation_count > 0; };
+  writer.add_gauge("fhv_fleet_volumes_sharing_host", "Volumes with two members on one host", summary.shared_host_count);
+  writer.add_gauge("fhv_fleet_volumes_sharing_rack", "Volumes on three hosts with two members in one rack",
+                   summary.shared_rack_count);
+  writer.add_gauge("fhv_fleet_view_incomplete", "Whether the unreachable nodes may hold volumes that are not counted",
+                   view.nodes.can_hide_all_members() ? 1 : 0);
+  const auto has_lost_writes = [](const VolumeProblem& problem) {
+    return problem.volume != nullptr && problem.volume->lost_mutation_count > 0;
+  };
   writer.add_gauge("fhv_fleet_volumes_with_lost_writes", "Volumes that refuse I/O because both copies lost writes",
                    std::ranges::count_if(summary.volumes_at_risk, has_lost_writes));
   writer.add_gauge("fhv_fleet_moves", "Moves in progress", summary.move_count);

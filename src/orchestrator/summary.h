@@ -5,6 +5,7 @@
 #include <array>
 
 #include "fleet/view.h"
+#include "placement/topology.h"
 
 namespace fhv {
 
@@ -20,8 +21,13 @@ struct RackSummary {
 };
 
 struct VolumeProblem {
-  const VolumeView* volume = nullptr;
+  const VolumeView* volume = nullptr;  // Null stands for the volumes that no answering node knows.
   std::string cause;
+  Proximity sharing = Proximity::different_racks;  // Otherwise every member works, and the cause is what two share.
+
+  std::string_view get_name() const {
+    return volume != nullptr ? std::string_view(volume->configuration.properties.name) : "(unlisted volumes)";
+  }
 };
 
 // Points into the view that it was made from.
@@ -33,6 +39,8 @@ struct FleetSummary {
   std::uint64_t allocated_bytes = 0;
   std::size_t move_count = 0;
   std::uint64_t remaining_move_bytes = 0;
+  std::size_t shared_host_count = 0;           // Of volumes with two members on one host.
+  std::size_t shared_rack_count = 0;           // Of the other volumes with two members in one rack.
   std::vector<VolumeProblem> volumes_at_risk;  // The most severe first.
   std::vector<VolumeProblem> stalled_moves;
   std::vector<const NodeView*> fullest_nodes;  // Every reachable node, the fullest first.
@@ -40,7 +48,7 @@ struct FleetSummary {
 
 FleetSummary summarize_fleet(const FleetView& view);
 std::uint64_t get_remaining_bytes(const MoveStatus& move);
-// The fraction of the node's capacity that new content cannot use.
+// The fraction of the node's usable bytes that is allocated or reserved.
 double get_used_fraction(const NodeStatus& status);
 // Returns the fleet's gauges in the Prometheus text exposition format.
 std::string format_fleet_metrics(const FleetView& view);

@@ -67,6 +67,7 @@ struct NodeIntent {
   std::uint64_t drain_rate_limit = 0;  // Bytes per second for all moves whose source is this node; 0 is unlimited.
   std::vector<NodeId> banned_nodes;    // Their messages are refused. A retired node can list itself.
   std::vector<NodeId> retired_nodes;   // Banned on every node, so catch-up and ballots no longer wait for them.
+  bool keeps_racks_apart = false;      // Its drain must not make the members of a volume share more racks.
 };
 
 // The copies on one node whose other copies are in `rack`.
@@ -74,6 +75,7 @@ struct RackShare {
   std::string rack;
   std::uint64_t allocated_bytes = 0;
   std::uint32_t copy_count = 0;
+  std::uint64_t provisioned_bytes = 0;
 };
 
 // What a node implements. Each level includes the earlier ones. The values are part of the wire format: append only.
@@ -103,7 +105,10 @@ struct NodeStatus {
   std::uint64_t recent_foreground_rate = 0;  // Bytes received per second, since a status of at least 2 s ago.
   std::string version;                       // Of the program. Read it with get_version.
   FeatureLevel feature_level = FeatureLevel::base;
-  std::uint64_t disk_stall_ms = 0;  // The age of the oldest durable write that has not completed.
+  std::uint64_t disk_stall_ms = 0;   // The age of the oldest durable write that has not completed.
+  std::uint64_t reserved_bytes = 0;  // For the rest of the incoming moves.
+  // As in CopyLoad, of its copies and incoming moves. Absent up to version 0.2.0.
+  std::optional<std::uint64_t> provisioned_bytes;
 };
 
 // A node whose disk has stalled for this long takes no new role, and orchestrators treat it as silent.

@@ -12,7 +12,7 @@ pytestmark = [pytest.mark.large, pytest.mark.root]
 CREATE_CLUSTER = """
 fhv cluster init --orchestrator-address 127.0.0.1:7480
 port=7400
-for name in a1 b1 c1; do fhv cluster add-node $name --address storage:$((port++)) --rack ${name%1}; done
+for name in a1 b1 c1; do fhv cluster add-node $name --address storage:$((port++)) --rack ${name%1} --host $name; done
 mkfs.ext4 -q -L fhv-a1 /dev/vdb
 udevadm settle
 mkdir /var/lib/fhv/a1
@@ -94,7 +94,7 @@ done
 """
 
 REPLACE_HOST = """
-fhv cluster add-node d1 --address storage:7403 --rack d
+fhv cluster add-node d1 --address storage:7403 --rack d --host d1
 rsync -a /etc/fhv/cluster.toml root@hv17:/etc/fhv/
 systemctl enable --now fhv-node@d1
 fhv drain --node a1

@@ -8,9 +8,11 @@ namespace fhv {
 FakeFleet::FakeFleet(std::size_t node_count, std::size_t rack_count) {
   for (std::size_t index = 0; index < node_count; ++index) {
     const std::string name = fmt::format("n{}", index);
-    nodes.push_back(
-        {.entry = {name, name + ":1", fmt::format("r{}", index % rack_count)},
-         .status = {.node = {NodeId{index + 1}, BootId{1}, name}, .capacity_bytes = kTiB, .free_bytes = kTiB}});
+    nodes.push_back({.entry = {name, name + ":1", fmt::format("r{}", index % rack_count)},
+                     .status = {.node = {NodeId{index + 1}, BootId{1}, name},
+                                .capacity_bytes = kTiB,
+                                .free_bytes = kTiB,
+                                .provisioned_bytes = 0}});
   }
 }
 

@@ -16,7 +16,8 @@ function createElement(tag, properties, ...children) {
 }
 
 const createRow = (...cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
-const createVolumeLink = (name) => createElement("a", {href: "#" + encodeURIComponent(name)}, name);
+// The entry for unlisted volumes has a name in parentheses, and no history.
+const createVolumeLink = (name) => name.startsWith("(") ? name : createElement("a", {href: "#" + encodeURIComponent(name)}, name);
 const formatCount = (count) => count.toLocaleString("en-US");
 
 function formatSize(byteCount) {

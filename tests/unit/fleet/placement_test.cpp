@@ -1,4 +1,4 @@
-#include "fleet/placement.h"
+#include "placement/placement.h"
 
 #include <gtest/gtest.h>
 
@@ -9,12 +9,15 @@
 namespace fhv {
 namespace {
 
-std::array<Candidate*, 3> place_volume(Placement& placement, VolumeId volume) {
-  Candidate* owner = placement.choose_copy(volume, {});
-  const Separation separation{owner->get_name()};
-  Candidate* mirror = placement.choose_copy(volume, {&separation, 1});
-  Candidate* witness = placement.choose_witness(volume, owner->get_name(), mirror->get_name());
-  Placement::assign_new_volume(*owner, *mirror);
+std::array<Candidate*, 3> place_volume(Placement& placement, VolumeId volume, std::uint64_t size_bytes = 0) {
+  PlacementRequest request{.volume = volume, .copy = CopyLoad::from_volume({.size_bytes = size_bytes}, 0)};
+  Candidate* owner = placement.choose_node(request);
+  request.copy_name = owner->get_name();
+  Candidate* mirror = placement.choose_node(request);
+  request.other_member_name = mirror->get_name();
+  request.purpose = Purpose::witness;
+  Candidate* witness = placement.choose_node(request);
+  placement.assign_new_volume(*owner, *mirror, request.copy);
   ++witness->witness_count;
   return {owner, mirror, witness};
 }
@@ -26,9 +29,10 @@ TEST(Placement, UsesThreeNodesInAsManyRacksAsExist) {
     for (std::uint64_t id = 1; id <= 100; ++id) {
       const auto [owner, mirror, witness] = place_volume(placement, VolumeId{id});
       EXPECT_EQ(std::set({owner, mirror, witness}).size(), 3);
-      EXPECT_EQ(std::set({owner->rack_index, mirror->rack_index}).size(), std::min(rack_count, 2UL));
-      EXPECT_EQ(std::set({owner->rack_index, mirror->rack_index, witness->rack_index}).size(),
-                std::min(rack_count, 3UL));
+      EXPECT_EQ(std::set({owner->location.rack_index, mirror->location.rack_index}).size(), std::min(rack_count, 2UL));
+      EXPECT_EQ(
+          std::set({owner->location.rack_index, mirror->location.rack_index, witness->location.rack_index}).size(),
+          std::min(rack_count, 3UL));
     }
   }
 }
@@ -43,7 +47,7 @@ TEST(Placement, SpreadsEmptyVolumesOverNodesAndNodePairs) {
   }
   EXPECT_EQ(pairs.size(), 20 * 16 / 2);
   for (const Candidate& candidate : placement.get_candidates()) {
-    EXPECT_NEAR(candidate.copy_count, 200, 2);
+    EXPECT_NEAR(candidate.load.copy_count, 200, 2);
     EXPECT_NEAR(candidate.witness_count, 100, 3);
   }
 }
@@ -60,9 +64,9 @@ TEST(Placement, EvensTheBytesThatEachNodeSharesWithEachRack) {
     const auto [owner, mirror, witness] = place_volume(placement, VolumeId{id});
     const auto size = std::min(static_cast<std::uint64_t>(size_distribution(random)), 64 * kMiB);
     for (const auto& [copy, other] : {std::pair(owner, mirror), std::pair(mirror, owner)}) {
-      copy->allocated_bytes += size;
-      copy->get_rack_share(other->rack_index).allocated_bytes += size;
-      shares[{copy, other->rack_index}] += static_cast<double>(size);
+      copy->load.allocated_bytes += size;
+      copy->get_rack_share(other->location.rack_index).allocated_bytes += size;
+      shares[{copy, other->location.rack_index}] += static_cast<double>(size);
       total_bytes += static_cast<double>(size);
     }
   }

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "protocol/status.h"
+#include "rpc/transport.h"
+
+namespace fhv {
+
+// A node of the inventory, with its answer to a query.
+struct NodeView {
+  NodeEntry entry;
+  std::optional<NodeStatus> status;  // Absent if the node did not answer.
+  std::string error;                 // Why it did not answer.
+  bool has_denied_access = false;
+  bool is_unlisted = false;  // The entry is from another node's inventory, since the local one lacks it.
+};
+
+// True if the node answered and accepts new roles.
+inline bool is_schedulable(const NodeView& node) {
+  if (!node.status || has_hung_disk(*node.status)) return false;
+  const NodeIntent& intent = node.status->intent;
+  return !intent.is_cordoned && !intent.is_draining && !intent.is_in_maintenance;
+}
+
+}  // namespace fhv

@@ -1,0 +1,242 @@
+#include "placement/placement.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <tuple>
+
+namespace fhv {
+namespace {
+
+// One move has only two senders, and its destination's link idles whenever both are busy.
+constexpr double kLargestMoveOverhead = 0.1;
+// A host is busy above this multiple of the mean rate. A finer order would make two planners choose differently.
+constexpr std::uint64_t kBusyRateFactor = 3;
+constexpr std::uint64_t kMinBusyRate = 256 * kKiB;
+// Destinations up to this far above the typical fill are equal, so that a drain uses all their links.
+constexpr double kFillTolerance = 0.05;
+// The share of its provisioned but unwritten bytes that a volume is expected to write.
+constexpr double kExpectedGrowthShare = 0.5;
+
+// Returns a pseudo-random number in [0, 1) that depends only on the volume and the node.
+double hash_pair(VolumeId volume, const Candidate& candidate) {
+  std::uint64_t hash = (volume.value * 0x9e3779b97f4a7c15) ^ candidate.node->status->node.id.value;
+  for (int round = 0; round < 2; ++round) hash = (hash ^ hash >> 32) * 0xd6e8feb86659fd93;
+  return static_cast<double>(hash >> 11) * 0x1p-53;
+}
+
+double get_capacity_bytes(const Candidate& candidate) {
+  return static_cast<double>(std::max(candidate.node->status->capacity_bytes, kMiB));
+}
+
+}  // namespace
+
+std::uint64_t get_placeable_bytes(const NodeStatus& status) {
+  const auto headroom_bytes =
+      static_cast<std::uint64_t>((1 - kMaxPlacedFill) * static_cast<double>(get_usable_bytes(status)));
+  return status.free_bytes - std::min(status.free_bytes, headroom_bytes);
+}
+
+std::uint64_t round_planned_bytes(std::uint64_t allocated_bytes) {
+  // At most 1/64 of the size, or 256 KiB.
+  const std::uint64_t unit = std::max(256 * kKiB, std::bit_floor(allocated_bytes) / 64);
+  return (allocated_bytes / unit + 1) * unit;
+}
+
+void Host::add_move(std::uint64_t byte_count) {
+  move_sizes.insert(byte_count);
+  incoming_bytes += byte_count;
+}
+
+void Host::remove_move(std::uint64_t byte_count) {
+  move_sizes.extract(byte_count);
+  incoming_bytes -= byte_count;
+}
+
+double Host::get_receive_seconds(std::uint64_t extra_bytes) const {
+  const double overhead_bytes = kLargestMoveOverhead * static_cast<double>(std::max(get_largest_move(), extra_bytes));
+  return (static_cast<double>(incoming_bytes + extra_bytes) + overhead_bytes) / receive_rate;
+}
+
+void CopyLoad::add_load(const CopyLoad& other) {
+  allocated_bytes += other.allocated_bytes;
+  provisioned_bytes += other.provisioned_bytes;
+  copy_count += other.copy_count;
+}
+
+Placement::Placement(std::span<const NodeView> nodes, const std::set<std::string>& excluded_nodes) {
+  for (const NodeView& node : nodes) topology_.add_node(node.entry);
+  hosts_.resize(topology_.get_host_count());
+  std::uint64_t total_foreground_rate = 0;
+  for (const NodeView& node : nodes) {
+    const Location location = *topology_.find_location(node.entry.name);
+    Host& host = hosts_[location.host_index];
+    ++host.node_count;
+    const std::uint64_t foreground_rate = node.status ? node.status->recent_foreground_rate : 0;
+    host.foreground_rate += foreground_rate;
+    total_foreground_rate += foreground_rate;
+    if (is_schedulable(node) && !excluded_nodes.contains(node.entry.name)) add_candidate(node, location);
+  }
+  busy_foreground_rate_ =
+      std::max(kMinBusyRate, kBusyRateFactor * total_foreground_rate / std::max(hosts_.size(), 1UL));
+  if (!candidates_.empty()) summarize_candidates();
+}
+
+void Placement::add_candidate(const NodeView& node, const Location& location) {
+  const NodeStatus& status = *node.status;
+  index_by_name_.emplace(node.entry.name, candidates_.size());
+  Candidate& candidate = candidates_.emplace_back(
+      Candidate{.node = &node,
+                .host = &hosts_[location.host_index],
+                .location = location,
+                .usable_bytes = std::max<std::uint64_t>(get_usable_bytes(status), 1),
+                .load = {status.allocated_bytes + status.reserved_bytes, status.provisioned_bytes.value_or(0),
+                         status.owner_count + status.mirror_count + status.incoming_move_count},
+                .owner_count = status.owner_count,
+                .witness_count = status.witness_count});
+  if (status.free_bytes == 0) candidate.load.allocated_bytes = candidate.usable_bytes;
+  for (const RackShare& share : status.rack_shares) {
+    if (const std::optional<std::size_t> rack_index = topology_.find_rack(share.rack)) {
+      candidate.get_rack_share(*rack_index) = {share.allocated_bytes, share.provisioned_bytes, share.copy_count};
+    }
+  }
+}
+
+void Placement::summarize_candidates() {
+  std::set<std::size_t> rack_indexes, host_indexes;
+  std::vector<double> fills;
+  CopyLoad total, reported;
+  for (const Candidate& candidate : candidates_) {
+    rack_indexes.insert(candidate.location.rack_index);
+    host_indexes.insert(candidate.location.host_index);
+    fills.push_back(candidate.get_fill());
+    total.add_load(candidate.load);
+    if (candidate.node->status->provisioned_bytes) reported.add_load(candidate.load);
+    total_usable_bytes_ += static_cast<double>(candidate.usable_bytes);
+    mean_capacity_bytes_ += get_capacity_bytes(candidate) / static_cast<double>(candidates_.size());
+  }
+  rack_count_ = rack_indexes.size();
+  host_count_ = host_indexes.size();
+  std::ranges::sort(fills);
+  typical_fill_ =
+      std::max(fills[(fills.size() - 1) / 2], static_cast<double>(total.allocated_bytes) / total_usable_bytes_);
+  copy_overhead_ = std::max(kMiB, total.allocated_bytes / std::max(total.copy_count, 1U) / 4);
+  // A node of version 0.2.0 reports no provisioned bytes, and would otherwise get every new volume.
+  for (Candidate& candidate : candidates_) {
+    if (candidate.node->status->provisioned_bytes) continue;
+    candidate.load.provisioned_bytes =
+        reported.provisioned_bytes / std::max(reported.copy_count, 1U) * candidate.load.copy_count;
+  }
+}
+
+Candidate* Placement::choose_node(const PlacementRequest& request) {
+  const std::optional<Location> members[] = {topology_.find_location(request.copy_name),
+                                             topology_.find_location(request.other_member_name)};
+  const Candidate* other_copy = find_candidate(request.copy_name);
+  const Candidate* excluded = find_candidate(request.excluded_name);
+  const Candidate* retaining = find_candidate(request.retaining_name);
+  const bool is_witness = request.purpose == Purpose::witness;
+  const int cost_factors[] = {is_witness ? 1 : kSharedCopyFactor, 1};
+  Candidate* best = nullptr;
+  std::tuple<bool, int, Score> best_rank;
+  const auto consider_candidate = [&](Candidate& candidate) {
+    int sharing_cost = 0;
+    for (std::size_t index = 0; index < std::size(members); ++index) {
+      if (!members[index]) continue;
+      const Proximity proximity = get_proximity(*members[index], candidate.location);
+      if (proximity == Proximity::same_host) return;
+      sharing_cost += cost_factors[index] * get_sharing_cost(proximity);
+    }
+    std::uint64_t missing_bytes = request.copy.allocated_bytes;
+    if (&candidate == retaining) missing_bytes -= std::min(missing_bytes, request.retained_bytes);
+    const bool lacks_room = !is_witness && candidate.get_fill(missing_bytes) > request.limits.max_fill;
+    if (lacks_room || sharing_cost > request.limits.max_sharing_cost || &candidate == excluded) return;
+    const bool is_avoided = request.avoided_nodes != nullptr && request.avoided_nodes->contains(candidate.get_name());
+    const std::tuple rank(is_avoided, sharing_cost, compute_score(request, candidate, other_copy, missing_bytes));
+    if (best != nullptr && rank >= best_rank) return;
+    best = &candidate;
+    best_rank = rank;
+  };
+  if (request.limits.scope.empty()) std::ranges::for_each(candidates_, consider_candidate);
+  for (Candidate* candidate : request.limits.scope) consider_candidate(*candidate);
+  return best;
+}
+
+Placement::Score Placement::compute_score(const PlacementRequest& request, const Candidate& candidate,
+                                          const Candidate* other_copy, std::uint64_t missing_bytes) const {
+  const double hash = hash_pair(request.volume, candidate);
+  const double fill = candidate.get_fill(missing_bytes);
+  if (request.purpose == Purpose::witness) {
+    return {fill > kMaxPlacedFill ? 1.0 : 0.0,
+            (candidate.witness_count + hash) * mean_capacity_bytes_ / get_capacity_bytes(candidate)};
+  }
+  if (request.purpose == Purpose::new_copy) {
+    double expected_fill =
+        get_expected_fill(candidate, candidate.load) + (1 + hash) * get_expected_fill(candidate, request.copy);
+    if (other_copy != nullptr) {
+      expected_fill += get_shared_fill(candidate, other_copy->location.rack_index) +
+                       get_shared_fill(*other_copy, candidate.location.rack_index);
+    }
+    return {expected_fill};
+  }
+  // Fills change with every write, so they are rounded: two planners are to choose alike.
+  const std::uint64_t byte_count = round_planned_bytes(missing_bytes);
+  const double fill_on_typical_node = typical_fill_ + static_cast<double>(request.copy.allocated_bytes) *
+                                                          static_cast<double>(candidates_.size()) / total_usable_bytes_;
+  const Host& host = *candidate.host;
+  const double overlap_seconds = static_cast<double>(std::min(byte_count, host.get_largest_move())) / host.receive_rate;
+  return {std::floor(std::max(0.0, fill - fill_on_typical_node) / kFillTolerance),
+          host.get_receive_seconds(byte_count) + overlap_seconds,
+          host.foreground_rate > busy_foreground_rate_ ? 1.0 : 0.0,
+          static_cast<double>(candidate.incoming_bytes),
+          std::floor(get_expected_fill(candidate, candidate.load) / kFillTolerance),
+          static_cast<double>(candidate.load.copy_count),
+          hash};
+}
+
+void Placement::assign_copy(Candidate& candidate, const CopyLoad& copy) {
+  candidate.load.add_load(copy);
+  typical_fill_ += static_cast<double>(copy.allocated_bytes) / total_usable_bytes_;
+}
+
+void Placement::assign_new_volume(Candidate& owner, Candidate& mirror, const CopyLoad& copy) {
+  for (const auto& [candidate, other] : {std::pair(&owner, &mirror), std::pair(&mirror, &owner)}) {
+    assign_copy(*candidate, copy);
+    candidate->get_rack_share(other->location.rack_index).add_load(copy);
+  }
+}
+
+void Placement::raise_load(Candidate& candidate, const CopyLoad& load) {
+  const auto get_excess = [&](auto field) { return load.*field - std::min(load.*field, candidate.load.*field); };
+  assign_copy(candidate, {get_excess(&CopyLoad::allocated_bytes), get_excess(&CopyLoad::provisioned_bytes),
+                          get_excess(&CopyLoad::copy_count)});
+}
+
+void Placement::add_incoming_bytes(Candidate& candidate, std::uint64_t byte_count) {
+  candidate.incoming_bytes += byte_count;
+  candidate.host->add_move(byte_count);
+}
+
+Candidate* Placement::find_candidate(std::string_view name) {
+  const auto found = index_by_name_.find(name);
+  return found == index_by_name_.end() ? nullptr : &candidates_[found->second];
+}
+
+const Host* Placement::find_host(std::string_view node_name) const {
+  const std::optional<Location> location = topology_.find_location(node_name);
+  return location ? &hosts_[location->host_index] : nullptr;
+}
+
+double Placement::get_expected_fill(const Candidate& candidate, const CopyLoad& load) const {
+  const std::uint64_t unwritten_bytes = load.provisioned_bytes - std::min(load.provisioned_bytes, load.allocated_bytes);
+  return (static_cast<double>(load.allocated_bytes + load.copy_count * copy_overhead_) +
+          kExpectedGrowthShare * static_cast<double>(unwritten_bytes)) /
+         static_cast<double>(candidate.usable_bytes);
+}
+
+double Placement::get_shared_fill(const Candidate& candidate, std::size_t rack_index) const {
+  return rack_index < candidate.rack_shares.size() ? get_expected_fill(candidate, candidate.rack_shares[rack_index])
+                                                   : 0;
+}
+
+}  // namespace fhv
