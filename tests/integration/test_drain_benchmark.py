@@ -71,7 +71,7 @@ echo "$1" >>'{tmp_path}/steps'
 [[ $1 == throttle ]] || for name in "${{@:2}}"; do '{BINARY}' cluster stop "$name" --cluster '{cluster.directory}'; done
 """)
     hook.chmod(0o755)
-    arguments = ["--cluster", cluster.directory, "--hook", hook]
+    arguments = ["--cluster", cluster.directory, "--hook", hook, "--link-rate=100mbit"]
     report = json.loads(run_script("drain", *arguments).stdout)
     assert report["population"]["links"] == 8 and report["verified_bytes"] >= 47 << 20
     assert (tmp_path / "steps").read_text().split() == ["throttle", "throttle", "throttle", "erase"]
