@@ -30,6 +30,7 @@ enum class ErrorCode : std::uint8_t {
   permission_denied,
   corrupt,  // A checksum mismatch or a malformed encoding.
   unsupported,
+  conflict,  // A mutation could overwrite a write that began after its caller's connection was last seen open (R11).
 };
 
 // Callers branch on `code` and `detail`, never on `message`.

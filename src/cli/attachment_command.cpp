@@ -1,5 +1,8 @@
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "client/block_client.h"
@@ -9,37 +12,56 @@ namespace {
 
 constexpr Duration kRetryTimeout = 5s;
 
-// With `new_holder`, first replaces the holder; an empty name makes the volume shared.
-Task<Status> report_attachment(const Arguments& arguments, Transport& transport,
-                               std::optional<std::string> new_holder) {
+using AttachmentChange = Task<Status> (block::DiskClient::*)();
+
+std::string describe_attachment(const std::string& name, const block::Attachment& attachment) {
+  std::string text = attachment.holder.empty()
+                         ? fmt::format("Volume {} has no exclusive holder", name)
+                         : fmt::format("Volume {} is attached exclusively by {}", name, attachment.holder);
+  if (!attachment.second_holder.empty()) text += " and " + attachment.second_holder;
+  if (!attachment.fenced_holders.empty())
+    text += fmt::format("; fenced: {}", fmt::join(attachment.fenced_holders, ", "));
+  return text;
+}
+
+// First applies `change` for `holder`, unless it is null.
+Task<Status> report_attachment(const Arguments& arguments, Transport& transport, AttachmentChange change = nullptr,
+                               std::string holder = {}) {
   const std::string name = arguments.get_text("NAME");
   const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = kRetryTimeout});
-  const auto disk = co_await block::DiskClient::open_disk(*client, name, new_holder.value_or(""), kRetryTimeout);
-  if (!disk) co_return std::unexpected(disk.error());
-  if (new_holder) {
-    if (Status status = co_await (*disk)->attach_writer(true); !status) co_return status;
+  FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(*client, name, holder, kRetryTimeout));
+  if (change != nullptr) {
+    FHV_TRY(co_return, co_await (disk.get()->*change)());
   }
-  const block::Attachment& attachment = (*disk)->get_description().attachment;
-  const bool is_shared = attachment.holder.empty();
+  const block::Attachment& attachment = disk->get_description().attachment;
+  const auto format_holder = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
   print_result(arguments.is_json,
-               {{"name", name}, {"holder", is_shared ? Json() : Json(attachment.holder)}, {"epoch", attachment.epoch}},
-               is_shared ? fmt::format("Volume {} has no exclusive holder", name)
-                         : fmt::format("Volume {} is attached exclusively by {}", name, attachment.holder));
+               {{"name", name},
+                {"holder", format_holder(attachment.holder)},
+                {"second_holder", format_holder(attachment.second_holder)},
+                {"fenced_holders", attachment.fenced_holders},
+                {"epoch", attachment.epoch}},
+               describe_attachment(name, attachment));
   co_return Status{};
 }
 
 Task<Status> show_attachment(const Arguments& arguments, Transport& transport) {
-  return report_attachment(arguments, transport, std::nullopt);
+  return report_attachment(arguments, transport);
 }
 
-Task<Status> take_attachment(const Arguments& arguments, Transport& transport) {
+template <AttachmentChange kChange>
+Task<Status> admit_holder(const Arguments& arguments, Transport& transport) {
   const std::string holder = arguments.get_text("--holder");
-  if (Status status = block::validate_holder(holder); !status) co_return status;
-  co_return co_await report_attachment(arguments, transport, holder);
+  FHV_TRY(co_return, block::validate_holder(holder));
+  co_return co_await report_attachment(arguments, transport, kChange, holder);
 }
 
 Task<Status> release_attachment(const Arguments& arguments, Transport& transport) {
-  return report_attachment(arguments, transport, "");
+  return report_attachment(arguments, transport, &block::DiskClient::take_volume);
+}
+
+Parameter create_holder_parameter() {
+  return {.name = "--holder", .help = "The name given to 'gateway nbd --exclusive'", .is_required = true};
 }
 
 Parameter create_name_parameter() { return {.name = "NAME", .help = "The block volume", .is_required = true}; }
@@ -52,16 +74,21 @@ const CommandRegistration kShow({.name = "attachment show",
 const CommandRegistration kTake({
     .name = "attachment take",
     .summary = "Give a block volume to another holder, and fence every other writer",
-    .parameters = {create_name_parameter(),
-                   {.name = "--holder", .help = "The name given to 'gateway nbd --exclusive'", .is_required = true}},
-    .run = run_with_transport<take_attachment, Identity::Role::tenant>,
+    .parameters = {create_name_parameter(), create_holder_parameter()},
+    .run = run_with_transport<admit_holder<&block::DiskClient::take_volume>, Identity::Role::tenant>,
 });
 
-const CommandRegistration kRelease(
-    {.name = "attachment release",
-     .summary = "Remove the exclusive holder of a block volume, and fence its connections",
-     .parameters = {create_name_parameter()},
-     .run = run_with_transport<release_attachment, Identity::Role::tenant>});
+const CommandRegistration kShare({
+    .name = "attachment share",
+    .summary = "Admit a second holder of a block volume, for a live migration",
+    .parameters = {create_name_parameter(), create_holder_parameter()},
+    .run = run_with_transport<admit_holder<&block::DiskClient::share_volume>, Identity::Role::tenant>,
+});
+
+const CommandRegistration kRelease({.name = "attachment release",
+                                    .summary = "Fence the holders of a block volume, and make it shared",
+                                    .parameters = {create_name_parameter()},
+                                    .run = run_with_transport<release_attachment, Identity::Role::tenant>});
 
 }  // namespace
 }  // namespace fhv

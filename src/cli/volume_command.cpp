@@ -2,9 +2,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
+#include "fleet/usage.h"
 #include "fleet/volumes.h"
+#include "gateway/s3/access_key.h"
 #include "orchestrator/json.h"
 
 namespace fhv {
@@ -90,7 +93,14 @@ Task<Status> run_limit(const Arguments& arguments, Transport& transport) {
 
 Task<Status> run_delete(const Arguments& arguments, Transport& transport) {
   for (const std::string& name : arguments.get_list("NAME")) {
-    if (Status status = co_await delete_volume(transport, name, get_initiator()); !status) co_return status;
+    FHV_TRY(co_return, s3::check_unreserved_name(name));
+    VolumeId checked_id;
+    if (!arguments.has_value("--force")) {
+      FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, name));
+      FHV_TRY(co_return, co_await check_volume_unused(transport, located.get_volume()));
+      checked_id = located.id;
+    }
+    FHV_TRY(co_return, co_await delete_volume(transport, name, get_initiator(), checked_id));
     if (!arguments.is_json) print_line("Deleted " + name);
   }
   if (arguments.is_json) print_json({{"deleted", arguments.get_list("NAME")}});
@@ -146,7 +156,8 @@ const CommandRegistration kAcceptLoss({
 const CommandRegistration kDelete({
     .name = "volume delete",
     .summary = "Delete volumes and their data, stopping at the first failure",
-    .parameters = {{.name = "NAME", .help = "The volumes", .is_required = true, .is_repeated = true}},
+    .parameters = {{.name = "NAME", .help = "The volumes", .is_required = true, .is_repeated = true},
+                   {.name = "--force", .help = "Also if a client has the volume open", .type = ValueType::flag}},
     .run = run_with_transport<run_delete>,
 });
 

@@ -4,6 +4,7 @@
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/volumes.h"
+#include "gateway/s3/access_key.h"
 
 namespace fhv {
 namespace {
@@ -31,6 +32,8 @@ Result<VolumeSpec> make_spec(const Fields& fields) {
   if (!size) return std::unexpected(size.error());
   VolumeSpec spec{{fields.at("name"), *kind, *size, fields.at("tenant")}, fields.at("owner"), fields.at("mirror")};
   if (const Status status = validate_spec(spec); !status) return std::unexpected(status.error());
+  if (const Status status = s3::check_unreserved_name(spec.properties.name); !status)
+    return std::unexpected(status.error());
   return spec;
 }
 

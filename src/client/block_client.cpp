@@ -1,5 +1,7 @@
 #include "client/block_client.h"
 
+#include "base/try.h"
+
 namespace fhv::block {
 namespace {
 
@@ -7,9 +9,8 @@ namespace {
 constexpr std::uint64_t kMaxZeroLength = 256 * kMiB;
 
 template <typename Reply>
-Task<Result<Reply>> execute_command(VolumeClient& volume, Command command) {
-  const Result<IoReply> reply =
-      co_await volume.execute({.command = encode(command), .is_mutation = std::holds_alternative<Attach>(command)});
+Task<Result<Reply>> execute_command(VolumeClient& volume, Command command, bool is_mutation = false) {
+  const Result<IoReply> reply = co_await volume.execute({.command = encode(command), .is_mutation = is_mutation});
   if (!reply) co_return std::unexpected(reply.error());
   co_return decode<Reply>(reply->result);
 }
@@ -40,7 +41,7 @@ DiskClient::DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder,
     : volume_(std::move(volume)),
       holder_(std::move(holder)),
       description_(std::move(description)),
-      admitted_epoch_(description_.attachment.epoch) {}
+      open_epoch_(description_.attachment.epoch) {}
 
 Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, std::string name, std::string holder,
                                                                 Duration attach_timeout) {
@@ -60,12 +61,13 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, 
   }
 }
 
-bool DiskClient::is_writable() const {
-  const Attachment& attachment = description_.attachment;
-  return attachment.holder_epoch <= admitted_epoch_ && (attachment.holder.empty() || attachment.holder == holder_);
+void DiskClient::bind_connection(CallerConnection& connection) {
+  connection_ = &connection;
+  volume_->record_base(connection);
+  open_hold_ = volume_->hold_open();
 }
 
-Task<Status> DiskClient::attach_writer(bool takes_over) {
+Task<Status> DiskClient::attach_writer() {
   is_attaching_ = true;
   const auto finish_attach = [](DiskClient* disk) {
     disk->is_attaching_ = false;
@@ -73,14 +75,28 @@ Task<Status> DiskClient::attach_writer(bool takes_over) {
   };
   const std::unique_ptr<DiskClient, decltype(finish_attach)> guard(this);
 
-  Result<DiskDescription> reply = co_await execute_command<DiskDescription>(*volume_, Attach{holder_, takes_over});
-  if (!reply) co_return std::unexpected(std::move(reply.error()));
-  adopt_attachment(std::move(reply->attachment));
-  const Attachment& attachment = description_.attachment;
-  // A shared writer stays fenced if an exclusive holder came and went since it opened the disk.
-  if (attachment.holder == holder_ && (takes_over || !holder_.empty())) admitted_epoch_ = attachment.epoch;
+  FHV_TRY(co_return, co_await change_attachment(Attach{holder_, false, open_epoch_}));
+  // Such an owner does not record which connections precede a claim, so exclusive ones attach when they open.
+  if (!description_.tracks_admission && !holder_.empty()) open_epoch_ = description_.attachment.epoch;
   if (!is_writable()) co_return make_fenced_error();
   is_attached_ = true;
+  co_return Status{};
+}
+
+Task<Status> DiskClient::take_volume() { return change_attachment(Attach{holder_, true}); }
+
+Task<Status> DiskClient::share_volume() {
+  if (!description_.tracks_admission) {
+    co_return make_error(ErrorCode::unsupported, "a second holder needs release 0.3 on the owner of volume '{}'",
+                         volume_->get_configuration().properties.name);
+  }
+  co_return co_await change_attachment(Share{holder_});
+}
+
+Task<Status> DiskClient::change_attachment(Command command) {
+  FHV_TRY_VALUE(co_return, reply, co_await execute_command<DiskDescription>(*volume_, command, /*is_mutation=*/true));
+  description_.tracks_admission = reply.tracks_admission;
+  adopt_attachment(std::move(reply.attachment));
   co_return Status{};
 }
 
@@ -95,17 +111,16 @@ Task<Result<Bytes>> DiskClient::read_range(std::uint64_t offset, std::uint64_t l
 
 template <typename Modification>
 Task<Status> DiskClient::execute_modification(Modification command, Bytes data) {
-  for (bool is_delayed = !is_attached_;; is_delayed = true) {
+  while (true) {
     while (is_attaching_) co_await attach_finished_.wait();
     if (!is_writable()) co_return make_fenced_error();
     if (!is_attached_) {
       if (Status status = co_await attach_writer(); !status) co_return status;
     }
-    if (is_delayed && is_abandoned_()) co_return make_error(ErrorCode::unknown, "the writer has disconnected");
 
     command.epoch = description_.attachment.epoch;
-    Result<IoReply> reply =
-        co_await volume_->execute({.command = encode(Command{command}), .data = data, .is_mutation = true});
+    Result<IoReply> reply = co_await volume_->execute(
+        {.command = encode(Command{command}), .data = data, .is_mutation = true, .connection = connection_});
     if (!reply) co_return std::unexpected(std::move(reply.error()));
     if (reply->result.empty()) co_return Status{};
     Result<Attachment> attachment = decode<Attachment>(reply->result);
@@ -140,6 +155,11 @@ void DiskClient::adopt_attachment(Attachment attachment) {
 std::unexpected<Error> DiskClient::make_fenced_error() const {
   const std::string& name = volume_->get_configuration().properties.name;
   const std::string& holder = description_.attachment.holder;
+  if (std::ranges::count(description_.attachment.fenced_holders, holder_) != 0) {
+    return make_error(ErrorCode::fenced,
+                      "holder '{}' has lost volume '{}'; only `fhv attachment take` or `share` readmits it", holder_,
+                      name);
+  }
   if (holder.empty() || holder == holder_) {
     return make_error(ErrorCode::fenced, "the holder of volume '{}' changed after it was opened", name);
   }

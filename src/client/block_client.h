@@ -14,16 +14,21 @@ class DiskClient {
   static Task<Result<std::unique_ptr<DiskClient>>> open_disk(Client& client, std::string name, std::string holder,
                                                              Duration attach_timeout);
 
+  VolumeId get_volume_id() const { return volume_->get_configuration().volume; }
   // The size is the one seen when the disk was opened.
   const DiskDescription& get_description() const { return description_; }
-  // False if another holder has the volume, or has had it since the disk was opened.
-  bool is_writable() const;
-  // `is_abandoned` reports that the caller's own client has disconnected. A modification that was rejected for its
-  // epoch then fails with `unknown` instead of being resent, since that client may have written again elsewhere (F05).
-  void set_abandonment_check(std::function<bool()> is_abandoned) { is_abandoned_ = std::move(is_abandoned); }
+  // False if the holder's name is not admitted, or has not been at some time since the disk was opened.
+  bool is_writable() const { return admits_writer(description_.attachment, holder_, open_epoch_); }
+  // Makes the volume count as open. Modifications then carry `connection`, which must outlive them (see IoCall).
+  void bind_connection(CallerConnection& connection);
 
-  // Fences the earlier writes of every other writer. The first modification calls this unless the caller has.
-  Task<Status> attach_writer(bool takes_over = false);
+  // Raises the epoch, and claims a volume that has no holder. The first modification calls this unless the caller has.
+  Task<Status> attach_writer();
+  // Fences every other holder, or all of them if this client's holder name is empty.
+  Task<Status> take_volume();
+  // Makes this client's holder the second one.
+  Task<Status> share_volume();
+
   Task<Result<Bytes>> read_range(std::uint64_t offset, std::uint64_t length);
   Task<Status> write_range(std::uint64_t offset, Bytes data);
   // A long range is zeroed in parts, so a failure can leave a prefix zeroed.
@@ -35,17 +40,19 @@ class DiskClient {
 
   template <typename Modification>
   Task<Status> execute_modification(Modification command, Bytes data);
+  Task<Status> change_attachment(Command command);
   void adopt_attachment(Attachment attachment);
   std::unexpected<Error> make_fenced_error() const;
 
   const std::shared_ptr<VolumeClient> volume_;
   const std::string holder_;
   DiskDescription description_;
-  std::uint64_t admitted_epoch_;  // The epoch at which this writer opened the disk, or later attached to it.
+  std::uint64_t open_epoch_;
   bool is_attached_ = false;
   bool is_attaching_ = false;
   Signal attach_finished_;
-  std::function<bool()> is_abandoned_ = [] { return false; };
+  CallerConnection* connection_ = nullptr;
+  std::shared_ptr<void> open_hold_;
 };
 
 }  // namespace fhv::block

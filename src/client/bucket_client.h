@@ -11,15 +11,18 @@ struct ClientResult : CommandResult<Reply> {
 };
 
 // Runs `operation` on the bucket `volume`, which must outlive the task, on behalf of `key` or else of an administrator.
-// Errors are those of VolumeClient::execute; the bucket's own answer is the result's `outcome`.
+// Errors are those of VolumeClient::execute; the bucket's own answer is the result's `outcome`. `connection` is as
+// in IoCall.
 template <typename Operation>
 Task<Result<ClientResult<typename Operation::Reply>>> execute_operation(VolumeClient& volume, Operation operation,
                                                                         Bytes data = {},
-                                                                        std::optional<KeyId> key = std::nullopt) {
+                                                                        std::optional<KeyId> key = std::nullopt,
+                                                                        CallerConnection* connection = nullptr) {
   using Reply = typename Operation::Reply;
   Result<IoReply> reply = co_await volume.execute({.command = encode(Command{key, std::move(operation)}),
                                                    .data = std::move(data),
-                                                   .is_mutation = Operation::kIsMutation});
+                                                   .is_mutation = Operation::kIsMutation,
+                                                   .connection = connection});
   if (!reply) co_return std::unexpected(std::move(reply.error()));
   Result<CommandResult<Reply>> decoded = decode<CommandResult<Reply>>(reply->result);
   if (!decoded) co_return make_error(ErrorCode::unknown, "malformed bucket reply of {} bytes", reply->result.size());

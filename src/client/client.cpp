@@ -64,6 +64,7 @@ bool is_retryable(const Error& error) {
     case ErrorCode::stale_generation:
     case ErrorCode::wrong_state:
     case ErrorCode::busy:
+    case ErrorCode::conflict:
       return true;
     default:
       return false;

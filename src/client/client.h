@@ -7,6 +7,7 @@
 
 namespace fhv {
 
+class CallerConnection;
 class SharedPositions;
 
 struct ClientOptions {
@@ -23,6 +24,9 @@ struct IoCall {
   bool is_mutation = false;
   // Overrides the client's own id, for a gateway whose callers retry across its restarts.
   std::optional<RequestId> request_id;
+  // For a mutation on behalf of a gateway's client. Once that has closed the connection, the mutation never overwrites
+  // a later write: it fails with `conflict` instead (R11). The connection must outlive the call.
+  CallerConnection* connection = nullptr;
 };
 
 // Routes one volume's I/O to its current owner. Any number of calls may be in progress. Not thread-safe.
@@ -37,6 +41,10 @@ class VolumeClient {
   virtual Task<Status> wait_until_attached(Duration timeout) = 0;
   // The latest configuration seen, without history.
   virtual const Configuration& get_configuration() const = 0;
+  // Gives `connection` a base if it is open, so that the mutations which precede an orderly close have one.
+  virtual void record_base(CallerConnection& /*connection*/) {}
+  // The volume counts as open, which a deletion checks, until the result is destroyed. It must not outlive the handle.
+  [[nodiscard]] virtual std::shared_ptr<void> hold_open() { return nullptr; }
 };
 
 // One thread's access to the cluster's volumes. It needs no orchestrator. `transport` must outlive it.

@@ -12,7 +12,9 @@ inline constexpr int kOutcomeUnknown = ETIMEDOUT;  // A mutation that may have t
 // Typed access to one file tree.
 class FileClient {
  public:
-  explicit FileClient(std::shared_ptr<VolumeClient> volume) : volume_(std::move(volume)) {}
+  // `connection` is as in IoCall.
+  explicit FileClient(std::shared_ptr<VolumeClient> volume, CallerConnection* connection = nullptr)
+      : volume_(std::move(volume)), connection_(connection) {}
 
   // `payload` is the data of a Write. `request_id` is as in IoCall. The arguments are encoded before this returns.
   // `previous_attributes`, if given, receives that field of FileResponse and must outlive the task.
@@ -21,9 +23,10 @@ class FileClient {
       const Caller& caller, Request command, Bytes payload = {}, std::optional<RequestId> request_id = {},
       std::vector<PreviousAttributes>* previous_attributes = nullptr) const {
     if (!Request::kIsMutation) request_id.reset();
-    return send<typename Request::Reply>(
-        volume_, {encode_request({caller, std::move(command)}), std::move(payload), Request::kIsMutation, request_id},
-        previous_attributes);
+    return send<typename Request::Reply>(volume_,
+                                         {encode_request({caller, std::move(command)}), std::move(payload),
+                                          Request::kIsMutation, request_id, connection_},
+                                         previous_attributes);
   }
 
   // Yields a position at or after every acknowledged mutation, and before every mutation that is sent afterwards.
@@ -53,6 +56,7 @@ class FileClient {
   static int convert_error(const VolumeClient& volume, const Error& error, bool is_mutation);
 
   std::shared_ptr<VolumeClient> volume_;
+  CallerConnection* connection_;
 };
 
 // Converts the errno value of a command in the tree `name`, for a message to the operator.

@@ -38,6 +38,12 @@ class OwnerTracker {
     if (observed_position_.generation < configuration_.generation) share_position();
     return observed_position_;
   }
+  // A position of the current generation up to which every mutation has been executed by now.
+  HistoryPosition get_executed_position() {
+    share_position();
+    const HistoryPosition start{configuration_.generation, configuration_.start_sequence};
+    return observed_position_.generation == start.generation ? std::max(start, observed_position_) : start;
+  }
   void observe_position(HistoryPosition position) {
     if (position <= observed_position_) return;
     observed_position_ = position;

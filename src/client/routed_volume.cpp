@@ -69,14 +69,18 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   Error error;
   for (int failure_count = 1; !get_configuration().is_deleted; ++failure_count) {
     const std::uint64_t report_count = tracker_.get_report_count();
-    Result<IoReply> reply = co_await send_attempt(request);
+    Result<IoReply> reply =
+        co_await (call.is_mutation && call.connection != nullptr ? send_for_connection(request, *call.connection)
+                                                                 : send_attempt(request));
     if (reply) {
       if (guard) guard->mark_settled();
+      does_owner_check_bases_ = reply->checks_bases;
       tracker_.observe_position({request.target.generation, reply->committed});
       if (!reply->next_owner_name.empty()) std::ignore = transport_.open_channel(reply->next_owner_name, Channel::data);
       co_return reply;
     }
     error = std::move(reply.error());
+    if (error.code == ErrorCode::conflict) break;
     count_failure(error.code);
     may_have_executed |= call.is_mutation && is_outcome_unknown(error.code);
     if (failure_count == 1) first_failure_time = get_time();
@@ -97,6 +101,41 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     guard->mark_settled();
   }
   co_return std::unexpected(std::move(error));
+}
+
+void RoutedVolume::record_base(CallerConnection& connection) {
+  const HistoryPosition known = tracker_.get_executed_position();
+  if (connection.is_open()) connection.bases[get_configuration().volume] = known;
+}
+
+// Sends the mutation with a base that was known before `connection` was seen open, until the owner finds no conflict.
+Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, CallerConnection& connection) {
+  static Metric& conflict_count = get_metric(MetricType::counter, "fhv_client_conflicts_total",
+                                             "Mutations refused because another connection had just written there.");
+  HistoryPosition& valid_base = connection.bases[get_configuration().volume];
+  WriteBase& base = request.base.emplace(connection.id);
+  for (HistoryPosition refused_at;; ++base.refusal_count) {
+    const HistoryPosition known = std::max(refused_at, tracker_.get_executed_position());
+    const bool may_reuse_base = connection.reuses_bases && does_owner_check_bases_ && base.refusal_count == 0;
+    bool is_valid = (may_reuse_base && known <= valid_base) || connection.is_open();
+    if (!is_valid && !(may_reuse_base && valid_base.generation != 0)) {
+      is_valid = co_await connection.confirm_open();
+      if (!is_valid) co_return make_error(ErrorCode::conflict, "the client closed its connection before the write");
+    }
+    if (is_valid) valid_base = std::max(valid_base, known);
+    base.position = valid_base;
+    if (refused_at.generation != get_configuration().generation) base.first_sequence = 0;
+
+    Result<IoReply> reply = co_await send_attempt(request);
+    if (reply && reply->next_base != 0)
+      valid_base = std::max(valid_base, {request.target.generation, reply->next_base});
+    if (reply || reply.error().code != ErrorCode::conflict) co_return reply;
+    ++conflict_count;
+    const std::optional<VolumeStatus> status = get_refusal_status(reply.error());
+    if (!status || status->configuration.generation != request.target.generation) co_return reply;
+    refused_at = {request.target.generation, status->last_sequence};
+    if (base.first_sequence == 0) base.first_sequence = refused_at.sequence + 1;
+  }
 }
 
 Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "client/caller_connection.h"
 #include "client/client.h"
+#include "client/open_lease.h"
 #include "client/owner_tracker.h"
 
 namespace fhv {
@@ -13,6 +15,8 @@ class RoutedVolume final : public VolumeClient {
   Task<Result<IoReply>> execute(IoCall call) override;
   Task<Status> wait_until_attached(Duration timeout) override;
   const Configuration& get_configuration() const override { return tracker_.get_configuration(); }
+  void record_base(CallerConnection& connection) override;
+  std::shared_ptr<void> hold_open() override { return open_lease_.acquire_hold(); }
 
  private:
   // One transmission of a request.
@@ -25,6 +29,7 @@ class RoutedVolume final : public VolumeClient {
   class MutationGuard;
   enum class Reaction : std::uint8_t { fail, resend, wait_for_attachment, wait_for_failover, back_off };
 
+  Task<Result<IoReply>> send_for_connection(IoRequest& request, CallerConnection& connection);
   Task<Result<IoReply>> send_attempt(IoRequest& request);
   Reaction classify_failure(const IoRequest& request, const Error& error);
   Task<bool> wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant first_failure_time,
@@ -38,12 +43,14 @@ class RoutedVolume final : public VolumeClient {
   const ClientId client_id_ = draw_id<ClientId>();
   std::uint64_t epoch_ = 1;
   std::uint64_t last_request_number_ = 0;
+  bool does_owner_check_bases_ = true;  // As of the latest reply.
   // The volume stores one result per slot, so the most recently freed slot is reused first.
   std::vector<std::uint32_t> free_slots_;
   std::uint32_t slot_count_ = 0;
   Signal slot_freed_;
   boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts_;
   OwnerTracker tracker_;
+  OpenLease open_lease_{transport_, tracker_};
 };
 
 }  // namespace fhv

@@ -76,6 +76,7 @@ class HttpConnection final : public HttpExchange {
   }
 
   const HttpRequest& get_request() const override { return request_; }
+  PeerWatch* watch_peer() override { return socket_.watch_peer(); }
 
   Task<Result<Bytes>> read_body(std::size_t max_length) override {
     if (has_read_failed_) co_return make_error(ErrorCode::io_error, "an earlier read of the request failed");

@@ -14,6 +14,8 @@
 
 namespace fhv {
 
+class PeerWatch;
+
 struct HttpHeader {
   std::string name;
   std::string value;
@@ -47,6 +49,8 @@ class HttpExchange {
  public:
   virtual ~HttpExchange() = default;
   virtual const HttpRequest& get_request() const = 0;
+  // Tells whether the client has closed the connection. Null for an exchange without a socket.
+  virtual PeerWatch* watch_peer() { return nullptr; }
 
   // Yields the next `max_length` bytes of the body, without its transfer coding; fewer only at the end, and none after
   // it. The first call sends "100 Continue" if the client expects it. Fails with `timeout` if the client stalls,

@@ -11,6 +11,7 @@
 
 #include "base/log.h"
 #include "io/event_loop.h"
+#include "io/peer_watch.h"
 #include "io/socket_address.h"
 #include "io/stream.h"
 
@@ -86,7 +87,7 @@ ssize_t send_chain(int descriptor, std::span<const Bytes> chain) {
 class SocketStream final : public Stream {
  public:
   SocketStream(UniqueDescriptor socket, const SocketAddress& peer)
-      : socket_(std::move(socket)), peer_host_(peer.format_host()) {}
+      : socket_(std::move(socket)), peer_host_(peer.format_host()), is_unix_(peer.is_unix()) {}
 
   Readiness& get_readiness() const { return socket_.get_readiness(); }
 
@@ -97,16 +98,17 @@ class SocketStream final : public Stream {
       reads_without_suspension_ = 0;
     }
     while (true) {
-      if (!readiness.is_readable) {
+      if (!readiness.is_readable && !(watch_ && watch_->has_read_ahead())) {
         co_await readiness.readable.wait();
         reads_without_suspension_ = 0;
       }
+      if (const std::size_t count = watch_ ? watch_->prepare_read(buffer) : 0; count > 0) co_return count;
       const ssize_t count = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
       if (count < 0 && errno != EAGAIN) co_return make_system_error(errno, "recv");
       // A short read has emptied the socket, which saves the call that would return EAGAIN.
       readiness.is_readable = count >= 0 && (readiness.is_hung_up || static_cast<std::size_t>(count) == buffer.size());
       if (count < 0) continue;
-      transferred_size_ += count;
+      read_size_ += count;
       co_return count;
     }
   }
@@ -117,7 +119,7 @@ class SocketStream final : public Stream {
     while (!remaining.empty()) {
       if (const ssize_t count = send_chain(socket_.get(), remaining); count >= 0) {
         consume_bytes(remaining, count);
-        transferred_size_ += count;
+        written_size_ += count;
       } else if (errno == EAGAIN) {
         co_await get_readiness().writable.wait();
       } else {
@@ -130,12 +132,19 @@ class SocketStream final : public Stream {
   void shut_down() override { ::shutdown(socket_.get(), SHUT_RDWR); }
   std::string get_peer_host() const override { return peer_host_; }
   int get_descriptor() const override { return socket_.get(); }
-  std::uint64_t get_transferred_size() const override { return transferred_size_; }
+  std::uint64_t get_transferred_size() const override { return read_size_ + written_size_; }
+  PeerWatch* watch_peer() override {
+    if (!watch_) watch_ = std::make_unique<PeerWatch>(socket_.get(), is_unix_, get_readiness(), read_size_);
+    return watch_.get();
+  }
 
  private:
   WatchedDescriptor socket_;
   std::string peer_host_;
-  std::uint64_t transferred_size_ = 0;
+  bool is_unix_;
+  std::uint64_t read_size_ = 0;
+  std::uint64_t written_size_ = 0;
+  std::unique_ptr<PeerWatch> watch_;
   int reads_without_suspension_ = 0;
 };
 

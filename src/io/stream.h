@@ -10,6 +10,8 @@
 
 namespace fhv {
 
+class PeerWatch;
+
 // A connected byte stream on the current EventLoop. One read and one write may be in progress at a time. After a
 // cancelled write, the stream must be closed.
 class Stream {
@@ -28,6 +30,8 @@ class Stream {
   virtual int get_descriptor() const = 0;
   // The bytes read and written so far, including those of operations in progress. For telling slow from stalled.
   virtual std::uint64_t get_transferred_size() const { return 0; }
+  // Starts to watch for the peer's close. The result lives as long as the stream, and is null unless that is a socket.
+  virtual PeerWatch* watch_peer() { return nullptr; }
 };
 
 class Listener {

@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "node/handlers.h"
 #include "node/lost_tail.h"
+#include "node/open_leases.h"
 #include "node/owner_role.h"
 
 namespace fhv {
@@ -45,9 +46,11 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, cons
     // Not at its arrival: a write can wait for a limit longer than the reports continue.
     if (is_mutation && volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
     if (reply) reply->committed = primary->get_committed_sequence();
+    if (reply) reply->checks_bases = true;
     if (!reply) reply = volume.attach_status(std::move(reply.error()));
     if (reply && volume.get_owner() != nullptr) reply->next_owner_name = volume.get_owner()->get_next_owner_name();
   }
+  if (!reply && reply.error().code == ErrorCode::conflict) co_return reply;
   if (!reply) ++failure_count;
   if (!reply && volume.get_owner() != nullptr) volume.get_owner()->record_waiting_client();
   co_return reply;
@@ -105,6 +108,22 @@ Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportSilentRe
   co_return (*volume)->get_status();
 }
 
+Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& leases, RenewOpenLeaseRequest request,
+                                          const Identity& identity) {
+  const Volume* volume = context.volumes.find_volume(request.volume);
+  if (volume == nullptr) {
+    co_return make_error(ErrorCode::not_found, "node {} has no record of volume {:016x}", context.node.self.name,
+                         request.volume.value);
+  }
+  if (!identity.may_access(volume->get_name())) co_return deny_access(identity);
+  leases.renew_lease(request, identity.name);
+  co_return volume->get_status();
+}
+
+Task<Result<OpenLeaseReply>> handle_lease_check(OpenLeases& leases, CheckOpenLeasesRequest request) {
+  co_return OpenLeaseReply{co_await leases.wait_for_user(request.volume)};
+}
+
 template <typename Request>
 void add_tenant_handler(Dispatcher& dispatcher, HandlerContext& context,
                         Task<Result<typename Request::Reply>> (*handler)(HandlerContext&, Request, const Identity&)) {
@@ -120,6 +139,14 @@ void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_tenant_handler(dispatcher, context, handle_io);
   add_tenant_handler(dispatcher, context, handle_locate);
   add_tenant_handler(dispatcher, context, handle_report);
+  const auto leases = std::make_shared<OpenLeases>();
+  dispatcher.add_handler<RenewOpenLeaseRequest>(
+      Identity::Role::tenant, [&context, leases](RenewOpenLeaseRequest request, const Identity& identity) {
+        return run_pinned(context.volumes.get_pin(), handle_renewal(context, *leases, request, identity));
+      });
+  dispatcher.add_handler<CheckOpenLeasesRequest>(
+      Identity::Role::administrator,
+      [leases](CheckOpenLeasesRequest request, const Identity&) { return handle_lease_check(*leases, request); });
 }
 
 }  // namespace fhv

@@ -25,11 +25,25 @@ struct RequestId {
   std::uint32_t max_age_seconds = 0;
 };
 
+using ConnectionId = StrongId<struct ConnectionIdTag>;
+
+// Lets the owner refuse, as `conflict`, a mutation that could overwrite a write which began after its caller had closed
+// the connection to the gateway (R11). Every such write lies beyond `position`.
+struct WriteBase {
+  ConnectionId connection;
+  HistoryPosition position;  // The gateway knew it before it last saw the connection open.
+  std::uint32_t refusal_count = 0;
+  Sequence first_sequence =
+      0;  // After a refusal in this generation, the sequence that the first attempt would have got.
+};
+
 struct IoReply {
   Bytes result;                 // Encoded by the volume kind.
   std::vector<Bytes> data;      // One element per Transaction::attach_extent call.
   std::string next_owner_name;  // During a move that replaces the owner, so that the client can connect in advance.
   Sequence committed = 0;       // Under the request's generation. It covers what the request wrote or read.
+  bool checks_bases = false;    // False from a node of release 0.2 or earlier, which ignores IoRequest::base.
+  Sequence next_base = 0;       // If not 0, a valid base for the request's connection, even if that is closed.
 };
 
 // Sent to the owner on Channel::data. Refused at once with `wrong_state` while the volume is not attached (P5).
@@ -45,6 +59,7 @@ struct IoRequest {
   Bytes command;                        // Encoded by the volume kind.
   Bytes data;                           // Bulk payload, kept apart from `command` so that it is never copied.
   HistoryPosition observed;  // The latest IoReply::committed. An owner whose history lacks it stops the volume (R20).
+  std::optional<WriteBase> base;
 };
 
 // Looks up `volume`, or else the record with `name`, preferring one that is not deleted. Fails with `not_found`.

@@ -39,6 +39,8 @@ enum class Method : std::uint16_t {
   report_commit,
   compare_index,
   release_copy,
+  renew_open_lease,
+  check_open_leases,
 };
 
 // Names what a request is meant for. The receiver checks all three fields (F06).

@@ -34,6 +34,7 @@ void Primary::start() {
   iops_limiter_.set_rate(configuration_.properties.iops_limit);
   bandwidth_limiter_.set_rate(configuration_.properties.bandwidth_limit);
   committed_ = sent_ = announced_commit_ = get_copy().applied;
+  recent_writes_ = RecentWrites({configuration_.generation, get_copy().get_last_sequence()});
   tombstone_schedule_.start_generation(configuration_, committed_, get_copy().tombstone_horizon, get_time(),
                                        get_unix_milliseconds());
   for (const Mutation& mutation : get_copy().tail) uncommitted_bytes_ += get_payload_size(mutation.operations);

@@ -9,6 +9,7 @@
 #include "replication/fair_share.h"
 #include "replication/owner_transaction.h"
 #include "replication/rate_limiter.h"
+#include "replication/recent_writes.h"
 #include "replication/seed_stream.h"
 #include "replication/tombstone_schedule.h"
 
@@ -69,7 +70,8 @@ class Primary {
   bool must_wait(bool is_mutation) const;
   bool exceeds_fair_share(bool is_mutation) const;
   Status check_admission(const IoRequest& request);
-  Task<Result<IoReply>> execute_mutation(const IoRequest& request);
+  // Yields nullopt after it has waited for another connection's reservation. The request must then be admitted again.
+  Task<std::optional<Result<IoReply>>> execute_mutation(const IoRequest& request);
   Task<Result<IoReply>> execute_read(const IoRequest& request);
   Task<RepairOutcome> repair_extents(std::vector<ExtentRange> ranges);
   std::uint64_t get_free_bytes();
@@ -115,6 +117,7 @@ class Primary {
   bool is_flush_scheduled_ = false;
   bool is_commit_notice_scheduled_ = false;
   PendingKeys pending_keys_;
+  RecentWrites recent_writes_{{}};
   std::deque<std::pair<Sequence, Future<bool>>> commit_waiters_;
   std::list<Future<bool>> confirmations_;
   bool is_last_confirmation_unsent_ = false;

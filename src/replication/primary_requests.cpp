@@ -46,18 +46,20 @@ bool is_corrupt(const Result<IoReply>& reply) { return !reply && reply.error().c
 Task<Result<IoReply>> Primary::execute(IoRequest request) {
   const bool is_mutation = request.request_id.has_value();
   neighbours_.record_request(configuration_.volume, get_copy().tail.size());
-  while (is_serving()) {
+  while (true) {
     const Instant start = std::max(iops_limiter_.get_next_start(), bandwidth_limiter_.get_next_start());
-    if (start != Instant::min() && start > get_time()) {
+    if (is_serving() && start != Instant::min() && start > get_time()) {
       co_await progress_.wait_until(start);
-    } else if (must_wait(is_mutation) || exceeds_fair_share(is_mutation)) {
+    } else if (is_serving() && (must_wait(is_mutation) || exceeds_fair_share(is_mutation))) {
       co_await progress_.wait();
-    } else {
-      break;
+    } else if (Status admitted = check_admission(request); !admitted) {
+      co_return std::unexpected(std::move(admitted.error()));
+    } else if (!is_mutation) {
+      co_return co_await execute_read(request);
+    } else if (std::optional<Result<IoReply>> reply = co_await execute_mutation(request)) {
+      co_return std::move(*reply);
     }
   }
-  if (Status admitted = check_admission(request); !admitted) co_return std::unexpected(std::move(admitted.error()));
-  co_return co_await (is_mutation ? execute_mutation(request) : execute_read(request));
 }
 
 bool Primary::must_wait(bool is_mutation) const {
@@ -82,7 +84,7 @@ Status Primary::check_admission(const IoRequest& request) {
   return {};
 }
 
-Task<Result<IoReply>> Primary::execute_mutation(const IoRequest& request) {
+Task<std::optional<Result<IoReply>>> Primary::execute_mutation(const IoRequest& request) {
   const std::uint64_t free_bytes = get_free_bytes();
   OwnerTransaction transaction(store_, configuration_, &pending_keys_, free_bytes);
   Result<Bytes> result = run_command(transaction, request);
@@ -101,6 +103,17 @@ Task<Result<IoReply>> Primary::execute_mutation(const IoRequest& request) {
     if (!co_await confirm_generation() || !co_await committed) co_return make_detached_error(configuration_);
     co_return std::unexpected(std::move(result.error()));
   }
+  const Footprint footprint = compute_footprint(configuration_.properties.kind, request.command, mutation.operations);
+  const auto verdict = recent_writes_.admit_mutation(request.base, footprint, mutation.sequence, get_time());
+  if (verdict == RecentWrites::Verdict::wait) {
+    co_await progress_.wait_until(recent_writes_.get_reservation_deadline());
+    co_return std::nullopt;
+  }
+  if (verdict == RecentWrites::Verdict::refuse) {
+    co_return make_error(ErrorCode::conflict,
+                         "another connection may have written the same data of volume '{}' after sequence {}",
+                         configuration_.properties.name, request.base->position.sequence);
+  }
   const bool has_punch = std::ranges::count(mutation.operations, Operation::Type::punch_extent, &Operation::type) > 0;
   if (!mutation.operations.empty()) {
     charge_limits(request.data.size());
@@ -116,7 +129,8 @@ Task<Result<IoReply>> Primary::execute_mutation(const IoRequest& request) {
   }
   // The reply waits for the store's background work, so that a client cannot send punches faster than they complete.
   while (has_punch && is_active() && get_copy().is_punching) co_await sleep_for(kPunchPollInterval);
-  co_return IoReply{.result = std::move(*result)};
+  co_return IoReply{.result = std::move(*result),
+                    .next_base = request.base ? recent_writes_.advance_base(*request.base, committed_) : 0};
 }
 
 Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {

@@ -2,8 +2,10 @@
 
 import os
 import random
+import re
 import socket
 import time
+import urllib.request
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -43,6 +45,12 @@ def reserve_port():
 def accepts_connections(host, port):
     with socket.socket() as probe:
         return probe.connect_ex((host, port)) == 0
+
+
+def read_metric_sum(address, metric_name):
+    """Adds up the series of one metric of the server at `address`."""
+    text = urllib.request.urlopen(f"http://{address}/metrics").read().decode()
+    return sum(map(int, re.findall(rf"^{metric_name}\S* (\d+)$", text, re.MULTILINE)))
 
 
 def read_process_state(pid):

@@ -89,10 +89,11 @@ class Guest:
 
     `directory` holds its files. `drives` are values of QEMU's -drive option, and become /dev/vda, /dev/vdb and so on.
     `modules` are further kernel modules, such as "nfsv3". `files` maps guest paths to host files, such as static
-    programs. The script's standard input and output are the console: see send_line and wait_for_output.
+    programs. The script's standard input and output are the console: see send_line and wait_for_output. `arguments`
+    are further options of QEMU.
     """
 
-    def __init__(self, directory, script, *, drives=(), modules=(), files=None, has_network=False):
+    def __init__(self, directory, script, *, drives=(), modules=(), files=None, has_network=False, arguments=()):
         kernel_directory = fetch_kernel()
         directory = Path(tempfile.mkdtemp(prefix="guest-", dir=directory))
         self.console_file = directory / "console.log"
@@ -100,7 +101,7 @@ class Guest:
                    "-serial", "stdio", "-kernel", next(kernel_directory.glob("boot/vmlinuz-*")),
                    "-initrd", build_initramfs(directory, kernel_directory, script, modules, files or {}),
                    "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
-                   "-nic", "user,model=virtio-net-pci,ipv6=off" if has_network else "none"]
+                   "-nic", "user,model=virtio-net-pci,ipv6=off" if has_network else "none", *arguments]
         for drive in drives:
             command += ["-drive", f"{drive},if=virtio"]
         with self.console_file.open("wb") as console:

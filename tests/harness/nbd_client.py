@@ -1,6 +1,13 @@
 """libnbd connections to a gateway."""
 
+import socket
+import struct
+
 import nbd
+
+REQUEST_HEADER = struct.Struct(">IHHQQI")
+REQUEST_MAGIC = 0x25609513
+DISCONNECT_REQUEST = REQUEST_HEADER.pack(REQUEST_MAGIC, 0, 2, 0, 0, 0)
 
 
 def get_export_uri(gateway, volume_name):
@@ -15,6 +22,23 @@ def connect_export(gateway, volume_name, is_structured=True):
     handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
     handle.connect_uri(get_export_uri(gateway, volume_name))
     return handle
+
+
+def connect_raw_export(gateway, volume_name):
+    """Returns a socket whose handshake is complete, and on which replies are simple."""
+    client = socket.create_connection((gateway.host, gateway.port), 60)
+    client.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(volume_name)) + volume_name.encode())
+    with client.makefile("rb") as reader:
+        assert len(reader.read(28)) == 28
+    return client
+
+
+def encode_read_request(cookie, offset, length):
+    return REQUEST_HEADER.pack(REQUEST_MAGIC, 0, 0, cookie, offset, length)
+
+
+def encode_write_request(cookie, offset, data):
+    return REQUEST_HEADER.pack(REQUEST_MAGIC, 0, 1, cookie, offset, len(data)) + data
 
 
 def list_allocated_ranges(handle):

@@ -57,5 +57,5 @@ def test_small_additions_are_refused_until_space_returns(create_cluster):
     assert find_refusal(put_object, 200) == 507
     assert client.call(REMOVE, root, b"log")[0] == OK
 
-    cluster.run("volume", "delete", "disk")
+    cluster.run("volume", "delete", "disk", "--force")
     wait_until(lambda: put_object(0) == 200 and create_file(0) == OK, "the space to return")

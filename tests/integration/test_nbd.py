@@ -12,7 +12,9 @@ import nbd
 import pytest
 
 from harness import reserve_port, wait_until
-from harness.nbd_client import connect_export, get_export_uri, list_allocated_ranges
+from harness.environment import read_metric_sum
+from harness.nbd_client import (connect_export, connect_raw_export, encode_read_request, get_export_uri,
+                                list_allocated_ranges)
 
 KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 
@@ -194,7 +196,7 @@ def test_recreated_name_is_a_new_volume_that_old_connections_cannot_write(cluste
     cluster.create_volume(name)
     old_handle = connect_export(gateway, name)
     old_handle.pwrite(b"old", 0)
-    cluster.run("volume", "delete", name)
+    cluster.run("volume", "delete", name, "--force")
     cluster.create_volume(name, size="1M")
     new_handles = [connect_export(gateway, name) for _ in range(8)]  # Reaches the cache of every thread.
     with pytest.raises(nbd.Error):
@@ -259,6 +261,23 @@ def test_clients_that_take_no_replies_use_bounded_memory_and_starve_nobody(clust
 
 
 @pytest.mark.root
+def test_clients_that_take_no_replies_do_not_delay_another_volume(cluster, name):
+    names = [f"{name}-{index}" for index in range(3)]
+    for volume_name in names:
+        cluster.create_volume(volume_name)
+    metrics_address = f"127.0.0.1:{reserve_port()}"
+    gateway = cluster.start_gateway("nbd", "--threads", "1", "--metrics-listen", metrics_address)
+    stalled_sockets = [connect_raw_export(gateway, names[index % 2]) for index in range(10)]
+    for stalled_socket in stalled_sockets:
+        stalled_socket.sendall(encode_read_request(1, 0, 32 * MIB - KIB) * 2)
+    wait_until(lambda: read_metric_sum(metrics_address, "fhv_nbd_requests_total") >= 14, "the budget to be used up")
+
+    handle = connect_export(gateway, names[2])
+    handle.pwrite(b"x" * MIB, 0)
+    assert handle.pread(32 * MIB, 0)[:MIB] == b"x" * MIB
+    assert read_metric_sum(metrics_address, "fhv_nbd_connections") == 11, "the read must not wait for a stall timeout"
+
+
 def test_allow_lists_admit_only_the_named_hosts(create_cluster):
     """The clients run in the network namespaces of the cluster's nodes."""
     cluster = create_cluster(3, link_rate="1gbit")

@@ -1,17 +1,15 @@
 """What NBD clients see of refusals, gateway restarts and competing writers (F05, F33, F35)."""
 
 import concurrent.futures
-import re
 import signal
 import subprocess
 import time
-import urllib.request
 
 import nbd
 import pytest
 
 from harness import reserve_port, wait_until
-from harness.environment import read_process_state
+from harness.environment import read_metric_sum, read_process_state
 from harness.nbd_client import connect_export, get_export_uri
 
 NAME = "disk"
@@ -30,12 +28,8 @@ def send_verb(cluster, verb):
 def start_metered_gateway(cluster, *arguments):
     """Returns the gateway and a function that adds up the series of one of its metrics."""
     address = f"127.0.0.1:{reserve_port()}"
-
-    def read_metric(metric_name):
-        text = urllib.request.urlopen(f"http://{address}/metrics").read().decode()
-        return sum(map(int, re.findall(rf"^{metric_name}\S* (\d+)$", text, re.MULTILINE)))
-
-    return cluster.start_gateway("nbd", "--metrics-listen", address, *arguments), read_metric
+    gateway = cluster.start_gateway("nbd", "--metrics-listen", address, *arguments)
+    return gateway, lambda metric_name: read_metric_sum(address, metric_name)
 
 
 def start_qemu_io(gateway):
@@ -165,7 +159,7 @@ def test_exclusive_attachment_changes_only_by_takeover(cluster):
 
     first_gateway.kill()
     cluster.run("move", NAME, "--to", "n2")
-    assert connect_export(second_gateway, NAME).is_read_only()
+    expect_errno("EPERM", connect_export(second_gateway, NAME).pwrite, b"h2", 0)
     subprocess.run(["nbdinfo", "--map", get_export_uri(shared_gateway, NAME)], check=True)
     assert cluster.run_json("attachment", "show", NAME)["holder"] == "h1"
     first_handles = [connect_export(first_gateway.start(), NAME), connect_export(first_gateway, NAME)]
@@ -176,7 +170,7 @@ def test_exclusive_attachment_changes_only_by_takeover(cluster):
     second_handle.pwrite(b"h2", 0)
     expect_errno("EPERM", first_handles[0].pwrite, b"h1", 0)
     expect_errno("EPERM", first_handles[0].trim, 512, 0)
-    assert connect_export(first_gateway, NAME).is_read_only()
+    expect_errno("EPERM", connect_export(first_gateway, NAME).pwrite, b"h1", 0)
 
     cluster.run("attachment", "release", NAME)
     for stale_handle in (first_handles[1], second_handle, idle_shared_handle):
@@ -184,3 +178,57 @@ def test_exclusive_attachment_changes_only_by_takeover(cluster):
     new_handle = connect_export(shared_gateway, NAME)
     new_handle.pwrite(b"ok", 2)
     assert new_handle.pread(4, 0) == b"h2ok"
+
+
+@pytest.mark.parametrize("commands", [["take"], ["release"], ["take", "release"]], ids="_".join)
+def test_fenced_qemu_gets_eperm_after_it_reconnects(cluster, commands):
+    gateway, read_metric = start_metered_gateway(cluster, "--exclusive", "h1")
+    with start_qemu_io(gateway) as qemu_io:
+        try:
+            qemu_io.stdin.write("write -P 1 0 4k\n")
+            assert "wrote 4096/4096" in qemu_io.stdout.readline()
+            for command in commands:
+                cluster.run("attachment", command, NAME, *["--holder", "h2"] * (command == "take"))
+            gateway.kill()
+            gateway.start()
+            output = qemu_io.communicate("write -P 2 0 4k\nread -P 1 0 4k\n", timeout=30)[0]
+        finally:
+            qemu_io.kill()
+    assert "write failed: Operation not permitted" in output
+    assert "read 4096/4096" in output and "verification failed" not in output
+    assert read_metric('fhv_nbd_requests_total{command="write"}') == 1
+
+    assert "h1" in cluster.run_json("attachment", "show", NAME)["fenced_holders"]
+    fenced_handle = connect_export(gateway, NAME)
+    cluster.run("attachment", "take", NAME, "--holder", "h1")
+    expect_errno("EPERM", fenced_handle.pwrite, b"h1", 0)
+    connect_export(gateway, NAME).pwrite(b"h1", 0)
+
+
+def test_only_a_write_claims_a_volume(cluster):
+    first_gateway, second_gateway = (cluster.start_gateway("nbd", "--exclusive", holder) for holder in ("h1", "h2"))
+    subprocess.run(["nbdinfo", "--map", get_export_uri(first_gateway, NAME)], check=True)
+    early_handle = connect_export(first_gateway, NAME)
+    assert cluster.run_json("attachment", "show", NAME)["holder"] is None
+    connect_export(second_gateway, NAME).pwrite(b"h2", 0)
+    cluster.run("attachment", "take", NAME, "--holder", "h1")
+    expect_errno("EPERM", early_handle.pwrite, b"h1", 0)
+
+
+@pytest.mark.parametrize("survivor", ["h1", "h2"])
+def test_take_ends_a_share_without_interrupting_the_remaining_holder(cluster, survivor):
+    gateways = {holder: cluster.start_gateway("nbd", "--exclusive", holder) for holder in ("h1", "h2", "h3")}
+    assert "no holder" in cluster.run("attachment", "share", NAME, "--holder", "h2", expected_status=3).stderr
+    handles = {"h1": connect_export(gateways["h1"], NAME)}
+    handles["h1"].pwrite(b"h1", 0)
+    for _ in range(2):
+        assert cluster.run_json("attachment", "share", NAME, "--holder", "h2")["second_holder"] == "h2"
+    cluster.run("attachment", "share", NAME, "--holder", "h3", expected_status=3)
+    handles["h2"] = connect_export(gateways["h2"], NAME)
+    for handle in handles.values():
+        handle.pwrite(b"ok", 0)
+    expect_errno("EPERM", connect_export(gateways["h3"], NAME).pwrite, b"h3", 0)
+
+    cluster.run("attachment", "take", NAME, "--holder", survivor)
+    handles.pop(survivor).pwrite(b"ok", 0)
+    expect_errno("EPERM", handles.popitem()[1].pwrite, b"!!", 0)

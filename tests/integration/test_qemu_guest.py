@@ -1,9 +1,11 @@
-"""A Linux guest runs ext4 on a volume that keeps moving."""
+"""A Linux guest runs ext4 on a volume that keeps moving, and migrates between hypervisors."""
 
+import socket
 import subprocess
 
 import pytest
 
+from harness import wait_until
 from harness.guest import Guest
 from harness.nbd_client import get_export_uri
 
@@ -37,20 +39,32 @@ if dmesg | grep -E 'I/O error|EXT4-fs error'; then exit 1; fi
 """
 
 
+def format_drive(gateway):
+    return (f"driver=raw,file.driver=nbd,file.server.type=inet,file.server.host={gateway.host},"
+            f"file.server.port={gateway.port},file.export=root,file.reconnect-delay=120,discard=unmap,"
+            "werror=report,rerror=report")
+
+
+def format_disk(cluster, uri):
+    subprocess.run(["/sbin/mkfs.ext4", "-q", cluster.root / "root.img", "256M"], check=True)
+    subprocess.run(["nbdcopy", cluster.root / "root.img", uri], check=True)
+
+
+def check_disk(cluster, uri):
+    subprocess.run(["nbdcopy", uri, cluster.root / "root.img"], check=True)
+    subprocess.run(["/sbin/e2fsck", "-f", "-n", cluster.root / "root.img"], check=True)
+    cluster.run("verify", "root")
+
+
 @pytest.mark.parametrize("retry_timeout", ["60s", "0"])
 def test_guest_writes_throughout_twenty_moves_and_passes_fsck(create_cluster, retry_timeout):
     cluster = create_cluster(5)
     cluster.create_volume("root", size="256M")
     gateway = cluster.start_gateway("nbd", "--retry-timeout", retry_timeout)
     uri = get_export_uri(gateway, "root")
-    image = cluster.root / "root.img"
-    subprocess.run(["/sbin/mkfs.ext4", "-q", image, "256M"], check=True)
-    subprocess.run(["nbdcopy", image, uri], check=True)
-    drive = (f"driver=raw,file.driver=nbd,file.server.type=inet,file.server.host={gateway.host},"
-             f"file.server.port={gateway.port},file.export=root,file.reconnect-delay=120,discard=unmap,"
-             "werror=report,rerror=report")
+    format_disk(cluster, uri)
 
-    with Guest(cluster.root, SCRIPT, drives=[drive]) as guest:
+    with Guest(cluster.root, SCRIPT, drives=[format_drive(gateway)]) as guest:
         for move_index in range(MOVE_COUNT):
             guest.wait_for_output(f"round {guest.read_output().count(' done') + 1} done")
             volume = cluster.wait_until_healthy("root")
@@ -61,6 +75,31 @@ def test_guest_writes_throughout_twenty_moves_and_passes_fsck(create_cluster, re
         guest.send_line("stop")
         guest.wait_for_success()
 
-    subprocess.run(["nbdcopy", uri, image], check=True)
-    subprocess.run(["/sbin/e2fsck", "-f", "-n", image], check=True)
-    cluster.run("verify", "root")
+    check_disk(cluster, uri)
+
+
+def test_guest_migrates_between_two_exclusive_gateways(cluster):
+    cluster.create_volume("root", size="256M")
+    gateways = [cluster.start_gateway("nbd", "--exclusive", holder) for holder in ("h1", "h2")]
+    format_disk(cluster, get_export_uri(gateways[0], "root"))
+    monitor_path, migration_path = cluster.root / "monitor", cluster.root / "migration"
+
+    with Guest(cluster.root, SCRIPT, drives=[format_drive(gateways[0])],
+               arguments=["-monitor", f"unix:{monitor_path},server=on,wait=off"]) as source:
+        source.wait_for_output("round 3 done")
+        cluster.run("attachment", "share", "root", "--holder", "h2")
+        with Guest(cluster.root, SCRIPT, drives=[format_drive(gateways[1])],
+                   arguments=["-incoming", f"unix:{migration_path}"]) as destination, \
+                socket.socket(socket.AF_UNIX) as monitor:
+            wait_until(migration_path.exists, "the incoming QEMU to listen")
+            monitor.connect(str(monitor_path))
+            monitor.sendall(f"migrate -d unix:{migration_path}\n".encode())
+            destination.wait_for_output(" done")
+            attachment = cluster.run_json("attachment", "take", "root", "--holder", "h2")
+            assert (attachment["holder"], attachment["fenced_holders"]) == ("h2", ["h1"])
+            round_count = destination.read_output().count(" done")
+            wait_until(lambda: destination.read_output().count(" done") > round_count + 2, "writes after the takeover")
+            destination.send_line("stop")
+            destination.wait_for_success()
+
+    check_disk(cluster, get_export_uri(gateways[0], "root"))

@@ -1,4 +1,3 @@
-#include "base/log.h"
 #include "base/metrics.h"
 #include "gateway/nbd/session.h"
 #include "gateway/nbd/wire.h"
@@ -171,18 +170,18 @@ class Handshake {
     if (Status status = check_export_name(name); !status) co_return std::unexpected(std::move(status.error()));
     auto disk = co_await block::DiskClient::open_disk(context_.client, name, options.holder, options.attach_timeout);
     if (!disk) co_return std::unexpected(std::move(disk.error()));
-    // An exclusive writer attaches before its first read, so that what it caches stays valid.
-    if (is_selected && !options.holder.empty() && !options.is_read_only && (*disk)->is_writable()) {
+    // Only a write claims a volume, unless its owner could then not admit the claimant's other connections.
+    if (is_selected && !(*disk)->get_description().tracks_admission && !options.holder.empty() &&
+        !options.is_read_only && (*disk)->is_writable()) {
       Status status = co_await (*disk)->attach_writer();
       if (!status && status.error().code != ErrorCode::fenced) co_return std::unexpected(std::move(status.error()));
     }
     const block::DiskDescription description = (*disk)->get_description();
-    negotiation_.is_read_only = options.is_read_only || !(*disk)->is_writable();
+    // A fenced writer's export stays writable: QEMU would reject a read-only one and reconnect, and never see EPERM.
+    negotiation_.is_read_only = options.is_read_only;
     if (is_selected) {
-      if (!(*disk)->is_writable()) {
-        log_message(LogLevel::info, "exporting volume '{}' read-only: it is attached exclusively by '{}'", name,
-                    description.attachment.holder);
-      }
+      negotiation_.connection = std::make_unique<SocketConnection>(stream_.watch_peer(), /*is_pipelined=*/true);
+      (*disk)->bind_connection(*negotiation_.connection);
       negotiation_.disk = std::move(*disk);
       negotiation_.has_allocation_context = context_export_name_ == name;
       is_finished_ = true;

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "client/block_client.h"
+#include "client/caller_connection.h"
 #include "io/stream.h"
 
 namespace fhv::nbd {
@@ -20,11 +22,13 @@ struct SessionContext {
   Client& client;
   std::function<Task<Result<std::vector<std::string>>>()> list_block_volumes;
   std::size_t buffered_bytes = 0;  // The payload of the requests in progress.
+  std::map<VolumeId, std::weak_ptr<std::size_t>> buffered_bytes_by_volume;
   Signal buffer_released;
 };
 
 // The outcome of a handshake.
 struct Negotiation {
+  std::unique_ptr<CallerConnection> connection;
   std::unique_ptr<block::DiskClient> disk;
   bool is_read_only = false;
   bool uses_structured_replies = false;

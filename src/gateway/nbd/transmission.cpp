@@ -11,8 +11,10 @@
 namespace fhv::nbd {
 namespace {
 
-// A connection may always buffer kGuaranteedBytes. More comes from its thread's budget, and must not stall.
+// A connection may always buffer kGuaranteedBytes, and a volume below kGuaranteedVolumeBytes one more request, so
+// clients that read no replies delay only their own volume. More comes from the thread's budget, and must not stall.
 constexpr std::size_t kGuaranteedBytes = 256 * kKiB;
+constexpr std::size_t kGuaranteedVolumeBytes = 16 * kMiB;
 constexpr std::size_t kConnectionBudget = 64 * kMiB;
 constexpr std::size_t kThreadBudget = 256 * kMiB;
 constexpr std::size_t kRequestOverhead = kKiB;  // Charged per request, which bounds their number.
@@ -97,12 +99,23 @@ ErrorValue get_error_value(ErrorCode code) {
   }
 }
 
+// Returns the count of buffered bytes that the thread's connections to `volume` share.
+std::shared_ptr<std::size_t> share_volume_counter(SessionContext& context, VolumeId volume) {
+  std::erase_if(context.buffered_bytes_by_volume, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<std::size_t> counter = context.buffered_bytes_by_volume[volume].lock();
+  if (!counter) context.buffered_bytes_by_volume[volume] = counter = std::make_shared<std::size_t>(0);
+  return counter;
+}
+
 class Transmission {
  public:
   Transmission(SessionContext& context, Stream& stream, BufferedReader& reader, Negotiation negotiation)
-      : context_(context), stream_(stream), reader_(reader), negotiation_(std::move(negotiation)), writer_(stream) {
-    negotiation_.disk->set_abandonment_check([this] { return !is_disconnecting_ && has_socket_event(POLLRDHUP); });
-  }
+      : context_(context),
+        stream_(stream),
+        reader_(reader),
+        negotiation_(std::move(negotiation)),
+        writer_(stream),
+        volume_buffered_bytes_(share_volume_counter(context, negotiation_.disk->get_volume_id())) {}
   Transmission(const Transmission&) = delete;
   Transmission& operator=(const Transmission&) = delete;
   ~Transmission() { release_buffer(buffered_bytes_); }
@@ -138,8 +151,7 @@ class Transmission {
                       .offset = fields.read_integer<std::uint64_t>(),
                       .length = fields.read_integer<std::uint32_t>()};
       count_request(request);
-      is_disconnecting_ = request.type == CommandType::disconnect;
-      if (is_disconnecting_) break;
+      if (request.type == CommandType::disconnect) break;
       if (request.type == CommandType::write && request.length > kMaxIoSize) {
         co_return make_error(ErrorCode::invalid_argument, "write length {} exceeds {}", request.length, kMaxIoSize);
       }
@@ -153,6 +165,7 @@ class Transmission {
       ++request_count_;
       buffered_bytes_ += buffer_size;
       context_.buffered_bytes += buffer_size;
+      *volume_buffered_bytes_ += buffer_size;
       if (request.type == CommandType::write) {
         Result<Bytes> payload = co_await read_payload(request.length);
         if (!payload) co_return std::unexpected(std::move(payload.error()));
@@ -171,14 +184,15 @@ class Transmission {
   }
 
   bool can_buffer(std::size_t size) const {
-    return request_count_ < kMaxRequestCount &&
-           (buffered_bytes_ + size <= kGuaranteedBytes ||
-            (buffered_bytes_ + size <= kConnectionBudget && context_.buffered_bytes + size <= kThreadBudget));
+    if (request_count_ >= kMaxRequestCount || buffered_bytes_ + size > kConnectionBudget) return false;
+    return buffered_bytes_ + size <= kGuaranteedBytes || *volume_buffered_bytes_ < kGuaranteedVolumeBytes ||
+           context_.buffered_bytes + size <= kThreadBudget;
   }
 
   void release_buffer(std::size_t size) {
     buffered_bytes_ -= size;
     context_.buffered_bytes -= size;
+    *volume_buffered_bytes_ -= size;
     context_.buffer_released.notify_all();
   }
 
@@ -260,7 +274,9 @@ class Transmission {
   void handle_failure(const Request& request, const Error& error) {
     ++get_metric(MetricType::counter, "fhv_nbd_failed_requests_total", "NBD requests that failed or were refused.",
                  format_metric_label("code", get_error_name(error.code)));
-    if (is_retryable(error)) return outcome_.set_value(std::unexpected(error));
+    // A client that has half-closed cannot resend, and its other requests must still be served.
+    const bool is_final = error.code == ErrorCode::conflict && has_socket_event(POLLRDHUP);
+    if (is_retryable(error) && !is_final) return outcome_.set_value(std::unexpected(error));
     if (!std::exchange(has_logged_failure_, true))
       log_message(LogLevel::warning, "NBD request failed: {}", error.message);
     const ErrorValue value = get_error_value(error.code);
@@ -308,9 +324,10 @@ class Transmission {
   BufferedReader& reader_;
   const Negotiation negotiation_;
   BatchWriter writer_;
+  const std::shared_ptr<std::size_t> volume_buffered_bytes_;
   std::size_t request_count_ = 0;
   std::size_t buffered_bytes_ = 0;
-  bool is_disconnecting_ = false;
+
   bool has_logged_failure_ = false;
   Signal request_finished_;
   Future<Status> outcome_;

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "client/caller_connection.h"
 #include "io/deadline_timer.h"
 #include "volume/file/export_rules.h"
 
@@ -29,7 +30,7 @@ constexpr Duration kResendPeriod = 5s;
 class Connection {
  public:
   Connection(const NfsService& service, Stream& stream, std::string address)
-      : service_(service), stream_(stream), peer_{std::move(address)} {}
+      : service_(service), stream_(stream), peer_{std::move(address), &connection_} {}
 
   Task<> serve() {
     for (Duration timeout = kFirstCallTimeout;; timeout = kIdleTimeout) {
@@ -92,6 +93,7 @@ class Connection {
 
   const NfsService& service_;
   Stream& stream_;
+  SocketConnection connection_{stream_.watch_peer(), /*is_pipelined=*/true};
   NfsPeer peer_;
   BufferedReader reader_{stream_};
   BatchWriter writer_{stream_};

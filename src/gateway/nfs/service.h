@@ -16,6 +16,7 @@ inline constexpr std::uint32_t kMaxNfsTransferSize = kMiB;
 // The state of one TCP connection.
 struct NfsPeer {
   std::string address;  // In the form of ExportRule::address.
+  CallerConnection* connection = nullptr;
   // A client resends its unanswered calls right after it reconnects, and before it mounts anything. They may have run
   // already, on this gateway or another. Every later call is new, even if an earlier connection carried the same bytes.
   bool may_carry_resends = true;

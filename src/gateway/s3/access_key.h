@@ -24,6 +24,9 @@ std::string derive_secret_key(std::string_view cluster_secret, std::string_view 
 // of the tenant learns a key from there on the key's first use.
 inline constexpr std::string_view kKeyVolumePrefix = "tenant_keys.";
 
+// Fails for a name with that prefix.
+Status check_unreserved_name(std::string_view name);
+
 // The volume that lists `key`: its bucket, or its tenant's key volume.
 inline std::string get_home_volume(const AccessKey& key) {
   return key.scope == AccessKey::Scope::tenant ? std::string(kKeyVolumePrefix) + key.name : key.name;

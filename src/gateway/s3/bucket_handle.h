@@ -9,11 +9,18 @@ namespace fhv::s3 {
 // moves.
 enum class Step : std::uint8_t { boundary, continuation };
 
-// One request's access to one bucket, with the rights of `key`. Both references must outlive it.
+// These publish nothing, and can run while the rest of the request's body is still in the socket.
+template <typename Operation>
+constexpr bool kIsStaging =
+    std::is_same_v<Operation, bucket::StageBlob> || std::is_same_v<Operation, bucket::WriteChunk> ||
+    std::is_same_v<Operation, bucket::RenewBlob>;
+
+// One request's access to one bucket, with the rights of `key`. The references and `connection`, which a request
+// that modifies the bucket needs, must outlive it.
 class BucketHandle {
  public:
-  BucketHandle(Gateway& gateway, const AccessKey& key, std::string name)
-      : gateway_(gateway), key_(key), name_(std::move(name)) {}
+  BucketHandle(Gateway& gateway, const AccessKey& key, std::string name, CallerConnection* connection = nullptr)
+      : gateway_(gateway), key_(key), name_(std::move(name)), connection_(connection) {}
 
   // Checks the key's scope and locates the volume. execute does that itself when needed.
   Task<S3Status> open_volume();
@@ -27,7 +34,8 @@ class BucketHandle {
       if (!volume_) {
         FHV_TRY(co_return, co_await open_volume());
       }
-      auto result = co_await bucket::execute_operation(*volume_, operation, data, key_.id);
+      CallerConnection* const connection = kIsStaging<Operation> ? nullptr : connection_;
+      auto result = co_await bucket::execute_operation(*volume_, operation, data, key_.id, connection);
       if (result && result->outcome == bucket::Outcome::ok) {
         is_confirmed_ = true;
         gateway_.reclaimer.schedule_check(volume_, result->reclaim_delay_ms);
@@ -64,6 +72,7 @@ class BucketHandle {
   Gateway& gateway_;
   const AccessKey& key_;
   std::string name_;
+  CallerConnection* connection_;
   std::shared_ptr<VolumeClient> volume_;
   bool is_confirmed_ = false;  // The volume has answered for this key, so the handle is never reopened.
   bool is_closed_ = false;

@@ -73,6 +73,13 @@ Task<Result<std::vector<KeyEntry>>> read_home_keys(Client& client, std::string v
   co_return std::move(keys);
 }
 
+Task<Result<bool>> is_known_to_tenant_buckets(Transport& transport, Client& client, const AccessKey& key) {
+  const auto read_bucket_keys = [&](const std::string& name) { return read_keys(client, name); };
+  FHV_TRY_VALUE(co_return, lists, co_await visit_buckets<std::vector<KeyEntry>>(transport, key.name, read_bucket_keys));
+  co_return std::ranges::any_of(lists,
+                                [&](const auto& keys) { return std::ranges::count(keys, key.id, &KeyEntry::id) != 0; });
+}
+
 Task<Status> revoke_in_tenant_buckets(Transport& transport, Client& client, const AccessKey& key) {
   auto revoked = co_await visit_buckets<bucket::NoReply>(transport, key.name, [&](const std::string& name) {
     return set_key_state(client, name, key, KeyState::revoked);
@@ -87,10 +94,7 @@ Task<Status> revoke_in_tenant_buckets(Transport& transport, Client& client, cons
 Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, AccessKey key) {
   const VolumeSpec home{{.name = get_home_volume(key), .kind = VolumeKind::bucket}};
   FHV_TRY(co_return, validate_properties({.name = key.name, .kind = VolumeKind::bucket}));
-  if (key.name.starts_with(kKeyVolumePrefix)) {
-    co_return make_error(ErrorCode::invalid_argument, "name '{}' starts with the reserved prefix '{}'", key.name,
-                         kKeyVolumePrefix);
-  }
+  FHV_TRY(co_return, check_unreserved_name(key.name));
   key.id = draw_id<bucket::KeyId>();
   auto added = co_await set_key_state(client, home.properties.name, key, KeyState::active);
   if (!added && added.error().code == ErrorCode::not_found && key.scope == AccessKey::Scope::tenant) {
@@ -124,9 +128,10 @@ Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey k
   const auto keys = co_await read_keys(client, home);
   if (!keys && keys.error().code != ErrorCode::not_found) co_return std::unexpected(keys.error());
   if (!keys || std::ranges::count(*keys, key.id, &KeyEntry::id) == 0) {
-    // If the key volume was deleted, buckets that learned the key still accept it.
+    // Earlier releases let an operator delete the key volume, and the buckets that learned the key still accept it.
     if (is_tenant_key) {
-      FHV_TRY(co_return, co_await revoke_in_tenant_buckets(transport, client, key));
+      FHV_TRY_VALUE(co_return, is_known, co_await is_known_to_tenant_buckets(transport, client, key));
+      if (is_known) co_return co_await revoke_in_tenant_buckets(transport, client, key);
     }
     co_return make_error(ErrorCode::not_found, "volume '{}' lists no access key {}", home, format_access_key(key));
   }
@@ -135,8 +140,12 @@ Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey k
     FHV_TRY(co_return, co_await set_key_state(client, home, key, KeyState::revoking));
     FHV_TRY(co_return, co_await revoke_in_tenant_buckets(transport, client, key));
   }
-  FHV_TRY(co_return, co_await set_key_state(client, home, key, KeyState::revoked));
-  co_return Status();
+  auto recorded = co_await set_key_state(client, home, key, KeyState::revoked);
+  if (recorded) co_return Status();
+  if (!is_tenant_key) co_return std::unexpected(std::move(recorded.error()));
+  // A refusal would claim that the command had no effect.
+  co_return make_error(ErrorCode::unknown, "key {} opens no bucket, but is still listed, so repeat the command: {}",
+                       format_access_key(key), recorded.error().message);
 }
 
 }  // namespace fhv::s3

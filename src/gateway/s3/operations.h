@@ -2,6 +2,7 @@
 
 // The handlers of the S3 operations. A handler that succeeds has sent its response.
 
+#include "client/caller_connection.h"
 #include "gateway/s3/body_reader.h"
 #include "gateway/s3/bucket_handle.h"
 #include "gateway/s3/xml.h"
@@ -15,7 +16,8 @@ struct Context {
   const S3Request& request;
   const Authentication& authentication;
   std::string_view request_id;
-  BucketHandle bucket{gateway, authentication.key, request.bucket};
+  SocketConnection connection{exchange.watch_peer(), /*is_pipelined=*/false};
+  BucketHandle bucket{gateway, authentication.key, request.bucket, &connection};
 
   // Returns a response with the headers that every response has.
   HttpResponse create_response(int status = 200) const;

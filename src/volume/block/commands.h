@@ -12,18 +12,28 @@ namespace fhv::block {
 
 inline constexpr std::size_t kMaxHolderLength = 255;
 inline constexpr std::uint32_t kMaxExtentCount = 4096;
+inline constexpr std::size_t kMaxFencedHolderCount = 64;
 
-// Who may write (R11, F05). It is stored in the volume's keys, so it survives restarts, moves and failovers.
+// Who may write (R11). It is stored in the volume's keys, so it survives restarts, moves and failovers.
 //
 // Every writer attaches first, which raises `epoch`, and a modification takes effect only if it names the current
-// epoch. A write that a dead gateway or an abandoned connection left in the network is therefore rejected. A live
-// writer adopts the new epoch and resends, unless the holder has changed since it attached.
+// epoch. A writer whose epoch is rejected therefore learns of every change of the holders, and resends only if
+// admits_writer still holds for it.
 struct Attachment {
   std::uint32_t format_version = 1;
   std::uint64_t epoch = 0;
   std::string holder;              // The only writer admitted; empty if the volume is shared.
   std::uint64_t holder_epoch = 0;  // The epoch at which `holder` last changed.
+  // The connections of `holder` that were opened from this epoch on may write. If absent, it is `holder_epoch`.
+  std::optional<std::uint64_t> admission_epoch;
+  std::string second_holder;  // The destination of a live migration, which may write too.
+  std::uint64_t second_admission_epoch = 0;
+  // The latest holders that lost the volume, oldest first. They cannot claim it, since a fenced client reconnects.
+  std::vector<std::string> fenced_holders;
 };
+
+// True if a connection that `holder` opened at `open_epoch` may write, or claim the volume by writing.
+bool admits_writer(const Attachment& attachment, const std::string& holder, std::uint64_t open_epoch);
 
 // A holder name has 1 to kMaxHolderLength bytes.
 Status validate_holder(std::string_view holder);
@@ -31,15 +41,22 @@ Status validate_holder(std::string_view holder);
 struct DiskDescription {
   std::uint64_t size_bytes = 0;
   Attachment attachment;
+  bool tracks_admission = false;  // False from an owner of release 0.2 or earlier, which sets no admission_epoch.
 };
 
 // Read-only. The result is a DiskDescription.
 struct Describe {};
 
-// The result is a DiskDescription. Its holder differs from `holder` if the command was rejected.
+// The result is a DiskDescription, which does not admit `holder` if the command was rejected.
 struct Attach {
-  std::string holder;       // Empty requests shared access.
-  bool takes_over = false;  // Replaces, or with an empty `holder` removes, another holder.
+  std::string holder;                       // Empty requests shared access.
+  bool takes_over = false;                  // Fences every other holder, or with an empty `holder` all of them.
+  std::optional<std::uint64_t> open_epoch;  // A connection that has been fenced since then claims nothing.
+};
+
+// Makes `holder` the second holder. The result is a DiskDescription.
+struct Share {
+  std::string holder;
 };
 
 // Read-only. IoReply::data holds the bytes.
@@ -74,6 +91,6 @@ struct MapExtents {
   std::uint32_t max_count = kMaxExtentCount;
 };
 
-using Command = std::variant<Describe, Attach, Read, Write, Zero, MapExtents>;
+using Command = std::variant<Describe, Attach, Read, Write, Zero, MapExtents, Share>;
 
 }  // namespace fhv::block

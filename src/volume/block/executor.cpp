@@ -2,6 +2,7 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "base/try.h"
 #include "protocol/client_messages.h"
 #include "volume/block/commands.h"
 #include "volume/transaction.h"
@@ -27,6 +28,30 @@ void append_extent(std::vector<Extent>& extents, std::uint64_t length, bool is_a
   extents.back().length += length;
 }
 
+// Precondition: the epoch has just been raised.
+void set_sole_holder(Attachment& attachment, const std::string& holder) {
+  const bool was_fenced = std::ranges::count(attachment.fenced_holders, holder) != 0;
+  const std::string second_holder = std::exchange(attachment.second_holder, {});
+  std::vector<std::string>& fenced_holders = attachment.fenced_holders;
+  for (const std::string& previous : {attachment.holder, second_holder}) {
+    if (!previous.empty()) fenced_holders.push_back(previous);
+  }
+  std::erase(fenced_holders, holder);
+  while (fenced_holders.size() > kMaxFencedHolderCount) fenced_holders.erase(fenced_holders.begin());
+  if (holder == attachment.holder) return;
+
+  // The connections of `holder` that could write until now continue.
+  if (holder.empty()) {
+    attachment.admission_epoch.reset();
+  } else if (attachment.holder.empty() && !was_fenced) {
+    attachment.admission_epoch = attachment.holder_epoch;
+  } else {
+    attachment.admission_epoch = holder == second_holder ? attachment.second_admission_epoch : attachment.epoch;
+  }
+  attachment.holder = holder;
+  attachment.holder_epoch = attachment.epoch;
+}
+
 class Executor {
  public:
   Executor(Transaction& transaction, const Bytes& data) : transaction_(transaction), data_(data) {}
@@ -44,13 +69,39 @@ class Executor {
     }
     Result<Attachment> attachment = load_attachment();
     if (!attachment) return std::unexpected(attachment.error());
-    if (command.takes_over || attachment->holder.empty() || attachment->holder == command.holder) {
-      ++attachment->epoch;
-      if (attachment->holder != command.holder) attachment->holder_epoch = attachment->epoch;
-      attachment->holder = command.holder;
-      transaction_.put_value(std::string(kAttachmentKey), encode(*attachment));
+    if (!command.takes_over &&
+        !admits_writer(*attachment, command.holder, command.open_epoch.value_or(attachment->epoch))) {
+      return encode_description(*attachment);
     }
-    return encode_description(*attachment);
+    ++attachment->epoch;
+    if (command.takes_over || attachment->holder.empty()) set_sole_holder(*attachment, command.holder);
+    return store_attachment(*attachment);
+  }
+
+  Result<Bytes> operator()(const Share& command) {
+    FHV_TRY(return, check_request_type(true));
+    FHV_TRY(return, validate_holder(command.holder));
+    FHV_TRY_VALUE(return, attachment, load_attachment());
+    if (command.holder == attachment.holder || command.holder == attachment.second_holder) {
+      return encode_description(attachment);
+    }
+    const std::string& name = transaction_.get_properties().name;
+    if (attachment.holder.empty()) {
+      return make_error(ErrorCode::invalid_argument,
+                        "volume '{}' has no holder to share it with '{}'; run `fhv attachment take` for the source of "
+                        "the migration first",
+                        name, command.holder);
+    }
+    if (!attachment.second_holder.empty()) {
+      return make_error(
+          ErrorCode::exists,
+          "volume '{}' already has the holders '{}' and '{}'; run `fhv attachment take` for one of them first", name,
+          attachment.holder, attachment.second_holder);
+    }
+    attachment.second_holder = command.holder;
+    attachment.second_admission_epoch = ++attachment.epoch;
+    std::erase(attachment.fenced_holders, command.holder);
+    return store_attachment(attachment);
   }
 
   Result<Bytes> operator()(const Read& command) {
@@ -131,8 +182,13 @@ class Executor {
     return attachment;
   }
 
+  Bytes store_attachment(const Attachment& attachment) {
+    transaction_.put_value(std::string(kAttachmentKey), encode(attachment));
+    return encode_description(attachment);
+  }
+
   Bytes encode_description(const Attachment& attachment) const {
-    return encode(DiskDescription{transaction_.get_properties().size_bytes, attachment});
+    return encode(DiskDescription{transaction_.get_properties().size_bytes, attachment, /*tracks_admission=*/true});
   }
 
   Status check_request_type(bool is_mutation) const {
@@ -181,6 +237,14 @@ class Executor {
 };
 
 }  // namespace
+
+bool admits_writer(const Attachment& attachment, const std::string& holder, std::uint64_t open_epoch) {
+  if (attachment.holder.empty()) {
+    return open_epoch >= attachment.holder_epoch && std::ranges::count(attachment.fenced_holders, holder) == 0;
+  }
+  if (holder == attachment.holder) return open_epoch >= attachment.admission_epoch.value_or(attachment.holder_epoch);
+  return !holder.empty() && holder == attachment.second_holder && open_epoch >= attachment.second_admission_epoch;
+}
 
 Status validate_holder(std::string_view holder) {
   if (!holder.empty() && holder.size() <= kMaxHolderLength) return {};

@@ -196,8 +196,8 @@ Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command) {
   for (const std::string& key : command.keys) {
     const auto deleted = find_replaced_object(bucket, key, command.condition);
     if (!deleted) return std::unexpected(deleted.error());
-    if (!*deleted) continue;
-    free_object(bucket, **deleted);
+    if (*deleted) free_object(bucket, **deleted);
+    // Also for an absent object, so that an earlier put from a closed connection conflicts with the deletion (R11).
     bucket.get_transaction().delete_key(make_key(Table::objects, key));
   }
   return {};

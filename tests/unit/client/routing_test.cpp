@@ -4,6 +4,7 @@
 
 #include "client/block_client.h"
 #include "fleet/move.h"
+#include "support/manual_connection.h"
 #include "support/simulated_cluster.h"
 
 namespace fhv::block {
@@ -253,10 +254,13 @@ TEST_F(RoutingTest, OwnerRefusesInvalidBlockCommandsAndRejectsAnOldEpoch) {
 
 TEST_F(RoutingTest, RejectedWriteIsNotResentOnceItsClientHasLeft) {
   open_disk(0s);
+  const ProcessContext context(caller_->get_process());
+  ManualConnection connection(/*is_pipelined=*/true);
+  disk_->bind_connection(connection);
   const auto successor = caller_->run_task(DiskClient::open_disk(*client_, "disk", "", 1s)).value();
   ASSERT_TRUE(caller_->run_task(successor->write_range(0, Bytes::copy_from("current"))));
-  disk_->set_abandonment_check([] { return true; });
-  EXPECT_FALSE(write_text("delayed"));
+  connection.is_closed = true;
+  EXPECT_EQ(write_text("delayed").error().code, ErrorCode::conflict);
   EXPECT_EQ(read_text(7), "current");
 }
 

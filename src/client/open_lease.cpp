@@ -1,0 +1,40 @@
+#include "client/open_lease.h"
+
+#include "protocol/lease_messages.h"
+
+namespace fhv {
+
+std::shared_ptr<void> OpenLease::acquire_hold() {
+  if (hold_count_++ == 0) changed_.notify_all();
+  if (!std::exchange(is_running_, true)) scope_.spawn(run_renewals());
+  return {this, [](OpenLease* lease) {
+            if (--lease->hold_count_ == 0) lease->changed_.notify_all();
+          }};
+}
+
+Task<> OpenLease::run_renewals() {
+  std::map<std::string, Instant> last_times_as_copy;
+  do {
+    const Configuration& configuration = tracker_.get_configuration();
+    const bool is_open = hold_count_ > 0 && !configuration.is_deleted;
+    const Instant now = get_time();
+    last_times_as_copy[configuration.owner.name] = last_times_as_copy[configuration.mirror.name] = now;
+    std::erase_if(last_times_as_copy, [&](const auto& entry) {
+      const bool is_kept = is_open && now - entry.second < kLeaseDuration;
+      scope_.spawn(send_renewal(entry.first, is_kept));
+      return !is_kept;
+    });
+    if (is_open) co_await changed_.wait_for(kLeaseRenewalInterval);
+  } while (!last_times_as_copy.empty());
+  is_running_ = false;
+}
+
+Task<> OpenLease::send_renewal(std::string node_name, bool is_open) {
+  const Generation generation = tracker_.get_configuration().generation;
+  const RenewOpenLeaseRequest request{tracker_.get_configuration().volume, id_, is_open};
+  const Result<VolumeStatus> status = co_await transport_.call(node_name, request, {.timeout = kLeaseRenewalInterval});
+  if (status) tracker_.observe_status(*status);
+  if (tracker_.get_configuration().generation != generation) changed_.notify_all();
+}
+
+}  // namespace fhv

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "base/bytes.h"
+#include "io/task.h"
+
+namespace fhv {
+
+struct Readiness;
+
+// Tells whether the peer of a socket has closed it. On a Unix socket the answer is exact. Over TCP a close follows the
+// data that was sent before it, so it is ruled out only while no input waits. A TCP half-close counts as a close, since
+// a proxy passes its own client's close on as one.
+class PeerWatch {
+ public:
+  // `readiness` and `read_size`, which counts the bytes that the stream has taken from the socket, must outlive this.
+  PeerWatch(int descriptor, bool is_unix, Readiness& readiness, std::uint64_t& read_size)
+      : descriptor_(descriptor), is_unix_(is_unix), readiness_(readiness), read_size_(read_size) {}
+
+  // True if the connection is certainly open. False if it is closed, or if unread input may conceal a close.
+  bool is_open() const { return get_state() == State::open; }
+  // Yields true if the connection was open at some time after the call. It reads ahead of the stream to find out.
+  Task<bool> confirm_open();
+
+  // The stream calls this before each read of the socket. Returns the count of read-ahead bytes stored in `buffer`.
+  std::size_t prepare_read(std::span<char> buffer);
+  bool has_read_ahead() const { return !read_ahead_.empty(); }
+
+ private:
+  enum class State : std::uint8_t { open, closed, has_input, is_settling };
+
+  State get_state() const;
+  void detect_stalled_input();
+  bool read_chunk();
+
+  const int descriptor_;
+  const bool is_unix_;
+  Readiness& readiness_;
+  std::uint64_t& read_size_;
+  std::deque<Bytes> read_ahead_;
+  std::size_t read_ahead_size_ = 0;
+  Instant last_read_time_;
+  Instant settle_deadline_;  // Until then, the peer may hold data and a close that a full window kept back.
+};
+
+}  // namespace fhv

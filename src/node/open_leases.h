@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+
+#include "io/task.h"
+#include "protocol/lease_messages.h"
+
+namespace fhv {
+
+// The open leases that clients have renewed at this node.
+class OpenLeases {
+ public:
+  void renew_lease(const RenewOpenLeaseRequest& request, const std::string& user_name);
+  // Yields the user of the next renewal, or nullopt once no lease of `volume` is left.
+  Task<std::optional<std::string>> wait_for_user(VolumeId volume);
+
+ private:
+  struct Lease {
+    Instant renewal_time;
+    std::string user_name;
+  };
+  using Key = std::pair<VolumeId, ClientId>;
+
+  std::map<Key, Lease> leases_;
+  Instant next_sweep_time_;
+};
+
+}  // namespace fhv

@@ -1,0 +1,34 @@
+#pragma once
+
+// Open leases tell a deletion whether a client has the volume open. Nodes keep them in memory, and I/O ignores them.
+
+#include "io/scheduler.h"
+#include "protocol/methods.h"
+#include "protocol/status.h"
+
+namespace fhv {
+
+inline constexpr Duration kLeaseRenewalInterval = 2s;
+inline constexpr Duration kLeaseDuration = 3 * kLeaseRenewalInterval;
+
+// Sent to both copies, and to their predecessors, so that a move or a failover leaves a node that knows of the lease.
+struct RenewOpenLeaseRequest {
+  static constexpr Method kMethod = Method::renew_open_lease;
+  using Reply = VolumeStatus;
+  VolumeId volume;
+  ClientId client;
+  bool is_open = true;  // False ends the lease.
+};
+
+struct OpenLeaseReply {
+  std::optional<std::string> user_name;  // The credential of a client that has the volume open.
+};
+
+// Answered once a lease is renewed or none is left, so that a client which has just ended or crashed does not count.
+struct CheckOpenLeasesRequest {
+  static constexpr Method kMethod = Method::check_open_leases;
+  using Reply = OpenLeaseReply;
+  VolumeId volume;
+};
+
+}  // namespace fhv

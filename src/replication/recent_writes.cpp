@@ -1,0 +1,88 @@
+#include "replication/recent_writes.h"
+
+#include <algorithm>
+
+namespace fhv {
+namespace {
+
+// Writers of equal speed all pass at their third attempt, so only a further refusal reserves.
+constexpr std::uint32_t kRefusalCountToReserve = 2;
+constexpr std::size_t kMaxReservationCount = 64;
+// A reservation doubles with each refusal until it outlasts the resend, which takes seconds on a slow link.
+constexpr Duration kFirstReservationDuration = 2ms;
+constexpr std::uint32_t kMaxDoublingCount = 12;
+
+bool has_overlap(const Footprint& left, const Footprint& right) {
+  return std::ranges::any_of(right, [&](const WrittenRange& range) { return has_overlap(left, range); });
+}
+
+}  // namespace
+
+void RecentWrites::LastWriters::add_write(ConnectionId writer, Sequence write_sequence) {
+  if (std::exchange(connection, writer) != writer) other_sequence = sequence;
+  sequence = write_sequence;
+}
+
+RecentWrites::Verdict RecentWrites::admit_mutation(const std::optional<WriteBase>& base, const Footprint& footprint,
+                                                   Sequence sequence, Instant now) {
+  if (footprint.empty()) return Verdict::admit;
+  const ConnectionId connection = base ? base->connection : ConnectionId{};
+  const auto is_overwritten = [&](const Reservation& reservation) {
+    return reservation.connection != connection && has_overlap(reservation.footprint, footprint);
+  };
+  const auto is_own = [&](const Reservation& reservation) {
+    return reservation.connection == connection && reservation.footprint == footprint;
+  };
+  bool is_reserved = false;
+  for (const Reservation& reservation : reservations_) {
+    if (reservation.deadline > now && is_overwritten(reservation)) {
+      awaited_deadline_ = reservation.deadline;
+      return Verdict::wait;
+    }
+    is_reserved |= base && is_own(reservation) && resolve_base(*base) >= reservation.sequence;
+  }
+  if (base && !is_reserved && has_conflict(*base, footprint)) {
+    if (base->refusal_count >= kRefusalCountToReserve) {
+      const std::uint32_t doubling_count = std::min(base->refusal_count - kRefusalCountToReserve, kMaxDoublingCount);
+      std::erase_if(reservations_, is_own);
+      if (reservations_.size() == kMaxReservationCount) reservations_.erase(reservations_.begin());
+      reservations_.push_back(
+          {connection, footprint, sequence - 1, now + kFirstReservationDuration * (1U << doubling_count)});
+    }
+    return Verdict::refuse;
+  }
+
+  std::erase_if(reservations_, [&](const Reservation& entry) { return is_own(entry) || is_overwritten(entry); });
+  const Sequence first_sequence = base && base->first_sequence != 0 ? base->first_sequence : sequence;
+  for (const WrittenRange& range : footprint) writes_.push_back({range, connection, sequence, first_sequence});
+  all_.add_write(connection, sequence);
+  for (; writes_.size() > kMaxRangeCount; writes_.pop_front()) {
+    forgotten_.add_write(writes_.front().connection, writes_.front().sequence);
+  }
+  return Verdict::admit;
+}
+
+Sequence RecentWrites::advance_base(const WriteBase& base, Sequence committed) const {
+  return resolve_base(base) >= all_.get_last_foreign(base.connection) ? committed : 0;
+}
+
+// Returns the base as a sequence of this generation. Sequences beyond a generation's end are used again by the next.
+std::optional<Sequence> RecentWrites::resolve_base(const WriteBase& base) const {
+  if (base.position.generation == start_.generation) return base.position.sequence;
+  if (base.position.generation + 1 == start_.generation) return std::min(base.position.sequence, start_.sequence);
+  return std::nullopt;
+}
+
+bool RecentWrites::has_conflict(const WriteBase& base, const Footprint& footprint) const {
+  const std::optional<Sequence> known = resolve_base(base);
+  if (known < forgotten_.get_last_foreign(base.connection)) return true;
+  if (known >= all_.get_last_foreign(base.connection)) return false;
+  for (auto write = writes_.rbegin(); write != writes_.rend() && write->sequence > known; ++write) {
+    if (write->connection != base.connection && write->first_sequence > known && has_overlap(footprint, write->range)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace fhv

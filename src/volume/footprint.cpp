@@ -1,0 +1,75 @@
+#include "volume/footprint.h"
+
+#include <algorithm>
+
+#include "volume/bucket/records.h"
+#include "volume/file/tree.h"
+
+namespace fhv {
+namespace {
+
+WrittenRange make_key_range(std::string_view key) { return {std::hash<std::string_view>{}(key), 0, 1}; }
+
+bool is_content_key(VolumeKind kind, std::string_view key) {
+  if (kind == VolumeKind::block || key.empty()) return false;
+  if (kind == VolumeKind::bucket) {
+    const auto table = static_cast<bucket::Table>(key.front());
+    return table == bucket::Table::objects || table == bucket::Table::parts;
+  }
+  const auto type = static_cast<file::KeyType>(key.front());
+  return type == file::KeyType::name || type == file::KeyType::content || type == file::KeyType::xattrs;
+}
+
+// The operations do not show these: a small file has no extents, a truncation punches only what exists, and every
+// command stores the inode.
+void add_file_ranges(const Bytes& command, const std::vector<Operation>& operations, Footprint& footprint) {
+  const Result<file::FileRequest> request = decode<file::FileRequest>(command);
+  if (!request) return;
+  if (const auto* change = std::get_if<file::SetAttributes>(&request->command)) {
+    footprint.push_back(make_key_range(file::make_key(file::KeyType::inode, change->inode)));
+    if (change->changes.size) footprint.push_back({change->inode, 0, kMaxObjectSize});
+  } else if (const auto* write = std::get_if<file::Write>(&request->command)) {
+    const std::string key = file::make_key(file::KeyType::content, write->inode);
+    const auto inline_write = std::ranges::find(operations, key, &Operation::key);
+    if (inline_write != operations.end()) footprint.push_back({write->inode, 0, inline_write->data.size() + 1});
+  }
+}
+
+void merge_ranges(Footprint& footprint) {
+  std::ranges::sort(footprint);
+  std::size_t count = 0;
+  for (const WrittenRange& range : footprint) {
+    if (count > 0 && footprint[count - 1].object == range.object && range.start <= footprint[count - 1].end) {
+      footprint[count - 1].end = std::max(footprint[count - 1].end, range.end);
+    } else {
+      footprint[count++] = range;
+    }
+  }
+  footprint.resize(count);
+}
+
+}  // namespace
+
+Footprint compute_footprint(VolumeKind kind, const Bytes& command, const std::vector<Operation>& operations) {
+  Footprint footprint;
+  for (const Operation& operation : operations) {
+    if (operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key) {
+      if (is_content_key(kind, operation.key)) footprint.push_back(make_key_range(operation.key));
+    } else if (kind != VolumeKind::bucket) {  // A blob has one writer, and is reached only through a key.
+      const std::uint64_t length = std::max<std::uint64_t>(operation.length, operation.data.size());
+      footprint.push_back({operation.object, operation.offset, operation.offset + length});
+    }
+  }
+  if (kind == VolumeKind::file && !operations.empty()) add_file_ranges(command, operations, footprint);
+  merge_ranges(footprint);
+  return footprint;
+}
+
+bool has_overlap(const Footprint& footprint, const WrittenRange& range) {
+  const auto next = std::ranges::partition_point(footprint, [&](const WrittenRange& candidate) {
+    return std::pair(candidate.object, candidate.end) <= std::pair(range.object, range.start);
+  });
+  return next != footprint.end() && next->object == range.object && next->start < range.end;
+}
+
+}  // namespace fhv

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "ownership/configuration.h"
+#include "store/store.h"
+
+namespace fhv {
+
+// Bytes [start, end) of an object. A key is the first byte of an object that is numbered by the key's hash.
+struct WrittenRange {
+  std::uint64_t object = 0;
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+  auto operator<=>(const WrittenRange&) const = default;
+};
+
+// What a mutation overwrites, as its client sees it. Totals, timestamps and request slots, which unrelated mutations
+// share, are left out. The ranges are sorted and disjoint.
+using Footprint = std::vector<WrittenRange>;
+
+// `operations` are those that `command` produced.
+Footprint compute_footprint(VolumeKind kind, const Bytes& command, const std::vector<Operation>& operations);
+bool has_overlap(const Footprint& footprint, const WrittenRange& range);
+
+}  // namespace fhv

@@ -1,0 +1,57 @@
+"""`volume delete` refuses a volume that is in use, and the volumes that hold tenants' keys."""
+
+import pytest
+
+from harness.nbd_client import connect_export
+from harness.s3 import S3Endpoint
+
+USAGE, REFUSED = 2, 3
+
+
+def expect_refusal(cluster, name):
+    refusal = cluster.run_json("volume", "delete", name, expected_status=REFUSED)
+    assert refusal["error"] == "busy" and "--force" in refusal["message"]
+
+
+def test_open_disk_is_kept_through_moves_and_a_failover_until_its_client_closes(create_cluster):
+    cluster = create_cluster(5)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    handle = connect_export(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk")
+    expect_refusal(cluster, "disk")
+    cluster.run("move", "disk", "--to", "n2")
+    cluster.run("move", "disk", "--from", "n1", "--to", "n3")
+    expect_refusal(cluster, "disk")
+    cluster.kill("n2")
+    expect_refusal(cluster, "disk")
+    handle.pwrite(b"alive", 0)
+    handle.shutdown()
+    cluster.run("volume", "delete", "disk")
+
+
+@pytest.mark.parametrize("ending", ["force", "crash"])
+def test_exclusively_attached_disk_is_deleted_by_force_or_after_its_gateway_crashed(cluster, ending):
+    cluster.create_volume("disk")
+    gateway = cluster.start_gateway("nbd", "--exclusive", "h1")
+    handle = connect_export(gateway, "disk")
+    handle.pwrite(b"data", 0)
+    expect_refusal(cluster, "disk")
+    if ending == "crash":
+        gateway.kill()
+    cluster.run("volume", "delete", "disk", *["--force"] * (ending == "force"))
+    assert cluster.get_volume("disk") is None
+
+
+def test_mounted_tree_is_kept_until_it_is_unmounted(cluster):
+    cluster.create_volume("tree", kind="file")
+    mount = cluster.start_mount("tree")
+    expect_refusal(cluster, "tree")
+    mount.stop()
+    cluster.run("volume", "delete", "tree")
+
+
+def test_key_volumes_cannot_be_created_or_deleted_by_name(cluster):
+    key = cluster.run_json("key", "create", "--tenant", "acme")
+    for arguments in (["delete", "tenant_keys.acme"], ["delete", "tenant_keys.acme", "--force"],
+                      ["create", "tenant_keys.other", "--kind", "bucket"]):
+        assert "reserved" in cluster.run("volume", *arguments, expected_status=USAGE).stderr
+    S3Endpoint(cluster).create_client(key).create_bucket(Bucket="acme-data")
