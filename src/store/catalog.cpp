@@ -16,10 +16,12 @@ struct StoredCopy {
   Sequence tombstone_horizon = 0;
   std::vector<Gap> gaps;
   std::vector<StoredMutation> tail;
+  std::vector<Extent> deferred_punches;  // Since format 2.
 };
 
 Bytes encode_copy(const Copy& copy) {
-  StoredCopy stored{copy.content, copy.state.applied, copy.state.tombstone_horizon, copy.state.gaps, {}};
+  StoredCopy stored{copy.content, copy.state.applied,           copy.state.tombstone_horizon, copy.state.gaps,
+                    {},           copy.punches.get_tombstones()};
   ByteChain data;
   for (std::size_t index = 0; index < copy.state.tail.size(); ++index) {
     stored.tail.push_back({copy.state.tail[index], copy.tail_data[index].get_range().position});
@@ -80,18 +82,20 @@ Status Catalog::load_copies() {
   for (Table::Cursor cursor(table_, get_key_range(KeyKind::copy)); cursor.is_valid(); cursor.advance()) {
     Result<StoredCopy> stored = decode<StoredCopy>(cursor.get_value());
     if (!stored) return std::unexpected(stored.error());
-    Copy& copy = copies_[VolumeId{get_key_number(cursor.get_key(), 0)}];
+    const VolumeId volume{get_key_number(cursor.get_key(), 0)};
+    Copy& copy = copies_[volume];
     copy.content = stored->content;
     copy.state = {
         stored->applied, {}, std::move(stored->gaps), stored->tombstone_horizon, copy.content.allocated_bytes};
     for (StoredMutation& entry : stored->tail) push_mutation(copy, std::move(entry.mutation), entry.data_position);
+    copy.punches = DeferredPunches(std::move(stored->deferred_punches));
+    update_state(volume, copy);
     live_copies_.insert(copy.content.id);
   }
   return {};
 }
 
 std::uint64_t Catalog::save(Position replay_start, SegmentId next_bulk_segment) {
-  FHV_CHECK(!has_deferred_punches());
   for (auto& [volume, copy] : copies_) {
     if (!std::exchange(copy.is_dirty, false)) continue;
     table_.put_value(IndexKey(KeyKind::copy, {volume.value}), encode_copy(copy).view());
@@ -119,7 +123,9 @@ Copy& Catalog::modify_copy(VolumeId volume) {
 }
 
 void Catalog::push_mutation(Copy& copy, Mutation mutation, Position data_position) {
-  copy.tail_data.emplace_back(index_.get_segment_usage(), StreamRange{data_position, get_extent_size(mutation)});
+  const StreamRange data{data_position, get_extent_size(mutation)};
+  if (data.length > 0) log_data_end_ = std::max(log_data_end_, data.position + data.length);
+  copy.tail_data.emplace_back(index_.get_segment_usage(), data);
   copy.state.tail.push_back(std::move(mutation));
 }
 
@@ -170,6 +176,7 @@ bool Catalog::execute(const ApplyRecord& record) {
       index_.get_extent_index().prefetch_extent(copy.content.id, {operation.object, operation.offset});
     }
   }
+  copy.punches.renew_budget();
   for (; state.applied < record.through; ++state.applied) {
     Position position = copy.tail_data.front().get_range().position;
     for (const Operation& operation : state.tail.front().operations) {
@@ -222,6 +229,7 @@ bool Catalog::execute(const MergeRecord& record) {
   // The keys of a seed are sorted and nearly all new. Probing only now and then bounds the cost where they are not.
   constexpr std::size_t kProbeInterval = 8;
   std::size_t key_count = 0;
+  copy.punches.renew_budget();
   for (const Change& change : record.changes) {
     if (change.operation.type == Operation::Type::put_key && key_count++ % kProbeInterval == 0) {
       index_.expect_new_keys(copy.content, change.operation.key);
@@ -286,18 +294,12 @@ Status Catalog::run_punch_step() {
   return index_.take_status();
 }
 
-Status Catalog::complete_punches(VolumeId volume, std::optional<ExtentRange> range) {
-  if (!has_deferred_punches() || !get_copy(volume).state.is_punching) return {};
+Result<ChangeRange> Catalog::complete_punches(VolumeId volume, ChangeRange range) {
+  if (!get_copy(volume).state.is_punching) return range;
   Copy& copy = modify_copy(volume);
-  copy.content.allocated_bytes += copy.punches.complete_range(index_.get_extent_index(), copy.content.id, range);
+  copy.content.allocated_bytes += copy.punches.complete_prefix(index_.get_extent_index(), copy.content.id, range);
   update_state(volume, copy);
-  return index_.take_status();
-}
-
-Status Catalog::complete_all_punches() {
-  Status status;
-  while (status && has_deferred_punches()) status = run_punch_step();
-  return status;
+  return make_result(index_.take_status(), std::move(range));
 }
 
 std::vector<VolumeId> Catalog::find_expired_tombstones() const {

@@ -33,8 +33,7 @@ class Catalog {
 
   // Loads the committed checkpoint. Its tails have no extent data yet.
   Result<CheckpointRecord> load();
-  // Writes the state to the tables as the next checkpoint, and returns its number. Precondition:
-  // !has_deferred_punches().
+  // Writes the state to the tables as the next checkpoint, and returns its number.
   std::uint64_t save(Position replay_start, SegmentId next_bulk_segment);
 
   // `data_position` is where an AppendRecord's extent data is. Fails with `invalid_argument` if `record` violates a
@@ -49,11 +48,13 @@ class Catalog {
   Result<std::optional<Bytes>> find_metadata(const std::string& key);
   bool is_live(CopyId copy) const { return live_copies_.contains(copy); }
   std::uint64_t get_next_checkpoint_number() const { return checkpoint_.number + 1; }
+  // No extent data is in the log from here on.
+  Position get_log_data_end() const { return log_data_end_; }
 
   // Returns a dropped copy whose entries are all in checkpoint `committed_number`.
   std::optional<CopyId> find_dropped_copy(std::uint64_t committed_number) const;
   bool has_uncommitted_drop(std::uint64_t committed_number) const;
-  // Precondition: the live bytes of `copy` were removed from the segments.
+  // Precondition: the live bytes of `copy` are queued for removal from the segments.
   void forget_dropped_copy(CopyId copy);
 
   // While the result is held, no tombstone of `volume` is removed, since it may have to override a merged change.
@@ -65,9 +66,8 @@ class Catalog {
   Signal& get_punch_signal() { return punch_deferred_; }
   // Advances the deferred punches of one volume by a bounded step. Precondition: has_deferred_punches().
   Status run_punch_step();
-  // Must precede each read of the extents of `volume` in `range`, or of all its extents.
-  Status complete_punches(VolumeId volume, std::optional<ExtentRange> range);
-  Status complete_all_punches();
+  // Must precede each scan of changes. Returns a nonempty prefix of `range` in which no punch is deferred.
+  Result<ChangeRange> complete_punches(VolumeId volume, ChangeRange range);
 
   // Returns the volumes that may have removable tombstones.
   std::vector<VolumeId> find_expired_tombstones() const;
@@ -101,6 +101,7 @@ class Catalog {
   std::unordered_map<VolumeId, std::shared_ptr<MergeToken>> merge_tokens_;
   std::map<CopyId, std::uint64_t> dropped_copies_;  // With the first checkpoint that holds the drop.
   bool has_metadata_ = false;
+  Position log_data_end_ = 0;
   std::deque<VolumeId> punching_volumes_;  // In the order of their next steps.
   Signal punch_deferred_;
 };

@@ -14,6 +14,10 @@ class Checkpointer {
   void record_activity();
   // To be called when a dropped copy has left the tables. A checkpoint follows within a few ticks.
   void record_copy_deletion();
+  // To be called for each write while space is tight. For a tick, checkpoints then free segments as soon as that pays.
+  // `awaited_bytes` is the size of a write that waits for room, or 0.
+  void record_space_demand(std::uint64_t awaited_bytes);
+  std::uint64_t get_awaited_bytes() const { return has_space_demand() ? awaited_bytes_ : 0; }
   // Yields once the uncommitted changes are within their memory limit.
   Task<> wait_for_capacity();
   // Yields once a checkpoint holds every earlier change.
@@ -25,15 +29,23 @@ class Checkpointer {
   bool is_log_idle() const { return is_log_idle_; }
   // Whether a copy was dropped during the last few ticks. The ticks continue until this is false.
   bool has_recent_drop() const { return drop_tick_count_ > 0; }
-  // Notified after each checkpoint and each tick.
+  // Notified after each checkpoint and each tick, and more often while writes demand space.
   Signal& get_progress_signal() { return progress_; }
 
  private:
   // Whether the uncommitted changes exceed `factor` times the amount that starts a checkpoint.
   bool exceeds_limits(std::uint64_t factor) const;
   std::vector<SegmentId> find_unreferenced_segments() const;
+  bool has_space_demand() const { return get_time() < demand_end_time_; }
+  bool should_free_segments() const;
+  // Returns the end of the log's open segment that holds no extent data and has not been punched.
+  StreamRange get_punchable_range() const;
+  // On a full file system, the blocks of checkpointed records are freed, so that votes never use up the reserve.
+  bool should_punch_log() const;
   Task<> run();
   Task<> handle_tick();
+  // Does in steps what takes time in proportion to the changed segments. Yields the segments that it has removed.
+  Task<std::vector<SegmentId>> prepare_checkpoint();
   Task<> take_checkpoint();
   Task<> commit_buffers(WriteBuffers buffers);
 
@@ -42,6 +54,11 @@ class Checkpointer {
   std::uint64_t committed_number_;
   std::uint64_t required_number_ = 0;
   std::uint64_t max_log_bytes_;
+  std::uint64_t max_buffered_bytes_;
+  std::uint64_t frozen_bytes_ = 0;  // Of the checkpoint in progress.
+  std::uint64_t awaited_bytes_ = 0;
+  Instant demand_end_time_ = Instant::min();
+  Position punched_position_ = 0;
   Duration tick_interval_;
   Position checkpoint_position_;
   Instant checkpoint_time_;

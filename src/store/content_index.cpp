@@ -35,7 +35,7 @@ void ContentIndex::store_operation(ContentSummary& copy, DeferredPunches& punche
       [[fallthrough]];
     case Operation::Type::lose_extent:
       extent.position = operation.type == Operation::Type::lose_extent ? Extent::kLost : data_position;
-      if (!punches.is_empty()) copy.allocated_bytes += punches.complete_range(extents_, copy.id, extent.range);
+      if (!punches.is_empty()) copy.allocated_bytes += punches.prepare_write(extents_, copy.id, extent);
       copy.allocated_bytes += extents_.store_extent(copy.id, extent);
       break;
     case Operation::Type::punch_extent:
@@ -145,18 +145,23 @@ Result<std::vector<KeyValue>> ContentIndex::scan_keys(CopyId copy, std::string_v
   return make_result(take_status(), std::move(result));
 }
 
-Result<std::vector<ExtentRange>> ContentIndex::list_extents(CopyId copy, ExtentRange range, std::size_t max_count) {
+Result<std::vector<ExtentRange>> ContentIndex::list_extents(CopyId copy, const DeferredPunches& punches,
+                                                            ExtentRange range, std::size_t max_count) {
   std::vector<ExtentRange> result;
-  visit_extents(extent_table_, copy, range, [&](const Extent& extent) {
-    if (!extent.is_allocated()) return true;
-    const ExtentRange part = extent.clip(range.offset, range.offset + range.length).range;
-    if (!result.empty() && result.back().offset + result.back().length == part.offset) {
-      result.back().length += part.length;
+  const auto add_part = [&](const Extent& part) {
+    if (!result.empty() && result.back().offset + result.back().length == part.range.offset) {
+      result.back().length += part.range.length;
       return true;
     }
     if (result.size() == max_count) return false;
-    result.push_back(part);
+    result.push_back(part.range);
     return true;
+  };
+  const DeferredPunches selected = punches.select_range(range);
+  visit_extents(extent_table_, copy, range, [&](const Extent& extent) {
+    return !extent.is_allocated() ||
+           std::ranges::all_of(selected.find_visible_parts(extent.clip(range.offset, range.offset + range.length)),
+                               add_part);
   });
   return make_result(take_status(), std::move(result));
 }

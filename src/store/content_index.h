@@ -41,7 +41,8 @@ class ContentIndex {
   Result<std::optional<Bytes>> get_value(CopyId copy, std::string_view key);
   Result<std::vector<KeyValue>> scan_keys(CopyId copy, std::string_view start, std::string_view end,
                                           std::size_t max_count);
-  Result<std::vector<ExtentRange>> list_extents(CopyId copy, ExtentRange range, std::size_t max_count);
+  Result<std::vector<ExtentRange>> list_extents(CopyId copy, const DeferredPunches& punches, ExtentRange range,
+                                                std::size_t max_count);
 
  private:
   void store_key(ContentSummary& copy, const Operation& operation, Sequence stamp);

@@ -6,47 +6,104 @@ namespace {
 // Removing an extent takes about 1 µs.
 constexpr std::size_t kFirstStepExtents = 512;
 constexpr std::size_t kLaterStepExtents = 128;
-// Every access to the copy searches the list, so beyond this size its oldest element is completed.
-constexpr std::size_t kMaxDeferredCount = 256;
+// A punch of fewer extents is never deferred.
+constexpr std::size_t kMinStepExtents = 4;
+
+Extent intersect_extent(const Extent& extent, ExtentRange range) {
+  return extent.range.object == range.object ? extent.clip(range.offset, range.offset + range.length) : Extent{};
+}
+
+Address make_address(std::uint64_t object, std::uint64_t offset) {
+  return {Address::Space::extents, {}, object, offset};
+}
 
 }  // namespace
 
-std::int64_t DeferredPunches::start_punch(ExtentIndex& index, CopyId copy, const Extent& tombstone) {
-  std::int64_t growth = 0;
-  for (const Extent& earlier : take_range(tombstone.range)) {
-    if (earlier.stamp > tombstone.stamp) growth += index.store_extent(copy, earlier);
+DeferredPunches DeferredPunches::select_range(ExtentRange range) const {
+  DeferredPunches selected;
+  for (const Extent& tombstone : tombstones_) {
+    if (intersect_extent(tombstone, range).range.length > 0) selected.tombstones_.push_back(tombstone);
   }
+  return selected;
+}
+
+ExtentList DeferredPunches::find_visible_parts(const Extent& extent) const {
+  ExtentList parts{extent};
+  for (const Extent& tombstone : tombstones_) {
+    if (tombstone.stamp < extent.stamp || intersect_extent(tombstone, extent.range).range.length == 0) continue;
+    ExtentList remaining;
+    for (const Extent& part : parts) {
+      for (const Extent& side :
+           {part.clip(0, tombstone.range.offset), part.clip(tombstone.get_end(), kMaxObjectSize)}) {
+        if (side.range.length > 0) remaining.push_back(side);
+      }
+    }
+    parts = std::move(remaining);
+  }
+  return parts;
+}
+
+void DeferredPunches::renew_budget() { budget_ = kFirstStepExtents; }
+
+std::int64_t DeferredPunches::start_punch(ExtentIndex& index, CopyId copy, const Extent& tombstone) {
   Extent remainder = tombstone;
-  growth += index.store_prefix(copy, remainder, kFirstStepExtents);
+  const std::int64_t growth = store_prefix(index, copy, remainder);
   if (remainder.range.length > 0) tombstones_.push_back(remainder);
-  return growth + complete_range(index, copy, ExtentRange{});
+  return growth;
+}
+
+std::int64_t DeferredPunches::prepare_write(ExtentIndex& index, CopyId copy, const Extent& extent) {
+  std::int64_t growth = 0;
+  for (std::size_t slot = 0, count = tombstones_.size(); slot < count; ++slot) {
+    if (tombstones_[slot].stamp != extent.stamp) continue;
+    const Extent whole = tombstones_[slot], overlap = intersect_extent(whole, extent.range);
+    if (overlap.range.length == 0) continue;
+    growth += index.store_extent(copy, overlap);
+    tombstones_[slot] = whole.clip(0, extent.range.offset);
+    tombstones_.push_back(whole.clip(extent.get_end(), kMaxObjectSize));
+  }
+  remove_empty_tombstones();
+  return growth;
 }
 
 std::int64_t DeferredPunches::run_step(ExtentIndex& index, CopyId copy) {
-  const std::int64_t growth = index.store_prefix(copy, tombstones_.front(), kLaterStepExtents);
-  if (tombstones_.front().range.length == 0) tombstones_.erase(tombstones_.begin());
+  budget_ = kLaterStepExtents;
+  const std::int64_t growth = store_prefix(index, copy, tombstones_.front());
+  remove_empty_tombstones();
   return growth;
 }
 
-std::int64_t DeferredPunches::complete_range(ExtentIndex& index, CopyId copy, std::optional<ExtentRange> range) {
+std::int64_t DeferredPunches::complete_prefix(ExtentIndex& index, CopyId copy, ChangeRange& range) {
+  renew_budget();
   std::int64_t growth = 0;
-  for (const Extent& part : take_range(range.value_or(ExtentRange{}))) growth += index.store_extent(copy, part);
-  while (tombstones_.size() > (range ? kMaxDeferredCount : 0)) growth += run_step(index, copy);
+  for (std::size_t slot = 0, count = tombstones_.size(); slot < count; ++slot) {
+    const Extent whole = tombstones_[slot];
+    const std::uint64_t object = whole.range.object;
+    const Address start = std::max(range.start, make_address(object, whole.range.offset));
+    if (start >= std::min(range.end, make_address(object, whole.get_end()))) continue;
+    if (budget_ == 0 && start > range.start) {
+      range.end = start;
+      continue;
+    }
+    Extent remainder = whole.clip(start.offset, kMaxObjectSize);
+    growth += store_prefix(index, copy, remainder);
+    tombstones_[slot] = whole.clip(0, start.offset);
+    tombstones_.push_back(remainder);
+    if (remainder.range.length > 0) range.end = std::min(range.end, make_address(object, remainder.range.offset));
+  }
+  remove_empty_tombstones();
   return growth;
 }
 
-ExtentList DeferredPunches::take_range(ExtentRange range) {
-  ExtentList taken;
-  const std::uint64_t end = range.offset + range.length;
-  for (std::size_t slot = 0, count = tombstones_.size(); slot < count; ++slot) {
-    const Extent whole = tombstones_[slot], overlap = whole.clip(range.offset, end);
-    if (whole.range.object != range.object || overlap.range.length == 0) continue;
-    taken.push_back(overlap);
-    tombstones_[slot] = whole.clip(0, range.offset);
-    tombstones_.push_back(whole.clip(end, kMaxObjectSize));
-  }
+std::int64_t DeferredPunches::store_prefix(ExtentIndex& index, CopyId copy, Extent& remainder) {
+  std::size_t step_budget = std::max(budget_, kMinStepExtents);
+  const std::int64_t growth = index.store_prefix(copy, remainder, step_budget);
+  budget_ = std::min(budget_, step_budget);
+  return growth;
+}
+
+void DeferredPunches::remove_empty_tombstones() {
   std::erase_if(tombstones_, [](const Extent& tombstone) { return tombstone.range.length == 0; });
-  return taken;
 }
 
 }  // namespace fhv::store

@@ -5,25 +5,39 @@
 namespace fhv::store {
 
 // The parts of one copy's punches that have not reached the extent index, because they cover too many extents for one
-// pass of the event loop. A range must be completed before it is read or changed, and all before a checkpoint.
+// pass of the event loop. Each hides the extents in its range whose stamps are not higher. Stamps decide between a
+// punch and a later change in either order, so no operation has to wait for a whole punch.
 //
 // Each modifying method returns the change in the copy's allocated bytes.
 class DeferredPunches {
  public:
-  bool is_empty() const { return tombstones_.empty(); }
+  DeferredPunches() = default;
+  explicit DeferredPunches(std::vector<Extent> tombstones) : tombstones_(std::move(tombstones)) {}
 
+  bool is_empty() const { return tombstones_.empty(); }
+  const std::vector<Extent>& get_tombstones() const { return tombstones_; }
+  // Returns the punches that intersect `range`.
+  DeferredPunches select_range(ExtentRange range) const;
+  // Returns the parts of `extent` that no punch hides, in address order.
+  ExtentList find_visible_parts(const Extent& extent) const;
+
+  // Renews the number of extents that the following calls of start_punch may remove together.
+  void renew_budget();
   // Stores the start of `tombstone`, and defers the rest.
   std::int64_t start_punch(ExtentIndex& index, CopyId copy, const Extent& tombstone);
+  // Must precede the storing of `extent`, which overrides a punch of the same stamp.
+  std::int64_t prepare_write(ExtentIndex& index, CopyId copy, const Extent& extent);
   // Stores a bounded part of the oldest punch. Precondition: !is_empty().
   std::int64_t run_step(ExtentIndex& index, CopyId copy);
-  // Stores the deferred parts within `range`, or all of them.
-  std::int64_t complete_range(ExtentIndex& index, CopyId copy, std::optional<ExtentRange> range);
+  // Stores a bounded part of the punches in `range`, and shortens it to a nonempty prefix in which none is deferred.
+  std::int64_t complete_prefix(ExtentIndex& index, CopyId copy, ChangeRange& range);
 
  private:
-  // Removes and returns the deferred parts within `range`.
-  ExtentList take_range(ExtentRange range);
+  std::int64_t store_prefix(ExtentIndex& index, CopyId copy, Extent& remainder);
+  void remove_empty_tombstones();
 
-  std::vector<Extent> tombstones_;  // Disjoint.
+  std::vector<Extent> tombstones_;
+  std::size_t budget_ = 0;
 };
 
 }  // namespace fhv::store

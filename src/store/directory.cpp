@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -31,9 +32,11 @@ constexpr const char* kIndexName = "index";
 constexpr const char* kSegmentsName = "segments";
 constexpr const char* kReserveName = "reserve";
 // The reserve and the garbage in the open segments are a few segments each, so a store needs many more than that.
-constexpr std::uint64_t kMinSegmentsPerCapacity = 64;
-// Opening the index writes a few small files.
-constexpr std::uint64_t kStartupSpace = 16 * kMiB;
+constexpr std::uint64_t kMinSegmentsPerCapacity = 256;
+// A start writes a checkpoint of the log that it has replayed. With less space, it releases the reserve for that.
+constexpr std::uint64_t kStartupSpace = 512 * kMiB;
+// Of a file system that reports no size, such as ramfs.
+constexpr std::uint64_t kUnlimitedSpace = 1024 * kTiB;
 
 struct FormatFile {
   std::array<char, 8> magic = kMagic;
@@ -215,7 +218,8 @@ fs::path Directory::get_segment_path(SegmentId segment) const {
 
 std::uint64_t Directory::get_available_bytes() const {
   struct statvfs usage{};
-  return ::fstatvfs(root_->get_descriptor(), &usage) == 0 ? usage.f_bavail * usage.f_frsize : 0;
+  if (::fstatvfs(root_->get_descriptor(), &usage) != 0) return 0;
+  return usage.f_blocks == 0 ? kUnlimitedSpace : usage.f_bavail * usage.f_frsize;
 }
 
 Result<std::vector<SegmentId>> Directory::list_segments() const {
@@ -264,15 +268,37 @@ Status Directory::shrink_segment(SegmentId segment, std::uint64_t size) const {
   return check_error_code(code, size == 0 ? "remove" : "truncate", get_segment_path(segment));
 }
 
+Status Directory::punch_segment(SegmentId segment, std::uint64_t offset, std::uint64_t length) const {
+  FHV_TRY_VALUE(return, file, open_segment(segment));
+  if (::fallocate(file->get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                  static_cast<off_t>(length)) != 0) {
+    return file->describe_failure(errno, "punch");
+  }
+  return file->sync();
+}
+
 Status Directory::resize_reserve_file(std::uint64_t size) const {
-  const auto file = File::open(path_ / kReserveName, size == 0 ? O_WRONLY : O_WRONLY | O_CREAT);
-  if (!file) return file.error().code == ErrorCode::not_found ? Status() : std::unexpected(file.error());
-  const int descriptor = (*file)->get_descriptor();
-  if (::ftruncate(descriptor, static_cast<off_t>(size)) != 0) return (*file)->describe_failure(errno, "resize");
-  // A journaling file system reuses freed blocks only after a commit.
-  if (size == 0) return (*file)->sync();
-  if (::fallocate(descriptor, 0, 0, static_cast<off_t>(size)) != 0) return (*file)->describe_failure(errno, "allocate");
+  const std::uint64_t old_size = get_reserve_size();
+  if (size == old_size) return {};
+  FHV_TRY_VALUE(return, file, File::open(path_ / kReserveName, O_WRONLY | O_CREAT));
+  const int descriptor = file->get_descriptor();
+  if (size < old_size) {
+    if (::ftruncate(descriptor, static_cast<off_t>(size)) != 0) return file->describe_failure(errno, "resize");
+    return file->sync();  // A journaling file system reuses freed blocks only after a commit.
+  }
+  // Some file systems allocate nothing unless they have all of it.
+  const std::uint64_t possible_size = std::min(size, old_size + get_available_bytes());
+  if (possible_size > old_size && ::fallocate(descriptor, 0, 0, static_cast<off_t>(possible_size)) != 0) {
+    return file->describe_failure(errno, "allocate");
+  }
+  if (possible_size < size) return file->describe_failure(ENOSPC, "allocate");
   return {};
+}
+
+std::uint64_t Directory::get_reserve_size() const {
+  struct stat status{};
+  if (::stat((path_ / kReserveName).c_str(), &status) != 0) return 0;
+  return std::min(status.st_size, status.st_blocks * S_BLKSIZE);
 }
 
 }  // namespace fhv::store

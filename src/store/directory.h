@@ -41,8 +41,12 @@ class Directory {
   // Truncates the file to `size`, and removes it if that is 0.
   Status shrink_segment(SegmentId segment, std::uint64_t size) const;
 
-  // Sets the size of the file that holds space for the time when another program has filled the file system.
+  // Frees the blocks of a part of the file, which then reads as zeros.
+  Status punch_segment(SegmentId segment, std::uint64_t offset, std::uint64_t length) const;
+
+  // Sets the size of the ReserveFile. After `no_space`, it keeps what the file system had.
   Status resize_reserve_file(std::uint64_t size) const;
+  std::uint64_t get_reserve_size() const;
 
  private:
   Status lock();

@@ -6,6 +6,7 @@
 #include "store/index_salvage.h"
 #include "store/reclaimer.h"
 #include "store/recovery.h"
+#include "store/write_admission.h"
 
 namespace fhv::store {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 // A merge is logged and applied in steps of this size, which bounds the delay of other requests and their syncs.
 constexpr std::size_t kMergeStepChanges = 128;
 constexpr std::size_t kMergeStepBytes = 128 * kKiB;
+constexpr Duration kFullMergeRetryInterval = 100ms;
 
 // Removes the changes of one step from `changes`, and advances `data_position` past their extent data.
 MergeRecord take_merge_step(VolumeId volume, std::span<Change>& changes, Position& data_position) {
@@ -30,14 +32,6 @@ ExtentRange clamp_range(ExtentRange range) {
   range.offset = std::min(range.offset, kMaxObjectSize);
   range.length = std::min(range.length, kMaxObjectSize - range.offset);
   return range;
-}
-
-// Returns the extents' part of `range`, or nullopt if that spans several objects.
-std::optional<ExtentRange> get_extent_range(const ChangeRange& range) {
-  if (range.end.space == Address::Space::keys || range.end <= range.start) return ExtentRange{};
-  if (range.start.space != range.end.space || range.start.object != range.end.object) return std::nullopt;
-  return clamp_range(
-      {range.start.object, range.start.offset, range.end.offset - std::min(range.start.offset, range.end.offset)});
 }
 
 class DiskStore final : public Store {
@@ -67,12 +61,16 @@ class DiskStore final : public Store {
                               .write_interval = options.merge_write_interval});
     const Components components{*database_, index_, catalog_, files_, *streams_, worker_};
     checkpointer_.emplace(components, recovered->checkpoint_number, options);
+    admission_.emplace(components, *checkpointer_);
     reclaimer_.emplace(components, *checkpointer_, recovered->damaged_ranges);
     return {};
   }
 
   Future<Done> sync() override { return streams_->get_log().sync(); }
-  StoreUsage get_usage() override { return streams_->get_usage(); }
+  StoreUsage get_usage() override { return admission_->get_usage(); }
+  Duration admit_write(VolumeId volume, std::uint64_t byte_count) override {
+    return admission_->admit_write(volume, byte_count);
+  }
   Future<Done> take_checkpoint() override { return start_task(scope_, checkpointer_->require_checkpoint()); }
   void set_damage_observer(const DamageObserver& observer) override { reclaimer_->set_damage_observer(observer); }
   std::map<std::string, Bytes> load_metadata() override { return require_success(catalog_.load_metadata()); }
@@ -139,21 +137,24 @@ class DiskStore final : public Store {
   }
 
   Result<std::vector<ExtentRange>> list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) override {
-    return index_.list_extents(prepare_read(volume, clamp_range(range)).id, clamp_range(range), max_count);
+    return index_.list_extents(get_content(volume).id, catalog_.get_copy(volume).punches, clamp_range(range),
+                               max_count);
   }
 
   Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
-    return start_task(scope_, read_planned_changes(plan_changes(index_, prepare_read(volume, get_extent_range(range)),
-                                                                range, max_bytes)));
+    const ChangeRange prefix = prepare_scan(volume, range);
+    return start_task(scope_, read_planned_changes(plan_changes(index_, get_content(volume), prefix, max_bytes)));
   }
 
   Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
-    return store::list_changes(index_, prepare_read(volume, get_extent_range(range)), range, max_bytes);
+    const ChangeRange prefix = prepare_scan(volume, range);
+    return store::list_changes(index_, get_content(volume), prefix, max_bytes);
   }
 
   Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range, std::size_t chunk_bytes,
                                                  std::size_t max_count) override {
-    return store::split_changes(index_, prepare_read(volume, get_extent_range(range)), range, chunk_bytes, max_count);
+    const ChangeRange prefix = prepare_scan(volume, range);
+    return store::split_changes(index_, get_content(volume), prefix, chunk_bytes, max_count);
   }
 
  private:
@@ -162,9 +163,8 @@ class DiskStore final : public Store {
     return catalog_.get_copy(volume).content;
   }
 
-  const ContentSummary& prepare_read(VolumeId volume, std::optional<ExtentRange> range) {
-    require_success(catalog_.complete_punches(volume, range));
-    return get_content(volume);
+  ChangeRange prepare_scan(VolumeId volume, const ChangeRange& range) {
+    return require_success(catalog_.complete_punches(volume, range));
   }
 
   void modify(LogRecord record) {
@@ -182,6 +182,13 @@ class DiskStore final : public Store {
     const auto token = catalog_.start_merge(volume);
     ByteChain data;
     for (Change& change : changes) detach_extent_data(change.operation, data);
+    for (const std::size_t size = get_total_size(data); size > 0 && !token->is_discarded;) {
+      // A merge that no longer fits waits for a deletion or a drop, and leaves the reserve alone.
+      const Duration delay = size > get_usage().get_write_limit() ? kFullMergeRetryInterval : admit_write(volume, size);
+      if (delay == Duration()) break;
+      co_await sleep_for(delay);
+    }
+    if (token->is_discarded) co_return Done{};
     const SegmentUsage::Pin pin = streams_->append_bulk(std::exchange(data, {}));
     if (pin.get_range().length > 0) co_await streams_->get_bulk().sync();
     Position data_position = pin.get_range().position;
@@ -201,14 +208,17 @@ class DiskStore final : public Store {
     std::uint64_t filled_size = 0;
     Status status;
     const ExtentRange clamped = clamp_range(range);
-    for (const Extent& whole : index_.get_extent_index().find_extents(prepare_read(volume, clamped).id, clamped)) {
-      const Extent extent = whole.clip(clamped.offset, clamped.offset + clamped.length);
-      if (!extent.is_allocated()) continue;
-      if (!extent.has_data()) status = make_lost_extent_error(extent.range);
-      const std::uint64_t offset = extent.range.offset - range.offset;
-      std::fill(output.mutable_data() + filled_size, output.mutable_data() + offset, 0);
-      filled_size = offset + extent.range.length;
-      pieces.push_back({{extent.position, extent.range.length}, offset});
+    const DeferredPunches punches = catalog_.get_copy(volume).punches.select_range(clamped);
+    for (const Extent& whole : index_.get_extent_index().find_extents(get_content(volume).id, clamped)) {
+      if (!whole.is_allocated()) continue;
+      for (const Extent& extent :
+           punches.find_visible_parts(whole.clip(clamped.offset, clamped.offset + clamped.length))) {
+        if (!extent.has_data()) status = make_lost_extent_error(extent.range);
+        const std::uint64_t offset = extent.range.offset - range.offset;
+        std::fill(output.mutable_data() + filled_size, output.mutable_data() + offset, 0);
+        filled_size = offset + extent.range.length;
+        pieces.push_back({{extent.position, extent.range.length}, offset});
+      }
     }
     if (Status index_status = index_.take_status(); !index_status) status = std::move(index_status);
     if (!status) co_return std::unexpected(status.error());
@@ -236,6 +246,7 @@ class DiskStore final : public Store {
   SegmentFiles files_;
   std::optional<Streams> streams_;
   std::optional<Checkpointer> checkpointer_;
+  std::optional<WriteAdmission> admission_;
   std::optional<Reclaimer> reclaimer_;
 
   ByteChain extent_data_;  // Reused by append.

@@ -13,11 +13,12 @@ IndexKey make_key(CopyId copy, const Extent& extent) {
 
 }  // namespace
 
-std::int64_t ExtentIndex::store_prefix(CopyId copy, Extent& remainder, std::size_t max_count) {
+std::int64_t ExtentIndex::store_prefix(CopyId copy, Extent& remainder, std::size_t& budget) {
   // A write at offset 0 usually creates a file or an object. Loading its empty pages would take four seeks, not one.
   const ExtentList covered =
-      cache_.find_extents(copy, remainder.range, max_count, /*may_load=*/remainder.range.offset != 0);
-  const Extent extent = covered.size() < max_count ? remainder : remainder.clip(0, covered.back().get_end());
+      cache_.find_extents(copy, remainder.range, budget, /*may_load=*/remainder.range.offset != 0);
+  const Extent extent = covered.size() < budget ? remainder : remainder.clip(0, covered.back().get_end());
+  budget -= std::min(budget, covered.size());
   remainder = remainder.clip(extent.get_end(), kMaxObjectSize);
   std::int64_t growth = 0;
   std::uint64_t stored_end = extent.range.offset;

@@ -17,9 +17,13 @@ class ExtentIndex {
   }
   void prefetch_extent(CopyId copy, ByteAddress address) const { cache_.prefetch_extent(copy, address); }
   // Stores `extent` wherever the existing stamp is not higher. Returns the change in allocated bytes.
-  std::int64_t store_extent(CopyId copy, Extent extent) { return store_prefix(copy, extent, SIZE_MAX); }
-  // The same for a prefix of `remainder` that covers about `max_count` extents. Removes that prefix from `remainder`.
-  std::int64_t store_prefix(CopyId copy, Extent& remainder, std::size_t max_count);
+  std::int64_t store_extent(CopyId copy, Extent extent) {
+    std::size_t budget = SIZE_MAX;
+    return store_prefix(copy, extent, budget);
+  }
+  // The same for a prefix of `remainder` that covers about `budget` extents, which must be positive. Removes that
+  // prefix from `remainder`, and subtracts its extents from `budget`.
+  std::int64_t store_prefix(CopyId copy, Extent& remainder, std::size_t& budget);
   // Wherever the index still has the data of `source`, points it to the same offset from `target`, which may be kLost.
   void relocate_extent(CopyId copy, const Extent& source, Position target);
   // Removes the tombstones that intersect `range` and are stamped at or below `horizon`. Subtracts the extents that it

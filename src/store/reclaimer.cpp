@@ -18,6 +18,10 @@ constexpr double kFullLiveFraction = 0.9;
 // The limit rises linearly from spacious to busy as the free space falls from twice this fraction of the capacity to
 // this fraction, and from busy to full as it falls on to zero.
 constexpr double kLowSpaceFraction = 0.25;
+// Any garbage is worth collecting while less than this part of the slack, or this amount, is writable.
+constexpr std::uint64_t kWritableSlackDivisor = 3;
+constexpr std::uint64_t kMaxWritableTarget = 256 * kMiB;
+constexpr double kUrgentLiveFraction = 1 - 1.0 / SegmentUsage::kRankCount;
 constexpr int kCollectorCount = 2;
 // A log write and its flush each wait for whatever is in the disk's queue, so relocation keeps that short unless space
 // is low.
@@ -34,7 +38,7 @@ constexpr std::array<std::pair<Family, KeyKind>, 4> kCopyKeyKinds = {{{Family::e
                                                                       {Family::keys, KeyKind::deleted_key}}};
 
 // Returns the live bytes that the committed extents of `copy` have in each segment.
-Result<std::map<SegmentId, std::uint64_t>> sum_live_bytes(const Database& database, const Layout& layout, CopyId copy) {
+Result<std::vector<StreamRange>> sum_live_bytes(const Database& database, const Layout& layout, CopyId copy) {
   Table table(database, Family::extents);
   std::map<SegmentId, std::uint64_t> sums;
   for (ExtentCursor cursor(table, copy, {}, {~0ULL, kMaxObjectSize}); cursor.is_valid(); cursor.advance()) {
@@ -43,7 +47,10 @@ Result<std::map<SegmentId, std::uint64_t>> sum_live_bytes(const Database& databa
     split_range({extent.position, extent.range.length}, layout.get_segment_payload_size(),
                 [&](StreamRange part) { sums[layout.get_segment(part.position)] += part.length; });
   }
-  return make_result(table.take_status(), std::move(sums));
+  std::vector<StreamRange> ranges;
+  ranges.reserve(sums.size());
+  for (const auto& [segment, size] : sums) ranges.push_back({layout.get_segment_start(segment), size});
+  return make_result(table.take_status(), std::move(ranges));
 }
 
 }  // namespace
@@ -58,11 +65,19 @@ Reclaimer::Reclaimer(Components components, Checkpointer& checkpointer, std::vec
 }
 
 double Reclaimer::get_space_shortage() const {
-  const StoreUsage usage = components_.streams.get_usage();
-  return 1 - usage.free_bytes / (kLowSpaceFraction * usage.capacity_bytes + 1);
+  const Space space = components_.files.get_space();
+  return 1 - space.writable_bytes / (kLowSpaceFraction * space.capacity_bytes + 1);
 }
 
 double Reclaimer::get_max_live_fraction() const {
+  const Space space = components_.files.get_space();
+  // No writer can use the space, and the reserve pays for the checkpoints, so a victim must free a lot.
+  if (space.overwrite_bytes == 0) return kIdleLiveFraction;
+  const std::uint64_t target_bytes = std::min(space.slack_bytes / kWritableSlackDivisor, kMaxWritableTarget);
+  if (space.writable_bytes + components_.files.get_relocated_bytes() < target_bytes ||
+      space.writable_bytes < checkpointer_.get_awaited_bytes()) {
+    return kUrgentLiveFraction;
+  }
   const double shortage = get_space_shortage();
   // Drops come in series when a node is drained, and what one leaves in a segment is likely to be dropped next.
   if (shortage < 0 && checkpointer_.has_recent_drop()) return 0;
@@ -76,9 +91,12 @@ Task<> Reclaimer::run_collector() {
   for (;;) {
     co_await checkpointer_.get_progress_signal().wait();
     const auto is_sealed = [this](SegmentId segment) { return components_.streams.is_sealed(segment); };
-    // Relocation takes space before it frees any, so it must leave the reserve to the log and the next checkpoint.
-    while (components_.files.can_relocate()) {
-      const auto victim = usage.take_victim(get_max_live_fraction(), checkpointer_.get_committed_number(),
+    for (;;) {
+      // Relocation takes space before it frees any.
+      const double affordable_fraction = static_cast<double>(components_.files.get_space().relocation_bytes) /
+                                         static_cast<double>(components_.files.get_layout().segment_size);
+      const auto victim = usage.take_victim(std::min(get_max_live_fraction(), affordable_fraction),
+                                            checkpointer_.get_committed_number(),
                                             get_time() - checkpointer_.get_tick_interval() / 4, is_sealed);
       if (!victim) break;
       const SegmentUsage::Pin pin(usage, {components_.files.get_layout().get_segment_start(*victim), 1});
@@ -119,6 +137,7 @@ Task<Status> Reclaimer::relocate_extents(std::span<const LiveExtent> extents) {
   if (!data && data.error().code == ErrorCode::corrupt) co_return co_await relocate_damaged_extents(extents);
   if (!data) co_return std::unexpected(data.error());
   const SegmentUsage::Pin target = components_.streams.append_bulk({&*data, 1});
+  components_.files.set_relocated_bytes(components_.files.get_relocated_bytes() + size);
   co_await components_.streams.get_bulk().sync();
   get_metric(MetricType::counter, "fhv_store_relocated_bytes_total", "Bytes moved by garbage collection.") += size;
   for (std::size_t index = 0; index < extents.size(); ++index) {
@@ -194,14 +213,13 @@ Task<> Reclaimer::report_recovered_damage(std::vector<DamagedRange> ranges) {
 Task<> Reclaimer::run_copy_deletion() {
   auto& [database, index, catalog, files, streams, worker] = components_;
   const Layout& layout = files.get_layout();
+  SegmentUsage& usage = index.get_segment_usage();
   for (;;) {
     std::vector<std::pair<Family, KeyRange>> ranges;
     while (const auto copy = catalog.find_dropped_copy(checkpointer_.get_committed_number())) {
       const auto sums = require_success(
           co_await worker.run([&database, &layout, copy] { return sum_live_bytes(database, layout, *copy); }));
-      for (const auto& [segment, size] : sums) {
-        index.get_segment_usage().remove_live_data({layout.get_segment_start(segment), size});
-      }
+      usage.queue_removals(sums);
       catalog.forget_dropped_copy(*copy);
       for (const auto& [family, kind] : kCopyKeyKinds) {
         ranges.emplace_back(family, get_key_range(kind, *copy));
@@ -210,6 +228,7 @@ Task<> Reclaimer::run_copy_deletion() {
       checkpointer_.record_copy_deletion();
     }
     const std::uint64_t deleting_number = catalog.get_next_checkpoint_number();
+    for (; usage.has_queued_removals(); co_await sleep_for(0s)) usage.run_removal_step();
     do {
       co_await checkpointer_.get_progress_signal().wait();
     } while (!ranges.empty() && checkpointer_.get_committed_number() < deleting_number);
@@ -241,6 +260,7 @@ Task<> Reclaimer::run_deferred_punches() {
     while (!catalog.has_deferred_punches()) co_await catalog.get_punch_signal().wait();
     require_success(catalog.run_punch_step());
     checkpointer_.record_activity();
+    co_await checkpointer_.wait_for_capacity();
   }
 }
 

@@ -119,7 +119,6 @@ Result<RecoveryResult> recover_store(const Directory& directory, Database& datab
     FHV_TRY_VALUE(return, damaged_ranges, replay_log(directory, catalog, checkpoint->replay_start, log_start));
     result.damaged_ranges = std::move(damaged_ranges);
   }
-  FHV_TRY(return, catalog.complete_all_punches());
   FHV_TRY(return, add_salvage_gaps(lost_addresses, catalog));
   FrameReader reader(directory);
   for (const auto& [volume, copy] : catalog.get_copies()) {

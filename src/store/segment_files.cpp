@@ -1,5 +1,7 @@
 #include "store/segment_files.h"
 
+#include <fcntl.h>
+
 #include "base/log.h"
 
 namespace fhv::store {
@@ -9,19 +11,16 @@ constexpr std::size_t kMaxOpenFiles = 1024;
 constexpr std::size_t kMaxRecycledSegments = 64;
 // Segments are freed in bursts, by checkpoints, so the recycled files must last for several ticks.
 constexpr std::size_t kRecycledTickCount = 8;
-// Covers the next segment of each stream, and the log and relocations that lead to a deletion.
-constexpr std::uint64_t kReservedSegments = 4;
-constexpr std::uint64_t kReservedIndexBytes = 4 * kMiB;
-// The reserve file grows with the content, up to what a full checkpoint needs.
-constexpr std::uint64_t kMinReserveFileSize = 4 * kMiB;
-constexpr std::uint64_t kMaxReserveFileSize = 128 * kMiB;
+// The reserve is released in steps of at least this size.
+constexpr std::uint64_t kReleaseStepSize = 256 * kKiB;
+// What the file system's own structures may need for an allocation.
+constexpr std::uint64_t kAllocationOverhead = 32 * kKiB;
 constexpr int kDeletionPauseFactor = 15;
 constexpr Duration kMaxDeletionPause = 25ms;
 constexpr std::uint64_t kDeletionStepSize = 4 * kMiB;
 constexpr Duration kSampleInterval = 100ms;
-constexpr Duration kSpaceRecoveryInterval = 1s;
-
-std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) { return left - std::min(left, right); }
+constexpr Duration kSpaceRetryInterval = 200ms;
+constexpr Duration kErrorLogInterval = 10s;
 
 }  // namespace
 
@@ -39,6 +38,7 @@ Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
 
 Task<SegmentFile> SegmentFiles::create_segment(SegmentId segment) {
   usage_.add_segment(segment);
+  adopt_segment();
   ++created_count_;
   for (;;) {
     std::optional<SegmentId> recycled;
@@ -50,11 +50,22 @@ Task<SegmentFile> SegmentFiles::create_segment(SegmentId segment) {
       return directory_.create_segment(segment, recycled, should_allocate);
     });
     if (file || file.error().code != ErrorCode::no_space) co_return require_success(std::move(file));
-    co_await recover_space(file.error());
+    const ScopedAmount suspension = reserve_.suspend_growth();
+    co_await release_reserve(file.error(), kReleaseStepSize, get_sample().get_startup_bytes());
   }
 }
 
+void SegmentFiles::remove_segments(const std::vector<SegmentId>& segments) {
+  for (const SegmentId segment : segments) usage_.remove_segment(segment);
+  removed_count_ += segments.size();
+}
+
 void SegmentFiles::retire_segments(const std::vector<SegmentId>& segments) {
+  retired_count_ += segments.size();
+  recycle_segments(segments);
+}
+
+void SegmentFiles::recycle_segments(const std::vector<SegmentId>& segments) {
   for (const SegmentId segment : segments) {
     open_files_.erase(segment);
     (recycled_.size() < max_recycled_count_ && has_spare_space() ? recycled_ : pending_deletions_).push_back(segment);
@@ -67,7 +78,7 @@ void SegmentFiles::trim_recycled_segments(bool is_idle) {
   const std::size_t needed_count = std::max(kRecycledTickCount * created_count_, decayed_count);
   max_recycled_count_ = is_idle ? 0 : std::clamp<std::size_t>(needed_count, 1, kMaxRecycledSegments);
   created_count_ = 0;
-  retire_segments(std::exchange(recycled_, {}));
+  recycle_segments(std::exchange(recycled_, {}));
 }
 
 // On a file system that is mounted with `discard`, freeing blocks occupies the device, and the log waits for that. So
@@ -84,57 +95,118 @@ Task<> SegmentFiles::run_deletions() {
       if (!status) log_message(LogLevel::warning, "cannot free a segment: {}", status.error().message);
       next_sample_time_ = {};
       const Duration pause = std::min(kDeletionPauseFactor * (get_time() - start), kMaxDeletionPause);
+      if (reserve_.get_size() < get_sample().get_base_reserve_size()) co_await restore_reserve();
       if (has_spare_space()) co_await sleep_for(pause);
     }
   }
 }
 
-StoreUsage SegmentFiles::get_usage(std::uint64_t unused_bytes) {
-  const std::uint64_t segment_size = get_layout().segment_size;
-  const std::uint64_t used =
-      subtract_saturating(usage_.get_segment_count() * segment_size, unused_bytes) + index_bytes_;
-  std::uint64_t capacity = used + (recycled_.size() + pending_deletions_.size()) * segment_size + get_available_bytes();
-  if (capacity_bytes_ != 0) capacity = std::min(capacity, capacity_bytes_);
-  return {.capacity_bytes = capacity, .free_bytes = subtract_saturating(capacity, used + get_reserved_bytes())};
+Task<> SegmentFiles::punch_range(StreamRange range) {
+  const FrameIndex first = round_up(range.position, kBlockPayloadSize) / kFramePayloadSize;
+  const FrameIndex end = (range.position + range.length) / kBlockPayloadSize * kBlockPayloadSize / kFramePayloadSize;
+  if (first >= end) co_return;
+  const Status status = co_await worker_.run([this, first, end] {
+    const Layout& layout = get_layout();
+    return directory_.punch_segment(first / layout.get_segment_frame_count(), layout.get_file_offset(first),
+                                    (end - first) * kFrameSize);
+  });
+  if (!status) log_message(LogLevel::warning, "cannot free a part of the log: {}", status.error().message);
 }
 
-bool SegmentFiles::has_spare_space() { return get_available_bytes() > 2 * get_reserved_bytes(); }
-
-bool SegmentFiles::can_relocate() {
-  return get_available_bytes() > 2 * get_layout().segment_size + kReservedIndexBytes / 2;
+void SegmentFiles::add_appended_bytes(std::uint64_t byte_count) {
+  unused_bytes_ -= static_cast<std::int64_t>(byte_count);
+  unwritten_bytes_ += byte_count;
+  written_since_sample_ += byte_count;
 }
 
-Task<> SegmentFiles::recover_space(const Error& error) {
-  if (get_time() < next_recovery_time_) co_await sleep_until(next_recovery_time_);
-  next_recovery_time_ = get_time() + kSpaceRecoveryInterval;
-  log_message(LogLevel::error, "the file system is full; releasing the reserve and retrying: {}", error.message);
-  reserve_file_bytes_ = 0;
+void SegmentFiles::set_buffered_bytes(std::uint64_t byte_count) {
+  buffered_bytes_ = byte_count;
+  const std::uint64_t size = std::bit_floor(2 * (buffered_bytes_ + unwritten_bytes_) / kMiB) * kMiB;
+  if (size <= extra_reserve_size_) return;
+  extra_reserve_size_ = size;
+  reserve_scope_.spawn(restore_reserve());
+}
+
+bool SegmentFiles::has_spare_space() {
+  const SpaceSample sample = get_sample();
+  return get_available_bytes() > 2 * sample.get_working_bytes() + kMinReserveSize;
+}
+
+Task<> SegmentFiles::recover_write_space(Error error, std::shared_ptr<File> file, std::uint64_t offset,
+                                         std::uint64_t length) {
+  const ScopedAmount suspension = reserve_.suspend_growth();
+  length = std::min(std::max(length, kReleaseStepSize), get_layout().segment_size - offset);
+  if (!co_await release_reserve(std::move(error), length + kAllocationOverhead, get_sample().get_startup_bytes())) {
+    co_return;
+  }
+  // If this fails, so does the repeated write, which then releases more.
+  co_await worker_.run([file, offset, length] {
+    return ::fallocate(file->get_descriptor(), 0, static_cast<off_t>(offset), static_cast<off_t>(length));
+  });
+  next_sample_time_ = {};
+}
+
+Task<> SegmentFiles::recover_checkpoint_space(Error error) {
+  co_await release_reserve(std::move(error), reserve_.get_size(), 0);
+}
+
+Task<> SegmentFiles::prepare_checkpoint_space() {
+  next_sample_time_ = {};
+  const std::uint64_t missing_bytes =
+      subtract_saturating(buffered_bytes_ + 2 * kReleaseStepSize, get_available_bytes());
+  if (missing_bytes > 0) co_await reserve_.release(round_up(missing_bytes, kBlockSize), 0);
+}
+
+Task<bool> SegmentFiles::release_reserve(Error error, std::uint64_t byte_count, std::uint64_t min_size) {
+  if (get_time() >= next_error_time_) {
+    next_error_time_ = get_time() + kErrorLogInterval;
+    log_message(LogLevel::error, "the file system is full; retrying with a reserve of {} bytes: {}",
+                reserve_.get_size(), error.message);
+  }
   next_sample_time_ = {};
   trim_recycled_segments(/*is_idle=*/true);
-  std::ignore = co_await worker_.run([this] { return directory_.resize_reserve_file(0); });
+  const bool has_released = co_await reserve_.release(byte_count, round_up(min_size, kBlockSize));
+  next_sample_time_ = {};
+  if (!has_released) co_await sleep_for(kSpaceRetryInterval);
+  co_return has_released;
 }
 
-Task<> SegmentFiles::restore_reserve_file() {
-  const std::uint64_t data_share = std::bit_floor(usage_.get_segment_count() * get_layout().segment_size / 64);
-  const std::uint64_t size = std::clamp(data_share, kMinReserveFileSize, kMaxReserveFileSize);
-  if (size == reserve_file_bytes_ || !has_spare_space()) co_return;
-  reserve_file_bytes_ = size;
-  const Status status = co_await worker_.run([this, size] { return directory_.resize_reserve_file(size); });
-  if (!status) log_message(LogLevel::warning, "cannot reserve disk space: {}", status.error().message);
+Task<> SegmentFiles::restore_reserve(bool is_idle) {
+  const SpaceSample sample = get_sample();
+  const std::uint64_t old_size = reserve_.get_size();
+  // What the reserve gives up on a full file system may never return.
+  const bool may_shrink = is_idle && has_spare_space();
+  if (may_shrink) extra_reserve_size_ = 0;
+  const std::uint64_t size =
+      std::min(sample.get_base_reserve_size() + extra_reserve_size_, sample.get_max_reserve_size() / kMiB * kMiB);
+  if (size == old_size || (size < old_size && !may_shrink)) co_return;
+  co_await reserve_.restore(size);
+  next_sample_time_ = {};
+}
+
+SpaceSample SegmentFiles::get_sample() {
+  const Layout& layout = get_layout();
+  const auto add_trailers = [](std::uint64_t payload_bytes) { return payload_bytes / kFramePayloadSize * kFrameSize; };
+  const std::uint64_t segment_count = usage_.get_segment_count() + removed_count_ - retired_count_;
+  SpaceSample sample{.segment_size = layout.segment_size,
+                     .segment_bytes = add_trailers(segment_count * layout.get_segment_payload_size() - unused_bytes_),
+                     .live_bytes = add_trailers(usage_.get_live_bytes()),
+                     .index_bytes = index_bytes_,
+                     .buffered_bytes = buffered_bytes_,
+                     .relocated_bytes = relocated_bytes_};
+  sample.capacity_bytes = sample.segment_bytes + index_bytes_ + reserve_.get_size() + get_available_bytes() +
+                          (recycled_.size() + pending_deletions_.size()) * layout.segment_size;
+  if (capacity_bytes_ != 0) sample.capacity_bytes = std::min(sample.capacity_bytes, capacity_bytes_);
+  return sample;
 }
 
 std::uint64_t SegmentFiles::get_available_bytes() {
   if (const Instant now = get_time(); now >= next_sample_time_) {
     next_sample_time_ = now + kSampleInterval;
     sampled_available_bytes_ = directory_.get_available_bytes();
-    written_since_sample_ = 0;
+    written_since_sample_ = unwritten_bytes_;
   }
   return subtract_saturating(sampled_available_bytes_, written_since_sample_);
-}
-
-// A compaction writes its output before it deletes its input, which is at most a few hundred MiB.
-std::uint64_t SegmentFiles::get_reserved_bytes() const {
-  return kReservedSegments * get_layout().segment_size + kReservedIndexBytes + std::min(index_bytes_, kGiB);
 }
 
 }  // namespace fhv::store

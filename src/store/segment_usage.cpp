@@ -3,12 +3,6 @@
 #include "base/log.h"
 
 namespace fhv::store {
-namespace {
-
-// The ranking is coarse, so that few overwrites reorder it.
-constexpr std::uint64_t kRankCount = 32;
-
-}  // namespace
 
 void SegmentUsage::load(std::uint64_t checkpoint_number) {
   next_checkpoint_ = checkpoint_number + 1;
@@ -16,16 +10,14 @@ void SegmentUsage::load(std::uint64_t checkpoint_number) {
     const SegmentId segment = get_key_number(cursor.get_key(), 0);
     const std::uint64_t live_bytes = load_number(cursor.get_value());
     entries_[segment].live_bytes = live_bytes;
+    live_bytes_ += live_bytes;
     ranking_.emplace(get_rank(live_bytes), segment);
   }
 }
 
 void SegmentUsage::save(std::uint64_t checkpoint_number) {
-  for (const SegmentId segment : std::exchange(dirty_segments_, {})) {
-    Entry& entry = entries_.at(segment);
-    entry.is_dirty = false;
-    table_.put_value(IndexKey(KeyKind::segment_usage, {segment}), view_object(entry.live_bytes));
-  }
+  FHV_CHECK(!has_queued_removals());
+  while (!dirty_segments_.empty()) save_step();
   for (auto& [segment, summary] : std::exchange(unsaved_summaries_, {})) {
     table_.put_value(IndexKey(KeyKind::segment_summary, {segment, checkpoint_number}),
                      std::move(summary).finish_contiguous().view());
@@ -33,10 +25,19 @@ void SegmentUsage::save(std::uint64_t checkpoint_number) {
   next_checkpoint_ = checkpoint_number + 1;
 }
 
+void SegmentUsage::save_step() {
+  for (std::size_t count = 0; count < kSegmentsPerStep && !dirty_segments_.empty(); ++count) {
+    if (const auto found = entries_.find(dirty_segments_.back()); found != entries_.end()) {
+      found->second.is_dirty = false;
+      table_.put_value(IndexKey(KeyKind::segment_usage, {found->first}), view_object(found->second.live_bytes));
+    }
+    dirty_segments_.pop_back();
+  }
+}
+
 void SegmentUsage::remove_segment(SegmentId segment) {
   entries_.erase(segment);
   ranking_.erase({0, segment});
-  std::erase(dirty_segments_, segment);
   unsaved_summaries_.erase(segment);
   table_.delete_key(IndexKey(KeyKind::segment_usage, {segment}));
   std::vector<std::string> summary_keys;
@@ -76,10 +77,21 @@ void SegmentUsage::remove_live_data(StreamRange range) {
   });
 }
 
+void SegmentUsage::queue_removals(const std::vector<StreamRange>& ranges) {
+  queued_removals_.insert(queued_removals_.end(), ranges.begin(), ranges.end());
+}
+
+void SegmentUsage::run_removal_step() {
+  for (std::size_t count = 0; count < kSegmentsPerStep && has_queued_removals(); ++count) {
+    remove_live_data(queued_removals_.back());
+    queued_removals_.pop_back();
+  }
+}
+
 std::vector<SegmentId> SegmentUsage::find_unreferenced(const SealedPredicate& is_sealed) const {
   std::vector<SegmentId> segments;
   for (const auto& [rank, segment] : ranking_) {
-    if (rank > 0) break;
+    if (rank > 0 || segments.size() == kSegmentsPerStep) break;
     if (entries_.at(segment).pin_count == 0 && is_sealed(segment)) segments.push_back(segment);
   }
   return segments;
@@ -87,10 +99,10 @@ std::vector<SegmentId> SegmentUsage::find_unreferenced(const SealedPredicate& is
 
 std::optional<SegmentId> SegmentUsage::take_victim(double max_live_fraction, std::uint64_t committed_number,
                                                    Instant max_halved_time, const SealedPredicate& is_sealed) {
-  for (const auto& [rank, segment] : ranking_) {
+  for (const auto& [rank, segment] : std::ranges::subrange(ranking_.lower_bound({1, 0}), ranking_.end())) {
     if (rank > max_live_fraction * kRankCount) break;
     Entry& entry = entries_.at(segment);
-    if (rank == 0 || entry.is_collected || entry.summary_checkpoint > committed_number || !is_sealed(segment)) continue;
+    if (entry.is_collected || entry.summary_checkpoint > committed_number || !is_sealed(segment)) continue;
     if (entry.halved_time > max_halved_time) continue;
     entry.is_collected = true;
     return segment;
@@ -125,6 +137,7 @@ void SegmentUsage::change_pins(StreamRange range, int difference) {
 }
 
 void SegmentUsage::set_live_bytes(SegmentId segment, Entry& entry, std::uint64_t live_bytes) {
+  live_bytes_ += live_bytes - entry.live_bytes;
   const std::uint64_t old_rank = get_rank(std::exchange(entry.live_bytes, live_bytes));
   if (const std::uint64_t rank = get_rank(live_bytes); rank != old_rank) {
     ranking_.erase({old_rank, segment});

@@ -36,22 +36,37 @@ class SegmentUsage {
   // Tells whether nothing more will be appended to a segment.
   using SealedPredicate = std::function<bool(SegmentId)>;
 
+  // Segments are ranked by their live bytes in this many steps. It is coarse, so that few overwrites reorder them.
+  static constexpr std::uint64_t kRankCount = 32;
+  // Bounds the segments of one step on the event loop.
+  static constexpr std::size_t kSegmentsPerStep = 256;
+
   SegmentUsage(const Layout& layout, Table& table) : layout_(layout), table_(table) {}
 
   void load(std::uint64_t checkpoint_number);
-  // Writes the changes since the last call to the table, as part of checkpoint `checkpoint_number`.
+  // Writes the changes since the last call to the table, as part of checkpoint `checkpoint_number`. Precondition:
+  // !has_queued_removals().
   void save(std::uint64_t checkpoint_number);
+  // Does one step of that in advance.
+  void save_step();
+  std::size_t get_unsaved_count() const { return dirty_segments_.size(); }
 
   void add_segment(SegmentId segment) { get_entry(segment); }
   void remove_segment(SegmentId segment);
   std::uint64_t get_segment_count() const { return entries_.size(); }
+  std::uint64_t get_live_bytes() const { return live_bytes_; }
   // Returns the lowest id from `first` on that is above every known segment below `limit`.
   SegmentId find_unused_id(SegmentId first, SegmentId limit) const;
 
   // The data of `owner` is stored from `position` on.
   void add_live_data(Position position, SummaryEntry owner);
   void remove_live_data(StreamRange range);
+  // Defers remove_live_data for each of `ranges`.
+  void queue_removals(const std::vector<StreamRange>& ranges);
+  bool has_queued_removals() const { return !queued_removals_.empty(); }
+  void run_removal_step();
 
+  // Returns at most kSegmentsPerStep of them.
   std::vector<SegmentId> find_unreferenced(const SealedPredicate& is_sealed) const;
   // Returns the sealed segment with the fewest live bytes, if they are at most `max_live_fraction` of it and checkpoint
   // `committed_number` holds its whole summary. It is not returned again unless it gains live data. A segment that fell
@@ -82,7 +97,9 @@ class SegmentUsage {
   Table& table_;
   std::unordered_map<SegmentId, Entry> entries_;
   std::set<std::pair<std::uint64_t, SegmentId>> ranking_;  // By get_rank.
-  std::vector<SegmentId> dirty_segments_;
+  std::uint64_t live_bytes_ = 0;
+  std::vector<SegmentId> dirty_segments_;  // It may name removed segments.
+  std::vector<StreamRange> queued_removals_;
   std::map<SegmentId, Encoder> unsaved_summaries_;
   std::uint64_t next_checkpoint_ = 0;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <limits>
@@ -108,8 +109,14 @@ struct ExtentRange {
 
 struct StoreUsage {
   std::uint64_t capacity_bytes = 0;
-  std::uint64_t free_bytes = 0;  // What new content may use. It excludes the reserve for metadata and deletions.
-  Duration sync_stall{};         // The age of the oldest sync that has not completed.
+  // How much the live content may still grow. It does not depend on the garbage, and leaves room for overwrites.
+  std::uint64_t free_bytes = 0;
+  Duration sync_stall{};  // The age of the oldest sync that has not completed, or of a write that has no room.
+  // The largest write that fits once the garbage is collected, if that is more than free_bytes.
+  std::uint64_t overwrite_bytes = 0;
+  bool is_reserve_exhausted = false;  // Not even a deletion within a volume fits. Metadata and drops still do.
+
+  std::uint64_t get_write_limit() const { return std::max(free_bytes, overwrite_bytes); }
 };
 
 // One node's durable state. Not thread-safe.
@@ -127,6 +134,10 @@ class Store {
   // The same, and a start then needs no log record for those modifications. A clean stop ends with it.
   virtual Future<Done> take_checkpoint() { return sync(); }
   virtual StoreUsage get_usage() = 0;
+  // Paces the volumes' writes by the rate of garbage collection. Returns zero if `byte_count` bytes may be appended
+  // now, and charges them to `volume`; otherwise the delay before the next attempt. A write above StoreUsage's write
+  // limit takes the reserve or waits indefinitely, so a caller that can refuse it must do that instead.
+  virtual Duration admit_write(VolumeId /*volume*/, std::uint64_t /*byte_count*/) { return {}; }
   // `observer` is called with content that fails its checksum in the background, where no caller gets the error. It
   // must not modify the store. An empty function removes it.
   using DamageObserver = std::function<void(VolumeId, ExtentRange)>;

@@ -68,16 +68,11 @@ StreamWriter::StreamWriter(SegmentFiles& files, Options options, const StreamWri
       submitted_end_(end_ / kFramePayloadSize),
       durable_end_(submitted_end_) {
   if (options_.first_file) {
+    files_.adopt_segment();
     segments_[options_.first_segment] =
         std::make_shared<OpenSegment>(OpenSegment{{std::move(options_.first_file)}, Future<Done>::make_ready({})});
   }
   scope_.spawn(run_flusher());
-}
-
-std::uint64_t StreamWriter::get_unused_bytes() const {
-  if (segments_.empty()) return 0;
-  const Position limit = layout_.get_segment_start(segments_.rbegin()->first + 1);
-  return (limit - std::min(limit, end_)) / kFramePayloadSize * kFrameSize;
 }
 
 char* StreamWriter::get_frame(FrameIndex frame) {
@@ -109,7 +104,7 @@ void StreamWriter::append(std::string_view data) {
     if (offset + part.length == kFramePayloadSize) finish_frame(part.position / kFramePayloadSize);
   });
   end_ += data.size();
-  files_.add_written_bytes(data.size());
+  files_.add_appended_bytes(data.size());
   if (get_unsubmitted_size() >= kLargeBatchSize) state_changed_.notify_all();
 }
 
@@ -203,7 +198,7 @@ Task<> StreamWriter::write_frames(FrameIndex first, ByteChain chain) {
     // Only a lack of space is retried, and with the whole data, so that no lost page counts as written.
     const Error error = file.describe_failure(result < 0 ? static_cast<int>(-result) : ENOSPC, "write").error();
     if (error.code != ErrorCode::no_space) terminate_process(error);
-    co_await files_.recover_space(error);
+    co_await files_.recover_write_space(error, segment->file.file, layout_.get_file_offset(first), size);
   }
 }
 
@@ -213,6 +208,7 @@ void StreamWriter::complete_writes() {
       if (free_buffers_.size() < kMaxFreeBuffers) free_buffers_.push_back(std::move(buffers_.front()));
       buffers_.pop_front();
     }
+    files_.add_durable_bytes((writes_.front().end - durable_end_) * kFramePayloadSize);
     durable_end_ = writes_.front().end;
   }
   for (; !syncs_.empty() && syncs_.front().end <= get_durable_end(); syncs_.pop_front()) {

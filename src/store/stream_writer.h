@@ -22,8 +22,6 @@ class StreamWriter {
 
   Position get_end() const { return end_; }
   Position get_durable_end() const { return durable_end_ * kFramePayloadSize; }
-  // The bytes of created segments that follow the end.
-  std::uint64_t get_unused_bytes() const;
   Duration get_sync_stall() const { return syncs_.empty() ? Duration() : get_time() - syncs_.front().start_time; }
 
   // Copies `data`. No write starts until sync is called or a large batch has accumulated.

@@ -40,12 +40,6 @@ std::span<const ReadPiece> select_read(std::span<const ReadPiece> pieces, const 
 
 }  // namespace
 
-StoreUsage Streams::get_usage() {
-  StoreUsage usage = files_.get_usage(log_.get_unused_bytes() + bulk_.get_unused_bytes());
-  usage.sync_stall = log_.get_sync_stall();
-  return usage;
-}
-
 bool Streams::is_sealed(SegmentId segment) const {
   const StreamWriter& writer = segment < kFirstBulkSegment ? log_ : bulk_;
   return segment < files_.get_layout().get_segment(writer.get_durable_end());

@@ -29,7 +29,6 @@ class Streams {
 
   LogWriter& get_log() { return log_; }
   StreamWriter& get_bulk() { return bulk_; }
-  StoreUsage get_usage();
   // Whether `segment` is durable and will not be appended to.
   bool is_sealed(SegmentId segment) const;
 

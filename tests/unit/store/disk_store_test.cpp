@@ -102,6 +102,7 @@ TEST_F(DiskStoreTest, PunchesAFragmentedSparseDisk) {
   const auto extents = store_->list_extents(kVolume, {0, 0, kMaxObjectSize}, kCount).value();
   ASSERT_EQ(extents.size(), 2U);
   EXPECT_EQ(extents[1].offset, (kCount - 1) * kStride + 5);
+  ASSERT_TRUE(wait_until([&] { return !store_->get_copy(kVolume).is_punching; }));
   EXPECT_EQ(store_->get_copy(kVolume).allocated_bytes, 10U);
 }
 
@@ -199,7 +200,8 @@ TEST_F(DiskStoreTest, SustainsOverwritesOfMoreThanHalfItsCapacity) {
   constexpr std::uint64_t kBlockSize = 16 * kKiB, kBlockCount = 13 * kMiB / kBlockSize;
   std::vector<Bytes> blocks(kBlockCount);
   for (std::uint64_t count = 0; count < 4 * kBlockCount; ++count) {
-    ASSERT_TRUE(wait_until([&] { return store_->get_usage().free_bytes >= kBlockSize; }));
+    ASSERT_GE(store_->get_usage().get_write_limit(), kBlockSize);
+    ASSERT_TRUE(wait_until([&] { return store_->admit_write(kVolume, kBlockSize) == Duration(); }));
     const std::uint64_t index = count < kBlockCount ? count : random_() % kBlockCount;
     commit({make_write(index * kBlockSize, blocks[index] = make_random_bytes(kBlockSize))});
     if (count % 16 == 0) sync_store();
