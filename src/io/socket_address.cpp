@@ -1,34 +1,34 @@
 #include "io/socket_address.h"
 
 #include <arpa/inet.h>
-#include <netdb.h>
 #include <sys/un.h>
 
 #include <array>
 #include <charconv>
-#include <cstring>
+#include <thread>
 
-#include "io/event_loop.h"
+#include "io/host_cache.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::string_view kUnixPrefix = "unix:";
+constexpr Duration kLookupPollInterval = 2ms;
 constexpr std::size_t kMaxPathLength = sizeof(sockaddr_un::sun_path) - 1;
 
 struct HostAndPort {
   std::string host;
-  std::string port;
+  std::uint16_t port = 0;
 };
 
 Result<HostAndPort> split_address(const std::string& address) {
   const std::size_t colon = address.rfind(':');
-  HostAndPort parts{address.substr(0, colon), colon == std::string::npos ? "" : address.substr(colon + 1)};
+  HostAndPort parts{address.substr(0, colon)};
+  const std::string port = colon == std::string::npos ? "" : address.substr(colon + 1);
   const bool has_brackets = parts.host.starts_with('[') && parts.host.ends_with(']');
   if (has_brackets) parts.host = parts.host.substr(1, parts.host.size() - 2);
-  std::uint16_t port = 0;
-  const char* port_end = parts.port.data() + parts.port.size();
-  const auto [parsed_end, error] = std::from_chars(parts.port.data(), port_end, port);
+  const char* port_end = port.data() + port.size();
+  const auto [parsed_end, error] = std::from_chars(port.data(), port_end, parts.port);
   if (parts.host.empty() || parts.host.find_first_of(has_brackets ? " /" : " /:") != std::string::npos ||
       error != std::errc{} || parsed_end != port_end) {
     return make_error(ErrorCode::invalid_argument,
@@ -44,6 +44,20 @@ SocketAddress make_unix_address(std::string_view path) {
   path.copy(unix_address.sun_path, kMaxPathLength);
   address.length = sizeof unix_address;
   return address;
+}
+
+// Returns nullopt while the first lookup of the host is in progress.
+std::optional<HostAddresses> poll_address(const std::string& address, bool allows_lookup) {
+  if (Status status = validate_address(address); !status) return std::unexpected(std::move(status.error()));
+  if (address.starts_with(kUnixPrefix)) return std::vector{make_unix_address(address.substr(kUnixPrefix.size()))};
+  const HostAndPort parts = *split_address(address);
+  std::optional<HostAddresses> resolved = parse_numeric_host(parts.host);
+  if (!*resolved && allows_lookup) resolved = find_cached_host(parts.host);
+  if (!resolved || !*resolved) return resolved;
+  // The port has the same offset in IPv6.
+  for (SocketAddress& element : **resolved)
+    reinterpret_cast<sockaddr_in&>(element.storage).sin_port = htons(parts.port);
+  return resolved;
 }
 
 }  // namespace
@@ -84,29 +98,26 @@ Status validate_address(const std::string& address) {
 }
 
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address, bool allows_lookup) {
-  if (Status status = validate_address(address); !status) return std::unexpected(std::move(status.error()));
-  if (address.starts_with(kUnixPrefix)) return std::vector{make_unix_address(address.substr(kUnixPrefix.size()))};
-  const HostAndPort parts = *split_address(address);
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV | (allows_lookup ? 0 : AI_NUMERICHOST), .ai_socktype = SOCK_STREAM};
-  addrinfo* entries = nullptr;
-  if (const int error = ::getaddrinfo(parts.host.c_str(), parts.port.c_str(), &hints, &entries); error != 0) {
-    return make_error(ErrorCode::invalid_argument, "cannot resolve host '{}': {}", parts.host, ::gai_strerror(error));
+  while (true) {
+    if (std::optional<HostAddresses> resolved = poll_address(address, allows_lookup)) return std::move(*resolved);
+    std::this_thread::sleep_for(kLookupPollInterval);
   }
-  std::vector<SocketAddress> addresses;
-  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
-    std::memcpy(&addresses.emplace_back().storage, entry->ai_addr, entry->ai_addrlen);
-    addresses.back().length = entry->ai_addrlen;
-  }
-  ::freeaddrinfo(entries);
-  return addresses;
 }
 
 Task<Result<std::vector<SocketAddress>>> look_up_address(std::string address) {
-  const auto resolved = std::make_shared<Result<std::vector<SocketAddress>>>(resolve_address(address, false));
-  if (!*resolved) {
-    co_await EventLoop::get_current().run_blocking([resolved, address] { *resolved = resolve_address(address, true); });
+  while (true) {
+    if (std::optional<HostAddresses> resolved = poll_address(address, true)) co_return std::move(*resolved);
+    co_await sleep_for(kLookupPollInterval);
   }
-  co_return std::move(*resolved);
+}
+
+void prefetch_addresses(std::vector<std::string> addresses, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    std::erase_if(addresses, [](const std::string& address) { return poll_address(address, true).has_value(); });
+    if (addresses.empty() || std::chrono::steady_clock::now() >= deadline) return;
+    std::this_thread::sleep_for(kLookupPollInterval);
+  }
 }
 
 }  // namespace fhv

@@ -27,9 +27,12 @@ struct SocketAddress {
 
 // Checks the syntax HOST:PORT, [IPV6]:PORT or unix:PATH.
 Status validate_address(const std::string& address);
-// Returns at least one address. With `allows_lookup` it may block on DNS; without, a host name fails.
+// Returns at least one address. With `allows_lookup` it blocks on the host's first DNS lookup; without, a host name
+// fails.
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address, bool allows_lookup);
-// The same on the current EventLoop, with any DNS query on a worker thread.
+// The same without blocking the thread.
 Task<Result<std::vector<SocketAddress>>> look_up_address(std::string address);
+// Starts the lookups of the hosts of `addresses` in parallel, and blocks for at most `timeout` until each has a result.
+void prefetch_addresses(std::vector<std::string> addresses, Duration timeout);
 
 }  // namespace fhv
