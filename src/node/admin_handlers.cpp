@@ -10,6 +10,7 @@
 #include "node/owner_role.h"
 #include "node/proposer.h"
 #include "replication/verify.h"
+#include "rpc/node_directory.h"
 
 namespace fhv {
 namespace {
@@ -210,6 +211,7 @@ Task<Result<ClusterFileDigests>> handle_get_file_digests(HandlerContext& context
 }  // namespace
 
 void add_admin_handlers(Dispatcher& dispatcher, HandlerContext& context) {
+  add_directory_handler(dispatcher, context.node.transport);
   add_administrator_handler<GetNodeRequest>(dispatcher, context, handle_get_node);
   add_administrator_handler<SetIntentRequest>(dispatcher, context, handle_set_intent);
   add_administrator_handler<ScanRequest>(dispatcher, context, handle_scan);

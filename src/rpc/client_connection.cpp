@@ -42,8 +42,9 @@ Task<Result<std::unique_ptr<Stream>>> connect_with_retries(std::string address) 
 
 }  // namespace
 
-ClientConnection::ClientConnection(NodeEntry node, const ClusterFiles& files, const ClientConnection* predecessor)
-    : node_(std::move(node)), files_(files), first_use_time_(get_time()) {
+ClientConnection::ClientConnection(std::string node_name, NodeDirectory::Lookup lookup, const ClusterFiles& files,
+                                   const ClientConnection* predecessor)
+    : node_{.name = std::move(node_name)}, lookup_(std::move(lookup)), files_(files), first_use_time_(get_time()) {
   if (predecessor != nullptr && first_use_time_ < predecessor->last_use_time_ + kMaxIdleTimeout) {
     first_use_time_ = predecessor->first_use_time_;
   }
@@ -92,6 +93,10 @@ Task<> ClientConnection::run_connection() { fail_calls(co_await exchange_frames(
 Task<Error> ClientConnection::exchange_frames() {
   setup_deadline_ = get_time() + kConnectTimeout;
   timer_.set_deadline(std::min(timer_.get_deadline(), setup_deadline_));
+  co_await lookup_.wait_until(Instant::max());
+  if (!lookup_.get_value())
+    co_return Error{ErrorCode::unreachable, fmt::format("'{}' is not listed in {}", node_.name, kInventoryFileName)};
+  node_ = *lookup_.get_value();
   const Result<std::unique_ptr<Stream>> socket = co_await connect_with_retries(node_.address);
   if (!socket) co_return socket.error();
   set_tcp_timeouts(**socket);

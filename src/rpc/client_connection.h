@@ -4,6 +4,7 @@
 
 #include "rpc/frame.h"
 #include "rpc/handshake.h"
+#include "rpc/node_directory.h"
 
 namespace fhv {
 
@@ -11,8 +12,9 @@ namespace fhv {
 class ClientConnection {
  public:
   // `files` must outlive the connection. It connects at its first use. `predecessor` is the closed connection that it
-  // replaces, or nullptr.
-  ClientConnection(NodeEntry node, const ClusterFiles& files, const ClientConnection* predecessor);
+  // replaces, or nullptr. `lookup` yields the node's address.
+  ClientConnection(std::string node_name, NodeDirectory::Lookup lookup, const ClusterFiles& files,
+                   const ClientConnection* predecessor);
   ~ClientConnection();
 
   // Connects unless that has begun, and restarts the idle timeout. The result is ready once the set-up has ended.
@@ -23,6 +25,7 @@ class ClientConnection {
   void close_connection(const std::string& reason);
 
   bool is_closed() const { return is_closed_; }
+  // Empty until the lookup has ended.
   const std::string& get_address() const { return node_.address; }
 
  private:
@@ -45,6 +48,7 @@ class ClientConnection {
   void fail_calls(const Error& cause);
 
   NodeEntry node_;
+  NodeDirectory::Lookup lookup_;
   const ClusterFiles& files_;
   bool is_started_ = false;
   bool is_closed_ = false;

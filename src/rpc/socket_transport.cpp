@@ -7,10 +7,17 @@ namespace fhv {
 namespace {
 
 constexpr std::size_t kChannelCount = std::to_underlying(Channel::bulk) + 1;
+// The nodes that are asked for an unlisted one, besides those to which a connection is open.
+constexpr std::size_t kRandomInformantCount = 16;
+// Longer than the resolver's default of two attempts of 5 s.
+constexpr Duration kInitialLookupTimeout = 12s;
 
 class SocketTransport final : public Transport {
  public:
-  explicit SocketTransport(ClusterFiles files) : files_(std::move(files)) {}
+  explicit SocketTransport(ClusterFiles files) : files_(std::move(files)) {
+    // Otherwise the first calls would take a slow name server for silent nodes.
+    prefetch_hosts(kInitialLookupTimeout);
+  }
 
   Future<Result<Bytes>> start_call(const std::string& node_name, std::uint16_t method, ByteChain body,
                                    CallOptions options) override {
@@ -19,20 +26,22 @@ class SocketTransport final : public Transport {
           ErrorCode::invalid_argument, "request of {} bytes exceeds the limit of {}", size, kMaxFrameBodySize));
     }
     const Instant now = get_time();
-    if (files_.refresh_files_if_due(now)) close_outdated_connections();
-    ClientConnection* connection = open_connection(node_name, options.channel);
-    if (connection != nullptr) return connection->start_call(method, std::move(body), now, options);
-    return Future<Result<Bytes>>::make_ready(
-        make_error(ErrorCode::unreachable, "node '{}' is not listed in {}", node_name, kInventoryFileName));
+    if (files_.refresh_files_if_due(now)) handle_changed_files();
+    return open_connection(node_name, options.channel).start_call(method, std::move(body), now, options);
   }
 
   Future<Done> open_channel(const std::string& node_name, Channel channel) override {
-    ClientConnection* connection = open_connection(node_name, channel);
-    return connection != nullptr ? connection->start_use(get_time()) : Future<Done>::make_ready({});
+    return open_connection(node_name, channel).start_use(get_time());
   }
 
   void send_echo_request(const std::string& node_name, const Future<Done>& answered) override {
-    if (const NodeEntry* node = files_.find_node(node_name)) echo_client_.send_request(node->address, answered);
+    const NodeDirectory::Lookup lookup = look_up_node(node_name);
+    if (lookup.is_ready() && lookup.get_value()) echo_client_.send_request(lookup.get_value()->address, answered);
+  }
+
+  NodeDirectory::Lookup look_up_node(const std::string& node_name) override {
+    const NodeEntry* node = files_.find_node(node_name);
+    return node != nullptr ? NodeDirectory::Lookup::make_ready(*node) : directory_.look_up_node(node_name);
   }
 
   void disconnect(const std::string& node_name) override {
@@ -47,35 +56,55 @@ class SocketTransport final : public Transport {
   Traffic get_foreground_traffic() override { return get_thread_foreground_traffic(); }
 
   std::vector<NodeEntry> list_nodes() override {
-    if (files_.refresh_files()) close_outdated_connections();
+    if (files_.refresh_files()) handle_changed_files();
     return files_.get_inventory().nodes;
   }
 
   ClusterFileDigests compute_file_digests() override {
-    if (files_.refresh_files()) close_outdated_connections();
+    if (files_.refresh_files()) handle_changed_files();
     return files_.compute_digests();
   }
 
  private:
-  // Returns nullptr if the inventory has no such node.
-  ClientConnection* open_connection(const std::string& node_name, Channel channel) {
+  ClientConnection& open_connection(const std::string& node_name, Channel channel) {
     if (const auto entry = connections_.find(node_name); entry != connections_.end()) {
       const auto& connection = entry->second.at(std::to_underlying(channel));
-      if (connection && !connection->is_closed()) return connection.get();
+      if (connection && !connection->is_closed()) return *connection;
     }
-    if (files_.refresh_files()) close_outdated_connections();
-    const NodeEntry* node = files_.find_node(node_name);
-    if (node == nullptr) return nullptr;
+    if (files_.refresh_files()) handle_changed_files();
+    NodeDirectory::Lookup lookup = look_up_node(node_name);
     auto& connection = connections_[node_name].at(std::to_underlying(channel));
-    connection = std::make_unique<ClientConnection>(*node, files_, connection.get());
-    return connection.get();
+    connection = std::make_unique<ClientConnection>(node_name, std::move(lookup), files_, connection.get());
+    return *connection;
   }
 
-  void close_outdated_connections() {
+  std::vector<std::string> list_informants() const {
+    const std::vector<NodeEntry>& nodes = files_.get_inventory().nodes;
+    const auto is_open = [](const auto& connection) { return connection && !connection->is_closed(); };
+    const std::size_t first_index = draw_random();
+    std::vector<std::string> names;
+    for (std::size_t offset = 0; offset < nodes.size(); ++offset) {
+      const std::string& name = nodes[(first_index + offset) % nodes.size()].name;
+      const auto entry = connections_.find(name);
+      const bool is_connected = entry != connections_.end() && std::ranges::any_of(entry->second, is_open);
+      if (is_connected || offset < kRandomInformantCount) names.push_back(name);
+    }
+    return names;
+  }
+
+  void prefetch_hosts(Duration timeout) const {
+    std::vector<std::string> addresses;
+    for (const NodeEntry& node : files_.get_inventory().nodes) addresses.push_back(node.address);
+    prefetch_addresses(std::move(addresses), timeout);
+  }
+
+  // A node that is no longer listed keeps its connections, since other inventories may still have it.
+  void handle_changed_files() {
+    prefetch_hosts(0s);
     for (const auto& [node_name, channels] : connections_) {
       const NodeEntry* node = files_.find_node(node_name);
       for (const auto& connection : channels) {
-        if (connection && (node == nullptr || node->address != connection->get_address())) {
+        if (connection && node != nullptr && node->address != connection->get_address()) {
           connection->close_connection("its entry in the inventory changed");
         }
       }
@@ -85,6 +114,7 @@ class SocketTransport final : public Transport {
   ClusterFiles files_;
   EchoClient echo_client_{files_};
   std::unordered_map<std::string, std::array<std::unique_ptr<ClientConnection>, kChannelCount>> connections_;
+  NodeDirectory directory_{*this, [this] { return list_informants(); }};
 };
 
 }  // namespace

@@ -1,0 +1,47 @@
+#pragma once
+
+// Copies of cluster.toml reach the machines at different times. A process that is sent to a node which its own copy
+// lacks asks other nodes for that entry.
+
+#include <map>
+
+#include "rpc/transport.h"
+
+namespace fhv {
+
+// Answered from the receiver's own file only, so an entry is forgotten once no file has it. Fails with `not_found`.
+struct FindNodeRequest {
+  static constexpr std::uint16_t kMethod = 0x8000;  // Apart from the numbers of protocol/methods.h.
+  using Reply = NodeEntry;
+  std::string name;
+};
+
+// Serves FindNodeRequest to every credential. `transport` must outlive `dispatcher`.
+void add_directory_handler(Dispatcher& dispatcher, Transport& transport);
+
+// Caches the entries that other nodes have supplied. `transport` must outlive it.
+class NodeDirectory {
+ public:
+  using Lookup = Future<std::optional<NodeEntry>>;
+  // `list_informants` returns the names of the nodes to ask.
+  NodeDirectory(Transport& transport, std::function<std::vector<std::string>()> list_informants)
+      : transport_(transport), list_informants_(std::move(list_informants)) {}
+
+  // Callers share the result, so they read it with get_value instead of moving it out.
+  Lookup look_up_node(const std::string& name);
+
+ private:
+  struct CachedLookup {
+    Lookup lookup;
+    Instant expiry_time = Instant::min();
+  };
+
+  Task<> run_lookup(std::string name);
+
+  Transport& transport_;
+  std::function<std::vector<std::string>()> list_informants_;
+  std::map<std::string, CachedLookup> lookups_;
+  TaskScope scope_;
+};
+
+}  // namespace fhv

@@ -1,0 +1,96 @@
+"""Outdated copies of cluster.toml, and a slow name server."""
+
+import re
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+from fault_suite.machines import start_orchestrator
+from fault_suite.pinned_volumes import BUSY_NAMES, get_highest_generation, list_members, run_pinned_volumes
+from harness import wait_until
+
+# An orchestrator scans and acts several times in this period.
+OBSERVATION_SECONDS = 8
+
+
+def write_stale_inventory(cluster, directory, missing_name):
+    tables = (cluster.directory / "cluster.toml").read_text().split("[[node]]")
+    (directory / "cluster.toml").write_text(
+        "[[node]]".join(table for table in tables if f'name = "{missing_name}"' not in table))
+
+
+def create_stale_directory(cluster, missing_name):
+    directory = cluster.root / "stale"
+    directory.mkdir()
+    shutil.copy(cluster.directory / "credential.toml", directory)
+    write_stale_inventory(cluster, directory, missing_name)
+    return directory
+
+
+def test_tenant_follows_a_drain_to_a_node_that_its_inventory_lacks(cluster):
+    directory = cluster.root / "tenant"
+    volume_options = [word for name in ("busy-0", "busy-1", "idle-0", "idle-1") for word in ("--volume", name)]
+    cluster.run("credential", "create", "tenant", *volume_options, "--output", directory)
+    write_stale_inventory(cluster, directory, "n3")
+    with run_pinned_volumes(cluster, "--cluster", directory) as writers:
+        cluster.run("move", BUSY_NAMES[0], "--to", "n3")
+        cluster.run("drain", "--node", "n0")
+        for writer in writers:
+            writer.wait_for_progress()
+    assert any("cluster.toml lacks node 'n3'" in path.read_text() for path in cluster.log_directory.glob("nbd-*.log"))
+
+
+def test_orchestrators_with_different_inventories_change_nothing(create_cluster):
+    cluster = create_cluster(4, racks=3)
+    with run_pinned_volumes(cluster):
+        directory = create_stale_directory(cluster, "n2")
+        start_orchestrator(cluster, "--grace", "2s")
+        start_orchestrator(cluster, "--grace", "2s", "--cluster", directory)
+        time.sleep(OBSERVATION_SECONDS)
+        assert get_highest_generation(cluster) == 1
+
+
+def test_drain_with_a_stale_inventory_sees_the_unlisted_member(cluster):
+    with run_pinned_volumes(cluster):
+        directory = create_stale_directory(cluster, "n1")
+        assert {volume["state"] for volume in cluster.run_json("scan", "--cluster", directory)["volumes"]} == {
+            "attached"}
+        cluster.run("drain", "--node", "n0", "--cluster", directory, timeout=60)
+        assert list_members(cluster) == {"n1", "n2", "n3"}
+
+
+def test_drain_of_a_rack_fails_if_the_inventory_lacks_one_of_its_nodes(create_cluster):
+    cluster = create_cluster(8, racks=4)
+    with run_pinned_volumes(cluster):
+        directory = create_stale_directory(cluster, "n2")
+        result = cluster.run("drain", "--rack", "r2", "--cluster", directory, expected_status=1)
+        assert "its node 'n2' is missing from this cluster.toml" in result.stderr
+
+
+def test_slow_name_server_delays_no_failover_and_stops_no_drain(create_cluster):
+    cluster = create_cluster(5)
+    library = cluster.root / "slow_resolver.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_resolver.c")], check=True)
+    inventory = cluster.directory / "cluster.toml"
+    # The commands that set the test up keep the numeric addresses, since each would wait for its first lookup.
+    fast_environment = cluster.environment
+    slow_directory = create_stale_directory(cluster, "none")
+    (slow_directory / "cluster.toml").write_text(
+        re.sub(r'(name = "(\w+)"\naddress = ")[^:]+', r"\1\2.fhv.invalid", inventory.read_text()))
+    slow_environment = {**fast_environment, "FHV_CLUSTER": str(slow_directory), "LD_PRELOAD": str(library),
+                        "RESOLVED_ADDRESS": cluster.get_process("n0")["address"].partition(":")[0],
+                        "ASAN_OPTIONS": fast_environment.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+    nodes = {}
+    for node in cluster.run_json("cluster", "ps")["nodes"]:
+        cluster.kill(node["name"])
+        with (cluster.log_directory / f"{node['name']}.log").open("ab") as log:
+            nodes[node["name"]] = cluster.spawn("node", "run", "--name", node["name"], "--data-directory",
+                                                node["data_directory"], env=slow_environment, stdout=log, stderr=log)
+    wait_until(lambda: not cluster.scan()["unreachable"], "the start of the nodes")
+    with run_pinned_volumes(cluster) as writers:
+        nodes["n0"].kill()
+        for writer in writers:
+            writer.wait_for_progress()
+        cluster.run("drain", "--node", "n0", env=slow_environment, timeout=60)
+        assert "n0" not in list_members(cluster)
