@@ -12,6 +12,18 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kSilenceTimeout = 10s;
 
+// Returns why the member with `role` cannot substitute for a stopped one, or an empty string.
+std::string_view describe_unavailability(const FleetView& view, const VolumeView& volume, Role role) {
+  const Member& member = get_member(volume.configuration, role);
+  const NodeStatus* status = view.nodes.find_status(member);
+  if (status == nullptr) return "unreachable";
+  if (status->intent.is_in_maintenance) return "in maintenance";
+  if (has_hung_disk(*status)) return "on a hung disk";
+  const bool is_incomplete = is_copy(role) && volume.state != VolumeState::moving &&
+                             std::ranges::count(volume.complete_copies, member.name) == 0;
+  return is_incomplete ? "incomplete" : "";
+}
+
 // Fails if a volume of `node` would lose its majority, or its only complete copy, while the node is stopped.
 Status check_other_members(const FleetView& view, const Member& node) {
   for (const VolumeView* volume : list_live_volumes(view)) {
@@ -20,12 +32,8 @@ Status check_other_members(const FleetView& view, const Member& node) {
     for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
       const Member& member = get_member(configuration, role);
       if (member.id == node.id) continue;
-      const NodeStatus* status = view.nodes.find_status(member);
-      const bool is_incomplete = is_copy(role) && volume->state != VolumeState::moving &&
-                                 std::ranges::count(volume->complete_copies, member.name) == 0;
-      if (status != nullptr && !status->intent.is_in_maintenance && !is_incomplete) continue;
-      const char* condition =
-          status == nullptr ? "unreachable" : (status->intent.is_in_maintenance ? "in maintenance" : "incomplete");
+      const std::string_view condition = describe_unavailability(view, *volume, role);
+      if (condition.empty()) continue;
       return make_refusal(
           ErrorCode::busy, *volume,
           fmt::format("volume '{}' needs node '{}' while its {} {} is {}", configuration.properties.name, node.name,

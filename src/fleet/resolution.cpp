@@ -65,8 +65,10 @@ VolumeState derive_state(const Answers& answers) {
 // Prefers the destination's report, which has the progress.
 std::optional<MoveStatus> select_move(const Configuration& latest, const std::vector<VolumeStatus>& reports) {
   std::optional<MoveStatus> move;
+  bool has_owner_report = false;
   for (const VolumeStatus& report : reports) {
-    if (report.move && report.node.id == latest.owner.id && report.configuration.generation == latest.generation) {
+    if (report.node.id == latest.owner.id && report.configuration.generation == latest.generation) {
+      has_owner_report = true;
       move = report.move;
     }
   }
@@ -74,6 +76,8 @@ std::optional<MoveStatus> select_move(const Configuration& latest, const std::ve
     if (!report.move || report.move->plan.destination_name != report.node.name) continue;
     const bool has_ended =
         is_copy(find_role(latest, report.node.id)) && report.configuration.generation < latest.generation;
+    // A destination that is cut off from the owner does not hear of an abort.
+    if (has_owner_report && !move && report.move->disconnected_ms >= kMoveDisconnectionLimitMs) continue;
     if (!has_ended && (!move || move->plan.id == report.move->plan.id)) return report.move;
   }
   return move;

@@ -32,6 +32,7 @@ void Destination::start() {
 }
 
 void Destination::stop() {
+  disconnection_time_.reset();
   scope_.cancel();
   transfer_scope_.cancel();
   stream_state_ = StreamState::absent;
@@ -120,12 +121,14 @@ std::optional<MoveStatus> Destination::get_move_status() const {
   const MovePhase waiting_phase = job_.is_running ? MovePhase::seeding : MovePhase::queued;
   // The stored bytes include those of an earlier boot and of live writes.
   const std::uint64_t stored_bytes = std::min(volume_.get_copy().allocated_bytes, job_.total_bytes);
-  return MoveStatus{.plan = *plan,
-                    .phase = is_ready() ? MovePhase::ready : waiting_phase,
-                    .copied_bytes = is_ready() ? job_.total_bytes : stored_bytes,
-                    .total_bytes = job_.total_bytes,
-                    .idle_ms = static_cast<std::uint64_t>(get_idle_time() / 1ms),
-                    .last_error = last_error_};
+  return MoveStatus{
+      .plan = *plan,
+      .phase = is_ready() ? MovePhase::ready : waiting_phase,
+      .copied_bytes = is_ready() ? job_.total_bytes : stored_bytes,
+      .total_bytes = job_.total_bytes,
+      .idle_ms = static_cast<std::uint64_t>(get_idle_time() / 1ms),
+      .last_error = last_error_,
+      .disconnected_ms = static_cast<std::uint64_t>((get_time() - disconnection_time_.value_or(get_time())) / 1ms)};
 }
 
 std::uint64_t Destination::get_reserved_bytes() const {
@@ -168,12 +171,17 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
 // A destination ends a move only on a serving owner's refusal, never on a timeout (R4).
 Task<> Destination::run_move() {
   if (job_.last_progress == Instant()) job_.last_progress = get_time();
+  // Each rollback logs a record, so a hung disk causes at most one.
+  co_await node_.store.sync();
   const Member& owner = volume_.get_configuration().owner;
   for (Backoff backoff(5ms, kSubscribeInterval);;) {
     const SubscribeRequest request = make_subscription();
     const Result<SubscribeReply> reply =
         co_await node_.transport.call(owner.name, request, {.timeout = kSubscribeTimeout});
     if (!reply && is_final_refusal(reply.error())) co_return clear_move();
+    const bool is_connected =
+        reply ? !reply->has_new_stream && stream_state_ != StreamState::absent : !reply.error().detail.empty();
+    disconnection_time_ = is_connected ? std::nullopt : std::optional(disconnection_time_.value_or(get_time()));
     if (!reply) {
       last_error_ = reply.error().message;
       co_await find_later_generation();

@@ -60,6 +60,7 @@ class Destination {
   NodeContext& node_;
   TransferJob job_;
   std::string last_error_;
+  std::optional<Instant> disconnection_time_;  // Since then, the owner has not answered or its stream has not arrived.
   std::optional<TransferFailure> failure_;
   bool has_limits_from_owner_ = false;  // The last subscription brought them. An owner of version 0.1 never does.
   StreamState stream_state_ = StreamState::absent;

@@ -86,11 +86,15 @@ Task<Status> OwnerRole::run_swap(Provenance provenance) {
 Task<Result<Member>> OwnerRole::resolve_witness(std::string node_name) {
   const Result<ProbeReply> reply = co_await node_.transport.call(node_name, ProbeRequest{}, {.timeout = kPeerTimeout});
   if (!reply) {
-    co_return volume_.refuse(ErrorCode::wrong_state, "new witness {} did not answer: {}", node_name,
+    co_return volume_.refuse(ErrorCode::unreachable, "new witness {} did not answer: {}", node_name,
                              reply.error().message);
   }
   if (reply->is_cordoned || node_.is_banned(reply->node.id)) {
     co_return volume_.refuse(ErrorCode::wrong_state, "new witness {} is cordoned or retired", node_name);
+  }
+  if (reply->sync_stall_ms >= kHungDiskStallMs) {
+    co_return volume_.refuse(ErrorCode::wrong_state, "the disk of new witness {} has not completed a write for {} ms",
+                             node_name, reply->sync_stall_ms);
   }
   co_return reply->node;
 }

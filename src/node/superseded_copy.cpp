@@ -27,8 +27,10 @@ Task<> Destination::reclaim_role() {
   Backoff backoff(100ms, 5s);
   for (Instant contact_start = get_time();;) {
     // Leaving maintenance restarts this task.
-    if (!node_.can_host_copy()) co_return;
-    if (!co_await volume_.notify_peer(configuration.owner)) {
+    if (!node_.has_hung_disk() && !node_.can_host_copy()) co_return;
+    // A disk that has stalled for less than the limit must not get a copy either.
+    co_await node_.store.sync();
+    if (node_.has_hung_disk() || !co_await volume_.notify_peer(configuration.owner)) {
       co_await sleep_for(backoff.draw_delay());
       contact_start = get_time();
     } else if (get_time() < contact_start + hold_down) {

@@ -51,6 +51,10 @@ Status check_seed(const NodeContext& node, VolumeTable& volumes, const SeedReque
   }
   if (current != nullptr) return make_error(ErrorCode::busy, "volume '{}' is being moved to {}", name, node.self.name);
   if (node.is_cordoned()) return make_error(ErrorCode::wrong_state, "destination {} is cordoned", node.self.name);
+  if (node.has_hung_disk()) {
+    return make_error(ErrorCode::wrong_state, "the disk of destination {} has not completed a write for {} ms",
+                      node.self.name, node.get_disk_stall_ms());
+  }
   const NodeStatus status = volumes.get_node_status();
   if (status.incoming_move_count >= kMaxIncomingMoveCount) {
     return make_error(ErrorCode::busy, "destination {} has the limit of {} incoming moves", node.self.name,

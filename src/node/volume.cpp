@@ -18,8 +18,6 @@
 namespace fhv {
 namespace {
 
-// A node in maintenance is expected to be away for longer than one that reboots.
-constexpr int kPlannedGraceFactor = 30;
 constexpr Duration kDamagedSourceDelay = 3s;
 
 // The handoff ballot chose it, so the volume is mid-move rather than recovering until its owner serves.
@@ -230,7 +228,7 @@ Instant Volume::get_backfill_start() const {
   // Once both copies have been complete, the displaced node has no data to wait for.
   if (std::ranges::count(get_configuration().backfill_sources, displacement->node, &Member::id) == 0)
     return displacement_time_;
-  return displacement_time_ + node_.options.backfill_grace * (displacement->is_planned ? kPlannedGraceFactor : 1);
+  return displacement_time_ + node_.options.backfill_grace * (displacement->is_planned ? kMaintenanceGraceFactor : 1);
 }
 
 void Volume::end_backfill_grace() {

@@ -11,6 +11,10 @@ namespace {
 
 // A drain does not give a silent witness of its volumes the grace period, since it cannot end without one.
 constexpr Duration kWitnessTimeout = 1500ms;
+// A copy that is still silent after this long, although it was reported, answers the other members.
+constexpr Duration kIneffectiveReportTimeout = 8s;
+// Longer than the nodes take for any verdict on a peer.
+constexpr Duration kUnreachableCopyTimeout = 30s;
 // A draining host is slow if it sends less than this share of a typical link's rate to at least this many moves.
 constexpr double kSlowSourceShare = 0.25;
 constexpr int kSlowSourceMoveCount = 8;
@@ -124,9 +128,35 @@ void plan_confirmation(Planner& planner, const VolumeView& volume) {
   planner.add_pending(volume);
 }
 
+// Handles a copy that the other members reach while this process does not. Returns false if there is none.
+bool plan_unreachable_copy(Planner& planner, const VolumeView& volume) {
+  const Configuration& configuration = volume.configuration;
+  const Role role = planner.is_silent(configuration.owner) ? Role::owner : Role::mirror;
+  const Member& copy = get_member(configuration, role);
+  const Member& other_copy = get_other_copy(configuration, role);
+  const RecordSummary* other_record = find_record(volume, other_copy.id);
+  const AttemptHistory& attempts = planner.get_attempts(volume);
+  if (planner.get_silence(copy) < kIneffectiveReportTimeout || attempts.count < 3 ||
+      volume.state != VolumeState::degraded || other_record == nullptr || other_record->state != LocalState::attached) {
+    return false;
+  }
+  if (planner.is_draining(copy.name) && !attempts.is_waiting) {
+    planner.add_failover(volume, role);
+    planner.add_pending(volume, attempts.last_error);
+    return true;
+  }
+  if (planner.is_draining(copy.name) || planner.get_silence(copy) < kUnreachableCopyTimeout) return false;
+  if (!attempts.is_waiting) planner.add_silence_report(volume);
+  planner.add_pending(
+      volume,
+      fmt::format("its {} {} answers {}, but not this process", get_role_name(role), copy.name, other_copy.name), true);
+  return true;
+}
+
 void plan_volume(Planner& planner, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
   const Member& witness = configuration.witness;
+  if (plan_unreachable_copy(planner, volume)) return;
   if (const AttemptHistory& attempts = planner.get_attempts(volume); attempts.is_waiting) {
     // A first refusal is routine: another planner was faster, or the generation changed.
     return planner.add_pending(volume, attempts.count > 2 ? attempts.last_error : "");

@@ -16,9 +16,17 @@ constexpr Duration kHandshakeTime = 2ms;  // This process's share of each new co
 
 NodeMonitor::NodeMonitor(Transport& transport) : transport_(transport) { tasks_.spawn(run_probes()); }
 
+void NodeMonitor::set_unlisted_nodes(const NodeTable& table) {
+  unlisted_nodes_.clear();
+  for (const NodeView& node : table) {
+    if (node.is_unlisted) unlisted_nodes_.push_back(node.entry);
+  }
+}
+
 Task<> NodeMonitor::run_probes() {
   while (true) {
-    const std::vector<NodeEntry> entries = transport_.list_nodes();
+    std::vector<NodeEntry> entries = transport_.list_nodes();
+    entries.insert(entries.end(), unlisted_nodes_.begin(), unlisted_nodes_.end());
     const Duration timeout = kProbeTimeout + static_cast<std::int64_t>(entries.size()) * kHandshakeTime;
     std::set<std::string_view> names;
     for (const NodeEntry& entry : entries) {
@@ -54,12 +62,20 @@ Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
   if (status && status->node.name == name) {
     if (status->intent.banned_nodes.size() + banned_nodes_.size() > 0) tasks_.spawn(spread_bans(*status));
     health.link_meter.add_sample(*status, get_time());
+    if (!health.last_status || health.silent_since) health.return_time = get_time();
     health.last_status = std::move(*status);
+    if (has_hung_disk(*health.last_status)) {
+      health.failure =
+          fmt::format("its disk has not completed a write for {} s", health.last_status->disk_stall_ms / 1000);
+      health.silent_since = health.silent_since.value_or(get_time());
+      co_return;
+    }
     if (const std::optional<Instant> silent_since = std::exchange(health.silent_since, {})) extend_grace(*silent_since);
     co_return;
   }
   // A probe that ends long after its timeout shows that this process was frozen, and nothing about the node.
   if (get_time() > start_time + timeout + kProbeInterval) co_return;
+  health.failure = status ? "another node has its address" : status.error().message;
   // After a power loss the old connection never answers again.
   if (health.silent_since) transport_.disconnect(name);
   health.silent_since = health.silent_since.value_or(get_time());

@@ -2,24 +2,30 @@
 
 #include <map>
 
+#include "fleet/view.h"
 #include "orchestrator/link_rate.h"
 
 namespace fhv {
 
 struct NodeHealth {
   std::optional<NodeStatus> last_status;  // Kept while the node is silent.
-  std::optional<Instant> silent_since;    // When the first of the consecutive probes failed.
+  std::optional<Instant> silent_since;    // When the first of the consecutive probes failed or found a hung disk.
+  Instant return_time;                    // When the node last began to answer.
+  std::string failure;                    // Why it counts as silent.
   LinkRateMeter link_meter;
   bool is_probing = false;
 };
 
 // Asks each node for its status once a second, independently, so that a silent node delays nothing else (F32).
 // It also passes each ban on to the nodes that lack it, including the banned one (R21).
+// A node whose disk hangs can neither vote nor store data, so it counts as silent although it answers.
 class NodeMonitor {
  public:
   // `transport` must outlive the monitor.
   explicit NodeMonitor(Transport& transport);
   const std::map<std::string, NodeHealth>& get_nodes() const { return nodes_; }
+  // Also monitors the nodes of `table` that the inventory lacks, until the next call.
+  void set_unlisted_nodes(const NodeTable& table);
 
  private:
   Task<> run_probes();
@@ -30,6 +36,7 @@ class NodeMonitor {
   Transport& transport_;
   std::map<std::string, NodeHealth> nodes_;
   std::vector<NodeId> banned_nodes_;
+  std::vector<NodeEntry> unlisted_nodes_;
   TaskScope tasks_;
 };
 

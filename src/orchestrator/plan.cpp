@@ -281,6 +281,17 @@ bool Planner::add_silence_report(const VolumeView& volume) {
   return true;
 }
 
+void Planner::add_failover(const VolumeView& volume, Role role) {
+  const Configuration& configuration = volume.configuration;
+  const Member& survivor = get_other_copy(configuration, role);
+  plan_.actions.push_back(
+      {configuration.volume, survivor.name,
+       VerbRequest{.target = {configuration.volume, survivor.id, configuration.generation},
+                   .verb = Verb::failover,
+                   .initiator = "orchestrator"},
+       fmt::format("fail over from {} to {}", get_member(configuration, role).name, survivor.name)});
+}
+
 bool Planner::add_informs(const VolumeView& volume) {
   const auto requests = list_inform_requests(volume, input_.view.nodes);
   for (const auto& [name, request] : requests) {
@@ -313,6 +324,11 @@ std::string Planner::supervise_move(const VolumeView& volume) {
     return "the destination of " + move_name + " is unreachable";
   }
 
+  if (input_.cut_off_moves.contains(plan.id)) {
+    // A user has chosen that destination, and a returning node would only start its move again.
+    if (is_planned_move(plan)) add_abort(volume, "which the owner cannot reach");
+    return fmt::format("the owner {} cannot reach the destination of {}", volume.configuration.owner.name, move_name);
+  }
   if (!plan.hands_off_when_ready)
     return fmt::format("{}, seeded by {}, waits for a handoff or an abort", move_name, plan.initiator);
   if (is_planned_move(plan) && move.phase == MovePhase::ready && move.idle_ms >= kReadyTimeoutMs) {

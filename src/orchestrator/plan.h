@@ -59,7 +59,8 @@ struct PlanInput {
   std::set<MoveId> own_moves;                   // The moves that this planner started.
   // By an owner's name, the nodes that it cannot reach. They get a role in its volumes only if no other node qualifies.
   std::map<std::string, std::set<std::string>> unreachable_peers;
-  Duration grace = 60s;  // How long a silent node may take to return before it loses its roles.
+  std::set<MoveId> cut_off_moves;  // Their destinations and owners run, but do not reach each other.
+  Duration grace = 60s;            // How long a silent node may take to return before it loses its roles.
 };
 
 // A new node for one member of a volume.
@@ -89,8 +90,10 @@ class Planner {
   // Zero if the member answers. A node that was retired, removed or replaced by an empty disk is silent forever.
   Duration get_silence(const Member& member) const;
   bool is_silent(const Member& member) const { return input_.view.nodes.find_status(member) == nullptr; }
+  // False for a node that has been away for longer than a maintenance may take.
   bool is_in_maintenance(const Member& member) const {
-    return maintenance_nodes_.contains(member.name) && get_silence(member) != Duration::max();
+    return maintenance_nodes_.contains(member.name) &&
+           get_silence(member) < kMaintenanceGraceFactor * std::max<Duration>(input_.grace, 1s);
   }
   bool is_draining(const std::string& node_name) const { return input_.draining_nodes.contains(node_name); }
   // For the drain of nodes that cannot store NodeIntent::keeps_racks_apart, because they are silent or too old.
@@ -124,9 +127,12 @@ class Planner {
   bool add_backfill_relocation(const VolumeView& volume, std::string_view initiator, const PlacementLimits& limits);
   // Adds nothing unless exactly one copy is silent.
   bool add_silence_report(const VolumeView& volume);
+  // Rotates the copy with `role` out, even if the other members reach it.
+  void add_failover(const VolumeView& volume, Role role);
   bool add_informs(const VolumeView& volume);
-  // Aborts the move of `volume` if its destination is dead or draining, and commits a planner's move that stays ready.
-  // It never aborts a move for being slow (R4, F30). Returns why the move makes no progress, or an empty string.
+  // Aborts the move of `volume` if its destination is dead, draining or cut off, and commits a planner's move that
+  // stays ready. It never aborts a move for being slow (R4, F30). Returns why the move makes no progress, or an empty
+  // string.
   std::string supervise_move(const VolumeView& volume);
 
   void add_slow_source(const std::string& node_name) { plan_.slow_sources.insert(node_name); }

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "fleet/record_audit.h"
 #include "fleet/scan.h"
+#include "orchestrator/planners.h"
 
 namespace fhv {
 namespace {
@@ -30,6 +31,10 @@ constexpr Duration kMaxBackoff = 10s;
 constexpr Duration kRoleChangeInterval = 10ms;
 constexpr Duration kMaxRoleChangeDelay = 1s;
 constexpr int kImmediateRoleChangeCount = 6;
+// For this long after an owner has failed to reach a node, its volumes go elsewhere.
+constexpr Duration kPeerFailureLifetime = 60s;
+// A volume is blocked once its owner has reached no node that could take the role for this long.
+constexpr Duration kCutOffTimeout = 20s;
 constexpr CallOptions kActionCall{.timeout = 15s};
 
 bool has_same_boot_and_intent(const NodeStatus& first, const NodeStatus& second) {
@@ -49,6 +54,13 @@ std::string_view get_leaving_node(const FleetView& view, const PlannedAction& ac
   const auto* verb = std::get_if<VerbRequest>(&action.request);
   if (verb == nullptr || verb->verb != Verb::replace_witness) return {};
   return view.volumes.at(action.volume).configuration.witness.name;
+}
+
+// Returns the node that `action` gives a role to, or an empty name if there is none.
+std::string get_joining_node(const PlannedAction& action) {
+  if (const auto* seed = std::get_if<SeedRequest>(&action.request)) return seed->plan.destination_name;
+  const auto* verb = std::get_if<VerbRequest>(&action.request);
+  return verb != nullptr && verb->verb == Verb::replace_witness ? verb->node_name : "";
 }
 
 Task<Result<VolumeStatus>> send_requests(Transport& transport, const PlannedAction& action) {
@@ -78,6 +90,7 @@ Task<bool> Reconciler::update_view() {
   } else {
     co_await refresh_pending();
   }
+  monitor_.set_unlisted_nodes(view_.nodes);
   co_return is_full_scan;
 }
 
@@ -104,6 +117,7 @@ bool Reconciler::is_scan_due() const {
       if (health.silent_since && scanned != scanned_statuses_.end()) return true;
     } else if (node == nullptr || !node->status || scanned == scanned_statuses_.end() ||
                !has_same_boot_and_intent(scanned->second, *health.last_status) ||
+               (options_.is_background && may_need_eviction(scanned->second, *health.last_status)) ||
                (is_active_scan_due && !has_same_roles(scanned->second, *health.last_status))) {
       return true;
     }
@@ -130,8 +144,12 @@ Task<> Reconciler::run_scan() {
   if (scan_options.skipped_nodes.size() == monitor_.get_nodes().size()) scan_options.skipped_nodes.clear();
   const Instant start_time = get_time();
   is_scanning_ = true;
-  view_ = co_await scan_fleet(transport_, std::move(scan_options));
+  view_ = co_await scan_fleet(transport_, scan_options);
   is_scanning_ = false;
+  for (const auto& [name, health] : monitor_.get_nodes()) {
+    NodeView* node = view_.nodes.find_node(name);
+    if (node != nullptr && scan_options.skipped_nodes.contains(name)) node->error = health.failure;
+  }
   if (options_.is_background) {
     RecordAudit audit = plan_record_audit(view_, running_boots);
     if (view_.includes_archived) {
@@ -207,7 +225,45 @@ PlanInput Reconciler::make_input() {
     return volume == view_.volumes.end() || (!volume->second.move && !attempts_.contains(entry.first));
   });
   for (const auto& [id, move] : own_moves_) input.own_moves.insert(move);
+  update_unreachable_peers(input);
   return input;
+}
+
+// A failure between two nodes shows a partition only if both were running.
+void Reconciler::update_unreachable_peers(PlanInput& input) {
+  const auto get_return_time = [&](const std::string& name) {
+    const auto health = monitor_.get_nodes().find(name);
+    const bool is_running = health != monitor_.get_nodes().end() && !health->second.silent_since;
+    return is_running ? health->second.return_time : get_time();
+  };
+  for (auto& [id, volume] : view_.volumes) {
+    if (!volume.move || volume.move->disconnected_ms < kMoveDisconnectionLimitMs) continue;
+    const std::string& owner_name = volume.configuration.owner.name;
+    if (get_time() - get_return_time(owner_name) < kMoveDisconnectionLimitMs * 1ms) continue;
+    peer_failure_times_[{owner_name, volume.move->plan.destination_name}] = get_time();
+    input.cut_off_moves.insert(volume.move->plan.id);
+  }
+  std::erase_if(peer_failure_times_, [&](const auto& entry) {
+    const auto& [names, failure_time] = entry;
+    return get_time() > failure_time + kPeerFailureLifetime ||
+           std::max(get_return_time(names.first), get_return_time(names.second)) > failure_time;
+  });
+  for (const auto& [names, failure_time] : peer_failure_times_)
+    input.unreachable_peers[names.first].insert(names.second);
+}
+
+void Reconciler::mark_cut_off_volumes() {
+  for (PendingVolume& pending : plan_.pending) {
+    const auto entry = attempts_.find(pending.volume);
+    if (entry == attempts_.end()) continue;
+    const Attempts& attempts = entry->second;
+    if (!attempts.cut_off_time || get_time() < *attempts.cut_off_time + kCutOffTimeout) continue;
+    const std::string& owner_name = view_.volumes.at(pending.volume).configuration.owner.name;
+    if (!peer_failure_times_.contains({owner_name, attempts.peer_name})) continue;
+    pending.cause =
+        fmt::format("its owner {} cannot reach {}, and no other node qualifies", owner_name, attempts.peer_name);
+    pending.is_permanent = true;
+  }
 }
 
 const Plan& Reconciler::update_plan(const PlanFunction& plan_function) {
@@ -215,6 +271,7 @@ const Plan& Reconciler::update_plan(const PlanFunction& plan_function) {
   Planner planner(input);
   plan_function(planner);
   plan_ = std::move(planner).finish();
+  mark_cut_off_volumes();
   return plan_;
 }
 
@@ -254,10 +311,17 @@ Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
     attempts.unconfirmed_move = seed->plan;
     volume.move = MoveStatus{seed->plan};
   }
+  const std::pair peers(volume.configuration.owner.name, get_joining_node(action));
+  const bool is_last_resort = peer_failure_times_.contains(peers);
   if (delay > 0s) co_await sleep_for(delay);
   const Result<VolumeStatus> reply = co_await send_requests(transport_, action);
   --attempts.running_count;
   attempts.unconfirmed_move.reset();
+  const bool is_peer_failure = !reply && reply.error().code == ErrorCode::unreachable && !peers.second.empty();
+  if (is_peer_failure) peer_failure_times_[peers] = get_time();
+  attempts.peer_name = peers.second;
+  attempts.cut_off_time =
+      is_peer_failure && is_last_resort ? std::optional(attempts.cut_off_time.value_or(get_time())) : std::nullopt;
   attempts.last_error = reply ? "" : fmt::format("cannot {}: {}", action.description, reply.error().message);
   const Duration backoff = std::min<Duration>(kMaxBackoff, kMinPassInterval * (1 << std::min(attempts.count - 1, 10U)));
   attempts.retry_time = get_time() + backoff;

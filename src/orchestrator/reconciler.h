@@ -47,6 +47,9 @@ class Reconciler {
     Instant retry_time;
     std::string last_error;
     std::optional<MovePlan> unconfirmed_move;  // A seed that a scan may not show yet.
+    // Since then, the plans have chosen only nodes that the owner was known not to reach, the last being `peer_name`.
+    std::optional<Instant> cut_off_time;
+    std::string peer_name;
   };
 
   void update_answering_boots();
@@ -54,6 +57,8 @@ class Reconciler {
   Task<> run_scan();
   Task<> refresh_pending();
   PlanInput make_input();
+  void update_unreachable_peers(PlanInput& input);
+  void mark_cut_off_volumes();
   Task<> run_action(PlannedAction action, Duration delay);
   Task<> mark_slow_source(std::string node_name);
 
@@ -64,6 +69,8 @@ class Reconciler {
   Plan plan_;
   std::map<VolumeId, Attempts> attempts_;
   std::map<VolumeId, MoveId> own_moves_;  // The last seed that this reconciler sent for each volume.
+  // By the names of an owner and of a destination or new witness, when they last failed to reach each other.
+  std::map<std::pair<std::string, std::string>, Instant> peer_failure_times_;
   std::set<VolumeId> outdated_volumes_;
   std::set<std::string> marked_sources_;  // The slow sources of the previous plan.
   bool is_scan_requested_ = true;

@@ -7,9 +7,9 @@ namespace {
 
 // A failover copies nothing until the nodes' own grace period ends, so an isolated failure is reported early.
 constexpr Duration kReportDelay = 5s;
-// With this many silent members, the cause is more likely a network than disks. Repair then waits longer, and each node
-// receives only a few copies at a time (F29).
-constexpr std::size_t kMassFailureNodeCount = 3;
+// With members on this many silent hosts, the cause is more likely a network than disks. Repair then waits longer, and
+// each node receives only a few copies at a time (F29).
+constexpr std::size_t kMassFailureHostCount = 3;
 constexpr int kMassFailureGraceFactor = 3;
 constexpr int kMaxTransfersPerNode = 2;
 constexpr std::uint32_t kMaxInformCount = 3;  // A witness that lacks its record after as many informs is replaced.
@@ -17,17 +17,22 @@ constexpr std::uint32_t kMaxInformCount = 3;  // A witness that lacks its record
 class RepairPlanner {
  public:
   RepairPlanner(Planner& planner, const std::set<VolumeId>& overdue) : planner_(planner), overdue_(overdue) {
-    std::set<NodeId> silent_members;
+    std::set<std::string_view> silent_names;
     for (const auto& [id, volume] : planner.get_input().view.volumes) {
       if (!is_live(volume)) continue;
       const Configuration& configuration = volume.configuration;
       for (const Member* member : {&configuration.owner, &configuration.mirror, &configuration.witness}) {
-        if (planner.is_silent(*member) && !planner.is_in_maintenance(*member)) silent_members.insert(member->id);
+        if (planner.is_silent(*member) && !planner.is_in_maintenance(*member)) silent_names.insert(member->name);
       }
       if (volume.move) count_transfer(volume.move->plan.source_name, volume.move->plan.destination_name);
       if (has_both_copies(volume) && volume.complete_copies.size() < 2) ++transfer_counts_[configuration.mirror.name];
     }
-    is_mass_failure_ = silent_members.size() >= kMassFailureNodeCount;
+    std::set<std::string> silent_hosts;
+    for (const std::string_view name : silent_names) {
+      const NodeView* node = planner.get_input().view.nodes.find_node(std::string(name));
+      silent_hosts.insert(node != nullptr ? get_host_name(node->entry) : std::string(name));
+    }
+    is_mass_failure_ = silent_hosts.size() >= kMassFailureHostCount;
     grace_ = planner.get_input().grace * (is_mass_failure_ ? kMassFailureGraceFactor : 1);
   }
 
