@@ -3,6 +3,7 @@
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
+#include "simulation/frozen_retirement.h"
 #include "simulation/operators.h"
 #include "simulation/reconciler.h"
 #include "simulation/unnoticed_loss.h"
@@ -233,6 +234,8 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
   if (!report.violation.empty()) return;
   if (cluster.simulator.draw_chance(0.25)) return check_double_rollback(cluster, oracle, report, workload, disk_loss);
   if (cluster.simulator.draw_chance(0.2)) return check_unnoticed_loss(cluster, scenario, oracle, report);
+  if (cluster.hosts.size() >= 5 && cluster.simulator.draw_chance(0.4))
+    return check_frozen_retirement(cluster, scenario, oracle, report, workload);
   const std::vector<std::string> pair = draw_dispensable_pair(cluster, oracle);
   pair.empty() ? check_failover(cluster, workload) : check_retirement(cluster, report, workload, pair);
 }

@@ -90,6 +90,7 @@ std::size_t Oracle::count_deletion_records(VolumeId volume) {
 }
 
 void Oracle::observe_record(SimulatedHost& host, VolumeId volume) {
+  if (is_suspended) return;
   const auto record = find_record(host, volume);
   if (is_log_enabled(LogLevel::debug)) {
     const CopyState& copy = host.get_image().get_copy(volume).state;
@@ -192,6 +193,7 @@ void Oracle::check_authority(VolumeId volume) {
 }
 
 void Oracle::observe_apply(const SimulatedHost& host, VolumeId volume, const Mutation& mutation) {
+  if (is_suspended) return;
   VolumeHistory& history = volumes_[volume];
   const Sequence sequence = mutation.sequence;
   const std::size_t hash = hash_mutation(mutation);
@@ -223,6 +225,7 @@ void Oracle::extend_history(VolumeId volume, Sequence through) {
 }
 
 void Oracle::observe_durable_copy(const SimulatedHost& host, VolumeId volume) {
+  if (is_suspended) return;
   const auto record = find_durable_record(host, volume);
   if (!record) return;
   VolumeHistory& history = volumes_[volume];
@@ -243,6 +246,7 @@ void Oracle::observe_durable_copy(const SimulatedHost& host, VolumeId volume) {
 
 // R6: while a node is listed as a backfill source, its data stays until both copies have been complete.
 void Oracle::check_drop(const SimulatedHost& host, VolumeId volume) {
+  if (is_suspended) return;
   VolumeHistory& history = volumes_[volume];
   const std::optional<Member> member = host.get_member();
   if (!member || host.get_image().get_copy(volume).state.get_last_sequence() == 0 || !history.is_live() ||

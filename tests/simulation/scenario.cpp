@@ -95,6 +95,7 @@ Scenario draw_scenario(std::uint64_t seed) {
   Scenario scenario{.cluster = draw_cluster(random)};
   draw_faults(random, scenario);
   draw_workload(random, scenario);
+  scenario.released_node_probability = draw_choice(random, {0.0, 0.0, 0.0, 0.0, 0.3, 0.8});
   return scenario;
 }
 

@@ -4,6 +4,7 @@
 #include "simulation/call_checker.h"
 #include "simulation/convergence.h"
 #include "simulation/fault_injector.h"
+#include "simulation/released_nodes.h"
 
 namespace fhv::simulation {
 namespace {
@@ -25,6 +26,7 @@ Report run_simulation(std::uint64_t seed) {
   Report report;
   SimulatedCluster cluster(scenario.cluster);
   cluster.simulator.set_wall_clock_skew(scenario.wall_clock_skew);
+  ReleasedNodes released_nodes(cluster, scenario, report);
   Oracle oracle(cluster, report);
   const CallChecker call_checker(cluster, oracle, report);
   Workload workload(cluster, scenario, oracle, report);

@@ -31,6 +31,15 @@ struct ReceivedCall {
 using ReplyObserver = std::function<void(const Result<Bytes>& reply)>;
 using CallObserver = std::function<ReplyObserver(const ReceivedCall& call)>;
 
+// Rewrites each request before the observer and the handler get it, and each reply after they have finished.
+class CallFilter {
+ public:
+  virtual ~CallFilter() = default;
+  // An error becomes the reply.
+  virtual Result<Bytes> filter_request(const ReceivedCall& call) = 0;
+  virtual Result<Bytes> filter_reply(const ReceivedCall& call, Result<Bytes> reply) = 0;
+};
+
 class SimulatedTransport;
 
 // Ordered connections between named hosts. As with TCP, a blocked link or a host without power delays messages rather
@@ -41,6 +50,7 @@ class SimulatedNetwork {
 
   void set_options(NetworkOptions options) { options_ = options; }
   void set_call_observer(CallObserver observer) { call_observer_ = std::move(observer); }
+  void set_call_filter(CallFilter* filter) { call_filter_ = filter; }
   void add_node(NodeEntry entry) { inventory_.push_back(std::move(entry)); }
   const std::vector<NodeEntry>& get_inventory() const { return inventory_; }
 
@@ -70,6 +80,7 @@ class SimulatedNetwork {
   Simulator& simulator_;
   NetworkOptions options_;
   CallObserver call_observer_;
+  CallFilter* call_filter_ = nullptr;
   std::vector<NodeEntry> inventory_;
   std::map<std::string, SimulatedTransport*> listeners_;
   std::multiset<std::pair<std::string, std::string>> blocked_links_;

@@ -134,14 +134,17 @@ void SimulatedTransport::receive_as_server(const std::shared_ptr<Connection>& co
 }
 
 Task<> SimulatedTransport::serve_request(std::shared_ptr<Connection> connection, Message request) {
-  ReplyObserver observe_reply;
-  if (network_.call_observer_) {
-    observe_reply =
-        network_.call_observer_({connection->client_name, connection->server_name, request.method, *request.body});
+  ReceivedCall call{connection->client_name, connection->server_name, request.method, *request.body};
+  CallFilter* const filter = network_.call_filter_;
+  Result<Bytes> reply = filter != nullptr ? filter->filter_request(call) : call.body;
+  if (reply) {
+    call.body = *reply;
+    const ReplyObserver observe_reply = network_.call_observer_ ? network_.call_observer_(call) : nullptr;
+    const Result<ByteChain> chain = co_await dispatcher_->dispatch(call.method, call.body, identity_);
+    reply = chain ? Result<Bytes>(Bytes::concatenate(*chain)) : std::unexpected(chain.error());
+    if (observe_reply) observe_reply(reply);
+    if (filter != nullptr) reply = filter->filter_reply(call, std::move(reply));
   }
-  const Result<ByteChain> chain = co_await dispatcher_->dispatch(request.method, *request.body, identity_);
-  Result<Bytes> reply = chain ? Result<Bytes>(Bytes::concatenate(*chain)) : std::unexpected(chain.error());
-  if (observe_reply) observe_reply(reply);
   if (request.call_id == 0) co_return;
   send_message(connection, SimulatedNetwork::kToClient, {Message::Type::reply, request.call_id, 0, std::move(reply)});
 }

@@ -1,0 +1,85 @@
+#include "simulation/frozen_retirement.h"
+
+#include "fleet/intent.h"
+
+namespace fhv::simulation {
+namespace {
+
+constexpr Duration kAvailabilityTimeout = 60s;
+
+using Link = std::pair<std::string, std::string>;
+
+// Returns the links in both directions between `pair` and every other node and the operator.
+std::vector<Link> block_links_gradually(SimulatedCluster& cluster, const std::vector<std::string>& pair) {
+  std::vector<std::string> others{"op"};
+  for (const SimulatedHost& host : cluster.hosts) {
+    if (std::ranges::count(pair, host.get_name()) == 0) others.push_back(host.get_name());
+  }
+  std::vector<Link> links;
+  const Duration max_interval = cluster.simulator.draw_duration(1ms, 3s);
+  while (!others.empty()) {
+    std::swap(others.back(), others[cluster.simulator.draw_below(others.size())]);
+    for (const std::string& name : pair) {
+      for (const Link& link : {Link{name, others.back()}, Link{others.back(), name}}) {
+        cluster.network.block_link(link.first, link.second);
+        links.push_back(link);
+      }
+    }
+    others.pop_back();
+    cluster.simulator.run_for(cluster.simulator.draw_duration(max_interval / 10, max_interval));
+  }
+  return links;
+}
+
+}  // namespace
+
+void check_frozen_retirement(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
+                             Workload& workload) {
+  Simulator& random = cluster.simulator;
+  const Configuration latest = random.draw_element(oracle.get_volumes()).second.get_latest();
+  const std::vector pair{random.draw_chance(0.7) ? latest.owner.name : latest.mirror.name, latest.witness.name};
+  log_message(LogLevel::info, "PHASE retirement of the running {} and {}", pair.front(), pair.back());
+  // The pair may choose generations of its own, as long as none serves beside the survivor's.
+  oracle.is_suspended = true;
+  cluster.network.set_call_observer(nullptr);
+  for (std::size_t index = 0; index < scenario.client_count; ++index) workload.restart_client(index);
+  random.run_for(scenario.think_time);
+
+  const bool is_frozen = random.draw_chance(0.5);
+  const bool freezes_first = is_frozen && random.draw_chance(0.5);
+  const auto freeze_pair = [&] {
+    for (const std::string& name : pair) cluster.get_host(name).get_process().freeze(random.draw_chance(0.5));
+  };
+  if (freezes_first) freeze_pair();
+  const std::vector<Link> links = block_links_gradually(cluster, pair);
+  if (is_frozen && !freezes_first) freeze_pair();
+
+  const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
+  const Result<Retirement> retirement = caller->run_task(prepare_retirement(caller->get_transport(), pair, false));
+  const Status status = retirement ? caller->run_task(commit_retirement(caller->get_transport(), *retirement))
+                                   : std::unexpected(retirement.error());
+  if (!status) return report.record_violation("retire fails: {}", status.error().message);
+  std::set<VolumeId> lost_volumes;
+  for (const AffectedVolume& volume : retirement->volumes) {
+    if (!volume.surviving_copies.empty() && !volume.may_lose_backfill) continue;
+    for (const auto& [id, history] : oracle.get_volumes()) {
+      if (history.get_latest().properties.name == volume.name) lost_volumes.insert(id);
+    }
+  }
+  report.increment_counter(lost_volumes.contains(latest.volume) ? "frozen_retirements.pair_had_served"
+                                                                : "frozen_retirements.survivor_serves");
+  random.run_for(random.draw_duration(100ms, 10s));
+  if (is_frozen) {
+    for (const std::string& name : pair) cluster.get_host(name).get_process().resume();
+  }
+  // New clients find whichever side answers first.
+  random.run_for(4 * scenario.think_time + 5s);
+  workload.check_availability(kAvailabilityTimeout, lost_volumes);
+  random.run_for(4 * scenario.think_time);
+  for (const auto& [from, to] : links) cluster.network.unblock_link(from, to);
+  random.run_for(2 * scenario.think_time);
+  workload.stop_clients();
+  workload.check_availability(kAvailabilityTimeout, lost_volumes);
+}
+
+}  // namespace fhv::simulation
