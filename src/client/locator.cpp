@@ -13,13 +13,17 @@ constexpr Duration kWindowSlotTimeout = 50ms;  // A slower node no longer delays
 constexpr Duration kStragglerTimeout = 400ms;  // How long a conclusive search waits for the remaining nodes.
 constexpr std::size_t kMemberCount = 3;
 
+std::unexpected<Error> make_retired_error(const std::string& node_name) {
+  return make_error(ErrorCode::unreachable, "node {} is retired", node_name);
+}
+
+}  // namespace
+
 bool is_confirmed_owner(const VolumeStatus& status) {
   return status.node.id == status.configuration.owner.id &&
          (status.state == LocalState::attached || status.state == LocalState::detached ||
           status.state == LocalState::moving);
 }
-
-}  // namespace
 
 struct Locator::Search {
   std::string name;
@@ -68,8 +72,23 @@ Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId vol
     if (is_conclusive && get_time() >= straggler_deadline) break;
     co_await search->changed.wait_until(is_conclusive ? straggler_deadline : Instant::max());
   }
+  discard_banned_reports(*search);
   if (!search->result) search->result = conclude_search(*search);
   co_return *search->result;
+}
+
+bool Locator::admit_report(const Member& reporter, const std::vector<NodeId>& banned_nodes) {
+  if (!is_banned(reporter.id)) add_node_ids(banned_nodes_, banned_nodes);
+  return !is_banned(reporter.id);
+}
+
+// Retired nodes may have answered before any other node did, with a generation of their own.
+void Locator::discard_banned_reports(Search& search) const {
+  std::erase_if(search.latest, [&](const auto& entry) {
+    const Member& reporter = entry.second.node;
+    if (is_banned(reporter.id)) search.unanswered.try_emplace(reporter.name);
+    return is_banned(reporter.id);
+  });
 }
 
 void Locator::reload_inventory() {
@@ -118,7 +137,9 @@ Task<Done> Locator::query_node(NodeEntry node, Searches searches) {
   if (may_batch_ && have_names && searches.size() > 1) {
     FindNamesRequest request;
     for (const auto& search : searches) request.names.push_back(search->name);
-    const Result<ScanReply> reply = co_await transport_.call(node.name, request);
+    Result<ScanReply> reply = co_await transport_.call(node.name, request);
+    if (reply && !admit_report(reply->node.node, reply->node.intent.banned_nodes))
+      reply = make_retired_error(node.name);
     if (reply || reply.error().code != ErrorCode::permission_denied) {
       std::multimap<std::string_view, const VolumeStatus*> statuses;
       if (reply) {
@@ -144,17 +165,19 @@ Task<Done> Locator::query_node(NodeEntry node, Searches searches) {
 
 // The caller has counted the request in search->pending_count.
 Task<> Locator::query_single(std::string node_name, std::shared_ptr<Search> search, VolumeId volume) {
-  const Result<VolumeStatus> status =
+  Result<VolumeStatus> status =
       co_await transport_.call(node_name, LocateRequest{.name = search->name, .volume = volume});
+  const VolumeStatus report = status ? *status : get_refusal_status(status.error()).value_or(VolumeStatus());
+  if (!admit_report(report.node, report.banned_nodes)) status = make_retired_error(node_name);
   if (status) record_status(search, *status);
-  search->may_lack_records |=
-      status ? status->may_lack_records : get_refusal_status(status.error()).value_or(VolumeStatus()).may_lack_records;
+  search->may_lack_records |= report.may_lack_records;
   search->finish_request(node_name, status ? nullptr : &status.error());
 }
 
 void Locator::record_status(const std::shared_ptr<Search>& search, const VolumeStatus& status) {
   const Configuration& configuration = status.configuration;
   if (search->result || (search->volume && search->volume != configuration.volume)) return;
+  discard_banned_reports(*search);
   const auto [entry, is_first] = search->latest.try_emplace(configuration.volume, status);
   const Generation known_generation = entry->second.configuration.generation;
   if (configuration.generation < known_generation) return;

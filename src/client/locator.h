@@ -8,6 +8,9 @@
 
 namespace fhv {
 
+// True if the reporter is the owner, and its mirror has confirmed the generation.
+bool is_confirmed_owner(const VolumeStatus& status);
+
 // Finds volumes by asking the nodes of the inventory in turn. All searches share one cyclic sweep: a search joins at
 // the current node and leaves after one cycle, so any number of concurrent searches costs one request per node.
 class Locator {
@@ -19,6 +22,11 @@ class Locator {
   // `not_found` only if the silent nodes cannot include all three members (F27), and with `unreachable` otherwise.
   Task<Result<VolumeStatus>> locate_volume(std::string name, VolumeId volume = {});
 
+  // Adopts the bans that `reporter` knows. Returns false if it is banned itself, so that its report is void (R21).
+  bool admit_report(const Member& reporter, const std::vector<NodeId>& banned_nodes);
+  bool is_banned(NodeId node) const { return std::ranges::count(banned_nodes_, node) > 0; }
+  std::size_t get_ban_count() const { return banned_nodes_.size(); }
+
  private:
   struct Search;
   using Searches = std::vector<std::shared_ptr<Search>>;
@@ -29,12 +37,14 @@ class Locator {
   Task<Done> query_node(NodeEntry node, Searches searches);
   Task<> query_single(std::string node_name, std::shared_ptr<Search> search, VolumeId volume);
   void record_status(const std::shared_ptr<Search>& search, const VolumeStatus& status);
+  void discard_banned_reports(Search& search) const;
   bool can_hide_volume(const Search& search) const;
   Result<VolumeStatus> conclude_search(const Search& search) const;
 
   Transport& transport_;
   std::vector<NodeEntry> nodes_;
   std::size_t rack_count_ = 0;
+  std::vector<NodeId> banned_nodes_;
   Searches sweeping_;  // Searches that have nodes left to ask.
   bool is_sweep_running_ = false;
   bool may_batch_ = true;  // FindNamesRequest needs the administrator role.

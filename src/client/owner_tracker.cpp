@@ -16,7 +16,16 @@ constexpr Duration kFleetSearchDelay = 3s;  // Longer than a failover, which the
 
 void OwnerTracker::observe_status(const VolumeStatus& status) {
   if (status.configuration.volume != configuration_.volume) return;
-  if (status.configuration.generation > configuration_.generation) replace_configuration(status.configuration);
+  if (!locator_.admit_report(status.node, status.banned_nodes)) return;
+  const Generation generation = status.configuration.generation;
+  // Nodes that have been retired since may have chosen the cached generation by themselves, whatever its number (R21).
+  const bool overrides_cache = ban_count_ < locator_.get_ban_count() && is_confirmed_owner(status) &&
+                               generation >= observed_position_.generation;
+  if (generation > configuration_.generation || overrides_cache) {
+    ban_count_ = locator_.get_ban_count();
+    if (generation != configuration_.generation || status.configuration.owner != configuration_.owner)
+      replace_configuration(status.configuration);
+  }
   if (status.move && status.configuration.generation == configuration_.generation) {
     const MovePlan& plan = status.move->plan;
     next_owner_name_ = is_owner_changed(configuration_, plan) ? plan.destination_name : configuration_.owner.name;
@@ -88,7 +97,8 @@ Task<> OwnerTracker::run_poll(PollKey key) {
   const Result<VolumeStatus> status = co_await transport_.call(node_name, request, options);
 
   const std::uint64_t initial_report_count = report_count_;
-  if (status && status->configuration.volume == configuration_.volume) {
+  if (status && status->configuration.volume == configuration_.volume &&
+      locator_.admit_report(status->node, status->banned_nodes)) {
     observe_status(*status);
     failed_nodes_.erase(node_name);
     if (status->node.id == configuration_.owner.id && status->configuration.generation == configuration_.generation) {

@@ -21,6 +21,7 @@ class OwnerTracker {
       : transport_(transport),
         locator_(locator),
         configuration_(std::move(configuration)),
+        ban_count_(locator.get_ban_count()),
         handle_advance_(std::move(handle_advance)),
         shared_position_(shared_positions != nullptr ? &shared_positions->get_entry(configuration_.volume) : nullptr) {}
 
@@ -30,6 +31,7 @@ class OwnerTracker {
   // When the owner last answered a poll as attached.
   Instant get_serving_time() const { return serving_time_; }
   bool is_serving() const { return is_serving_; }
+  bool is_owner_banned() const { return locator_.is_banned(configuration_.owner.id); }
 
   // Adopts the configuration if it is later than the cached one (F28), and notes the destination of a move.
   void observe_status(const VolumeStatus& status);
@@ -72,6 +74,7 @@ class OwnerTracker {
   Transport& transport_;
   Locator& locator_;
   Configuration configuration_;
+  std::size_t ban_count_;  // The number of bans that were known when configuration_ was last reported.
   std::function<void()> handle_advance_;
   SharedPositions::Entry* shared_position_;
   std::uint64_t report_count_ = 0;

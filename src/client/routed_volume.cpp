@@ -143,6 +143,10 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
   request.target = {configuration.volume, configuration.owner.id, configuration.generation};
   request.client_epoch = epoch_;
   request.observed = tracker_.get_observed_position();
+  if (tracker_.is_owner_banned()) {
+    co_return make_error(ErrorCode::wrong_node, "owner {} of volume '{}' is retired", configuration.owner.name,
+                         configuration.properties.name);
+  }
   Attempt attempt{.reply = transport_.start_call(configuration.owner.name, std::to_underlying(IoRequest::kMethod),
                                                  encode_chain(request), {Channel::data, Duration::max()}),
                   .owner_id = configuration.owner.id,

@@ -75,8 +75,10 @@ Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest 
     auto absence = make_error(
         ErrorCode::not_found, "node {} has no record of volume {:?}", context.node.self.name,
         request.volume ? fmt::format("{:016x}", request.volume.value) : request.name.substr(0, kMaxVolumeNameLength));
-    if (!request.volume && context.node.may_lack_records)
-      absence.error().detail = encode(VolumeStatus{.may_lack_records = true});
+    const VolumeStatus detail{.node = context.node.self,
+                              .may_lack_records = !request.volume && context.node.may_lack_records,
+                              .banned_nodes = context.node.intent.banned_nodes};
+    if (detail.may_lack_records || !detail.banned_nodes.empty()) absence.error().detail = encode(detail);
     co_return absence;
   }
   if (!identity.may_access(volume->get_name())) co_return deny_access(identity);
@@ -95,6 +97,7 @@ Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest 
   }
   VolumeStatus status = volume->get_status(request.includes_history);
   status.may_lack_records = context.node.may_lack_records;
+  status.banned_nodes = context.node.intent.banned_nodes;
   co_return status;
 }
 

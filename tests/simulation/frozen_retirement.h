@@ -4,9 +4,9 @@
 
 namespace fhv::simulation {
 
-// Cuts two members of a volume off from the other nodes, link by link and under load, retires them, and lets them return.
-// Clients reach both sides throughout, and their histories must stay linearizable (R21).
-// Precondition: the cluster is healthy and has at least five hosts. No check of the oracle may follow.
+// Cuts two members of a volume off from the other nodes, link by link and under load, retires them, and lets them
+// return. Clients reach both sides throughout, and their histories must stay linearizable (R21). Precondition: the
+// cluster is healthy and has at least five hosts. No check of the oracle may follow.
 void check_frozen_retirement(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
                              Workload& workload);
 

@@ -47,7 +47,7 @@ class Oracle {
   // Moves the undecided mutations up to `through` into the history, because an owner holds them and is about to serve.
   void extend_history(VolumeId volume, Sequence through);
 
-  bool is_suspended = false;  // Ends all observation of the stores.
+  bool is_suspended = false;                    // Ends all observation of the stores.
   const SimulatedHost* damaged_host = nullptr;  // From a loss of durable state until redundancy is restored.
   // Called in the host's process, after the checks.
   std::function<void(SimulatedHost&, VolumeId)> record_listener;

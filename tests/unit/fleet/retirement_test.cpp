@@ -107,6 +107,11 @@ TEST_F(FrozenRetirement, PairThatReachesOnlyItsGatewayServesNothing) {
   EXPECT_FALSE(execute_on_old_route(block::Read{.length = 5}));
   EXPECT_FALSE(execute_on_old_route(block::Write{}, "stale"));
   ASSERT_EQ(old_volume->get_configuration().mirror, configuration.witness);
+
+  for (const std::string& other : others) cluster->network.unblock_link("gateway", other);
+  const Result<IoReply> reply = execute_on_old_route(block::Read{.length = 5});
+  ASSERT_TRUE(reply) << reply.error().message;
+  EXPECT_EQ(Bytes::concatenate(reply->data).view(), "later");
 }
 
 TEST_F(FrozenRetirement, NodeWithANewDiskRefusesThePair) {
@@ -148,6 +153,16 @@ TEST_F(FrozenRetirement, OrchestratorStopsTwoRetiredCopies) {
   ASSERT_TRUE(retire_nodes(copies));
   const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
   cluster->simulator.run_for(3s);
+  EXPECT_FALSE(execute_on_old_route(block::Read{.length = 5}));
+}
+
+TEST_F(FrozenRetirement, GatewayThatHasHeardOfTheBanRefusesTwoRetiredCopies) {
+  open_old_route();
+  const std::vector copies{configuration.owner, configuration.mirror};
+  set_blocked(copies, list_outsiders(), true);
+  set_blocked(copies, {configuration.witness.name, "operator"}, true);
+  ASSERT_TRUE(retire_nodes(copies));
+  EXPECT_FALSE(gateway->run_task(old_client->open_volume("absent")));
   EXPECT_FALSE(execute_on_old_route(block::Read{.length = 5}));
 }
 
