@@ -34,8 +34,12 @@ Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
 }
 
 ReplicateReply MirrorRole::make_reply() const {
-  return {volume_.is_complete(), node_.store.get_usage().free_bytes,
-          node_.neighbours.has_active_neighbour(volume_.get_configuration().volume)};
+  const StoreUsage usage = node_.store.get_usage();
+  return {.is_complete = volume_.is_complete(),
+          .free_bytes = usage.free_bytes,
+          .has_active_neighbour = node_.neighbours.has_active_neighbour(volume_.get_configuration().volume),
+          .overwrite_bytes = usage.overwrite_bytes,
+          .is_reserve_exhausted = usage.is_reserve_exhausted};
 }
 
 // The node that declared this generation can have failed before it told the owner, or the owner can be gone.

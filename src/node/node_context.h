@@ -7,6 +7,7 @@
 #include "node/peer_monitor.h"
 #include "replication/fair_share.h"
 #include "replication/transfer/engine.h"
+#include "replication/write_queue.h"
 
 namespace fhv {
 
@@ -25,6 +26,7 @@ struct NodeContext {
   TransferEngine transfers;
   std::uint64_t failover_count = 0;
   NeighbourTracker neighbours;
+  WriteQueue write_queue;  // For the mutations that other nodes send.
   bool may_lack_records = true;
 
   bool is_banned(NodeId node) const { return std::ranges::count(intent.banned_nodes, node) > 0; }

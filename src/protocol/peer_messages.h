@@ -92,6 +92,9 @@ struct ReplicateReply {
   bool is_complete = false;
   std::uint64_t free_bytes = 0;
   bool has_active_neighbour = false;  // Another volume has just used the mirror's node.
+  // With free_bytes, the mirror's StoreUsage.
+  std::uint64_t overwrite_bytes = 0;
+  bool is_reserve_exhausted = false;
 };
 
 // The owner's first request to the mirror in a generation, on Channel::data.

@@ -205,7 +205,7 @@ void Directory::probe_direct_io() {
 Status Directory::check_device() const {
   FHV_TRY_VALUE(return, file, File::open(path_ / kFormatName, O_RDONLY | segment_flags_));
   const Bytes buffer = Bytes::allocate(kBlockSize, kBlockSize);
-  const Result<std::size_t> size = file->read_once(0, {buffer.mutable_data(), buffer.size()});
+  const Result<std::size_t> size = file->read_with_retries(0, {buffer.mutable_data(), buffer.size()});
   if (!size) return make_error(ErrorCode::io_error, "the disk does not answer: {}", size.error().message);
   return {};
 }

@@ -1,0 +1,71 @@
+#include "replication/space_check.h"
+
+#include "base/try.h"
+
+namespace fhv {
+namespace {
+
+// What the keys of a request may take beyond the limits, and how much more for each deletion or punch.
+constexpr std::uint64_t kKeyAllowance = 512;
+constexpr std::uint64_t kRemovalAllowance = 2 * kKiB;
+// An extent with more holes than this counts as unallocated beyond them.
+constexpr std::size_t kMaxListedExtents = 8192;
+
+struct Demand {
+  std::uint64_t extent_bytes = 0;
+  std::uint64_t replaced_extent_bytes = 0;
+  std::uint64_t value_bytes = 0;
+  std::uint64_t added_key_bytes = 0;
+  std::uint64_t key_allowance = kKeyAllowance;
+};
+
+// Uncommitted mutations are not considered, so what one of them allocates counts twice.
+Result<Demand> measure_demand(Store& store, VolumeId volume, const std::vector<Operation>& operations) {
+  Demand demand;
+  for (const Operation& operation : operations) {
+    const std::uint64_t size = operation.data.size();
+    if (operation.type == Operation::Type::write_extent) {
+      FHV_TRY_VALUE(return, extents,
+                          store.list_extents(volume, {operation.object, operation.offset, size}, kMaxListedExtents));
+      demand.extent_bytes += size;
+      for (const ExtentRange& extent : extents) demand.replaced_extent_bytes += extent.length;
+    } else if (operation.type == Operation::Type::put_key) {
+      FHV_TRY_VALUE(return, old_value, store.get_value(volume, operation.key));
+      demand.value_bytes += size;
+      demand.added_key_bytes += old_value ? size - std::min(size, old_value->size()) : get_payload_size(operation);
+    } else {
+      demand.key_allowance += kRemovalAllowance;
+    }
+  }
+  return demand;
+}
+
+}  // namespace
+
+StoreUsage intersect_usage(const StoreUsage& left, const StoreUsage& right) {
+  return {.free_bytes = std::min(left.free_bytes, right.free_bytes),
+          .overwrite_bytes = std::min(left.get_write_limit(), right.get_write_limit()),
+          .is_reserve_exhausted = left.is_reserve_exhausted || right.is_reserve_exhausted};
+}
+
+Status check_space(Store& store, const Configuration& configuration, const std::vector<Operation>& operations,
+                   const StoreUsage& usage) {
+  const std::uint64_t payload_bytes = get_payload_size(operations);
+  if (payload_bytes <= usage.free_bytes) return {};
+  FHV_TRY_VALUE(return, demand, measure_demand(store, configuration.volume, operations));
+  const std::uint64_t added_bytes = demand.extent_bytes - demand.replaced_extent_bytes +
+                                    (demand.added_key_bytes > demand.key_allowance ? demand.added_key_bytes : 0);
+  if (added_bytes > usage.free_bytes) {
+    return make_error(ErrorCode::no_space,
+                      "a write that adds {} bytes to volume '{}' exceeds the {} bytes free on its copies", added_bytes,
+                      configuration.properties.name, usage.free_bytes);
+  }
+  const bool may_use_reserve =
+      !usage.is_reserve_exhausted && demand.extent_bytes == 0 && demand.value_bytes <= demand.key_allowance;
+  if (payload_bytes <= usage.get_write_limit() || may_use_reserve) return {};
+  return make_error(ErrorCode::no_space,
+                    "a write of {} bytes to volume '{}' exceeds the {} bytes that its copies can reclaim",
+                    payload_bytes, configuration.properties.name, usage.get_write_limit());
+}
+
+}  // namespace fhv
