@@ -41,7 +41,27 @@ back. Takeover is a separate command on one volume.
   instead of an error it is deduplicated, stays definite, and carries the new epoch.
 - Comparing holder names alone readmits an old connection after h1, h2, h1. `holder_epoch` records the last change.
 
-## Remaining gap
+## What the epoch did not cover
 
-If a write is delayed between the hypervisor and the gateway, and the FIN behind it is delayed by two more round trips
-to the owner, the gateway takes the connection for live. A gateway on the hypervisor, on a Unix socket, has no such delay.
+The epoch is raised only by a connection's first write, so form 1 remained between two connections that had both written.
+[closed-connections.md](closed-connections.md) replaced that use of it, and the `POLLRDHUP` check with it. The epoch still
+tells each writer of a change of holders, and rejects what a gateway of 0.2 leaves behind.
+
+## Fencing that survives a reconnect
+
+NBD has no client identity, and QEMU reconnects by itself, so fencing a connection fences nothing for long.
+
+| case | 0.2 | now |
+|---|---|---|
+| A fenced holder reconnects after `release` | It claims the volume again | Its name is listed as fenced until `take` or `share` |
+| A fenced shared writer reconnects after `release` | It writes | Its process (`SO_PEERCRED`, start time, boot id) is listed. TCP has no such identity |
+| A fenced QEMU reconnects | The export is read-only, so QEMU drops it and retries without end | The export is writable, and writes get `EPERM` |
+| `nbdinfo` through an exclusive gateway | It claims the volume | Only a write claims |
+| Live migration | Impossible with holders | `share` admits a second holder, and `take` keeps the survivor's connections |
+
+Rejected: marking the export read-only for gateways that never held the volume, so that a VM on the wrong host fails to
+start. A QEMU that opened the disk before another host claimed it would again loop. Rejected too: fencing every process that
+started before the takeover, which needs two machines' clocks and would block a later hot-plug.
+
+With a claim at the first write, the claimant's other connections predate the change of holder. `admission_epoch`
+therefore records from when the holder's connections count, apart from `holder_epoch`.

@@ -61,7 +61,14 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, 
   }
 }
 
-void DiskClient::bind_connection(CallerConnection& connection) {
+Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(std::shared_ptr<VolumeClient> volume,
+                                                                std::string holder) {
+  FHV_TRY_VALUE(co_return, description, co_await execute_command<DiskDescription>(*volume, Describe{}));
+  co_return std::unique_ptr<DiskClient>(new DiskClient(std::move(volume), std::move(holder), std::move(description)));
+}
+
+void DiskClient::bind_connection(CallerConnection& connection, ProcessId process) {
+  process_ = process;
   connection_ = &connection;
   volume_->record_base(connection);
   open_hold_ = volume_->hold_open();
@@ -75,7 +82,7 @@ Task<Status> DiskClient::attach_writer() {
   };
   const std::unique_ptr<DiskClient, decltype(finish_attach)> guard(this);
 
-  FHV_TRY(co_return, co_await change_attachment(Attach{holder_, false, open_epoch_}));
+  FHV_TRY(co_return, co_await change_attachment(Attach{holder_, false, open_epoch_, process_}));
   // Such an owner does not record which connections precede a claim, so exclusive ones attach when they open.
   if (!description_.tracks_admission && !holder_.empty()) open_epoch_ = description_.attachment.epoch;
   if (!is_writable()) co_return make_fenced_error();
@@ -161,7 +168,7 @@ std::unexpected<Error> DiskClient::make_fenced_error() const {
                       name);
   }
   if (holder.empty() || holder == holder_) {
-    return make_error(ErrorCode::fenced, "the holder of volume '{}' changed after it was opened", name);
+    return make_error(ErrorCode::fenced, "the holder of volume '{}' changed after this client opened it", name);
   }
   return make_error(ErrorCode::fenced, "volume '{}' is attached exclusively by '{}'", name, holder);
 }

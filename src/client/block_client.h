@@ -14,13 +14,16 @@ class DiskClient {
   static Task<Result<std::unique_ptr<DiskClient>>> open_disk(Client& client, std::string name, std::string holder,
                                                              Duration attach_timeout);
 
+  // Opens the disk that `volume` is known to be. Errors are those of VolumeClient::execute.
+  static Task<Result<std::unique_ptr<DiskClient>>> open_disk(std::shared_ptr<VolumeClient> volume, std::string holder);
+
   VolumeId get_volume_id() const { return volume_->get_configuration().volume; }
   // The size is the one seen when the disk was opened.
   const DiskDescription& get_description() const { return description_; }
   // False if the holder's name is not admitted, or has not been at some time since the disk was opened.
-  bool is_writable() const { return admits_writer(description_.attachment, holder_, open_epoch_); }
+  bool is_writable() const { return admits_writer(description_.attachment, holder_, process_, open_epoch_); }
   // Makes the volume count as open. Modifications then carry `connection`, which must outlive them (see IoCall).
-  void bind_connection(CallerConnection& connection);
+  void bind_connection(CallerConnection& connection, ProcessId process = {});
 
   // Raises the epoch, and claims a volume that has no holder. The first modification calls this unless the caller has.
   Task<Status> attach_writer();
@@ -48,6 +51,7 @@ class DiskClient {
   const std::string holder_;
   DiskDescription description_;
   std::uint64_t open_epoch_;
+  ProcessId process_;
   bool is_attached_ = false;
   bool is_attaching_ = false;
   Signal attach_finished_;

@@ -21,13 +21,12 @@ bool is_content_key(VolumeKind kind, std::string_view key) {
 }
 
 // The operations do not show these: a small file has no extents, a truncation punches only what exists, and every
-// command stores the inode.
+// command stores the inode. A change of attributes covers the whole file, since each write sets some of them.
 void add_file_ranges(const Bytes& command, const std::vector<Operation>& operations, Footprint& footprint) {
   const Result<file::FileRequest> request = decode<file::FileRequest>(command);
   if (!request) return;
   if (const auto* change = std::get_if<file::SetAttributes>(&request->command)) {
-    footprint.push_back(make_key_range(file::make_key(file::KeyType::inode, change->inode)));
-    if (change->changes.size) footprint.push_back({change->inode, 0, kMaxObjectSize});
+    footprint.push_back({change->inode, 0, kMaxObjectSize});
   } else if (const auto* write = std::get_if<file::Write>(&request->command)) {
     const std::string key = file::make_key(file::KeyType::content, write->inode);
     const auto inline_write = std::ranges::find(operations, key, &Operation::key);

@@ -120,7 +120,8 @@ def test_s3_request_in_a_frozen_gateway_never_overwrites_a_later_one(cluster, op
     metrics = Metrics()
     endpoint = S3Endpoint(cluster, *metrics.arguments)
     key = endpoint.create_bucket("bucket")
-    client = S3Endpoint(cluster).create_client(key)
+    new_endpoint = S3Endpoint(cluster)
+    client = new_endpoint.create_client(key)
     client.put_object(Bucket="bucket", Key="source", Body=b"old")
     upload_id = client.create_multipart_upload(Bucket="bucket", Key="a")["UploadId"]
     etag = client.upload_part(Bucket="bucket", Key="a", UploadId=upload_id, PartNumber=1, Body=b"old")["ETag"]
@@ -136,11 +137,13 @@ def test_s3_request_in_a_frozen_gateway_never_overwrites_a_later_one(cluster, op
         else:
             client.put_object(Bucket="bucket", Key="a", Body=b"new")
 
-    wait_until(lambda: metrics.read_sum("fhv_s3_errors_total") == 1, "the gateway to drop the request", timeout=20)
-    if operation == "put_before_delete":
-        assert client.list_objects_v2(Bucket="bucket", Prefix="a")["KeyCount"] == 0
-    else:
-        assert client.get_object(Bucket="bucket", Key="a")["Body"].read() == b"new"
+    def read_object():
+        response = new_endpoint.send_signed(key, "GET", "/bucket/a")
+        return response.error_code or response.body
+
+    expected = "NoSuchKey" if operation == "put_before_delete" else b"new"
+    wait_until(lambda: metrics.read_sum("fhv_s3_errors_total") == 1 or read_object() != expected, "the request's end")
+    assert read_object() == expected
 
 
 @pytest.mark.root

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import signal
+import socket
 import subprocess
 import time
 
@@ -10,6 +11,7 @@ import pytest
 
 from harness import reserve_port, wait_until
 from harness.environment import read_metric_sum, read_process_state
+from harness.gateway import Server
 from harness.nbd_client import connect_export, get_export_uri
 
 NAME = "disk"
@@ -32,9 +34,20 @@ def start_metered_gateway(cluster, *arguments):
     return gateway, lambda metric_name: read_metric_sum(address, metric_name)
 
 
+class UnixGateway(Server):
+    def __init__(self, cluster):
+        self.path = cluster.root / "nbd.socket"
+        super().__init__(cluster, "nbd-unix", ["gateway", "nbd", "--listen", f"unix:{self.path}"])
+
+    def is_ready(self):
+        with socket.socket(socket.AF_UNIX) as probe:
+            return probe.connect_ex(str(self.path)) == 0
+
+
 def start_qemu_io(gateway):
-    options = (f"driver=nbd,server.type=inet,server.host={gateway.host},server.port={gateway.port},export={NAME},"
-               "reconnect-delay=120")
+    server = (f"server.type=unix,server.path={gateway.path}" if isinstance(gateway, UnixGateway)
+              else f"server.type=inet,server.host={gateway.host},server.port={gateway.port}")
+    options = f"driver=nbd,{server},export={NAME},reconnect-delay=120"
     return subprocess.Popen(["qemu-io", "--image-opts", options], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                             stderr=subprocess.STDOUT, text=True, bufsize=1)
 
@@ -180,9 +193,7 @@ def test_exclusive_attachment_changes_only_by_takeover(cluster):
     assert new_handle.pread(4, 0) == b"h2ok"
 
 
-@pytest.mark.parametrize("commands", [["take"], ["release"], ["take", "release"]], ids="_".join)
-def test_fenced_qemu_gets_eperm_after_it_reconnects(cluster, commands):
-    gateway, read_metric = start_metered_gateway(cluster, "--exclusive", "h1")
+def check_qemu_stays_fenced(cluster, gateway, commands):
     with start_qemu_io(gateway) as qemu_io:
         try:
             qemu_io.stdin.write("write -P 1 0 4k\n")
@@ -196,6 +207,21 @@ def test_fenced_qemu_gets_eperm_after_it_reconnects(cluster, commands):
             qemu_io.kill()
     assert "write failed: Operation not permitted" in output
     assert "read 4096/4096" in output and "verification failed" not in output
+
+
+@pytest.mark.parametrize("commands", [["take"], ["take", "release"]], ids="_".join)
+def test_fenced_qemu_on_a_shared_gateway_gets_eperm_after_it_reconnects(cluster, commands):
+    gateway = UnixGateway(cluster)
+    check_qemu_stays_fenced(cluster, gateway.start(), commands)
+    cluster.run("attachment", "release", NAME)
+    with start_qemu_io(gateway) as new_qemu_io:
+        assert "wrote 4096/4096" in new_qemu_io.communicate("write -P 3 0 4k\n", timeout=30)[0]
+
+
+@pytest.mark.parametrize("commands", [["take"], ["release"], ["take", "release"]], ids="_".join)
+def test_fenced_holder_gets_eperm_after_qemu_reconnects(cluster, commands):
+    gateway, read_metric = start_metered_gateway(cluster, "--exclusive", "h1")
+    check_qemu_stays_fenced(cluster, gateway, commands)
     assert read_metric('fhv_nbd_requests_total{command="write"}') == 1
 
     assert "h1" in cluster.run_json("attachment", "show", NAME)["fenced_holders"]

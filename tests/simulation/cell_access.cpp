@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/codec.h"
+#include "base/try.h"
 #include "client/bucket_client.h"
 #include "volume/block/commands.h"
 #include "volume/file/commands.h"
@@ -27,30 +28,34 @@ std::uint64_t decode_cell(const Bytes& bytes, std::size_t cell, std::size_t cell
   return bytes == encode_cell(value, cell, cell_size) ? value : kMalformedValue;
 }
 
-Task<CellResults> access_blocks(VolumeClient& volume, const CellRequest& request) {
+Task<CellResults> read_blocks(VolumeClient& volume, const CellRequest& request) {
   const std::size_t size = request.cell_size;
-  const std::uint64_t offset = request.first_cell * size;
-  const std::uint64_t length = request.cell_count * size;
-  IoCall call{.is_mutation = request.operation.type != Type::read};
-  if (!call.is_mutation) {
-    call.command = encode(block::Command{block::Read{offset, length}});
-  } else if (request.operation.value == 0) {
-    call.command = encode(block::Command{block::Zero{0, offset, length}});
-  } else {
-    call.command = encode(block::Command{block::Write{0, offset}});
-    ByteChain cells;
-    for (std::size_t index = 0; index < request.cell_count; ++index) {
-      cells.push_back(encode_cell(request.operation.value, request.first_cell + index, size));
-    }
-    call.data = Bytes::concatenate(cells);
-  }
-  const Result<IoReply> reply = co_await volume.execute(call);
-  if (!reply) co_return std::unexpected(reply.error());
+  const block::Command command = block::Read{request.first_cell * size, request.cell_count * size};
+  FHV_TRY_VALUE(co_return, reply, co_await volume.execute({encode(command)}));
   std::vector<std::uint64_t> results(request.cell_count);
-  for (std::size_t index = 0; index < results.size() && !call.is_mutation; ++index) {
-    results[index] = decode_cell(reply->data.at(0).slice(index * size, size), request.first_cell + index, size);
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    results[index] = decode_cell(reply.data.at(0).slice(index * size, size), request.first_cell + index, size);
   }
   co_return results;
+}
+
+Task<CellResults> write_blocks(VolumeClient& volume, CellRequest request) {
+  std::unique_ptr<block::DiskClient> own_disk;
+  if (request.disk == nullptr) {
+    FHV_TRY_VALUE(co_return, opened, co_await open_shared_disk(volume));
+    own_disk = std::move(opened);
+    request.disk = own_disk.get();
+  }
+  const std::size_t size = request.cell_size;
+  ByteChain cells;
+  for (std::size_t index = 0; index < request.cell_count; ++index) {
+    cells.push_back(encode_cell(request.operation.value, request.first_cell + index, size));
+  }
+  const std::uint64_t offset = request.first_cell * size;
+  FHV_TRY(co_return,
+          co_await (request.operation.value == 0 ? request.disk->zero_range(offset, request.cell_count * size)
+                                                 : request.disk->write_range(offset, Bytes::concatenate(cells))));
+  co_return std::vector<std::uint64_t>(request.cell_count);
 }
 
 Task<CellResults> access_object(VolumeClient& volume, const CellRequest& request) {
@@ -63,7 +68,8 @@ Task<CellResults> access_object(VolumeClient& volume, const CellRequest& request
     co_return std::vector{is_absent ? 0 : decode_cell(reply->data, request.first_cell, request.cell_size)};
   }
   if (operation.value == 0) {
-    const auto reply = co_await bucket::execute_operation(volume, bucket::DeleteObjects{{key}});
+    const auto reply =
+        co_await bucket::execute_operation(volume, bucket::DeleteObjects{{key}}, {}, {}, request.connection);
     co_return reply ? CellResults(std::vector{0UL}) : std::unexpected(reply.error());
   }
   bucket::PutObject put{key, {.etag = fmt::to_string(operation.value)}};
@@ -72,7 +78,7 @@ Task<CellResults> access_object(VolumeClient& volume, const CellRequest& request
     if (operation.expected_value != 0) put.condition.if_match = fmt::to_string(operation.expected_value);
   }
   const auto reply = co_await bucket::execute_operation(
-      volume, put, encode_cell(operation.value, request.first_cell, request.cell_size));
+      volume, put, encode_cell(operation.value, request.first_cell, request.cell_size), {}, request.connection);
   if (!reply) co_return std::unexpected(reply.error());
   co_return std::vector<std::uint64_t>{reply->outcome == bucket::Outcome::ok};
 }
@@ -80,9 +86,10 @@ Task<CellResults> access_object(VolumeClient& volume, const CellRequest& request
 // FileClient would reduce the error codes, which the history needs, to errno values.
 template <typename Command>
 Task<Result<file::FileResponse<typename Command::Reply>>> run_file_command(VolumeClient& volume, Command command,
-                                                                           Bytes data = {}) {
-  const Result<IoReply> reply =
-      co_await volume.execute({encode(file::FileRequest{.command = std::move(command)}), data, Command::kIsMutation});
+                                                                           Bytes data = {},
+                                                                           CallerConnection* connection = nullptr) {
+  const Result<IoReply> reply = co_await volume.execute(
+      {encode(file::FileRequest{.command = std::move(command)}), data, Command::kIsMutation, {}, connection});
   if (!reply) co_return std::unexpected(reply.error());
   co_return decode<file::FileResponse<typename Command::Reply>>(reply->result);
 }
@@ -98,8 +105,9 @@ Task<CellResults> access_file(VolumeClient& volume, const CellRequest& request) 
   }
   if (!found && !is_outcome_unknown(found.error().code)) co_return std::unexpected(found.error());
   if (!found || !found->reply) co_return make_error(ErrorCode::unreachable, "the append was not sent");
-  const auto written = co_await run_file_command(volume, file::Write{found->reply->attributes.inode},
-                                                 encode_cell(request.operation.value, 0, request.cell_size));
+  const auto written =
+      co_await run_file_command(volume, file::Write{found->reply->attributes.inode},
+                                encode_cell(request.operation.value, 0, request.cell_size), request.connection);
   if (!written) co_return std::unexpected(written.error());
   if (written->error_number == ENOSPC) co_return make_error(ErrorCode::no_space, "the append failed with ENOSPC");
   co_return std::vector{written->reply ? written->reply->size / request.cell_size : kMalformedValue};
@@ -107,9 +115,21 @@ Task<CellResults> access_file(VolumeClient& volume, const CellRequest& request) 
 
 }  // namespace
 
+Task<Result<std::unique_ptr<block::DiskClient>>> open_shared_disk(VolumeClient& volume) {
+  const std::shared_ptr<VolumeClient> unowned(std::shared_ptr<void>(), &volume);
+  while (true) {
+    FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(unowned, ""));
+    if (disk->is_writable()) co_return std::move(disk);
+    FHV_TRY(co_return, co_await disk->take_volume());
+  }
+}
+
 Task<CellResults> access_cells(VolumeClient& volume, CellRequest request) {
   const VolumeKind kind = volume.get_configuration().properties.kind;
-  if (kind == VolumeKind::block) co_return co_await access_blocks(volume, request);
+  if (kind == VolumeKind::block) {
+    co_return co_await (request.operation.type == Type::read ? read_blocks(volume, request)
+                                                             : write_blocks(volume, request));
+  }
   co_return co_await (kind == VolumeKind::bucket ? access_object(volume, request) : access_file(volume, request));
 }
 

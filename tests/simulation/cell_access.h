@@ -3,7 +3,7 @@
 // Maps register operations to the commands of each kind of volume. A block or an object holds a value, and a file
 // counts its appends.
 
-#include "client/client.h"
+#include "client/block_client.h"
 #include "simulation/linearizability.h"
 
 namespace fhv::simulation {
@@ -15,7 +15,13 @@ struct CellRequest {
   std::size_t first_cell = 0;
   std::size_t cell_count = 1;  // Above 1 for blocks only.
   std::size_t cell_size = 0;
+  CallerConnection* connection = nullptr;
+  // For a modification of blocks. Without it, the request opens the disk itself, and removes any holder.
+  block::DiskClient* disk = nullptr;
 };
+
+// Opens the disk for shared access, after removing its holder if it has one.
+Task<Result<std::unique_ptr<block::DiskClient>>> open_shared_disk(VolumeClient& volume);
 
 // Yields each cell's RegisterOperation::result. Errors are those of VolumeClient::execute.
 Task<Result<std::vector<std::uint64_t>>> access_cells(VolumeClient& volume, CellRequest request);

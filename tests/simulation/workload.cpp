@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "support/manual_connection.h"
+
 namespace fhv::simulation {
 namespace {
 
@@ -31,6 +33,15 @@ struct Workload::ClientProcess {
   std::unique_ptr<Client> client;
   // The mutations that ended with an unknown outcome, as indexes into their histories.
   std::map<VolumeId, std::vector<std::pair<CellKey, std::size_t>>> unknown_mutations;
+};
+
+// One connection of a gateway's client.
+struct Workload::Session {
+  explicit Session(bool is_pipelined) : connection(is_pipelined) {}
+
+  ManualConnection connection;
+  std::unique_ptr<block::DiskClient> disk;
+  std::uint64_t open_time = 0;
 };
 
 Workload::Workload(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report)
@@ -72,11 +83,76 @@ Task<> Workload::run_worker(ClientProcess& process) {
     if (co_await burst_signal_.wait_for(draw_jitter(scenario_.think_time)) && random.draw_chance(0.7)) continue;
     const auto& candidates = random.draw_chance(0.05) ? scenario_.temporary_volumes : scenario_.volumes;
     const std::shared_ptr<VolumeClient> volume = co_await open_volume(process, random.draw_element(candidates).name);
-    for (std::size_t count = 1 + random.draw_below(4); volume && count > 0; --count) {
-      co_await sleep_for(random.draw_duration(10us, 5ms));
-      co_await run_request(process, *volume, draw_request(volume->get_configuration()));
+    if (volume) co_await run_session(process, volume);
+  }
+}
+
+Task<std::unique_ptr<Workload::Session>> Workload::open_session(VolumeClient& volume) {
+  auto session = std::make_unique<Session>(cluster_.simulator.draw_chance(0.5));
+  if (volume.get_configuration().properties.kind == VolumeKind::block) {
+    Result<std::unique_ptr<block::DiskClient>> disk = co_await open_shared_disk(volume);
+    if (!disk) co_return nullptr;
+    session->disk = std::move(*disk);
+    session->disk->bind_connection(session->connection);
+  }
+  session->open_time = ++event_count_;
+  co_return session;
+}
+
+Task<> Workload::run_session(ClientProcess& process, std::shared_ptr<VolumeClient> volume) {
+  Simulator& random = cluster_.simulator;
+  const std::unique_ptr<Session> session = co_await open_session(*volume);
+  if (!session) co_return;
+  for (std::size_t count = 1 + random.draw_below(6); count > 0; --count) {
+    co_await sleep_for(random.draw_duration(10us, 5ms));
+    if (session->disk && random.draw_chance(0.02)) co_await fence_writers(volume);
+    CellRequest request = draw_request(volume->get_configuration());
+    request.connection = &session->connection;
+    request.disk = session->disk.get();
+    session->connection.has_unread_input = random.draw_chance(0.3);
+    if (request.operation.type == Type::write && request.operation.value != 0 && random.draw_chance(0.1)) {
+      co_return co_await abandon_write(process, *volume, *session, request);
+    }
+    const std::uint64_t start_time = ++event_count_;
+    if (!co_await run_request(process, *volume, request) || request.operation.type == Type::read) continue;
+    for (const auto& [takeover_start, takeover_end] : takeover_times_[volume->get_configuration().volume]) {
+      if (session->open_time > takeover_start || start_time < takeover_end) continue;
+      report_.record_violation("fenced writer accepted: {}", format_configuration(volume->get_configuration()));
     }
   }
+}
+
+// Closes the connection before or during `request`, and writes the same cells through a new one.
+Task<> Workload::abandon_write(ClientProcess& process, VolumeClient& volume, Session& session, CellRequest request) {
+  Simulator& random = cluster_.simulator;
+  const auto run_after_delay = [&](Duration delay) -> Task<> {
+    co_await sleep_for(delay);
+    co_await run_request(process, volume, request);
+  };
+  TaskScope gateway;
+  gateway.spawn(run_after_delay(random.draw_chance(0.5) ? 0us : random.draw_duration(10us, 100ms)));
+  co_await sleep_for(random.draw_duration(10us, 5ms));
+  session.connection.is_closed = true;
+  close_times_[request.operation.value] = ++event_count_;
+  report_.increment_counter("abandoned_writes");
+  if (const std::unique_ptr<Session> successor = co_await open_session(volume)) {
+    CellRequest later = request;
+    later.operation.value = ++event_count_;
+    later.connection = &successor->connection;
+    later.disk = successor->disk.get();
+    co_await run_request(process, volume, later);
+  }
+  co_await gateway.join();
+  co_await run_request(process, volume, {.first_cell = request.first_cell, .cell_size = request.cell_size});
+}
+
+// The next session that opens the disk makes it shared again.
+Task<> Workload::fence_writers(std::shared_ptr<VolumeClient> volume) {
+  const std::uint64_t start_time = ++event_count_;
+  const auto disk = co_await block::DiskClient::open_disk(volume, "holder");
+  if (!disk || !co_await (*disk)->take_volume()) co_return;
+  takeover_times_[volume->get_configuration().volume].emplace_back(start_time, ++event_count_);
+  report_.increment_counter("takeovers");
 }
 
 CellRequest Workload::draw_request(const Configuration& configuration) {
@@ -183,8 +259,24 @@ void Workload::check_availability(Duration timeout, const std::set<VolumeId>& st
                            format_configuration(oracle_.get_volumes().at(*unavailable_volumes_.begin()).get_latest()));
 }
 
+// R11: once a write that began after the close is acknowledged, no read returns the abandoned write's value.
+void Workload::check_abandoned_writes(const CellKey& key, const std::vector<RegisterOperation>& history) {
+  for (const RegisterOperation& read : history) {
+    const auto close = read.type == Type::read && read.result ? close_times_.find(*read.result) : close_times_.end();
+    if (close == close_times_.end()) continue;
+    for (const RegisterOperation& later : history) {
+      if (later.type != Type::write || !later.result || later.value == close->first) continue;
+      if (later.start_time < close->second || later.end_time > read.start_time) continue;
+      report_.record_violation("closed connection overwrote a later write: cell {} of {}: {}", key.second,
+                               oracle_.get_volumes().at(key.first).get_latest().properties.name,
+                               format_operation(read));
+    }
+  }
+}
+
 void Workload::check_histories() {
   for (const auto& [key, history] : histories_) {
+    check_abandoned_writes(key, history);
     if (const std::optional<std::size_t> index = find_nonlinearizable_operation(history)) {
       report_.record_violation("not linearizable: cell {} of {}: {}", key.second,
                                oracle_.get_volumes().at(key.first).get_latest().properties.name,

@@ -25,9 +25,15 @@ class Workload {
 
  private:
   struct ClientProcess;
+  struct Session;
   using CellKey = std::pair<VolumeId, std::size_t>;
 
   Task<> run_worker(ClientProcess& process);
+  Task<> run_session(ClientProcess& process, std::shared_ptr<VolumeClient> volume);
+  Task<std::unique_ptr<Session>> open_session(VolumeClient& volume);
+  Task<> abandon_write(ClientProcess& process, VolumeClient& volume, Session& session, CellRequest request);
+  Task<> fence_writers(std::shared_ptr<VolumeClient> volume);
+  void check_abandoned_writes(const CellKey& key, const std::vector<RegisterOperation>& history);
   Task<> access_all_cells(ClientProcess& process, VolumeId id);
   Task<std::shared_ptr<VolumeClient>> open_volume(ClientProcess& process, std::string name);
   CellRequest draw_request(const Configuration& configuration);
@@ -39,6 +45,8 @@ class Workload {
   Report& report_;
   std::map<CellKey, std::vector<RegisterOperation>> histories_;
   std::uint64_t event_count_ = 0;
+  std::map<std::uint64_t, std::uint64_t> close_times_;  // Of each abandoned write's connection, by the written value.
+  std::map<VolumeId, std::vector<std::pair<std::uint64_t, std::uint64_t>>> takeover_times_;  // Start and end.
   std::set<VolumeId> unavailable_volumes_;
   Signal burst_signal_;
   std::vector<std::unique_ptr<ClientProcess>> clients_;

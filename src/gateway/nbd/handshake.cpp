@@ -1,4 +1,5 @@
 #include "base/metrics.h"
+#include "gateway/nbd/peer_process.h"
 #include "gateway/nbd/session.h"
 #include "gateway/nbd/wire.h"
 
@@ -181,7 +182,7 @@ class Handshake {
     negotiation_.is_read_only = options.is_read_only;
     if (is_selected) {
       negotiation_.connection = std::make_unique<SocketConnection>(stream_.watch_peer(), /*is_pipelined=*/true);
-      (*disk)->bind_connection(*negotiation_.connection);
+      (*disk)->bind_connection(*negotiation_.connection, identify_peer_process(stream_));
       negotiation_.disk = std::move(*disk);
       negotiation_.has_allocation_context = context_export_name_ == name;
       is_finished_ = true;

@@ -7,12 +7,16 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/ids.h"
 
 namespace fhv::block {
 
 inline constexpr std::size_t kMaxHolderLength = 255;
 inline constexpr std::uint32_t kMaxExtentCount = 4096;
-inline constexpr std::size_t kMaxFencedHolderCount = 64;
+inline constexpr std::size_t kMaxListLength = 64;  // Of each list in an Attachment. The oldest entry is dropped.
+
+// A client process on a gateway's own machine.
+using ProcessId = StrongId<struct ProcessIdTag>;
 
 // Who may write (R11). It is stored in the volume's keys, so it survives restarts, moves and failovers.
 //
@@ -30,10 +34,14 @@ struct Attachment {
   std::uint64_t second_admission_epoch = 0;
   // The latest holders that lost the volume, oldest first. They cannot claim it, since a fenced client reconnects.
   std::vector<std::string> fenced_holders;
+  // A writer without a holder name is recognized by its process, where the gateway can tell it.
+  std::vector<ProcessId> shared_processes;  // Those that have attached since the volume last had a holder.
+  std::vector<ProcessId> fenced_processes;
 };
 
-// True if a connection that `holder` opened at `open_epoch` may write, or claim the volume by writing.
-bool admits_writer(const Attachment& attachment, const std::string& holder, std::uint64_t open_epoch);
+// True if a connection that was opened at `open_epoch` may write, or claim the volume by writing.
+bool admits_writer(const Attachment& attachment, const std::string& holder, ProcessId process,
+                   std::uint64_t open_epoch);
 
 // A holder name has 1 to kMaxHolderLength bytes.
 Status validate_holder(std::string_view holder);
@@ -52,6 +60,7 @@ struct Attach {
   std::string holder;                       // Empty requests shared access.
   bool takes_over = false;                  // Fences every other holder, or with an empty `holder` all of them.
   std::optional<std::uint64_t> open_epoch;  // A connection that has been fenced since then claims nothing.
+  ProcessId process;
 };
 
 // Makes `holder` the second holder. The result is a DiskDescription.

@@ -28,17 +28,25 @@ void append_extent(std::vector<Extent>& extents, std::uint64_t length, bool is_a
   extents.back().length += length;
 }
 
+template <typename T>
+void append_entry(std::vector<T>& entries, const T& entry) {
+  std::erase(entries, entry);
+  if (entries.size() >= kMaxListLength) entries.erase(entries.begin());
+  entries.push_back(entry);
+}
+
 // Precondition: the epoch has just been raised.
 void set_sole_holder(Attachment& attachment, const std::string& holder) {
   const bool was_fenced = std::ranges::count(attachment.fenced_holders, holder) != 0;
   const std::string second_holder = std::exchange(attachment.second_holder, {});
   std::vector<std::string>& fenced_holders = attachment.fenced_holders;
   for (const std::string& previous : {attachment.holder, second_holder}) {
-    if (!previous.empty()) fenced_holders.push_back(previous);
+    if (!previous.empty()) append_entry(fenced_holders, previous);
   }
   std::erase(fenced_holders, holder);
-  while (fenced_holders.size() > kMaxFencedHolderCount) fenced_holders.erase(fenced_holders.begin());
   if (holder == attachment.holder) return;
+  for (const ProcessId process : std::exchange(attachment.shared_processes, {}))
+    append_entry(attachment.fenced_processes, process);
 
   // The connections of `holder` that could write until now continue.
   if (holder.empty()) {
@@ -70,11 +78,12 @@ class Executor {
     Result<Attachment> attachment = load_attachment();
     if (!attachment) return std::unexpected(attachment.error());
     if (!command.takes_over &&
-        !admits_writer(*attachment, command.holder, command.open_epoch.value_or(attachment->epoch))) {
+        !admits_writer(*attachment, command.holder, command.process, command.open_epoch.value_or(attachment->epoch))) {
       return encode_description(*attachment);
     }
     ++attachment->epoch;
     if (command.takes_over || attachment->holder.empty()) set_sole_holder(*attachment, command.holder);
+    if (command.holder.empty() && command.process) append_entry(attachment->shared_processes, command.process);
     return store_attachment(*attachment);
   }
 
@@ -238,7 +247,9 @@ class Executor {
 
 }  // namespace
 
-bool admits_writer(const Attachment& attachment, const std::string& holder, std::uint64_t open_epoch) {
+bool admits_writer(const Attachment& attachment, const std::string& holder, ProcessId process,
+                   std::uint64_t open_epoch) {
+  if (holder.empty() && std::ranges::count(attachment.fenced_processes, process) != 0) return false;
   if (attachment.holder.empty()) {
     return open_epoch >= attachment.holder_epoch && std::ranges::count(attachment.fenced_holders, holder) == 0;
   }

@@ -1,0 +1,38 @@
+# Writes from a closed connection
+
+## Problem
+
+A client gives up on a write, closes its connection, and writes again elsewhere. In 0.2 the first write could still land
+last: from a frozen NBD, NFS or S3 gateway, and from a running S3 gateway on a 6 Mbit/s link.
+`tests/integration/test_closed_connections.py` has each case. No check in the gateway suffices, because the gateway can
+freeze, or the request can wait in the network, after it.
+
+## Design
+
+A mutation carries a base: a position that the gateway knew before it saw the connection open. Any write that began after
+the close lies beyond it. The owner keeps the last 8,192 written ranges, and refuses a mutation that overlaps another
+connection's write beyond the base. The gateway then checks the socket again, and resends or drops the mutation.
+
+| question | answer | rejected |
+|---|---|---|
+| What overlaps | Extents, object and part keys, names, inline content and extended attributes. `SETATTR` covers the whole file | Every key of the mutation: all puts share the bucket's totals, and all writes to a file share its inode |
+| A delete of an absent object | Writes a tombstone, so that it has a range | Nothing: the abandoned put would then revive the object |
+| A new generation | Its list is empty, and `start_sequence` is a base that every client has | Transferring the list, which a failover cannot do |
+| A socket with unread input | NBD and NFS use the connection's last valid base. Only a refusal makes the gateway read ahead | Reading it empty before each write: a pipelining client's socket is seldom empty |
+| A closed connection whose requests are still served | The owner advances the base while no other connection writes, so it survives a handoff | Dropping its writes, which lost all 600 before `NBD_CMD_DISC` |
+| A TCP half-close | Counts as a close | Probing with a byte and awaiting its ACK: a TCP proxy passes a full close on as a half-close, and would acknowledge the probe |
+| A gateway that wakes to a full receive window | Trusts no empty socket for 50 ms and two round trips | Waiting after every burst, which would delay each refused write of a busy connection |
+
+## Progress
+
+The plain rule lets one of N writers of a hot key pass per round trip, and lets a near gateway starve a far one. Two
+additions prevent that; `recent_writes_test.cpp` has a case for each.
+
+- A resend carries the sequence of its first arrival. It had begun by then, so it does not conflict with later bases, and
+  writers that were refused together pass together.
+- From its third refusal, a mutation reserves its ranges for 2 ms, doubling up to 8 s. Other connections wait for it.
+
+## What remains
+
+A close that has not reached the gateway's machine cannot be known. An NFS `SETATTR` that alters nothing, within 10 ms
+of another change, is answered with a read, so only that other change has a range.
