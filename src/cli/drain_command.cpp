@@ -30,12 +30,18 @@ class ProgressPrinter {
     document.update({{"volume_count", last_.volume_count},
                      {"moved_bytes", last_.total_bytes - last_.remaining_bytes},
                      {"seconds", std::chrono::duration<double>(elapsed).count()},
+                     {"missing_bytes", last_.missing_bytes},
+                     {"shared_rack_count", last_.shared_rack_count},
                      {"blocked", Json::array()}});
     for (const auto& [name, cause] : last_.blocked) document["blocked"].push_back({{"name", name}, {"cause", cause}});
     if (status || arguments.is_json) {
       print_result(arguments.is_json, document,
                    fmt::format("{}: {}, {} in {}", summary, format_count(last_.volume_count, "volume"),
                                format_size(last_.total_bytes), format_duration(elapsed)));
+    }
+    if (status && !arguments.is_json && last_.shared_rack_count > 0) {
+      print_line(fmt::format("At risk: {} of them with two members in a shared rack; see 'fhv status'",
+                             last_.shared_rack_count));
     }
     return status;
   }
@@ -82,7 +88,9 @@ class ProgressPrinter {
 
 Status print_dry_run(const DryRun& dry_run, bool is_json) {
   FHV_TRY(return, dry_run.view.nodes.check_access());
-  Json document = {{"actions", Json::array()}, {"blocked", Json::array()}};
+  const DrainAdmission& admission = dry_run.admission;
+  Json document = admission.status ? Json::object() : format_error(admission.status.error());
+  document.update({{"actions", Json::array()}, {"blocked", Json::array()}, {"missing_bytes", admission.missing_bytes}});
   std::vector<TableRow> rows;
   std::uint64_t total_bytes = 0;
   for (const PlannedAction& action : dry_run.plan.actions) {
@@ -98,11 +106,14 @@ Status print_dry_run(const DryRun& dry_run, bool is_json) {
                                    {"bytes", byte_count}});
     rows.push_back({name, format_size(byte_count), action.description});
   }
+  std::vector<BlockedVolume> blocked = admission.blocked;
   for (const PendingVolume& pending : dry_run.plan.pending) {
-    if (pending.cause.empty()) continue;
-    const std::string& name = dry_run.view.volumes.at(pending.volume).configuration.properties.name;
-    document["blocked"].push_back({{"name", name}, {"cause", pending.cause}});
-    rows.push_back({name, "-", "blocked: " + pending.cause});
+    if (!pending.cause.empty())
+      blocked.push_back({dry_run.view.volumes.at(pending.volume).configuration.properties.name, pending.cause});
+  }
+  for (const auto& [name, cause] : blocked) {
+    document["blocked"].push_back({{"name", name}, {"cause", cause}});
+    rows.push_back({name, "-", "blocked: " + cause});
   }
   document["total_bytes"] = total_bytes;
   const std::vector<std::string> unreachable = dry_run.view.nodes.list_unreachable();
@@ -112,7 +123,7 @@ Status print_dry_run(const DryRun& dry_run, bool is_json) {
   print_result(is_json, document,
                fmt::format("Dry run: {}, {} to copy, {} blocked", format_count(document["actions"].size(), "action"),
                            format_size(total_bytes), format_count(document["blocked"].size(), "volume")));
-  return dry_run.view.nodes.require_any_answer();
+  return admission.status ? dry_run.view.nodes.require_any_answer() : admission.status;
 }
 
 // Changes the settings of a drain in progress, without waiting for it.
@@ -161,24 +172,27 @@ Task<Status> run_cancel(const Arguments& arguments, Transport& transport, std::v
 
 Task<Status> run_drain(const Arguments& arguments, Transport& transport) {
   const std::string rack = arguments.get_text("--rack");
-  if (rack.empty() != arguments.has_value("--node"))
-    co_return make_error(ErrorCode::invalid_argument, "give either --rack or --node");
+  const std::string host = arguments.get_text("--host");
+  const bool allows_shared_rack = arguments.has_value("--allow-shared-rack");
+  if (std::ranges::count(std::array{!rack.empty(), !host.empty(), arguments.has_value("--node")}, true) != 1)
+    co_return make_error(ErrorCode::invalid_argument, "give one of --rack, --host and --node");
   const auto modes = {"--dry-run", "--pause", "--resume", "--cancel"};
   if (std::ranges::count_if(modes, [&](const char* mode) { return arguments.has_value(mode); }) > 1) {
     co_return make_error(ErrorCode::invalid_argument, "give at most one of --dry-run, --pause, --resume and --cancel");
   }
-  const Result<std::vector<NodeEntry>> nodes = select_nodes(transport, rack, arguments.get_list("--node"));
+  const Result<std::vector<NodeEntry>> nodes = select_nodes(transport, rack, arguments.get_list("--node"), host);
   if (!nodes) co_return std::unexpected(nodes.error());
-  const std::string label = rack.empty() ? join_names(arguments.get_list("--node")) : "rack " + rack;
+  std::string label = rack.empty() ? "host " + host : "rack " + rack;
+  if (arguments.has_value("--node")) label = join_names(arguments.get_list("--node"));
   if (arguments.has_value("--dry-run")) {
-    co_return print_dry_run(co_await preview_drain(transport, *nodes), arguments.is_json);
+    co_return print_dry_run(co_await preview_drain(transport, *nodes, allows_shared_rack), arguments.is_json);
   }
   if (arguments.has_value("--pause") || arguments.has_value("--resume"))
     co_return co_await adjust_drain(arguments, transport, *nodes, label);
   if (arguments.has_value("--cancel")) co_return co_await run_cancel(arguments, transport, *nodes, label);
   ProgressPrinter printer;
-  const Status status =
-      co_await drain_nodes(transport, *nodes, arguments.find_number("--rate-limit"), printer.make_observer());
+  const Status status = co_await drain_nodes(transport, *nodes, arguments.find_number("--rate-limit"),
+                                             printer.make_observer(), allows_shared_rack);
   co_return printer.print_outcome(arguments, status, "Drained " + label);
 }
 
@@ -197,9 +211,13 @@ const Parameter kDryRunParameter{
 
 const CommandRegistration kDrain({
     .name = "drain",
-    .summary = "Cordon a rack or nodes, move every owner, mirror and witness off them, and wait",
+    .summary = "Cordon a rack, a host or nodes, move every owner, mirror and witness off them, and wait",
     .parameters = {{.name = "--rack", .help = "The rack to empty"},
+                   {.name = "--host", .help = "The host to empty"},
                    {.name = "--node", .help = "A node to empty", .is_repeated = true},
+                   {.name = "--allow-shared-rack",
+                    .help = "Put two members of a volume into one rack where too few racks are left",
+                    .type = ValueType::flag},
                    kDryRunParameter,
                    {.name = "--rate-limit",
                     .help = "Bytes per second moved off each node; 0 is unlimited. Also changes a drain in progress",

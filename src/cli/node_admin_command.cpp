@@ -46,11 +46,11 @@ Task<Status> run_list(const Arguments& arguments, Transport& transport) {
 }
 
 Task<Result<NodeTable>> change_intent(const Arguments& arguments, Transport& transport, SetIntentRequest request) {
-  if (!arguments.has_value("NODE") && arguments.get_text("--rack").empty()) {
-    co_return make_error(ErrorCode::invalid_argument, "give at least one NODE, or --rack RACK");
+  if (!arguments.has_value("NODE") && arguments.get_text("--rack").empty() && arguments.get_text("--host").empty()) {
+    co_return make_error(ErrorCode::invalid_argument, "give at least one NODE, --host HOST or --rack RACK");
   }
   Result<std::vector<NodeEntry>> entries =
-      select_nodes(transport, arguments.get_text("--rack"), arguments.get_list("NODE"));
+      select_nodes(transport, arguments.get_text("--rack"), arguments.get_list("NODE"), arguments.get_text("--host"));
   if (!entries) co_return std::unexpected(std::move(entries.error()));
   NodeTable nodes = co_await set_intent(transport, std::move(*entries), std::move(request));
   if (Status status = require_answers(nodes); !status) co_return std::unexpected(std::move(status.error()));
@@ -68,12 +68,15 @@ Task<Status> run_cordon(const Arguments& arguments, Transport& transport) {
 }
 
 Task<Status> run_maintenance(const Arguments& arguments, Transport& transport) {
-  const std::string name = arguments.get_text("NODE");
-  const Result<std::vector<NodeEntry>> entries = select_nodes(transport, "", {name});
+  const std::string host = arguments.get_text("--host");
+  if (host.empty() != arguments.has_value("NODE"))
+    co_return make_error(ErrorCode::invalid_argument, "give either NODE or --host HOST");
+  const std::string name = host.empty() ? arguments.get_text("NODE") : host;
+  const Result<std::vector<NodeEntry>> entries = select_nodes(transport, "", arguments.get_list("NODE"), host);
   if (!entries) co_return std::unexpected(entries.error());
   ProgressLine progress;
   const Status status = co_await set_maintenance(
-      transport, entries->front(), !arguments.has_value("--end"), [&](const std::vector<std::string>& pending_names) {
+      transport, *entries, !arguments.has_value("--end"), [&](const std::vector<std::string>& pending_names) {
         progress.show(fmt::format("{}: waiting for {}: {}", name, format_count(pending_names.size(), "volume"),
                                   join_names(pending_names, 3)));
       });
@@ -114,6 +117,7 @@ Task<Status> run_retire(const Arguments& arguments, Transport& transport) {
 }
 
 const std::vector<Parameter> kNodeSelection = {{.name = "NODE", .help = "The nodes", .is_repeated = true},
+                                               {.name = "--host", .help = "Every node of this host"},
                                                {.name = "--rack", .help = "Every node of this rack"}};
 
 const CommandRegistration kList({
@@ -138,8 +142,9 @@ const CommandRegistration kUncordon({
 
 const CommandRegistration kMaintenance({
     .name = "node maintenance",
-    .summary = "Rotate a node out of its copies for a restart, or back in, and wait",
-    .parameters = {{.name = "NODE", .help = "The node", .is_required = true},
+    .summary = "Rotate a node or a host out of its copies for a restart, or back in, and wait",
+    .parameters = {{.name = "NODE", .help = "The node"},
+                   {.name = "--host", .help = "Every node of this host"},
                    {.name = "--end",
                     .help = "End the maintenance, and wait until the node has its roles back",
                     .type = ValueType::flag}},

@@ -107,8 +107,11 @@ Task<Status> check_unreachable(Transport& transport, const NodeTable& nodes, con
 }  // namespace
 
 Result<std::vector<NodeEntry>> select_nodes(Transport& transport, const std::string& rack,
-                                            const std::vector<std::string>& node_names) {
+                                            const std::vector<std::string>& node_names, const std::string& host) {
   std::vector<NodeEntry> entries = transport.list_nodes();
+  if (!host.empty() && std::ranges::count(entries, host, get_host_name) == 0) {
+    return make_error(ErrorCode::not_found, "host {:?} is not in the inventory; 'fhv node list' shows the hosts", host);
+  }
   if (!rack.empty() && std::ranges::count(entries, rack, &NodeEntry::rack) == 0) {
     return make_error(ErrorCode::not_found, "rack {:?} is not in the inventory", rack);
   }
@@ -118,7 +121,7 @@ Result<std::vector<NodeEntry>> select_nodes(Transport& transport, const std::str
     }
   }
   std::erase_if(entries, [&](const NodeEntry& entry) {
-    return (rack.empty() || entry.rack != rack) && std::ranges::count(node_names, entry.name) == 0;
+    return entry.rack != rack && get_host_name(entry) != host && std::ranges::count(node_names, entry.name) == 0;
   });
   return entries;
 }
@@ -128,7 +131,11 @@ Task<NodeTable> set_intent(Transport& transport, std::vector<NodeEntry> entries,
 }
 
 SetIntentRequest make_drain_cancellation() {
-  return {.is_cordoned = false, .is_draining = false, .is_drain_paused = false, .drain_rate_limit = 0};
+  return {.is_cordoned = false,
+          .is_draining = false,
+          .is_drain_paused = false,
+          .drain_rate_limit = 0,
+          .keeps_racks_apart = false};
 }
 
 Status require_answers(const NodeTable& nodes) {

@@ -7,10 +7,10 @@
 
 namespace fhv {
 
-// Returns the inventory entries of `rack`, if that is not empty, and of `node_names`. Fails with `not_found` for a rack
-// or a name that is not in the inventory.
+// Returns the inventory entries of `rack` and of `host`, unless those are empty, and of `node_names`. Fails with
+// `not_found` for a rack, a host or a name that is not in the inventory.
 Result<std::vector<NodeEntry>> select_nodes(Transport& transport, const std::string& rack,
-                                            const std::vector<std::string>& node_names);
+                                            const std::vector<std::string>& node_names, const std::string& host = {});
 
 // Sends `request` to `entries` in parallel. A node of the result has no status if it may not have stored the change.
 Task<NodeTable> set_intent(Transport& transport, std::vector<NodeEntry> entries, SetIntentRequest request);

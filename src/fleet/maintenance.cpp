@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/try.h"
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
@@ -24,15 +25,16 @@ std::string_view describe_unavailability(const FleetView& view, const VolumeView
   return is_incomplete ? "incomplete" : "";
 }
 
-// Fails if a volume of `node` would lose its majority, or its only complete copy, while the node is stopped.
-Status check_other_members(const FleetView& view, const Member& node) {
+// Fails if a volume of `node` would lose its majority, or its only complete copy, while `stopped_nodes` are stopped.
+Status check_other_members(const FleetView& view, const Member& node, const std::vector<NodeEntry>& stopped_nodes) {
   for (const VolumeView* volume : list_live_volumes(view)) {
     const Configuration& configuration = volume->configuration;
     if (find_role(configuration, node.id) == Role::none) continue;
     for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
       const Member& member = get_member(configuration, role);
       if (member.id == node.id) continue;
-      const std::string_view condition = describe_unavailability(view, *volume, role);
+      const bool is_stopped = std::ranges::count(stopped_nodes, member.name, &NodeEntry::name) > 0;
+      const std::string_view condition = is_stopped ? "on the same host" : describe_unavailability(view, *volume, role);
       if (condition.empty()) continue;
       return make_refusal(
           ErrorCode::busy, *volume,
@@ -59,36 +61,43 @@ bool is_pending(const VolumeView& volume, NodeId node, bool is_enabled) {
 
 }  // namespace
 
-Task<Status> set_maintenance(Transport& transport, NodeEntry node, bool is_enabled, MaintenanceObserver observer) {
+Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes, bool is_enabled,
+                             MaintenanceObserver observer) {
   FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
-  const Result<NodeStatus> initial = view.nodes.get_status(node.name);
-  if (!initial) co_return std::unexpected(initial.error());
-  if (is_enabled && !initial->intent.is_in_maintenance) {
-    if (Status status = check_other_members(view, initial->node); !status) co_return status;
+  std::vector<Member> members;
+  for (const NodeEntry& node : nodes) {
+    const Result<NodeStatus> initial = view.nodes.get_status(node.name);
+    if (!initial) co_return std::unexpected(initial.error());
+    if (is_enabled && !initial->intent.is_in_maintenance)
+      FHV_TRY(co_return, check_other_members(view, initial->node, nodes));
+    // A cordoned node does not take its roles back.
+    if (is_enabled || !initial->intent.is_cordoned) members.push_back(initial->node);
   }
-  if (Status status = require_answers(co_await set_intent(transport, {node}, {.is_in_maintenance = is_enabled}));
-      !status) {
-    co_return status;
-  }
-  // A cordoned node does not take its roles back.
-  if (!is_enabled && initial->intent.is_cordoned) co_return Status();
+  FHV_TRY(co_return, require_answers(co_await set_intent(transport, nodes, {.is_in_maintenance = is_enabled})));
+  if (members.empty()) co_return Status();
+  const auto is_volume_pending = [&](const VolumeView& volume) {
+    return std::ranges::any_of(members,
+                               [&](const Member& member) { return is_pending(volume, member.id, is_enabled); });
+  };
   Instant answer_time = get_time();
   while (true) {
     const std::vector<std::string> silent_names = view.nodes.list_unreachable();
     view = co_await scan_fleet(transport,
                                {.includes_tombstones = false, .timeout = silent_names.empty() ? 2500ms : 500ms});
-    if (view.nodes.find_status(initial->node) != nullptr) {
+    const auto silent =
+        std::ranges::find_if(members, [&](const Member& member) { return view.nodes.find_status(member) == nullptr; });
+    if (silent == members.end()) {
       answer_time = get_time();
     } else if (get_time() > answer_time + kSilenceTimeout) {
       co_return make_error(ErrorCode::unreachable,
                            "node '{}' has not answered for {} s; it continues by itself if it returns with its disk",
-                           node.name, kSilenceTimeout / 1s);
+                           silent->name, kSilenceTimeout / 1s);
     }
     std::vector<VolumeId> pending_ids;
     for (const auto& [id, volume] : view.volumes) {
-      if (is_pending(volume, initial->node.id, is_enabled)) pending_ids.push_back(id);
+      if (is_volume_pending(volume)) pending_ids.push_back(id);
     }
-    if (pending_ids.empty() && view.nodes.find_status(initial->node)) co_return Status();
+    if (pending_ids.empty() && silent == members.end()) co_return Status();
     // Between full scans, only the pending volumes are polled.
     const Instant rescan_time = get_time() + 5s;
     do {
@@ -98,8 +107,7 @@ Task<Status> set_maintenance(Transport& transport, NodeEntry node, bool is_enabl
       if (observer) observer(names);
       co_await sleep_for(kPollInterval);
       co_await refresh_volumes(transport, view, pending_ids);
-      std::erase_if(pending_ids,
-                    [&](VolumeId id) { return !is_pending(view.volumes.at(id), initial->node.id, is_enabled); });
+      std::erase_if(pending_ids, [&](VolumeId id) { return !is_volume_pending(view.volumes.at(id)); });
     } while (!pending_ids.empty() && get_time() < rescan_time);
   }
 }

@@ -9,6 +9,7 @@
 #include "node/metadata.h"
 #include "node/owner_role.h"
 #include "node/proposer.h"
+#include "placement/topology.h"
 #include "replication/verify.h"
 #include "rpc/node_directory.h"
 
@@ -30,6 +31,7 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   intent.is_cordoned = request.is_cordoned.value_or(intent.is_cordoned);
   intent.is_draining = request.is_draining.value_or(intent.is_draining);
   intent.is_in_maintenance = request.is_in_maintenance.value_or(intent.is_in_maintenance);
+  intent.keeps_racks_apart = request.keeps_racks_apart.value_or(intent.keeps_racks_apart);
   intent.is_drain_paused = request.is_drain_paused.value_or(intent.is_drain_paused);
   intent.drain_rate_limit = request.drain_rate_limit.value_or(intent.drain_rate_limit);
   if (request.is_slow_source || !intent.is_draining) node.transfers.get_source().set_avoided(intent.is_draining);
@@ -100,7 +102,8 @@ Task<Result<ScanReply>> handle_find_names(HandlerContext& context, FindNamesRequ
   co_return reply;
 }
 
-Status record_claim(HandlerContext& context, const Configuration& claim, bool is_for_name_only) {
+Status record_claim(HandlerContext& context, const Topology& topology, const Configuration& claim,
+                    bool is_for_name_only) {
   const Member& self = context.node.self;
   if (Status valid = validate_properties(claim.properties); !valid) return valid;
   const bool has_distinct_members =
@@ -120,6 +123,8 @@ Status record_claim(HandlerContext& context, const Configuration& claim, bool is
   }
   if (const Volume* volume = context.volumes.find_volume(claim.volume)) return volume->refuse_in_state("claim");
   if (context.node.is_cordoned()) return make_error(ErrorCode::wrong_state, "node {} is cordoned", self.name);
+  FHV_TRY(return, topology.check_other_host(claim.mirror.name, claim, claim.owner));
+  FHV_TRY(return, topology.check_witness(claim.witness.name, claim));
   context.volumes.install(claim);
   return {};
 }
@@ -127,9 +132,10 @@ Status record_claim(HandlerContext& context, const Configuration& claim, bool is
 std::optional<Error> get_error(const Status& status) { return status ? std::nullopt : std::optional(status.error()); }
 
 Task<Result<BatchReply>> handle_claim(HandlerContext& context, ClaimRequest request) {
+  const Topology topology(context.node.transport.list_nodes());
   BatchReply reply;
   for (const Configuration& claim : request.claims)
-    reply.errors.push_back(get_error(record_claim(context, claim, request.is_for_name_only)));
+    reply.errors.push_back(get_error(record_claim(context, topology, claim, request.is_for_name_only)));
   co_await context.node.store.sync();
   co_return reply;
 }

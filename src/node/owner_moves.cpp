@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "node/owner_role.h"
+#include "placement/topology.h"
 
 namespace fhv {
 namespace {
@@ -82,6 +83,13 @@ Result<SubscribeReply> OwnerRole::handle_subscribe(const SubscribeRequest& reque
     return volume_.refuse(ErrorCode::not_found, "move {:016x} of volume '{}' has ended", plan.id.value,
                           volume_.get_name());
   }
+  // The destination has checked this too, but a failover or an edit of the inventory can change it. `not_found` ends
+  // the move.
+  const Configuration& configuration = volume_.get_configuration();
+  const Status separated =
+      Topology(node_.transport.list_nodes(), configuration, {plan.destination_name}).check_move(plan, configuration);
+  if (!separated && (!outgoing_move_ || outgoing_move_->status.phase != MovePhase::handing_off))
+    return volume_.refuse(ErrorCode::not_found, "{}", separated.error().message);
   SeedStream* stream = primary_->get_seed_stream();
   const bool is_current = outgoing_move_ && outgoing_move_->status.plan.id == plan.id &&
                           outgoing_move_->destination.id == request.destination.id;
@@ -181,6 +189,8 @@ Task<Status> OwnerRole::run_handoff(VerbRequest request, Provenance provenance) 
     co_return volume_.refuse(ErrorCode::wrong_state, "the move of volume '{}' is to {}, not to {}", volume_.get_name(),
                              plan.destination_name, request.node_name);
   }
+  const Topology topology(node_.transport.list_nodes(), volume_.get_configuration(),
+                          {plan.destination_name, plan.new_witness_name});
   co_await open_vote_channels();
   // A witness that cannot be resolved is left for the orchestrator to replace later.
   Result<Member> witness = make_error(ErrorCode::not_found, "no new witness");
@@ -209,10 +219,11 @@ Task<Status> OwnerRole::run_handoff(VerbRequest request, Provenance provenance) 
   }
   provenance.move = plan.id;
   co_return co_await propose_successor(provenance, [&](Configuration& next) {
+    const Member source = plan.source == next.owner.id ? next.owner : next.mirror;
     apply_move(next, plan, destination, primary_->is_mirror_complete());
-    if (!witness || has_copy_on(next, witness->name)) return;
-    next.witness = *witness;
-    next.displacement.reset();
+    const bool has_new_witness = witness && topology.check_witness(witness->name, next);
+    if (has_new_witness) next.witness = *witness;
+    if (has_new_witness || topology.separate_witness(next, source, destination)) next.displacement.reset();
   });
 }
 

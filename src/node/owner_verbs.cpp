@@ -2,6 +2,7 @@
 
 #include "node/owner_role.h"
 #include "node/proposer.h"
+#include "placement/topology.h"
 
 namespace fhv {
 namespace {
@@ -110,6 +111,9 @@ Task<Status> OwnerRole::run_witness_replacement(std::string node_name, Provenanc
     co_return volume_.refuse(ErrorCode::wrong_state, "a copy of volume '{}' is listed on the previous disk of node {}",
                              volume_.get_name(), node_name);
   }
+  const Topology topology(node_.transport.list_nodes(), volume_.get_configuration(), {node_name});
+  if (Status separated = topology.check_witness(node_name, volume_.get_configuration()); !separated)
+    co_return volume_.attach_status(std::move(separated.error()));
   co_return co_await change_generation(std::move(provenance), [&](Configuration& next) {
     next.witness = *witness;
     next.displacement.reset();

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "node/proposer.h"
 #include "node/spare.h"
+#include "placement/topology.h"
 #include "replication/copy.h"
 
 namespace fhv {
@@ -10,6 +11,13 @@ namespace {
 
 constexpr Duration kBallotTimeout = 2s;
 constexpr Duration kSlowReplyTime = 250ms;
+
+// An earlier version, or an edit of the inventory, can have left the witness on the survivor's host.
+bool can_witness_become_mirror(const NodeContext& node, const Configuration& current,
+                               const std::optional<ExchangeReply>& reply) {
+  return reply && reply->can_host_copy &&
+         !Topology(node.transport.list_nodes(), current, {}).is_same_host(node.self.name, current.witness.name);
+}
 
 }  // namespace
 
@@ -111,12 +119,17 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
     input.other_copy = {round.copy_reply->node, round.copy_reply->copy};
   } else if (input.proposer.copy.complete_through < get_final_sequence(current, input)) {
     input.base_holder = co_await find_base_holder();
-    if (!input.witness && input.is_other_copy_retired) input.spare = co_await find_spare(node_, current);
-  } else if (current.generation > 0 && !(round.witness_reply && round.witness_reply->can_host_copy)) {
-    input.spare = co_await find_spare(node_, current);
+    if (!input.witness && input.is_other_copy_retired) input.spare = co_await find_spare(node_, current, true);
+  } else if (current.generation > 0 && !can_witness_become_mirror(node_, current, round.witness_reply)) {
+    input.spare = co_await find_spare(node_, current, !input.witness);
   }
   std::optional<Configuration> successor = draft_recovery_successor(volume_.get_record(), input);
   if (!successor) co_return std::nullopt;
+  if (!input.other_copy && !successor->is_deleted) {
+    const Member replacement = successor->owner.id == node_.self.id ? successor->mirror : successor->owner;
+    Topology(node_.transport.list_nodes(), current, {replacement.name})
+        .separate_witness(*successor, volume_.get_other_copy(), replacement);
+  }
 
   Provenance provenance{Cause::failover, node_.self.name, get_unix_milliseconds()};
   if (successor->is_deleted) {

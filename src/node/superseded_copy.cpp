@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "node/destination.h"
+#include "placement/topology.h"
 
 namespace fhv {
 namespace {
@@ -16,6 +17,9 @@ constexpr std::uint64_t kFailoverMemoryMs = 3600 * 1000;
 Task<> Destination::reclaim_role() {
   const Configuration& configuration = volume_.get_configuration();
   if (!configuration.displacement || configuration.displacement->node != node_.self.id) co_return;
+  // The owner can have moved to this node's host since.
+  const Topology topology(node_.transport.list_nodes(), configuration, {node_.self.name});
+  if (topology.is_same_host(node_.self.name, configuration.owner.name)) co_return;
   const Displacement& displacement = *configuration.displacement;
   const std::uint64_t now_ms = get_unix_milliseconds();
   const int failover_count =

@@ -1,5 +1,6 @@
 // The verbs of a move. Each is refused, with no effect, at a stale generation, in a wrong state, or if repeated (R5).
 
+#include "base/try.h"
 #include "node/destination.h"
 #include "node/handlers.h"
 #include "node/lost_tail.h"
@@ -7,6 +8,7 @@
 #include "node/proposer.h"
 #include "node/spare.h"
 #include "ownership/successor.h"
+#include "placement/topology.h"
 
 namespace fhv {
 namespace {
@@ -41,6 +43,8 @@ Status check_seed(const NodeContext& node, VolumeTable& volumes, const SeedReque
   if (!is_copy(find_role(configuration, plan.source))) {
     return make_error(ErrorCode::wrong_state, "source {} holds no copy of volume '{}'", plan.source_name, name);
   }
+  FHV_TRY(return,
+                Topology(node.transport.list_nodes(), configuration, {node.self.name}).check_move(plan, configuration));
   const Volume* local = volumes.find_volume(configuration.volume);
   const MovePlan* current =
       local != nullptr && local->get_record().incoming_move ? &*local->get_record().incoming_move : nullptr;

@@ -106,14 +106,24 @@ std::string describe_obstacle(Planner& planner, const VolumeView& volume, Role r
   return fmt::format("it needs three reachable, uncordoned nodes{}", has_shared_hosts ? " on different hosts" : "");
 }
 
-DrainAdmission check_drain(const FleetView& view, const std::set<std::string>& draining_nodes,
+DrainAdmission admit_drain(const FleetView& view, const std::set<std::string>& draining_nodes,
                            bool allows_shared_rack) {
+  std::vector<const NodeIntent*> intents;
+  for (const std::string& name : draining_nodes) {
+    if (const NodeView* node = view.nodes.find_node(name); node != nullptr && node->status)
+      intents.push_back(&node->status->intent);
+  }
+  if (!intents.empty() && std::ranges::all_of(intents, &NodeIntent::is_draining))
+    return {.keeps_racks_apart = !allows_shared_rack && std::ranges::any_of(intents, &NodeIntent::keeps_racks_apart)};
+
   const PlanInput input{.view = view, .draining_nodes = draining_nodes};
   std::vector<const VolumeView*> volumes = list_live_volumes(view);
   sort_largest_first(volumes);
   DrainRehearsal rehearsal(input, allows_shared_rack);
   for (const VolumeView* volume : volumes) rehearsal.place_members(*volume);
-  return std::move(rehearsal).finish();
+  DrainAdmission admission = std::move(rehearsal).finish();
+  admission.keeps_racks_apart = !allows_shared_rack;
+  return admission;
 }
 
 }  // namespace fhv

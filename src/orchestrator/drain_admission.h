@@ -23,11 +23,13 @@ struct DrainAdmission {
   Status status;
   std::vector<BlockedVolume> blocked;
   std::uint64_t missing_bytes = 0;  // Of the copies that fit nowhere.
+  bool keeps_racks_apart = false;
 };
 
 // Places every member that is on `draining_nodes`, as the drain would over all its passes. Fails with `unreachable` if
 // too few hosts are left, with `wrong_state` if a volume would lose a rack without `allows_shared_rack`, and with
-// `no_space` if a copy fits nowhere within kMaxPlacedFill.
-DrainAdmission check_drain(const FleetView& view, const std::set<std::string>& draining_nodes, bool allows_shared_rack);
+// `no_space` if a copy fits nowhere within kMaxPlacedFill. Moves in progress keep their space. A
+// drain that is itself in progress is admitted, and keeps its permission to share racks.
+DrainAdmission admit_drain(const FleetView& view, const std::set<std::string>& draining_nodes, bool allows_shared_rack);
 
 }  // namespace fhv

@@ -43,11 +43,22 @@ class ProgressTracker {
     }
     progress.volume_count = moved_bytes_.size();
     for (const auto& [id, byte_count] : moved_bytes_) progress.total_bytes += byte_count;
+    if (plan.pending.empty()) progress.shared_rack_count = count_shared_racks(view);
     if (observer_) observer_(progress);
     return progress;
   }
 
  private:
+  std::size_t count_shared_racks(const FleetView& view) const {
+    Topology topology;
+    for (const NodeView& node : view.nodes) topology.add_node(node.entry);
+    return std::ranges::count_if(moved_bytes_, [&](const auto& entry) {
+      const auto volume = view.volumes.find(entry.first);
+      return volume != view.volumes.end() && is_live(volume->second) &&
+             topology.get_sharing_cost(MemberNames::from_configuration(volume->second.configuration)) > 0;
+    });
+  }
+
   ProgressObserver observer_;
   std::map<VolumeId, std::uint64_t> moved_bytes_;
 };
@@ -55,10 +66,14 @@ class ProgressTracker {
 // Keeps a drain's intent on its nodes, and notices its cancellation.
 class DrainIntent {
  public:
-  DrainIntent(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit)
+  DrainIntent(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
+              bool keeps_racks_apart)
       : transport_(transport),
         nodes_(std::move(nodes)),
-        request_{.is_cordoned = true, .is_draining = true, .drain_rate_limit = rate_limit} {}
+        request_{.is_cordoned = true,
+                 .is_draining = true,
+                 .drain_rate_limit = rate_limit,
+                 .keeps_racks_apart = keeps_racks_apart} {}
 
   Task<> store_intent(std::vector<NodeEntry> nodes) {
     for (const NodeView& node : co_await set_intent(transport_, std::move(nodes), request_)) {
@@ -124,14 +139,12 @@ Status check_hidden_volumes(const FleetView& view, const std::vector<NodeEntry>&
                     fmt::join(table.list_unreachable(), ", "));
 }
 
-Task<DryRun> preview_plan(Transport& transport, std::set<std::string> draining_nodes,
-                          Reconciler::PlanFunction plan_function) {
-  DryRun result{co_await scan_fleet(transport)};
-  const PlanInput input{.view = result.view, .draining_nodes = std::move(draining_nodes)};
+Plan preview_plan(const FleetView& view, std::set<std::string> draining_nodes,
+                  const Reconciler::PlanFunction& plan_function) {
+  const PlanInput input{.view = view, .draining_nodes = std::move(draining_nodes)};
   Planner planner(input);
   plan_function(planner);
-  result.plan = std::move(planner).finish();
-  co_return result;
+  return std::move(planner).finish();
 }
 
 std::set<std::string> list_draining_nodes(const NodeTable& nodes) {
@@ -145,10 +158,17 @@ std::set<std::string> list_draining_nodes(const NodeTable& nodes) {
 }  // namespace
 
 Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
-                         ProgressObserver observer) {
+                         ProgressObserver observer, bool allows_shared_rack) {
   Reconciler reconciler(transport, {.draining_nodes = get_names(nodes)});
-  DrainIntent intent(transport, nodes, rate_limit);
+  co_await reconciler.update_view();
+  const DrainAdmission admission = admit_drain(reconciler.get_view(), get_names(nodes), allows_shared_rack);
+  if (!admission.status) {
+    if (observer) observer({.blocked = admission.blocked, .missing_bytes = admission.missing_bytes});
+    co_return admission.status;
+  }
+  DrainIntent intent(transport, nodes, rate_limit, admission.keeps_racks_apart);
   co_await intent.store_intent(nodes);
+  reconciler.request_scan();
   ProgressTracker tracker(std::move(observer));
   std::set<VolumeId> tracked;
   RedirectBudget redirect_budget;
@@ -157,6 +177,7 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
     const bool is_full_scan = co_await reconciler.update_view();
     if (Status status = co_await intent.check_intent(reconciler); !status) co_return status;
     const Plan& plan = reconciler.update_plan([&](Planner& planner) {
+      if (admission.keeps_racks_apart) planner.keep_racks_apart();
       plan_drain(planner, tracked);
       plan_redirects(planner, redirect_budget);
     });
@@ -238,15 +259,22 @@ Task<Status> rebalance_fleet(Transport& transport, RebalanceGoal goal, ProgressO
                        failure_count, moves.size());
 }
 
-Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes) {
-  return preview_plan(transport, get_names(nodes), [](Planner& planner) {
+Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes, bool allows_shared_rack) {
+  DryRun result{co_await scan_fleet(transport)};
+  result.admission = admit_drain(result.view, get_names(nodes), allows_shared_rack);
+  if (!result.admission.status) co_return result;
+  result.plan = preview_plan(result.view, get_names(nodes), [&](Planner& planner) {
+    if (result.admission.keeps_racks_apart) planner.keep_racks_apart();
     std::set<VolumeId> tracked;
     plan_drain(planner, tracked);
   });
+  co_return result;
 }
 
 Task<DryRun> preview_rebalance(Transport& transport, RebalanceGoal goal) {
-  return preview_plan(transport, {}, [goal](Planner& planner) { plan_rebalance(planner, goal, {}); });
+  DryRun result{co_await scan_fleet(transport)};
+  result.plan = preview_plan(result.view, {}, [goal](Planner& planner) { plan_rebalance(planner, goal, {}); });
+  co_return result;
 }
 
 Task<> run_orchestrator(Reconciler& reconciler) {

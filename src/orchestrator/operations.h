@@ -15,15 +15,17 @@ struct Progress {
   std::uint64_t total_bytes = 0;
   std::uint64_t remaining_bytes = 0;
   std::vector<BlockedVolume> blocked;
+  std::uint64_t missing_bytes = 0;    // If a drain is refused for a lack of space.
+  std::size_t shared_rack_count = 0;  // At the end, the counted volumes that have two members in one rack.
 };
 
 using ProgressObserver = std::function<void(const Progress&)>;
 
-// Stores the intent on `nodes`, and yields once they hold no role and their volumes are redundant elsewhere. Fails if
-// the drain is cancelled, or if all remaining volumes stay blocked by a lack of nodes or space; the intent then
-// remains.
+// Refuses a new drain that admit_drain refuses, with no effect. Stores the intent on `nodes`, and yields once they hold
+// no role and their volumes are redundant elsewhere. Fails if the drain is cancelled, or if all remaining volumes stay
+// blocked by a lack of nodes or space; the intent then remains.
 Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
-                         ProgressObserver observer);
+                         ProgressObserver observer, bool allows_shared_rack = false);
 // Clears the intent and the cordon, and aborts the drain's moves off `nodes`. Yields the number of aborted moves.
 Task<Result<std::size_t>> cancel_drain(Transport& transport, std::vector<NodeEntry> nodes);
 // Moves each copy at most once.
@@ -32,9 +34,10 @@ Task<Status> rebalance_fleet(Transport& transport, RebalanceGoal goal, ProgressO
 struct DryRun {
   FleetView view;
   Plan plan;
+  DrainAdmission admission;
 };
 // These plan the first pass, and change nothing.
-Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes);
+Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes, bool allows_shared_rack);
 Task<DryRun> preview_rebalance(Transport& transport, RebalanceGoal goal);
 
 // Finishes the drains that the nodes' intents name, and repairs the fleet. Never yields.

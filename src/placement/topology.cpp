@@ -1,5 +1,7 @@
 #include "placement/topology.h"
 
+#include "base/try.h"
+
 namespace fhv {
 
 Proximity get_proximity(const Location& first, const Location& second) {
@@ -14,6 +16,16 @@ int get_sharing_cost(Proximity proximity) {
 
 Topology::Topology(std::span<const NodeEntry> entries) {
   for (const NodeEntry& entry : entries) add_node(entry);
+}
+
+Topology::Topology(std::span<const NodeEntry> entries, const Configuration& configuration,
+                   std::initializer_list<std::string_view> other_names) {
+  for (const NodeEntry& entry : entries) {
+    const std::string& name = entry.name;
+    const bool is_member =
+        name == configuration.owner.name || name == configuration.mirror.name || name == configuration.witness.name;
+    if (is_member || std::ranges::count(other_names, name) > 0) add_node(entry);
+  }
 }
 
 Location Topology::add_node(const NodeEntry& entry) {
@@ -52,10 +64,21 @@ Status Topology::check_other_host(std::string_view node_name, const Configuratio
                     member.name, get_role_name(find_role(configuration, member.id)), configuration.properties.name);
 }
 
-void Topology::separate_witness(Configuration& successor, const Member& previous, const Member& replacement) const {
-  if (is_same_host(replacement.name, successor.witness.name) && !is_same_host(replacement.name, previous.name)) {
-    successor.witness = previous;
-  }
+Status Topology::check_move(const MovePlan& plan, const Configuration& configuration) const {
+  return check_other_host(plan.destination_name, configuration,
+                          plan.source == configuration.owner.id ? configuration.mirror : configuration.owner);
+}
+
+Status Topology::check_witness(std::string_view node_name, const Configuration& configuration) const {
+  FHV_TRY(return, check_other_host(node_name, configuration, configuration.owner));
+  return check_other_host(node_name, configuration, configuration.mirror);
+}
+
+bool Topology::separate_witness(Configuration& successor, const Member& previous, const Member& replacement) const {
+  if (!is_same_host(replacement.name, successor.witness.name) || is_same_host(replacement.name, previous.name))
+    return false;
+  successor.witness = previous;
+  return true;
 }
 
 }  // namespace fhv

@@ -5,7 +5,7 @@
 #include <span>
 #include <unordered_map>
 
-#include "ownership/configuration.h"
+#include "ownership/record.h"
 #include "rpc/transport.h"
 
 namespace fhv {
@@ -41,6 +41,9 @@ class Topology {
  public:
   Topology() = default;
   explicit Topology(std::span<const NodeEntry> entries);
+  // Knows only the members of `configuration` and `other_names`, which is cheaper in a large fleet.
+  Topology(std::span<const NodeEntry> entries, const Configuration& configuration,
+           std::initializer_list<std::string_view> other_names);
   Location add_node(const NodeEntry& entry);
 
   std::optional<Location> find_location(std::string_view node_name) const;
@@ -56,9 +59,13 @@ class Topology {
 
   // Fails with `wrong_state` if `node_name`, which is to take a role in `configuration`, is on the host of `member`.
   Status check_other_host(std::string_view node_name, const Configuration& configuration, const Member& member) const;
+  // Like check_other_host, for the destination of `plan` and the copy that stays.
+  Status check_move(const MovePlan& plan, const Configuration& configuration) const;
+  // Like check_other_host, for a witness and both copies.
+  Status check_witness(std::string_view node_name, const Configuration& configuration) const;
   // `successor` has replaced the copy `previous` with `replacement`. If that is on the witness's host, `previous`
-  // becomes the witness, so that the volume keeps its hosts.
-  void separate_witness(Configuration& successor, const Member& previous, const Member& replacement) const;
+  // becomes the witness, so that the volume keeps its hosts, and the result is true.
+  bool separate_witness(Configuration& successor, const Member& previous, const Member& replacement) const;
 
  private:
   struct NameHash : std::hash<std::string_view> {

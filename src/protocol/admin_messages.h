@@ -26,6 +26,7 @@ struct SetIntentRequest {
   std::vector<NodeId> retired_nodes;
   bool is_slow_source =
       false;  // From a planner: moves are to prefer their other source, until the drain or the boot ends.
+  std::optional<bool> keeps_racks_apart;
 };
 
 struct ScanReply {

@@ -114,7 +114,9 @@ SimulatedCluster::SimulatedCluster(const Options& options)
   for (std::size_t index = 0; index < options.node_count; ++index) {
     NodeOptions node_options = options.node;
     node_options.name = fmt::format("n{}", index);
-    network.add_node({node_options.name, node_options.name, fmt::format("r{}", index % options.rack_count)});
+    const std::size_t machine_index = options.machine_count == 0 ? index : index % options.machine_count;
+    network.add_node({node_options.name, node_options.name, fmt::format("r{}", machine_index % options.rack_count),
+                      fmt::format("h{}", machine_index)});
     hosts.emplace_back(simulator, network, std::move(node_options), options.store);
   }
 }

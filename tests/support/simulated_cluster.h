@@ -96,7 +96,8 @@ class SimulatedHost {
   bool is_crashing_ = false;
 };
 
-// Hosts n0, n1, ... on one network. Host i is in rack r<i mod rack_count>.
+// Hosts n0, n1, ... on one network. Node i is on machine m = i mod machine_count, its host in the inventory, in rack
+// r<m mod rack_count>.
 class SimulatedCluster {
  public:
   struct Options {
@@ -106,6 +107,7 @@ class SimulatedCluster {
     NetworkOptions network;
     MemoryStoreOptions store{.sync_latency = 200us, .read_latency = 100us, .merge_latency = 200us};
     NodeOptions node;
+    std::size_t machine_count = 0;  // 0 is one per node.
   };
 
   // The hosts are not running yet.

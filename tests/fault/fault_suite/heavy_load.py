@@ -117,7 +117,8 @@ def drain_racks(workload, options):
         if workload.stop_requested.is_set():
             return
         start = time.monotonic()
-        repeat_until_success(cluster, "drain", "--rack", rack, "--rate-limit", options.drain_rate_limit)
+        repeat_until_success(cluster, "drain", "--rack", rack, "--allow-shared-rack",
+                             "--rate-limit", options.drain_rate_limit)
         workload.history.add_event("drain", start, time.monotonic(), rack=rack)
         log_progress(f"drained {rack} in {time.monotonic() - start:.1f} s")
         for node in cluster.run_json("node", "list")["nodes"]:

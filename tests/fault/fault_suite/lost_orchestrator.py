@@ -15,7 +15,7 @@ def add_options(parser):
 
 def start_slow_drain(cluster, rack, options):
     """Returns once only the volumes with data are left. The rate limit holds their moves in flight."""
-    drain = cluster.spawn("drain", "--rack", rack.name, "--rate-limit", "100")
+    drain = cluster.spawn("drain", "--rack", rack.name, "--allow-shared-rack", "--rate-limit", "100")
     wait_until(lambda: rack.count_roles() <= options.moves, "the moves of the empty volumes", options.timeout, 1)
     return drain
 

@@ -43,7 +43,8 @@ def run_drain(cluster, rack, options):
     counts = collections.Counter()
     deadline = time.monotonic() + options.timeout
     while True:
-        drain = cluster.spawn("drain", "--rack", rack.name, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        drain = cluster.spawn("drain", "--rack", rack.name, "--allow-shared-rack", stdout=subprocess.DEVNULL,
+                              stderr=subprocess.DEVNULL)
         time.sleep(CALLER_TIMEOUT_SECONDS / 2)
         moves = rack.list_moves()
         counts["most_concurrent_moves"] = max(counts["most_concurrent_moves"], len(moves))
@@ -83,6 +84,6 @@ def run(cluster, options, history):
     if shares_links:
         machines.remove_shared_links()
     machines.throttle(node_names, FULL_LINK_RATE)
-    cluster.run("drain", "--rack", rack.name)
+    cluster.run("drain", "--rack", rack.name, "--allow-shared-rack")
     rack.uncordon()
     return {"rack_bytes": rack_bytes, **report, **workload.check(allows_errors=False)}

@@ -99,7 +99,7 @@ TEST_F(SimulatedFleet, DrainsRackWithoutOrchestrator) {
     SCOPED_TRACE(testing::Message() << node_count << " nodes in " << rack_count << " racks");
     start_cluster(node_count, rack_count, 30);
     ASSERT_GT(count_roles(get_rack("r0")), 0);
-    ASSERT_OK(caller->run_task(drain_nodes(get_transport(), get_rack("r0"), {}, {})));
+    ASSERT_OK(caller->run_task(drain_nodes(get_transport(), get_rack("r0"), {}, {}, rack_count < 4)));
     expect_drained("r0");
   }
 }
@@ -262,15 +262,15 @@ TEST_F(SimulatedFleet, MaintenanceKeepsRolesAcrossOrchestratorRestartAndLongOuta
   start_cluster(6, 3, 20);
   const NodeEntry node = get_rack("r0").front();
   const NodeStatus before = scan().nodes.get_status(node.name).value();
-  ASSERT_OK(caller->run_task(set_maintenance(get_transport(), node, true)));
-  EXPECT_EQ(caller->run_task(set_maintenance(get_transport(), get_rack("r1").front(), true)).error().code,
+  ASSERT_OK(caller->run_task(set_maintenance(get_transport(), {node}, true)));
+  EXPECT_EQ(caller->run_task(set_maintenance(get_transport(), {get_rack("r1").front()}, true)).error().code,
             ErrorCode::busy);
   cluster->get_host(node.name).crash(true);
   const auto orchestrator = start_orchestrator("orchestrator");
   cluster->simulator.run_for(600s);
   cluster->get_host(node.name).start();
   cluster->simulator.run_for(1s);
-  ASSERT_OK(caller->run_task(set_maintenance(get_transport(), node, false)));
+  ASSERT_OK(caller->run_task(set_maintenance(get_transport(), {node}, false)));
   const NodeStatus after = scan().nodes.get_status(node.name).value();
   EXPECT_EQ(std::tie(after.owner_count, after.mirror_count, after.witness_count),
             std::tie(before.owner_count, before.mirror_count, before.witness_count));
