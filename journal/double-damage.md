@@ -36,6 +36,27 @@ The existing test read X last, and did not check the generation.
 | A distinct error code from `repair_range` | The bisection of extensive damage can exceed the read's timeout of 10 s, and then there is no code |
 | `repair_range` reports the source's damage as soon as it sees any | Chosen: the owner repeats the read, and returns its result without a failover |
 
-**What remains.** A transfer cannot express "these bytes are lost", so no new copy becomes complete until X is overwritten
-or deleted. That needs a new type of change in the protocol and the log. A crashed copy that returns receives only what
-changed, so it does resume its role.
+## Carrying lost bytes along
+
+**Problem.** A transfer could not express "these bytes are lost", so no new copy became complete until X was overwritten.
+One sector blocked a drain, or left a whole volume on one copy after a failover.
+
+| option | verdict |
+|---|---|
+| Skip the bytes | They would read as zeros, which is a wrong answer |
+| A list of lost ranges beside the copy | Every write would have to consult it, and it races with live mutations |
+| A change of the type `lose_extent`, with the stamp of the lost data | Chosen: R17 orders it against writes, and the index already had such extents for damage that collection finds |
+
+This reversed the first decision above. The source now bisects its own reads and lists what it cannot read, which replaces
+three mechanisms: the repair's bisection over the network, the transfer's halving of pulls, and the pull of one byte. A
+source of version 0.2 does not do that, so two copies with different damage in one chunk wait for its upgrade.
+
+A lost extent never replaces data with an equal stamp. The receiver first asks its other sources for those bytes, and takes
+only data with exactly that stamp, which makes an outdated copy a safe source. It does not wait for a silent superseded
+copy. That copy instead asks both current ones before it deletes itself, and they fetch what they lack.
+
+## Damaged keys
+
+A request that met a damaged key gave up the owner's copy at once. If the mirror was damaged elsewhere, the volume lost both
+copies in turn. A key range is now repaired like an extent, and where the source's index is damaged too, the repair skips
+what is readable locally. A copy is given up only if it stays unreadable after the other one has supplied the range.

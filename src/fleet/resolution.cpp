@@ -116,6 +116,7 @@ VolumeView resolve_volume(const Configuration& latest, const std::vector<VolumeS
   for (const MemberAnswer& copy : {owner, mirror}) {
     if (copy.report == nullptr) continue;
     if (volume.complete_copies.empty()) volume.allocated_bytes = copy.report->allocated_bytes;
+    if (volume.damage.empty()) volume.damage = copy.report->damage;
     if (copy.report->is_complete) volume.complete_copies.push_back(copy.member->name);
   }
   for (const MemberAnswer& answer : answers) volume.has_disagreement |= answer.node && !answer.report;

@@ -42,6 +42,7 @@ struct VolumeView {
   bool has_disagreement = false;          // The nodes that answered differ, so a repeated query may change the result.
   std::uint64_t lost_mutation_count = 0;  // As the owner reports it.
   std::vector<Interruption> interruptions;  // As its recent owners report them, by generation.
+  std::string damage;                       // As the owner reports it, or else the mirror.
 };
 
 class NodeTable {

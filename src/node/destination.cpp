@@ -2,9 +2,13 @@
 
 #include "node/destination.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "node/lost_tail.h"
+#include "replication/change_checksum.h"
 #include "replication/copy.h"
+#include "replication/index_comparison.h"
 
 namespace fhv {
 namespace {
@@ -14,6 +18,7 @@ constexpr Duration kSubscribeTimeout = 3s;
 constexpr Duration kHandoffTimeout = 30s;
 constexpr Duration kLimitUpdateInterval = 2s;
 constexpr Duration kLimitTimeout = 300ms;
+constexpr Duration kSeedRetention = 10min;
 
 // Forwarded mutations are synced at this interval, which bounds both their memory and the work of the prepare step.
 constexpr std::size_t kForwardSyncBytes = 256 * kKiB;
@@ -40,7 +45,12 @@ void Destination::stop() {
 
 Task<> Destination::run_tasks() {
   if (!volume_.get_record().incoming_move) co_await reclaim_role();
-  if (volume_.get_record().incoming_move) co_await run_move();
+  if (volume_.get_record().incoming_move) {
+    last_plan_ = volume_.get_record().incoming_move;
+    retention_end_.reset();
+    co_await run_move();
+  }
+  co_await retain_partial_seed();
   co_await delete_superseded_copy();
 }
 
@@ -49,6 +59,8 @@ void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
   failure_.reset();
   last_error_.clear();
   forwarded_bytes_ = 0;
+  compared_end_ = {};
+  has_restarted_seed_ = false;
   volume_.update_record([&](Record& record) { record.incoming_move = plan; });
 }
 
@@ -99,7 +111,10 @@ SubscribeRequest Destination::make_subscription() const {
   return request;
 }
 
-bool Destination::is_ready() const { return stream_state_ == StreamState::live && volume_.get_copy().gaps.empty(); }
+bool Destination::is_ready() const {
+  return stream_state_ == StreamState::live && compared_end_.space == Address::Space::end &&
+         volume_.get_copy().gaps.empty();
+}
 
 void Destination::follow_stream() {
   stream_state_ = StreamState::live;
@@ -146,9 +161,15 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
   }
   const VolumeId volume = request.target.volume;
   if (request.start) {
-    if (drop_copy_for_rebuild(volume_)) transfer_scope_.cancel();
-    if (join_stream(node_.store, volume, *request.start)) transfer_scope_.cancel();
+    const bool is_rebuilt = drop_copy_for_rebuild(volume_);
+    if (join_stream(node_.store, volume, *request.start) || is_rebuilt) transfer_scope_.cancel();
+    // Whatever emptied the copy, an earlier comparison no longer applies.
+    if (const auto& gaps = volume_.get_copy().gaps; !gaps.empty() && gaps.front().after == 0) compared_end_ = {};
     follow_stream();
+  }
+  const std::string& owner_name = volume_.get_configuration().owner.name;
+  if (Status verified = verify_checksum(request.checksum, compute_checksum(request.mutations), owner_name); !verified) {
+    return std::unexpected(std::move(verified.error()));
   }
   for (const Mutation& mutation : request.mutations) count_forwarded_bytes(get_payload_size(mutation.operations));
   if (unsynced_bytes_ > node_.store.get_usage().free_bytes && !request.mutations.empty()) {
@@ -203,6 +224,21 @@ Task<> Destination::run_move() {
   }
 }
 
+// An orchestrator aborts a move whose destination is silent, and may choose the same one when it returns. The seed is
+// therefore kept, for that move to resume, while the copy that it was to replace exists and the space is not needed.
+Task<> Destination::retain_partial_seed() {
+  if (!last_plan_ || !last_plan_->keeps_seed) co_return;
+  if (!retention_end_) retention_end_ = get_time() + kSeedRetention;
+  const Configuration& configuration = volume_.get_configuration();
+  for (Backoff backoff(200ms, 5s); get_time() < *retention_end_ && node_.can_host_copy() &&
+                                   volume_.get_copy().get_last_sequence() > 0 &&
+                                   is_copy(find_role(configuration, last_plan_->source));) {
+    co_await sleep_for(backoff.draw_delay());
+    co_await find_later_generation();
+  }
+  last_plan_.reset();
+}
+
 Task<> Destination::request_handoff() {
   const Configuration& configuration = volume_.get_configuration();
   const MovePlan& plan = *volume_.get_record().incoming_move;
@@ -242,20 +278,10 @@ Task<> Destination::run_transfer() {
   const bool replaces_owner = plan.source == configuration.owner.id;
   job_.sources = {{replaces_owner ? configuration.mirror : configuration.owner, JobSource::Kind::staying},
                   {replaces_owner ? configuration.owner : configuration.mirror, JobSource::Kind::leaving}};
-  if (!volume_.get_copy().gaps.empty()) {
-    TaskScope limit_updates;
-    if (!plan.is_repair) {
-      if (!job_.is_catching_up) co_await fetch_limits();
-      limit_updates.spawn(run_limit_updates());
-    }
-    for (Backoff backoff(20ms, 2s);; co_await sleep_for(backoff.draw_delay())) {
-      const Status filled = co_await node_.transfers.fill_gaps(job_);
-      if (filled) break;
-      record_transfer_failure(filled.error());
-    }
-  }
+  co_await fill_gaps(plan);
   last_error_.clear();
   job_.is_catching_up = true;
+  if (stream_state_ == StreamState::live) co_await compare_with_sources();
   if (stream_state_ != StreamState::live) {
     stream_state_ = StreamState::restarting;
     changed_.notify_all();
@@ -266,6 +292,48 @@ Task<> Destination::run_transfer() {
   if (!is_ready()) co_return co_await run_transfer();
   node_.observe_step("seed");
   changed_.notify_all();
+}
+
+Task<> Destination::fill_gaps(const MovePlan& plan) {
+  if (volume_.get_copy().gaps.empty()) co_return;
+  TaskScope limit_updates;
+  if (!plan.is_repair) {
+    if (!job_.is_catching_up) co_await fetch_limits();
+    limit_updates.spawn(run_limit_updates());
+  }
+  for (Backoff backoff(20ms, 2s);; co_await sleep_for(backoff.draw_delay())) {
+    const Status filled = co_await node_.transfers.fill_gaps(job_);
+    if (filled) break;
+    record_transfer_failure(filled.error());
+  }
+}
+
+// Compares the seed with the copy that it replaces, or else with the other one. Returns early if a gap appears.
+Task<> Destination::compare_with_sources() {
+  const Configuration& configuration = volume_.get_configuration();
+  std::vector<RepairSource> sources;
+  for (const JobSource& source : job_.sources | std::views::reverse)
+    sources.push_back(make_repair_source(node_.store, node_.transport, configuration, source.member));
+  if (const JobSource& leaving = job_.sources.back(); leaving.is_avoided() || leaving.state == JobSource::State::failed)
+    std::ranges::reverse(sources);
+  for (Backoff backoff(20ms, 2s); compared_end_.space != Address::Space::end && volume_.get_copy().gaps.empty();) {
+    Result<Address> next = co_await compare_index_chunk(sources, compared_end_);
+    if (next) {
+      compared_end_ = std::move(*next);
+      job_.last_progress = get_time();
+      last_error_.clear();
+      continue;
+    }
+    last_error_ = next.error().message;
+    if (next.error().code == ErrorCode::corrupt && !std::exchange(has_restarted_seed_, true)) {
+      log_message(LogLevel::error, "volume '{}': {}; the seed restarts", volume_.get_name(), last_error_);
+      node_.store.drop(configuration.volume);
+      compared_end_ = {};
+      stream_state_ = StreamState::restarting;
+      co_return;
+    }
+    co_await sleep_for(backoff.draw_delay());
+  }
 }
 
 void Destination::record_transfer_failure(const Error& error) {

@@ -46,6 +46,8 @@ class Destination {
   Task<> run_tasks();
   Task<> run_move();
   Task<> run_transfer();
+  Task<> fill_gaps(const MovePlan& plan);
+  Task<> compare_with_sources();
   void record_transfer_failure(const Error& error);
   bool is_failure_current() const;
   Duration get_idle_time() const;
@@ -54,6 +56,8 @@ class Destination {
   Task<> request_handoff();
   Task<> find_later_generation();
   Task<> reclaim_role();
+  Task<> retain_partial_seed();
+  Task<bool> request_release();
   Task<> delete_superseded_copy();
 
   Volume& volume_;
@@ -62,7 +66,11 @@ class Destination {
   std::string last_error_;
   std::optional<Instant> disconnection_time_;  // Since then, the owner has not answered or its stream has not arrived.
   std::optional<TransferFailure> failure_;
-  bool has_limits_from_owner_ = false;  // The last subscription brought them. An owner of version 0.1 never does.
+  Address compared_end_;             // Up to here, the seed is known to equal a source.
+  bool has_restarted_seed_ = false;  // After a difference. It happens at most once per move.
+  std::optional<MovePlan> last_plan_;
+  std::optional<Instant> retention_end_;  // Of the seed that last_plan_ left.
+  bool has_limits_from_owner_ = false;    // The last subscription brought them. An owner of version 0.1 never does.
   StreamState stream_state_ = StreamState::absent;
   std::uint64_t forwarded_bytes_ = 0;
   std::size_t unsynced_bytes_ = 0;

@@ -7,6 +7,7 @@ namespace fhv {
 namespace {
 
 constexpr const char* kNodeKey = "node";
+constexpr const char* kScrubKey = "scrub";
 
 std::string make_record_key(VolumeId volume) { return fmt::format("volume/{:016x}", volume.value); }
 
@@ -24,6 +25,7 @@ Result<LoadedMetadata> load_node_metadata(Store& store) {
   }
   loaded.node = std::move(*node);
   values.erase(kNodeKey);
+  values.erase(kScrubKey);
   for (const auto& [key, value] : values) {
     Result<Record> record = decode<Record>(value);
     if (!record) return make_error(ErrorCode::corrupt, "record {:?} is unreadable: {}", key, record.error().message);
@@ -45,5 +47,12 @@ std::optional<Record> load_record(Store& store, VolumeId volume) {
 void save_record(Store& store, const Record& record) {
   store.put_metadata(make_record_key(record.configuration.volume), encode(record));
 }
+
+ScrubState load_scrub_state(Store& store) {
+  const std::optional<Bytes> value = store.find_metadata(kScrubKey);
+  return value ? decode<ScrubState>(*value).value_or(ScrubState{}) : ScrubState{};
+}
+
+void save_scrub_state(Store& store, const ScrubState& state) { store.put_metadata(kScrubKey, encode(state)); }
 
 }  // namespace fhv

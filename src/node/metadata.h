@@ -2,8 +2,7 @@
 
 // The node's values in the store's metadata.
 
-#include "protocol/status.h"
-#include "store/store.h"
+#include "protocol/peer_messages.h"
 
 namespace fhv {
 
@@ -17,6 +16,27 @@ struct NodeMetadata {
   NodeIntent intent;
 };
 
+struct ScrubPosition {
+  std::uint64_t pass_start_ms = 0;  // Unix time; 0 if no pass is planned.
+  VolumeId volume;
+  Address cursor;
+  bool has_difference = false;  // Before `cursor`, in this pass.
+};
+
+// What the scrub could not repair in one copy.
+struct ScrubFindings {
+  VolumeId volume;
+  std::vector<AddressRange> lost_ranges;
+  std::optional<AddressRange> unverified_range;  // Holds further lost ranges.
+  std::optional<Address> difference;
+};
+
+// Stored under the key "scrub".
+struct ScrubState {
+  ScrubPosition position;
+  std::vector<ScrubFindings> findings;
+};
+
 struct LoadedMetadata {
   std::optional<NodeMetadata> node;  // Absent in an empty store.
   std::vector<Record> records;       // Each stored under "volume/" and its id in hexadecimal.
@@ -28,5 +48,7 @@ void save_node_metadata(Store& store, const NodeMetadata& metadata);
 // Precondition: load_node_metadata has succeeded, so every record is readable.
 std::optional<Record> load_record(Store& store, VolumeId volume);
 void save_record(Store& store, const Record& record);
+ScrubState load_scrub_state(Store& store);
+void save_scrub_state(Store& store, const ScrubState& state);
 
 }  // namespace fhv

@@ -1,11 +1,13 @@
 // Requests from the other members of a volume, and between an owner and a destination.
 
+#include "base/try.h"
 #include "io/scoped_amount.h"
 #include "node/destination.h"
 #include "node/handlers.h"
 #include "node/mirror_role.h"
 #include "node/owner_role.h"
 #include "replication/copy.h"
+#include "replication/index_comparison.h"
 #include "replication/verify.h"
 
 namespace fhv {
@@ -130,8 +132,10 @@ Task<Result<DigestReply>> handle_digest(HandlerContext& context, DigestRequest r
   if (!volume) co_return std::unexpected(volume.error());
   apply_committed(context.node.store, request.target.volume, request.range.through);
   Result<DigestReply> reply = co_await compute_digest(context.node.store, request.target.volume, request.range);
-  if (!reply && reply.error().code == ErrorCode::corrupt)
-    context.scrubber.report_damage(request.target.volume, request.range.start);
+  if (!reply && reply.error().code == ErrorCode::corrupt) {
+    const Address end = request.is_scrub ? request.range.end : Address{.space = Address::Space::end};
+    context.scrubber.report_damage(request.target.volume, request.range.start, end);
+  }
   co_return reply;
 }
 
@@ -186,6 +190,8 @@ Task<Result<SplitChangesReply>> handle_split(HandlerContext& context, SplitChang
     co_return std::unexpected(std::move(prepared.error()));
   }
   Result<SplitChangesReply> reply = context.node.transfers.get_source().serve_split(request);
+  if (!reply && reply.error().code == ErrorCode::corrupt)
+    context.scrubber.report_damage(request.target.volume, request.range.start);
   if (reply) reply->is_backfilling = context.node.transfers.is_backfilling(request.target.volume);
   co_return reply;
 }
@@ -199,15 +205,33 @@ Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesR
   if (Status prepared = prepare_source(context, request.target, request.range.through); !prepared) {
     co_return std::unexpected(std::move(prepared.error()));
   }
-  Result<PullChangesReply> reply = co_await context.node.transfers.get_source().serve_pull(request);
-  if (!reply && reply.error().code == ErrorCode::wrong_state &&
-      context.node.transfers.is_backfilling(request.target.volume)) {
-    reply.error().code = ErrorCode::busy;
-  }
-  if (!reply && reply.error().code == ErrorCode::corrupt) {
-    context.scrubber.report_damage(request.target.volume, request.range.start, request.range.end);
+  const VolumeId id = request.target.volume;
+  const auto report_damage = [&](const AddressRange& range) {
+    context.scrubber.report_damage(id, range.start, range.end);
+  };
+  Result<PullChangesReply> reply = co_await context.node.transfers.get_source().serve_pull(request, report_damage);
+  if (!reply && reply.error().code == ErrorCode::wrong_state) {
+    // Only repairs are not staged. The other copy's damage cannot be repaired until this one is complete.
+    if (!request.may_stage) context.volumes.find_volume(id)->end_backfill_grace();
+    if (context.node.transfers.is_backfilling(id)) reply.error().code = ErrorCode::busy;
   }
   co_return reply;
+}
+
+Task<Result<CompareIndexReply>> handle_compare_index(HandlerContext& context, CompareIndexRequest request) {
+  FHV_TRY(co_return, prepare_source(context, request.target, request.range.through));
+  Result<CompareIndexReply> reply = serve_index_comparison(context.node.store, request);
+  if (!reply && reply.error().code == ErrorCode::corrupt)
+    context.scrubber.report_damage(request.target.volume, request.range.start, request.range.end);
+  co_return reply;
+}
+
+Task<Result<EmptyReply>> handle_release_copy(HandlerContext& context, ReleaseCopyRequest request) {
+  FHV_TRY(co_return, check_peers(context, request.target.node, request.sender));
+  FHV_TRY_VALUE(co_return, volume, find_current_volume(context, request.target));
+  if (!volume->is_active_copy() || !volume->is_complete()) co_return volume->refuse_in_state("release a copy of");
+  FHV_TRY(co_return, co_await context.scrubber.release_superseded_copy(*volume, request.sender));
+  co_return EmptyReply{};
 }
 
 Task<Result<FetchFragmentReply>> handle_fetch_fragment(HandlerContext& context, FetchFragmentRequest request) {
@@ -233,6 +257,8 @@ void add_peer_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_administrator_handler<ForwardRequest>(dispatcher, context, handle_forward);
   add_administrator_handler<SplitChangesRequest>(dispatcher, context, handle_split);
   add_administrator_handler<PullChangesRequest>(dispatcher, context, handle_pull);
+  add_administrator_handler<CompareIndexRequest>(dispatcher, context, handle_compare_index);
+  add_administrator_handler<ReleaseCopyRequest>(dispatcher, context, handle_release_copy);
   add_administrator_handler<FetchFragmentRequest>(dispatcher, context, handle_fetch_fragment);
   add_administrator_handler<HoldFlowsRequest>(dispatcher, context, handle_hold_flows);
 }

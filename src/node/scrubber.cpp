@@ -4,8 +4,12 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/try.h"
 #include "node/evacuation.h"
-#include "replication/repair.h"
+#include "node/owner_role.h"
+#include "replication/index_comparison.h"
+#include "replication/intact_changes.h"
+#include "replication/verify.h"
 
 namespace fhv {
 namespace {
@@ -14,80 +18,155 @@ namespace {
 constexpr Duration kMinimumChunkDelay = 1ms;
 constexpr Duration kMinimumRetryDelay = 100ms;
 constexpr Duration kMaximumRetryDelay = 30s;
+// After a restart, a copy usually needs a new generation or its role back before the scrub can continue in it.
+constexpr Duration kMaximumRecoveryWait = 1min;
+// A restart repeats about this fraction of a period.
+constexpr int kSavesPerPeriod = 256;
+constexpr Duration kMinimumSaveInterval = 100ms;
+// The further lost ranges of a volume are stored as one range, which is scrubbed again after a restart.
+constexpr std::size_t kMaxStoredRangeCount = 64;
+constexpr std::size_t kMaxNamedRangeCount = 3;
 
 bool can_scrub(const Volume& volume) { return volume.is_active_copy() && volume.is_complete(); }
 
-// Gives up the copy if it cannot be repaired. Precondition: can_scrub(volume).
-Task<Result<ScrubResult>> scrub_next_chunk(Volume& volume, Address cursor) {
-  NodeContext& node = volume.get_node();
+RepairSource make_source(const Volume& volume, const Member& member) {
+  return make_repair_source(volume.get_node().store, volume.get_node().transport, volume.get_configuration(), member);
+}
+
+void count_scrubbed_bytes(std::uint64_t byte_count) {
+  get_metric(MetricType::counter, "fhv_scrubbed_bytes_total", "Bytes verified by the scrub.") += byte_count;
+}
+
+// Gives up the copy if it stays damaged although the other one supplied the range. Precondition: can_scrub(volume).
+Task<ScrubResult> scrub_next_chunk(Volume& volume, AddressRange range) {
   const Generation generation = volume.get_configuration().generation;
-  Result<ScrubResult> result = co_await scrub_chunk(node.store, node.transport, volume.get_configuration(),
-                                                    volume.get_other_copy(), std::move(cursor));
-  if (result && result->status) {
-    get_metric(MetricType::counter, "fhv_scrubbed_bytes_total", "Bytes verified by the scrub.") += result->byte_count;
+  ScrubResult result = co_await scrub_chunk(make_source(volume, volume.get_other_copy()), std::move(range));
+  if (result.status && result.lost_ranges.empty()) {
+    count_scrubbed_bytes(result.byte_count);
     co_return result;
   }
-  const Error& error = result ? result->status.error() : result.error();
-  log_message(LogLevel::warning, "volume '{}': the scrub failed: {}", volume.get_name(), error.message);
   ++get_metric(MetricType::counter, "fhv_scrub_failures_total", "Damaged ranges that the scrub could not repair.");
+  if (result.status) co_return result;
+  const Error& error = result.status.error();
+  log_message(LogLevel::warning, "volume '{}': the scrub failed: {}", volume.get_name(), error.message);
   const bool is_unchanged = volume.get_configuration().generation == generation;
   if (error.code == ErrorCode::corrupt && is_unchanged) volume.spawn(evacuate_copy(volume, false));
   co_return result;
 }
 
+std::string describe_lost_ranges(const std::vector<AddressRange>& ranges) {
+  std::string text = "LOST on both copies until overwritten: ";
+  for (std::size_t index = 0; index < std::min(ranges.size(), kMaxNamedRangeCount); ++index) {
+    const auto& [start, end] = ranges[index];
+    text += fmt::format("{}{} bytes at {}", index > 0 ? ", " : "", end.offset - start.offset, describe_address(start));
+  }
+  if (ranges.size() > kMaxNamedRangeCount)
+    text += fmt::format(", and {} more ranges", ranges.size() - kMaxNamedRangeCount);
+  return text;
+}
+
+// In address order, with adjacent ranges joined.
+std::vector<AddressRange> list_lost_ranges(const auto& pending_ranges) {
+  std::vector<AddressRange> ranges;
+  for (const auto& [end, pending] : pending_ranges) {
+    if (!pending.is_lost) continue;
+    AddressRange range{pending.start, end};
+    for (; !ranges.empty() && ranges.back().end >= range.start; ranges.pop_back())
+      range.start = std::min(range.start, ranges.back().start);
+    ranges.push_back(std::move(range));
+  }
+  return ranges;
+}
+
 }  // namespace
 
 Scrubber::Scrubber(NodeContext& node, VolumeTable& volumes) : node_(node), volumes_(volumes) {
-  node_.store.set_damage_observer([this](VolumeId volume, ExtentRange range) {
-    report_damage(volume, {Address::Space::extents, {}, range.object, range.offset},
-                  {Address::Space::extents, {}, range.object, range.offset + range.length});
+  node_.store.set_damage_observer(
+      [this](VolumeId volume, ExtentRange range) { queue_range(volume, make_address_range(range)); });
+  node_.transfers.set_loss_observer([this](VolumeId volume, const std::vector<AddressRange>& ranges) {
+    for (const AddressRange& range : ranges) {
+      if (PendingRange* pending = queue_range(volume, range)) pending->is_lost = true;
+    }
+    publish_findings(volume);
   });
-  if (node_.options.scrub_period > 0s) scope_.spawn(run_periodic_scrub());
+  scope_.spawn(restore_state());
 }
 
-Scrubber::~Scrubber() { node_.store.set_damage_observer({}); }
+Scrubber::~Scrubber() {
+  node_.store.set_damage_observer({});
+  node_.transfers.set_loss_observer({});
+}
 
-Scrubber::PendingRange& Scrubber::add_range(Ranges& ranges, const Address& start, const Address& end) {
-  PendingRange& range = ranges.try_emplace(end, PendingRange{start}).first->second;
-  range.start = std::min(range.start, start);
-  return range;
+Task<> Scrubber::restore_state() {
+  const ScrubState state = load_scrub_state(node_.store);
+  position_ = state.position;
+  co_await defer_until_idle();  // The node adds its volumes after it has constructed the scrubber.
+  for (const ScrubFindings& findings : state.findings) {
+    for (const AddressRange& range : findings.lost_ranges) {
+      if (PendingRange* pending = queue_range(findings.volume, range)) pending->is_lost = true;
+    }
+    if (findings.unverified_range) queue_range(findings.volume, *findings.unverified_range);
+    if (findings.difference) differences_[findings.volume] = *findings.difference;
+  }
+  for (const ScrubFindings& findings : state.findings) publish_findings(findings.volume);
+  if (node_.options.scrub_period > 0s) co_await run_periodic_scrub();
+}
+
+void Scrubber::save_state() {
+  std::map<VolumeId, ScrubFindings> findings;
+  for (const auto& [id, pending_ranges] : reported_ranges_) {
+    std::vector<AddressRange> ranges = list_lost_ranges(pending_ranges);
+    if (ranges.size() > kMaxStoredRangeCount) {
+      findings[id].unverified_range = AddressRange{ranges[kMaxStoredRangeCount].start, ranges.back().end};
+      ranges.resize(kMaxStoredRangeCount);
+    }
+    if (!ranges.empty()) findings[id].lost_ranges = std::move(ranges);
+  }
+  for (const auto& [id, address] : differences_) findings[id].difference = address;
+  ScrubState state{position_};
+  for (auto& [id, entry] : findings) {
+    entry.volume = id;
+    state.findings.push_back(std::move(entry));
+  }
+  save_scrub_state(node_.store, state);
+  std::ignore = node_.store.sync();
+  next_save_time_ = get_time() + std::max(node_.options.scrub_period / kSavesPerPeriod, kMinimumSaveInterval);
+}
+
+// Stores the findings if they have changed, and shows them in the volume's status.
+void Scrubber::publish_findings(VolumeId id) {
+  Volume* volume = volumes_.find_volume(id);
+  if (volume == nullptr) return;
+  const auto pending_ranges = reported_ranges_.find(id);
+  std::vector<AddressRange> lost_ranges;
+  if (pending_ranges != reported_ranges_.end()) lost_ranges = list_lost_ranges(pending_ranges->second);
+  std::string damage;
+  if (const auto difference = differences_.find(id); difference != differences_.end())
+    damage = fmt::format("the copies differ after {}; see `fhv verify`", describe_address(difference->second));
+  if (!lost_ranges.empty()) damage += (damage.empty() ? "" : "; ") + describe_lost_ranges(lost_ranges);
+  if (damage == volume->get_damage()) return;
+  if (!damage.empty()) log_message(LogLevel::error, "volume '{}': {}", volume->get_name(), damage);
+  volume->set_damage(std::move(damage));
+  save_state();
+}
+
+Scrubber::PendingRange& Scrubber::add_range(Ranges& ranges, const AddressRange& range) {
+  PendingRange& pending = ranges.try_emplace(range.end, PendingRange{range.start}).first->second;
+  if (range.start < pending.start) pending = {range.start};
+  return pending;
+}
+
+// Returns nullptr if the node has no data of the volume.
+Scrubber::PendingRange* Scrubber::queue_range(VolumeId id, const AddressRange& range) {
+  if (volumes_.find_volume(id) == nullptr || node_.store.get_copy(id).allocated_bytes == 0) return nullptr;
+  const auto [entry, is_new] = reported_ranges_.try_emplace(id);
+  PendingRange& pending = add_range(entry->second, range);
+  if (is_new) scope_.spawn(repair_reported_ranges(id, entry->second));
+  return &pending;
 }
 
 void Scrubber::report_damage(VolumeId volume, const Address& start, const Address& end) {
-  if (volumes_.find_volume(volume) == nullptr) return;
-  const auto [entry, is_new] = reported_ranges_.try_emplace(volume);
-  add_range(entry->second, start, end);
-  if (is_new) scope_.spawn(repair_reported_ranges(volume, entry->second));
-}
-
-Task<> Scrubber::scrub_volume(VolumeId id, std::uint64_t total_bytes) {
-  for (Address cursor; cursor.space != Address::Space::end;) {
-    VolumeTable::Pin pin = volumes_.get_pin();
-    Volume& volume = *volumes_.find_volume(id);
-    if (!can_scrub(volume)) co_return;
-    Result<ScrubResult> result = co_await scrub_next_chunk(volume, cursor);
-    if (!result) co_return;
-    cursor = std::move(result->next);
-    const double fraction = std::min(1.0, static_cast<double>(result->byte_count) / static_cast<double>(total_bytes));
-    const auto delay = std::chrono::duration_cast<Duration>(node_.options.scrub_period * fraction * 0.9);
-    pin.reset();
-    co_await sleep_for(std::max(delay, kMinimumChunkDelay));
-  }
-}
-
-Task<> Scrubber::run_periodic_scrub() {
-  while (true) {
-    co_await sleep_for(draw_jitter(node_.options.scrub_period / 10));
-    std::vector<VolumeId> order;
-    for (const auto& [id, volume] : volumes_.get_volumes()) {
-      if (is_copy(volume->get_role())) order.push_back(id);
-    }
-    if (order.empty()) continue;
-    // A node that restarts more often than once per period still reaches every volume.
-    std::ranges::rotate(order, order.begin() + static_cast<std::ptrdiff_t>(draw_random() % order.size()));
-    const std::uint64_t total_bytes = volumes_.get_node_status().allocated_bytes + 1;
-    for (const VolumeId id : order) co_await scrub_volume(id, total_bytes);
-  }
+  queue_range(volume, {start, end});
 }
 
 Task<> Scrubber::repair_reported_ranges(VolumeId id, Ranges& ranges) {
@@ -108,16 +187,151 @@ Task<> Scrubber::repair_reported_ranges(VolumeId id, Ranges& ranges) {
       continue;
     }
     end = range->first;
-    const Address start = range->second.start;
-    Result<ScrubResult> result = make_error(ErrorCode::wrong_state, "the copy is inactive or incomplete");
-    if (can_scrub(volume)) result = co_await scrub_next_chunk(volume, start);
-    const Address next = result ? std::min(result->next, end) : end;
-    // A report can have extended the range meanwhile.
-    if (range->second.start == start) range->second.start = next;
-    if (!result || !result->status) add_range(ranges, start, next).retry_time = get_time() + backoff.draw_delay();
-    if (range->second.start >= end) ranges.erase(range);
+    co_await repair_next_chunk(volume, ranges, end, backoff);
+    publish_findings(id);
   }
   reported_ranges_.erase(id);
+  publish_findings(id);
+}
+
+Task<> Scrubber::repair_next_chunk(Volume& volume, Ranges& ranges, Address end, Backoff& backoff) {
+  const AddressRange range{ranges.at(end).start, end};
+  ScrubResult result{.next = end, .status = make_error(ErrorCode::wrong_state, "the copy is inactive or incomplete")};
+  if (can_scrub(volume)) result = co_await scrub_next_chunk(volume, range);
+  PendingRange& pending = ranges.at(end);
+  const bool was_lost = pending.is_lost;
+  // A report can have extended the range meanwhile.
+  if (pending.start == range.start) pending.start = result.next;
+  if (pending.start >= end) ranges.erase(end);
+  if (result.status && result.lost_ranges.empty()) co_return;
+  const Instant retry_time = get_time() + backoff.draw_delay();
+  if (!result.status) result.lost_ranges = {{range.start, result.next}};
+  for (const AddressRange& damaged : result.lost_ranges) {
+    PendingRange& retried = add_range(ranges, damaged);
+    if (retried.start == damaged.start) retried = {damaged.start, retry_time, result.status || was_lost};
+  }
+}
+
+// Yields nullopt unless this is an owner whose copy and mirror are both readable in the chunk.
+Task<std::optional<ScrubResult>> Scrubber::compare_next_chunk(Volume& volume) {
+  const OwnerRole* owner = volume.get_owner();
+  if (owner == nullptr || !owner->is_active() || !owner->get_primary()->is_mirror_complete()) co_return std::nullopt;
+  const std::shared_ptr<Primary> primary = owner->get_primary();
+  const VolumeId id = volume.get_configuration().volume;
+  const Result<ChunkComparison> comparison =
+      co_await compare_chunk(node_.store, node_.transport, volume.get_configuration(), position_.cursor, true);
+  if (!comparison || !comparison->damaged_node_name.empty() || !primary->is_active()) co_return std::nullopt;
+  if (!comparison->is_equal) {
+    ++get_metric(MetricType::counter, "fhv_scrub_differences_total",
+                 "Chunks in which the scrub found the copies different.");
+    if (!std::exchange(position_.has_difference, true)) differences_[id] = position_.cursor;
+    publish_findings(id);
+  }
+  count_scrubbed_bytes(comparison->byte_count);
+  co_return ScrubResult{comparison->next, comparison->byte_count};
+}
+
+Task<> Scrubber::scrub_volume(std::uint64_t total_bytes) {
+  const VolumeId id = position_.volume;
+  const Duration period = node_.options.scrub_period;
+  for (Instant deadline = get_time() + kMaximumRecoveryWait; position_.cursor.space != Address::Space::end;) {
+    VolumeTable::Pin pin = volumes_.get_pin();
+    Volume* volume = volumes_.find_volume(id);
+    if (volume == nullptr || !can_scrub(*volume)) {
+      const bool has_started =
+          volume != nullptr && position_.cursor != Address{} && volume->get_copy().allocated_bytes > 0;
+      if (!has_started || get_time() >= deadline) co_return;
+      pin.reset();
+      co_await sleep_for(kMinimumRetryDelay);
+      continue;
+    }
+    std::optional<ScrubResult> result = co_await compare_next_chunk(*volume);
+    if (!result && !can_scrub(*volume)) continue;
+    if (!result) {
+      const AddressRange remainder{position_.cursor, {.space = Address::Space::end}};
+      result = co_await scrub_next_chunk(*volume, remainder);
+      if (!result->status || !result->lost_ranges.empty()) report_damage(id, position_.cursor, result->next);
+    }
+    position_.cursor = std::move(result->next);
+    if (get_time() >= next_save_time_) save_state();
+    const double fraction = std::min(1.0, static_cast<double>(result->byte_count) / static_cast<double>(total_bytes));
+    pin.reset();
+    co_await sleep_for(std::max(std::chrono::duration_cast<Duration>(period * fraction * 0.9), kMinimumChunkDelay));
+    deadline = get_time() + kMaximumRecoveryWait;
+  }
+  if (!position_.has_difference && differences_.erase(id) > 0) publish_findings(id);
+}
+
+// A pass visits the volumes in the order of their ids, after a pause that keeps the nodes from scrubbing in step.
+Task<> Scrubber::run_periodic_scrub() {
+  const auto max_pause_ms = static_cast<std::uint64_t>(node_.options.scrub_period / 10 / 1ms);
+  while (true) {
+    if (position_.pass_start_ms == 0) {
+      position_ = {.pass_start_ms = get_unix_milliseconds() +
+                                    static_cast<std::uint64_t>(draw_jitter(node_.options.scrub_period / 10) / 1ms)};
+      save_state();
+    }
+    const std::uint64_t pause_ms = position_.pass_start_ms - std::min(position_.pass_start_ms, get_unix_milliseconds());
+    co_await sleep_for(std::max<Duration>(1ms * std::min(pause_ms, max_pause_ms), kMinimumChunkDelay));
+    std::vector<VolumeId> order;
+    for (const auto& [id, volume] : volumes_.get_volumes()) {
+      if (id >= position_.volume && volume->get_copy().get_last_sequence() > 0) order.push_back(id);
+    }
+    std::ranges::sort(order);
+    const std::uint64_t total_bytes = volumes_.get_node_status().allocated_bytes + 1;
+    for (const VolumeId id : order) {
+      if (id != position_.volume) position_ = {.pass_start_ms = position_.pass_start_ms, .volume = id};
+      co_await scrub_volume(total_bytes);
+    }
+    position_.pass_start_ms = 0;
+  }
+}
+
+Task<Status> Scrubber::release_superseded_copy(Volume& volume, Member superseded) {
+  const Configuration& configuration = volume.get_configuration();
+  if (volume.get_role() == Role::mirror &&
+      std::ranges::count(configuration.backfill_sources, superseded.id, &Member::id) > 0)
+    FHV_TRY(co_return, check_mirror(volume));
+  const auto pending_ranges = reported_ranges_.find(configuration.volume);
+  if (pending_ranges == reported_ranges_.end()) co_return Status{};
+  const std::vector<AddressRange> lost_ranges = list_lost_ranges(pending_ranges->second);
+  const bool is_unverified = !std::ranges::all_of(pending_ranges->second | std::views::values, &PendingRange::is_lost);
+  const RepairSource source = make_source(volume, superseded);
+  for (const AddressRange& range : lost_ranges) FHV_TRY(co_return, co_await salvage_range(source, range));
+  co_await node_.store.sync();
+  volume.get_change_signal().notify_all();  // Verifies the ranges again.
+  if (is_unverified) co_return make_error(ErrorCode::busy, "volume '{}' is being repaired", volume.get_name());
+  co_return Status{};
+}
+
+// Succeeds once a comparison of this generation has. After a failure, the next call starts another.
+Status Scrubber::check_mirror(Volume& volume) {
+  const Configuration& configuration = volume.get_configuration();
+  MirrorComparison& comparison = mirror_comparisons_[configuration.volume];
+  if (comparison.generation != configuration.generation) {
+    comparison = {configuration.generation};
+    volume.spawn(compare_with_owner(volume, comparison.result));
+  }
+  if (!comparison.result.is_ready())
+    return make_error(ErrorCode::busy, "volume '{}' is being compared", volume.get_name());
+  const Status result = comparison.result.get_value();
+  if (!result) mirror_comparisons_.erase(configuration.volume);
+  return result;
+}
+
+Task<> Scrubber::compare_with_owner(Volume& volume, Future<Status> result) {
+  const VolumeId id = volume.get_configuration().volume;
+  std::vector<RepairSource> sources{make_source(volume, volume.get_other_copy())};
+  for (Address cursor; cursor.space != Address::Space::end;) {
+    Result<Address> next = co_await compare_index_chunk(sources, cursor);
+    if (!next) {
+      if (next.error().code == ErrorCode::corrupt) differences_[id] = cursor;
+      publish_findings(id);
+      co_return result.set_value(std::unexpected(std::move(next.error())));
+    }
+    cursor = std::move(*next);
+  }
+  result.set_value({});
 }
 
 }  // namespace fhv

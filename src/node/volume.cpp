@@ -190,6 +190,7 @@ VolumeStatus Volume::get_status(bool includes_history) const {
                       .last_sequence = get_copy().get_last_sequence(),
                       .move = destination_->get_move_status(),
                       .lost_mutation_count = lost_range_ ? lost_range_->through - lost_range_->after : 0};
+  status.damage = damage_;
   status.interruptions = interruption_log_.get_entries();
   if (includes_history) status.aborted_moves = record_.aborted_moves;
   if (owner_) owner_->describe(status);

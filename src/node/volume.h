@@ -67,6 +67,10 @@ class Volume {
   Destination& get_destination() const { return *destination_; }
   InterruptionLog& get_interruption_log() { return interruption_log_; }
 
+  // See VolumeStatus::damage.
+  const std::string& get_damage() const { return damage_; }
+  void set_damage(std::string damage) { damage_ = std::move(damage); }
+
   LocalState get_state() const;
   VolumeStatus get_status(bool includes_history = false) const;
   // Notified when the generation or the state changes.
@@ -105,6 +109,7 @@ class Volume {
   Record record_;
   Instant displacement_time_;
   std::optional<Gap> lost_range_;
+  std::string damage_;
   std::vector<Member> pending_announcements_;
   InterruptionLog interruption_log_;
   Signal changed_;

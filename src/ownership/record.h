@@ -38,6 +38,7 @@ struct MovePlan {
   std::optional<std::uint32_t> source_share_permille;
   bool keeps_detached = false;  // For a move that no user asked for by name: its handoff does not end a detach.
   std::string id_text;          // The caller's own text from which `id` was derived, if any.
+  bool keeps_seed = false;      // After an abort, for a while, because the initiator will start another move.
 };
 
 // Precondition: `plan` is a move of the volume of `configuration`.

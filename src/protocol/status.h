@@ -56,6 +56,7 @@ struct VolumeStatus {
   std::uint64_t lost_mutation_count = 0;    // If not 0, the owner refuses I/O until an operator accepts the loss (R18).
   std::vector<Interruption> interruptions;  // The last few that began on this node, in this boot.
   std::vector<NodeId> banned_nodes;         // As in NodeIntent. Set only for a LocateRequest, like may_lack_records.
+  std::string damage;  // What the scrub could not repair in this node's copy, for an operator. Empty if nothing.
 };
 
 // Operator intent, stored on the node that it concerns.

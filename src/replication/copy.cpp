@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace fhv {
 
 CopyReport get_copy_report(const CopyState& copy) {
@@ -15,6 +17,7 @@ CopyReport get_copy_report(const CopyState& copy) {
 }
 
 Sequence get_covered_sequence(const CopyState& copy, const ChangeRange& range) {
+  FHV_CHECK(copy.gaps.empty() || copy.gaps.back().through <= copy.applied);
   const Sequence after = range.after;
   // A receiver with no earlier data needs no earlier tombstone.
   if (after != 0 && after < copy.tombstone_horizon) return after;
@@ -54,6 +57,7 @@ bool join_stream(Store& store, VolumeId volume, const StreamStart& start) {
   }
   if (start.tombstone_horizon > store.get_copy(volume).tombstone_horizon)
     store.raise_tombstone_horizon(volume, start.tombstone_horizon);
+  FHV_CHECK(store.get_copy(volume).get_last_sequence() >= start.base);
   return is_unusable;
 }
 

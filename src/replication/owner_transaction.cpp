@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/client_messages.h"
+#include "replication/intact_changes.h"
 
 namespace fhv {
 namespace {
@@ -40,10 +41,17 @@ std::uint64_t OwnerTransaction::get_unix_nanoseconds() const {
 }
 
 template <typename T>
-T OwnerTransaction::unwrap_result(Result<T> result) {
+T OwnerTransaction::unwrap_result(Result<T> result, const auto& describe_read) {
   if (result) return std::move(*result);
+  if (!error_ && result.error().code == ErrorCode::corrupt) damaged_read_ = describe_read();
   reject(std::unexpected(std::move(result.error())));
   return {};
+}
+
+DamagedRead OwnerTransaction::describe_scan(std::string start, std::string end, std::size_t max_count) const {
+  return {{{.key = start}, {.key = end}}, [&store = store_, volume = get_volume_id(), start, end, max_count] {
+            return store.scan_keys(volume, start, end, max_count).has_value();
+          }};
 }
 
 std::optional<Bytes> OwnerTransaction::get_value(std::string_view key) {
@@ -53,7 +61,8 @@ std::optional<Bytes> OwnerTransaction::get_value(std::string_view key) {
       if (const auto entry = entries->find(key); entry != entries->end()) return entry->second.value;
     }
   }
-  return unwrap_result(store_.get_value(get_volume_id(), key));
+  return unwrap_result(store_.get_value(get_volume_id(), key),
+                       [&] { return describe_scan(std::string(key), std::string(key) + '\0', 1); });
 }
 
 std::vector<KeyValue> OwnerTransaction::scan_keys(std::string_view start, std::string_view end, std::size_t max_count) {
@@ -69,7 +78,9 @@ std::vector<KeyValue> OwnerTransaction::scan_keys(std::string_view start, std::s
   }
   const std::size_t deleted_count = std::ranges::count_if(overrides, [](const auto& entry) { return !*entry.second; });
   const std::size_t scan_count = std::max(max_count, max_count + deleted_count);  // The sum can overflow.
-  std::vector<KeyValue> rows = unwrap_result(store_.scan_keys(get_volume_id(), start, end, scan_count));
+  std::vector<KeyValue> rows = unwrap_result(store_.scan_keys(get_volume_id(), start, end, scan_count), [&] {
+    return describe_scan(std::string(start), std::string(end), scan_count);
+  });
   if (overrides.empty()) return rows;
   std::erase_if(rows, [&](const KeyValue& row) { return overrides.contains(row.key); });
   for (const auto& [key, value] : overrides) {
@@ -82,7 +93,11 @@ std::vector<KeyValue> OwnerTransaction::scan_keys(std::string_view start, std::s
 
 std::vector<ExtentRange> OwnerTransaction::list_extents(ExtentRange range, std::size_t max_count) {
   if (!check_range(range)) return {};
-  return unwrap_result(store_.list_extents(get_volume_id(), range, max_count));
+  return unwrap_result(store_.list_extents(get_volume_id(), range, max_count), [&] {
+    return DamagedRead{make_address_range(range), [&store = store_, volume = get_volume_id(), range, max_count] {
+                         return store.list_extents(volume, range, max_count).has_value();
+                       }};
+  });
 }
 
 void OwnerTransaction::attach_extent(ExtentRange range) {

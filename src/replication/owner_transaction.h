@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "protocol/peer_messages.h"
 #include "volume/transaction.h"
 
 namespace fhv {
@@ -21,6 +22,12 @@ class PendingKeys {
 
  private:
   Map entries_;
+};
+
+// A read of the store's index that failed its checksum.
+struct DamagedRead {
+  AddressRange range;
+  std::function<bool()> is_repaired;  // Repeats the read. It does not refer to the transaction.
 };
 
 class OwnerTransaction final : public Transaction {
@@ -50,12 +57,15 @@ class OwnerTransaction final : public Transaction {
 
   // The first store error or violated limit. If it is set, the transaction must be discarded.
   const std::optional<Error>& get_error() const { return error_; }
+  const std::optional<DamagedRead>& get_damaged_read() const { return damaged_read_; }
   const std::vector<ExtentRange>& get_attached_extents() const { return attached_extents_; }
   std::vector<Operation> take_operations() { return std::move(operations_); }
 
  private:
+  // Records the damage if `result` is `corrupt`. `describe_read` returns a DamagedRead.
   template <typename T>
-  T unwrap_result(Result<T> result);
+  T unwrap_result(Result<T> result, const auto& describe_read);
+  DamagedRead describe_scan(std::string start, std::string end, std::size_t max_count) const;
   void reject(std::unexpected<Error> error);
   bool check_range(const ExtentRange& range);
   void add_operation(Operation operation);
@@ -73,6 +83,7 @@ class OwnerTransaction final : public Transaction {
   std::vector<ExtentRange> attached_extents_;
   std::uint64_t attached_bytes_ = 0;
   std::optional<Error> error_;
+  std::optional<DamagedRead> damaged_read_;
 };
 
 }  // namespace fhv

@@ -61,19 +61,18 @@ class Primary {
   Task<bool> converge_seed_stream();
 
  private:
-  enum class RepairOutcome : std::uint8_t {
-    complete,
-    partial,  // The mirror is damaged in a range too, or within its margin.
-    failed,
-  };
-
   bool must_wait(bool is_mutation) const;
   bool exceeds_fair_share(bool is_mutation) const;
   Status check_admission(const IoRequest& request);
   // Yields nullopt after it has waited for another connection's reservation. The request must then be admitted again.
   Task<std::optional<Result<IoReply>>> execute_mutation(const IoRequest& request);
   Task<Result<IoReply>> execute_read(const IoRequest& request);
-  Task<RepairOutcome> repair_extents(std::vector<ExtentRange> ranges);
+  // Yields true if the read now succeeds.
+  Task<bool> repair_index(DamagedRead read);
+  // Yields true if the mirror supplied every byte.
+  Task<bool> repair_extents(std::vector<ExtentRange> ranges);
+  // Only for damage in a range that the mirror has just supplied, so that the client can repeat its request there.
+  Task<> give_up_copy();
   std::uint64_t get_free_bytes();
   void charge_limits(std::size_t byte_count);
 

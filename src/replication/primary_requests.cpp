@@ -1,12 +1,10 @@
 // The primary's handling of client requests: admission, execution and replies.
 
 #include <algorithm>
-#include <memory>
 
 #include "io/scoped_amount.h"
 #include "replication/command.h"
 #include "replication/primary.h"
-#include "replication/repair.h"
 
 namespace fhv {
 namespace {
@@ -15,9 +13,6 @@ namespace {
 constexpr std::size_t kMaxUncommittedBytes = 16 * kMiB;
 constexpr Sequence kMaxUncommittedCount = 4096;
 constexpr std::size_t kMaxReadingBytes = 32 * kMiB;
-// Checksums cover up to this many bytes, so damage can extend this far beyond a read.
-constexpr std::uint64_t kRepairMargin = 4 * kKiB;
-constexpr Duration kEvacuationTimeout = 5s;
 constexpr Duration kPunchPollInterval = 1ms;
 
 std::unexpected<Error> make_detached_error(const Configuration& configuration) {
@@ -97,7 +92,8 @@ Task<std::optional<Result<IoReply>>> Primary::execute_mutation(const IoRequest& 
   }
   if (!result) {
     if (result.error().code == ErrorCode::no_space) schedule_flush();  // Refreshes the mirror's free space.
-    if (transaction.get_error() && result.error().code == ErrorCode::corrupt) events_.on_unrepairable_corruption();
+    if (transaction.get_damaged_read() && co_await repair_index(*transaction.get_damaged_read()))
+      co_return std::nullopt;
     // The refusal can depend on the volume's state, so it is confirmed like a read.
     const Future<bool> committed = wait_for_commit(mutation.sequence - 1);
     if (!co_await confirm_generation() || !co_await committed) co_return make_detached_error(configuration_);
@@ -136,12 +132,12 @@ Task<std::optional<Result<IoReply>>> Primary::execute_mutation(const IoRequest& 
 Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
   const Future<bool> confirmation = confirm_generation();
   Result<IoReply> reply;
-  for (std::optional<RepairOutcome> repair; is_active();) {
+  for (std::optional<bool> is_mirror_intact; is_active();) {
     OwnerTransaction transaction(store_, configuration_, nullptr, get_free_bytes());
     Result<Bytes> result = run_command(transaction, request);
     if (!result) {
-      if (transaction.get_error() && result.error().code == ErrorCode::corrupt) events_.on_unrepairable_corruption();
       reply = std::unexpected(std::move(result.error()));
+      if (transaction.get_damaged_read() && co_await repair_index(*transaction.get_damaged_read())) continue;
       break;
     }
     std::vector<Future<Result<Bytes>>> reads;
@@ -162,41 +158,15 @@ Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
       reply->data.push_back(std::move(*data));
     }
     if (!is_corrupt(reply)) break;
-    if (!repair) {
-      repair = co_await repair_extents(transaction.get_attached_extents());
-      if (repair != RepairOutcome::failed) continue;
+    if (!is_mirror_intact) {
+      is_mirror_intact = co_await repair_extents(transaction.get_attached_extents());
+      continue;
     }
-    // The mirror cannot serve this read either, and after a failover no new mirror could copy past the damage.
-    if (repair == RepairOutcome::partial) break;
-    if (is_active()) events_.on_unrepairable_corruption();
-    // The mirror has just supplied the range, so the client can read it there once this copy is given up.
-    const Instant deadline = get_time() + kEvacuationTimeout;
-    while (repair == RepairOutcome::complete && is_active() && co_await progress_.wait_until(deadline)) {
-    }
+    if (*is_mirror_intact) co_await give_up_copy();
     break;
   }
   if (!co_await confirmation || (is_corrupt(reply) && !is_active())) co_return make_detached_error(configuration_);
   co_return reply;
-}
-
-Task<Primary::RepairOutcome> Primary::repair_extents(std::vector<ExtentRange> ranges) {
-  RepairOutcome outcome = RepairOutcome::complete;
-  for (const ExtentRange& range : ranges) {
-    const std::uint64_t start = range.offset - std::min(range.offset, kRepairMargin);
-    const std::uint64_t end = std::min(range.offset + range.length + kRepairMargin, kMaxObjectSize);
-    const Address start_address{Address::Space::extents, {}, range.object, start};
-    const Address end_address{Address::Space::extents, {}, range.object, end};
-    if (!is_active()) co_return RepairOutcome::failed;
-    // Shared, because the bisection of extensive damage continues after the timeout.
-    const auto is_mirror_damaged = std::make_shared<bool>(false);
-    const Future<Status> repaired =
-        start_task(scope_, repair_range(store_, transport_, configuration_, configuration_.mirror, start_address,
-                                        end_address, [is_mirror_damaged] { *is_mirror_damaged = true; }));
-    if (co_await repaired.wait_for(kRepairTimeout) && repaired.get_value()) continue;
-    if (!*is_mirror_damaged) co_return RepairOutcome::failed;
-    outcome = RepairOutcome::partial;
-  }
-  co_return outcome;
 }
 
 std::uint64_t Primary::get_free_bytes() {

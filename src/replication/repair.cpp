@@ -2,105 +2,156 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/try.h"
+#include "replication/change_checksum.h"
+#include "replication/intact_changes.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::size_t kChunkBytes = 256 * kKiB;
+constexpr CallOptions kPullOptions{Channel::data, 10s};
 
-Task<Status> read_range(Store& store, VolumeId volume, ChangeRange range) {
-  while (range.start < range.end) {
-    Result<ChangeBatch> batch = co_await store.read_changes(volume, range, kChunkBytes);
-    if (!batch) co_return std::unexpected(std::move(batch.error()));
-    range.start = std::move(batch->next);
+Task<Result<ChangeBatch>> pull_chunk(const RepairSource& source, ChangeRange range) {
+  const PullChangesRequest request{
+      .target = source.target, .range = std::move(range), .max_bytes = kChunkBytes, .accepts_lost_extents = true};
+  FHV_TRY_VALUE(co_return, reply, co_await source.transport->call(source.node_name, request, kPullOptions));
+  FHV_TRY(co_return, verify_checksum(reply.checksum, compute_checksum(request.range, reply.batch), source.node_name));
+  co_return std::move(reply.batch);
+}
+
+// Content that was deleted after `through` must not return, which its tombstone prevents only above the horizon.
+Task<Status> merge_repair(const RepairSource& source, Sequence through, std::vector<Change> changes) {
+  const CopyState& copy = source.store->get_copy(source.target.volume);
+  if (copy.applied < through || copy.tombstone_horizon > through) {
+    co_return make_error(ErrorCode::wrong_state, "the copy changed during its repair at sequence {}", through);
   }
+  co_await source.store->merge(source.target.volume, std::move(changes));
   co_return Status{};
 }
 
-// Fails with `corrupt` if the source's range is damaged too.
-Task<Status> pull_range(Store& store, Transport& transport, const Configuration& configuration, const Member& source,
-                        ChangeRange range) {
-  const VolumeId volume = configuration.volume;
-  range.through = store.get_copy(volume).applied;
-  PullChangesRequest request{{volume, source.id, configuration.generation}, std::move(range), kChunkBytes};
-  while (request.range.start < request.range.end) {
-    Result<PullChangesReply> reply = co_await transport.call(source.name, request, {Channel::data, kRepairTimeout});
-    if (!reply) {
-      co_return make_error(reply.error().code == ErrorCode::corrupt ? ErrorCode::corrupt : ErrorCode::unreachable,
-                           "node {} did not supply the range: {}", source.name, reply.error().message);
-    }
-    const CopyState& copy = store.get_copy(volume);
-    // Content that was deleted meanwhile must not return, which its tombstone prevents only above the horizon.
-    if (copy.applied < request.range.through || copy.tombstone_horizon > request.range.through) {
-      co_return make_error(ErrorCode::wrong_state, "the copy of volume '{}' changed during its repair",
-                           configuration.properties.name);
-    }
-    co_await store.merge(volume, std::move(reply->batch.changes));
-    request.range.start = std::move(reply->batch.next);
+// Yields the lose_extent changes of `range`. Fails with `corrupt` if the index is damaged.
+Task<Result<std::vector<Change>>> list_lost_extents(Store& store, VolumeId volume, AddressRange addresses) {
+  std::vector<Change> lost_extents;
+  for (ChangeRange range{.start = addresses.start, .end = addresses.end}; range.start < range.end;) {
+    FHV_TRY_VALUE(co_return, batch, co_await read_intact_changes(store, volume, range, kChunkBytes));
+    std::ranges::copy_if(batch.changes, std::back_inserter(lost_extents), is_lost_extent);
+    range.start = std::move(batch.next);
   }
-  co_return Status{};
-}
-
-// Returns the prefix of `range` that has about `byte_count` bytes of content.
-ChangeChunk find_prefix(Store& store, VolumeId volume, const ChangeRange& range, std::uint64_t byte_count) {
-  const Result<std::vector<ChangeChunk>> chunks = store.split_changes(volume, range, byte_count, 1);
-  return chunks ? chunks->front() : ChangeChunk{range.end};
-}
-
-// Returns a key or the start of a sector within `range`, or nullopt if its content is a single one of those.
-std::optional<Address> find_midpoint(Store& store, VolumeId volume, const ChangeRange& range) {
-  const ChangeChunk whole = find_prefix(store, volume, range, kMaxMutationSize);
-  Address midpoint = find_prefix(store, volume, range, std::max<std::uint64_t>(whole.byte_count / 2, 1)).end;
-  midpoint.offset -= midpoint.offset % kSectorSize;
-  if (midpoint <= range.start) midpoint.offset += kSectorSize;
-  return range.start < midpoint && midpoint < range.end ? std::optional(midpoint) : std::nullopt;
+  co_return lost_extents;
 }
 
 }  // namespace
 
-Task<Status> repair_range(Store& store, Transport& transport, Configuration configuration, Member source, Address start,
-                          Address end, std::function<void()> on_source_damage) {
-  const VolumeId volume = configuration.volume;
-  log_message(LogLevel::warning, "volume '{}': checksum mismatch at object {} offset {}; repairing from {}",
-              configuration.properties.name, start.object, start.offset, source.name);
-  ++get_metric(MetricType::counter, "fhv_checksum_repairs_total", "Ranges rewritten after a checksum mismatch.");
-  Status result;
-  std::vector<ChangeRange> damaged_ranges{{.start = std::move(start), .end = std::move(end)}};
-  while (!damaged_ranges.empty()) {
-    const ChangeRange range = std::move(damaged_ranges.back());
-    damaged_ranges.pop_back();
-    Status pulled = co_await pull_range(store, transport, configuration, source, range);
-    if (pulled) continue;
-    if (pulled.error().code != ErrorCode::corrupt) co_return pulled;
-    if (on_source_damage) on_source_damage();
-    // The source can be damaged at other addresses, so the halves that are damaged here are pulled separately.
-    const std::optional<Address> midpoint = find_midpoint(store, volume, range);
-    if (!midpoint) {
-      result = make_error(ErrorCode::unreachable, "{}", pulled.error().message);
-      continue;
-    }
-    for (const ChangeRange& half :
-         {ChangeRange{.start = *midpoint, .end = range.end}, ChangeRange{.start = range.start, .end = *midpoint}}) {
-      if (!co_await read_range(store, volume, half)) damaged_ranges.push_back(half);
-    }
-  }
-  co_return result;
+RepairSource make_repair_source(Store& store, Transport& transport, const Configuration& configuration,
+                                const Member& member) {
+  return {&store, &transport, {configuration.volume, member.id, configuration.generation}, member.name};
 }
 
-Task<Result<ScrubResult>> scrub_chunk(Store& store, Transport& transport, Configuration configuration, Member source,
-                                      Address start) {
-  const VolumeId volume = configuration.volume;
-  ChangeRange range{.start = std::move(start)};
-  const Result<std::vector<ChangeChunk>> chunks = store.split_changes(volume, range, kChunkBytes, 1);
-  if (!chunks) co_return std::unexpected(chunks.error());
-  range.end = chunks->front().end;
-  Status status = co_await read_range(store, volume, range);
-  if (!status) {
-    status = co_await repair_range(store, transport, configuration, source, range.start, range.end, nullptr);
-    co_await store.sync();  // A restart forgets the report of the damage.
-    if (status) status = co_await read_range(store, volume, range);
+Task<Result<RepairProgress>> repair_chunk(RepairSource source, AddressRange addresses) {
+  const VolumeId volume = source.target.volume;
+  const ChangeRange range{
+      .through = source.store->get_copy(volume).applied, .start = addresses.start, .end = addresses.end};
+  Result<ChangeBatch> batch = co_await pull_chunk(source, range);
+  if (!batch && batch.error().code == ErrorCode::corrupt) {
+    // The source's index is damaged here, so the repair continues where the local one stops being readable.
+    FHV_TRY_VALUE(co_return, local, list_intact_changes(*source.store, volume, range, kChunkBytes));
+    co_return RepairProgress{std::move(local.next), true};
   }
-  co_return ScrubResult{range.end, chunks->front().byte_count, std::move(status)};
+  if (!batch) {
+    co_return make_error(ErrorCode::unreachable, "node {} did not supply the range: {}", source.node_name,
+                         batch.error().message);
+  }
+  const bool is_source_damaged = std::erase_if(batch->changes, is_lost_extent) > 0;
+  if (!batch->changes.empty()) {
+    log_message(LogLevel::warning, "volume {:016x}: checksum mismatch after {}; repairing from {}", volume.value,
+                describe_address(range.start), source.node_name);
+    ++get_metric(MetricType::counter, "fhv_checksum_repairs_total", "Ranges rewritten after a checksum mismatch.");
+    FHV_TRY(co_return, co_await merge_repair(source, range.through, std::move(batch->changes)));
+  }
+  co_return RepairProgress{std::move(batch->next), is_source_damaged};
+}
+
+Task<Result<RepairProgress>> repair_range(RepairSource source, AddressRange range) {
+  bool is_source_damaged = false;
+  while (range.start < range.end) {
+    FHV_TRY_VALUE(co_return, progress, co_await repair_chunk(source, range));
+    is_source_damaged |= progress.is_source_damaged;
+    range.start = std::move(progress.next);
+  }
+  co_return RepairProgress{std::move(range.end), is_source_damaged};
+}
+
+Task<Result<std::vector<Change>>> fetch_lost_extent(RepairSource source, Change lost) {
+  FHV_CHECK(is_lost_extent(lost));
+  const AddressRange addresses = get_address_range(lost.operation);
+  std::vector<Change> parts;
+  for (ChangeRange range{0, lost.sequence, addresses.start, addresses.end}; range.start < range.end;) {
+    Result<ChangeBatch> batch = co_await pull_chunk(source, range);
+    if (!batch) {
+      // A refusal with a status is about the source's generation, and says nothing about its data.
+      const Error& error = batch.error();
+      const bool lacks_stamp =
+          error.code == ErrorCode::busy || (error.code == ErrorCode::wrong_state && error.detail.empty());
+      if (lacks_stamp || error.code == ErrorCode::corrupt) break;
+      co_return std::unexpected(error);
+    }
+    for (Change& change : batch->changes) {
+      if (change.sequence == lost.sequence && change.operation.type == Operation::Type::write_extent)
+        parts.push_back(std::move(change));
+    }
+    range.start = std::move(batch->next);
+  }
+  co_return parts;
+}
+
+Task<Status> salvage_range(RepairSource source, AddressRange range) {
+  const Sequence applied = source.store->get_copy(source.target.volume).applied;
+  FHV_TRY_VALUE(co_return, lost_extents, co_await list_lost_extents(*source.store, source.target.volume, range));
+  for (const Change& lost : lost_extents) {
+    FHV_TRY_VALUE(co_return, parts, co_await fetch_lost_extent(source, lost));
+    if (!parts.empty()) FHV_TRY(co_return, co_await merge_repair(source, applied, std::move(parts)));
+  }
+  co_return Status{};
+}
+
+Task<ScrubResult> scrub_chunk(RepairSource source, AddressRange range) {
+  Store& store = *source.store;
+  const VolumeId volume = source.target.volume;
+  const ChangeRange selection{.start = range.start, .end = range.end};
+  Result<ChangeBatch> batch = co_await store.read_changes(volume, selection, kChunkBytes);
+  if (batch) {
+    ScrubResult result{.next = std::move(batch->next)};
+    for (const Change& change : batch->changes) result.byte_count += get_payload_size(change.operation);
+    co_return result;
+  }
+  // Without a readable index, the source determines the end of the chunk.
+  const Result<std::vector<ChangeChunk>> chunks = store.split_changes(volume, selection, kChunkBytes, 1);
+  if (chunks) range.end = chunks->front().end;
+  ScrubResult result{.next = range.end, .byte_count = kChunkBytes};
+  if (batch.error().code != ErrorCode::corrupt) {
+    result.status = std::unexpected(std::move(batch.error()));
+    co_return result;
+  }
+  Result<RepairProgress> repaired = co_await (chunks ? repair_range(source, range) : repair_chunk(source, range));
+  if (!repaired) {
+    result.status = make_error(ErrorCode::unreachable, "{}", repaired.error().message);
+    co_return result;
+  }
+  result.next = range.end = repaired->next;
+  co_await store.sync();  // A restart forgets the report of the damage.
+  const Result<std::vector<Change>> lost_extents = co_await list_lost_extents(store, volume, range);
+  if (!lost_extents) {
+    const bool may_give_up = !repaired->is_source_damaged && lost_extents.error().code == ErrorCode::corrupt;
+    result.status =
+        make_error(may_give_up ? ErrorCode::corrupt : ErrorCode::unreachable, "{}", lost_extents.error().message);
+  } else if (repaired->is_source_damaged) {
+    for (const Change& lost : *lost_extents) result.lost_ranges.push_back(get_address_range(lost.operation));
+  } else if (!lost_extents->empty()) {
+    result.status = make_error(ErrorCode::corrupt, "{} is unreadable after its repair",
+                               describe_address(get_address_range(lost_extents->front().operation).start));
+  }
+  co_return result;
 }
 
 }  // namespace fhv

@@ -1,28 +1,47 @@
 #pragma once
 
-#include <functional>
+// Repairs damaged content of the local copy from another one (R14).
 
 #include "protocol/peer_messages.h"
 #include "rpc/transport.h"
 
 namespace fhv {
 
-inline constexpr Duration kRepairTimeout = 10s;
+// The node that supplies content of one volume.
+struct RepairSource {
+  Store* store = nullptr;
+  Transport* transport = nullptr;
+  Target target;
+  std::string node_name;
+};
+RepairSource make_repair_source(Store& store, Transport& transport, const Configuration& configuration,
+                                const Member& member);
 
-// Rewrites the local content in [start, end) from the copy on `source` (R14). It stops without effect if the local copy
-// is dropped meanwhile. If that copy is damaged too, it repairs every sector that is intact there, and fails with
-// `unreachable` if any is not. It calls `on_source_damage`, if set, whenever `source` reports damage.
-Task<Status> repair_range(Store& store, Transport& transport, Configuration configuration, Member source, Address start,
-                          Address end, std::function<void()> on_source_damage);
+struct RepairProgress {
+  Address next;
+  bool is_source_damaged = false;  // Somewhere in the range up to `next`.
+};
+
+// Rewrites a prefix of `range` with whatever is intact at `source`. It has no effect if the local copy is dropped
+// meanwhile. Fails with `corrupt` if the indexes of both are damaged at the range's start.
+Task<Result<RepairProgress>> repair_chunk(RepairSource source, AddressRange range);
+// The same for all of `range`.
+Task<Result<RepairProgress>> repair_range(RepairSource source, AddressRange range);
+
+// Yields the parts of the lose_extent `lost` that are intact at `source` with the same stamp. Since nothing else is
+// returned, the source may be outdated. Yields none if it does not hold that stamp.
+Task<Result<std::vector<Change>>> fetch_lost_extent(RepairSource source, Change lost);
+// Replaces the unreadable sectors in `range` with those of a superseded copy.
+Task<Status> salvage_range(RepairSource source, AddressRange range);
 
 struct ScrubResult {
   Address next;
   std::uint64_t byte_count = 0;
-  Status status;  // `corrupt` if damage remains although the source supplied the range.
+  std::vector<AddressRange> lost_ranges;  // Unreadable on both copies.
+  Status status;                          // `corrupt` if damage remains although the source supplied the range.
 };
 
-// Verifies the checksums of the next chunk of the local copy from `start`, and repairs it from `source` if needed.
-Task<Result<ScrubResult>> scrub_chunk(Store& store, Transport& transport, Configuration configuration, Member source,
-                                      Address start);
+// Verifies the checksums of a prefix of `range` in the local copy, and repairs it from `source` if needed.
+Task<ScrubResult> scrub_chunk(RepairSource source, AddressRange range);
 
 }  // namespace fhv

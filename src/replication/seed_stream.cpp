@@ -1,5 +1,8 @@
 #include "replication/seed_stream.h"
 
+#include "base/log.h"
+#include "replication/change_checksum.h"
+
 namespace fhv {
 namespace {
 
@@ -78,6 +81,7 @@ void SeedStream::send_queued() {
       byte_count += get_payload_size(queued_.front().operations);
       request.mutations.push_back(std::move(queued_.front()));
     }
+    request.checksum = compute_checksum(request.mutations);
     scope_.spawn(track_request(transport_.start_request(destination_.name, request, kForwardOptions), byte_count));
   }
 }
@@ -102,6 +106,7 @@ Task<> SeedStream::track_request(Future<Result<Bytes>> reply, std::size_t byte_c
   if (is_broken()) queued_.clear();
   last_reply_time_ = get_time() - send_time;
   adjust_backlog_limit(last_reply_time_, byte_count);
+  FHV_CHECK(byte_count <= backlog_bytes_);
   backlog_bytes_ -= byte_count;
   last_progress_ = get_time();
   progress_.notify_all();

@@ -3,11 +3,15 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "base/try.h"
+#include "replication/intact_changes.h"
+
 namespace fhv {
 namespace {
 
 // Bounds the time for which one request occupies each copy's event loop.
 constexpr std::size_t kChunkBytes = 2 * kMiB;
+constexpr std::size_t kScrubChunkBytes = 256 * kKiB;
 constexpr int kMaxAttemptCount = 20;
 
 void hash_changes(const std::vector<Change>& changes, DigestReply& reply) {
@@ -35,11 +39,6 @@ void hash_changes(const std::vector<Change>& changes, DigestReply& reply) {
   reply.digest = XXH3_64bits_digest(&state);
 }
 
-std::string describe_address(const Address& address) {
-  if (address.space == Address::Space::keys) return fmt::format("key {:?}", address.key);
-  return fmt::format("offset {} of object {}", address.offset, address.object);
-}
-
 }  // namespace
 
 Task<Result<DigestReply>> compute_digest(Store& store, VolumeId volume, ChangeRange range) {
@@ -53,47 +52,55 @@ Task<Result<DigestReply>> compute_digest(Store& store, VolumeId volume, ChangeRa
   co_return reply;
 }
 
-Task<Result<VerifyReply>> verify_chunk(Store& store, Transport& transport, Configuration configuration, Bytes cursor,
-                                       std::function<void(const Address&)> report_local_damage) {
+Task<Result<ChunkComparison>> compare_chunk(Store& store, Transport& transport, Configuration configuration,
+                                            Address start, bool is_scrub) {
   const VolumeId volume = configuration.volume;
-  const Result<Address> start = cursor.empty() ? Address{} : decode<Address>(cursor);
-  if (!start || start->space >= Address::Space::end)
-    co_return make_error(ErrorCode::invalid_argument, "invalid cursor");
-  ChangeRange range{.start = *start};
-  const Result<std::vector<ChangeChunk>> chunks = store.split_changes(volume, range, kChunkBytes, 1);
-  if (!chunks) co_return std::unexpected(chunks.error());
+  const auto describe_failure = [](const Member& copy, const Error& error) -> Result<ChunkComparison> {
+    if (error.code != ErrorCode::corrupt) return make_error(ErrorCode::wrong_state, "{}", error.message);
+    return ChunkComparison{.damaged_node_name = copy.name, .damage = error.message};
+  };
+  DigestRequest request{
+      {volume, configuration.mirror.id, configuration.generation}, {.start = std::move(start)}, is_scrub};
+  ChangeRange& range = request.range;
+  const auto chunks = store.split_changes(volume, range, is_scrub ? kScrubChunkBytes : kChunkBytes, 1);
+  if (!chunks) co_return describe_failure(configuration.owner, chunks.error());
   range.end = chunks->front().end;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     // The request follows every earlier mutation on the data channel and precedes every later commit notice, so both
     // copies hash the same sequence.
     range.through = store.get_copy(volume).applied;
-    auto remote_call = transport.call(configuration.mirror.name,
-                                      DigestRequest{{volume, configuration.mirror.id, configuration.generation}, range},
-                                      {Channel::data, 30s});
+    auto remote_call = transport.call(configuration.mirror.name, request, {Channel::data, 30s});
     const Result<DigestReply> local = co_await compute_digest(store, volume, range);
-    if (!local && local.error().code == ErrorCode::corrupt) report_local_damage(range.start);
     const Result<DigestReply> remote = co_await remote_call;
     if (!local || !remote) {
       const Error& error = local ? remote.error() : local.error();
       if (error.code == ErrorCode::busy) continue;
-      if (error.code != ErrorCode::corrupt) co_return make_error(ErrorCode::wrong_state, "{}", error.message);
-      const std::string& node_name = (local ? configuration.mirror : configuration.owner).name;
-      co_return VerifyReply{
-          .difference = fmt::format("the copy on {} is corrupt: {}; its repair has started", node_name, error.message)};
+      co_return describe_failure(local ? configuration.mirror : configuration.owner, error);
     }
-    if (local->next != remote->next) {
-      range.end = std::min(local->next, remote->next);
-      continue;
-    }
-    VerifyReply reply{.compared_bytes = local->byte_count};
-    if (local->digest != remote->digest) {
-      reply.difference =
-          fmt::format("the copies differ in the {} bytes from {}", local->byte_count, describe_address(range.start));
-    }
-    if (local->next.space != Address::Space::end) reply.next_cursor = encode(local->next);
-    co_return reply;
+    if (local->next == remote->next)
+      co_return ChunkComparison{local->next, local->byte_count, local->digest == remote->digest};
+    range.end = std::min(local->next, remote->next);
   }
   co_return make_error(ErrorCode::busy, "the copies were not at one sequence in {} attempts", kMaxAttemptCount);
+}
+
+Task<Result<VerifyReply>> verify_chunk(Store& store, Transport& transport, Configuration configuration, Bytes cursor,
+                                       std::function<void(const Address&)> report_local_damage) {
+  const Result<Address> start = cursor.empty() ? Address{} : decode<Address>(cursor);
+  if (!start || start->space >= Address::Space::end)
+    co_return make_error(ErrorCode::invalid_argument, "invalid cursor");
+  FHV_TRY_VALUE(co_return, comparison, co_await compare_chunk(store, transport, configuration, *start, false));
+  if (const std::string& node_name = comparison.damaged_node_name; !node_name.empty()) {
+    if (node_name == configuration.owner.name) report_local_damage(*start);
+    co_return VerifyReply{.difference = fmt::format("the copy on {} is corrupt: {}; its repair has started", node_name,
+                                                    comparison.damage)};
+  }
+  VerifyReply reply{.compared_bytes = comparison.byte_count};
+  if (!comparison.is_equal)
+    reply.difference =
+        fmt::format("the copies differ in the {} bytes from {}", comparison.byte_count, describe_address(*start));
+  if (comparison.next.space != Address::Space::end) reply.next_cursor = encode(comparison.next);
+  co_return reply;
 }
 
 }  // namespace fhv

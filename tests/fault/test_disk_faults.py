@@ -156,19 +156,36 @@ def test_damage_on_both_copies_fails_only_the_reads_that_cover_it(create_machine
     workload.assert_promises()
 
 
-def test_status_reports_a_drain_that_damage_on_both_copies_stalls(create_machines):
+@pytest.mark.parametrize("fault", ["drain", "failover"])
+def test_sector_without_an_intact_copy_is_carried_along_as_lost(create_machines, fault):
     machines, workload = create_machines(arguments=["--scrub-period", "0"])
+    cluster, lost_key = machines.cluster, DAMAGED_KEYS[0]
     for node_name in ("n0", "n1"):
-        flip_stored_bits(machines, workload, node_name, DAMAGED_KEYS[:1])
-    drain = machines.cluster.spawn("drain", "--node", "n0")
+        flip_stored_bits(machines, workload, node_name, [lost_key])
+    workload.keys.remove(lost_key)  # The checker assumes one intact copy.
+    for keys in workload.deletable_keys.values():
+        keys[:] = [key for key in keys if key != lost_key]
+    with workload:
+        if fault == "failover":
+            machines.kill("n1")
+            machines.cluster.erase("n1")
+            machines.start("n1")
+            start_orchestrator(cluster)
+        cluster.run("drain", "--node", "n0", timeout=RECOVERY_TIMEOUT_SECONDS)
+        workload.wait_until_healthy()
+    workload.assert_no_tenant_error()
 
-    def count_stalled_moves():
-        return len(re.findall("no progress for .*checksum mismatch", machines.cluster.run("status").stdout))
+    def count_lost_ranges():
+        return len(re.findall(r"LOST on both copies .* bytes at offset \d+", cluster.run("status").stdout))
 
-    wait_until(lambda: count_stalled_moves() == len(workload.clients), "the stalled moves")
+    wait_until(lambda: count_lost_ranges() == len(workload.clients), "the lost ranges in the status")
     for client, _ in workload.clients.values():
-        assert client.write(DAMAGED_KEYS[0]).outcome == OK
-    assert drain.wait(RECOVERY_TIMEOUT_SECONDS) == 0
+        client.connect()
+        with pytest.raises(client.error_types, match="Input/output error|InternalError"):
+            client.read_bytes(lost_key)
+        assert client.write(lost_key).outcome == OK
+    workload.keys.append(lost_key)
+    wait_until(lambda: count_lost_ranges() == 0, "the end of the report")
     workload.assert_promises()
 
 

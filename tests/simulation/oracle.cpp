@@ -282,7 +282,16 @@ void Oracle::check_content(const SimulatedHost& host, VolumeId volume) {
   if (history.is_loss_accepted || !copy.state.gaps.empty() || copy.state.applied != history.mutation_hashes.size())
     return;
   report_.increment_counter("compared_copies");
-  if (flatten_content(copy.content) == flatten_content(history.content)) return;
+  // Unreadable bytes have no value, but must have the right stamp. Convergence requires their repair.
+  StampedContent content = copy.content;
+  for (const auto& [start, entry] : copy.content.get_entries()) {
+    if (!entry.is_corrupt) continue;
+    history.content.visit_entries(start, get_end_address(entry.change.operation), [&](const auto& expected) {
+      if (expected.change.sequence == entry.change.sequence) content.store_change(expected.change);
+      return true;
+    });
+  }
+  if (flatten_content(content) == flatten_content(history.content)) return;
   report_.record_violation("wrong content: the copy on {} differs from the history of {} at sequence {}",
                            host.get_name(), format_configuration(history.get_latest()), copy.state.applied);
 }

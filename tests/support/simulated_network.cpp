@@ -1,6 +1,7 @@
 #include "support/simulated_network.h"
 
 #include "base/log.h"
+#include "protocol/methods.h"
 #include "support/simulated_connection.h"
 
 namespace fhv {
@@ -42,7 +43,8 @@ void SimulatedNetwork::send_datagram(const std::string& from, const std::string&
 void SimulatedNetwork::send_message(const std::shared_ptr<Connection>& connection, Direction direction,
                                     Message message) {
   if (connection->is_reset && message.type != Message::Type::reset) return;
-  if (message.type == Message::Type::request) ++request_count_;
+  // The scrub's comparisons continue on an idle cluster, so they are not counted.
+  if (message.type == Message::Type::request && message.method != std::to_underlying(Method::digest)) ++request_count_;
   if (message.body) byte_count_ += message.body->size();
   std::deque<Message>& queue = connection->in_transit[direction];
   queue.push_back(std::move(message));

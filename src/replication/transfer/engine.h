@@ -62,6 +62,9 @@ class TransferEngine {
 
   // True if a repair of this node's copy of `volume` is making progress.
   bool is_backfilling(VolumeId volume) const;
+  // `observer` is called with the ranges that a transfer has stored as lost, before their gap's cursor passes them.
+  using LossObserver = std::function<void(VolumeId, const std::vector<AddressRange>&)>;
+  void set_loss_observer(LossObserver observer) { loss_observer_ = std::move(observer); }
   TransferSource& get_source() { return source_; }
   std::uint64_t get_received_bytes() const { return received_bytes_; }
 
@@ -75,6 +78,7 @@ class TransferEngine {
   Fetcher fetcher_;
   std::list<TransferJob*> jobs_;
   Signal jobs_changed_;
+  LossObserver loss_observer_;
   MergeWindow merge_window_;
   std::uint64_t received_bytes_ = 0;
   Instant next_cursor_sync_;

@@ -2,6 +2,11 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+#include "base/try.h"
+#include "replication/change_checksum.h"
+#include "replication/intact_changes.h"
+#include "replication/repair.h"
 #include "replication/transfer/change_codec.h"
 
 namespace fhv {
@@ -34,6 +39,19 @@ constexpr double kRebalanceGain = 0.1;
 constexpr double kMinimumShare = 0.02;
 constexpr CallOptions kSplitOptions{Channel::bulk, 5s};
 constexpr CallOptions kPullOptions{Channel::bulk, 30s};
+
+// Returns the lost extents of `changes`, less those that one later change replaces whole.
+std::vector<AddressRange> list_unrecovered_ranges(const std::vector<Change>& changes) {
+  std::vector<AddressRange> ranges;
+  for (const Change& change : changes) {
+    if (is_lost_extent(change)) {
+      ranges.push_back(get_address_range(change.operation));
+    } else if (!ranges.empty()) {
+      std::erase(ranges, get_address_range(change.operation));
+    }
+  }
+  return ranges;
+}
 
 }  // namespace
 
@@ -224,9 +242,9 @@ void GapFill::release_chunk(Chunk& chunk, const Worker& worker) {
 Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
   const Member& source = worker.source.member;
   worker.chunk = chunk.get();
-  std::size_t max_bytes = kMaxPullBytes;
   while (!chunk->is_received() && chunk->worker == &worker) {
-    const PullChangesRequest request{{job_.volume, source.id, job_.generation}, chunk->range, max_bytes, true};
+    const PullChangesRequest request{
+        {job_.volume, source.id, job_.generation}, chunk->range, kMaxPullBytes, true, true};
     Result<PullChangesReply> reply = co_await engine_.transport_.call(source.name, request, kPullOptions);
     if (!reply && reply.error().code == ErrorCode::busy && may_follow_backfill(worker.source)) {
       worker.source.state = JobSource::State::backfilling;
@@ -235,13 +253,7 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
       co_await sleep_for(kPollInterval);
       continue;
     }
-    // Takes what precedes the damage, since the next source can be damaged there.
-    if (!reply && reply.error().code == ErrorCode::corrupt && max_bytes > 1) {
-      max_bytes /= 2;
-      continue;
-    }
     if (!reply) co_return std::unexpected(std::move(reply.error()));
-    max_bytes = std::min(2 * max_bytes, kMaxPullBytes);
     if (reply->staged_id != 0) {
       if (reply->staged_size > kMaxMutationSize)
         co_return make_error(ErrorCode::corrupt, "a pull has {} bytes", reply->staged_size);
@@ -251,8 +263,12 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
       if (!changes) co_return std::unexpected(std::move(changes.error()));
       reply->batch.changes = std::move(*changes);
     }
+    FHV_TRY_VALUE(co_return, recovered, co_await fetch_lost_extents(worker.source, reply->batch.changes));
     co_await engine_.merge_window_.wait_for_space();
     if (chunk->worker != &worker) break;
+    // Nothing suspends between this check and the store's own checksums.
+    FHV_TRY(co_return, verify_checksum(reply->checksum, compute_checksum(request.range, reply->batch), source.name));
+    std::ranges::move(recovered, std::back_inserter(reply->batch.changes));
     std::size_t byte_count = 0;
     for (const Change& change : reply->batch.changes) byte_count += get_payload_size(change.operation);
     if (byte_count + merging_bytes_ > store_.get_usage().free_bytes) {
@@ -270,11 +286,33 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
   co_return Status{};
 }
 
+// Yields what the other sources hold of the lost extents among `changes`. A silent superseded copy is not awaited,
+// because it supplies them before it is deleted.
+Task<Result<std::vector<Change>>> GapFill::fetch_lost_extents(const JobSource& damaged,
+                                                              const std::vector<Change>& changes) {
+  std::vector<Change> recovered;
+  for (const JobSource& source : job_.sources) {
+    if (&source == &damaged) continue;
+    for (const Change& change : changes) {
+      if (!is_lost_extent(change)) continue;
+      const RepairSource other{
+          &store_, &engine_.transport_, {job_.volume, source.member.id, job_.generation}, source.member.name};
+      Result<std::vector<Change>> parts = co_await fetch_lost_extent(other, change);
+      if (!parts && source.kind == JobSource::Kind::fallback) break;
+      if (!parts) co_return std::unexpected(std::move(parts.error()));
+      std::ranges::move(*parts, std::back_inserter(recovered));
+    }
+  }
+  co_return recovered;
+}
+
 Task<> GapFill::merge_changes(std::shared_ptr<Chunk> chunk, std::vector<Change> changes, std::size_t byte_count) {
   ++chunk->merge_count;
   merging_bytes_ += byte_count;
   const MergeWindow::Merge merge(engine_.merge_window_, byte_count);
+  const std::vector<AddressRange> lost_ranges = list_unrecovered_ranges(changes);
   if (!changes.empty()) co_await store_.merge(job_.volume, std::move(changes));
+  if (!lost_ranges.empty() && engine_.loss_observer_) engine_.loss_observer_(job_.volume, lost_ranges);
   --chunk->merge_count;
   merging_bytes_ -= byte_count;
   engine_.received_bytes_ += byte_count;
@@ -293,6 +331,7 @@ void GapFill::advance_cursor() {
     cursor = chunks_.front()->range.start;
   }
   if (!cursor) return;
+  FHV_CHECK(*cursor >= store_.get_copy(job_.volume).gaps.front().cursor && *cursor <= planned_end_);
   is_finished_ = cursor->space == Address::Space::end;
   replace_gap(is_finished_ ? std::vector<Gap>{} : std::vector<Gap>{{gap_.after, gap_.through, *cursor}});
   // A node without tenant writes never syncs its log, so a crash would restart the transfer (F30).
@@ -304,6 +343,7 @@ void GapFill::advance_cursor() {
 // The live stream only appends gaps, so this one stays first.
 void GapFill::replace_gap(std::vector<Gap> replacement) {
   const std::vector<Gap>& gaps = store_.get_copy(job_.volume).gaps;
+  FHV_CHECK(!gaps.empty() && gaps.front().after == gap_.after && gaps.front().through == gap_.through);
   replacement.insert(replacement.end(), gaps.begin() + 1, gaps.end());
   store_.set_gaps(job_.volume, std::move(replacement));
 }

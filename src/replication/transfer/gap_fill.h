@@ -38,6 +38,7 @@ class GapFill {
   std::shared_ptr<Chunk> claim_chunk(const Worker& worker);
   void release_chunk(Chunk& chunk, const Worker& worker);
   Task<Status> pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk);
+  Task<Result<std::vector<Change>>> fetch_lost_extents(const JobSource& damaged, const std::vector<Change>& changes);
   Task<> merge_changes(std::shared_ptr<Chunk> chunk, std::vector<Change> changes, std::size_t byte_count);
   void advance_cursor();
   void replace_gap(std::vector<Gap> replacement);

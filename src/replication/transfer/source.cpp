@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "replication/change_checksum.h"
 #include "replication/copy.h"
+#include "replication/intact_changes.h"
 #include "replication/transfer/change_codec.h"
 
 namespace fhv {
@@ -15,14 +17,14 @@ constexpr std::size_t kMaxInlineBytes = kKiB;
 constexpr std::size_t kMaxStagedBytes = 512 * kMiB;
 constexpr Duration kStagedLifetime = 30s;
 
-// A pull of one byte ends a search for damage. If a hole precedes that byte, the receiver gets the hole first, because
-// an older source can have damaged data there. Returns nullopt if no hole does.
-std::optional<Address> find_data_start(Store& store, VolumeId volume, const ChangeRange& range) {
-  Result<std::vector<ChangeChunk>> chunks = store.split_changes(volume, range, 1, 1);
-  if (!chunks || chunks->front().end.offset == 0) return std::nullopt;
-  Address& address = chunks->front().end;
-  --address.offset;
-  return address > range.start ? std::optional(address) : std::nullopt;
+// A batch that stops before a damaged key has no lost extent. The next pull then fails at that key.
+std::vector<AddressRange> list_damaged_ranges(const ChangeRange& range, const Result<ChangeBatch>& batch) {
+  if (!batch) return {{range.start, range.end}};
+  std::vector<AddressRange> ranges;
+  for (const Change& change : batch->changes) {
+    if (is_lost_extent(change)) ranges.push_back(get_address_range(change.operation));
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -42,9 +44,11 @@ Result<SplitChangesReply> TransferSource::serve_split(const SplitChangesRequest&
   return reply;
 }
 
-Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest request) {
+Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest request,
+                                                          std::function<void(const AddressRange&)> report_damage) {
   const ChangeRange& range = request.range;
-  const CopyState& copy = store_.get_copy(request.target.volume);
+  const VolumeId volume = request.target.volume;
+  const CopyState& copy = store_.get_copy(volume);
   if (get_covered_sequence(copy, range) < range.through) {
     co_return make_error(ErrorCode::wrong_state, "the source lacks changes in ({}, {}]", range.after, range.through);
   }
@@ -53,9 +57,19 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
   }
   PullChangesReply reply{.tombstone_horizon = copy.tombstone_horizon};
   const std::size_t max_bytes = std::clamp<std::size_t>(request.max_bytes, 1, kMaxPullBytes);
-  if (max_bytes == 1) request.range.end = find_data_start(store_, request.target.volume, range).value_or(range.end);
-  Result<ChangeBatch> batch = co_await store_.read_changes(request.target.volume, range, max_bytes);
+  const Sequence applied = copy.applied;
+  Result<ChangeBatch> batch = co_await store_.read_changes(volume, range, max_bytes);
+  if (!batch && batch.error().code == ErrorCode::corrupt) {
+    if (request.accepts_lost_extents) batch = co_await read_intact_changes(store_, volume, range, max_bytes);
+    for (const AddressRange& damaged : list_damaged_ranges(range, batch)) report_damage(damaged);
+    // Several reads are no snapshot, and a dropped copy would read as empty.
+    const CopyState& current = store_.get_copy(volume);
+    if (current.applied < applied || get_covered_sequence(current, range) < range.through) {
+      co_return make_error(ErrorCode::wrong_state, "the source lost changes in ({}, {}]", range.after, range.through);
+    }
+  }
   if (!batch) co_return std::unexpected(std::move(batch.error()));
+  reply.checksum = compute_checksum(range, *batch);
   reply.batch = std::move(*batch);
   const std::size_t inline_size = estimate_plain_size(reply.batch.changes);
   if (!request.may_stage || inline_size <= kMaxInlineBytes) {

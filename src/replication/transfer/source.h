@@ -16,7 +16,9 @@ class TransferSource {
   TransferSource(Store& store, Transport& transport);
 
   Result<SplitChangesReply> serve_split(const SplitChangesRequest& request);
-  Task<Result<PullChangesReply>> serve_pull(PullChangesRequest request);
+  // Calls `report_damage` with each range that it finds unreadable.
+  Task<Result<PullChangesReply>> serve_pull(PullChangesRequest request,
+                                            std::function<void(const AddressRange&)> report_damage);
   Task<Result<FetchFragmentReply>> serve_fragment(FetchFragmentRequest request);
   void hold_flows(const HoldFlowsRequest& request);
 

@@ -336,6 +336,14 @@ class Workload:
             "generation_changes": sum(self.volumes[name]["generation"] - 1 for name in self.clients),
         }
 
+    def assert_no_tenant_error(self):
+        """Checks that every operation through a gateway that retries has succeeded."""
+        names = {client.name for name in self.clients for client in self.list_tenants(name)
+                 if client not in self.list_clients_without_retries(name)}
+        operations = [operation for operation in self.history.operations if operation.client in names]
+        assert operations
+        assert [operation for operation in operations if operation.outcome != OK and operation.action != "swap"] == []
+
     def assert_promises(self):
         violations = self.check()["violations"]
         assert not violations, "\n".join(violations[:10])

@@ -1,72 +1,11 @@
 // Both copies of a volume are damaged within one chunk of a transfer (R14).
 
-#include "lost_disk_fixture.h"
+#include "damage_fixture.h"
 
 namespace fhv {
 namespace {
 
-class DoubleDamage : public LostDiskFixture {
- protected:
-  static constexpr std::uint64_t kBlockSize = 4 * kKiB;
-  static constexpr std::uint64_t kBlockCount = 80;  // More than one chunk.
-
-  void SetUp() override {
-    LostDiskFixture::SetUp();
-    for (std::uint64_t index = 0; index < kBlockCount; ++index) write_block(index);
-    cluster->simulator.run_for(10s);
-  }
-
-  void write_block(std::uint64_t index) {
-    const Bytes data = Bytes::copy_from(std::string(kBlockSize, static_cast<char>('a' + index)));
-    ASSERT_TRUE(caller->run_task(execute_command(block::Write{.offset = index * kBlockSize}, data)));
-  }
-
-  void damage_block(const Member& copy, std::uint64_t index) {
-    SimulatedHost& host = cluster->get_host(copy.name);
-    const ProcessContext context(host.get_process());
-    for (const auto& [address, entry] : host.get_image().get_copy(configuration.volume).content.get_entries()) {
-      if (address.space == Address::Space::extents && address.offset == index * kBlockSize)
-        return host.get_store().inject_corruption(configuration.volume, Address(address));
-    }
-    FAIL() << "no extent starts at block " << index;
-  }
-
-  std::vector<std::uint64_t> list_damaged_blocks(const Member& copy) {
-    std::vector<std::uint64_t> indexes;
-    const MemoryCopy& stored = cluster->get_host(copy.name).get_image().get_copy(configuration.volume);
-    for (const auto& [address, entry] : stored.content.get_entries()) {
-      if (entry.is_corrupt) indexes.push_back(address.offset / kBlockSize);
-    }
-    return indexes;
-  }
-
-  Result<IoReply> read_blocks(std::uint64_t first_index, std::uint64_t count) {
-    return caller->run_task(
-        execute_command(block::Read{.offset = first_index * kBlockSize, .length = count * kBlockSize}, {}));
-  }
-
-  void replace_mirror() {
-    const VerbRequest failover{.target = get_owner_target(configuration), .verb = Verb::failover};
-    ASSERT_TRUE(caller->call_node(configuration.owner.name, failover));
-  }
-
-  void expect_original_copies() {
-    cluster->simulator.run_for(2min);
-    EXPECT_EQ(scan().volumes.at(configuration.volume).configuration.generation, configuration.generation);
-    EXPECT_TRUE(is_redundant(scan().volumes.at(configuration.volume)));
-  }
-
-  void expect_original_content() {
-    cluster->simulator.run_for(5min);
-    const Result<IoReply> reply = read_blocks(0, kBlockCount);
-    ASSERT_TRUE(reply) << reply.error().message;
-    const Bytes data = Bytes::concatenate(reply->data);
-    for (std::uint64_t index = 0; index < kBlockCount; ++index)
-      EXPECT_EQ(data.view().substr(index * kBlockSize, kBlockSize),
-                std::string(kBlockSize, static_cast<char>('a' + index)));
-    EXPECT_TRUE(is_redundant(scan().volumes.at(configuration.volume)));
-  }
-};
+using DoubleDamage = DamageFixture;
 
 TEST_F(DoubleDamage, ReadSucceedsAndBothCopiesAreRepairedIfAdjacentBlocksAreDamaged) {
   damage_block(configuration.owner, 5);
@@ -140,6 +79,51 @@ TEST_F(DoubleDamage, NewMirrorIsFilledIfTheSupersededCopyIsDamagedInOverwrittenD
   write_block(2);
   start_node(configuration.mirror);
   expect_original_content();
+}
+
+TEST_F(DoubleDamage, DifferentDamagedKeysAreRepairedWithoutAFailover) {
+  damage_keys(configuration.owner, 0, 2);
+  damage_keys(configuration.mirror, 1, 2);
+  write_block(0);  // A new client's first write scans the request slots.
+  expect_original_copies();
+  ASSERT_TRUE(caller->run_task(verify_volume(get_transport(), configuration)));
+  cluster->simulator.run_for(1min);
+  for (const Member& copy : {configuration.owner, configuration.mirror})
+    EXPECT_EQ(list_damaged_blocks(copy), std::vector<std::uint64_t>{}) << copy.name;
+  expect_original_content();
+}
+
+TEST_F(DoubleDamage, KeysThatBothCopiesLostCauseNoFailover) {
+  for (const Member& copy : {configuration.owner, configuration.mirror}) damage_keys(copy, 0, 1);
+  const Result<IoReply> reply = caller->run_task(execute_command(block::Write{}, Bytes::allocate_zeroed(kBlockSize)));
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::corrupt);
+  expect_original_copies();
+  EXPECT_TRUE(read_blocks(0, kBlockCount));
+}
+
+TEST_F(DoubleDamage, DrainCarriesABlockThatBothCopiesLost) {
+  for (const std::uint64_t index : {3, 9}) damage_block(configuration.owner, index);
+  for (const std::uint64_t index : {3, 70}) damage_block(configuration.mirror, index);
+  const auto orchestrator = start_orchestrator("orchestrator");
+  for (const Member& copy : {configuration.owner, configuration.mirror}) {
+    start_drain(copy);
+    cluster->simulator.run_for(1min);
+    EXPECT_EQ(find_role(get_view().configuration, copy.id), Role::none);
+    EXPECT_FALSE(has_data(copy));
+  }
+  const Configuration moved = get_view().configuration;
+  for (const Member& copy : {moved.owner, moved.mirror}) {
+    EXPECT_EQ(list_damaged_blocks(copy), std::vector<std::uint64_t>{3});
+    stop_node(copy);
+    start_node(copy);
+    cluster->simulator.run_for(1min);
+  }
+  EXPECT_EQ(get_view().damage, "LOST on both copies until overwritten: 4096 bytes at offset 12288 of object 0");
+  EXPECT_EQ(read_blocks(3, 1).error().code, ErrorCode::corrupt);
+  write_block(3);
+  expect_original_content();
+  EXPECT_EQ(get_view().damage, "");
 }
 
 }  // namespace

@@ -1,0 +1,42 @@
+# Checking moved bytes, and comparing copies
+
+**Problem.** The source verified its frames, and the destination computed new checksums over whatever reached it. A bit
+that flipped in between, in a buffer or on an unencrypted link, was stored as valid, and the old copy was then deleted.
+Nothing noticed a range that a transfer skipped. `MovedData.*` injects each of these faults.
+
+## The bytes
+
+| option | verdict |
+|---|---|
+| Send the store's frame checksums | Frames are salted and laid out differently on each node, and keys have none |
+| Read the new copy back and compare digests | Reads every byte twice more, which a move at the link's rate cannot afford |
+| One XXH3 per batch, from the source's read to the destination's merge | Chosen: one hash per byte at each end, and no disk I/O |
+
+The hash covers the requested range, and each change's address and stamp, so it also detects a missing change or a reply to
+another request. Forwarded mutations carry one too. What stays unprotected is one `memcpy` at each end, between the store's
+frames and the hashed buffer, and a disk that returns other bytes than it was given, which the frame checksums detect later.
+
+## Missing content
+
+A batch's hash cannot reveal a batch that was never requested, or one that the store misapplied. So a seed is compared
+with its source before it counts as ready, from the indexes alone: keys, values, extent ranges and stamps.
+
+| option | verdict |
+|---|---|
+| Compare `allocated_bytes` at the final sequence | Free, but a lost overwrite keeps the total, and nothing says where to repair |
+| A digest of the whole copy, maintained on every write | A cost on the write path, and a new stored format |
+| Digests at one sequence on both nodes, as `fhv verify` does | Needs the ordered channel between owner and mirror, and fails while writes continue elsewhere |
+| Compare after the handoff, before the deletion | The new owner would serve the wrong content meanwhile |
+| The receiver lists a chunk at its sequence S; the source returns a digest of what is stamped up to S, and the ranges stamped later | Chosen: no pause in writes, and bytes on the link only for recent writes |
+
+A chunk that differs is fetched again from every source. If it still equals none, the seed holds something that it should
+not, and restarts once. A mirror that was backfilled runs the same comparison before the copy that it replaced is deleted.
+
+## The scrub
+
+The owner's scrub uses the digests of `fhv verify`, which read and verify both copies. The mirror still scrubs itself, since
+its period is its own option, so a mirror is read twice per period. Copies that differ under valid checksums are reported
+and not repaired: nothing says which one is right.
+
+The position was in memory, with a random first volume, so a node that restarted within a period never reached the end of
+a large volume. It is now stored 256 times per period, together with the time at which the next pass starts.

@@ -1,0 +1,103 @@
+#include "replication/intact_changes.h"
+
+#include "base/try.h"
+
+namespace fhv {
+namespace {
+
+template <typename T>
+bool is_corrupt(const Result<T>& result) {
+  return !result && result.error().code == ErrorCode::corrupt;
+}
+
+void append_lost_extent(std::vector<Change>& changes, Change lost) {
+  lost.operation.type = Operation::Type::lose_extent;
+  if (!changes.empty() && is_lost_extent(changes.back()) && changes.back().sequence == lost.sequence &&
+      get_address_range(changes.back().operation).end == get_address_range(lost.operation).start) {
+    changes.back().operation.length += lost.operation.length;
+  } else {
+    changes.push_back(std::move(lost));
+  }
+}
+
+// Appends the listed `extent` to `changes`, bisecting it down to the unreadable sectors. It selects by stamp, so bytes
+// that are overwritten meanwhile are omitted.
+Task<Status> read_sectors(Store& store, VolumeId volume, Change extent, std::vector<Change>& changes) {
+  const auto [start, end] = get_address_range(extent.operation);
+  for (ChangeRange range{.after = extent.sequence - 1, .through = extent.sequence, .start = start, .end = end};
+       range.start < range.end;) {
+    Result<ChangeBatch> batch = co_await store.read_changes(volume, range, extent.operation.length);
+    if (batch) {
+      std::ranges::move(batch->changes, std::back_inserter(changes));
+      range.start = std::move(batch->next);
+      continue;
+    }
+    if (!is_corrupt(batch)) co_return std::unexpected(std::move(batch.error()));
+    const std::uint64_t offset = range.start.offset;
+    const std::uint64_t midpoint =
+        std::max((offset + (end.offset - offset) / 2) / kSectorSize, offset / kSectorSize + 1) * kSectorSize;
+    Change first = extent;
+    first.operation.offset = offset;
+    first.operation.length = std::min(midpoint, end.offset) - offset;
+    range.start.offset += first.operation.length;
+    if (midpoint >= end.offset) {
+      append_lost_extent(changes, std::move(first));
+    } else {
+      FHV_TRY(co_return, co_await read_sectors(store, volume, std::move(first), changes));
+    }
+  }
+  co_return Status{};
+}
+
+}  // namespace
+
+Result<ChangeBatch> list_intact_changes(Store& store, VolumeId volume, const ChangeRange& range,
+                                        std::size_t max_bytes) {
+  for (;; max_bytes /= 2) {
+    Result<ChangeBatch> batch = store.list_changes(volume, range, max_bytes);
+    if (!is_corrupt(batch) || max_bytes <= 1) return batch;
+  }
+}
+
+Task<Result<ChangeBatch>> read_intact_changes(Store& store, VolumeId volume, ChangeRange range, std::size_t max_bytes) {
+  if (Result<ChangeBatch> batch = co_await store.read_changes(volume, range, max_bytes); !is_corrupt(batch)) {
+    co_return batch;
+  }
+  FHV_TRY_VALUE(co_return, listed, list_intact_changes(store, volume, range, max_bytes));
+  ChangeBatch batch{.next = std::move(listed.next)};
+  std::uint64_t remaining_bytes = std::max<std::uint64_t>(max_bytes, kSectorSize);
+  for (Change& change : listed.changes) {
+    Operation& operation = change.operation;
+    if (operation.type != Operation::Type::write_extent) {
+      batch.changes.push_back(std::move(change));
+      continue;
+    }
+    const bool is_last = operation.length >= remaining_bytes;
+    operation.length = std::min(operation.length, remaining_bytes);
+    remaining_bytes -= operation.length;
+    FHV_TRY(co_return, co_await read_sectors(store, volume, change, batch.changes));
+    if (!is_last) continue;
+    batch.next = get_address_range(operation).end;
+    break;
+  }
+  co_return batch;
+}
+
+AddressRange get_address_range(const Operation& operation) {
+  if (operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key)
+    return {{.key = operation.key}, {.key = operation.key + '\0'}};
+  const std::uint64_t length = operation.data.empty() ? operation.length : operation.data.size();
+  return make_address_range({operation.object, operation.offset, length});
+}
+
+AddressRange make_address_range(const ExtentRange& range) {
+  return {{Address::Space::extents, {}, range.object, range.offset},
+          {Address::Space::extents, {}, range.object, range.offset + range.length}};
+}
+
+std::string describe_address(const Address& address) {
+  if (address.space == Address::Space::keys) return fmt::format("key {:?}", address.key);
+  return fmt::format("offset {} of object {}", address.offset, address.object);
+}
+
+}  // namespace fhv

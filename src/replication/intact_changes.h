@@ -1,0 +1,20 @@
+#pragma once
+
+// Reads that return what a damaged copy still holds.
+
+#include "protocol/peer_messages.h"
+
+namespace fhv {
+
+// Like Store::list_changes, but stops before a damaged key. Fails with `corrupt` only if the range starts with damage.
+Result<ChangeBatch> list_intact_changes(Store& store, VolumeId volume, const ChangeRange& range, std::size_t max_bytes);
+
+// Like Store::read_changes, but stops before a damaged key, and returns each run of unreadable sectors as lose_extent.
+Task<Result<ChangeBatch>> read_intact_changes(Store& store, VolumeId volume, ChangeRange range, std::size_t max_bytes);
+
+inline bool is_lost_extent(const Change& change) { return change.operation.type == Operation::Type::lose_extent; }
+AddressRange make_address_range(const ExtentRange& range);
+AddressRange get_address_range(const Operation& operation);
+std::string describe_address(const Address& address);
+
+}  // namespace fhv

@@ -1,0 +1,51 @@
+// The primary's repair of the damage that a request meets (R14).
+
+#include "replication/intact_changes.h"
+#include "replication/primary.h"
+#include "replication/repair.h"
+
+namespace fhv {
+namespace {
+
+// Checksums cover up to this many bytes, so damage can extend this far beyond a read.
+constexpr std::uint64_t kRepairMargin = 4 * kKiB;
+constexpr Duration kEvacuationTimeout = 5s;
+
+}  // namespace
+
+Task<bool> Primary::repair_index(DamagedRead read) {
+  const RepairSource mirror = make_repair_source(store_, transport_, configuration_, configuration_.mirror);
+  bool is_mirror_intact = true;
+  while (read.range.start < read.range.end) {
+    Result<RepairProgress> progress = co_await repair_chunk(mirror, read.range);
+    if (!progress || !is_active()) co_return false;
+    if (read.is_repaired()) co_return true;
+    is_mirror_intact &= !progress->is_source_damaged;
+    read.range.start = std::move(progress->next);
+  }
+  if (is_mirror_intact) co_await give_up_copy();
+  co_return false;
+}
+
+Task<bool> Primary::repair_extents(std::vector<ExtentRange> ranges) {
+  const RepairSource mirror = make_repair_source(store_, transport_, configuration_, configuration_.mirror);
+  bool is_mirror_intact = true;
+  for (const ExtentRange& range : ranges) {
+    const std::uint64_t start = range.offset - std::min(range.offset, kRepairMargin);
+    const std::uint64_t end = std::min(range.offset + range.length + kRepairMargin, kMaxObjectSize);
+    const AddressRange addresses = make_address_range({range.object, start, end - start});
+    const Result<RepairProgress> progress = co_await repair_range(mirror, addresses);
+    if (!progress || !is_active()) co_return false;
+    is_mirror_intact &= !progress->is_source_damaged;
+  }
+  co_return is_mirror_intact;
+}
+
+Task<> Primary::give_up_copy() {
+  if (is_active()) events_.on_unrepairable_corruption();
+  const Instant deadline = get_time() + kEvacuationTimeout;
+  while (is_active() && co_await progress_.wait_until(deadline)) {
+  }
+}
+
+}  // namespace fhv

@@ -1,0 +1,132 @@
+// Moved bytes are checked from the source's store to the destination's, and the scrub compares the copies.
+
+#include "damage_fixture.h"
+#include "fleet/move.h"
+
+namespace fhv {
+namespace {
+
+class MovedData : public DamageFixture {
+ protected:
+  Member find_unused_node() {
+    for (const SimulatedHost& host : cluster->hosts) {
+      if (find_role(configuration, host.get_member()->id) == Role::none) return *host.get_member();
+    }
+    return {};
+  }
+
+  void send_verb(const std::string& verb, const Member& node) {
+    const RawVerb request{
+        .verb = verb, .volume_name = "v0", .node_name = node.name, .generation = get_view().configuration.generation};
+    const Result<VolumeStatus> status = caller->run_task(send_raw_verb(get_transport(), request));
+    ASSERT_TRUE(status) << status.error().message;
+  }
+
+  // Changes a byte of the block `index` if `message` holds a part of it.
+  void flip_bit_once(const Bytes& message, std::uint64_t index) {
+    const std::size_t offset = message.view().find(std::string(64, static_cast<char>('a' + index)));
+    if (offset != std::string_view::npos && !std::exchange(has_flipped_bit, true)) message.mutable_data()[offset] ^= 1;
+  }
+
+  // Alters a copy without a trace in its checksums, as a fault of the software or of the memory would.
+  void alter_block(const Member& copy, std::uint64_t index, Operation::Type type, Sequence stamp = 0) {
+    SimulatedHost& host = cluster->get_host(copy.name);
+    const ProcessContext context(host.get_process());
+    Operation operation{.type = type, .offset = index * kBlockSize};
+    if (type == Operation::Type::write_extent) operation.data = Bytes::allocate_zeroed(kBlockSize);
+    if (type == Operation::Type::punch_extent) operation.length = kBlockSize;
+    std::ignore = host.get_store().merge(configuration.volume, {{stamp != 0 ? stamp : index + 1, operation}});
+  }
+
+  // Calls `alter` when `node` receives its first block.
+  void alter_during_transfer(const Member& node, const std::function<void()>& alter) {
+    const SimulatedHost& host = cluster->get_host(node.name);
+    const Address block{.space = Address::Space::extents};
+    for (int step = 0; !host.get_image().get_copy(configuration.volume).content.get_entries().contains(block); ++step) {
+      ASSERT_LT(step, 1'000'000);
+      cluster->simulator.run_for(20us);
+    }
+    ASSERT_FALSE(host.get_image().get_copy(configuration.volume).state.gaps.empty());
+    alter();
+  }
+
+  void restart_with_scrub_period(const Member& node, Duration period) {
+    stop_node(node);
+    cluster->get_host(node.name).node_options.scrub_period = period;
+    start_node(node);
+  }
+
+  bool has_flipped_bit = false;
+};
+
+TEST_F(MovedData, BitThatFlipsInAPulledChunkIsNotStored) {
+  cluster->network.set_call_observer([&](const ReceivedCall& call) -> ReplyObserver {
+    if (call.method != std::to_underlying(Method::fetch_fragment)) return {};
+    return [&](const Result<Bytes>& reply) { flip_bit_once(reply.value_or(Bytes()), 7); };
+  });
+  ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {"v0", find_unused_node().name})));
+  EXPECT_TRUE(has_flipped_bit);
+  expect_original_content();
+}
+
+TEST_F(MovedData, BitThatFlipsInAForwardedWriteIsNotStored) {
+  cluster->network.set_call_observer([&](const ReceivedCall& call) -> ReplyObserver {
+    if (call.method == std::to_underlying(Method::forward)) flip_bit_once(call.body, 7);
+    return {};
+  });
+  send_verb("seed", find_unused_node());
+  cluster->simulator.run_for(5s);
+  write_block(7);
+  cluster->simulator.run_for(10s);
+  send_verb("handoff", configuration.owner);
+  EXPECT_TRUE(has_flipped_bit);
+  expect_original_content();
+}
+
+TEST_F(MovedData, SeedThatLacksABlockIsCompletedBeforeTheHandoff) {
+  const Member destination = find_unused_node();
+  send_verb("seed", destination);
+  alter_during_transfer(destination, [&] { alter_block(destination, 0, Operation::Type::punch_extent); });
+  cluster->simulator.run_for(10s);
+  send_verb("handoff", configuration.owner);
+  expect_original_content();
+}
+
+TEST_F(MovedData, SeedWithABlockThatNoSourceHasIsRestarted) {
+  const Member destination = find_unused_node();
+  send_verb("seed", destination);
+  alter_during_transfer(destination, [&] { alter_block(destination, kBlockCount, Operation::Type::write_extent, 1); });
+  cluster->simulator.run_for(10s);
+  send_verb("handoff", configuration.owner);
+  expect_original_content();
+  EXPECT_EQ(caller->run_task(verify_volume(get_transport(), get_view().configuration)).value().difference, "");
+}
+
+TEST_F(MovedData, ScrubReportsCopiesThatDifferUntilTheBlockIsOverwritten) {
+  restart_with_scrub_period(configuration.owner, 1min);
+  cluster->simulator.run_for(3min);
+  ASSERT_EQ(get_view().configuration.owner.id, configuration.owner.id);
+  EXPECT_EQ(get_view().damage, "");
+  alter_block(get_view().configuration.mirror, 70, Operation::Type::write_extent);
+  cluster->simulator.run_for(3min);
+  EXPECT_TRUE(get_view().damage.starts_with("the copies differ after offset")) << get_view().damage;
+  write_block(70);
+  cluster->simulator.run_for(3min);
+  EXPECT_EQ(get_view().damage, "");
+}
+
+TEST_F(MovedData, ScrubReachesTheLastBlockOnANodeThatRestartsSeveralTimesPerPeriod) {
+  constexpr std::uint64_t kLastIndex = 1000;
+  for (std::uint64_t index = kBlockCount; index <= kLastIndex; ++index) write_block(index);
+  cluster->simulator.run_for(10s);
+  damage_block(configuration.mirror, kLastIndex);
+  for (int restart_count = 0; restart_count < 12; ++restart_count) {
+    restart_with_scrub_period(configuration.mirror, 1h);
+    cluster->simulator.run_for(10min);
+  }
+  ASSERT_TRUE(has_data(configuration.mirror));
+  EXPECT_EQ(list_damaged_blocks(configuration.mirror), std::vector<std::uint64_t>{});
+}
+
+}  // namespace
+}  // namespace fhv
