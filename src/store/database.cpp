@@ -8,6 +8,7 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -35,7 +36,7 @@ constexpr const char* kDamageMarkerName = "DAMAGED";
 // The marker makes the next start salvage the database. If it is lost, the damage is met again.
 Status convert_status(const rocksdb::Status& status, const std::filesystem::path& path) {
   if (status.ok()) return {};
-  ErrorCode code = status.IsIOError() && !status.IsPathNotFound() ? ErrorCode::io_error : ErrorCode::corrupt;
+  ErrorCode code = status.IsCorruption() || status.IsPathNotFound() ? ErrorCode::corrupt : ErrorCode::io_error;
   if (status.IsNoSpace()) code = ErrorCode::no_space;
   if (code == ErrorCode::corrupt) std::ignore = File::open(path / kDamageMarkerName, O_RDONLY | O_CREAT);
   return make_error(code, "store index: {}", status.ToString());
@@ -248,6 +249,10 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& pa
   if (should_create && ::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
     const int error_number = errno;
     return make_system_error(error_number, "create directory " + path.string());
+  }
+  // RocksDB reports this as an invalid argument, as it does some I/O errors.
+  if (!should_create && ::access((path / "CURRENT").c_str(), F_OK) != 0 && errno == ENOENT) {
+    return make_error(ErrorCode::corrupt, "the store index {} has no file named CURRENT", path.string());
   }
   add_parity_to_tables(path);
   auto database = std::make_unique<Database>(path);

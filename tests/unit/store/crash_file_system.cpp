@@ -97,8 +97,8 @@ struct CrashFileSystem::Handlers {
 
   // Runs `change`, which sends the reply, unless the policy fails the request.
   static void schedule_change(fuse_req_t request, const Request& description, std::function<void()> change) {
-    get_state(request).schedule_request(description, [request, change = std::move(change)](int error_number) {
-      error_number == 0 ? change() : static_cast<void>(fuse_reply_err(request, error_number));
+    get_state(request).schedule_request(description, [request, change = std::move(change)](Response response) {
+      response.error_number == 0 ? change() : static_cast<void>(fuse_reply_err(request, response.error_number));
     });
   }
 
@@ -163,7 +163,15 @@ struct CrashFileSystem::Handlers {
   }
 
   static void read_file(fuse_req_t request, fuse_ino_t number, std::size_t size, off_t offset, fuse_file_info*) {
-    const std::string_view data = get_inode(request, number).data;
+    const CrashInode& inode = get_inode(request, number);
+    const ReadPolicy& policy = get_state(request).read_policy_;
+    int error_number = policy ? policy(inode.name, offset, size) : 0;
+    const auto unreadable = inode.unreadable_blocks.lower_bound(offset / kBlockSize);
+    if (unreadable != inode.unreadable_blocks.end() && unreadable->first * kBlockSize < offset + size) {
+      error_number = unreadable->second;
+    }
+    if (error_number != 0) return static_cast<void>(fuse_reply_err(request, error_number));
+    const std::string_view data = inode.data;
     const std::string_view part = data.substr(std::min<std::size_t>(offset, data.size()), size);
     fuse_reply_buf(request, part.data(), part.size());
   }
@@ -172,10 +180,22 @@ struct CrashFileSystem::Handlers {
   static void write_file(fuse_req_t request, fuse_ino_t number, const char* data, std::size_t size, off_t offset,
                          fuse_file_info* file) {
     CrashInode& inode = get_inode(request, number);
-    if (!get_state(request).is_failed_) inode.write_data(offset, {data, size});
-    schedule_change(request, {Kind::write, inode.name}, [=, &inode, is_durable = (file->flags & O_DSYNC) != 0] {
-      if (is_durable) inode.sync_range(offset, size);
-      fuse_reply_write(request, size);
+    CrashFileSystem& state = get_state(request);
+    if (!state.is_failed_) {
+      inode.write_data(offset, {data, size});
+      ++state.write_count_;
+      for (auto block = offset / kBlockSize; block * kBlockSize < offset + size; ++block) {
+        inode.block_writes[block] = state.write_count_;
+        inode.unreadable_blocks.erase(block);
+      }
+    }
+    const bool is_durable = (file->flags & O_DSYNC) != 0;
+    state.schedule_request({Kind::write, inode.name}, [=, &inode](Response response) {
+      if (response.error_number != 0) return static_cast<void>(fuse_reply_err(request, response.error_number));
+      const std::size_t written_size = response.is_short ? std::min(size, kBlockSize) : size;
+      if (written_size < size) inode.write_data(offset + written_size, std::string(size - written_size, '\0'));
+      if (is_durable) inode.sync_range(offset, written_size);
+      fuse_reply_write(request, written_size);
     });
   }
 
@@ -183,16 +203,18 @@ struct CrashFileSystem::Handlers {
   static void sync_inode(fuse_req_t request, fuse_ino_t number, int, fuse_file_info*) {
     CrashFileSystem& state = get_state(request);
     CrashInode& inode = get_inode(request, number);
-    state.schedule_request({Kind::sync, inode.name, inode.dirty_sectors.size()}, [=, &state, &inode](int error_number) {
-      if (error_number == 0) {
-        inode.sync_all();
-      } else if (!inode.is_directory && !state.is_failed_) {
-        const std::uint64_t size = inode.data.size();
-        inode.lose_unsynced_state(state.random_);
-        inode.resize_data(size);
-      }
-      fuse_reply_err(request, error_number);
-    });
+    state.schedule_request({Kind::sync, inode.name, inode.dirty_sectors.size()},
+                           [=, &state, &inode](Response response) {
+                             const int error_number = response.error_number;
+                             if (error_number == 0) {
+                               inode.sync_all();
+                             } else if (!inode.is_directory && !state.is_failed_) {
+                               const std::uint64_t size = inode.data.size();
+                               inode.lose_unsynced_state(state.random_);
+                               inode.resize_data(size);
+                             }
+                             fuse_reply_err(request, error_number);
+                           });
   }
 
   // The offset of an entry is its inode number, which no change to other entries affects.
@@ -292,10 +314,10 @@ void CrashFileSystem::lose_power(KeptState kept) {
   inodes_ = std::move(reachable);
 }
 
-void CrashFileSystem::schedule_request(const Request& request, std::function<void(int)> complete) {
+void CrashFileSystem::schedule_request(const Request& request, std::function<void(Response)> complete) {
   const Response response = is_failed_ ? Response() : policy_(request);
   completions_.emplace(Clock::now() + response.delay, [this, response, complete = std::move(complete)] {
-    complete(is_failed_ ? EIO : response.error_number);
+    complete(is_failed_ ? Response{EIO} : response);
   });
 }
 

@@ -38,7 +38,9 @@ struct CrashInode {
   std::string name;
   std::string data, durable_data;
   std::set<std::uint64_t> dirty_sectors;
-  std::vector<Entries> entry_versions{1};  // The first is durable, and the last is visible.
+  std::map<std::uint64_t, std::uint64_t> block_writes;  // The number of the last write to each 4 KiB block.
+  std::map<std::uint64_t, int> unreadable_blocks;       // The errno of each, until it is written.
+  std::vector<Entries> entry_versions{1};               // The first is durable, and the last is visible.
 };
 
 // An in-memory FUSE file system that injects errors and power loss. The process that uses it must be another one.
@@ -54,8 +56,12 @@ class CrashFileSystem {
     int error_number = 0;
     // Until the reply, a sync has no effect, so later requests can become durable first.
     std::chrono::microseconds delay{};
+    bool is_short = false;  // A write of several blocks takes only the first.
   };
   using Policy = std::function<Response(const Request&)>;
+  // Returns the errno of a read of the file `name`, or 0.
+  using ReadPolicy = std::function<int(std::string_view name, std::uint64_t offset, std::uint64_t size)>;
+  static constexpr std::uint64_t kBlockSize = 4096;
 
   explicit CrashFileSystem(std::uint64_t seed);
   ~CrashFileSystem() { unmount(); }
@@ -63,6 +69,10 @@ class CrashFileSystem {
   // `policy` is called for each request that changes state. Throws on failure.
   void mount(const std::filesystem::path& path, Policy policy);
   void unmount();
+  void set_read_policy(ReadPolicy policy) { read_policy_ = std::move(policy); }
+  std::uint64_t get_write_count() const { return write_count_; }
+  // By number. They include deleted files until the next power loss.
+  std::map<std::uint64_t, CrashInode>& get_inodes() { return inodes_; }
   // Serves requests for up to a millisecond.
   void serve_requests();
   // From now until unmount, no request succeeds and nothing more becomes durable.
@@ -74,14 +84,16 @@ class CrashFileSystem {
   struct Handlers;
   using Clock = std::chrono::steady_clock;
 
-  // Calls `complete` with the policy's error number, after the policy's delay.
-  void schedule_request(const Request& request, std::function<void(int)> complete);
+  // Calls `complete` with the policy's response, after its delay.
+  void schedule_request(const Request& request, std::function<void(Response)> complete);
   void complete_requests(Clock::time_point limit);
 
   std::mt19937_64 random_;
   std::map<std::uint64_t, CrashInode> inodes_;
   fuse_session* session_ = nullptr;
   Policy policy_;
+  ReadPolicy read_policy_;
+  std::uint64_t write_count_ = 0;
   std::multimap<Clock::time_point, std::function<void()>> completions_;
   bool is_failed_ = false;
 };

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/codec.h"
+#include "store/index_schema.h"
 #include "store/parity_file.h"
 #include "store_fixture.h"
 
@@ -249,6 +250,17 @@ TEST_F(IndexDamageTest, CompletesASalvageThatWasInterruptedBetweenItsRenames) {
   open_store();
   EXPECT_TRUE(store_->find_metadata("node") == identity_);
   EXPECT_FALSE(fs::exists(options_.directory / "index.old"));
+}
+
+TEST_F(IndexDamageTest, ACanceledCompactionIsNoDamage) {
+  put_keys(kVolume);
+  stop_cleanly();
+  const auto database = store::Database::open(get_index_directory(), /*should_create=*/false).value();
+  database->cancel_compactions();
+  // The range leaves out some keys of the table, which is therefore not simply deleted.
+  const store::KeyRange range{std::string(store::IndexKey(store::KeyKind::live_key, {1}, make_key(1))), "l"};
+  EXPECT_EQ(database->compact_range(store::Family::keys, range).error().code, ErrorCode::io_error);
+  EXPECT_FALSE(store::Database::is_marked_damaged(get_index_directory()));
 }
 
 TEST_F(IndexDamageTest, RefusesToOpenWithMetadataBeyondTheParity) {

@@ -108,12 +108,18 @@ std::vector<Bytes> RandomWorkloadTest::collect_changes(Store& store, VolumeId vo
     const ChangeBatch batch = wait_for_result(store.read_changes(volume, range, max_bytes)).value();
     if (batch.next <= range.start) throw std::runtime_error("read_changes did not advance");
     range.start = batch.next;
-    for (const Change& change : batch.changes) {
-      const auto type = change.operation.type;
-      const bool is_tombstone = type == Operation::Type::delete_key || type == Operation::Type::punch_extent;
-      if (is_tombstone && change.sequence <= store.get_copy(volume).tombstone_horizon) continue;
-      if (changes.empty() || !join_changes(changes.back(), change)) changes.push_back(change);
-    }
+    changes.insert(changes.end(), batch.changes.begin(), batch.changes.end());
+  }
+  return normalize_changes(changes, store.get_copy(volume).tombstone_horizon);
+}
+
+std::vector<Bytes> RandomWorkloadTest::normalize_changes(const std::vector<Change>& stored, Sequence horizon) {
+  std::vector<Change> changes;
+  for (const Change& change : stored) {
+    const auto type = change.operation.type;
+    const bool is_tombstone = type == Operation::Type::delete_key || type == Operation::Type::punch_extent;
+    if (is_tombstone && change.sequence <= horizon) continue;
+    if (changes.empty() || !join_changes(changes.back(), change)) changes.push_back(change);
   }
   std::vector<Bytes> encoded;
   encoded.reserve(changes.size());
@@ -121,13 +127,14 @@ std::vector<Bytes> RandomWorkloadTest::collect_changes(Store& store, VolumeId vo
   return encoded;
 }
 
-std::size_t RandomWorkloadTest::hash_positions(Store& store) {
+std::size_t RandomWorkloadTest::hash_positions(Store& store, bool includes_tails) {
   ByteChain parts;
   for (const auto& [key, value] : store.load_metadata()) parts.push_back(encode(KeyValue{key, value}));
   for (VolumeId volume{1}; volume.value <= kVolumeCount; ++volume.value) {
     const CopyState& copy = store.get_copy(volume);
     parts.push_back(encode(std::vector{copy.applied, copy.tombstone_horizon, copy.allocated_bytes}));
     parts.push_back(encode(copy.gaps));
+    if (!includes_tails) continue;
     for (const Mutation& mutation : copy.tail) parts.push_back(encode(mutation));
   }
   return std::hash<std::string_view>()(Bytes::concatenate(parts).view());

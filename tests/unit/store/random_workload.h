@@ -35,10 +35,11 @@ class RandomWorkloadTest : public DiskStoreTest {
 
   // Returns the changes in a form that does not depend on the layout, without the tombstones that may be missing.
   std::vector<Bytes> collect_changes(Store& store, VolumeId volume, ChangeRange range, std::size_t max_bytes);
+  static std::vector<Bytes> normalize_changes(const std::vector<Change>& stored, Sequence horizon);
   // Returns a hash of the whole state of `store`.
   std::size_t hash_state(Store& store);
   // Returns a hash of the state of `store` apart from the applied content.
-  static std::size_t hash_positions(Store& store);
+  static std::size_t hash_positions(Store& store, bool includes_tails = true);
 
   std::optional<MemoryStore> reference_{std::in_place};
 
