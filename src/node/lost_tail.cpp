@@ -190,6 +190,14 @@ void store_observed_position(Volume& volume, HistoryPosition position) {
   static_cast<void>(volume.get_node().store.sync());
 }
 
+void keep_committed_damaged_tail(Store& store, const Configuration& previous, const Configuration& next) {
+  const Sequence through = std::min(find_decided_sequence(previous, next), next.committed_sequence);
+  const auto is_new = [&](const DiscardedRange& range) { return range.generation > previous.generation; };
+  const bool is_proven = next.stopped_since == 0 && std::ranges::none_of(next.discarded_ranges, is_new) &&
+                         !may_have_diverged(through, previous, next);
+  store.apply_damaged_tail(next.volume, is_proven ? through : 0);
+}
+
 bool remove_discarded_mutations(Store& store, Generation previous, const Configuration& next) {
   // The list may no longer have a range that this copy holds.
   if (next.discarded_ranges.size() >= kHistoryLimit && previous < next.discarded_ranges.front().generation &&

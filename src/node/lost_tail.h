@@ -33,4 +33,8 @@ bool remove_discarded_mutations(Store& store, Generation previous, const Configu
 // Drops such a copy, and then returns true. Call it when a complete owner starts a stream to this node.
 bool drop_copy_for_rebuild(Volume& volume);
 
+// Applies the mutations that the store has cut from a damaged tail, as far as `next` proves that they are committed.
+// Their intact bytes may be the only ones left, if the other copy is damaged elsewhere in them.
+void keep_committed_damaged_tail(Store& store, const Configuration& previous, const Configuration& next);
+
 }  // namespace fhv

@@ -165,9 +165,6 @@ Status Directory::format(const DiskStoreOptions& options, const IndexFormatter& 
   if (status) status = write_format_file(pending_path, layout);
   if (status) status = root_->sync();
   if (status) status = format_index(get_index_path());
-  // RocksDB creates world-readable files, and they hold small files and objects.
-  if (status) fs::permissions(get_index_path(), fs::perms::owner_all, code);
-  if (status) status = check_error_code(code, "restrict access to", get_index_path());
   if (status) status = create_directory_durably(path_ / kSegmentsName);
   if (status) status = create_empty_file(get_segment_path(0));
   if (status) status = rename_file(pending_path, path_ / kFormatName);

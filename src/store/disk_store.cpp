@@ -51,8 +51,9 @@ class DiskStore final : public Store {
   }
 
   Status start(const DiskStoreOptions& options) {
-    const Result<RecoveryResult> recovered = recover_store(directory_, *database_, index_, catalog_);
+    Result<RecoveryResult> recovered = recover_store(directory_, *database_, index_, catalog_);
     if (!recovered) return std::unexpected(recovered.error());
+    damaged_tails_ = std::move(recovered->damaged_tails);
     streams_.emplace(
         files_, index_.get_segment_usage(),
         StreamWriter::Options{
@@ -82,6 +83,7 @@ class DiskStore final : public Store {
 
   void append(VolumeId volume, Mutation mutation) override {
     FHV_CHECK(mutation.sequence == get_copy(volume).get_last_sequence() + 1);
+    damaged_tails_.erase(volume);
     LogRecord record = AppendRecord{volume, std::move(mutation)};
     Mutation& logged = std::get<AppendRecord>(record).mutation;
     for (Operation& operation : logged.operations) detach_extent_data(operation, extent_data_);
@@ -103,7 +105,26 @@ class DiskStore final : public Store {
 
   void skip_to(VolumeId volume, Sequence through) override {
     FHV_CHECK(get_copy(volume).tail.empty() && through > get_copy(volume).applied);
+    damaged_tails_.erase(volume);
     modify(SkipRecord{volume, through});
+  }
+
+  // The mutations are merged from where their data is. After a crash in between, a transfer supplies them again.
+  void apply_damaged_tail(VolumeId volume, Sequence through) override {
+    const auto entry = damaged_tails_.extract(volume);
+    const Sequence last_sequence = get_copy(volume).get_last_sequence();
+    if (!entry || through <= last_sequence || entry.mapped().front().mutation.sequence != last_sequence + 1) return;
+    through = std::min(through, entry.mapped().back().mutation.sequence);
+    apply(volume, last_sequence);
+    for (auto& [mutation, data] : std::span(entry.mapped()).first(through - last_sequence)) {
+      MergeRecord record{volume, {}, data.get_range().position};
+      for (Operation& operation : mutation.operations)
+        record.changes.push_back({mutation.sequence, std::move(operation)});
+      modify(std::move(record));
+    }
+    std::vector<Gap> gaps = get_copy(volume).gaps;
+    skip_to(volume, through);
+    set_gaps(volume, std::move(gaps));
   }
 
   void set_gaps(VolumeId volume, std::vector<Gap> gaps) override {
@@ -120,6 +141,7 @@ class DiskStore final : public Store {
 
   void drop(VolumeId volume) override {
     catalog_.discard_merges(volume);
+    damaged_tails_.erase(volume);
     if (get_content(volume).id != 0) modify(DropRecord{volume});
   }
 
@@ -249,6 +271,7 @@ class DiskStore final : public Store {
   std::optional<WriteAdmission> admission_;
   std::optional<Reclaimer> reclaimer_;
 
+  DamagedTails damaged_tails_;
   ByteChain extent_data_;  // Reused by append.
   TaskScope scope_;
 };

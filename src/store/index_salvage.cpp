@@ -117,7 +117,11 @@ class IndexCopier {
       case KeyKind::deleted_key:
         ++totals_[get_key_number(key, 0)].second;
         break;
-      default:
+      // Every kind is listed, so that a new one does not compile until its loss and its totals are handled.
+      case KeyKind::copy:
+      case KeyKind::dropped_copy:
+      case KeyKind::metadata:
+      case KeyKind::tombstone_queue:
         break;
     }
     Table& table = family == Family::keys ? index_.get_key_table() : index_.get_extent_table();

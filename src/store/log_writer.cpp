@@ -8,6 +8,7 @@ constexpr std::size_t kMaxFarRecordSize = 4 * kKiB;
 constexpr std::uint64_t kFarDistance = 256 * kKiB;
 // Far duplicates are written in batches that cover this much of the log.
 constexpr std::uint64_t kFarBatchSpan = 64 * kKiB;
+constexpr std::size_t kMaxSpareCapacity = kMiB;
 
 }  // namespace
 
@@ -17,20 +18,21 @@ void LogWriter::DuplicateQueue::push_record(const DuplicateHeader& header, Posit
   for (const Bytes& part : encoded) duplicates_ += part.view();
 }
 
-std::string LogWriter::DuplicateQueue::take_duplicates(Position limit, std::optional<Position> log_end) {
+void LogWriter::DuplicateQueue::write_batch(LogWriter& log, Position limit, bool covers_padding) {
   std::size_t size = 0;
   Position end = 0;
   for (; has_record_before(limit); entries_.pop_front()) {
     size += entries_.front().duplicate_size;
     end = entries_.front().end;
   }
-  std::string taken = std::exchange(duplicates_, duplicates_.substr(size));
-  taken.resize(size);
-  if (log_end) {
-    const Position next = entries_.empty() ? *log_end : entries_.front().start;
-    taken += view_object(DuplicateHeader{next, static_cast<std::uint32_t>(next - end)});
-  }
-  return taken;
+  const Position next = entries_.empty() ? log.get_end() : entries_.front().start;
+  const DuplicateHeader padding{next, static_cast<std::uint32_t>(next - end)};
+  const auto batch_size = static_cast<std::uint32_t>(size + (covers_padding ? sizeof padding : 0));
+  log.append(view_object(DuplicateBatchHeader{{RecordHeader::kDuplicatesTag, batch_size}, log.salt_, log.get_end()}));
+  log.append(std::string_view(duplicates_).substr(0, size));
+  if (covers_padding) log.append(view_object(padding));
+  duplicates_.erase(0, size);
+  if (duplicates_.capacity() > kMaxSpareCapacity + 2 * duplicates_.size()) duplicates_.shrink_to_fit();
 }
 
 LogWriter::LogWriter(SegmentFiles& files, Options options)
@@ -39,10 +41,10 @@ LogWriter::LogWriter(SegmentFiles& files, Options options)
 Position LogWriter::write_record(const LogRecord& record, std::span<const Bytes> data) {
   // A duplicate makes recovery accept its record, so the record's extent data must be durable by then.
   const Position durable_end = get_durable_end();
-  if (near_queue_.has_record_before(durable_end)) write_duplicates(near_queue_.take_duplicates(durable_end, get_end()));
+  if (near_queue_.has_record_before(durable_end)) near_queue_.write_batch(*this, durable_end, /*covers_padding=*/true);
   const Position far_limit = std::min(durable_end, get_end() - std::min(get_end(), kFarDistance));
   if (far_queue_.has_record_before(far_limit - std::min(far_limit, kFarBatchSpan))) {
-    write_duplicates(far_queue_.take_duplicates(far_limit, std::nullopt));
+    far_queue_.write_batch(*this, far_limit, /*covers_padding=*/false);
   }
 
   const Position start = get_end();
@@ -58,13 +60,6 @@ Position LogWriter::write_record(const LogRecord& record, std::span<const Bytes>
   near_queue_.push_record(header, start, encoded);
   if (size <= kMaxFarRecordSize) far_queue_.push_record(header, start, encoded);
   return data_position;
-}
-
-void LogWriter::write_duplicates(std::string_view duplicates) {
-  const DuplicateBatchHeader header{
-      {RecordHeader::kDuplicatesTag, static_cast<std::uint32_t>(duplicates.size())}, salt_, get_end()};
-  append(view_object(header));
-  append(duplicates);
 }
 
 }  // namespace fhv::store

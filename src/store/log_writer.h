@@ -20,9 +20,9 @@ class LogWriter final : public StreamWriter {
    public:
     void push_record(const DuplicateHeader& header, Position start, const ByteChain& encoded);
     bool has_record_before(Position limit) const { return !entries_.empty() && entries_.front().end <= limit; }
-    // Removes the records that end by `limit`, and returns their duplicates. With `log_end`, a last one covers the
-    // padding up to the next record, or up to there.
-    std::string take_duplicates(Position limit, std::optional<Position> log_end);
+    // Removes the records that end by `limit`, and appends their duplicates to `log` as one batch. If `covers_padding`,
+    // a last duplicate covers the padding up to the next record.
+    void write_batch(LogWriter& log, Position limit, bool covers_padding);
 
    private:
     struct Entry {
@@ -33,8 +33,6 @@ class LogWriter final : public StreamWriter {
     std::deque<Entry> entries_;
     std::string duplicates_;
   };
-
-  void write_duplicates(std::string_view duplicates);
 
   std::uint64_t salt_;
   Position last_record_end_;

@@ -62,24 +62,38 @@ Result<std::vector<DamagedRange>> replay_log(const Directory& directory, Catalog
   return damaged_ranges;
 }
 
-// Reads the extent data of the tail of `volume`, and truncates the tail where that is damaged.
-Status load_tail_data(const Directory& directory, FrameReader& reader, Catalog& catalog, VolumeId volume) {
-  Copy& copy = catalog.get_copies().at(volume);
+// Reads the extent data of the tail of `copy`. Returns the index of the first mutation whose data is damaged.
+Result<std::optional<std::size_t>> load_tail_data(const Directory& directory, FrameReader& reader, VolumeId volume,
+                                                  Copy& copy) {
   for (std::size_t index = 0; index < copy.state.tail.size(); ++index) {
     std::string data;
     FHV_TRY_VALUE(return, invalid_frame, reader.read_bytes(copy.tail_data[index].get_range(), data));
     if (invalid_frame) {
-      const Sequence last_kept = copy.state.applied + index;
-      report_damage(directory, *invalid_frame,
-                    fmt::format("volume {:016x} loses its mutations above sequence {}", volume.value, last_kept));
-      return catalog.execute_record(TruncateRecord{volume, last_kept}, 0);
+      report_damage(
+          directory, *invalid_frame,
+          fmt::format("the tail of volume {:016x} is cut after sequence {}", volume.value, copy.state.applied + index));
+      return index;
     }
     std::size_t offset = 0;
     attach_extent_data(copy.state.tail[index], [&](std::size_t size) {
       return Bytes::copy_from(std::string_view(data).substr(std::exchange(offset, offset + size), size));
     });
   }
-  return {};
+  return std::nullopt;
+}
+
+Result<DamagedTails> load_tails(const Directory& directory, SegmentUsage& usage, Catalog& catalog) {
+  FrameReader reader(directory);
+  DamagedTails damaged_tails;
+  for (auto& [volume, copy] : catalog.get_copies()) {
+    FHV_TRY_VALUE(return, damaged_index, load_tail_data(directory, reader, volume, copy));
+    if (!damaged_index) continue;
+    for (std::size_t index = *damaged_index; index < copy.state.tail.size(); ++index) {
+      damaged_tails[volume].push_back({copy.state.tail[index], {usage, copy.tail_data[index].get_range()}});
+    }
+    FHV_TRY(return, catalog.execute_record(TruncateRecord{volume, copy.state.applied + *damaged_index}, 0));
+  }
+  return damaged_tails;
 }
 
 }  // namespace
@@ -120,10 +134,8 @@ Result<RecoveryResult> recover_store(const Directory& directory, Database& datab
     result.damaged_ranges = std::move(damaged_ranges);
   }
   FHV_TRY(return, add_salvage_gaps(lost_addresses, catalog));
-  FrameReader reader(directory);
-  for (const auto& [volume, copy] : catalog.get_copies()) {
-    FHV_TRY(return, load_tail_data(directory, reader, catalog, volume));
-  }
+  FHV_TRY_VALUE(return, damaged_tails, load_tails(directory, usage, catalog));
+  result.damaged_tails = std::move(damaged_tails);
 
   const Result<SegmentFile> log = directory.create_segment(result.log_segment, {}, /*should_allocate=*/false);
   if (!log) return std::unexpected(log.error());
@@ -132,7 +144,7 @@ Result<RecoveryResult> recover_store(const Directory& directory, Database& datab
   result.bulk_segment = usage.find_unused_id(checkpoint->next_bulk_segment, std::numeric_limits<SegmentId>::max());
   if (directory.is_new()) return result;
   result.checkpoint_number = catalog.save(log_start, result.bulk_segment);
-  return make_result(commit_tables(database, index), result);
+  return make_result(commit_tables(database, index), std::move(result));
 }
 
 }  // namespace fhv::store

@@ -10,6 +10,13 @@ struct DamagedRange {
   ExtentRange range;
 };
 
+// A mutation that was cut from a tail, in the form of a log record.
+struct CutMutation {
+  Mutation mutation;
+  SegmentUsage::Pin data;
+};
+using DamagedTails = std::map<VolumeId, std::vector<CutMutation>>;
+
 // Where the streams continue. They never continue in an old segment, where intact frames may follow a torn one.
 struct RecoveryResult {
   std::uint64_t checkpoint_number = 0;
@@ -17,6 +24,7 @@ struct RecoveryResult {
   std::shared_ptr<File> log_file;
   SegmentId bulk_segment = 0;
   std::vector<DamagedRange> damaged_ranges;  // What the mutations with damaged extent data have written.
+  DamagedTails damaged_tails;
 };
 
 // Commits the buffered changes of `index`. Blocks.

@@ -158,6 +158,10 @@ class Store {
   virtual void apply(VolumeId volume, Sequence through) = 0;
   // Removes the tail's mutations above `last_kept`. Precondition: last_kept >= applied.
   virtual void truncate(VolumeId volume, Sequence last_kept) = 0;
+  // A start cuts a tail before the first mutation whose extent data is damaged, since that can be sent to no other
+  // copy. This applies the tail and those cut mutations up to `through`, if it reaches any of them, and forgets the
+  // rest. The damaged bytes then read as `corrupt`. An append, skip_to or drop forgets them too.
+  virtual void apply_damaged_tail(VolumeId /*volume*/, Sequence /*through*/) {}
   // Atomically adds the gap (applied, through] and sets applied. Precondition: the tail is empty, through > applied.
   virtual void skip_to(VolumeId volume, Sequence through) = 0;
   // Records the progress of a transfer.

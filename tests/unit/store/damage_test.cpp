@@ -181,6 +181,31 @@ TEST_F(DamageTest, TruncatesACheckpointedTailAtDamagedData) {
   EXPECT_TRUE(store_->get_copy(kVolume).tail[0].operations[0].data == intact);
 }
 
+TEST_F(DamageTest, AppliesTheIntactBytesOfADamagedTailOnRequest) {
+  const Bytes damaged = make_random_bytes(20'000), later = make_random_bytes(600 * kKiB);
+  store_->append(kVolume, {1, {make_put("first", damaged.slice(0, 10))}});
+  store_->append(kVolume, {2, {make_write(0, damaged), make_write(0, later.slice(0, 100))}});
+  sync_store();
+  store_->append(kVolume, {3, {make_write(kMiB, later)}});
+  store_->append(kVolume, {4, {make_delete("first")}});
+  sync_store();
+  reopen_after_flip(damaged.slice(10'000));
+  ASSERT_EQ(store_->get_copy(kVolume).get_last_sequence(), 1U);
+  wait_for_result(store_->take_checkpoint());  // It must not free the segments of the cut mutations.
+
+  store_->apply_damaged_tail(kVolume, 3);
+  store_->apply_damaged_tail(kVolume, 4);
+  sync_store();
+  open_store();
+  EXPECT_EQ(store_->get_copy(kVolume).applied, 3U);
+  EXPECT_TRUE(store_->get_copy(kVolume).tail.empty() && store_->get_copy(kVolume).gaps.empty());
+  EXPECT_TRUE(store_->get_value(kVolume, "first").value().has_value());
+  EXPECT_EQ(read_extent({0, 10'000, 1}).error().code, ErrorCode::corrupt);
+  EXPECT_TRUE(read_extent({0, 0, 100}).value() == later.slice(0, 100));
+  EXPECT_TRUE(read_extent({0, 100, 8000}).value() == damaged.slice(100, 8000));
+  EXPECT_TRUE(read_extent({0, kMiB, later.size()}).value() == later);
+}
+
 TEST_F(DamageTest, KeepsAnExtentCorruptThroughCollectionUntilItIsRepaired) {
   const Bytes data = make_random_bytes(20'000);
   commit({make_write(0, data)});
