@@ -10,7 +10,10 @@ constexpr Duration kLongPollDuration = 400ms;
 constexpr Duration kPollBackoff = 50ms;  // After a poll that failed or brought no progress.
 constexpr Duration kRecheckInterval = 100ms;
 constexpr Duration kSilenceReportInterval = 200ms;
-constexpr Duration kFleetSearchDelay = 3s;  // Longer than a failover, which the members resolve by themselves.
+// A direct poll that is unanswered for this long is repeated through the other members.
+constexpr Duration kRelayDelay = kLongPollDuration + 2 * kSilenceTimeout;
+constexpr Duration kDirectPollInterval = 2s;  // While a member relays.
+constexpr Duration kFleetSearchDelay = 3s;    // Longer than a failover, which the members resolve by themselves.
 
 }  // namespace
 
@@ -33,6 +36,10 @@ void OwnerTracker::observe_status(const VolumeStatus& status) {
 }
 
 void OwnerTracker::replace_configuration(Configuration configuration) {
+  if (configuration.owner != configuration_.owner) {
+    relay_name_.clear();
+    unanswered_since_.reset();
+  }
   configuration_ = std::move(configuration);
   next_owner_name_.clear();
   failed_nodes_.clear();
@@ -40,6 +47,16 @@ void OwnerTracker::replace_configuration(Configuration configuration) {
   stalled_since_.reset();
   handle_advance_();
   changed_.notify_all();
+}
+
+Future<Result<Bytes>> OwnerTracker::start_io(const IoRequest& request) {
+  constexpr CallOptions kIoCall{Channel::data, Duration::max()};
+  if (relay_name_.empty()) return transport_.start_request(configuration_.owner.name, request, kIoCall);
+  if (get_time() >= next_direct_poll_time_) {
+    next_direct_poll_time_ = get_time() + kDirectPollInterval;
+    start_poll(configuration_.owner.name, configuration_.generation);
+  }
+  return transport_.start_request(get_route_name(), RelayIoRequest{request}, kIoCall);
 }
 
 void OwnerTracker::start_polls() {
@@ -52,6 +69,11 @@ void OwnerTracker::start_polls() {
   const auto owner_poll = poll_start_times_.find({configuration_.owner.name, generation});
   if (owner_poll != poll_start_times_.end() && now - owner_poll->second > kLongPollDuration + kSilenceTimeout) {
     is_owner_suspected_ = true;
+  }
+  if (!unanswered_since_) unanswered_since_ = now;
+  if (now - *unanswered_since_ > kRelayDelay) {
+    start_relayed_poll(configuration_.mirror.name);
+    start_relayed_poll(configuration_.witness.name);
   }
   start_poll(configuration_.owner.name, generation);
   if (!next_owner_name_.empty() && next_owner_name_ != configuration_.owner.name) {
@@ -81,6 +103,15 @@ void OwnerTracker::start_poll(const std::string& node_name, Generation generatio
   if (is_new) scope_.spawn(run_poll(entry->first));
 }
 
+LocateRequest OwnerTracker::make_poll_request(Generation generation) {
+  share_position();
+  return {.name = configuration_.properties.name,
+          .volume = configuration_.volume,
+          .generation = generation,
+          .wait_ms = kLongPollDuration / 1ms,
+          .observed = observed_position_};
+}
+
 Task<> OwnerTracker::run_poll(PollKey key) {
   const auto& [node_name, generation] = key;
   const Generation initial_generation = configuration_.generation;
@@ -88,19 +119,17 @@ Task<> OwnerTracker::run_poll(PollKey key) {
   const bool awaits_handoff = !next_owner_name_.empty() && !is_owner_suspected_ &&
                               (node_name == next_owner_name_ || node_name == configuration_.owner.name);
   const CallOptions options{.channel = awaits_handoff ? Channel::data : Channel::control};
-  share_position();
-  const LocateRequest request{.name = configuration_.properties.name,
-                              .volume = configuration_.volume,
-                              .generation = generation,
-                              .wait_ms = kLongPollDuration / 1ms,
-                              .observed = observed_position_};
-  const Result<VolumeStatus> status = co_await transport_.call(node_name, request, options);
+  const Result<VolumeStatus> status = co_await transport_.call(node_name, make_poll_request(generation), options);
 
   const std::uint64_t initial_report_count = report_count_;
   if (status && status->configuration.volume == configuration_.volume &&
       locator_.admit_report(status->node, status->banned_nodes)) {
     observe_status(*status);
     failed_nodes_.erase(node_name);
+    if (node_name == configuration_.owner.name) {
+      unanswered_since_.reset();
+      relay_name_.clear();
+    }
     if (status->node.id == configuration_.owner.id && status->configuration.generation == configuration_.generation) {
       record_owner_answer(status->state);
     } else if (status->node.id == configuration_.owner.id && status->node.boot != configuration_.owner.boot) {
@@ -115,6 +144,35 @@ Task<> OwnerTracker::run_poll(PollKey key) {
   }
   poll_start_times_.erase(key);
   changed_.notify_all();
+}
+
+void OwnerTracker::start_relayed_poll(const std::string& relay_name) {
+  if (relayed_poll_start_times_.try_emplace(relay_name, get_time()).second) scope_.spawn(run_relayed_poll(relay_name));
+}
+
+Task<> OwnerTracker::run_relayed_poll(std::string relay_name) {
+  const Instant start_time = get_time();
+  const Result<VolumeStatus> status =
+      co_await transport_.call(relay_name, RelayLocateRequest{make_poll_request(configuration_.generation)});
+  if (status) observe_status(*status);
+  const bool is_owner_answer = status && locator_.admit_report(status->node, status->banned_nodes) &&
+                               status->node == configuration_.owner &&
+                               status->configuration.generation == configuration_.generation;
+  if (is_owner_answer && unanswered_since_) {
+    const auto current = relayed_poll_start_times_.find(relay_name_);
+    const bool is_relay_silent =
+        current != relayed_poll_start_times_.end() && get_time() - current->second > kRelayDelay;
+    if (relay_name_.empty() || is_relay_silent) {
+      relay_name_ = relay_name;
+      handle_advance_();
+    }
+    record_owner_answer(status->state);
+    changed_.notify_all();
+  } else if (relay_name_ == relay_name) {
+    relay_name_.clear();
+  }
+  co_await sleep_until(start_time + (is_owner_answer ? kPollBackoff : kLongPollDuration));
+  relayed_poll_start_times_.erase(relay_name);
 }
 
 void OwnerTracker::record_owner_answer(LocalState state) {

@@ -5,6 +5,7 @@
 
 #include "client/locator.h"
 #include "client/shared_positions.h"
+#include "protocol/client_messages.h"
 
 namespace fhv {
 
@@ -13,9 +14,11 @@ inline constexpr Duration kSilenceTimeout = 400ms;
 
 // Follows one volume's owner through moves and failovers. It sends nothing unless a caller asks it to poll, and it
 // keeps at most one long poll per node and generation, however many requests are waiting.
+//
+// While the owner answers the mirror or the witness but not this process, that member relays the requests.
 class OwnerTracker {
  public:
-  // `handle_advance` is called whenever the configuration has been replaced by a later one.
+  // `handle_advance` is called whenever the configuration has been replaced by a later one, or the route has changed.
   OwnerTracker(Transport& transport, Locator& locator, Configuration configuration, SharedPositions* shared_positions,
                std::function<void()> handle_advance)
       : transport_(transport),
@@ -26,6 +29,10 @@ class OwnerTracker {
         shared_position_(shared_positions != nullptr ? &shared_positions->get_entry(configuration_.volume) : nullptr) {}
 
   const Configuration& get_configuration() const { return configuration_; }
+  // The node to which start_io sends: the owner, or the member that relays.
+  const std::string& get_route_name() const { return relay_name_.empty() ? configuration_.owner.name : relay_name_; }
+  // The call has no timeout.
+  Future<Result<Bytes>> start_io(const IoRequest& request);
   // Counts the polls that the owner has answered as attached or detached. An increase is a reason to resend.
   std::uint64_t get_report_count() const { return report_count_; }
   // When the owner last answered a poll as attached.
@@ -66,6 +73,9 @@ class OwnerTracker {
   }
   void start_poll(const std::string& node_name, Generation generation);
   Task<> run_poll(PollKey key);
+  LocateRequest make_poll_request(Generation generation);
+  void start_relayed_poll(const std::string& relay_name);
+  Task<> run_relayed_poll(std::string relay_name);
   void record_owner_answer(LocalState state);
   Task<> report_silent_owner();
   Task<> search_fleet();
@@ -88,7 +98,13 @@ class OwnerTracker {
   bool is_owner_suspected_ = false;
   std::optional<Instant> stalled_since_;  // The first poll since the owner's last report.
 
+  // These describe the path to the current owner.
+  std::string relay_name_;
+  std::optional<Instant> unanswered_since_;  // The first direct poll since the owner last answered one.
+  Instant next_direct_poll_time_;
+
   std::map<PollKey, Instant> poll_start_times_;
+  std::map<std::string, Instant> relayed_poll_start_times_;
   Instant next_silence_report_time_;
   Instant next_search_time_;
   Signal changed_;

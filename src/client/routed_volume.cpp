@@ -147,10 +147,10 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
     co_return make_error(ErrorCode::wrong_node, "owner {} of volume '{}' is retired", configuration.owner.name,
                          configuration.properties.name);
   }
-  Attempt attempt{.reply = transport_.start_call(configuration.owner.name, std::to_underlying(IoRequest::kMethod),
-                                                 encode_chain(request), {Channel::data, Duration::max()}),
+  Attempt attempt{.reply = tracker_.start_io(request),
                   .owner_id = configuration.owner.id,
-                  .owner_boot = configuration.owner.boot};
+                  .owner_boot = configuration.owner.boot,
+                  .route_name = tracker_.get_route_name()};
   attempts_.push_back(attempt);
 
   // There is no deadline while the owner answers polls as attached, since it is then slow rather than dead (F30).
@@ -226,16 +226,16 @@ Task<Status> RoutedVolume::wait_until_attached(Duration timeout) {
                        get_configuration().properties.name, timeout / 1ms);
 }
 
-// A frozen owner never answers, so its late requests end as soon as a successor is known. After a handoff the old owner
-// answers every request itself, which keeps a refusal from turning into an unknown outcome.
+// A frozen owner never answers, so its late requests end as soon as a successor or a relay is known. After a handoff
+// the old owner answers every request itself, which keeps a refusal from turning into an unknown outcome.
 void RoutedVolume::abandon_superseded_attempts() {
   const Configuration& configuration = get_configuration();
   for (const Attempt& attempt : attempts_) {
     const bool is_same_owner =
         attempt.owner_id == configuration.owner.id && attempt.owner_boot == configuration.owner.boot;
-    if (is_same_owner || !attempt.is_late) continue;
+    if (!attempt.is_late || (is_same_owner && attempt.route_name == tracker_.get_route_name())) continue;
     attempt.reply.set_value(make_error(ErrorCode::unknown,
-                                       "generation {} of volume '{}' superseded the request's owner",
+                                       "generation {} of volume '{}' has another owner or route than the request",
                                        configuration.generation, configuration.properties.name));
   }
 }

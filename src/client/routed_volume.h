@@ -24,6 +24,7 @@ class RoutedVolume final : public VolumeClient {
     Future<Result<Bytes>> reply;
     NodeId owner_id;
     BootId owner_boot;
+    std::string route_name;
     bool is_late = false;  // Unanswered for kSilenceTimeout.
   };
   class MutationGuard;

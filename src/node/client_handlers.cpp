@@ -127,6 +127,33 @@ Task<Result<OpenLeaseReply>> handle_lease_check(OpenLeases& leases, CheckOpenLea
   co_return OpenLeaseReply{co_await leases.wait_for_user(request.volume)};
 }
 
+// The owner sees this node's credential, so the caller's is checked here.
+template <typename Request>
+Task<Result<typename Request::Reply>> relay_request(HandlerContext& context, VolumeId id, Request request,
+                                                    CallOptions options, const Identity& identity) {
+  static Metric& relay_count =
+      get_metric(MetricType::counter, "fhv_relayed_requests_total", "Requests passed on to an owner for a client.");
+  const Volume* volume = context.volumes.find_volume(id);
+  if (volume == nullptr) {
+    co_return make_error(ErrorCode::unreachable, "node {} does not know the owner of volume {:016x}",
+                         context.node.self.name, id.value);
+  }
+  if (!identity.may_access(volume->get_name())) co_return deny_access(identity);
+  ++relay_count;
+  co_return co_await context.node.transport.call(volume->get_configuration().owner.name, request, options);
+}
+
+Task<Result<IoReply>> handle_relay_io(HandlerContext& context, RelayIoRequest relay, const Identity& identity) {
+  const VolumeId id = relay.request.target.volume;
+  return relay_request(context, id, std::move(relay.request), {Channel::data, Duration::max()}, identity);
+}
+
+Task<Result<VolumeStatus>> handle_relay_locate(HandlerContext& context, RelayLocateRequest relay,
+                                               const Identity& identity) {
+  const VolumeId id = relay.request.volume;
+  return relay_request(context, id, std::move(relay.request), {}, identity);
+}
+
 template <typename Request>
 void add_tenant_handler(Dispatcher& dispatcher, HandlerContext& context,
                         Task<Result<typename Request::Reply>> (*handler)(HandlerContext&, Request, const Identity&)) {
@@ -142,6 +169,8 @@ void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_tenant_handler(dispatcher, context, handle_io);
   add_tenant_handler(dispatcher, context, handle_locate);
   add_tenant_handler(dispatcher, context, handle_report);
+  add_tenant_handler(dispatcher, context, handle_relay_io);
+  add_tenant_handler(dispatcher, context, handle_relay_locate);
   const auto leases = std::make_shared<OpenLeases>();
   dispatcher.add_handler<RenewOpenLeaseRequest>(
       Identity::Role::tenant, [&context, leases](RenewOpenLeaseRequest request, const Identity& identity) {

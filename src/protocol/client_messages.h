@@ -76,6 +76,20 @@ struct LocateRequest {
   HistoryPosition observed;  // As in IoRequest. A witness stores it, as it does the owner's reports.
 };
 
+// For a client that cannot reach the owner. The receiver passes the request on to the owner in its own record of the
+// volume, and returns the answer.
+struct RelayIoRequest {
+  static constexpr Method kMethod = Method::relay_io;
+  using Reply = IoReply;
+  IoRequest request;
+};
+
+struct RelayLocateRequest {
+  static constexpr Method kMethod = Method::relay_locate;
+  using Reply = VolumeStatus;
+  LocateRequest request;  // With `volume`.
+};
+
 // Asks a copy to probe the other copy, and to fail over if that is silent. Replies at once. A wrong report is harmless.
 struct ReportSilentRequest {
   static constexpr Method kMethod = Method::report_silent;

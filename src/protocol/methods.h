@@ -41,6 +41,8 @@ enum class Method : std::uint16_t {
   release_copy,
   renew_open_lease,
   check_open_leases,
+  relay_io,
+  relay_locate,
 };
 
 // Names what a request is meant for. The receiver checks all three fields (F06).

@@ -31,12 +31,13 @@ constexpr auto list_checks() {
 }
 
 constexpr auto kChecks =
-    list_checks<IoRequest, LocateRequest, ReportSilentRequest, GetNodeRequest, SetIntentRequest, ScanRequest,
-                FindNamesRequest, ClaimRequest, ResolveClaimsRequest, SeedRequest, VerbRequest, VerifyRequest,
-                InformRequest, GetMetricsRequest, GetFileDigestsRequest, ProbeRequest, ExchangeRequest,
-                StartGenerationRequest, ReplicateRequest, ConfirmRequest, SubscribeRequest, ForwardRequest,
-                SplitChangesRequest, PullChangesRequest, DigestRequest, FetchFragmentRequest, HoldFlowsRequest,
-                ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest, ReleaseCopyRequest>();
+    list_checks<IoRequest, LocateRequest, RelayIoRequest, RelayLocateRequest, ReportSilentRequest, GetNodeRequest,
+                SetIntentRequest, ScanRequest, FindNamesRequest, ClaimRequest, ResolveClaimsRequest, SeedRequest,
+                VerbRequest, VerifyRequest, InformRequest, GetMetricsRequest, GetFileDigestsRequest, ProbeRequest,
+                ExchangeRequest, StartGenerationRequest, ReplicateRequest, ConfirmRequest, SubscribeRequest,
+                ForwardRequest, SplitChangesRequest, PullChangesRequest, DigestRequest, FetchFragmentRequest,
+                HoldFlowsRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest,
+                ReleaseCopyRequest>();
 
 }  // namespace
 }  // namespace fhv

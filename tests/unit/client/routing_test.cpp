@@ -185,12 +185,24 @@ TEST_F(RoutingTest, FindsTheVolumeAfterEveryCachedMemberIsGone) {
   EXPECT_LT(time_write("located") / 1ms, 1000);
 }
 
-TEST_F(RoutingTest, ReportsAnUnknownOutcomeWhenCutOffFromTheOwner) {
+TEST_F(RoutingTest, ReportsAnUnknownOutcomeWhenCutOffFromEveryMember) {
+  open_disk(0s);
+  for (const SimulatedHost& host : cluster_.hosts) cluster_.network.block_link("gateway", host.get_name());
+  const Status delayed = write_text("delayed");
+  ASSERT_FALSE(delayed);
+  EXPECT_EQ(delayed.error().code, ErrorCode::unknown);
+  for (const SimulatedHost& host : cluster_.hosts) cluster_.network.unblock_link("gateway", host.get_name());
+  time_write("current");
+  cluster_.simulator.run_for(5s);
+  EXPECT_EQ(read_text(7), "current");
+}
+
+TEST_F(RoutingTest, AttemptThatArrivesAfterItsRelayedRepetitionOverwritesNothing) {
   open_disk(0s);
   cluster_.network.block_link("gateway", "n0");
-  EXPECT_EQ(write_text("delayed").error().code, ErrorCode::unknown);
-  cluster_.network.unblock_link("gateway", "n0");
+  time_write("delayed");
   time_write("current");
+  cluster_.network.unblock_link("gateway", "n0");
   cluster_.simulator.run_for(5s);
   EXPECT_EQ(read_text(7), "current");
 }
