@@ -1,4 +1,4 @@
-# File trees: no cache at the mount, and permissions at the owner
+# File trees: no cache at the mount
 
 **Problem.** A change must be visible on every other mount once its system call returns, attributes and names included
 (P3). The kernel's FUSE client normally caches all three of data, attributes and names.
@@ -10,8 +10,8 @@
 | Leases or delegations with recall | Rejected without building it. A frozen mount cannot answer a recall, and after it wakes only a clock could stop it from serving its cache. R8 trusts no clock |
 | Page cache, revalidated by size and modification time | Rejected on reasoning. `utimes` can restore both (now a test), the kernel splits unaligned writes, and it computes the offset of an append from a cached size |
 | Cache directory entries and let the last request of a path walk validate them, with `ESTALE` forcing a new walk | Rejected on reasoning. Linux retries once, does not retry `fstat`, and checks no search permission on a cached entry |
-| Direct I/O, zero timeouts, `default_permissions` | Not built. The kernel then fetches attributes before each permission check, which doubles the round trips of a path |
-| Direct I/O, zero timeouts, permissions checked by the owner | **Chosen.** `strace -c` on the mount showed 2,001 sends for 1,000 `stat` calls of one name: a lookup and a getattr |
+| Direct I/O, zero timeouts, `default_permissions` | **Chosen** since 0.3.0; [file-permissions.md](file-permissions.md) has the cost |
+| Direct I/O, zero timeouts, permissions checked by the owner | Chosen until 0.2.0. `strace -c` on the mount showed 2,001 sends for 1,000 `stat` calls of one name: a lookup and a getattr |
 
 `--cache-timeout` remains as a switch. It is off by default because it gives up P3 for names and attributes.
 docs/performance.md has what it gains.
@@ -65,7 +65,7 @@ On an 8-vCPU VM, nine alternating runs of 0.3 s, as the median (quartiles) per s
 
 Of the 130 µs that remain, two exchanges with the kernel take 24 µs each, the confirmed read 74 µs, and reading `/proc` about 7.
 
-## What the choice cost
+## What checking permissions only at the owner cost
 
 Without `default_permissions` the kernel skips checks that never reach the server. Two would have been security holes:
 protected hard links, now enforced by the owner, and opening a FIFO or a socket, now refused at the lookup.
@@ -105,3 +105,5 @@ tree. These two requests are now repeated without a limit. A limit would only ma
 
 A refused `setxattr` reached its caller as `EOPNOTSUPP`, to which Linux converts that call's `EAGAIN`. The fault campaign
 found it. The mount now replies `EBUSY`.
+
+[file-page-cache.md](file-page-cache.md) covers the calls that use the page cache or the kernel's file size despite direct I/O.

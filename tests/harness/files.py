@@ -4,8 +4,10 @@ import contextlib
 import ctypes
 import hashlib
 import os
+import re
 import stat
 import threading
+import urllib.request
 import uuid
 
 RETRY_OPTIONS = ("--retry-timeout", "30s")
@@ -30,6 +32,12 @@ def move_owner(cluster, name):
 def send_verb(cluster, verb, name):
     volume = cluster.get_volume(name)
     cluster.run("verb", verb, name, "--node", volume["owner"], "--generation", volume["generation"])
+
+
+def read_mount_counter(metrics_address, name):
+    """Returns the value of fhv_mount_NAME_total."""
+    with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
+        return int(re.search(rf"^fhv_mount_{name}_total (\d+)", response.read().decode(), re.MULTILINE)[1])
 
 
 class Mover(threading.Thread):

@@ -13,12 +13,11 @@ import struct
 import subprocess
 import sys
 import time
-import urllib.request
 
 import pytest
 
 from harness import reserve_port, wait_until
-from harness.files import RETRY_OPTIONS, Mover, create_tree, move_owner, send_verb, switch_user
+from harness.files import RETRY_OPTIONS, Mover, create_tree, move_owner, read_mount_counter, send_verb, switch_user
 
 pytestmark = pytest.mark.root
 
@@ -88,8 +87,7 @@ def test_open_file_sees_overwrite_that_keeps_size_and_time(mounts):
 
 
 def count_reused_lookups(metrics_address):
-    with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
-        return int(re.search(rb"^fhv_mount_reused_lookups_total (\d+)", response.read(), re.MULTILINE)[1])
+    return read_mount_counter(metrics_address, "reused_lookups")
 
 
 def test_stat_reuses_its_own_lookup_and_sees_every_change(shared_cluster, tree):
@@ -292,11 +290,11 @@ def test_detached_tree_refuses_with_eagain(shared_cluster, tree):
         file.write(b"kept")
         send_verb(shared_cluster, "detach", tree)
         for operation in (lambda: os.pwrite(file.fileno(), b"lost", 0), lambda: os.pread(file.fileno(), 4, 0),
-                          path.stat, path.unlink):
+                          path.stat, path.unlink, lambda: os.setxattr(file.fileno(), "user.name", b"lost")):
             with expect_errno(errno.EAGAIN):
                 operation()
-        with expect_errno(errno.EBUSY):
-            os.setxattr(file.fileno(), "user.name", b"lost")
+        with expect_errno(errno.EBUSY):  # No permission check precedes this request.
+            os.setxattr(file.fileno(), "trusted.name", b"lost")
         send_verb(shared_cluster, "attach", tree)
         shared_cluster.wait_until_healthy(tree)
         assert os.pread(file.fileno(), 10, 0) == b"kept"

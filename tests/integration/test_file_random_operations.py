@@ -22,10 +22,6 @@ NAMES = [b"a", b"b", b"c", b"\xff\n"]
 MODES = [0o777, 0o777, 0o755, 0o700, 0o660, 0o604, 0o444, 0o1777, 0o2777, 0o6775]
 OFFSETS = [0, 0, 1, 100, 4095, 4096, 4097, 9000, 300_000]
 HAS_PROTECTED_HARDLINKS = Path("/proc/sys/fs/protected_hardlinks").read_text().strip() == "1"
-# POSIX leaves open which error a call reports if several apply. Linux checks these before it asks a FUSE server, which
-# checks permissions, and after the permissions on a local file system.
-ERRORS_BEFORE_PERMISSIONS = {"unlink": {"EISDIR"}, "rmdir": {"ENOTDIR"}, "link": {"EPERM"},
-                             "rename": {"EISDIR", "ENOTDIR", "ENOENT", "ENAMETOOLONG", "ELOOP"}}
 
 
 def call_libc(function, *arguments):
@@ -187,8 +183,6 @@ def compare_operations(cluster, seed, operation_count):
                 paths = list_paths(reference.roots[0])
             expected = reference.run_operation(operation, operation_seed, user, paths)
             actual = tree.run_operation(operation, operation_seed, user, paths)
-            if expected in ("EACCES", "EPERM") and actual in ERRORS_BEFORE_PERMISSIONS.get(operation, ()):
-                continue
             assert actual == expected, f"seed {seed}, step {index}: {operation} with seed {operation_seed} as {user}"
             if isinstance(expected, str):
                 errors.add(expected)

@@ -22,21 +22,39 @@ TimeChange convert_time_change(const timespec& time, bool uses_current_time) {
   return {uses_current_time, std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * (1s / 1ns) + time.tv_nsec};
 }
 
+// True if the thread's previous request returned the attributes of `inode` in the same system call.
+bool has_current_attributes(const FuseRequest& request, InodeNumber inode) {
+  if (request.mount.options.cache_timeout > 0s || !request.follows_reply_for(inode)) return false;
+  // After a create, the kernel always checks the new file's permissions.
+  const ThreadReply::Type type = request.previous_reply->type;
+  return type == ThreadReply::Type::create ||
+         (type == ThreadReply::Type::lookup && request.mount.kernel_inodes.is_reached_only_by_lookup(inode));
+}
+
 Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info) {
-  static Metric& reuse_count = get_metric(MetricType::counter, "fhv_mount_reused_lookups_total",
-                                          "Stat calls that were answered with the attributes of their own lookup.");
-  const auto& removed_files = request.mount.removed_special_files;
-  if (const auto removed = removed_files.find(inode); removed != removed_files.end()) {
+  static Metric& reuse_count =
+      get_metric(MetricType::counter, "fhv_mount_reused_lookups_total",
+                 "Stats and opens that were answered with the attributes of their own lookup.");
+  MountState& mount = request.mount;
+  if (const auto removed = mount.removed_special_files.find(inode); removed != mount.removed_special_files.end()) {
     co_return reply_attributes(request, removed->second);
   }
-  if (const std::optional<Attributes>& lookup = request.previous_lookup;
-      lookup && lookup->inode == inode && request.mount.kernel_inodes.is_reached_only_by_stat(inode)) {
-    ++reuse_count;
-    co_return reply_attributes(request, *lookup);
+  const std::uint64_t epoch = mount.session.get_lookup_epoch();
+  GetAttributes::Reply current;
+  if (has_current_attributes(request, inode)) {
+    if (request.previous_reply->type == ThreadReply::Type::lookup) ++reuse_count;
+    current.attributes = request.previous_reply->attributes;
+  } else {
+    const GetAttributes command{inode, false, mount.lookup_predictor.predict_names(request.get_thread(), inode)};
+    auto reply = co_await mount.session.execute({}, command);
+    if (!reply) co_return request.reply_status(reply);
+    current = std::move(*reply);
   }
-  const auto reply = co_await request.mount.session.execute({}, GetAttributes{inode});
-  if (!reply) co_return request.reply_status(reply);
-  reply_attributes(request, reply->attributes);
+  if (current.attributes.link_count > 0) {
+    mount.session.record_reply(request.get_thread(), epoch,
+                               {ThreadReply::Type::getattr, current.attributes, std::move(current.entries)});
+  }
+  reply_attributes(request, current.attributes);
 }
 
 Task<FileResult<Attributes>> apply_attribute_changes(MountState& mount, Caller caller, SetAttributes command) {
@@ -65,13 +83,8 @@ Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status
   const DataAccess access = file.fh != 0 ? DataAccess::opened : DataAccess::by_mode;
   const auto reply = co_await apply_attribute_changes(request.mount, request.get_caller(), {inode, changes, access});
   if (!reply) co_return request.reply_status(reply);
+  if (changes.size) request.mount.page_snapshots.record_zeroing(inode, *changes.size, kMaxFileSize + 1);
   reply_attributes(request, *reply);
-}
-
-Task<> check_access(FuseRequest request, InodeNumber inode, int mask) {
-  const auto reply = co_await request.mount.session.execute(request.get_caller(), GetAttributes{inode});
-  if (!reply) co_return request.reply_status(reply);
-  request.reply_status((mask & ~reply->granted_access) == 0 ? 0 : EACCES);
 }
 
 Task<> get_usage(FuseRequest request, InodeNumber) {
@@ -139,7 +152,6 @@ Task<> remove_xattr(FuseRequest request, InodeNumber inode, std::string name) {
 void add_attribute_handlers(fuse_lowlevel_ops& operations) {
   operations.getattr = start_handler<get_attributes>;
   operations.setattr = start_handler<set_attributes>;
-  operations.access = start_handler<check_access>;
   operations.statfs = start_handler<get_usage>;
   operations.getxattr = start_handler<get_xattr>;
   operations.listxattr = start_handler<list_xattrs>;

@@ -3,40 +3,50 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "base/metrics.h"
 #include "gateway/fuse/request.h"
-#include "volume/file/permissions.h"
 
 namespace fhv::file {
 namespace {
 
-void reply_entry(FuseRequest& request, const FileResult<EntryReply>& reply, bool is_lookup = false) {
-  if (!reply) return request.reply_status(reply);
-  const fuse_entry_param entry = issue_entry(request, reply->attributes, is_lookup);
+void reply_entry(FuseRequest& request, const Attributes& attributes, bool is_lookup = false) {
+  const fuse_entry_param entry = issue_entry(request, attributes, is_lookup);
   fuse_reply_entry(request.release(), &entry);
 }
 
-// The kernel opens a FIFO or a socket without a request, and without default_permissions it checks nothing. The lookup
-// is then the only point at which to refuse. The directory's owner could replace the file anyway.
-bool may_reach_file(const MountState& mount, const Caller& caller, const EntryReply& entry) {
-  const Attributes& file = entry.attributes;
-  if (mount.options.cache_timeout > 0s || (!S_ISFIFO(file.mode) && !S_ISSOCK(file.mode))) return true;
-  return caller.uid == file.uid || caller.uid == entry.directory.uid ||
-         has_access(caller, file, S_ISFIFO(file.mode) ? R_OK | W_OK : W_OK);
+// Without a cache, the kernel checks the search permission with a getattr just before each lookup, so that the entries
+// which it fetched are from this system call. With a cache, no names are predicted.
+Task<FileResult<Attributes>> fetch_entry(const FuseRequest& request, EntryName entry) {
+  static Metric& hit_count = get_metric(MetricType::counter, "fhv_mount_predicted_lookups_total",
+                                        "Lookups that were answered in the round trip of their permission check.");
+  if (request.follows_reply_for(entry.directory)) {
+    const std::vector<PrefetchedEntry>& entries = request.previous_reply->entries;
+    if (const auto found = std::ranges::find(entries, entry.name, &PrefetchedEntry::name); found != entries.end()) {
+      ++hit_count;
+      co_return found->attributes ? FileResult<Attributes>(*found->attributes) : std::unexpected(ENOENT);
+    }
+  }
+  // As root, because Linux 6.1 drops an entry whose lookup is denied, with its submounts, for all users.
+  const auto reply = co_await request.mount.session.execute({}, Lookup{std::move(entry)});
+  co_return reply ? FileResult<Attributes>(reply->attributes) : std::unexpected(reply.error());
 }
 
 Task<> look_up_entry(FuseRequest request, InodeNumber directory, std::string name) {
-  MountSession& session = request.mount.session;
-  const std::uint64_t epoch = session.get_lookup_epoch();
-  const Caller caller = request.get_caller();
-  auto reply = co_await session.execute(caller, Lookup{{directory, std::move(name)}});
-  if (reply && !may_reach_file(request.mount, caller, *reply)) reply = std::unexpected(EACCES);
-  if (reply) session.record_lookup(fuse_req_ctx(request.get())->pid, epoch, reply->attributes);
-  reply_entry(request, reply, /*is_lookup=*/true);
+  MountState& mount = request.mount;
+  const std::uint64_t epoch = mount.session.get_lookup_epoch();
+  const EntryName entry{directory, std::move(name)};
+  if (mount.options.cache_timeout == 0s) mount.lookup_predictor.record_lookup(request.get_thread(), entry);
+  const FileResult<Attributes> file = co_await fetch_entry(request, entry);
+  if (!file) co_return request.reply_status(file);
+  mount.session.record_reply(request.get_thread(), epoch, {ThreadReply::Type::lookup, *file});
+  reply_entry(request, *file, /*is_lookup=*/true);
 }
 
 template <typename Request>
 Task<> add_entry(FuseRequest request, Request command) {
-  reply_entry(request, co_await request.mount.session.execute(request.get_caller(), std::move(command)));
+  const auto reply = co_await request.mount.session.execute(request.get_caller(), std::move(command));
+  if (!reply) co_return request.reply_status(reply);
+  reply_entry(request, reply->attributes);
 }
 
 Task<> create_node(FuseRequest request, InodeNumber directory, std::string name, mode_t mode, dev_t device) {
@@ -120,6 +130,8 @@ Task<> read_directory(FuseRequest request, InodeNumber inode, std::size_t capaci
         {}, ListDirectory{.inode = inode, .after_cookie = cookie, .is_opened = true});
     if (!reply) co_return request.reply_status(reply.error() == ESTALE ? ENOENT : reply.error());
     page = std::move(*reply);
+    if (request.mount.options.cache_timeout == 0s)
+      request.mount.lookup_predictor.record_listing(request.get_thread(), page);
   }
 
   const Bytes output = Bytes::allocate(capacity);

@@ -1,6 +1,4 @@
-// Files are opened for direct I/O, so each read and write system call reaches the owner. A write is durable when it
-// returns, so the fsync handler only replies. Without one the kernel stops sending fsync, and msync then succeeds for
-// dirty pages that were lost with this process.
+// Opening, closing and locking files.
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -14,10 +12,6 @@ namespace {
 constexpr int kExecuteFlag = 040;  // The kernel's __FMODE_EXEC, which marks an open by execve.
 constexpr Duration kMinLockPollInterval = 500us;
 constexpr Duration kMaxLockPollInterval = 50ms;
-constexpr Duration kMinPageRetryDelay = 2ms;
-constexpr Duration kMaxPageRetryDelay = 200ms;
-// A smaller write is copied, so that it does not keep a whole message buffer allocated.
-constexpr std::size_t kMinSharedWriteSize = kMaxFuseWriteSize / 4;
 
 std::uint32_t get_access_mask(int flags) {
   if ((flags & kExecuteFlag) != 0) return X_OK;
@@ -26,8 +20,9 @@ std::uint32_t get_access_mask(int flags) {
 }
 
 // The caller must reply with `file` before it suspends.
-void assign_handle(MountState& mount, fuse_file_info& file) {
+void assign_handle(MountState& mount, InodeNumber inode, fuse_file_info& file) {
   file.fh = ++mount.last_handle;
+  if ((file.flags & O_ACCMODE) == O_RDWR) mount.page_snapshots.add_handle(inode, file.fh);
   file.direct_io = 1;
   mount.is_next_reply_an_open = true;
 }
@@ -44,9 +39,11 @@ Task<> open_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
   MountSession& session = request.mount.session;
   if (!session.can_open_file()) co_return request.reply_status(ENFILE);
   session.add_open_file(inode);
+  request.mount.kernel_inodes.add_reference(inode);
   if (const auto prepared = co_await prepare_open(request, inode, file.flags); prepared) {
-    assign_handle(request.mount, file);
+    assign_handle(request.mount, inode, file);
     if (fuse_reply_open(request.release(), &file) == 0) co_return;
+    request.mount.page_snapshots.remove_handle(inode, file.fh);
   } else {
     request.reply_status(prepared);
   }
@@ -65,8 +62,11 @@ Task<> create_file(FuseRequest request, InodeNumber directory, std::string name,
   if (!reply) co_return request.reply_status(reply.error() == EEXIST && !is_exclusive ? ESTALE : reply.error());
 
   const fuse_entry_param entry = issue_entry(request, reply->attributes);
-  assign_handle(request.mount, file);
-  if (fuse_reply_create(request.release(), &entry, &file) == 0) session.add_open_file(entry.ino);
+  assign_handle(request.mount, entry.ino, file);
+  session.record_reply(request.get_thread(), session.get_lookup_epoch(),
+                       {ThreadReply::Type::create, reply->attributes});
+  if (fuse_reply_create(request.release(), &entry, &file) == 0) co_return session.add_open_file(entry.ino);
+  request.mount.page_snapshots.remove_handle(entry.ino, file.fh);
 }
 
 Task<> flush_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
@@ -77,65 +77,9 @@ Task<> flush_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
 Task<> release_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
   co_await request.mount.locks.release_handle(inode, file.fh);
   request.mount.session.remove_open_file(inode);
+  request.mount.page_snapshots.remove_handle(inode, file.fh);
   request.mount.kernel_inodes.schedule_pruning(inode);
   request.reply_status(0);
-}
-
-// No program can repeat a request of the page cache: the kernel discards a dirty page whose write failed, and sends
-// SIGBUS after a failed read. Such a request is idempotent, and is repeated until the tree answers.
-template <typename Request>
-Task<FileResult<typename Request::Reply>> execute_io(MountSession& session, bool is_for_page_cache, Caller caller,
-                                                     Request command, Bytes data = {}) {
-  for (Duration delay = kMinPageRetryDelay;; delay = std::min(2 * delay, kMaxPageRetryDelay)) {
-    auto reply = co_await session.execute(caller, command, data);
-    if (reply || !is_for_page_cache || (reply.error() != kRefused && reply.error() != kOutcomeUnknown)) co_return reply;
-    co_await sleep_for(draw_jitter(delay));
-  }
-}
-
-Task<> read_file(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset,
-                 fuse_file_info file) {
-  // Only the read of a system call names its lock owner.
-  const auto reply = co_await execute_io(request.mount.session, /*is_for_page_cache=*/file.lock_owner == 0, {},
-                                         Read{inode, offset, length, DataAccess::opened});
-  if (!reply) co_return request.reply_status(reply);
-  fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
-}
-
-Task<> send_write(FuseRequest request, Write command, Bytes data, bool is_writeback) {
-  const fuse_ctx& context = *fuse_req_ctx(request.get());
-  const auto reply =
-      co_await execute_io(request.mount.session, is_writeback, {context.uid, context.gid}, command, data);
-  if (!reply) co_return request.reply_status(reply);
-  request.mount.last_changed_file = *reply;
-  fuse_reply_write(request.release(), data.size());
-}
-
-void write_file(fuse_req_t raw_request, InodeNumber inode, const char* data, std::size_t size, off_t offset,
-                fuse_file_info* file) {
-  FuseRequest request(raw_request);
-  MountState& mount = request.mount;
-  Write command{inode, offset, DataAccess::opened};
-  // The kernel derives the offset of an append from a size that another mount may have changed.
-  if ((file->flags & O_APPEND) != 0 && file->writepage == 0) command.offset.reset();
-  mount.is_message_shared = size >= kMinSharedWriteSize;
-  Bytes payload =
-      mount.is_message_shared ? mount.message.slice(data - mount.message.data(), size) : Bytes::copy_from({data, size});
-  mount.handlers.spawn(send_write(std::move(request), command, std::move(payload), file->writepage != 0));
-}
-
-Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uint64_t offset, std::uint64_t length,
-                      fuse_file_info) {
-  constexpr int kPunchingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
-  if ((mode & ~(kPunchingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return request.reply_status(EOPNOTSUPP);
-  const Allocate command{inode, offset, length, (mode & kPunchingModes) != 0, (mode & FALLOC_FL_KEEP_SIZE) == 0};
-  request.reply_status(co_await request.mount.session.execute(request.get_caller(), command));
-}
-
-Task<> seek_file(FuseRequest request, InodeNumber inode, std::uint64_t offset, int whence, fuse_file_info) {
-  const auto found = co_await request.mount.session.execute({}, Seek{inode, offset, whence == SEEK_HOLE});
-  if (!found) co_return request.reply_status(found);
-  fuse_reply_lseek(request.release(), static_cast<off_t>(*found));
 }
 
 Lock convert_lock(const struct flock& range) {
@@ -193,11 +137,6 @@ void add_file_handlers(fuse_lowlevel_ops& operations) {
   operations.create = start_handler<create_file>;
   operations.flush = start_handler<flush_file>;
   operations.release = start_handler<release_file>;
-  operations.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info*) { fuse_reply_err(request, 0); };
-  operations.read = start_handler<read_file>;
-  operations.write = write_file;
-  operations.fallocate = start_handler<allocate_range>;
-  operations.lseek = start_handler<seek_file>;
   operations.getlk = start_handler<get_lock>;
   operations.setlk = start_handler<set_lock>;
   operations.flock = start_handler<set_flock>;

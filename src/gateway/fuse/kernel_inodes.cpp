@@ -32,12 +32,16 @@ bool send_prune_notification(int descriptor, std::vector<InodeNumber>& inodes) {
 
 }  // namespace
 
-std::uint64_t KernelInodes::add_lookup(InodeNumber inode, bool is_for_stat) {
+std::uint64_t KernelInodes::add_lookup(InodeNumber inode, bool is_transient) {
   Entry& entry = entries_[inode];
   if (entry.lookup_count++ == 0) entry.generation = ++last_generation_;
-  entry.may_be_referenced |= !is_for_stat;
+  entry.may_be_referenced |= !is_transient;
   schedule_pruning(inode);
   return entry.generation;
+}
+
+void KernelInodes::add_reference(InodeNumber inode) {
+  if (const auto entry = entries_.find(inode); entry != entries_.end()) entry->second.may_be_referenced = true;
 }
 
 void KernelInodes::remove_lookups(InodeNumber inode, std::uint64_t lookup_count) {
@@ -52,7 +56,7 @@ bool KernelInodes::may_be_referenced(InodeNumber inode) const {
   return entry != entries_.end() && entry->second.may_be_referenced;
 }
 
-bool KernelInodes::is_reached_only_by_stat(InodeNumber inode) const {
+bool KernelInodes::is_reached_only_by_lookup(InodeNumber inode) const {
   const auto entry = entries_.find(inode);
   return entry != entries_.end() && !entry->second.may_be_referenced;
 }

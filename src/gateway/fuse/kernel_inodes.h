@@ -8,22 +8,24 @@
 
 namespace fhv::file {
 
-// Tracks the inodes that the kernel holds for files other than directories, to halve the round trips of a stat.
+// Tracks the inodes that the kernel holds for files other than directories, to save a round trip of a stat or an open.
 //
-// A stat sends a lookup and then a getattr. So do an O_PATH open and a later fstat, whose answer must be newer than the
+// Each sends a lookup and then a getattr. So do an O_PATH open and a later fstat, whose answer must be newer than the
 // lookup. But a system call reaches a file without a lookup only through a reference that an earlier call has left,
-// such as a descriptor or a bind mount, and a stat leaves none. So while the kernel has received an inode only in stat
-// calls, each getattr of it follows a lookup in the same call, whose attributes are recent enough. See
-// journal/file-coherence.md.
+// such as a descriptor or a bind mount. A stat leaves none, and an open leaves none before it has asked the mount. So
+// while the kernel has received an inode only in such transient lookups, each getattr of it follows a lookup in the
+// same call, whose attributes are recent enough. See journal/file-coherence.md.
 class KernelInodes {
  public:
   // Call it before each reply that gives `inode` to the kernel, and returns the generation for that reply. An inode
   // that the kernel has dropped returns with a new generation, so that open_by_handle_at cannot reach it.
-  std::uint64_t add_lookup(InodeNumber inode, bool is_for_stat);
+  std::uint64_t add_lookup(InodeNumber inode, bool is_transient);
+  // Call it before the reply to an open.
+  void add_reference(InodeNumber inode);
   void remove_lookups(InodeNumber inode, std::uint64_t lookup_count);
   // True if a reference to `inode` may exist. It stays true until the kernel drops the inode.
   bool may_be_referenced(InodeNumber inode) const;
-  bool is_reached_only_by_stat(InodeNumber inode) const;
+  bool is_reached_only_by_lookup(InodeNumber inode) const;
 
   // Lets run_pruning ask the kernel to drop `inode`, which it does only if the inode has no reference.
   void schedule_pruning(InodeNumber inode);

@@ -83,14 +83,14 @@ class KernelMount final : public FuseMount {
   Status mount_in_kernel() {
     fuse_lowlevel_ops operations{.init = configure_connection};
     add_attribute_handlers(operations);
+    add_data_handlers(operations);
     add_directory_handlers(operations);
     add_file_handlers(operations);
-    // The owner checks permissions. With default_permissions the kernel would fetch attributes for every check, but it
-    // is needed once names are cached, because then no lookup checks the search permission.
+    // Without default_permissions the kernel skips the checks that send no request, such as those of "..", of a FIFO's
+    // open and of inotify.
     std::string program = "fhv";
-    std::string options =
-        fmt::format("-osubtype=fhv,noatime,fsname={}{}{}", get_volume_name(), ::geteuid() == 0 ? ",allow_other" : "",
-                    state_.options.cache_timeout > 0s ? ",default_permissions" : "");
+    std::string options = fmt::format("-osubtype=fhv,noatime,default_permissions,fsname={}{}", get_volume_name(),
+                                      ::geteuid() == 0 ? ",allow_other" : "");
     std::array<char*, 2> words{program.data(), options.data()};
     fuse_args arguments{static_cast<int>(words.size()), words.data(), 0};
     session_ = fuse_session_new(&arguments, &operations, sizeof operations, &state_);
@@ -102,6 +102,7 @@ class KernelMount final : public FuseMount {
                         path);
     }
     const int descriptor = fuse_session_fd(session_);
+    state_.call_inspector.set_device(descriptor);
     const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
     if (fuse_session_custom_io(session_, &custom_io, descriptor) != 0 ||
         ::fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {

@@ -17,7 +17,7 @@ timespec convert_time(Timestamp time) {
 
 FuseRequest::FuseRequest(fuse_req_t request)
     : mount(*static_cast<MountState*>(fuse_req_userdata(request))),
-      previous_lookup(mount.session.take_lookup(fuse_req_ctx(request)->pid)),
+      previous_reply(mount.session.take_reply(fuse_req_ctx(request)->pid)),
       request_(request) {}
 
 Caller FuseRequest::get_caller() const {
@@ -54,9 +54,11 @@ fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attri
   MountState& mount = request.mount;
   std::uint64_t generation = 0;
   if (mount.options.cache_timeout == 0s && !S_ISDIR(attributes.mode)) {
-    const bool is_for_stat = is_lookup && !mount.kernel_inodes.may_be_referenced(attributes.inode) &&
-                             mount.call_inspector.is_in_stat(fuse_req_ctx(request.get())->pid);
-    generation = mount.kernel_inodes.add_lookup(attributes.inode, is_for_stat);
+    const SystemCall call = is_lookup && !mount.kernel_inodes.may_be_referenced(attributes.inode)
+                                ? mount.call_inspector.read_call(request.get_thread())
+                                : SystemCall{};
+    const bool is_transient = call.is_stat() || (call.is_checked_open() && S_ISREG(attributes.mode));
+    generation = mount.kernel_inodes.add_lookup(attributes.inode, is_transient);
   }
   return {.ino = attributes.inode,
           .generation = generation,
@@ -67,15 +69,14 @@ fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attri
 
 Task<FileResult<void>> check_open(const FuseRequest& request, InodeNumber inode, std::uint32_t mask) {
   const Caller caller = request.get_caller();
-  std::optional<Attributes> attributes = request.previous_lookup;
-  // With a cache_timeout, the lookup can belong to an earlier system call, so only current attributes deny access.
-  if (!attributes || attributes->inode != inode || !has_access(caller, *attributes, mask)) {
-    co_await request.mount.session.wait_for_removals();
-    const auto reply = co_await request.mount.session.execute(caller, GetAttributes{inode, true});
-    if (!reply) co_return std::unexpected(reply.error());
-    attributes = reply->attributes;
+  // With a cache_timeout, the reply can belong to an earlier system call, so only current attributes deny access.
+  if (request.follows_reply_for(inode) && has_access(caller, request.previous_reply->attributes, mask)) {
+    co_return FileResult<void>{};
   }
-  co_return has_access(caller, *attributes, mask) ? FileResult<void>{} : std::unexpected(EACCES);
+  co_await request.mount.session.wait_for_removals();
+  const auto reply = co_await request.mount.session.execute(caller, GetAttributes{inode, true});
+  if (!reply) co_return std::unexpected(reply.error());
+  co_return has_access(caller, reply->attributes, mask) ? FileResult<void>{} : std::unexpected(EACCES);
 }
 
 }  // namespace fhv::file

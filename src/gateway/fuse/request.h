@@ -7,7 +7,9 @@
 #include "gateway/fuse/call_inspector.h"
 #include "gateway/fuse/kernel_inodes.h"
 #include "gateway/fuse/lock_table.h"
+#include "gateway/fuse/lookup_predictor.h"
 #include "gateway/fuse/mount.h"
+#include "gateway/fuse/page_snapshots.h"
 
 namespace fhv::file {
 
@@ -24,6 +26,8 @@ struct MountState {
   LockTable locks{session};
   CallInspector call_inspector;
   KernelInodes kernel_inodes;  // Empty with a cache timeout, since the kernel then skips lookups.
+  LookupPredictor lookup_predictor;
+  PageSnapshots page_snapshots;
   std::uint64_t last_handle = 0;
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.
   // FIFOs, directories and the like that this mount has removed, and that the kernel may still have open.
@@ -41,7 +45,7 @@ class FuseRequest {
  public:
   explicit FuseRequest(fuse_req_t request);
   FuseRequest(FuseRequest&& other) noexcept
-      : mount(other.mount), previous_lookup(other.previous_lookup), request_(other.release()) {}
+      : mount(other.mount), previous_reply(std::move(other.previous_reply)), request_(other.release()) {}
   ~FuseRequest() {
     if (request_ != nullptr) reply_status(EIO);
   }
@@ -49,6 +53,11 @@ class FuseRequest {
   fuse_req_t get() const { return request_; }
   // For a fuse_reply function.
   fuse_req_t release() { return std::exchange(request_, nullptr); }
+  pid_t get_thread() const { return fuse_req_ctx(request_)->pid; }
+  // True if the thread's previous request returned the attributes of `inode`.
+  bool follows_reply_for(InodeNumber inode) const {
+    return previous_reply && previous_reply->attributes.inode == inode;
+  }
   // Reads the supplementary groups from /proc, unless the caller is root.
   Caller get_caller() const;
 
@@ -62,7 +71,7 @@ class FuseRequest {
   }
 
   MountState& mount;
-  const std::optional<Attributes> previous_lookup;  // See MountSession::take_lookup.
+  std::optional<ThreadReply> previous_reply;
 
  private:
   fuse_req_t request_;
@@ -96,10 +105,12 @@ inline double get_cache_seconds(const MountState& mount) {
   return std::chrono::duration<double>(mount.options.cache_timeout).count();
 }
 
-// Checks the access mask `mask` for an open of `inode`, without a round trip if the same system call looked it up.
+// Checks that `inode` exists and grants the access mask `mask`, without a round trip if the same system call read its
+// attributes. The kernel's own check can use an old mode, since it ignores attributes that arrive during a write.
 Task<FileResult<void>> check_open(const FuseRequest& request, InodeNumber inode, std::uint32_t mask);
 
 void add_attribute_handlers(fuse_lowlevel_ops& operations);
+void add_data_handlers(fuse_lowlevel_ops& operations);
 void add_directory_handlers(fuse_lowlevel_ops& operations);
 void add_file_handlers(fuse_lowlevel_ops& operations);
 

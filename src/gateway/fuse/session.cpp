@@ -115,17 +115,17 @@ Task<> MountSession::wait_for_removals() {
 
 void MountSession::invalidate_lookups() {
   ++lookup_epoch_;
-  lookups_.clear();
+  replies_.clear();
 }
 
-void MountSession::record_lookup(pid_t thread, std::uint64_t start_epoch, const Attributes& attributes) {
+void MountSession::record_reply(pid_t thread, std::uint64_t start_epoch, ThreadReply reply) {
   // Thread 0 stands for every caller outside the mount's PID namespace.
-  if (thread != 0 && start_epoch == lookup_epoch_ && pending_removals_.empty()) lookups_[thread] = attributes;
+  if (thread != 0 && start_epoch == lookup_epoch_ && pending_removals_.empty()) replies_[thread] = std::move(reply);
 }
 
-std::optional<Attributes> MountSession::take_lookup(pid_t thread) {
-  const auto node = lookups_.extract(thread);
-  return node ? std::optional(node.mapped()) : std::nullopt;
+std::optional<ThreadReply> MountSession::take_reply(pid_t thread) {
+  auto node = replies_.extract(thread);
+  return node ? std::optional(std::move(node.mapped())) : std::nullopt;
 }
 
 }  // namespace fhv::file

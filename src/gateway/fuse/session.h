@@ -9,6 +9,14 @@
 
 namespace fhv::file {
 
+// The reply to a thread's previous request. The next request can use it if both must belong to one system call.
+struct ThreadReply {
+  enum class Type : std::uint8_t { lookup, getattr, create };
+  Type type = Type::lookup;
+  Attributes attributes;
+  std::vector<PrefetchedEntry> entries;  // Of the getattr of a directory.
+};
+
 // A mount's session in the volume. It renews the session, reports the open files, and replaces a fenced session.
 class MountSession {
  public:
@@ -50,12 +58,12 @@ class MountSession {
   // reorder commands, so its open must wait for them.
   Task<> wait_for_removals();
 
-  // The kernel looks a name up in the same system call just before it opens it, so the open needs no round trip of its
-  // own, provided that the open files have not been reported since the lookup began.
+  // The kernel checks a file's permissions in the same system call just before it opens it, so the open needs no round
+  // trip of its own, provided that the open files have not been reported since that read began.
   std::uint64_t get_lookup_epoch() const { return lookup_epoch_; }
-  void record_lookup(pid_t thread, std::uint64_t start_epoch, const Attributes& attributes);
-  // Call it for every request of `thread`. Returns the result of the thread's previous request, if that was a lookup.
-  std::optional<Attributes> take_lookup(pid_t thread);
+  void record_reply(pid_t thread, std::uint64_t start_epoch, ThreadReply reply);
+  // Call it for every request of `thread`.
+  std::optional<ThreadReply> take_reply(pid_t thread);
 
  private:
   static constexpr std::size_t kMaxListedInodeCount = 256;
@@ -83,7 +91,7 @@ class MountSession {
   bool is_renewal_due_ = false;
   Signal renewal_requested_;
 
-  std::unordered_map<pid_t, Attributes> lookups_;
+  std::unordered_map<pid_t, ThreadReply> replies_;
   std::uint64_t lookup_epoch_ = 0;
   std::set<std::uint64_t> pending_removals_;  // Each is identified by the lookup epoch that it started.
   Signal removal_ended_;

@@ -81,8 +81,15 @@ FileResult<GetAttributes::Reply> run_command(Tree& tree, const GetAttributes& co
     return std::unexpected(ESTALE);
   }
   const Attributes& file = inode->attributes;
-  return GetAttributes::Reply{file, get_granted_access(tree.caller, file), tree.current_time,
-                              is_owner_or_root(tree.caller, file) && !tree.is_export_read_only};
+  GetAttributes::Reply reply{file, get_granted_access(tree.caller, file), tree.current_time,
+                             is_owner_or_root(tree.caller, file) && !tree.is_export_read_only};
+  if (command.prefetched_names.size() > kMaxPrefetchedNameCount) return std::unexpected(EINVAL);
+  for (const std::string& name : command.prefetched_names) {
+    const FileResult<EntryReply> entry = run_command(tree, Lookup{{command.inode, name}});
+    if (entry) reply.entries.push_back({name, entry->attributes});
+    if (!entry && entry.error() == ENOENT) reply.entries.push_back({name});
+  }
+  return reply;
 }
 
 FileResult<Attributes> run_command(Tree& tree, const SetAttributes& command) {

@@ -25,6 +25,7 @@ inline constexpr std::uint32_t kMaxLinkCount = 65000;
 inline constexpr std::uint64_t kMaxFileSize = std::numeric_limits<std::int64_t>::max();
 inline constexpr std::uint32_t kMaxTransferSize = 4 * kMiB;
 inline constexpr std::uint32_t kMaxPageEntryCount = 1024;
+inline constexpr std::size_t kMaxPrefetchedNameCount = 8;
 inline constexpr std::size_t kMaxXattrValueSize = 64 * kKiB;
 inline constexpr std::size_t kMaxXattrCount = 255;
 inline constexpr std::size_t kMaxXattrTotalSize = 256 * kKiB;
@@ -40,6 +41,7 @@ inline constexpr std::uint32_t kAnonymousId = 65534;
 // Error numbers that no system call on a local file returns. The command had no effect.
 inline constexpr int kSessionFenced = ECONNRESET;
 inline constexpr int kExportDenied = ECONNREFUSED;
+inline constexpr int kGroupsRequired = ENOKEY;
 
 // The error is an errno value.
 template <typename T>
@@ -53,6 +55,7 @@ struct Caller {
   SessionId session = 0;  // If set, the command fails with kSessionFenced once the session has ended.
   // If set, an NFS client's address in the form of ExportRule::address, to which the export rules are applied.
   std::string export_address;
+  bool omits_groups = false;  // If set, a Write that depends on `groups` fails with kGroupsRequired.
 };
 
 struct Attributes {
@@ -110,6 +113,11 @@ struct Lookup {
   EntryName entry;
 };
 
+struct PrefetchedEntry {
+  std::string name;
+  std::optional<Attributes> attributes;  // nullopt if the name does not exist.
+};
+
 struct GetAttributes {
   static constexpr bool kIsMutation = false;
   struct Reply {
@@ -117,9 +125,12 @@ struct GetAttributes {
     std::uint32_t granted_access = 0;  // R_OK, W_OK and X_OK bits.
     Timestamp current_time = 0;        // On the owner's clock.
     bool may_change_mode = false;      // The caller is root or the owner, and its export is not read-only.
+    std::vector<PrefetchedEntry> entries;
   };
   InodeNumber inode = 0;
   bool is_opening = false;  // Fails with ESTALE for an unlinked file that Caller::session no longer holds.
+  // Names to look up in the directory `inode`. Those whose Lookup fails with another error than ENOENT are omitted.
+  std::vector<std::string> prefetched_names;
 };
 
 struct SetAttributes {
@@ -230,6 +241,9 @@ struct Write {
   InodeNumber inode = 0;
   std::optional<std::uint64_t> offset;  // nullopt appends.
   DataAccess access = DataAccess::by_mode;
+  // If set, the bytes are cached pages that were read at this change time. The write then does not extend the file, and
+  // fails with ECANCELED if anything but such writes of Caller::session has changed the file since.
+  std::optional<Timestamp> writeback_base;
 };
 
 // fallocate(2) on an opened file. It reserves no space.

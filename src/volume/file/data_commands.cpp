@@ -78,7 +78,19 @@ void punch_range(Tree& tree, Inode& inode, std::uint64_t start, std::uint64_t en
 void record_data_change(Tree& tree, Inode& inode) {
   if (!is_root(tree.caller)) clear_privilege_bits(tree.caller, inode.attributes);
   tree.update_modify_time(inode);
-  tree.store_inode(inode);
+}
+
+// Returns the change time after the file's last change that was no writeback of the caller's session.
+Timestamp get_writeback_start(const Caller& caller, const Inode& inode) {
+  const std::optional<WritebackRun>& run = inode.writeback_run;
+  const bool is_continued =
+      run && run->session == caller.session && run->last_change_time == inode.attributes.change_time;
+  return is_continued ? run->first_change_time : inode.attributes.change_time;
+}
+
+// A write keeps the set-group-ID bit of a file that is not group-executable only for a member of its group.
+bool needs_omitted_groups(const Caller& caller, const Attributes& file) {
+  return caller.omits_groups && (file.mode & (S_ISGID | S_IXGRP)) == S_ISGID && !is_member_or_root(caller, file.gid);
 }
 
 }  // namespace
@@ -110,10 +122,16 @@ FileResult<Attributes> run_command(Tree& tree, const Write& command) {
   FileResult<Inode> inode = load_regular_file(tree, command.inode, command.access, W_OK);
   FHV_RETURN_IF_ERROR(inode);
   Attributes& file = inode->attributes;
-  const Bytes& data = tree.payload;
-  if (data.empty()) return file;
+  Bytes data = tree.payload;
   if (data.size() > kMaxTransferSize) return std::unexpected(EINVAL);
   const std::uint64_t start = command.offset.value_or(file.size);
+  const Timestamp writeback_start = get_writeback_start(tree.caller, *inode);
+  if (command.writeback_base) {
+    if (writeback_start > *command.writeback_base) return std::unexpected(ECANCELED);
+    data = data.slice(0, std::min<std::uint64_t>(data.size(), file.size - std::min(start, file.size)));
+  }
+  if (data.empty()) return file;
+  if (needs_omitted_groups(tree.caller, file)) return std::unexpected(kGroupsRequired);
   if (start > kMaxFileSize - data.size()) return std::unexpected(EFBIG);
   const std::uint64_t end = start + data.size();
   const bool is_near_quota = !tree.check_quota(data.size());
@@ -130,6 +148,9 @@ FileResult<Attributes> run_command(Tree& tree, const Write& command) {
     file.allocated_bytes = std::min(file.allocated_bytes + added_bytes, file.size);
   }
   record_data_change(tree, *inode);
+  inode->writeback_run.reset();
+  if (command.writeback_base) inode->writeback_run = {tree.caller.session, writeback_start, file.change_time};
+  tree.store_inode(*inode);
   return file;
 }
 
@@ -144,6 +165,7 @@ FileResult<Attributes> run_command(Tree& tree, const Allocate& command) {
   }
   if (command.punches_hole) punch_range(tree, *inode, command.offset, end);
   record_data_change(tree, *inode);
+  tree.store_inode(*inode);
   return inode->attributes;
 }
 

@@ -40,6 +40,13 @@ std::string make_key(KeyType type, std::uint64_t number = 0);
 std::string make_name_key(const EntryName& entry);
 std::string make_position_key(InodeNumber directory, std::uint64_t cookie);
 
+// A file's latest changes are writebacks of `session`, and started from `first_change_time`.
+struct WritebackRun {
+  SessionId session = 0;
+  Timestamp first_change_time = 0;
+  Timestamp last_change_time = 0;  // The run has ended if the file has another change time.
+};
+
 struct Inode {
   Attributes attributes;
   InodeNumber parent = 0;  // This and the next two fields describe a directory.
@@ -48,6 +55,7 @@ struct Inode {
   bool is_inline = true;  // The content key holds the first `allocated_bytes` bytes, and the rest are zeros.
   bool has_xattrs = false;
   std::optional<std::uint64_t> create_verifier;
+  std::optional<WritebackRun> writeback_run;
 };
 
 struct NameRecord {

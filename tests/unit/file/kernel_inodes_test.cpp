@@ -11,20 +11,21 @@ namespace {
 
 TEST(KernelInodesTest, ReferenceCountsUntilTheKernelForgetsEveryLookup) {
   KernelInodes inodes;
-  const std::uint64_t generation = inodes.add_lookup(7, /*is_for_stat=*/true);
-  EXPECT_TRUE(inodes.is_reached_only_by_stat(7));
-  EXPECT_EQ(inodes.add_lookup(7, /*is_for_stat=*/false), generation);
+  const std::uint64_t generation = inodes.add_lookup(7, /*is_transient=*/true);
+  EXPECT_TRUE(inodes.is_reached_only_by_lookup(7));
+  EXPECT_EQ(inodes.add_lookup(7, /*is_transient=*/false), generation);
   inodes.remove_lookups(7, 1);  // A late forget of the first lookup.
-  EXPECT_EQ(inodes.add_lookup(7, /*is_for_stat=*/true), generation);
-  EXPECT_FALSE(inodes.is_reached_only_by_stat(7));
+  EXPECT_EQ(inodes.add_lookup(7, /*is_transient=*/true), generation);
+  EXPECT_FALSE(inodes.is_reached_only_by_lookup(7));
 
   inodes.remove_lookups(7, 2);
-  EXPECT_FALSE(inodes.is_reached_only_by_stat(7));
-  EXPECT_NE(inodes.add_lookup(7, /*is_for_stat=*/true), generation);
-  EXPECT_TRUE(inodes.is_reached_only_by_stat(7));
+  EXPECT_FALSE(inodes.is_reached_only_by_lookup(7));
+  EXPECT_NE(inodes.add_lookup(7, /*is_transient=*/true), generation);
+  EXPECT_TRUE(inodes.is_reached_only_by_lookup(7));
 }
 
 TEST(CallInspectorTest, OnlyABlockedStatOfAUserThreadCounts) {
+  const auto is_stat_call = [](std::string_view text) { return parse_system_call(text).is_stat(); };
   const auto format_call = [](long number, std::string_view program_counter) {
     return fmt::format("{} 0x3 0x7f10 0x7f20 0x0 0x0 0x0 0x7ffe {}\n", number, program_counter);
   };

@@ -1,0 +1,142 @@
+#include "gateway/fuse/page_io.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace fhv::file {
+namespace {
+
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+// Writing each run of stored bytes by itself cannot conflict, but fragments the file. It is used for few runs, and when
+// other writers change the file too often for a merge.
+constexpr std::size_t kMaxPreferredRunCount = 16;
+constexpr int kMaxMergeCount = 16;
+constexpr std::size_t kMaxConcurrentWriteCount = 256;
+constexpr Timestamp kUnconditional = std::numeric_limits<Timestamp>::max();
+
+struct Run {
+  std::size_t start = 0;
+  std::size_t length = 0;
+};
+
+// `command` must be idempotent.
+template <typename Request>
+Task<FileResult<typename Request::Reply>> execute_until_answered(MountSession& session, Request command,
+                                                                 Bytes data = {}) {
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    auto reply = co_await session.execute({}, command, data);
+    if (reply || (reply.error() != kRefused && reply.error() != kOutcomeUnknown)) co_return reply;
+    co_await sleep_for(draw_jitter(delay));
+  }
+}
+
+// One write request of the page cache.
+class Writeback {
+ public:
+  Writeback(MountState& mount, InodeNumber inode, std::uint64_t offset, Bytes data)
+      : mount_(mount),
+        inode_(inode),
+        offset_(offset),
+        data_(std::move(data)),
+        snapshots_(mount.page_snapshots.get_snapshots(inode, offset, data_.size())) {}
+
+  Task<FileResult<void>> run() {
+    const Timestamp read_time = std::ranges::min(snapshots_, {}, &PageSnapshot::change_time).change_time;
+    FileResult<void> written = co_await write_range(0, data_, read_time);
+    for (int merge_count = 0; !written && written.error() == ECANCELED; ++merge_count) {
+      if (merge_count > 1) co_await sleep_for(draw_jitter(merge_count * kMinRetryDelay));
+      const auto current = co_await read_pages(mount_, inode_, offset_, snapshots_.size() * get_page_size());
+      if (!current) co_return std::unexpected(current.error());
+      const std::vector<Run> runs = find_stored_runs(current->data.view());
+      if (runs.size() <= kMaxPreferredRunCount || merge_count == kMaxMergeCount) {
+        written = co_await write_runs(runs);
+        break;
+      }
+      written = co_await write_range(0, merge_runs(runs, current->data.view()), current->attributes.change_time);
+    }
+    co_return written&& has_lost_page_ ? std::unexpected(EIO) : written;
+  }
+
+ private:
+  Task<FileResult<void>> write_range(std::size_t start, Bytes data, Timestamp base) {
+    const auto reply =
+        co_await execute_until_answered(mount_.session, Write{inode_, offset_ + start, DataAccess::opened, base}, data);
+    co_return reply ? FileResult<void>{} : std::unexpected(reply.error());
+  }
+
+  // `current` is the file's data from `offset_` on. Stores beyond its end were truncated.
+  std::vector<Run> find_stored_runs(std::string_view current) {
+    std::vector<Run> runs;
+    const std::size_t size = std::min(data_.size(), current.size());
+    for (std::size_t start = 0; start < size; start += get_page_size()) {
+      const PageSnapshot& snapshot = snapshots_[start / get_page_size()];
+      std::string_view original = snapshot.content.view();
+      if (original.empty()) original = current.substr(start, get_page_size());
+      if (snapshot.content.empty() && hash_page(original) != snapshot.hash) {
+        report_lost_page(start);
+        continue;
+      }
+      for (std::size_t index = start; index < std::min(size, start + get_page_size()); ++index) {
+        if (data_.data()[index] == original[index - start]) continue;
+        if (runs.empty() || runs.back().start + runs.back().length != index) runs.push_back({index});
+        ++runs.back().length;
+      }
+    }
+    return runs;
+  }
+
+  void report_lost_page(std::size_t start) {
+    if (std::exchange(has_lost_page_, true)) return;
+    log_message(LogLevel::error,
+                "discarding the stores to the mapped page at offset {} of inode {}: another writer changed it, and its "
+                "snapshot was dropped at the limit of {} bytes",
+                offset_ + start, inode_, PageSnapshots::kMaxContentSize);
+  }
+
+  Bytes merge_runs(const std::vector<Run>& runs, std::string_view current) const {
+    Bytes merged = Bytes::copy_from(current.substr(0, data_.size()));
+    for (const Run& run : runs) std::copy_n(data_.data() + run.start, run.length, merged.mutable_data() + run.start);
+    return merged;
+  }
+
+  Task<FileResult<void>> write_runs(std::span<const Run> runs) {
+    for (std::size_t first = 0; first < runs.size(); first += kMaxConcurrentWriteCount) {
+      TaskScope scope;
+      std::vector<Future<FileResult<void>>> writes;
+      for (const Run& run : runs.subspan(first, std::min(kMaxConcurrentWriteCount, runs.size() - first))) {
+        writes.push_back(start_task(scope, write_range(run.start, data_.slice(run.start, run.length), kUnconditional)));
+      }
+      for (const auto& write : writes) co_await write.wait_until(Instant::max());
+      for (const auto& write : writes) {
+        if (!write.get_value()) co_return write.get_value();
+      }
+    }
+    co_return FileResult<void>{};
+  }
+
+  MountState& mount_;
+  const InodeNumber inode_;
+  const std::uint64_t offset_;
+  const Bytes data_;
+  const std::vector<PageSnapshot> snapshots_;
+  bool has_lost_page_ = false;
+};
+
+}  // namespace
+
+Task<FileResult<Read::Reply>> read_pages(MountState& mount, InodeNumber inode, std::uint64_t offset,
+                                         std::size_t length) {
+  return execute_until_answered(mount.session,
+                                Read{inode, offset, static_cast<std::uint32_t>(length), DataAccess::opened});
+}
+
+Task<FileResult<void>> write_back_pages(MountState& mount, InodeNumber inode, std::uint64_t offset, Bytes data) {
+  Writeback writeback(mount, inode, offset, data);
+  const FileResult<void> written = co_await writeback.run();
+  if (written) mount.page_snapshots.record_writeback(inode, offset, data.view());
+  co_return written;
+}
+
+}  // namespace fhv::file

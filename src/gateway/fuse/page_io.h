@@ -1,0 +1,17 @@
+#pragma once
+
+// The reads and writes of the kernel's page cache, which serve memory mappings. No program can repeat them: the kernel
+// discards a dirty page whose write failed, and sends SIGBUS after a failed read. They therefore wait until the tree
+// answers.
+
+#include "gateway/fuse/request.h"
+
+namespace fhv::file {
+
+Task<FileResult<Read::Reply>> read_pages(MountState& mount, InodeNumber inode, std::uint64_t offset,
+                                         std::size_t length);
+
+// Writes the bytes of `data` that were stored through a mapping, and keeps every other change to their pages.
+Task<FileResult<void>> write_back_pages(MountState& mount, InodeNumber inode, std::uint64_t offset, Bytes data);
+
+}  // namespace fhv::file

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "base/bytes.h"
+#include "volume/file/commands.h"
+
+namespace fhv::file {
+
+// A page of the kernel's cache as it was before any store through a mapping that has not been written back.
+struct PageSnapshot {
+  Timestamp change_time = 0;  // The file's, when the page was read.
+  std::uint64_t hash = 0;
+  Bytes content;  // Empty if only the hash is left.
+};
+
+std::size_t get_page_size();
+// `content` is padded with zeros to a page, as in the kernel's cache.
+std::uint64_t hash_page(std::string_view content);
+
+// The snapshots of the files that can have a writable shared mapping. The kernel writes whole pages back, and only a
+// snapshot tells the bytes that were stored from those that are out of date.
+class PageSnapshots {
+ public:
+  // The kernel reports no eviction, so beyond this size the oldest snapshots keep only their hashes.
+  static constexpr std::size_t kMaxContentSize = 256 * kMiB;
+
+  // For a handle that is open for reading and writing. Its open has emptied the kernel's cache of the file, and its
+  // mappings end before its release.
+  void add_handle(InodeNumber inode, std::uint64_t handle) { files_[inode].handles.insert(handle); }
+  void remove_handle(InodeNumber inode, std::uint64_t handle);
+
+  // Call it before the reply to a read of `length` bytes into the page cache, which starts at a page.
+  void record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply);
+  // `data` starts at a page.
+  void record_writeback(InodeNumber inode, std::uint64_t offset, std::string_view data);
+  // The kernel zeroes the cached bytes in [start, end) after a truncation or a hole punch.
+  void record_zeroing(InodeNumber inode, std::uint64_t start, std::uint64_t end);
+
+  // One for each page of the range. A page that was never read has a default snapshot.
+  std::vector<PageSnapshot> get_snapshots(InodeNumber inode, std::uint64_t offset, std::uint64_t length) const;
+
+ private:
+  struct Page {
+    PageSnapshot snapshot;
+    std::optional<std::list<Page*>::iterator> queue_position;
+  };
+  struct File {
+    std::unordered_set<std::uint64_t> handles;
+    std::map<std::uint64_t, Page> pages;  // By offset.
+  };
+
+  void set_content(Page& page, std::string_view content);
+  void remove_from_queue(Page& page);
+
+  std::unordered_map<InodeNumber, File> files_;
+  // The pages whose content may be dropped, oldest first. The last page of a file, which any append changes, is exempt.
+  std::list<Page*> eviction_queue_;
+};
+
+}  // namespace fhv::file

@@ -1,0 +1,229 @@
+"""System calls that the kernel serves from its page cache or its copy of the file size, on two mounts of one tree."""
+
+import concurrent.futures
+import contextlib
+import ctypes
+import errno
+import mmap
+import os
+import platform
+import re
+import shutil
+import struct
+import subprocess
+
+import pytest
+
+from harness.files import LIBC, RETRY_OPTIONS, create_tree
+
+pytestmark = pytest.mark.root
+
+KERNEL_VERSION = tuple(int(part) for part in re.findall(r"\d+", platform.release())[:2])
+needs_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
+PAGE_SIZE = mmap.PAGESIZE
+MIB = 1 << 20
+RWF_NOAPPEND = 0x20
+PUNCH_HOLE_MODE = 3
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(create_module_cluster):
+    return create_module_cluster(3)
+
+
+@pytest.fixture
+def open_on_both_mounts(shared_cluster):
+    """A function that creates a file with `content`, and returns a descriptor of it from each mount."""
+    name = create_tree(shared_cluster)
+    mounts = [shared_cluster.mount(name, *RETRY_OPTIONS) for _ in range(2)]
+    with contextlib.ExitStack() as stack:
+
+        def open_file(content, file_name="file"):
+            (mounts[0] / file_name).write_bytes(content)
+            return [stack.enter_context((mount / file_name).open("r+b", 0)).fileno() for mount in mounts]
+
+        yield open_file
+
+
+def read_file(descriptor):
+    return os.pread(descriptor, os.fstat(descriptor).st_size, 0)
+
+
+@pytest.mark.parametrize("call", ["sendfile", "splice", "copy_file_range"])
+def test_kernel_copy_never_returns_overwritten_data(open_on_both_mounts, call):
+    source, writer = open_on_both_mounts(bytes(10_000))
+    target, _ = open_on_both_mounts(b"", "target")
+
+    def copy_source():
+        if call == "copy_file_range":
+            return os.pread(target, os.copy_file_range(source, target, 10_000, 0, 0), 0)
+        read_end, write_end = os.pipe()
+        with open(read_end, "rb", 0) as pipe, open(write_end, "wb"):
+            return pipe.read(os.sendfile(write_end, source, 0, 10_000) if call == "sendfile"
+                             else os.splice(source, write_end, 10_000, 0))
+
+    for _ in range(5):
+        os.pwrite(writer, data := os.urandom(10_000), 0)
+        try:
+            assert copy_source() == data
+        except OSError as error:
+            assert error.errno == errno.EINVAL and call != "copy_file_range" and KERNEL_VERSION >= (6, 5)
+
+
+def test_sendfile_works_with_o_direct_or_a_cache_and_copy_tools_work_without(shared_cluster, tmp_path):
+    name = create_tree(shared_cluster)
+    default, cached = (shared_cluster.mount(name, *options) / "file" for options in ([], ["--cache-timeout", "1s"]))
+    default.write_bytes(data := os.urandom(MIB))
+    for path, flags in ((default, os.O_DIRECT), (cached, 0)):
+        with open(os.open(path, flags), "rb") as source, (tmp_path / "sent").open("wb") as target:
+            assert os.sendfile(target.fileno(), source.fileno(), 0, MIB) == MIB
+        assert (tmp_path / "sent").read_bytes() == data
+    shutil.copyfile(default, tmp_path / "shutil")
+    subprocess.run(["cp", default, cached.with_name("copy")], check=True)
+    assert (tmp_path / "shutil").read_bytes() == default.with_name("copy").read_bytes() == data
+
+
+def test_copy_file_range_copies_large_ranges_and_ends_at_a_new_size(open_on_both_mounts):
+    source, other = open_on_both_mounts(data := os.urandom(9 * MIB + 5))
+    target, reader = open_on_both_mounts(b"", "target")
+    assert os.copy_file_range(source, target, 100 * MIB, 3, 1) == len(data) - 3
+    assert read_file(reader) == b"\0" + data[3:]
+    os.ftruncate(other, 10)
+    assert os.copy_file_range(source, target, MIB, 0, 0) == 10
+
+
+def test_appends_with_rwf_append_from_two_mounts_are_all_kept(open_on_both_mounts):
+    descriptors = open_on_both_mounts(b"")
+    records = [b"%d\n" % index for index in range(100)]
+    for index, record in enumerate(records):
+        assert os.pwritev(descriptors[index % 2], [record], 0, os.RWF_APPEND) == len(record)
+    assert read_file(descriptors[0]) == b"".join(records)
+    os.pwritev(descriptors[0], [b"x"], 0, os.RWF_DSYNC)
+    assert read_file(descriptors[1]) == b"x" + b"".join(records)[1:]
+
+
+def test_concurrent_rwf_appends_are_all_kept_while_the_size_is_polled(open_on_both_mounts):
+    descriptors = open_on_both_mounts(b"")
+
+    def append_records(writer):
+        for index in range(100):
+            os.pwritev(descriptors[writer % 2], [b"%d-%d\n" % (writer, index)], -1, os.RWF_APPEND)
+            os.fstat(descriptors[writer % 2])
+
+    with concurrent.futures.ThreadPoolExecutor(6) as executor:
+        list(executor.map(append_records, range(6)))
+    expected = [b"%d-%d" % (writer, index) for writer in range(6) for index in range(100)]
+    assert sorted(read_file(descriptors[0]).split()) == sorted(expected)
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="uses system call numbers")
+def test_asynchronous_overwrite_is_not_taken_for_the_append_that_follows_it(open_on_both_mounts):
+    io_setup, io_destroy, io_submit, write_opcode = 206, 207, 209, 1
+    writer, reader = open_on_both_mounts(bytes(200))
+    context, data = ctypes.c_ulong(), ctypes.create_string_buffer(b"w")
+    assert LIBC.syscall(io_setup, 256, ctypes.byref(context)) == 0
+    with open(os.open(f"/proc/self/fd/{writer}", os.O_WRONLY | os.O_DIRECT), "wb", 0) as file:
+        for offset in range(200):
+            block = ctypes.create_string_buffer(
+                struct.pack("16xHhIQQq16x", write_opcode, 0, file.fileno(), ctypes.addressof(data), 1, offset))
+            assert LIBC.syscall(io_submit, context, 1, (ctypes.c_void_p * 1)(ctypes.addressof(block))) == 1
+            os.pwritev(file.fileno(), [b"a"], 0, os.RWF_APPEND)
+        assert LIBC.syscall(io_destroy, context) == 0  # Waits for the writes.
+    assert read_file(reader) == b"w" * 200 + b"a" * 200
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+def test_rwf_noappend_overrides_o_append(open_on_both_mounts):
+    writer, reader = open_on_both_mounts(b"abc")
+    with open(f"/proc/self/fd/{writer}", "ab", 0) as file:
+        os.pwritev(file.fileno(), [b"X"], 1, RWF_NOAPPEND)
+    assert read_file(reader) == b"aXc"
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("appender", [0, 1])
+def test_writeback_keeps_bytes_that_were_appended_to_its_page(open_on_both_mounts, appender):
+    descriptors = open_on_both_mounts(b"0123456789")
+    with mmap.mmap(descriptors[0], 0) as mapping, open(f"/proc/self/fd/{descriptors[appender]}", "ab", 0) as file:
+        mapping[:3] = b"abc"
+        file.write(b"appended")
+        os.fstat(descriptors[0])
+        mapping.flush()
+    assert read_file(descriptors[1]) == b"abc3456789appended"
+
+
+@needs_shared_mappings
+def test_writeback_does_not_undo_a_truncation(open_on_both_mounts):
+    mapper, other = open_on_both_mounts(b"0123456789")
+    with mmap.mmap(mapper, 0) as mapping:
+        mapping[1] = mapping[8] = ord("x")
+        os.ftruncate(other, 4)
+        mapping.flush()
+    assert read_file(other) == b"0x23"
+
+
+@needs_shared_mappings
+def test_store_into_a_punched_page_is_written(open_on_both_mounts):
+    """The kernel zeroes the cached bytes, so storing their old value is a change."""
+    mapper, other = open_on_both_mounts(b"0123456789")
+    with mmap.mmap(mapper, 0) as mapping:
+        assert mapping[2:4] == b"23"
+        assert LIBC.fallocate(mapper, PUNCH_HOLE_MODE, 2, 2) == 0
+        mapping[2:3] = b"2"
+        os.pwrite(other, b"x", 3)
+        mapping.flush()
+    assert read_file(other) == b"012x456789"
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("stride", [2, PAGE_SIZE // 2])
+def test_two_mounts_store_into_the_same_pages(open_on_both_mounts, stride):
+    size = 16 * PAGE_SIZE
+    descriptors = open_on_both_mounts(bytes(size))
+
+    def store_bytes(index):
+        with mmap.mmap(descriptors[index], size) as mapping:
+            for value in range(1, 31):
+                mapping[index::stride] = bytes([value]) * (size // stride)
+                mapping.flush()
+                assert set(os.pread(descriptors[index], size, 0)[index::stride]) == {value}
+
+    with concurrent.futures.ThreadPoolExecutor(2) as executor:
+        list(executor.map(store_bytes, range(2)))
+    assert read_file(descriptors[0]) == (b"\36\36" + bytes(stride - 2)) * (size // stride)
+
+
+@needs_shared_mappings
+def test_dense_writeback_ends_while_another_mount_appends_continuously(open_on_both_mounts):
+    mapper, other = open_on_both_mounts(bytes(PAGE_SIZE + 1))
+    is_running = True
+
+    def append_bytes():
+        with open(f"/proc/self/fd/{other}", "ab", 0) as file:
+            return sum(iter(lambda: is_running and file.write(b"a"), False))
+
+    with mmap.mmap(mapper, 0) as mapping, concurrent.futures.ThreadPoolExecutor(4) as executor:
+        counts = [executor.submit(append_bytes) for _ in range(4)]
+        try:
+            for value in range(1, 4):
+                mapping[::2] = bytes([value]) * (PAGE_SIZE // 2 + 1)
+                mapping.flush()
+        finally:
+            is_running = False
+    assert read_file(other) == b"\3\0" * (PAGE_SIZE // 2) + b"\3" + b"a" * sum(count.result() for count in counts)
+
+
+@needs_shared_mappings
+def test_writeback_without_a_saved_page_fails_only_if_that_page_changed(open_on_both_mounts):
+    mapper, other = open_on_both_mounts(b"")
+    os.ftruncate(mapper, size := 280 * MIB)  # The mount saves 256 MiB.
+    with mmap.mmap(mapper, size) as mapping:
+        assert not any(mapping[::PAGE_SIZE])
+        os.pwrite(other, b"other", MIB + 100)
+        mapping[:4] = b"kept"
+        mapping.flush()
+        mapping[MIB:MIB + 4] = b"lost"
+        with pytest.raises(OSError) as raised:
+            mapping.flush()
+    assert raised.value.errno == errno.EIO
+    assert (os.pread(other, 4, 0), os.pread(other, 105, MIB)) == (b"kept", bytes(100) + b"other")

@@ -1,0 +1,169 @@
+"""Permission checks that only the kernel can make, and the reuse of replies that keeps them cheap."""
+
+import contextlib
+import errno
+import os
+import shutil
+import stat
+import subprocess
+
+import pytest
+
+from harness import BINARY, reserve_port
+from harness.files import LIBC, RETRY_OPTIONS, create_tree, read_mount_counter, switch_user
+from harness.guest import Guest
+
+pytestmark = pytest.mark.root
+
+IN_CREATE = 0x100
+USER = (1001, 1001)
+GUEST_SCRIPT = """
+set -x
+export FHV_CLUSTER=/tmp/cluster
+/bin/fhv cluster up --nodes 3 --no-orchestrator
+/bin/fhv volume create tree --kind file
+/bin/fhv mount tree /mnt --retry-timeout 60s &
+until grep -q ' /mnt ' /proc/mounts; do kill -0 $!; sleep 1; done
+mkdir -p /etc /mnt/private/cwd /mnt/private/submount
+chmod 700 /mnt/private
+chmod 755 /
+mount -t tmpfs none /mnt/private/submount
+cd /mnt/private/cwd
+echo 'user:x:1001:1001::/:/bin/sh' > /etc/passwd
+for name in cwd submount; do
+  su user -c "stat /mnt/private/$name" 2>&1 | grep 'Permission denied'
+done
+test "$(readlink /proc/$$/cwd)" = /mnt/private/cwd
+grep /mnt/private/submount /proc/mounts
+"""
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(create_module_cluster):
+    return create_module_cluster(3)
+
+
+@pytest.fixture
+def metrics_address():
+    return f"127.0.0.1:{reserve_port()}"
+
+
+@pytest.fixture
+def mounts(shared_cluster, metrics_address):
+    name = create_tree(shared_cluster)
+    return [shared_cluster.mount(name, *RETRY_OPTIONS, *options)
+            for options in (["--metrics-listen", metrics_address], [])]
+
+
+@pytest.fixture
+def open_descriptor(mounts):
+    with contextlib.ExitStack() as stack:
+
+        def open_path(path, flags):
+            stack.callback(os.close, descriptor := os.open(path, flags))
+            return descriptor
+
+        yield open_path
+
+
+def get_error(function, *arguments, **options):
+    """Returns the name of the error that `function` raises for USER."""
+    with switch_user(*USER), pytest.raises(OSError) as raised:
+        function(*arguments, **options)
+    return errno.errorcode[raised.value.errno]
+
+
+def test_inotify_needs_read_permission(mounts):
+    (mounts[0] / "private").mkdir(0o700)
+    (mounts[0] / "public").mkdir(0o755)
+    with open(LIBC.inotify_init(), "rb") as inotify, switch_user(*USER):
+        results = [LIBC.inotify_add_watch(inotify.fileno(), bytes(mounts[0] / name), IN_CREATE)
+                   for name in ("private", "public")]
+    assert results == [-1, 1]
+
+
+@pytest.mark.parametrize("suffix", ["../file", "."])
+def test_dot_components_need_the_current_search_permission(mounts, suffix):
+    (mounts[0] / "file").touch()
+    (mounts[0] / "directory").mkdir()
+    path = f"{mounts[0]}/directory/{suffix}"
+    for _ in range(5):
+        (mounts[1] / "directory").chmod(0o755)
+        with switch_user(*USER):
+            os.stat(path)
+        (mounts[1] / "directory").chmod(0o700)
+        assert get_error(os.stat, path) == "EACCES"
+
+
+def test_fifo_mode_applies_to_each_kind_of_open(mounts):
+    path = mounts[0] / "fifo"
+    os.mkfifo(path, 0o644)
+    with switch_user(*USER):
+        assert stat.S_ISFIFO(path.stat().st_mode)
+        os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+    assert get_error(os.open, path, os.O_RDWR) == "EACCES"
+    os.chown(mounts[1] / "fifo", *USER)
+    (mounts[1] / "fifo").chmod(0o400)
+    assert get_error(os.open, path, os.O_RDWR) == "EACCES"
+
+
+@pytest.mark.parametrize("groups, expected_mode", [([2002], 0o2666), ([], 0o666)])
+def test_write_keeps_the_set_group_id_bit_for_a_supplementary_member(mounts, groups, expected_mode):
+    path = mounts[0] / "file"
+    path.touch()
+    os.chown(path, 0, 2002)
+    with path.open("ab", 0) as file:
+        (mounts[1] / "file").chmod(0o2666)
+        with switch_user(*USER, groups):
+            file.write(b"text")
+    assert (stat.S_IMODE(path.stat().st_mode), path.read_bytes()) == (expected_mode, b"text")
+
+
+def test_reopening_a_path_descriptor_checks_the_current_mode(mounts, open_descriptor):
+    (mounts[0] / "file").touch()
+    for _ in range(5):
+        (mounts[1] / "file").chmod(0o644)
+        descriptor = open_descriptor(mounts[0] / "file", os.O_PATH)
+        (mounts[1] / "file").chmod(0o600)
+        assert get_error(os.open, f"/proc/self/fd/{descriptor}", os.O_RDONLY) == "EACCES"
+
+
+@pytest.mark.parametrize("flags", [os.O_CREAT, os.O_RDONLY])
+def test_first_fstat_after_an_open_sees_the_latest_change(mounts, open_descriptor, flags):
+    for name in "abcde":
+        if flags != os.O_CREAT:
+            (mounts[1] / name).touch()
+        descriptor = open_descriptor(mounts[0] / name, flags)
+        (mounts[1] / name).write_text("text")
+        assert os.fstat(descriptor).st_size == 4
+
+
+def test_predicted_lookups_see_every_change(mounts, metrics_address, open_descriptor):
+    (mounts[0] / "directory").mkdir()
+    directory = open_descriptor(mounts[0] / "directory", os.O_RDONLY)
+    reader, writer = (mount / "directory/file" for mount in mounts)
+    for size in range(20):
+        os.fstat(directory)  # Its predicted lookups must not serve a later system call.
+        writer.write_bytes(bytes(size))
+        assert os.stat("file", dir_fd=directory).st_size == reader.stat().st_size == size
+        os.fstat(directory)
+        writer.unlink()
+        assert not os.access("file", os.F_OK, dir_fd=directory) and not reader.exists()
+    assert read_mount_counter(metrics_address, "predicted_lookups") > 0
+
+
+def test_stats_in_listing_order_are_predicted(mounts, metrics_address):
+    for index in range(100):
+        (mounts[1] / str(index)).write_bytes(bytes(index))
+    assert [entry.stat().st_size for entry in os.scandir(mounts[0])] == list(range(100))
+    assert read_mount_counter(metrics_address, "predicted_lookups") > 50
+
+
+def test_denied_stat_keeps_submounts_and_working_directories_on_debian_kernel(tmp_path):
+    """Linux 6.1 drops a directory entry whose lookup fails for any user."""
+    program = shutil.copy(BINARY, tmp_path / "fhv")
+    subprocess.run(["strip", program], check=True)
+    libraries = [word for word in subprocess.check_output(["ldd", program], text=True).split() if word.startswith("/")]
+    files = {"/bin/fhv": program, **{library: library for library in libraries}}
+    with Guest(tmp_path, GUEST_SCRIPT, modules=["fuse"], files=files) as guest:
+        guest.wait_for_success()
