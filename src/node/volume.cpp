@@ -51,6 +51,7 @@ void Volume::install(const Configuration& next) {
 
   // The tail is cut first: a record of `next` must never be durable beside mutations that `next` excludes.
   const Sequence committed_sequence = std::min(get_committed_sequence(), next.start_sequence);
+  keep_committed_damaged_tail(node_.store, get_configuration(), next);
   const bool needs_rebuild =
       remove_discarded_mutations(node_.store, get_configuration().generation, next) || record_.needs_rebuild;
   const bool is_history_open = next.stopped_since != 0 && next.stopped_since <= get_configuration().generation + 1;

@@ -29,13 +29,14 @@ class DamagedCluster:
 
     def write_disks(self, request_size):
         gateway = self.cluster.start_gateway("nbd")
-        for name, contents in DISK_CONTENTS.items():
+        for name in DISK_CONTENTS:
             self.cluster.create_volume(name, owner="n0", mirror="n1")
             self.volume_names.append(name)
+        for name, contents in DISK_CONTENTS.items():
             handle = connect_nbd(gateway, name)
             for offset in range(0, len(contents), request_size):
                 handle.pwrite(contents[offset:offset + request_size], offset)
-        gateway.stop()
+        gateway.kill()
 
     def assert_disks(self):
         gateway = self.cluster.start_gateway("nbd", "--retry-timeout", "30s")
@@ -103,11 +104,10 @@ def nodes(create_cluster):
 @pytest.mark.parametrize("is_clean_stop", [True, False])
 def test_a_bad_sector_in_each_log_loses_no_write(nodes, is_clean_stop, request_size):
     nodes.write_disks(request_size)
-    nodes.wait_for_equal_copies()
+    # The mirror has not yet heard that the first disk's last write is committed.
     if is_clean_stop:
         nodes.cluster.run("cluster", "down")
     else:
-        nodes.cluster.create_volume("later", owner="n0", mirror="n1")  # Both nodes sync what they have applied.
         nodes.cluster.pause("n1")
         nodes.cluster.kill("n0")
         nodes.cluster.kill("n1")

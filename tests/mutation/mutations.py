@@ -140,6 +140,6 @@ MUTATIONS = [
     remove_store_safeguard("writes-complete-in-any-order", "stream_writer.cpp", "write.is_complete = true;",
                            "for (auto& other : writes_) other.is_complete |= other.end <= write.end;"),
     remove_store_safeguard("checkpoint-ahead-of-log", "checkpointer.cpp", "of it. co_await log_.sync();", "of it."),
-    remove_store_safeguard("page-cache-replayed", "recovery.cpp", "(*file)->sync();", "Status();"),
+    remove_store_safeguard("page-cache-replayed", "frame_reader.cpp", "FHV_TRY(return, (*file)->sync());"),
     Mutation("P5-served-while-detached", "replication/primary.cpp", "is_paused_ = true;", ""),
 ]
