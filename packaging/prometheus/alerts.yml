@@ -65,6 +65,10 @@ groups:
           (fhv_checksum_repairs_total > 0 unless fhv_checksum_repairs_total == fhv_checksum_repairs_total offset 1h)
           or (fhv_scrub_failures_total > 0 unless fhv_scrub_failures_total == fhv_scrub_failures_total offset 1h)
           or (fhv_store_log_damage_total > 0 unless fhv_store_log_damage_total == fhv_store_log_damage_total offset 1h)
+          or (fhv_store_index_repairs_total > 0
+              unless fhv_store_index_repairs_total == fhv_store_index_repairs_total offset 1h)
+          or (fhv_store_salvaged_copies_total > 0
+              unless fhv_store_salvaged_copies_total == fhv_store_salvaged_copies_total offset 1h)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found corrupt data on its disk. Drain it and replace the disk."
