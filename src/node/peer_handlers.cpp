@@ -107,11 +107,26 @@ Task<Result<ReplicateReply>> handle_start_generation(HandlerContext& context, St
   co_return reply;
 }
 
+std::uint64_t get_payload_size(const std::vector<Mutation>& mutations) {
+  std::uint64_t size = 0;
+  for (const Mutation& mutation : mutations) size += fhv::get_payload_size(mutation.operations);
+  return size;
+}
+
 Task<Result<ReplicateReply>> handle_replicate(HandlerContext& context, ReplicateRequest request) {
+  NodeContext& node = context.node;
+  const WriteQueue::Write write{request.target.volume, get_payload_size(request.mutations), WriteQueue::Overflow::wait};
+  const bool is_delayed = !node.write_queue.try_admit(node.store, write);
+  if (is_delayed) {
+    co_await node.write_queue.wait_for_admission(node.store, write,
+                                                 [&] { return !find_mirror(context, request.target); });
+  }
   const Result<Volume*> volume = find_mirror(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
   const bool is_commit_notice = request.mutations.empty();
   Result<ReplicateReply> reply = (*volume)->get_mirror()->handle_replicate(std::move(request));
+  // The owner then keeps few mutations in flight, so that a handoff need not wait for many.
+  if (reply && is_delayed) reply->has_active_neighbour = true;
   if (reply && is_commit_notice) {
     // It acknowledges nothing, so it needs no disk write. The reply must then claim nothing that may not be durable.
     reply->is_complete = false;
@@ -155,6 +170,12 @@ Task<Result<SubscribeReply>> handle_subscribe(HandlerContext& context, Subscribe
 }
 
 Task<Result<EmptyReply>> handle_forward(HandlerContext& context, ForwardRequest request) {
+  NodeContext& node = context.node;
+  const WriteQueue::Write write{request.target.volume, get_payload_size(request.mutations)};
+  if (!node.write_queue.try_admit(node.store, write)) {
+    co_await node.write_queue.wait_for_admission(node.store, write,
+                                                 [&] { return !find_current_volume(context, request.target); });
+  }
   const Result<Volume*> volume = find_current_volume(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
   const bool is_prepare = request.final_sequence.has_value();

@@ -44,6 +44,7 @@ class OwnerTransaction final : public Transaction {
   std::uint64_t get_unix_nanoseconds() const override;
   std::uint64_t get_allocated_bytes() const override { return store_.get_copy(get_volume_id()).allocated_bytes; }
   std::uint64_t get_free_bytes() const override { return free_bytes_; }
+  bool is_punching() const override { return store_.get_copy(get_volume_id()).is_punching; }
 
   std::optional<Bytes> get_value(std::string_view key) override;
   std::vector<KeyValue> scan_keys(std::string_view start, std::string_view end, std::size_t max_count) override;

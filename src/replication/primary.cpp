@@ -171,7 +171,9 @@ Task<> Primary::track_replication(Future<Result<Bytes>> reply, Sequence through,
   const Result<ReplicateReply> mirror = decode<ReplicateReply>(*reply.get_value());
   if (!mirror) co_return events_.on_failure(mirror.error());
   is_mirror_complete_ |= mirror->is_complete;
-  mirror_free_bytes_ = mirror->free_bytes;
+  mirror_usage_ = {.free_bytes = mirror->free_bytes,
+                   .overwrite_bytes = mirror->overwrite_bytes,
+                   .is_reserve_exhausted = mirror->is_reserve_exhausted};
   has_mirror_neighbour_ = mirror->has_active_neighbour;
   if (through > committed_) shared_window_.record_commit_time(get_time() - send_time);
   commit(through);

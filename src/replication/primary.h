@@ -12,6 +12,7 @@
 #include "replication/recent_writes.h"
 #include "replication/seed_stream.h"
 #include "replication/tombstone_schedule.h"
+#include "replication/write_queue.h"
 
 namespace fhv {
 
@@ -73,7 +74,8 @@ class Primary {
   Task<bool> repair_extents(std::vector<ExtentRange> ranges);
   // Only for damage in a range that the mirror has just supplied, so that the client can repeat its request there.
   Task<> give_up_copy();
-  std::uint64_t get_free_bytes();
+  // The space that both copies have for this volume's next mutation.
+  StoreUsage get_usage();
   void charge_limits(std::size_t byte_count);
 
   Future<bool> wait_for_commit(Sequence sequence);
@@ -102,7 +104,7 @@ class Primary {
   bool is_converging_ = false;  // Mutations wait while converge_seed_stream does.
   bool is_stopped_ = false;
   bool is_mirror_complete_ = false;
-  std::uint64_t mirror_free_bytes_ = 0;
+  StoreUsage mirror_usage_;
   Instant last_mirror_reply_;
 
   // committed_ <= sent_ <= the copy's last sequence, and committed_ equals its applied sequence.
@@ -124,6 +126,7 @@ class Primary {
 
   // Requests of earlier generations are refused anyway, so epochs need not outlive this one.
   std::unordered_map<ClientId, std::uint64_t> client_epochs_;
+  WriteQueue write_queue_;
   SharedWindow shared_window_;
   bool has_mirror_neighbour_ = false;
   RateLimiter iops_limiter_;

@@ -5,6 +5,7 @@
 #include "io/scoped_amount.h"
 #include "replication/command.h"
 #include "replication/primary.h"
+#include "replication/space_check.h"
 
 namespace fhv {
 namespace {
@@ -20,20 +21,6 @@ std::unexpected<Error> make_detached_error(const Configuration& configuration) {
                     configuration.properties.name, configuration.generation);
 }
 
-// On a full disk, a request that removes content may use the store's reserve for its small updates, and so may a small
-// request such as a session renewal. The volume kinds refuse the small requests that add content.
-bool fits_in(const std::vector<Operation>& operations, std::size_t payload_bytes, std::uint64_t free_bytes) {
-  constexpr std::size_t kMaxReserveUse = 2 * kKiB;
-  if (payload_bytes <= free_bytes) return true;
-  std::size_t added_bytes = 0;
-  bool removes_content = false;
-  for (const Operation& operation : operations) {
-    added_bytes += operation.data.size();
-    removes_content |= operation.type == Operation::Type::delete_key || operation.type == Operation::Type::punch_extent;
-  }
-  return added_bytes <= (removes_content ? kMaxReserveUse * operations.size() : kMaxReserveUse / 8);
-}
-
 bool is_corrupt(const Result<IoReply>& reply) { return !reply && reply.error().code == ErrorCode::corrupt; }
 
 }  // namespace
@@ -41,12 +28,15 @@ bool is_corrupt(const Result<IoReply>& reply) { return !reply && reply.error().c
 Task<Result<IoReply>> Primary::execute(IoRequest request) {
   const bool is_mutation = request.request_id.has_value();
   neighbours_.record_request(configuration_.volume, get_copy().tail.size());
-  while (true) {
+  const WriteQueue::Write write{configuration_.volume, request.command.size() + request.data.size()};
+  for (bool needs_space = is_mutation;;) {
     const Instant start = std::max(iops_limiter_.get_next_start(), bandwidth_limiter_.get_next_start());
     if (is_serving() && start != Instant::min() && start > get_time()) {
       co_await progress_.wait_until(start);
     } else if (is_serving() && (must_wait(is_mutation) || exceeds_fair_share(is_mutation))) {
       co_await progress_.wait();
+    } else if (is_serving() && std::exchange(needs_space, false) && !write_queue_.try_admit(store_, write)) {
+      co_await write_queue_.wait_for_admission(store_, write, [this] { return !is_serving(); });
     } else if (Status admitted = check_admission(request); !admitted) {
       co_return std::unexpected(std::move(admitted.error()));
     } else if (!is_mutation) {
@@ -80,15 +70,13 @@ Status Primary::check_admission(const IoRequest& request) {
 }
 
 Task<std::optional<Result<IoReply>>> Primary::execute_mutation(const IoRequest& request) {
-  const std::uint64_t free_bytes = get_free_bytes();
-  OwnerTransaction transaction(store_, configuration_, &pending_keys_, free_bytes);
+  const StoreUsage usage = get_usage();
+  OwnerTransaction transaction(store_, configuration_, &pending_keys_, usage.free_bytes);
   Result<Bytes> result = run_command(transaction, request);
   Mutation mutation{transaction.get_sequence(), transaction.take_operations()};
   const std::size_t payload_bytes = get_payload_size(mutation.operations);
-  if (result && !fits_in(mutation.operations, payload_bytes, free_bytes)) {
-    result =
-        make_error(ErrorCode::no_space, "a write of {} bytes to volume '{}' exceeds the {} bytes free on its copies",
-                   payload_bytes, configuration_.properties.name, free_bytes);
+  if (Status space = result ? check_space(store_, configuration_, mutation.operations, usage) : Status(); !space) {
+    result = std::unexpected(std::move(space.error()));
   }
   if (!result) {
     if (result.error().code == ErrorCode::no_space) schedule_flush();  // Refreshes the mirror's free space.
@@ -133,7 +121,7 @@ Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
   const Future<bool> confirmation = confirm_generation();
   Result<IoReply> reply;
   for (std::optional<bool> is_mirror_intact; is_active();) {
-    OwnerTransaction transaction(store_, configuration_, nullptr, get_free_bytes());
+    OwnerTransaction transaction(store_, configuration_, nullptr, get_usage().free_bytes);
     Result<Bytes> result = run_command(transaction, request);
     if (!result) {
       reply = std::unexpected(std::move(result.error()));
@@ -169,9 +157,10 @@ Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
   co_return reply;
 }
 
-std::uint64_t Primary::get_free_bytes() {
-  const std::uint64_t free_bytes = std::min(store_.get_usage().free_bytes, mirror_free_bytes_);
-  return free_bytes - std::min<std::uint64_t>(free_bytes, uncommitted_bytes_);
+StoreUsage Primary::get_usage() {
+  StoreUsage usage = intersect_usage(store_.get_usage(), mirror_usage_);
+  usage.free_bytes -= std::min<std::uint64_t>(usage.free_bytes, uncommitted_bytes_);
+  return usage;
 }
 
 void Primary::charge_limits(std::size_t byte_count) {

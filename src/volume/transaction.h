@@ -25,6 +25,8 @@ class Transaction {
   virtual std::uint64_t get_unix_nanoseconds() const = 0;
   virtual std::uint64_t get_allocated_bytes() const = 0;
   virtual std::uint64_t get_free_bytes() const = 0;
+  // Whether a punch is finishing in the background. Listing its range then takes as long as before the punch.
+  virtual bool is_punching() const { return false; }
 
   virtual std::optional<Bytes> get_value(std::string_view key) = 0;
   // Returns the first `max_count` keys in [start, end).

@@ -171,7 +171,8 @@ class Executor {
                                                                            std::size_t max_count) {
     std::vector<ExtentRange> ranges;
     std::uint64_t end = command.offset, allocated_bytes = 0;
-    const std::uint64_t limit = command.offset + std::min(command.length, kMaxMapLength);
+    const std::uint64_t limit =
+        command.offset + std::min(command.length, transaction_.is_punching() ? kMapWindowSize : kMaxMapLength);
     while (end < limit && allocated_bytes < kMapWindowSize && ranges.size() < max_count) {
       const std::uint64_t start = std::exchange(end, std::min(limit, (end / kMapWindowSize + 1) * kMapWindowSize));
       for (const ExtentRange& range :
