@@ -117,7 +117,7 @@ TEST_F(Liveness, MaintenanceCopiesNothingForTenMinutesAndIsRepairedAfterFifteen)
   start_cluster(8, 4, 20);
   const auto orchestrator = start_orchestrator("orchestrator");
   const NodeEntry node = get_rack("r0").front();
-  ASSERT_TRUE(caller->run_task(set_maintenance(get_transport(), node, true)));
+  ASSERT_TRUE(caller->run_task(set_maintenance(get_transport(), {node}, true)));
   cluster->get_host(node.name).crash(true);
   cluster->simulator.run_for(10min);
   EXPECT_EQ(count_transferred_bytes(), 0);
