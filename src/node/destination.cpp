@@ -18,7 +18,6 @@ constexpr Duration kSubscribeTimeout = 3s;
 constexpr Duration kHandoffTimeout = 30s;
 constexpr Duration kLimitUpdateInterval = 2s;
 constexpr Duration kLimitTimeout = 300ms;
-constexpr Duration kSeedRetention = 10min;
 
 // Forwarded mutations are synced at this interval, which bounds both their memory and the work of the prepare step.
 constexpr std::size_t kForwardSyncBytes = 256 * kKiB;
@@ -222,21 +221,6 @@ Task<> Destination::run_move() {
       co_await changed_.wait_for(draw_jitter(kSubscribeInterval));
     }
   }
-}
-
-// An orchestrator aborts a move whose destination is silent, and may choose the same one when it returns. The seed is
-// therefore kept, for that move to resume, while the copy that it was to replace exists and the space is not needed.
-Task<> Destination::retain_partial_seed() {
-  if (!last_plan_ || !last_plan_->keeps_seed) co_return;
-  if (!retention_end_) retention_end_ = get_time() + kSeedRetention;
-  const Configuration& configuration = volume_.get_configuration();
-  for (Backoff backoff(200ms, 5s); get_time() < *retention_end_ && node_.can_host_copy() &&
-                                   volume_.get_copy().get_last_sequence() > 0 &&
-                                   is_copy(find_role(configuration, last_plan_->source));) {
-    co_await sleep_for(backoff.draw_delay());
-    co_await find_later_generation();
-  }
-  last_plan_.reset();
 }
 
 Task<> Destination::request_handoff() {

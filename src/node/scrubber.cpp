@@ -54,6 +54,16 @@ Task<ScrubResult> scrub_next_chunk(Volume& volume, AddressRange range) {
   co_return result;
 }
 
+// False if a move ended the node's last generation as a copy, since that move's destination has compared itself, and
+// if the node only had a seed. A history that is too short to tell counts as a backfill.
+bool was_replaced_by_backfill(const Configuration& configuration, const Member& node) {
+  const auto entries = configuration.history | std::views::reverse;
+  const auto last = std::ranges::find_if(
+      entries, [&](const HistoryEntry& entry) { return entry.owner == node.name || entry.mirror == node.name; });
+  if (last == entries.end()) return configuration.history.size() >= kHistoryLimit;
+  return last == entries.begin() || !std::prev(last)->move;
+}
+
 std::string describe_lost_ranges(const std::vector<AddressRange>& ranges) {
   std::string text = "LOST on both copies until overwritten: ";
   for (std::size_t index = 0; index < std::min(ranges.size(), kMaxNamedRangeCount); ++index) {
@@ -289,8 +299,7 @@ Task<> Scrubber::run_periodic_scrub() {
 
 Task<Status> Scrubber::release_superseded_copy(Volume& volume, Member superseded) {
   const Configuration& configuration = volume.get_configuration();
-  if (volume.get_role() == Role::mirror &&
-      std::ranges::count(configuration.backfill_sources, superseded.id, &Member::id) > 0)
+  if (volume.get_role() == Role::mirror && was_replaced_by_backfill(configuration, superseded))
     FHV_TRY(co_return, check_mirror(volume));
   const auto pending_ranges = reported_ranges_.find(configuration.volume);
   if (pending_ranges == reported_ranges_.end()) co_return Status{};

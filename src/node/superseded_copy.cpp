@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kInitialHoldDown = 500ms;
 constexpr int kMaxHoldDownDoublings = 9;
 constexpr std::uint64_t kFailoverMemoryMs = 3600 * 1000;
+constexpr Duration kSeedRetention = 10min;
+constexpr Duration kReleaseTimeout = 30s;
 
 }  // namespace
 
@@ -56,6 +58,35 @@ Task<> Destination::reclaim_role() {
              volume_.get_copy().allocated_bytes);
 }
 
+// An orchestrator aborts a move whose destination is silent, and may choose the same one when it returns. The seed is
+// therefore kept, for that move to resume, while the copy that it was to replace exists and the space is not needed.
+Task<> Destination::retain_partial_seed() {
+  if (!last_plan_ || !last_plan_->keeps_seed) co_return;
+  if (!retention_end_) retention_end_ = get_time() + kSeedRetention;
+  const Configuration& configuration = volume_.get_configuration();
+  for (Backoff backoff(200ms, 5s); get_time() < *retention_end_ && node_.can_host_copy() &&
+                                   volume_.get_copy().get_last_sequence() > 0 &&
+                                   is_copy(find_role(configuration, last_plan_->source));) {
+    co_await sleep_for(backoff.draw_delay());
+    co_await find_later_generation();
+  }
+  last_plan_.reset();
+}
+
+// Yields true if neither current copy needs anything from this one. Those of version 0.2 store no lost extents.
+Task<bool> Destination::request_release() {
+  // Such a copy may hold discarded mutations under stamps that are in use again.
+  if (volume_.get_record().needs_rebuild) co_return true;
+  const Configuration& configuration = volume_.get_configuration();
+  bool is_released = true;
+  for (const Member& copy : {configuration.owner, configuration.mirror}) {
+    const ReleaseCopyRequest request{{configuration.volume, copy.id, configuration.generation}, node_.self};
+    const Result<EmptyReply> reply = co_await node_.transport.call(copy.name, request, {.timeout = kReleaseTimeout});
+    is_released &= reply || reply.error().code == ErrorCode::unsupported;
+  }
+  co_return is_released;
+}
+
 // Both copies must report, just now, that they are complete under a generation that excludes this node (R6). An install
 // or a new move cancels this task, so the decision cannot be outdated when it runs (F07).
 Task<> Destination::delete_superseded_copy() {
@@ -65,6 +96,7 @@ Task<> Destination::delete_superseded_copy() {
     const Result<ExchangeReply> owner = co_await volume_.notify_peer(configuration.owner);
     const Result<ExchangeReply> mirror = co_await volume_.notify_peer(configuration.mirror);
     if (!owner || !mirror || !owner->is_complete || !mirror->is_complete) continue;
+    if (!co_await request_release()) continue;
     log_message(LogLevel::debug, "volume '{}': deleting the superseded copy", volume_.get_name());
     node_.store.drop(configuration.volume);
     co_await node_.store.sync();

@@ -12,6 +12,7 @@ namespace {
 // A restarted destination resumes from its cursor, so the wait for it grows with what an abort would discard.
 constexpr Duration kDestinationTimeout = 1500ms;
 constexpr std::uint64_t kCopiedBytesPerTimeoutSecond = 256 * kMiB;
+constexpr Duration kRebootTimeout = 15min;
 constexpr std::uint64_t kReadyTimeoutMs = 10'000;
 
 std::string describe_move(const MovePlan& plan) {
@@ -234,7 +235,8 @@ void Planner::add_move(const VolumeView& volume, const Relocation& relocation, s
                 .hands_off_when_ready = true,
                 .is_repair = relocation.role == Role::mirror && volume.complete_copies.size() < 2,
                 .initiator = std::string(initiator),
-                .keeps_detached = true};
+                .keeps_detached = true,
+                .keeps_seed = true};
   // Without a new witness, a move to the witness makes the source the witness.
   const std::string& default_witness =
       destination_name == configuration.witness.name ? source.name : configuration.witness.name;
@@ -315,12 +317,17 @@ std::string Planner::supervise_move(const VolumeView& volume) {
   }
   const NodeView* destination = input_.view.nodes.find_node(plan.destination_name);
   if (destination == nullptr || !destination->status) {
-    const Duration timeout =
-        kDestinationTimeout + static_cast<std::int64_t>(move.copied_bytes / kCopiedBytesPerTimeoutSecond) * 1s;
-    if (get_silence({.name = plan.destination_name}) >=
-        (is_planned_move(plan) ? std::min(timeout, input_.grace) : input_.grace)) {
-      add_abort(volume, "which is unreachable");
+    const Configuration& configuration = volume.configuration;
+    const bool holds_up_drain = is_draining(configuration.owner.name) || is_draining(configuration.mirror.name) ||
+                                is_draining(configuration.witness.name);
+    // Nobody would start a user's move again, so it outlasts a reboot unless something else waits for its end.
+    Duration timeout =
+        plan.is_offline || plan.is_repair || holds_up_drain ? input_.grace : std::max(input_.grace, kRebootTimeout);
+    if (is_planned_move(plan)) {
+      const Duration copy_time = static_cast<std::int64_t>(move.copied_bytes / kCopiedBytesPerTimeoutSecond) * 1s;
+      timeout = std::min(std::min(kDestinationTimeout, input_.grace) + copy_time, kRebootTimeout);
     }
+    if (get_silence({.name = plan.destination_name}) >= timeout) add_abort(volume, "which is unreachable");
     return "the destination of " + move_name + " is unreachable";
   }
 

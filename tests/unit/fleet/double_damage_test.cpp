@@ -126,5 +126,19 @@ TEST_F(DoubleDamage, DrainCarriesABlockThatBothCopiesLost) {
   EXPECT_EQ(get_view().damage, "");
 }
 
+TEST_F(DoubleDamage, NewMirrorIsCompletedFromADamagedOwnerAndTheReturningCopySuppliesTheLostBlock) {
+  damage_block(configuration.owner, 3);
+  stop_node(configuration.mirror);
+  const auto orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(10min);
+  EXPECT_TRUE(is_redundant(get_view()));
+  EXPECT_NE(get_view().damage, "");
+  EXPECT_TRUE(read_blocks(4, kBlockCount - 4));
+  start_node(configuration.mirror);
+  expect_original_content();
+  EXPECT_EQ(get_view().damage, "");
+  EXPECT_FALSE(has_data(configuration.mirror));
+}
+
 }  // namespace
 }  // namespace fhv

@@ -102,6 +102,19 @@ TEST_F(MovedData, SeedWithABlockThatNoSourceHasIsRestarted) {
   EXPECT_EQ(caller->run_task(verify_volume(get_transport(), get_view().configuration)).value().difference, "");
 }
 
+TEST_F(MovedData, SupersededCopyIsKeptWhileTheNewMirrorDiffersFromTheOwner) {
+  stop_node(configuration.mirror);
+  replace_mirror();
+  cluster->simulator.run_for(5min);
+  alter_block(get_view().configuration.mirror, kBlockCount, Operation::Type::write_extent, 1);
+  start_node(configuration.mirror);
+  const std::vector<NodeEntry> entries = select_nodes(get_transport(), "", {configuration.mirror.name}).value();
+  caller->run_task(set_intent(get_transport(), entries, {.is_cordoned = true}));  // It does not take its role back.
+  cluster->simulator.run_for(5min);
+  EXPECT_TRUE(has_data(configuration.mirror));
+  EXPECT_TRUE(get_view().damage.starts_with("the copies differ")) << get_view().damage;
+}
+
 TEST_F(MovedData, ScrubReportsCopiesThatDifferUntilTheBlockIsOverwritten) {
   restart_with_scrub_period(configuration.owner, 1min);
   cluster->simulator.run_for(3min);
