@@ -20,6 +20,7 @@ Result<ReplicateReply> MirrorRole::handle_start(const StreamStart& start) {
 }
 
 Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
+  FHV_CHECK(volume_.is_active_copy() && request.target.generation == volume_.get_configuration().generation);
   if (!is_started_) return volume_.refuse_in_state("replicate");
   const VolumeId volume = request.target.volume;
   if (!request.mutations.empty()) node_.neighbours.record_request(volume, volume_.get_copy().tail.size());

@@ -63,6 +63,7 @@ Task<> OwnerRole::run_activation() {
   if (volume_.get_record().needs_rebuild) volume_.update_record([](Record& record) { record.needs_rebuild = false; });
   if (volume_.get_record().is_detached) primary_->pause();
   if (volume_.get_record().detaching_move) volume_.spawn(run_detach_watch());
+  FHV_CHECK(volume_.get_copy().get_last_sequence() >= volume_.get_configuration().start_sequence);
   primary_->start();
 }
 
@@ -200,6 +201,7 @@ Task<bool> OwnerRole::detach_primary() {
 
 Task<Status> OwnerRole::propose_successor(const Provenance& provenance, const SuccessorEdit& edit) {
   if (!volume_.is_active_copy()) co_return volume_.refuse_in_state("change");
+  FHV_CHECK(!primary_->is_serving());  // Otherwise a write could follow the final sequence.
   Configuration successor = draft_successor(volume_.get_record(), volume_.get_copy().get_last_sequence());
   successor.witness = witness_;
   if (primary_->is_mirror_complete()) successor.backfill_sources.clear();

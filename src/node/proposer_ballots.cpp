@@ -74,6 +74,7 @@ bool Proposer::has_majority(const Round& round) const {
 }
 
 Task<> Proposer::run_recovery_ballot() {
+  FHV_CHECK(is_copy(volume_.get_role()) && can_vote());
   const Ballot ballot = make_recovery_ballot(volume_.get_record(), highest_ballot_, node_.self);
   volume_.update_record([&](Record& record) { FHV_CHECK(promise_ballot(record, ballot)); });
   co_await node_.store.sync();
@@ -160,6 +161,8 @@ Task<std::optional<RecoveryCandidate>> Proposer::find_base_holder() {
 }
 
 Task<> Proposer::run_accept_phase(Vote vote) {
+  const Configuration& current = volume_.get_configuration();
+  FHV_CHECK(is_successor(vote.successor, current));
   bool has_voted = false;
   volume_.update_record([&](Record& record) { has_voted = accept_vote(record, vote); });
   if (!has_voted) co_return;
@@ -175,6 +178,7 @@ Task<> Proposer::run_accept_phase(Vote vote) {
   if (is_move) node_.observe_step("commit");
   if (entry.cause == Cause::failover && entry.initiator == node_.self.name) ++node_.failover_count;
 
+  FHV_CHECK(is_sealed(volume_.get_record()) && volume_.get_record().promise >= vote.ballot);
   const Configuration& next = vote.successor;
   std::vector<Member> recipients{next.owner, next.mirror, next.witness};
   std::ranges::copy(list_other_members(), std::back_inserter(recipients));

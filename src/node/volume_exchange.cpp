@@ -1,5 +1,6 @@
 // The exchange of configurations and votes between a volume's members.
 
+#include "base/log.h"
 #include "base/try.h"
 #include "node/destination.h"
 #include "node/lost_tail.h"
@@ -52,6 +53,7 @@ Task<Result<ExchangeReply>> Volume::handle_exchange(ExchangeRequest request) {
   } else {
     if (request.aborted_move) destination_->end_move(request.aborted_move);
     reply.is_granted = perform_action(request);
+    FHV_CHECK(!record_.vote || record_.vote->ballot <= record_.promise);
     reply.promise = record_.promise;
     if (request.action == Action::catch_up || request.action == Action::prepare) reply.vote = record_.vote;
     reply.copy = get_copy_report(get_copy());
@@ -98,7 +100,8 @@ bool Volume::perform_action(const ExchangeRequest& request) {
       update_record([&](Record& record) { is_granted = promise_ballot(record, request.ballot); });
       break;
     case Action::accept:
-      if (!proposer_->can_vote() || !is_copy(sender_role) || !request.successor || request.successor->history.empty()) {
+      if (!proposer_->can_vote() || !is_copy(sender_role) || !request.successor ||
+          !is_successor(*request.successor, get_configuration())) {
         return false;
       }
       update_record([&](Record& record) { is_granted = accept_vote(record, {request.ballot, *request.successor}); });

@@ -17,6 +17,11 @@ bool accept_vote(Record& record, const Vote& vote) {
   return true;
 }
 
+bool is_successor(const Configuration& next, const Configuration& current) {
+  return next.volume == current.volume && next.generation == current.generation + 1 &&
+         next.start_sequence >= current.start_sequence && !next.history.empty();
+}
+
 void seal_record(Record& record) { record.promise = std::max(record.promise, kHandoffBallot); }
 
 void adopt_votes(Record& record, const Ballot& promise, const std::optional<Vote>& vote) {

@@ -11,6 +11,9 @@ namespace fhv {
 [[nodiscard]] bool promise_ballot(Record& record, const Ballot& ballot);
 [[nodiscard]] bool accept_vote(Record& record, const Vote& vote);
 
+// True if `next` has the volume and the number to follow `current`, and keeps all that `current` started with (R3).
+bool is_successor(const Configuration& next, const Configuration& current);
+
 // Ends I/O under the record's generation without excluding any ballot (R13).
 void seal_record(Record& record);
 
