@@ -43,6 +43,7 @@ Task<Status> run_show(const Arguments& arguments, Transport& transport) {
                  {"witness", configuration.witness.name + (volume.is_witness_confirmed ? "" : " (unconfirmed)")},
                  {"complete copies", join_names(volume.complete_copies)}});
   }
+  if (!volume.damage.empty()) rows.push_back({"damage", volume.damage});
   if (volume.lost_mutation_count > 0) rows.push_back({"lost writes", std::to_string(volume.lost_mutation_count)});
   if (!properties.tenant.empty()) rows.push_back({"tenant", properties.tenant});
   if (volume.move) rows.push_back({"move", describe_move(*volume.move)});

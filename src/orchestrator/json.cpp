@@ -132,6 +132,7 @@ Json format_volume(const VolumeView& volume) {
   document["witness_confirmed"] = volume.is_witness_confirmed;
   document["needed_nodes"] = volume.needed_nodes;
   document["lost_writes"] = volume.lost_mutation_count;
+  document["damage"] = volume.damage.empty() ? Json() : Json(volume.damage);
   Json& interruptions = document["interruptions"] = Json::array();
   for (const auto& [generation, duration_us] : volume.interruptions) {
     interruptions.push_back({{"generation", generation}, {"milliseconds", static_cast<double>(duration_us) / 1000}});

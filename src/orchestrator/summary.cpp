@@ -57,7 +57,7 @@ std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
     }
     if (!condition.empty()) return fmt::format("{} {} is {}", get_role_name(role), member.name, condition);
   }
-  return {};
+  return volume.damage;
 }
 
 // The two closest members of a volume.
