@@ -67,6 +67,8 @@ Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
     if (has_hung_disk(*health.last_status)) {
       health.failure =
           fmt::format("its disk has not completed a write for {} s", health.last_status->disk_stall_ms / 1000);
+      // The requests that wait for that disk would hold up their volumes until they time out.
+      if (!health.silent_since) transport_.disconnect(name);
       health.silent_since = health.silent_since.value_or(get_time());
       co_return;
     }
