@@ -33,5 +33,8 @@ since, refutes that: the drain of its dead first rack exited 0.
 | Succeed if some visible volume had a member there | A guess, which one new volume defeats. |
 | Succeed if they share a rack and every other node is audited, where an audit now needs records in two racks | Chosen. A new node is unaudited until each older volume has a record outside its rack. |
 
+The first version let an orchestrator that started after the rack's death audit the new nodes, since it saw no such
+volume. An audit during that outage now needs an audited node in another rack.
+
 Changing the racks of running nodes in `cluster.toml` does not reset their audit. A volume that is `unknown` also fails the
 drain of a silent node, since its successor may be there.

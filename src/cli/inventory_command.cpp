@@ -118,7 +118,7 @@ bool depends_on_node(const VolumeView& volume, const NodeTable& nodes, const std
 // A node that leaves the inventory is cut off from its peers, so its volumes would fail over or stop.
 Task<Status> check_node_is_unused(const Arguments& arguments, Transport& transport) {
   const std::string name = arguments.get_text("NAME");
-  const FleetView view = co_await scan_fleet(transport);
+  const FleetView view = co_await scan_fleet(transport, {.proves_absence = true});
   if (view.nodes.find_node(name) == nullptr) co_return refuse_unknown_node(arguments);
   std::vector<const VolumeView*> volumes = list_live_volumes(view);
   std::erase_if(volumes, [&](const VolumeView* volume) { return !depends_on_node(*volume, view.nodes, name); });
@@ -128,7 +128,7 @@ Task<Status> check_node_is_unused(const Arguments& arguments, Transport& transpo
         "node {0} has a role in {1} of the volumes, such as '{2}': run 'fhv drain --node {0}' first, or pass --force",
         name, volumes.size(), volumes.front()->configuration.properties.name);
   }
-  if (view.nodes.get_status(name) || !view.nodes.can_hide_volume()) co_return Status();
+  if (view.nodes.get_status(name) || !view.nodes.can_hide_all_members()) co_return Status();
   co_return make_error(ErrorCode::unreachable,
                        "node {} may have a role in a volume whose members are all among the {} unreachable nodes: "
                        "start them, or pass --force",

@@ -77,7 +77,7 @@ void print_summary(const FleetView& view) {
 }
 
 Task<Status> run_status(const Arguments& arguments, Transport& transport) {
-  const FleetView view = co_await scan_fleet(transport);
+  const FleetView view = co_await scan_fleet(transport, {.proves_absence = true});
   FHV_TRY(co_return, view.nodes.check_access());
   if (arguments.is_json) {
     print_json(format_status(view));

@@ -51,6 +51,19 @@ bool is_confined_to_rack(const VolumeView& volume, const NodeTable& nodes) {
   return rack != nullptr && std::ranges::any_of(nodes, [&](const NodeView& node) { return node.entry.rack != *rack; });
 }
 
+// Such a volume is invisible while its rack is silent. An audited node in another rack shows that none exists.
+bool may_hide_confined_volume(const NodeTable& nodes) {
+  std::map<std::string_view, std::size_t> silent_counts;
+  std::set<std::string_view> audited_racks;
+  for (const NodeView& node : nodes) {
+    if (!node.status) ++silent_counts[node.entry.rack];
+    if (node.status && !node.status->may_lack_records) audited_racks.insert(node.entry.rack);
+  }
+  return std::ranges::any_of(silent_counts, [&](const auto& entry) {
+    return entry.second >= kRecordCount && audited_racks.size() == audited_racks.count(entry.first);
+  });
+}
+
 template <typename Request>
 void start_calls(Transport& transport, const std::vector<std::pair<std::string, Request>>& requests, TaskScope& calls) {
   for (const auto& [name, request] : requests) {
@@ -62,7 +75,8 @@ void start_calls(Transport& transport, const std::vector<std::pair<std::string, 
 
 RecordAudit plan_record_audit(const FleetView& view, const std::vector<Member>& running_boots) {
   RecordAudit audit;
-  bool has_all_records = view.includes_archived && !view.nodes.can_hide_volume();
+  bool has_all_records =
+      view.includes_archived && !view.nodes.can_hide_volume() && !may_hide_confined_volume(view.nodes);
   for (const auto& [id, volume] : view.volumes) {
     if (!volume.configuration.is_deleted) {
       has_all_records &= volume.records.size() >= kRecordCount && !is_confined_to_rack(volume, view.nodes);

@@ -7,11 +7,13 @@ import signal
 import time
 from pathlib import Path
 
-from fault_suite.machines import Machines
+from fault_suite.machines import Machines, start_orchestrator
+from fault_suite.pinned_volumes import ROLES
 from harness import wait_until
 
 # Longer than the timeouts of a scan, a connection attempt and an authentication.
 STALL_SECONDS = 6
+AUDIT_SECONDS = 3
 
 
 def count_sockets(pid):
@@ -63,6 +65,11 @@ def test_drain_of_a_dead_rack_fails_if_the_cluster_grew_from_that_rack(create_cl
     cluster.create_volume("new")
     for name in old_names:
         cluster.kill(name)
+    cluster.run("cluster", "remove-node", "n0", expected_status=1)
+    # An audit while the rack is silent proves nothing either.
+    start_orchestrator(cluster, "--grace", "1s")
+    wait_until(lambda: not {"n0", "n1", "n2"} & set(map(cluster.get_volume("new").get, ROLES)), "the repair")
+    time.sleep(AUDIT_SECONDS)
     assert "others may exist on the unreachable nodes n0, n1, n2" in cluster.run(
         "drain", "--rack", "r0", expected_status=1).stderr
 
