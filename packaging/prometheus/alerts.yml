@@ -33,6 +33,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.node }} in rack {{ $labels.rack }} answers no orchestrator."
+      - alert: FhvMembersShareHost
+        expr: max(fhv_fleet_volumes_sharing_host) > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes have two members on one host. See fhv status."
+      - alert: FhvViewIncomplete
+        expr: min(fhv_fleet_view_incomplete) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "So many nodes are unreachable that volumes may be down without being counted."
       - alert: FhvNodeAlmostFull
         expr: min by (node, rack) (fhv_fleet_node_free_bytes / fhv_fleet_node_capacity_bytes) < 0.1
         for: 10m

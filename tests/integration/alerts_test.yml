@@ -12,6 +12,8 @@ tests:
       - {series: 'fhv_fleet_node_capacity_bytes{node="n1"}', values: 100x60}
       - {series: 'fhv_fleet_volumes_with_lost_writes', values: 0x10 1x50}
       - {series: 'fhv_fleet_volumes{state="detached"}', values: 0x10 1x50}
+      - {series: 'fhv_fleet_volumes_sharing_host', values: 0x10 1x50}
+      - {series: 'fhv_fleet_view_incomplete', values: 0x10 1x50}
       - {series: 'fhv_fleet_stalled_moves', values: 0x10 1x50}
       - {series: 'fhv_fleet_node_draining{node="n2"}', values: 1x60}
       - {series: 'fhv_fleet_node_roles{node="n2"}', values: 4x60}
@@ -30,6 +32,8 @@ tests:
           - {labels: '{alertname="FhvVolumeDetached"}', value: 1}
           - {labels: '{alertname="FhvNodeUnreachable", node="n0"}', value: 1}
           - {labels: '{alertname="FhvNodeAlmostFull", node="n1"}', value: 1}
+          - {labels: '{alertname="FhvMembersShareHost"}', value: 1}
+          - {labels: '{alertname="FhvViewIncomplete"}', value: 1}
           - {labels: '{alertname="FhvMoveStalled"}', value: 1}
           - {labels: '{alertname="FhvDrainBlocked", node="n2"}', value: 1}
           - {labels: '{alertname="FhvOrchestratorMissing"}', value: 1}
