@@ -23,7 +23,12 @@ class CallerConnection {
   // Whether a mutation is sent with an earlier base while is_open() is false. A protocol that pipelines needs that,
   // since its socket is seldom empty, and its last requests can be followed by an orderly close.
   bool reuses_bases = false;
-  std::map<VolumeId, HistoryPosition> bases;  // The latest valid WriteBase::position for each volume.
+  // What the gateway knew of a volume before it last saw the connection open, as in WriteBase.
+  struct Base {
+    HistoryPosition position;
+    std::uint64_t known_number = 0;
+  };
+  std::map<VolumeId, Base> bases;
 };
 
 class SocketConnection final : public CallerConnection {

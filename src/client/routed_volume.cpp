@@ -51,6 +51,8 @@ class RoutedVolume::MutationGuard {
 RoutedVolume::RoutedVolume(Transport& transport, Locator& locator, ClientOptions options, Configuration configuration)
     : transport_(transport),
       options_(options),
+      shared_entry_((options.shared_positions != nullptr ? *options.shared_positions : own_positions_)
+                        .get_entry(configuration.volume)),
       tracker_(transport, locator, std::move(configuration), options.shared_positions,
                [this] { abandon_superseded_attempts(); }) {}
 
@@ -104,7 +106,7 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
 }
 
 void RoutedVolume::record_base(CallerConnection& connection) {
-  const HistoryPosition known = tracker_.get_executed_position();
+  const CallerConnection::Base known{tracker_.get_executed_position(), shared_entry_.last_write_number};
   if (connection.is_open()) connection.bases[get_configuration().volume] = known;
 }
 
@@ -112,23 +114,29 @@ void RoutedVolume::record_base(CallerConnection& connection) {
 Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, CallerConnection& connection) {
   static Metric& conflict_count = get_metric(MetricType::counter, "fhv_client_conflicts_total",
                                              "Mutations refused because another connection had just written there.");
-  HistoryPosition& valid_base = connection.bases[get_configuration().volume];
-  WriteBase& base = request.base.emplace(connection.id);
+  CallerConnection::Base& valid = connection.bases[get_configuration().volume];
+  WriteBase& base = request.base.emplace(WriteBase{
+      .connection = connection.id, .gateway = shared_entry_.gateway, .number = ++shared_entry_.last_write_number});
+  if (valid.known_number + 1 == base.number) ++valid.known_number;  // A connection's own write is no conflict.
   for (HistoryPosition refused_at;; ++base.refusal_count) {
-    const HistoryPosition known = std::max(refused_at, tracker_.get_executed_position());
-    const bool may_reuse_base = connection.reuses_bases && does_owner_check_bases_ && base.refusal_count == 0;
-    bool is_valid = (may_reuse_base && known <= valid_base) || connection.is_open();
-    if (!is_valid && !(may_reuse_base && valid_base.generation != 0)) {
-      is_valid = co_await connection.confirm_open();
-      if (!is_valid) co_return make_error(ErrorCode::conflict, "the client closed its connection before the write");
+    const CallerConnection::Base known{std::max(refused_at, tracker_.get_executed_position()),
+                                       shared_entry_.last_write_number};
+    const bool may_reuse_base =
+        connection.reuses_bases && does_owner_check_bases_ && base.refusal_count == 0 && valid.position.generation != 0;
+    const bool is_current = known.position <= valid.position && known.known_number == valid.known_number;
+    bool is_open = !(may_reuse_base && is_current) && connection.is_open();
+    if (!is_open && !may_reuse_base) {
+      is_open = co_await connection.confirm_open();
+      if (!is_open) co_return make_error(ErrorCode::conflict, "the client closed its connection before the write");
     }
-    if (is_valid) valid_base = std::max(valid_base, known);
-    base.position = valid_base;
+    if (is_open) valid = {std::max(valid.position, known.position), std::max(valid.known_number, known.known_number)};
+    base.position = valid.position;
+    base.known_number = valid.known_number;
     if (refused_at.generation != get_configuration().generation) base.first_sequence = 0;
 
     Result<IoReply> reply = co_await send_attempt(request);
     if (reply && reply->next_base != 0)
-      valid_base = std::max(valid_base, {request.target.generation, reply->next_base});
+      valid.position = std::max(valid.position, {request.target.generation, reply->next_base});
     if (reply || reply.error().code != ErrorCode::conflict) co_return reply;
     ++conflict_count;
     const std::optional<VolumeStatus> status = get_refusal_status(reply.error());

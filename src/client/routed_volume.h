@@ -50,6 +50,8 @@ class RoutedVolume final : public VolumeClient {
   std::uint32_t slot_count_ = 0;
   Signal slot_freed_;
   boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts_;
+  SharedPositions own_positions_;  // Used without ClientOptions::shared_positions.
+  SharedPositions::Entry& shared_entry_;
   OwnerTracker tracker_;
   OpenLease open_lease_{transport_, tracker_};
 };

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
+#include "io/scheduler.h"
 #include "ownership/configuration.h"
 
 namespace fhv {
@@ -17,6 +19,10 @@ class SharedPositions {
       const std::scoped_lock lock(mutex_);
       return position_ = std::max(position_, position);
     }
+
+    // As in WriteBase.
+    const ClientId gateway = draw_id<ClientId>();
+    std::atomic<std::uint64_t> last_write_number = 0;
 
    private:
     std::mutex mutex_;

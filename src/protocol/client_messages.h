@@ -35,6 +35,11 @@ struct WriteBase {
   std::uint32_t refusal_count = 0;
   Sequence first_sequence =
       0;  // After a refusal in this generation, the sequence that the first attempt would have got.
+  // A gateway numbers the writes that it sends to a volume. Those up to `known_number` had begun when it last saw the
+  // connection open, so they are no conflict even while they are in progress.
+  ClientId gateway;
+  std::uint64_t number = 0;
+  std::uint64_t known_number = 0;
 };
 
 struct IoReply {

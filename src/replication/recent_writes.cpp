@@ -26,7 +26,8 @@ void RecentWrites::LastWriters::add_write(ConnectionId writer, Sequence write_se
 RecentWrites::Verdict RecentWrites::admit_mutation(const std::optional<WriteBase>& base, const Footprint& footprint,
                                                    Sequence sequence, Instant now) {
   if (footprint.empty()) return Verdict::admit;
-  const ConnectionId connection = base ? base->connection : ConnectionId{};
+  const WriteBase writer = base.value_or(WriteBase{});
+  const ConnectionId connection = writer.connection;
   const auto is_overwritten = [&](const Reservation& reservation) {
     return reservation.connection != connection && has_overlap(reservation.footprint, footprint);
   };
@@ -53,8 +54,9 @@ RecentWrites::Verdict RecentWrites::admit_mutation(const std::optional<WriteBase
   }
 
   std::erase_if(reservations_, [&](const Reservation& entry) { return is_own(entry) || is_overwritten(entry); });
-  const Sequence first_sequence = base && base->first_sequence != 0 ? base->first_sequence : sequence;
-  for (const WrittenRange& range : footprint) writes_.push_back({range, connection, sequence, first_sequence});
+  const Sequence first_sequence = writer.first_sequence != 0 ? writer.first_sequence : sequence;
+  for (const WrittenRange& range : footprint)
+    writes_.push_back({range, connection, sequence, first_sequence, writer.gateway, writer.number});
   all_.add_write(connection, sequence);
   for (; writes_.size() > kMaxRangeCount; writes_.pop_front()) {
     forgotten_.add_write(writes_.front().connection, writes_.front().sequence);
@@ -78,9 +80,9 @@ bool RecentWrites::has_conflict(const WriteBase& base, const Footprint& footprin
   if (known < forgotten_.get_last_foreign(base.connection)) return true;
   if (known >= all_.get_last_foreign(base.connection)) return false;
   for (auto write = writes_.rbegin(); write != writes_.rend() && write->sequence > known; ++write) {
-    if (write->connection != base.connection && write->first_sequence > known && has_overlap(footprint, write->range)) {
-      return true;
-    }
+    const bool had_begun = write->first_sequence <= known ||
+                           (write->number != 0 && write->gateway == base.gateway && write->number <= base.known_number);
+    if (write->connection != base.connection && !had_begun && has_overlap(footprint, write->range)) return true;
   }
   return false;
 }

@@ -35,6 +35,8 @@ class RecentWrites {
     ConnectionId connection;
     Sequence sequence = 0;
     Sequence first_sequence = 0;  // What it would have got at its first arrival, by which time it had begun.
+    ClientId gateway;
+    std::uint64_t number = 0;
   };
   // Summarizes a series of writes.
   struct LastWriters {

@@ -70,6 +70,16 @@ TEST_F(RecentWritesTest, WritersThatArrivedBeforeABaseDoNotConflictWithIt) {
   }
 }
 
+TEST_F(RecentWritesTest, WritesThatTheSameGatewayHadSentDoNotConflict) {
+  const auto make_base = [](ConnectionId connection, std::uint64_t gateway, std::uint64_t number) {
+    return WriteBase{connection, {kGeneration, kStartSequence}, 0, 0, ClientId{gateway}, number, number};
+  };
+  ASSERT_EQ(submit_write(make_base(kFirst, 1, 7), 0, 1), kAdmit);
+  EXPECT_EQ(submit_write(make_base(kSecond, 1, 6), 0, 1), kRefuse);
+  EXPECT_EQ(submit_write(make_base(kSecond, 2, 8), 0, 1), kRefuse);
+  EXPECT_EQ(submit_write(make_base(kSecond, 1, 8), 0, 1), kAdmit);
+}
+
 TEST_F(RecentWritesTest, ASlowWriterIsAdmittedWhileAFastOneOverwritesTheSameRange) {
   WriteBase slow_base = make_current_base(kFirst);
   while (true) {
