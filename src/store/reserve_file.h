@@ -14,6 +14,7 @@ class ReserveFile {
       : directory_(directory), worker_(worker), size_(directory.get_reserve_size()) {}
 
   std::uint64_t get_size() const { return size_; }
+  bool is_resizing() const { return resize_count_ > 0; }
   // While the result exists, the file does not grow.
   ScopedAmount suspend_growth() { return {suspension_count_, 1, state_changed_}; }
   // Shrinks the file by up to `byte_count`, but not below `min_size`. Yields whether it released anything.

@@ -22,6 +22,8 @@ constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kSpaceRetryInterval = 200ms;
 constexpr Duration kErrorLogInterval = 10s;
 
+std::uint64_t add_trailers(std::uint64_t payload_bytes) { return payload_bytes / kFramePayloadSize * kFrameSize; }
+
 }  // namespace
 
 Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
@@ -185,28 +187,45 @@ Task<> SegmentFiles::restore_reserve(bool is_idle) {
 }
 
 SpaceSample SegmentFiles::get_sample() {
-  const Layout& layout = get_layout();
-  const auto add_trailers = [](std::uint64_t payload_bytes) { return payload_bytes / kFramePayloadSize * kFrameSize; };
+  refresh_capacity();
+  const std::uint64_t limit = capacity_bytes_ != 0 ? capacity_bytes_ : UINT64_MAX;
+  return {.segment_size = get_layout().segment_size,
+          .capacity_bytes = std::min(estimated_capacity_, limit),
+          .min_capacity_bytes = std::min(min_capacity_, limit),
+          .unwritten_bytes = sampled_unwritten_bytes_,
+          .segment_bytes = get_segment_bytes(),
+          .live_bytes = add_trailers(usage_.get_live_bytes()),
+          .index_bytes = index_bytes_,
+          .buffered_bytes = buffered_bytes_,
+          .relocated_bytes = relocated_bytes_};
+}
+
+std::uint64_t SegmentFiles::get_segment_bytes() const {
   const std::uint64_t segment_count = usage_.get_segment_count() + removed_count_ - retired_count_;
-  SpaceSample sample{.segment_size = layout.segment_size,
-                     .segment_bytes = add_trailers(segment_count * layout.get_segment_payload_size() - unused_bytes_),
-                     .live_bytes = add_trailers(usage_.get_live_bytes()),
-                     .index_bytes = index_bytes_,
-                     .buffered_bytes = buffered_bytes_,
-                     .relocated_bytes = relocated_bytes_};
-  sample.capacity_bytes = sample.segment_bytes + index_bytes_ + reserve_.get_size() + get_available_bytes() +
-                          (recycled_.size() + pending_deletions_.size()) * layout.segment_size;
-  if (capacity_bytes_ != 0) sample.capacity_bytes = std::min(sample.capacity_bytes, capacity_bytes_);
-  return sample;
+  return add_trailers(segment_count * get_layout().get_segment_payload_size() - unused_bytes_);
 }
 
 std::uint64_t SegmentFiles::get_available_bytes() {
-  if (const Instant now = get_time(); now >= next_sample_time_) {
-    next_sample_time_ = now + kSampleInterval;
-    sampled_available_bytes_ = directory_.get_available_bytes();
-    written_since_sample_ = unwritten_bytes_;
-  }
-  return subtract_saturating(sampled_available_bytes_, written_since_sample_);
+  refresh_capacity();
+  return subtract_saturating(sampled_available_bytes_, sampled_unwritten_bytes_ + written_since_sample_);
+}
+
+// The file system may or may not have allocated the unwritten bytes, the rest of the open segments, and a segment that
+// is being deleted. The estimate changes only if it is outside that range, so the store's own writes do not move it.
+void SegmentFiles::refresh_capacity() {
+  const Instant now = get_time();
+  if (now < next_sample_time_ || (reserve_.is_resizing() && estimated_capacity_ != 0)) return;
+  next_sample_time_ = now + kSampleInterval;
+  sampled_available_bytes_ = directory_.get_available_bytes();
+  sampled_unwritten_bytes_ = add_trailers(unwritten_bytes_);
+  written_since_sample_ = 0;
+  const std::uint64_t segment_size = get_layout().segment_size;
+  const std::uint64_t total = get_segment_bytes() + index_bytes_ + reserve_.get_size() + sampled_available_bytes_ +
+                              (recycled_.size() + pending_deletions_.size()) * segment_size;
+  min_capacity_ = subtract_saturating(total, sampled_unwritten_bytes_);
+  const std::uint64_t max_capacity =
+      total + add_trailers(std::max<std::int64_t>(unused_bytes_, 0)) + (deletion_scope_.is_empty() ? 0 : segment_size);
+  estimated_capacity_ = std::clamp(estimated_capacity_, min_capacity_, max_capacity);
 }
 
 }  // namespace fhv::store

@@ -64,7 +64,10 @@ class SegmentFiles {
 
  private:
   SpaceSample get_sample();
+  std::uint64_t get_segment_bytes() const;
   std::uint64_t get_available_bytes();
+  // Asks the file system for its free space, unless the last answer is recent.
+  void refresh_capacity();
   Task<bool> release_reserve(Error error, std::uint64_t byte_count, std::uint64_t min_size);
   void recycle_segments(const std::vector<SegmentId>& segments);
   Task<> run_deletions();
@@ -87,7 +90,10 @@ class SegmentFiles {
   std::uint64_t buffered_bytes_ = 0;
   std::uint64_t extra_reserve_size_ = 0;  // Covers the peak of the unwritten and buffered bytes.
   std::uint64_t sampled_available_bytes_ = 0;
+  std::uint64_t sampled_unwritten_bytes_ = 0;
   std::uint64_t written_since_sample_ = 0;
+  std::uint64_t estimated_capacity_ = 0;
+  std::uint64_t min_capacity_ = 0;
   Instant next_sample_time_;
   Instant next_error_time_;
   std::vector<SegmentId> pending_deletions_;

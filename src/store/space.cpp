@@ -50,8 +50,8 @@ Space divide_space(const SpaceSample& sample) {
   space.growth_bytes = subtract_saturating(collectable_bytes, capacity / kGrowthMarginDivisor);
 
   const std::uint64_t essential_bytes = sample.get_startup_bytes() + kMinReserveSize / 4;  // With the votes' part.
-  const std::uint64_t spare_bytes =
-      subtract_saturating(capacity, sample.segment_bytes + sample.index_bytes + essential_bytes);
+  const std::uint64_t committed_bytes = sample.segment_bytes + sample.index_bytes + essential_bytes;
+  const std::uint64_t spare_bytes = subtract_saturating(sample.min_capacity_bytes, committed_bytes);
   const std::uint64_t protected_bytes = sample.get_base_reserve_size() * 3 / 4 - kMinReserveSize / 2;
   space.is_reserve_exhausted = spare_bytes < protected_bytes;
   space.overdraft_bytes = subtract_saturating(spare_bytes, protected_bytes / 2);
@@ -59,7 +59,9 @@ Space divide_space(const SpaceSample& sample) {
   if (sample.relocated_bytes <= std::max(segment_size, space.writable_bytes)) {
     space.relocation_bytes = spare_bytes / kRelocationSegments;
   }
-  if (spare_bytes < kRelocationSegments * segment_size && sample.relocated_bytes == 0) space.exclude_garbage();
+  const bool can_relocate =
+      sample.min_capacity_bytes + sample.unwritten_bytes >= committed_bytes + kRelocationSegments * segment_size;
+  if (!can_relocate && sample.relocated_bytes == 0) space.exclude_garbage();
   return space;
 }
 

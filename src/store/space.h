@@ -21,8 +21,10 @@ inline std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right
 struct SpaceSample {
   std::uint64_t segment_size = 0;
   std::uint64_t capacity_bytes = 0;
-  std::uint64_t segment_bytes = 0;  // Up to the ends of the streams, garbage included.
-  std::uint64_t live_bytes = 0;     // The part of segment_bytes that the index refers to.
+  std::uint64_t min_capacity_bytes = 0;  // What the file system has certainly granted of that.
+  std::uint64_t unwritten_bytes = 0;     // The part of segment_bytes that is still in memory.
+  std::uint64_t segment_bytes = 0;       // Up to the ends of the streams, garbage included.
+  std::uint64_t live_bytes = 0;          // The part of segment_bytes that the index refers to.
   std::uint64_t index_bytes = 0;
   std::uint64_t buffered_bytes = 0;   // What the next checkpoint adds to the index, at most.
   std::uint64_t relocated_bytes = 0;  // Written by garbage collection, whose victims await a checkpoint.
