@@ -118,6 +118,9 @@ Task<Result<ReplicateReply>> handle_replicate(HandlerContext& context, Replicate
   const WriteQueue::Write write{request.target.volume, get_payload_size(request.mutations), WriteQueue::Overflow::wait};
   const bool is_delayed = !node.write_queue.try_admit(node.store, write);
   if (is_delayed) {
+    // Until the committed mutations are applied, the data that they overwrite is not garbage.
+    FHV_TRY_VALUE(co_return, waiting_volume, find_mirror(context, request.target));
+    FHV_TRY(co_return, waiting_volume->get_mirror()->handle_replicate({request.target, request.committed}));
     co_await node.write_queue.wait_for_admission(node.store, write,
                                                  [&] { return !find_mirror(context, request.target); });
   }

@@ -103,7 +103,7 @@ std::optional<SegmentId> SegmentUsage::take_victim(double max_live_fraction, std
     if (rank > max_live_fraction * kRankCount) break;
     Entry& entry = entries_.at(segment);
     if (entry.is_collected || entry.summary_checkpoint > committed_number || !is_sealed(segment)) continue;
-    if (entry.halved_time > max_halved_time) continue;
+    if (entry.pin_count > 0 || entry.halved_time > max_halved_time) continue;
     entry.is_collected = true;
     return segment;
   }

@@ -71,6 +71,7 @@ class SegmentUsage {
   // Returns the sealed segment with the fewest live bytes, if they are at most `max_live_fraction` of it and checkpoint
   // `committed_number` holds its whole summary. It is not returned again unless it gains live data. A segment that fell
   // below half live after `max_halved_time` is skipped, since a sequential overwrite may be about to empty it.
+  // So is a pinned one, whose relocation would take space and free none.
   std::optional<SegmentId> take_victim(double max_live_fraction, std::uint64_t committed_number,
                                        Instant max_halved_time, const SealedPredicate& is_sealed);
   // Makes a segment that take_victim returned eligible again.
