@@ -202,7 +202,10 @@ Task<bool> OwnerRole::detach_primary() {
 Task<Status> OwnerRole::propose_successor(const Provenance& provenance, const SuccessorEdit& edit) {
   if (!volume_.is_active_copy()) co_return volume_.refuse_in_state("change");
   FHV_CHECK(!primary_->is_serving());  // Otherwise a write could follow the final sequence.
-  Configuration successor = draft_successor(volume_.get_record(), volume_.get_copy().get_last_sequence());
+  // An owner that deletes its volume may not hold the generation's start yet.
+  const Sequence final_sequence =
+      std::max(volume_.get_copy().get_last_sequence(), volume_.get_configuration().start_sequence);
+  Configuration successor = draft_successor(volume_.get_record(), final_sequence);
   successor.witness = witness_;
   if (primary_->is_mirror_complete()) successor.backfill_sources.clear();
   if (edit) edit(successor);
