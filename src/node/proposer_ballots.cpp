@@ -150,8 +150,14 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
 
 Task<std::optional<RecoveryCandidate>> Proposer::find_base_holder() {
   std::vector<Task<Result<ExchangeReply>>> queries;
-  for (const Member& source : volume_.get_configuration().backfill_sources)
-    queries.push_back(volume_.notify_peer(source));
+  const Member& other_copy = volume_.get_other_copy();
+  for (const Member& source : volume_.get_configuration().backfill_sources) {
+    // A holder on this host would put both copies on it. That is better only than giving up its data.
+    const Topology topology(node_.transport.list_nodes(), volume_.get_configuration(), {source.name});
+    const bool costs_host =
+        topology.is_same_host(source.name, node_.self.name) && !topology.is_same_host(other_copy.name, node_.self.name);
+    if (!costs_host || node_.is_retired(other_copy.id)) queries.push_back(volume_.notify_peer(source));
+  }
   std::optional<RecoveryCandidate> best;
   for (const Result<ExchangeReply>& reply : co_await await_all(std::move(queries))) {
     if (reply && reply->copy.complete_through > (best ? best->copy.complete_through : 0))

@@ -11,8 +11,15 @@ constexpr Duration kSpareQueryTimeout = 500ms;
 constexpr Duration kAlternativeWaitLimit = 20ms;
 constexpr std::size_t kSpareCandidateCount = 8;
 
-// Returns the nodes to query, followed by the other members. A member's name can denote a new node with an empty disk.
-std::pair<std::vector<NodeView>, std::size_t> sample_nodes(const NodeContext& node, const Configuration& current) {
+struct Sample {
+  std::vector<NodeView> nodes;  // Those to query, followed by the other members.
+  std::size_t query_count = 0;
+  // The other nodes on the hosts of superseded copies, which could not take over beside a mirror there (R12).
+  std::set<std::string> avoided_names;
+};
+
+// A member's name can denote a new node with an empty disk, so members are queried too if few others exist.
+Sample sample_nodes(const NodeContext& node, const Configuration& current) {
   std::vector<NodeEntry> entries = node.transport.list_nodes();
   const Topology topology(entries);
   const auto is_member = [&](const NodeEntry& entry) {
@@ -25,15 +32,21 @@ std::pair<std::vector<NodeView>, std::size_t> sample_nodes(const NodeContext& no
                        topology.get_proximity(entry.name, current.witness.name), draw_random(), &entry);
   }
   std::ranges::sort(ranks);
-  std::vector<NodeView> nodes;
-  std::size_t query_count = 0;
+  std::vector<Member> holders = current.backfill_sources;
+  holders.push_back(current.owner.id == node.self.id ? current.mirror : current.owner);
+  Sample sample;
+  auto& [nodes, query_count, avoided_names] = sample;
   for (const auto& rank : ranks) {
     NodeEntry& entry = *std::get<NodeEntry*>(rank);
     const bool is_queried = query_count < kSpareCandidateCount && std::get<0>(rank) != Proximity::same_host;
     query_count += is_queried ? 1 : 0;
+    const auto is_sibling = [&](const Member& holder) {
+      return holder.name != entry.name && topology.is_same_host(holder.name, entry.name);
+    };
+    if (is_queried && std::ranges::any_of(holders, is_sibling)) avoided_names.insert(entry.name);
     if (is_queried || is_member(entry)) nodes.push_back({.entry = std::move(entry)});
   }
-  return {std::move(nodes), query_count};
+  return sample;
 }
 
 const Candidate* choose_spare(Placement& placement, PlacementRequest request, const Member& witness) {
@@ -46,12 +59,13 @@ const Candidate* choose_spare(Placement& placement, PlacementRequest request, co
 }  // namespace
 
 Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current, bool may_use_headroom) {
-  auto [nodes, query_count] = sample_nodes(node, current);
+  auto [nodes, query_count, avoided_names] = sample_nodes(node, current);
   const PlacementRequest request{
       .purpose = Purpose::moved_copy,
       .volume = current.volume,
       .copy = CopyLoad::from_volume(current.properties, node.store.get_copy(current.volume).allocated_bytes),
       .copy_name = node.self.name,
+      .avoided_nodes = &avoided_names,
       .limits = {.max_fill = may_use_headroom ? 1 : kMaxPlacedFill}};
   std::vector<Future<Result<Bytes>>> queries;
   queries.reserve(query_count);

@@ -64,6 +64,12 @@ class EvictionPlanner {
   }
 
   void evict_copies(const NodeStatus& status, NodeLoad& load) {
+    // In a fleet that is full everywhere, this spares each copy a pass over all nodes.
+    destinations_.clear();
+    for (Candidate& candidate : planner_.get_placement().get_candidates()) {
+      if (candidate.get_fill() < get_fill(status, load.byte_count) - kMinFillGain) destinations_.push_back(&candidate);
+    }
+    if (destinations_.empty()) return;
     std::vector<Copy>& copies = load.movable_copies;
     std::ranges::sort(copies, {}, [](const Copy& copy) {
       return std::pair(get_planned_bytes(*copy.volume), copy.volume->configuration.volume);
@@ -84,6 +90,7 @@ class EvictionPlanner {
     // Only a node that is using its headroom is worth a shared rack.
     PlacementLimits limits = source_fill > kMaxPlacedFill ? PlacementLimits() : planner_.get_separation_limits(volume);
     limits.max_fill = std::min(kMaxPlacedFill, source_fill - kMinFillGain);
+    limits.scope = destinations_;
     if (!planner_.add_relocation(volume, planner_.choose_relocation(volume, copy.role, limits), kRepairInitiator))
       return false;
     planned_.insert(volume.configuration.volume);
@@ -93,6 +100,7 @@ class EvictionPlanner {
   Planner& planner_;
   std::map<std::string, NodeLoad> loads_;  // Of the nodes that may be above kEvictionFill.
   std::set<VolumeId> planned_;
+  std::vector<Candidate*> destinations_;  // Those that are emptier than the current source.
 };
 
 }  // namespace

@@ -55,3 +55,14 @@ def test_hung_disk_of_an_unused_witness_is_replaced(create_cluster):
     with freeze_disk(machines.disks["n2"]):
         start_orchestrator(cluster, "--grace", "1s")
         wait_until(lambda: cluster.get_volume("disk")["witness"] == "n3", "a new witness", interval=0.5)
+
+
+def test_status_reports_the_hung_disk_of_a_witness(create_cluster):
+    cluster = create_cluster(None)
+    machines = Machines(cluster, 3, link_rate=None, disk_names=["n2"])
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    with freeze_disk(machines.disks["n2"]):
+        wait_until(lambda: "disk: witness n2 is on a disk that has hung" in cluster.run("status").stdout, "the report",
+                   interval=0.5)
+        assert cluster.run_json("status")["node_counts"] == {"active": 2, "disk_hung": 1}
+    wait_until(lambda: cluster.run_json("status")["at_risk_count"] == 0, "the disk to recover")

@@ -62,9 +62,12 @@ def test_drain_fills_unequal_nodes_alike(create_cluster):
 def test_new_disks_do_not_all_go_to_the_empty_node(create_cluster, batch_size):
     cluster = create_cluster(5)
     gateway = cluster.start_gateway("nbd")
-    for name, owner, mirror in (("old-0", "n0", "n1"), ("old-1", "n2", "n3")):
-        cluster.create_volume(name, size="128M", owner=owner, mirror=mirror)
-        write_data(gateway, name, 128 * MIB)
+    names = [f"old-{index}" for index in range(64)]
+    cluster.run("node", "cordon", "n4")
+    cluster.run("volume", "create", *names, "--kind=block", "--size=4M")
+    cluster.run("node", "uncordon", "n4")
+    for name in names:
+        write_data(gateway, name, 4 * MIB)
     for start in range(0, 50, batch_size):
         cluster.run("volume", "create", *(f"new-{start + index}" for index in range(batch_size)), "--kind=block",
                     "--size=40G")

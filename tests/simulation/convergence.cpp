@@ -118,7 +118,7 @@ void check_scan(SimulatedCluster& cluster, Oracle& oracle, Report& report) {
   }
 }
 
-// Returns two hosts that do not hold both copies of any volume, if the draw finds them and three others remain.
+// Returns two hosts that do not hold both copies of any volume, if the draw finds them and three machines remain.
 std::vector<std::string> draw_dispensable_pair(SimulatedCluster& cluster, Oracle& oracle) {
   const std::string& first = cluster.simulator.draw_element(cluster.hosts).get_name();
   const std::string& second = cluster.simulator.draw_element(cluster.hosts).get_name();
@@ -126,7 +126,11 @@ std::vector<std::string> draw_dispensable_pair(SimulatedCluster& cluster, Oracle
     const Configuration& latest = entry.second.get_latest();
     return entry.second.is_live() && has_copy_on(latest, first) && has_copy_on(latest, second);
   });
-  if (first == second || holds_both_copies || cluster.hosts.size() < 5) return {};
+  std::set<std::string> remaining_machines;
+  for (const NodeEntry& entry : cluster.network.get_inventory()) {
+    if (entry.name != first && entry.name != second) remaining_machines.insert(get_host_name(entry));
+  }
+  if (first == second || holds_both_copies || remaining_machines.size() < 3) return {};
   return {first, second};
 }
 
@@ -234,7 +238,8 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
   if (!report.violation.empty()) return;
   if (cluster.simulator.draw_chance(0.25)) return check_double_rollback(cluster, oracle, report, workload, disk_loss);
   if (cluster.simulator.draw_chance(0.2)) return check_unnoticed_loss(cluster, scenario, oracle, report);
-  if (cluster.hosts.size() >= 5 && cluster.simulator.draw_chance(0.4))
+  // With three machines, no recorder is left outside the members' (R21).
+  if (cluster.hosts.size() >= 5 && scenario.cluster.machine_count != 3 && cluster.simulator.draw_chance(0.4))
     return check_frozen_retirement(cluster, scenario, oracle, report, workload);
   const std::vector<std::string> pair = draw_dispensable_pair(cluster, oracle);
   pair.empty() ? check_failover(cluster, workload) : check_retirement(cluster, report, workload, pair);

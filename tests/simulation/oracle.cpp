@@ -1,5 +1,7 @@
 #include "simulation/oracle.h"
 
+#include "node/metadata.h"
+
 namespace fhv::simulation {
 namespace {
 
@@ -26,6 +28,39 @@ std::map<Address, std::string> flatten_content(const StampedContent& content) {
     previous_end = get_end_address(operation);
   }
   return values;
+}
+
+std::size_t count_machines(const SimulatedCluster& cluster, const Configuration& configuration) {
+  std::set<std::string> machines;
+  for (const NodeEntry& entry : cluster.network.get_inventory()) {
+    if (has_copy_on(configuration, entry.name) || configuration.witness.name == entry.name)
+      machines.insert(get_host_name(entry));
+  }
+  return machines.size();
+}
+
+// True if a superseded copy takes over from a retired one. It is then the last holder of the data, wherever it is.
+bool is_last_holder(SimulatedCluster& cluster, const Configuration& previous, const Configuration& configuration) {
+  const auto& metadata = cluster.get_host(configuration.mirror.name).get_image().metadata;
+  const NodeId replaced = configuration.mirror.id == previous.mirror.id ? previous.owner.id : previous.mirror.id;
+  return std::ranges::count(previous.backfill_sources, configuration.owner.id, &Member::id) > 0 &&
+         metadata.contains("node") &&
+         std::ranges::count(decode<NodeMetadata>(metadata.at("node")).value().intent.retired_nodes, replaced) > 0;
+}
+
+void check_machines(SimulatedCluster& cluster, const VolumeHistory& history, const Configuration& configuration,
+                    Report& report) {
+  const std::size_t machine_count = count_machines(cluster, configuration);
+  if (machine_count == 3) return;
+  const auto previous = history.configurations.find(configuration.generation - 1);
+  const bool has_distinct_names =
+      std::set{configuration.owner.name, configuration.mirror.name, configuration.witness.name}.size() == 3;
+  if (has_distinct_names && configuration.generation > 1 && previous != history.configurations.end() &&
+      (count_machines(cluster, previous->second) <= machine_count ||
+       is_last_holder(cluster, previous->second, configuration))) {
+    return;
+  }
+  report.record_violation("members share a machine: {}", format_configuration(configuration));
 }
 
 }  // namespace
@@ -115,9 +150,7 @@ void Oracle::observe_configuration(VolumeHistory& history, const Configuration& 
   if (!is_new || configuration.generation == 0) return;
   report_.increment_counter(fmt::format("generation.{}", get_cause_name(configuration.history.back().cause)));
   if (configuration.is_deleted) return;
-  if (std::set{configuration.owner.name, configuration.mirror.name, configuration.witness.name}.size() != 3) {
-    report_.record_violation("members share a machine: {}", format_configuration(configuration));
-  }
+  check_machines(cluster_, history, configuration, report_);
   for (const auto& [generation, sequence] : history.acknowledged_sequences) {
     if (generation >= configuration.generation || sequence <= configuration.start_sequence) continue;
     report_.record_violation("acknowledged write lost: {} omits sequence {}", format_configuration(configuration),

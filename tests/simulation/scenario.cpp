@@ -27,6 +27,8 @@ SimulatedCluster::Options draw_cluster(Simulator& random) {
   SimulatedCluster::Options cluster{.seed = random.draw_random(),
                                     .node_count = draw_choice(random, {3U, 4U, 4U, 4U, 5U, 5U, 5U, 6U, 6U, 9U})};
   cluster.rack_count = random.draw_chance(0.6) ? cluster.node_count : 1 + random.draw_below(4);
+  // In a third of the runs, some machines have several nodes.
+  if (cluster.seed % 3 == 0) cluster.machine_count = std::max<std::size_t>(3, cluster.node_count * 2 / 3);
   cluster.network.min_latency = random.draw_duration(20us, 2ms);
   cluster.network.max_latency = cluster.network.min_latency * draw_choice(random, {2, 4, 20});
   cluster.store = {.sync_latency = random.draw_duration(50us, 30ms),
