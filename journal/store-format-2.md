@@ -55,6 +55,12 @@ replication already handles. RocksDB does not tell a damaged block's key range, 
 The first search asked only whether a seek fails, and skipped 700 intact keys between two damaged blocks. It now asks
 whether a seek fails in the same block.
 
+The first salvage tests passed, and a seeded one then failed in 13 of 15 seeds: copies had outdated entries and no
+gap. Once a database holds a range deletion, an iterator of RocksDB 7.8 can drop a table's error and continue with the
+levels below ([11782](https://github.com/facebook/rocksdb/pull/11782),
+[11786](https://github.com/facebook/rocksdb/pull/11786)). Every scan of format 1 had that risk after a dropped copy. The
+store never reads a deleted range, so its iterators now ignore range deletions, and 24 of 24 seeds passed.
+
 The salvage needs a restart, since it changes the live bytes of every segment and makes a serving copy incomplete. A
 failed read does not force one, because a lone survivor that restarts stops all its volumes (R13).
 

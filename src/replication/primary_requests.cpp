@@ -140,7 +140,9 @@ Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
     for (const Future<Result<Bytes>>& read : reads) {
       Result<Bytes> data = co_await read;
       if (!data) {
-        reply = make_error(ErrorCode::corrupt, "{}", data.error().message);
+        // A lack of descriptors passes by itself. For any other failure the mirror must supply the data.
+        const bool is_busy = data.error().code == ErrorCode::busy;
+        reply = make_error(is_busy ? ErrorCode::busy : ErrorCode::corrupt, "{}", data.error().message);
         break;
       }
       reply->data.push_back(std::move(*data));

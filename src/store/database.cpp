@@ -111,6 +111,9 @@ class RocksIterator final : public DatabaseIterator {
                 const std::filesystem::path& path)
       : path_(path) {
     rocksdb::ReadOptions options;
+    // Otherwise RocksDB 7.8 can drop the error of a table and yield the older entries below it. See
+    // https://github.com/facebook/rocksdb/pull/11782 and 11786.
+    options.ignore_range_deletions = true;
     options.iterate_upper_bound = &upper_bound_;
     if (filter) options.table_filter = [filter](const auto& file) { return may_hold_selected_entry(file, *filter); };
     iterator_.reset(database.NewIterator(options, family));

@@ -29,7 +29,7 @@ struct StampFilter {
   std::uint64_t after = 0;
 };
 
-// Iterates over the checkpoint that was current when it was created.
+// Iterates over the checkpoint that was current when it was created. It may yield the entries of a deleted range.
 class DatabaseIterator {
  public:
   virtual ~DatabaseIterator() = default;

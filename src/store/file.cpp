@@ -65,7 +65,9 @@ Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, int f
   const int result = DescriptorReserve::get_instance().open_file(path.c_str(), flags, is_essential);
   if (result >= 0) return std::make_shared<File>(result, path);
   if (result == -ENOENT) return make_error(ErrorCode::not_found, "{} does not exist", path.string());
-  return make_system_error(-result, "open " + path.string());
+  Error error = make_system_error(-result, "open " + path.string()).error();
+  if (!is_essential && classify_disk_error(-result) == DiskErrorKind::exhausted) error.code = ErrorCode::busy;
+  return std::unexpected(std::move(error));
 }
 
 std::int64_t transfer_data(DiskOperation::Kind kind, int descriptor, std::uint64_t offset, std::span<char> data) {

@@ -11,9 +11,10 @@ namespace fhv::store {
 // An open file or directory. Its methods block.
 class File {
  public:
-  // A missing file is reported as `not_found`.
+  // A missing file is reported as `not_found`, and a lack of descriptors or memory as `busy`.
   static Result<std::shared_ptr<File>> open(const std::filesystem::path& path, int flags);
-  // The same for a file without which the store cannot continue. At the descriptor limit it uses a reserved descriptor.
+  // The same for a file without which the store cannot continue. At the descriptor limit it uses a reserved descriptor,
+  // and fails with `io_error` if none is left.
   static Result<std::shared_ptr<File>> open_essential(const std::filesystem::path& path, int flags);
   File(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {}
   File(const File&) = delete;

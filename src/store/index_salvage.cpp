@@ -16,6 +16,11 @@ constexpr std::uint64_t kCommitBytes = 32 * kMiB;
 constexpr std::size_t kMaxIndexKeySize = 2 * kMaxKeySize;
 constexpr std::string_view kKeyLimit = "\x7f";  // Above every KeyKind.
 
+// The first field of the catalog's value for a copy.
+struct StoredCopyPrefix {
+  ContentSummary content;
+};
+
 // Part of the stored format: append only.
 struct CopyTotals {
   CopyId copy = 0;
@@ -65,7 +70,7 @@ class IndexCopier {
   Status copy_index() {
     FHV_TRY(return, copy_family(Family::extents, record_.lost_extent_ranges));
     FHV_TRY(return, copy_family(Family::keys, record_.lost_key_ranges));
-    for (const auto& [copy, totals] : totals_) record_.totals.push_back({copy, totals.first, totals.second});
+    for (const auto& [copy, totals] : totals_) record_.totals.push_back(totals);
     index_.get_extent_table().put_value(IndexKey(KeyKind::salvage, {}), encode(record_).view());
     return commit_entries();
   }
@@ -90,7 +95,10 @@ class IndexCopier {
   }
 
   Status copy_entry(Family family, std::string_view key, std::string_view value) {
-    switch (static_cast<KeyKind>(key.front())) {
+    const auto kind = static_cast<KeyKind>(key.front());
+    const bool is_content = family == Family::keys || kind == KeyKind::extent;
+    if (is_content && !totals_.contains(get_key_number(key, 0))) return {};  // Its range is deleted.
+    switch (kind) {
       case KeyKind::salvage: {  // No recovery has completed since an earlier salvage.
         FHV_TRY_VALUE(return, earlier, decode<SalvageRecord>(value));
         record_ = {std::move(earlier.lost_extent_ranges), std::move(earlier.lost_key_ranges)};
@@ -107,19 +115,25 @@ class IndexCopier {
       case KeyKind::extent: {
         const Extent extent = decode_extent(key, value);
         const CopyId copy = get_key_number(key, 0);
-        if (extent.is_allocated()) totals_[copy].first += extent.range.length;
+        if (extent.is_allocated()) totals_[copy].allocated_bytes += extent.range.length;
         if (extent.has_data()) index_.get_segment_usage().add_live_data(extent.position, {copy, extent.range});
         break;
       }
       case KeyKind::live_key:
-        totals_[get_key_number(key, 0)].first += get_key_text(key, 1).size() + value.size() - kStampSize;
+        totals_[get_key_number(key, 0)].allocated_bytes += get_key_text(key, 1).size() + value.size() - kStampSize;
         break;
       case KeyKind::deleted_key:
-        ++totals_[get_key_number(key, 0)].second;
+        ++totals_[get_key_number(key, 0)].deleted_key_count;
+        break;
+      case KeyKind::copy: {
+        FHV_TRY_VALUE(return, stored, decode<StoredCopyPrefix>(value));
+        add_copy(stored.content.id);
+        break;
+      }
+      case KeyKind::dropped_copy:
+        add_copy(get_key_number(key, 0));
         break;
       // Every kind is listed, so that a new one does not compile until its loss and its totals are handled.
-      case KeyKind::copy:
-      case KeyKind::dropped_copy:
       case KeyKind::metadata:
       case KeyKind::tombstone_queue:
         break;
@@ -128,6 +142,8 @@ class IndexCopier {
     table.put_value(key, value);
     return table.get_buffered_bytes() < kCommitBytes ? Status() : commit_entries();
   }
+
+  void add_copy(CopyId copy) { totals_[copy].copy = copy; }
 
   Status commit_entries() {
     if (!checkpoint_) return make_error(ErrorCode::corrupt, "the store index has no checkpoint");
@@ -141,7 +157,7 @@ class IndexCopier {
   ContentIndex index_;
   std::optional<CheckpointRecord> checkpoint_;
   SalvageRecord record_;
-  std::map<CopyId, std::pair<std::uint64_t, std::uint64_t>> totals_;  // Allocated bytes and deleted keys.
+  std::map<CopyId, CopyTotals> totals_;  // Of the live copies, and the dropped ones that await deletion.
 };
 
 Status write_salvaged_index(const fs::path& source_path, const fs::path& target_path, const Layout& layout) {

@@ -29,8 +29,8 @@ std::uint64_t add_trailers(std::uint64_t payload_bytes) { return payload_bytes /
 Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
   if (const auto found = open_files_.find(segment); found != open_files_.end()) return found->second;
   auto file = directory_.open_segment(segment);
-  if (!file && !open_files_.empty() && file.error().code == ErrorCode::io_error) {
-    open_files_.clear();  // The cause may be the process's descriptor limit.
+  if (!file && !open_files_.empty() && file.error().code == ErrorCode::busy) {
+    open_files_.clear();
     file = directory_.open_segment(segment);
   }
   if (!file) return file;

@@ -196,7 +196,7 @@ Task<> StreamWriter::write_frames(FrameIndex first, ByteChain chain) {
         file.get_descriptor(), layout_.get_file_offset(first), chain, /*is_durable=*/true);
     if (result == size) co_return;
     // Only a lack of space is retried, and with the whole data, so that no lost page counts as written.
-    const Error error = file.describe_failure(result < 0 ? static_cast<int>(-result) : ENOSPC, "write").error();
+    const Error error = file.describe_failure(static_cast<int>(-result), "write").error();
     if (error.code != ErrorCode::no_space) terminate_process(error);
     co_await files_.recover_write_space(error, segment->file.file, layout_.get_file_offset(first), size);
   }

@@ -108,10 +108,27 @@ TEST_F(DescriptorLimitTest, AStartFailsWithoutReportingCorruption) {
     ASSERT_FALSE(descriptors_.empty());
     auto opened = open_disk_store(options_);
     if (opened) store_ = std::move(*opened);
-    ASSERT_TRUE(opened || opened.error().code == ErrorCode::io_error) << opened.error().message;
+    ASSERT_TRUE(opened || opened.error().code != ErrorCode::corrupt) << opened.error().message;
   }
   descriptors_.clear();
   EXPECT_EQ(get_counter("fhv_store_log_damage_total"), damage_before);
+  EXPECT_TRUE(read_extent({0, 0, data.size()}).value() == data);
+}
+
+TEST_F(DescriptorLimitTest, AReadIsRefusedAsBusy) {
+  options_.maintenance_interval = 1h;
+  open_store();
+  const Bytes data = make_random_bytes(100);
+  commit({make_write(0, data)});
+  wait_for_result(store_->take_checkpoint());
+  ASSERT_TRUE(wait_until([&] {
+    open_store();  // Closes the segment, which an attempt has opened if a background job freed a descriptor.
+    take_all_descriptors();
+    const Result<Bytes> result = read_extent({0, 0, data.size()});
+    descriptors_.clear();
+    EXPECT_TRUE(result || result.error().code == ErrorCode::busy);
+    return !result;
+  }));
   EXPECT_TRUE(read_extent({0, 0, data.size()}).value() == data);
 }
 
