@@ -40,7 +40,10 @@ class OwnerTransaction final : public Transaction {
   const VolumeProperties& get_properties() const override { return configuration_.properties; }
   VolumeId get_volume_id() const override { return configuration_.volume; }
   bool is_read_only() const override { return pending_ == nullptr; }
-  Sequence get_sequence() const override { return store_.get_copy(get_volume_id()).get_last_sequence() + 1; }
+  Sequence get_sequence() const override {
+    const CopyState& copy = store_.get_copy(get_volume_id());
+    return (is_read_only() ? copy.applied : copy.get_last_sequence()) + 1;
+  }
   std::uint64_t get_unix_nanoseconds() const override;
   std::uint64_t get_allocated_bytes() const override { return store_.get_copy(get_volume_id()).allocated_bytes; }
   std::uint64_t get_free_bytes() const override { return free_bytes_; }

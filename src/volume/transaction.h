@@ -21,6 +21,7 @@ class Transaction {
   virtual VolumeId get_volume_id() const = 0;
   virtual bool is_read_only() const = 0;
   // The sequence that this request's mutation gets. It is unique in the volume's history, so it can serve as an id.
+  // A read-only request gets the one after the last mutation that it sees.
   virtual Sequence get_sequence() const = 0;
   virtual std::uint64_t get_unix_nanoseconds() const = 0;
   virtual std::uint64_t get_allocated_bytes() const = 0;

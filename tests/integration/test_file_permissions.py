@@ -1,8 +1,10 @@
 """Permission checks that only the kernel can make, and the reuse of replies that keeps them cheap."""
 
+import concurrent.futures
 import contextlib
 import errno
 import os
+import random
 import shutil
 import stat
 import subprocess
@@ -149,14 +151,43 @@ def test_predicted_lookups_see_every_change(mounts, metrics_address, open_descri
         os.fstat(directory)
         writer.unlink()
         assert not os.access("file", os.F_OK, dir_fd=directory) and not reader.exists()
-    assert read_mount_counter(metrics_address, "predicted_lookups") > 0
+    assert read_mount_counter(metrics_address, "cached_lookups") > 0
 
 
 def test_stats_in_listing_order_are_predicted(mounts, metrics_address):
     for index in range(100):
         (mounts[1] / str(index)).write_bytes(bytes(index))
     assert [entry.stat().st_size for entry in os.scandir(mounts[0])] == list(range(100))
-    assert read_mount_counter(metrics_address, "predicted_lookups") > 50
+    assert read_mount_counter(metrics_address, "cached_lookups") > 50
+
+
+def test_lookups_are_cached_only_while_the_tree_is_unchanged(mounts, metrics_address):
+    names = [str(index) for index in range(100)]
+    for size in range(3):
+        for name in names:
+            (mounts[1] / name).write_bytes(bytes(size))
+        for _ in range(2):
+            random.shuffle(names)
+            first_count = read_mount_counter(metrics_address, "cached_lookups") if size else 0
+            assert {(mounts[0] / name).stat().st_size for name in names} == {size}
+    assert read_mount_counter(metrics_address, "cached_lookups") - first_count > 50
+
+
+def test_cached_lookup_sees_a_write_that_was_in_progress_at_the_previous_one(mounts):
+    acknowledged_size = 0
+
+    def append_bytes():
+        nonlocal acknowledged_size
+        with (mounts[1] / "file").open("ab", 0) as file:
+            while acknowledged_size < 500:
+                acknowledged_size += file.write(b"x")
+
+    (mounts[1] / "file").touch()
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        writer = executor.submit(append_bytes)
+        while not writer.done():
+            assert acknowledged_size <= (mounts[0] / "file").stat().st_size
+    writer.result()
 
 
 def test_denied_stat_keeps_submounts_and_working_directories_on_debian_kernel(tmp_path):

@@ -40,20 +40,25 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info) {
     co_return reply_attributes(request, removed->second);
   }
   const std::uint64_t epoch = mount.session.get_lookup_epoch();
-  GetAttributes::Reply current;
+  ThreadReply current{ThreadReply::Type::getattr};
   if (has_current_attributes(request, inode)) {
     if (request.previous_reply->type == ThreadReply::Type::lookup) ++reuse_count;
     current.attributes = request.previous_reply->attributes;
   } else {
+    const Generation generation = mount.session.get_generation();
     const GetAttributes command{inode, false, mount.lookup_predictor.predict_names(request.get_thread(), inode)};
-    auto reply = co_await mount.session.execute({}, command);
+    const auto reply = co_await mount.session.execute({}, command);
     if (!reply) co_return request.reply_status(reply);
-    current = std::move(*reply);
+    current.attributes = reply->attributes;
+    // A generation that accepted a loss reuses sequences. With a cache timeout, no getattr need precede a lookup.
+    if (generation == mount.session.get_generation() && mount.options.cache_timeout == 0s) {
+      current.tree_version = {generation, reply->tree_version};
+    }
+    for (const PrefetchedEntry& entry : reply->entries) {
+      mount.entry_cache.store_entry({inode, entry.name}, entry.attributes, current.tree_version);
+    }
   }
-  if (current.attributes.link_count > 0) {
-    mount.session.record_reply(request.get_thread(), epoch,
-                               {ThreadReply::Type::getattr, current.attributes, std::move(current.entries)});
-  }
+  if (current.attributes.link_count > 0) mount.session.record_reply(request.get_thread(), epoch, current);
   reply_attributes(request, current.attributes);
 }
 

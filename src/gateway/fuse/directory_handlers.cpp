@@ -14,21 +14,24 @@ void reply_entry(FuseRequest& request, const Attributes& attributes, bool is_loo
   fuse_reply_entry(request.release(), &entry);
 }
 
-// Without a cache, the kernel checks the search permission with a getattr just before each lookup, so that the entries
-// which it fetched are from this system call. With a cache, no names are predicted.
+// The kernel checks the search permission with a getattr just before each lookup, so its version is from this system
+// call.
 Task<FileResult<Attributes>> fetch_entry(const FuseRequest& request, EntryName entry) {
-  static Metric& hit_count = get_metric(MetricType::counter, "fhv_mount_predicted_lookups_total",
-                                        "Lookups that were answered in the round trip of their permission check.");
-  if (request.follows_reply_for(entry.directory)) {
-    const std::vector<PrefetchedEntry>& entries = request.previous_reply->entries;
-    if (const auto found = std::ranges::find(entries, entry.name, &PrefetchedEntry::name); found != entries.end()) {
-      ++hit_count;
-      co_return found->attributes ? FileResult<Attributes>(*found->attributes) : std::unexpected(ENOENT);
-    }
+  static Metric& hit_count = get_metric(MetricType::counter, "fhv_mount_cached_lookups_total",
+                                        "Lookups that needed only the round trip of their permission check.");
+  EntryCache& cache = request.mount.entry_cache;
+  const HistoryPosition version =
+      request.follows_reply_for(entry.directory) ? request.previous_reply->tree_version : HistoryPosition{};
+  if (const std::optional<FileResult<Attributes>> cached = cache.find_entry(entry, version)) {
+    ++hit_count;
+    co_return *cached;
   }
   // As root, because Linux 6.1 drops an entry whose lookup is denied, with its submounts, for all users.
-  const auto reply = co_await request.mount.session.execute({}, Lookup{std::move(entry)});
-  co_return reply ? FileResult<Attributes>(reply->attributes) : std::unexpected(reply.error());
+  const auto reply = co_await request.mount.session.execute({}, Lookup{entry});
+  if (!reply && reply.error() == ENOENT) cache.store_entry(entry, std::nullopt, version);
+  if (!reply) co_return std::unexpected(reply.error());
+  cache.store_entry(entry, reply->attributes, version);
+  co_return reply->attributes;
 }
 
 Task<> look_up_entry(FuseRequest request, InodeNumber directory, std::string name) {

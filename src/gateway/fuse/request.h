@@ -5,6 +5,7 @@
 #include <fuse3/fuse_lowlevel.h>
 
 #include "gateway/fuse/call_inspector.h"
+#include "gateway/fuse/entry_cache.h"
 #include "gateway/fuse/kernel_inodes.h"
 #include "gateway/fuse/lock_table.h"
 #include "gateway/fuse/lookup_predictor.h"
@@ -27,6 +28,7 @@ struct MountState {
   CallInspector call_inspector;
   KernelInodes kernel_inodes;  // Empty with a cache timeout, since the kernel then skips lookups.
   LookupPredictor lookup_predictor;
+  EntryCache entry_cache;
   PageSnapshots page_snapshots;
   std::uint64_t last_handle = 0;
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.

@@ -14,7 +14,7 @@ struct ThreadReply {
   enum class Type : std::uint8_t { lookup, getattr, create };
   Type type = Type::lookup;
   Attributes attributes;
-  std::vector<PrefetchedEntry> entries;  // Of the getattr of a directory.
+  HistoryPosition tree_version;  // Of a getattr; see EntryCache.
 };
 
 // A mount's session in the volume. It renews the session, reports the open files, and replaces a fenced session.
@@ -46,6 +46,7 @@ class MountSession {
   void add_orphan(InodeNumber inode);
 
   SessionId get_id() const { return id_; }
+  Generation get_generation() const { return client_.get_volume().get_configuration().generation; }
   const FileClient& get_client() const { return client_; }
   // While set, reads and mutations fail with EIO, since a lock on one file may protect any other.
   void set_lost_locks(bool has_lost_locks) { has_lost_locks_ = has_lost_locks; }

@@ -83,6 +83,7 @@ FileResult<GetAttributes::Reply> run_command(Tree& tree, const GetAttributes& co
   const Attributes& file = inode->attributes;
   GetAttributes::Reply reply{file, get_granted_access(tree.caller, file), tree.current_time,
                              is_owner_or_root(tree.caller, file) && !tree.is_export_read_only};
+  if (S_ISDIR(file.mode)) reply.tree_version = get_tree_version(tree);
   if (command.prefetched_names.size() > kMaxPrefetchedNameCount) return std::unexpected(EINVAL);
   for (const std::string& name : command.prefetched_names) {
     const FileResult<EntryReply> entry = run_command(tree, Lookup{{command.inode, name}});

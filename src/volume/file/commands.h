@@ -126,6 +126,9 @@ struct GetAttributes {
     Timestamp current_time = 0;        // On the owner's clock.
     bool may_change_mode = false;      // The caller is root or the owner, and its export is not read-only.
     std::vector<PrefetchedEntry> entries;
+    // For a directory, and otherwise 0. Within a generation, it increases with every change to a linked file of the
+    // tree.
+    std::uint64_t tree_version = 0;
   };
   InodeNumber inode = 0;
   bool is_opening = false;  // Fails with ESTALE for an unlinked file that Caller::session no longer holds.

@@ -26,6 +26,8 @@ struct Session {
 struct ServiceClock {
   std::uint64_t elapsed_ms = 0;
   std::int64_t last_unix_ms = 0;
+  Sequence last_renewal = 0;
+  Sequence tree_version = 0;  // As of `last_renewal`.
 };
 
 struct Orphan {
@@ -48,12 +50,16 @@ std::vector<Session> load_sessions(Tree& tree) {
   return scan_from<Session>(tree, KeyType::session, 0, kMaxSessionCount);
 }
 
-std::uint64_t advance_service_clock(Tree& tree) {
+std::uint64_t advance_service_clock(Tree& tree, bool is_renewal = false) {
   const std::string key = make_key(KeyType::service_clock);
   ServiceClock clock = tree.load_record<ServiceClock>(key).value_or(ServiceClock{});
   const std::int64_t unix_ms = tree.current_time / 1'000'000;
   clock.elapsed_ms += std::clamp<std::int64_t>(unix_ms - clock.last_unix_ms, 0, kMaxClockStepMs);
   clock.last_unix_ms = unix_ms;
+  if (is_renewal) {
+    clock.tree_version = get_tree_version(tree);
+    clock.last_renewal = tree.transaction.get_sequence();
+  }
   tree.store_record(key, clock);
   return clock.elapsed_ms;
 }
@@ -89,6 +95,12 @@ InodeNumber release_orphan_page(Tree& tree, InodeNumber first_orphan, Predicate 
 }
 
 }  // namespace
+
+Sequence get_tree_version(Tree& tree) {
+  const Sequence last_sequence = tree.transaction.get_sequence() - 1;
+  const auto clock = tree.load_record<ServiceClock>(make_key(KeyType::service_clock));
+  return clock && clock->last_renewal == last_sequence ? clock->tree_version : last_sequence;
+}
 
 bool is_session_open(Tree& tree, SessionId session) {
   return tree.transaction.get_value(make_key(KeyType::session, session)).has_value();
@@ -136,7 +148,7 @@ FileResult<RenewSession::Reply> run_command(Tree& tree, const RenewSession& comm
   const std::vector<Session> sessions = load_sessions(tree);
   const auto own = std::ranges::find(sessions, tree.caller.session, &Session::id);
   if (own == sessions.end() || command.open_inodes.size() > kMaxOpenInodeCount) return std::unexpected(EINVAL);
-  const std::uint64_t clock_ms = advance_service_clock(tree);
+  const std::uint64_t clock_ms = advance_service_clock(tree, /*is_renewal=*/true);
   tree.store_record(make_key(KeyType::session, own->id), Session{own->id, own->timeout_ms, clock_ms});
   const std::vector<SessionId> remaining = end_expired_sessions(tree, sessions, clock_ms);
 

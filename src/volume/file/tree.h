@@ -129,6 +129,8 @@ void resize_file(Tree& tree, Inode& inode, std::uint64_t size);
 // Precondition: check_changes succeeded. The caller stores `inode`.
 void apply_changes(Tree& tree, Inode& inode, const AttributeChanges& changes);
 
+// Returns the sequence of the last visible mutation that was no session renewal.
+Sequence get_tree_version(Tree& tree);
 bool is_session_open(Tree& tree, SessionId session);
 // Disposes of a regular file whose last link was removed. Returns true if it is retained for a session.
 bool release_unlinked_file(Tree& tree, const Inode& inode, const OpenInodes& open_inodes);
