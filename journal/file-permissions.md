@@ -17,7 +17,8 @@ A reply may be reused only by a request of the same system call, and requests do
 | Answer a directory's getattr from the lookup just before it | Rejected: `readlink`, `mkdir` and an `O_PATH` open can end after that lookup, and an `fstat` can follow. Directories nearly always have references |
 | Answer a lookup from a cache if the directory's change time is the same | Rejected: the kernel checks sticky directories and `chmod` against the owner in that reply |
 | Let the getattr fetch the entries that will probably be looked up | **Chosen.** The kernel checks the search permission right before each lookup, so the reuse is exact whatever the guess |
-| Take that name from the caller's memory | Not built. It would cover random names too, but the read can wait for this mount, so it needs a thread and two wake-ups per component |
+| Return the tree's version with the getattr, and keep every lookup's result with its version | **Chosen**, and it holds the fetched entries too. It is as exact, and covers any order of names, but only while nothing in the tree changes. Session renewals do not count |
+| Take that name from the caller's memory | Not built. It would cover first visits in random order too, but the read can wait for this mount, so it needs a thread and two wake-ups per component |
 | Reuse the lookup for the getattr of an open, as for a `stat`; and the reply to a create for the getattr that always follows | **Chosen** |
 
 ## Figures
@@ -34,6 +35,22 @@ The quartiles are 10 to 40% from the median, so only the rows of `stat` and `ope
 | create, write, fsync | 501 | 341 | 390 | 387 | 437 |
 | untar, entries | 166 | 165 | 180 | 149 | 136 |
 | 4 KiB overwrite | 1,023 | 1,015 | 1,010 | 1,331 | 1,289 |
+
+The versioned cache came later. Eleven bursts, at a load average of 29 to 46, with quartiles as wide. Nothing wrote to the
+tree during the first four jobs, and their names repeat, which is the cache's best case; the previous column is its worst.
+
+| job | 8336441 | the option alone | without the cache | with it |
+|---|---|---|---|---|
+| `stat` of random names in an open directory | 4,011 | 2,686 | 2,298 | 2,937 |
+| the same by a path of four names | 1,421 | 640 | 995 | 1,211 |
+| `stat` in listing order | 4,383 | 2,795 | 3,663 | 2,882 |
+| open, read, close | 2,271 | 1,432 | 1,453 | 2,196 |
+| create, write, fsync | 264 | 205 | 230 | 255 |
+| untar, entries | 107 | 92 | 97 | 102 |
+| 4 KiB overwrite | 807 | 902 | 791 | 797 |
+
+What remains is one more exchange with the kernel per directory, which the option makes unavoidable, and one read for each
+directory that a call changes.
 
 ## The set-group-ID bit
 

@@ -186,7 +186,8 @@ def test_cached_lookup_sees_a_write_that_was_in_progress_at_the_previous_one(mou
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
         writer = executor.submit(append_bytes)
         while not writer.done():
-            assert acknowledged_size <= (mounts[0] / "file").stat().st_size
+            minimum_size = acknowledged_size
+            assert (mounts[0] / "file").stat().st_size >= minimum_size
     writer.result()
 
 
