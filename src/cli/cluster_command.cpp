@@ -261,6 +261,7 @@ const CommandRegistration kUp({
     .summary = "Create a cluster on this machine, or start its stopped processes",
     .parameters = list_up_parameters(),
     .run = start_cluster,
+    .uses_system_cluster = false,
 });
 const CommandRegistration kPs({.name = "cluster ps",
                                .summary = "List a local cluster's processes",

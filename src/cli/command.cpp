@@ -76,9 +76,11 @@ const std::map<std::string, Command>& get_commands() { return get_registry(); }
 
 std::vector<Parameter> list_parameters(const Command& command) {
   std::vector<Parameter> parameters = command.parameters;
-  parameters.push_back({.name = "--cluster",
-                        .help = "The directory with cluster.toml and the credentials (default $FHV_CLUSTER)",
-                        .type = ValueType::path});
+  parameters.push_back(
+      {.name = "--cluster",
+       .help = fmt::format("The directory with cluster.toml and the credentials (default $FHV_CLUSTER{})",
+                           command.uses_system_cluster ? ", else /etc/fhv" : ""),
+       .type = ValueType::path});
   parameters.push_back({.name = "--json", .help = "Print one JSON document", .type = ValueType::flag});
   return parameters;
 }
@@ -125,6 +127,10 @@ Result<Arguments> parse_arguments(const Command& command, std::map<std::string, 
   std::string directory = arguments.get_text("--cluster");
   if (const char* variable = std::getenv("FHV_CLUSTER"); !arguments.has_value("--cluster") && variable != nullptr) {
     directory = variable;
+  }
+  if (std::error_code error; directory.empty() && !arguments.has_value("--cluster") && command.uses_system_cluster &&
+                             std::filesystem::is_directory("/etc/fhv", error)) {
+    directory = "/etc/fhv";
   }
   if (!directory.empty()) {
     arguments.cluster_directory = std::filesystem::weakly_canonical(std::filesystem::absolute(directory));

@@ -61,7 +61,8 @@ struct Command {
   std::string summary;
   std::vector<Parameter> parameters;
   Status (*run)(const Arguments&) = nullptr;
-  bool needs_cluster = true;  // Fail with a usage error if neither --cluster nor $FHV_CLUSTER is set.
+  bool needs_cluster = true;        // Fail with a usage error if there is no cluster directory.
+  bool uses_system_cluster = true;  // Without --cluster and $FHV_CLUSTER, take the package's directory if it exists.
 };
 
 struct CommandRegistration {

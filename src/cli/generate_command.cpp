@@ -25,7 +25,9 @@ Every command reads the inventory
 and the credentials from the directory given by
 .BR \-\-cluster ,
 or else by
-.BR FHV_CLUSTER .
+.BR FHV_CLUSTER ,
+or else from
+.IR /etc/fhv .
 It prints a table, or one JSON document with
 .BR \-\-json .
 Killing a command that waits cancels nothing.

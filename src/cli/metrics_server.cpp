@@ -36,7 +36,10 @@ Task<> serve_metrics(const std::vector<file::ExportRule>& networks, HttpExchange
 
 Result<std::unique_ptr<HttpServer>> start_metrics_server(const Arguments& arguments) {
   if (!arguments.has_value("--metrics-listen")) return nullptr;
-  const std::string address = arguments.get_text("--metrics-listen");
+  return start_metrics_server_at(arguments.get_text("--metrics-listen"), arguments);
+}
+
+Result<std::unique_ptr<HttpServer>> start_metrics_server_at(const std::string& address, const Arguments& arguments) {
   FHV_TRY_VALUE(return, networks, parse_networks(arguments, "--metrics-allow"));
   networks.insert(networks.end(), {*file::parse_network("127.0.0.0/8"), *file::parse_network("::1")});
   FHV_TRY_VALUE(return, addresses, resolve_address(address, true));

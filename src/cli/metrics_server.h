@@ -15,5 +15,7 @@ inline const Parameter kMetricsAllowParameter{
 
 // Serves GET /metrics on the current EventLoop. The result is null if --metrics-listen is not set.
 Result<std::unique_ptr<HttpServer>> start_metrics_server(const Arguments& arguments);
+// The same on `address` instead.
+Result<std::unique_ptr<HttpServer>> start_metrics_server_at(const std::string& address, const Arguments& arguments);
 
 }  // namespace fhv

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "cli/metrics_server.h"
 #include "cli/service_manager.h"
+#include "cli/units.h"
 #include "io/disk_probe.h"
 #include "node/node.h"
 #include "rpc/credential.h"
@@ -53,6 +54,34 @@ NodeOptions get_node_options(const Arguments& arguments) {
   return options;
 }
 
+// Replaces the +N of HOST:+N with the port that lies N above that of `node_address`.
+Result<std::string> resolve_metrics_address(const std::string& text, const std::string& node_address) {
+  constexpr std::uint64_t kMaxPort = 65535;
+  const std::size_t separator = text.rfind(":+");
+  if (separator == std::string::npos) return text;
+  const Result<std::uint64_t> offset = parse_integer(text.substr(separator + 2));
+  const Result<std::uint64_t> port = parse_integer(node_address.substr(node_address.rfind(':') + 1));
+  if (!offset || !port || *offset == 0 || *offset > kMaxPort || *port + *offset > kMaxPort) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "--metrics-listen {}: the offset must be positive, and give a port up to {} when added to that of {}", text,
+        kMaxPort, node_address);
+  }
+  return fmt::format("{}:{}", text.substr(0, separator), *port + *offset);
+}
+
+// A node's volumes do not depend on its metrics, so it starts although their port is taken.
+Task<Result<std::unique_ptr<HttpServer>>> start_node_metrics(const Arguments& arguments, std::string address) {
+  if (address.empty()) co_return nullptr;
+  auto server =
+      co_await open_with_retry(ErrorCode::io_error, [&] { return start_metrics_server_at(address, arguments); });
+  if (server || server.error().code != ErrorCode::io_error) co_return server;
+  log_message(LogLevel::error,
+              "serving no metrics: {}; --metrics-listen HOST:+N gives each node of a host its own port",
+              server.error().message);
+  co_return nullptr;
+}
+
 Task<Status> run_node(const Arguments& arguments, Transport& transport) {
   if (const auto credential = load_administrator_credential(arguments.cluster_directory); !credential) {
     co_return make_failure(credential.error());
@@ -65,6 +94,8 @@ Task<Status> run_node(const Arguments& arguments, Transport& transport) {
                          arguments.cluster_directory.string());
   }
   const std::string address = arguments.has_value("--listen") ? arguments.get_text("--listen") : entry->address;
+  const Result<std::string> metrics_address = resolve_metrics_address(arguments.get_text("--metrics-listen"), address);
+  if (!metrics_address) co_return std::unexpected(metrics_address.error());
 
   const DiskStoreOptions store_options{.directory = arguments.get_text("--data-directory"),
                                        .capacity_bytes = arguments.get_number("--capacity")};
@@ -79,8 +110,7 @@ Task<Status> run_node(const Arguments& arguments, Transport& transport) {
     return start_rpc_server(arguments.cluster_directory, address, (*node)->get_dispatcher());
   });
   if (!server) co_return make_failure(server.error());
-  const auto metrics_server =
-      co_await open_with_retry(ErrorCode::io_error, [&] { return start_metrics_server(arguments); });
+  const auto metrics_server = co_await start_node_metrics(arguments, *metrics_address);
   if (!metrics_server) co_return make_failure(metrics_server.error());
 
   log_message(LogLevel::info, "node {} listens on {} with version {}", name, address, FHV_VERSION);
@@ -105,7 +135,9 @@ std::vector<Parameter> list_run_parameters() {
       {.name = "--listen",
        .help = "HOST:PORT to listen on (default: the node's address in cluster.toml)",
        .type = ValueType::address},
-      kMetricsListenParameter,
+      {.name = "--metrics-listen",
+       .help = "Serve Prometheus metrics on HOST:PORT; HOST:+N is the port N above the node's own",
+       .type = ValueType::address},
       kMetricsAllowParameter,
   };
   std::ranges::copy(list_node_tuning_parameters(), std::back_inserter(parameters));

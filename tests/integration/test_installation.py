@@ -24,8 +24,10 @@ for name in etc usr var; do
 done
 mount -t tmpfs tmpfs /run
 dpkg --no-triggers --install "$2"
-/usr/bin/fhv cluster init --cluster /etc/fhv
-runuser -u fhv -- /usr/bin/fhv cluster check --cluster /etc/fhv
+unset FHV_CLUSTER
+/usr/bin/fhv cluster up 2>&1 | grep 'no cluster directory'
+/usr/bin/fhv cluster init
+runuser -u fhv -- /usr/bin/fhv cluster check
 runuser -u fhv -- touch /var/lib/fhv/data
 dpkg --no-triggers --install "$2"
 dpkg --no-triggers --purge fhv

@@ -16,7 +16,7 @@ for name in a1 b1 c1; do fhv cluster add-node $name --address storage:$((port++)
 mkfs.ext4 -q -L fhv-a1 /dev/vdb
 udevadm settle
 mkdir /var/lib/fhv/a1
-echo '/dev/disk/by-label/fhv-a1 /var/lib/fhv/a1 ext4 defaults 0 2' >>/etc/fstab
+echo '/dev/disk/by-label/fhv-a1 /var/lib/fhv/a1 ext4 nofail 0 2' >>/etc/fstab
 systemctl daemon-reload && mount /var/lib/fhv/a1
 systemctl enable --now fhv-node@{a1,b1,c1} fhv-orchestrator
 fhv cluster check
@@ -124,7 +124,7 @@ def test_package_serves_every_recipe_through_an_upgrade_a_drain_and_a_reboot(pac
     (tmp_path / "boot-sector").write_bytes(BOOT_SECTOR)
     with DebianHost("storage", tmp_path) as storage, DebianHost("hv17", tmp_path) as hypervisor:
         def administer(script):
-            storage.run_script(f"export FHV_CLUSTER=/etc/fhv\n{script}")
+            storage.run_script(script)
 
         for host in (storage, hypervisor):
             host.wait_for_success("true")
