@@ -175,7 +175,7 @@ Task<std::vector<SegmentId>> Checkpointer::prepare_checkpoint() {
     for (; usage.has_queued_removals(); co_await sleep_for(0s)) usage.run_removal_step();
     for (;; co_await sleep_for(0s)) {
       const std::vector<SegmentId> segments = find_unreferenced_segments();
-      components_.files.remove_segments(segments);
+      for (const SegmentId segment : segments) usage.remove_segment(segment);
       removed.insert(removed.end(), segments.begin(), segments.end());
       if (segments.size() < SegmentUsage::kSegmentsPerStep) break;
     }

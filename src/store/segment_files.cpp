@@ -38,9 +38,14 @@ Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
   return open_files_[segment] = std::move(*file);
 }
 
+void SegmentFiles::adopt_segments() {
+  adopted_count_ = usage_.get_segment_count() - 1;
+  unused_bytes_ = static_cast<std::int64_t>(get_layout().get_segment_payload_size());
+}
+
 Task<SegmentFile> SegmentFiles::create_segment(SegmentId segment) {
   usage_.add_segment(segment);
-  adopt_segment();
+  unused_bytes_ += static_cast<std::int64_t>(get_layout().get_segment_payload_size());
   ++created_count_;
   for (;;) {
     std::optional<SegmentId> recycled;
@@ -55,11 +60,6 @@ Task<SegmentFile> SegmentFiles::create_segment(SegmentId segment) {
     const ScopedAmount suspension = reserve_.suspend_growth();
     co_await release_reserve(file.error(), kReleaseStepSize, get_sample().get_startup_bytes());
   }
-}
-
-void SegmentFiles::remove_segments(const std::vector<SegmentId>& segments) {
-  for (const SegmentId segment : segments) usage_.remove_segment(segment);
-  removed_count_ += segments.size();
 }
 
 void SegmentFiles::retire_segments(const std::vector<SegmentId>& segments) {
@@ -117,6 +117,7 @@ Task<> SegmentFiles::punch_range(StreamRange range) {
 
 void SegmentFiles::add_appended_bytes(std::uint64_t byte_count) {
   unused_bytes_ -= static_cast<std::int64_t>(byte_count);
+  appended_bytes_ += byte_count;
   unwritten_bytes_ += byte_count;
   written_since_sample_ += byte_count;
 }
@@ -201,8 +202,8 @@ SpaceSample SegmentFiles::get_sample() {
 }
 
 std::uint64_t SegmentFiles::get_segment_bytes() const {
-  const std::uint64_t segment_count = usage_.get_segment_count() + removed_count_ - retired_count_;
-  return add_trailers(segment_count * get_layout().get_segment_payload_size() - unused_bytes_);
+  const std::uint64_t payload_size = get_layout().get_segment_payload_size();
+  return add_trailers(adopted_count_ * payload_size + appended_bytes_ - retired_count_ * payload_size);
 }
 
 std::uint64_t SegmentFiles::get_available_bytes() {

@@ -22,12 +22,10 @@ class SegmentFiles {
   const Layout& get_layout() const { return directory_.get_layout(); }
 
   Result<std::shared_ptr<File>> open_segment(SegmentId segment);
-  // Counts the segment that a stream starts with, which exists already.
-  void adopt_segment() { unused_bytes_ += static_cast<std::int64_t>(get_layout().get_segment_payload_size()); }
+  // Counts the segments that recovery has found, the last of which is the empty one that the log starts with.
+  void adopt_segments();
   // Waits while the file system is full.
   Task<SegmentFile> create_segment(SegmentId segment);
-  // Makes SegmentUsage forget `segments`. Their files count as used until retire_segments.
-  void remove_segments(const std::vector<SegmentId>& segments);
   // Recycles or deletes the files. Precondition: neither memory nor the committed checkpoint refers to `segments`.
   void retire_segments(const std::vector<SegmentId>& segments);
   std::uint64_t get_retired_count() const { return retired_count_; }
@@ -82,7 +80,9 @@ class SegmentFiles {
   std::size_t created_count_ = 0;  // Since the last call to trim_recycled_segments.
   std::size_t max_recycled_count_ = 0;
   std::uint64_t index_bytes_ = 0;
-  std::uint64_t removed_count_ = 0;
+  // SegmentUsage also knows segments whose files are not created yet, and forgets others before they are retired.
+  std::uint64_t adopted_count_ = 0;
+  std::uint64_t appended_bytes_ = 0;
   std::uint64_t retired_count_ = 0;
   std::int64_t unused_bytes_ = 0;  // Of the created segments, after the ends of the streams.
   std::uint64_t unwritten_bytes_ = 0;

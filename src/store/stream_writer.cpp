@@ -68,7 +68,7 @@ StreamWriter::StreamWriter(SegmentFiles& files, Options options, const StreamWri
       submitted_end_(end_ / kFramePayloadSize),
       durable_end_(submitted_end_) {
   if (options_.first_file) {
-    files_.adopt_segment();
+    files_.adopt_segments();
     segments_[options_.first_segment] =
         std::make_shared<OpenSegment>(OpenSegment{{std::move(options_.first_file)}, Future<Done>::make_ready({})});
   }
