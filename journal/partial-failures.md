@@ -42,6 +42,10 @@ Addresses in the configuration would be outdated after every change of address, 
 decode them. A process therefore asks its peers for a name that its file lacks. They answer only from their own files, so a
 removed node is forgotten; passing learned entries on would keep it alive for ever.
 
+That was not enough: new volumes go to the emptiest nodes, so one can lie entirely on nodes that a stale file lacks, and no
+record leads there. A gateway said that it did not exist. Each scan and search therefore also compares a digest of its node
+names with three nodes. A scan uses a node found that way only if it answers, so that a dead node can still be removed.
+
 ## A slow name server
 
 Every connection attempt and every echo resolved its host inside a timeout of a few seconds, on the workers that also serve

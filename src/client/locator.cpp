@@ -57,7 +57,9 @@ struct Locator::Search {
 };
 
 Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId volume) {
+  transport_.start_discovery();
   if (!is_sweep_running_) reload_inventory();
+  const std::size_t node_count = nodes_.size();
   const auto search = std::make_shared<Search>();
   search->name = std::move(name);
   search->volume = volume;
@@ -73,6 +75,11 @@ Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId vol
     co_await search->changed.wait_until(is_conclusive ? straggler_deadline : Instant::max());
   }
   discard_banned_reports(*search);
+  // The volume may be on nodes that were discovered during the search.
+  if (!search->result && search->latest.empty()) {
+    if (!is_sweep_running_) reload_inventory();
+    if (nodes_.size() > node_count) co_return co_await locate_volume(search->name, search->volume);
+  }
   if (!search->result) search->result = conclude_search(*search);
   co_return *search->result;
 }
@@ -93,6 +100,7 @@ void Locator::discard_banned_reports(Search& search) const {
 
 void Locator::reload_inventory() {
   std::vector<NodeEntry> nodes = transport_.list_nodes();
+  std::ranges::move(transport_.list_unlisted_nodes(), std::back_inserter(nodes));
   if (std::ranges::equal(nodes, nodes_, {}, &NodeEntry::name, &NodeEntry::name)) return;
   nodes_ = std::move(nodes);
   std::set<std::string> racks;

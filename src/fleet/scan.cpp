@@ -84,7 +84,9 @@ class RecordQuery {
   Task<> query_fleet() {
     is_fleet_query_ = true;
     view_.includes_archived = options_.includes_archived || !options_.names.empty();
+    transport_.start_discovery();
     co_await ask_all_nodes();
+    co_await ask_discovered_nodes();
     const bool may_need_archived = options_.includes_tombstones && !view_.includes_archived;
     const bool may_miss_rack = options_.proves_absence && view_.nodes.list_unreachable().size() >= kMemberCount;
     if (may_need_archived && (may_miss_rack || view_.nodes.can_hide_volume())) {
@@ -132,6 +134,21 @@ class RecordQuery {
       }
       if (!std::exchange(has_stalled_, false)) break;
     }
+  }
+
+  // A volume can lie entirely on nodes that the inventory lacks. One that does not answer is left out unless a record
+  // names it, since it may have been removed on purpose.
+  Task<> ask_discovered_nodes() {
+    std::vector<NodeEntry> entries = transport_.list_unlisted_nodes();
+    std::erase_if(entries, [&](const NodeEntry& entry) { return options_.skipped_nodes.contains(entry.name); });
+    if (entries.empty()) co_return;
+    for (const NodeView& node : co_await query_nodes(transport_, std::move(entries), kRepeatTimeout)) {
+      if (!node.status || view_.nodes.find_node(node.entry.name) != nullptr) continue;
+      view_.nodes.add_node(node.entry).is_unlisted = true;
+      send_fleet_request(node.entry.name);
+    }
+    co_await wait_for_replies(options_.timeout, false);
+    confirm_authority_by_mirrors();
   }
 
   Task<> run_stall_watch() {
@@ -265,6 +282,11 @@ class RecordQuery {
     early_requests.cancel();
     ask_unconfirmed_owners();
     co_await confirmations_.join();
+    confirm_authority_by_mirrors();
+  }
+
+  void confirm_authority_by_mirrors() {
+    if (!options_.confirms_authority) return;
     for (auto& [id, reports] : reports_) {
       for (VolumeStatus& report : reports) report.is_authoritative |= is_confirmed_by_mirror(report, reports);
     }

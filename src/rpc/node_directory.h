@@ -16,7 +16,16 @@ struct FindNodeRequest {
   std::string name;
 };
 
-// Serves FindNodeRequest to every credential. `transport` must outlive `dispatcher`.
+// Answered with the receiver's own file, or with no entry if that has the same names as the sender's.
+struct ListNodesRequest {
+  static constexpr std::uint16_t kMethod = 0x8001;
+  struct Reply {
+    std::vector<NodeEntry> nodes;
+  };
+  std::string names_digest;
+};
+
+// Serves these requests to every credential. `transport` must outlive `dispatcher`.
 void add_directory_handler(Dispatcher& dispatcher, Transport& transport);
 
 // Caches the entries that other nodes have supplied. `transport` must outlive it.
@@ -29,6 +38,9 @@ class NodeDirectory {
 
   // Callers share the result, so they read it with get_value instead of moving it out.
   Lookup look_up_node(const std::string& name);
+  // As in Transport. The list can also have nodes that the inventory has gained since.
+  void start_discovery();
+  std::vector<NodeEntry> list_supplied_nodes() const;
 
  private:
   struct CachedLookup {
@@ -37,10 +49,12 @@ class NodeDirectory {
   };
 
   Task<> run_lookup(std::string name);
+  Task<> compare_inventory(std::string informant, ListNodesRequest request);
 
   Transport& transport_;
   std::function<std::vector<std::string>()> list_informants_;
   std::map<std::string, CachedLookup> lookups_;
+  Instant next_discovery_time_ = Instant::min();
   TaskScope scope_;
 };
 

@@ -44,6 +44,14 @@ class SocketTransport final : public Transport {
     return node != nullptr ? NodeDirectory::Lookup::make_ready(*node) : directory_.look_up_node(node_name);
   }
 
+  void start_discovery() override { directory_.start_discovery(); }
+
+  std::vector<NodeEntry> list_unlisted_nodes() override {
+    std::vector<NodeEntry> nodes = directory_.list_supplied_nodes();
+    std::erase_if(nodes, [this](const NodeEntry& node) { return files_.find_node(node.name) != nullptr; });
+    return nodes;
+  }
+
   void disconnect(const std::string& node_name) override {
     const auto entry = connections_.find(node_name);
     if (entry == connections_.end()) return;

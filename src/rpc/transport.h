@@ -79,6 +79,10 @@ class Transport {
   virtual Future<std::optional<NodeEntry>> look_up_node(const std::string& /*node_name*/) {
     return Future<std::optional<NodeEntry>>::make_ready(std::nullopt);
   }
+  // Starts to compare the inventory with those of a few nodes, unless that was done just now.
+  virtual void start_discovery() {}
+  // The entries that the inventory lacks and other nodes have recently supplied. Such a node may have been removed.
+  virtual std::vector<NodeEntry> list_unlisted_nodes() { return {}; }
   // Describes the files in use, after rereading those that changed.
   virtual ClusterFileDigests compute_file_digests() { return {}; }
   // Counts the calls and the served requests of the current thread, so that bulk transfers can yield to them.

@@ -9,22 +9,23 @@ from pathlib import Path
 from fault_suite.machines import start_orchestrator
 from fault_suite.pinned_volumes import BUSY_NAMES, get_highest_generation, list_members, run_pinned_volumes
 from harness import wait_until
+from harness.block_writer import BlockWriter
 
 # An orchestrator scans and acts several times in this period.
 OBSERVATION_SECONDS = 8
 
 
-def write_stale_inventory(cluster, directory, missing_name):
+def write_stale_inventory(cluster, directory, *missing_names):
     tables = (cluster.directory / "cluster.toml").read_text().split("[[node]]")
     (directory / "cluster.toml").write_text(
-        "[[node]]".join(table for table in tables if f'name = "{missing_name}"' not in table))
+        "[[node]]".join(table for table in tables if not any(f'"{name}"' in table for name in missing_names)))
 
 
-def create_stale_directory(cluster, missing_name):
+def create_stale_directory(cluster, *missing_names):
     directory = cluster.root / "stale"
     directory.mkdir()
     shutil.copy(cluster.directory / "credential.toml", directory)
-    write_stale_inventory(cluster, directory, missing_name)
+    write_stale_inventory(cluster, directory, *missing_names)
     return directory
 
 
@@ -39,6 +40,20 @@ def test_tenant_follows_a_drain_to_a_node_that_its_inventory_lacks(cluster):
         for writer in writers:
             writer.wait_for_progress()
     assert any("cluster.toml lacks node 'n3'" in path.read_text() for path in cluster.log_directory.glob("nbd-*.log"))
+
+
+def test_stale_inventory_hides_no_volume_that_is_only_on_new_nodes(create_cluster):
+    cluster = create_cluster(6)
+    cluster.run("node", "cordon", "n0", "n1", "n2")
+    cluster.create_volume("disk")
+    cluster.run("node", "uncordon", "n0", "n1", "n2")
+    directory = create_stale_directory(cluster, "n3", "n4", "n5")
+    with BlockWriter(cluster.start_gateway("nbd", "--retry-timeout", "60s", "--cluster", directory), "disk"):
+        volumes = cluster.run_json("scan", "--cluster", directory)["volumes"]
+        assert [(volume["name"], volume["state"]) for volume in volumes] == [("disk", "attached")]
+        refusal = cluster.run_json("volume", "create", "disk", "--kind", "file", "--cluster", directory,
+                                   expected_status=3)
+        assert refusal["error"] == "exists"
 
 
 def test_orchestrators_with_different_inventories_change_nothing(create_cluster):
@@ -75,7 +90,7 @@ def test_slow_name_server_delays_no_failover_and_stops_no_drain(create_cluster):
     inventory = cluster.directory / "cluster.toml"
     # The commands that set the test up keep the numeric addresses, since each would wait for its first lookup.
     fast_environment = cluster.environment
-    slow_directory = create_stale_directory(cluster, "none")
+    slow_directory = create_stale_directory(cluster)
     (slow_directory / "cluster.toml").write_text(
         re.sub(r'(name = "(\w+)"\naddress = ")[^:]+', r"\1\2.fhv.invalid", inventory.read_text()))
     slow_environment = {**fast_environment, "FHV_CLUSTER": str(slow_directory), "LD_PRELOAD": str(library),
