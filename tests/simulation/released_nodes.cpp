@@ -107,6 +107,7 @@ ReleasedNodes::ReleasedNodes(SimulatedCluster& cluster, const Scenario& scenario
   if (scenario.released_node_probability == 0) return;
   for (const SimulatedHost& host : cluster.hosts) {
     if (!cluster.simulator.draw_chance(scenario.released_node_probability)) continue;
+    log_message(LogLevel::info, "{} has the wire format of version 0.2.0", host.get_name());
     upgrade_times_[host.get_name()] =
         cluster.simulator.get_time() + cluster.simulator.draw_duration(1s, scenario.fault_phase_duration);
   }
