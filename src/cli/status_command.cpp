@@ -47,6 +47,10 @@ void print_summary(const FleetView& view) {
     if (state != "active")
       rows.push_back({"", fmt::format("{} {}: {}", names.size(), state, join_names(names, kMaxNameCount))});
   }
+  if (!summary.unlisted_nodes.empty()) {
+    rows.push_back({"", fmt::format("{} not in this cluster.toml: {}", summary.unlisted_nodes.size(),
+                                    join_names(summary.unlisted_nodes, kMaxNameCount))});
+  }
   const auto silent_node = std::ranges::find_if(view.nodes, [](const NodeView& node) { return !node.status; });
   if (silent_node != view.nodes.end()) rows.push_back({"", describe_silence(*silent_node)});
   if (const std::vector<std::string> counts = list_version_counts(view.nodes); counts.size() > 1) {

@@ -92,6 +92,7 @@ Json format_status(const FleetView& view) {
                    {"stalled_move_count", summary.stalled_moves.size()},
                    {"stalled_moves", format_problems(summary.stalled_moves)},
                    {"unreachable", view.nodes.list_unreachable()},
+                   {"unlisted", summary.unlisted_nodes},
                    {"fullest_nodes", Json::array()},
                    {"racks", Json::array()}};
   for (const auto& [state, names] : summary.nodes_by_state) document["node_counts"][std::string(state)] = names.size();

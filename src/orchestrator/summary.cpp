@@ -104,6 +104,7 @@ std::string describe_stall(const MoveStatus& move, const NodeTable& nodes) {
 void add_node(FleetSummary& summary, const NodeView& node) {
   RackSummary& rack = summary.racks[node.entry.rack];
   summary.nodes_by_state[get_node_state_name(node)].push_back(node.entry.name);
+  if (node.is_unlisted) summary.unlisted_nodes.push_back(node.entry.name);
   ++rack.node_count;
   if (!node.status) {
     ++rack.unreachable_count;

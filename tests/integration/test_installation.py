@@ -168,7 +168,7 @@ def test_node_is_removed_only_if_no_volume_can_depend_on_it(cluster):
         assert (f'"{arguments[0]}"' in (workstation / "cluster.toml").read_text()) == (expected_status != 0)
 
     remove_node("n1", "--force", expected_status=0)
-    assert "disk: mirror n1 is not in cluster.toml" in cluster.run("status", "--cluster", workstation).stdout
+    assert "1 not in this cluster.toml: n1" in cluster.run("status", "--cluster", workstation).stdout
     cluster.kill("n2")
     for name, expected_status in (("n0", 3), ("n1", 3), ("n2", 3), ("n3", 0)):
         remove_node(name, expected_status=expected_status)
