@@ -38,6 +38,7 @@ class FrozenRetirement : public LostDiskFixture {
 
   Status retire_nodes(const std::vector<Member>& members) {
     std::vector<std::string> names;
+    names.reserve(members.size());
     for (const Member& member : members) names.push_back(member.name);
     const Result<Retirement> retirement = caller->run_task(prepare_retirement(get_transport(), names, false));
     if (!retirement) return std::unexpected(retirement.error());
