@@ -11,7 +11,7 @@ namespace {
 template <typename T>
 T load_object(std::string_view bytes) {
   T object;
-  std::memcpy(&object, bytes.data(), sizeof object);
+  bytes.copy(reinterpret_cast<char*>(&object), sizeof object);
   return object;
 }
 

@@ -68,24 +68,24 @@ void xor_block(char* __restrict target, const char* __restrict source) {
 void ParityEncoder::add_data(std::string_view data) {
   split_range({data_size_, data.size()}, kBlockSize, [&](StreamRange range) {
     const std::string_view part = data.substr(range.position - data_size_, range.length);
-    if (part.size() == kBlockSize) return add_block(part);
+    if (part.size() == kBlockSize) return add_block(&part.front());
     partial_block_ += part;
-    if (partial_block_.size() == kBlockSize) add_block(std::exchange(partial_block_, {}));
+    if (partial_block_.size() == kBlockSize) add_block(std::exchange(partial_block_, {}).data());
   });
   data_size_ += data.size();
 }
 
-void ParityEncoder::add_block(std::string_view block) {
+void ParityEncoder::add_block(const char* block) {
   const std::uint64_t offset = get_group(checksums_.size()) * kBlockSize;
   if (offset == parity_.size()) parity_.resize(offset + kBlockSize);
-  xor_block(&parity_[offset], block.data());
-  checksums_.push_back(hash_block(block.data()));
+  xor_block(&parity_[offset], block);
+  checksums_.push_back(hash_block(block));
 }
 
 std::string ParityEncoder::finish_trailer() {
   if (data_size_ == 0) return {};
   const std::string padding(round_up(data_size_, kBlockSize) - data_size_, '\0');
-  if (!padding.empty()) add_block(partial_block_ + padding);
+  if (!padding.empty()) add_block((partial_block_ + padding).data());
   std::string table(view_object(TableHeader{.data_size = data_size_}));
   table.append(reinterpret_cast<const char*>(checksums_.data()), checksums_.size() * sizeof checksums_.front());
   table.resize(round_up(table.size(), kBlockSize));

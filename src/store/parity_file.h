@@ -20,7 +20,7 @@ class ParityEncoder {
   std::string finish_trailer();
 
  private:
-  void add_block(std::string_view block);
+  void add_block(const char* block);
 
   std::uint64_t data_size_ = 0;
   std::string partial_block_;
