@@ -16,6 +16,7 @@ Task<std::optional<std::string>> query_user(Transport& transport, std::string no
 Task<Status> check_volume_unused(Transport& transport, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
   std::vector<Task<std::optional<std::string>>> queries;
+  queries.reserve(volume.records.size());
   for (const RecordSummary& record : volume.records) {
     queries.push_back(query_user(transport, record.node.name, configuration.volume));
   }

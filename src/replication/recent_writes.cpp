@@ -50,6 +50,8 @@ RecentWrites::Verdict RecentWrites::admit_mutation(const std::optional<WriteBase
       reservations_.push_back(
           {connection, footprint, sequence - 1, now + kFirstReservationDuration * (1U << doubling_count)});
     }
+    // Its resend counts as begun at `sequence`, so a base must not pass that without a check of the connection.
+    all_.add_write(connection, sequence);
     return Verdict::refuse;
   }
 

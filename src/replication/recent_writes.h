@@ -61,7 +61,7 @@ class RecentWrites {
 
   HistoryPosition start_;
   LastWriters forgotten_;         // Of the writes that are not in `writes_`.
-  LastWriters all_ = forgotten_;  // Of all writes.
+  LastWriters all_ = forgotten_;  // Of all writes, refused ones included.
   std::deque<Write> writes_;
   std::vector<Reservation> reservations_;
   Instant awaited_deadline_;

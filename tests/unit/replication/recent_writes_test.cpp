@@ -70,6 +70,16 @@ TEST_F(RecentWritesTest, WritersThatArrivedBeforeABaseDoNotConflictWithIt) {
   }
 }
 
+TEST_F(RecentWritesTest, ABaseDoesNotAdvancePastTheArrivalOfARefusedWrite) {
+  WriteBase closed_base = make_current_base(kFirst);
+  ASSERT_EQ(submit_write({kSecond, {kGeneration - 2, 0}}, 0, 1), kRefuse);
+  const WriteBase resent_base{kSecond, {kGeneration, last_sequence}, 1, last_sequence + 1};
+  ASSERT_EQ(submit_write(closed_base, 10, 11), kAdmit);
+  closed_base.position.sequence = std::max(kStartSequence, writes.advance_base(closed_base, last_sequence));
+  ASSERT_EQ(submit_write(resent_base, 0, 1), kAdmit);
+  EXPECT_EQ(submit_write(closed_base, 0, 1), kRefuse);
+}
+
 TEST_F(RecentWritesTest, WritesThatTheSameGatewayHadSentDoNotConflict) {
   const auto make_base = [](ConnectionId connection, std::uint64_t gateway, std::uint64_t number) {
     return WriteBase{connection, {kGeneration, kStartSequence}, 0, 0, ClientId{gateway}, number, number};
