@@ -25,12 +25,34 @@ connection's write beyond the base. The gateway then checks the socket again, an
 
 ## Progress
 
-The plain rule lets one of N writers of a hot key pass per round trip, and lets a near gateway starve a far one. Two
+The plain rule lets one of N writers of a hot key pass per round trip, and lets a near gateway starve a far one. Three
 additions prevent that; `recent_writes_test.cpp` has a case for each.
 
+- A gateway numbers its writes. Those that it had sent before its check are no conflict.
 - A resend carries the sequence of its first arrival. It had begun by then, so it does not conflict with later bases, and
   writers that were refused together pass together.
 - From its third refusal, a mutation reserves its ranges for 2 ms, doubling up to 8 s. Other connections wait for it.
+
+The first version had only the last two. With 32 connections of one gateway on one block, it refused each write twice, and
+ran at a third of 0.2's rate (1,979 and 1,854 IOPS against 6,877 and 5,545).
+
+The second addition was wrong in combination with the base that the owner advances: that base is no evidence of a check of
+the socket, and it could pass the first arrival of a refused write. One simulated seed in about a thousand found it. A
+refusal now stops the advance, as a write does.
+
+## Cost
+
+fio, 4 KiB random writes through one gateway over TCP, alternating with 0.2. The 32-core machine had a load of 35 to 50 from
+other work, so the rates vary by a factor of two and cannot show a cost of a few percent. The refusals are a stable figure.
+
+| connections, depth, range | refusals per write | IOPS of 0.2 (thousands) | now |
+|---|---|---|---|
+| 1, 1, 256 MiB | 0 | 1.1, 0.7, 0.6, 0.5 | 1.3, 0.8, 0.5, 0.6 |
+| 1, 64, 256 MiB | 0 | 26, 15, 23, 21 | 24, 27, 14, 26 |
+| 4, 32, 256 MiB | 0.001 | 31, 29, 28, 27 | 32, 35, 18, 34 |
+| 4, 32, 4 MiB | 0.03 | 20, 39, 27 | 29, 26, 34 |
+| 4, 32, 64 KiB | 0.4 | 30, 34, 33 | 28, 21, 33 |
+| 32, 1, one block | 0.2 | 21, 9, 13 | 18, 13, 27 |
 
 ## What remains
 
