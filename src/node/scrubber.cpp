@@ -4,10 +4,8 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
-#include "base/try.h"
 #include "node/evacuation.h"
 #include "node/owner_role.h"
-#include "replication/index_comparison.h"
 #include "replication/intact_changes.h"
 #include "replication/verify.h"
 
@@ -29,10 +27,6 @@ constexpr std::size_t kMaxNamedRangeCount = 3;
 
 bool can_scrub(const Volume& volume) { return volume.is_active_copy() && volume.is_complete(); }
 
-RepairSource make_source(const Volume& volume, const Member& member) {
-  return make_repair_source(volume.get_node().store, volume.get_node().transport, volume.get_configuration(), member);
-}
-
 void count_scrubbed_bytes(std::uint64_t byte_count) {
   get_metric(MetricType::counter, "fhv_scrubbed_bytes_total", "Bytes verified by the scrub.") += byte_count;
 }
@@ -40,7 +34,7 @@ void count_scrubbed_bytes(std::uint64_t byte_count) {
 // Gives up the copy if it stays damaged although the other one supplied the range. Precondition: can_scrub(volume).
 Task<ScrubResult> scrub_next_chunk(Volume& volume, AddressRange range) {
   const Generation generation = volume.get_configuration().generation;
-  ScrubResult result = co_await scrub_chunk(make_source(volume, volume.get_other_copy()), std::move(range));
+  ScrubResult result = co_await scrub_chunk(make_repair_source(volume, volume.get_other_copy()), std::move(range));
   if (result.status && result.lost_ranges.empty()) {
     count_scrubbed_bytes(result.byte_count);
     co_return result;
@@ -54,16 +48,6 @@ Task<ScrubResult> scrub_next_chunk(Volume& volume, AddressRange range) {
   co_return result;
 }
 
-// False if a move ended the node's last generation as a copy, since that move's destination has compared itself, and
-// if the node only had a seed. A history that is too short to tell counts as a backfill.
-bool was_replaced_by_backfill(const Configuration& configuration, const Member& node) {
-  const auto entries = configuration.history | std::views::reverse;
-  const auto last = std::ranges::find_if(
-      entries, [&](const HistoryEntry& entry) { return entry.owner == node.name || entry.mirror == node.name; });
-  if (last == entries.end()) return configuration.history.size() >= kHistoryLimit;
-  return last == entries.begin() || !std::prev(last)->move;
-}
-
 std::string describe_lost_ranges(const std::vector<AddressRange>& ranges) {
   std::string text = "LOST on both copies until overwritten: ";
   for (std::size_t index = 0; index < std::min(ranges.size(), kMaxNamedRangeCount); ++index) {
@@ -75,20 +59,11 @@ std::string describe_lost_ranges(const std::vector<AddressRange>& ranges) {
   return text;
 }
 
-// In address order, with adjacent ranges joined.
-std::vector<AddressRange> list_lost_ranges(const auto& pending_ranges) {
-  std::vector<AddressRange> ranges;
-  for (const auto& [end, pending] : pending_ranges) {
-    if (!pending.is_lost) continue;
-    AddressRange range{pending.start, end};
-    for (; !ranges.empty() && ranges.back().end >= range.start; ranges.pop_back())
-      range.start = std::min(range.start, ranges.back().start);
-    ranges.push_back(std::move(range));
-  }
-  return ranges;
-}
-
 }  // namespace
+
+RepairSource make_repair_source(const Volume& volume, const Member& member) {
+  return make_repair_source(volume.get_node().store, volume.get_node().transport, volume.get_configuration(), member);
+}
 
 Scrubber::Scrubber(NodeContext& node, VolumeTable& volumes) : node_(node), volumes_(volumes) {
   node_.store.set_damage_observer(
@@ -98,6 +73,7 @@ Scrubber::Scrubber(NodeContext& node, VolumeTable& volumes) : node_(node), volum
       if (PendingRange* pending = queue_range(volume, range)) pending->is_lost = true;
     }
     publish_findings(volume);
+    save_state();  // The description names only the first ranges, so it may be unchanged.
   });
   scope_.spawn(restore_state());
 }
@@ -158,6 +134,18 @@ void Scrubber::publish_findings(VolumeId id) {
   if (!damage.empty()) log_message(LogLevel::error, "volume '{}': {}", volume->get_name(), damage);
   volume->set_damage(std::move(damage));
   save_state();
+}
+
+std::vector<AddressRange> Scrubber::list_lost_ranges(const Ranges& pending_ranges) {
+  std::vector<AddressRange> ranges;
+  for (const auto& [end, pending] : pending_ranges) {
+    if (!pending.is_lost) continue;
+    AddressRange range{pending.start, end};
+    for (; !ranges.empty() && ranges.back().end >= range.start; ranges.pop_back())
+      range.start = std::min(range.start, ranges.back().start);
+    ranges.push_back(std::move(range));
+  }
+  return ranges;
 }
 
 Scrubber::PendingRange& Scrubber::add_range(Ranges& ranges, const AddressRange& range) {
@@ -250,6 +238,7 @@ Task<> Scrubber::scrub_volume(std::uint64_t total_bytes) {
     if (volume == nullptr || !can_scrub(*volume)) {
       const bool has_started =
           volume != nullptr && position_.cursor != Address{} && volume->get_copy().allocated_bytes > 0;
+      if (node_.store.get_copy(id).get_last_sequence() == 0 && differences_.erase(id) > 0) publish_findings(id);
       if (!has_started || get_time() >= deadline) co_return;
       pin.reset();
       co_await sleep_for(kMinimumRetryDelay);
@@ -285,7 +274,8 @@ Task<> Scrubber::run_periodic_scrub() {
     co_await sleep_for(std::max<Duration>(1ms * std::min(pause_ms, max_pause_ms), kMinimumChunkDelay));
     std::vector<VolumeId> order;
     for (const auto& [id, volume] : volumes_.get_volumes()) {
-      if (id >= position_.volume && volume->get_copy().get_last_sequence() > 0) order.push_back(id);
+      if (id >= position_.volume && (volume->get_copy().get_last_sequence() > 0 || differences_.contains(id)))
+        order.push_back(id);
     }
     std::ranges::sort(order);
     const std::uint64_t total_bytes = volumes_.get_node_status().allocated_bytes + 1;
@@ -295,52 +285,6 @@ Task<> Scrubber::run_periodic_scrub() {
     }
     position_.pass_start_ms = 0;
   }
-}
-
-Task<Status> Scrubber::release_superseded_copy(Volume& volume, Member superseded) {
-  const Configuration& configuration = volume.get_configuration();
-  if (volume.get_role() == Role::mirror && was_replaced_by_backfill(configuration, superseded))
-    FHV_TRY(co_return, check_mirror(volume));
-  const auto pending_ranges = reported_ranges_.find(configuration.volume);
-  if (pending_ranges == reported_ranges_.end()) co_return Status{};
-  const std::vector<AddressRange> lost_ranges = list_lost_ranges(pending_ranges->second);
-  const bool is_unverified = !std::ranges::all_of(pending_ranges->second | std::views::values, &PendingRange::is_lost);
-  const RepairSource source = make_source(volume, superseded);
-  for (const AddressRange& range : lost_ranges) FHV_TRY(co_return, co_await salvage_range(source, range));
-  co_await node_.store.sync();
-  volume.get_change_signal().notify_all();  // Verifies the ranges again.
-  if (is_unverified) co_return make_error(ErrorCode::busy, "volume '{}' is being repaired", volume.get_name());
-  co_return Status{};
-}
-
-// Succeeds once a comparison of this generation has. After a failure, the next call starts another.
-Status Scrubber::check_mirror(Volume& volume) {
-  const Configuration& configuration = volume.get_configuration();
-  MirrorComparison& comparison = mirror_comparisons_[configuration.volume];
-  if (comparison.generation != configuration.generation) {
-    comparison = {configuration.generation};
-    volume.spawn(compare_with_owner(volume, comparison.result));
-  }
-  if (!comparison.result.is_ready())
-    return make_error(ErrorCode::busy, "volume '{}' is being compared", volume.get_name());
-  const Status result = comparison.result.get_value();
-  if (!result) mirror_comparisons_.erase(configuration.volume);
-  return result;
-}
-
-Task<> Scrubber::compare_with_owner(Volume& volume, Future<Status> result) {
-  const VolumeId id = volume.get_configuration().volume;
-  std::vector<RepairSource> sources{make_source(volume, volume.get_other_copy())};
-  for (Address cursor; cursor.space != Address::Space::end;) {
-    Result<Address> next = co_await compare_index_chunk(sources, cursor);
-    if (!next) {
-      if (next.error().code == ErrorCode::corrupt) differences_[id] = cursor;
-      publish_findings(id);
-      co_return result.set_value(std::unexpected(std::move(next.error())));
-    }
-    cursor = std::move(*next);
-  }
-  result.set_value({});
 }
 
 }  // namespace fhv

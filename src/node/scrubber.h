@@ -6,6 +6,8 @@
 
 namespace fhv {
 
+RepairSource make_repair_source(const Volume& volume, const Member& member);
+
 // Verifies the checksums of a node's copies, and repairs what fails from the other copy (R14). It reads every complete
 // copy once per NodeOptions::scrub_period, at an even pace, and reported damage at once. An owner also compares its
 // copy with the mirror's. The position of the scrub, and what it could not repair, survive a restart.
@@ -34,6 +36,8 @@ class Scrubber {
     Future<Status> result;
   };
 
+  // In address order, with adjacent ranges joined.
+  static std::vector<AddressRange> list_lost_ranges(const Ranges& pending_ranges);
   static PendingRange& add_range(Ranges& ranges, const AddressRange& range);
   PendingRange* queue_range(VolumeId id, const AddressRange& range);
   Task<> repair_reported_ranges(VolumeId id, Ranges& ranges);

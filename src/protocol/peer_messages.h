@@ -185,6 +185,7 @@ struct PullChangesReply {
   std::uint64_t staged_id = 0;
   std::uint64_t staged_size = 0;
   std::optional<std::uint64_t> checksum;  // Of the batch with all its changes. Version 0.2 sends none.
+  Sequence applied = 0;  // The source's. The batch omits what the mutations up to this one have overwritten.
 };
 
 struct PullChangesRequest {

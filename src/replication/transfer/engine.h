@@ -48,6 +48,7 @@ struct TransferJob {
 
   bool is_running = false;
   Instant last_progress;
+  Sequence highest_source_sequence = 0;  // The highest PullChangesReply::applied.
 };
 
 // Schedules all bulk transfers into and out of one node.
