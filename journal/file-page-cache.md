@@ -37,8 +37,14 @@ with only the call's sync flags added. The request equals that of a `pwrite` at 
 | option | result |
 |---|---|
 | Refuse a write at the kernel's size if the file is longer | Rejected: mounts that each write their own segment of a file send exactly that |
-| Track the kernel's size, and inspect only writes at it | Rejected: the kernel drops some attribute replies without notice, so the mount cannot know it |
-| Read the flags from `/proc/TID/syscall` for every write | **Chosen.** No loss showed in 4 KiB overwrites; [file-permissions.md](file-permissions.md) has the runs |
+| Read the flags from `/proc/TID/syscall` for every write | Built first, with no visible loss in 4 KiB overwrites ([file-permissions.md](file-permissions.md)). It could deadlock: the read waits for an `execve`, which waits for the process's asynchronous writes |
+| Bound the kernel's size. Inspect no write below it, a write beyond it at once, and any other on a worker thread | **Chosen.** Only bounds are known, since the kernel drops some attribute replies. Page-cache reads use the worker too |
+
+The deadlock follows from 6.12's `fs/exec.c`, which releases the old address space and closes descriptors under
+`exec_update_lock`. Its test did not fail on the 7.3.0 kernel. The worker has a cost: the first sequential pass of 4 KiB
+`libaio` overwrites at depth 16 fell from 5,635, 5,621 and 4,264 per second to 3,295, 3,678 and 2,602, in alternating runs on
+a loaded machine. Page faults went from 196, 204 and 238 MiB/s to 203, 156 and 173, and writeback from 278, 335 and 304 to 345,
+288 and 260.
 
 Linux shows `running` for a thread that has queued its request and not slept yet. The mount waits for it, unless it goes on
 to use 2 ms of CPU time, which marks its request as asynchronous. An `io_submit` write can also arrive when its thread is

@@ -9,11 +9,13 @@ import os
 import platform
 import re
 import shutil
+import signal
 import struct
 import subprocess
 
 import pytest
 
+from harness.environment import read_process_state, wait_until
 from harness.files import LIBC, RETRY_OPTIONS, create_tree
 
 pytestmark = pytest.mark.root
@@ -24,6 +26,9 @@ PAGE_SIZE = mmap.PAGESIZE
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
 PUNCH_HOLE_MODE = 3
+needs_system_call_numbers = pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers are those of x86-64")
+IO_SETUP, IO_DESTROY, IO_SUBMIT, IOCB_CMD_PWRITE = 206, 207, 209, 1
+WRITTEN_BYTE = ctypes.create_string_buffer(b"w")
 
 
 @pytest.fixture(scope="module")
@@ -116,20 +121,67 @@ def test_concurrent_rwf_appends_are_all_kept_while_the_size_is_polled(open_on_bo
     assert sorted(read_file(descriptors[0]).split()) == sorted(expected)
 
 
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="uses system call numbers")
+@pytest.mark.parametrize("truncater", [0, 1])
+def test_rwf_append_after_a_truncation_is_kept(open_on_both_mounts, truncater):
+    descriptors = open_on_both_mounts(b"")
+    os.pwrite(descriptors[0], bytes(100), 0)
+    os.ftruncate(descriptors[truncater], 1)
+    os.fstat(descriptors[0])
+    os.pwrite(descriptors[1], b"other", 1)
+    os.pwritev(descriptors[0], [b"last"], 0, os.RWF_APPEND)
+    assert read_file(descriptors[1]) == b"\0otherlast"
+
+
+def create_io_context():
+    context = ctypes.c_ulong()
+    assert LIBC.syscall(IO_SETUP, 256, ctypes.byref(context)) == 0
+    return context
+
+
+def submit_write(context, descriptor, offset):
+    """Starts an asynchronous write of WRITTEN_BYTE."""
+    block = ctypes.create_string_buffer(
+        struct.pack("16xHhIQQq16x", IOCB_CMD_PWRITE, 0, descriptor, ctypes.addressof(WRITTEN_BYTE), 1, offset))
+    assert LIBC.syscall(IO_SUBMIT, context, 1, (ctypes.c_void_p * 1)(ctypes.addressof(block))) == 1
+
+
+@needs_system_call_numbers
 def test_asynchronous_overwrite_is_not_taken_for_the_append_that_follows_it(open_on_both_mounts):
-    io_setup, io_destroy, io_submit, write_opcode = 206, 207, 209, 1
-    writer, reader = open_on_both_mounts(bytes(200))
-    context, data = ctypes.c_ulong(), ctypes.create_string_buffer(b"w")
-    assert LIBC.syscall(io_setup, 256, ctypes.byref(context)) == 0
+    writer, reader = open_on_both_mounts(bytes(1))
+    context = create_io_context()
     with open(os.open(f"/proc/self/fd/{writer}", os.O_WRONLY | os.O_DIRECT), "wb", 0) as file:
-        for offset in range(200):
-            block = ctypes.create_string_buffer(
-                struct.pack("16xHhIQQq16x", write_opcode, 0, file.fileno(), ctypes.addressof(data), 1, offset))
-            assert LIBC.syscall(io_submit, context, 1, (ctypes.c_void_p * 1)(ctypes.addressof(block))) == 1
+        for size in range(1, 101):
+            os.pwrite(reader, b"o", 3 * size - 2)
+            os.pwrite(reader, b"?", 3 * size - 1)
+            os.fstat(writer)
+            submit_write(context, file.fileno(), 3 * size - 1)
             os.pwritev(file.fileno(), [b"a"], 0, os.RWF_APPEND)
-        assert LIBC.syscall(io_destroy, context) == 0  # Waits for the writes.
-    assert read_file(reader) == b"w" * 200 + b"a" * 200
+        assert LIBC.syscall(IO_DESTROY, context) == 0  # Waits for the writes.
+    assert read_file(reader) == b"\0" + b"owa" * 100
+
+
+@needs_system_call_numbers
+def test_mount_answers_the_asynchronous_write_of_a_process_in_execve(shared_cluster):
+    """execve waits for the write, and holds the lock that a read of /proc/PID/syscall takes."""
+    mount = shared_cluster.start_mount(create_tree(shared_cluster))
+    (path := mount.path / "file").write_bytes(b"old")
+
+    def stop_mount_and_submit():
+        descriptor = os.open(path, os.O_WRONLY | os.O_DIRECT)
+        os.kill(mount.process.pid, signal.SIGSTOP)
+        submit_write(create_io_context(), descriptor, 0)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        program = executor.submit(subprocess.run, "true", preexec_fn=stop_mount_and_submit, close_fds=False)
+        wait_until(lambda: read_process_state(mount.process.pid) == "T", "the mount to stop")
+        concurrent.futures.wait([program], timeout=0.5)
+        mount.process.send_signal(signal.SIGCONT)
+        try:
+            program.result(timeout=30)
+        except TimeoutError:
+            mount.kill()
+            raise
+    assert path.read_bytes() == b"wld"
 
 
 @pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")

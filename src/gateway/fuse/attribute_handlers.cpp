@@ -12,6 +12,7 @@ namespace {
 constexpr std::uint64_t kStatfsBlockSize = 4 * kKiB;
 
 void reply_attributes(FuseRequest& request, const Attributes& attributes) {
+  request.mount.kernel_sizes.record_size(attributes.inode, attributes.size);
   const struct stat status = convert_attributes(attributes);
   fuse_reply_attr(request.release(), &status, get_cache_seconds(request.mount));
 }

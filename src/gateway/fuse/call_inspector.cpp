@@ -10,6 +10,7 @@
 
 #include <charconv>
 
+#include "io/event_loop.h"
 #include "io/file.h"
 
 namespace fhv::file {
@@ -99,11 +100,21 @@ SystemCall CallInspector::read_call(pid_t thread) {
   return size > 0 ? parse_system_call({text.data(), static_cast<std::size_t>(size)}) : SystemCall{};
 }
 
-Task<SystemCall> CallInspector::wait_for_call(pid_t thread) {
-  SystemCall call = read_call(thread);
+Task<SystemCall> CallInspector::fetch_call(pid_t thread, bool is_synchronous) {
+  if (is_synchronous || !has_own_proc_ || thread == 0) co_return read_call(thread);
+  const auto call = std::make_shared<SystemCall>();
+  auto read_on_worker = [call, thread] {
+    *call = parse_system_call(read_small_file(fmt::format("/proc/{}/syscall", thread), kKiB).value_or(""));
+  };
+  co_await EventLoop::get_current().run_blocking(std::move(read_on_worker));
+  co_return *call;
+}
+
+Task<SystemCall> CallInspector::wait_for_call(pid_t thread, bool is_synchronous) {
+  SystemCall call = co_await fetch_call(thread, is_synchronous);
   if (call.number != SystemCall::kRunning) co_return call;
   ::sched_yield();  // The wake-up for the request has often preempted its sender.
-  call = read_call(thread);
+  call = co_await fetch_call(thread, is_synchronous);
   if (call.number != SystemCall::kRunning) co_return call;
 
   const Instant deadline = get_time() + kMaxTimeBeforeSleep;
@@ -111,26 +122,28 @@ Task<SystemCall> CallInspector::wait_for_call(pid_t thread) {
   for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
     co_await sleep_for(interval);
     const bool is_late = get_time() > deadline || read_cpu_time(thread) > cpu_time_limit;
-    call = read_call(thread);
+    call = co_await fetch_call(thread, is_synchronous);
     if (call.number != SystemCall::kRunning || is_late) co_return call;
   }
 }
 
-Task<bool> CallInspector::is_append(pid_t thread, std::uint64_t inode, std::uint64_t offset, bool has_append_flag) {
-  SystemCall call = read_call(thread);
+Task<bool> CallInspector::is_append(pid_t thread, WriteRequest write) {
+  if (threads_.size() >= kMaxOpenFileCount && !threads_.contains(thread)) threads_.clear();
   const std::uint64_t write_count = ++threads_[thread].write_count;
-  if (call.number == SystemCall::kRunning && !threads_[thread].writes_asynchronously) {
-    call = co_await wait_for_call(thread);
-    threads_[thread].writes_asynchronously = call.number == SystemCall::kRunning;
-  }
-  if (call.number != SYS_pwritev2) co_return has_append_flag;
+  // Waiting for a thread that polls for its completions would delay each of them.
+  const bool may_wait = write.extends_file || !threads_[thread].writes_asynchronously;
+  Task<SystemCall> inspection = may_wait ? wait_for_call(thread, write.extends_file) : fetch_call(thread, false);
+  const SystemCall call = co_await inspection;
+  if (call.number == SystemCall::kRunning) threads_[thread].writes_asynchronously = true;
+  if (call.number != SYS_pwritev2) co_return write.has_append_flag;
   const std::uint64_t flags = call.arguments[5];
-  if (has_append_flag) co_return (flags & kNoAppendFlag) == 0;
+  if (write.has_append_flag) co_return (flags & kNoAppendFlag) == 0;
   if ((flags & RWF_APPEND) == 0) co_return false;
+  if (write.extends_file) co_return true;
 
-  // The request may be an asynchronous one that the thread sent before this call. Those never extend the file.
-  const std::optional<std::uint64_t> size = read_kernel_size(thread, static_cast<int>(call.arguments[0]), inode);
-  if (!size || offset >= *size) co_return size.has_value();
+  // The request may be an asynchronous one that the thread sent before this call.
+  const std::optional<std::uint64_t> size = read_kernel_size(thread, static_cast<int>(call.arguments[0]), write.inode);
+  if (!size || write.offset >= *size) co_return size.has_value();
   // Either it is one, and the call's own request follows, or a getattr has raised the size meanwhile.
   if (is_waiting_for_inode_lock(thread)) co_return false;
   for (int count = 0; count < kMaxDrainPassCount && is_readable(device_); ++count) co_await sleep_for(kMinPollInterval);

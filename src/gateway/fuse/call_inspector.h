@@ -29,18 +29,27 @@ struct SystemCall {
 // `text` is the content of a /proc/TID/syscall.
 SystemCall parse_system_call(std::string_view text);
 
+struct WriteRequest {
+  std::uint64_t inode = 0;
+  std::uint64_t offset = 0;
+  bool has_append_flag = false;  // O_APPEND.
+  bool extends_file = false;     // If it certainly does. Such a write is always synchronous.
+};
+
 // Finds the system call behind a FUSE request, which the request does not name. That needs ptrace access to the thread;
 // without it, every call is unknown.
 class CallInspector {
  public:
   CallInspector();
   void set_device(int descriptor) { device_ = descriptor; }  // The mount's /dev/fuse.
+  // `thread` must be waiting for the reply. Otherwise it could be in execve, which blocks this function, and which can
+  // itself wait for the mount.
   SystemCall read_call(pid_t thread);
   // Waits until `thread` sleeps, as it is about to if its request is synchronous. Yields kRunning if it does not.
-  Task<SystemCall> wait_for_call(pid_t thread);
+  Task<SystemCall> wait_for_call(pid_t thread, bool is_synchronous);
   // Applies the RWF_APPEND or RWF_NOAPPEND of a pwritev2, which the kernel does not pass on, to a write request of
-  // `thread`. The other parameters are from the request.
-  Task<bool> is_append(pid_t thread, std::uint64_t inode, std::uint64_t offset, bool has_append_flag);
+  // `thread`.
+  Task<bool> is_append(pid_t thread, WriteRequest write);
 
  private:
   struct Thread {
@@ -48,6 +57,9 @@ class CallInspector {
     std::uint64_t write_count = 0;
     bool writes_asynchronously = false;
   };
+
+  // Uses a worker thread unless the request is known to be synchronous.
+  Task<SystemCall> fetch_call(pid_t thread, bool is_synchronous);
 
   const bool has_own_proc_;  // /proc numbers threads as the requests do.
   int device_ = -1;

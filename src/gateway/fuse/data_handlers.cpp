@@ -20,9 +20,10 @@ Task<> fill_page_cache(FuseRequest request, InodeNumber inode, std::uint32_t len
   // The kernel would answer the next sendfile or splice from these pages without a request, whatever another mount has
   // written by then. EINVAL makes programs fall back to read.
   if (mount.options.cache_timeout == 0s) {
-    const SystemCall call = co_await mount.call_inspector.wait_for_call(request.get_thread());
+    const SystemCall call = co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/false);
     if (call.is_cached_read()) co_return request.reply_status(EINVAL);
   }
+  mount.kernel_sizes.record_size(inode, reply->attributes.size);  // A short read lowers it.
   mount.page_snapshots.record_read(offset, length, *reply);
   fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
 }
@@ -48,12 +49,15 @@ Task<FileResult<Attributes>> execute_write(const FuseRequest& request, Write com
 
 Task<> send_write(FuseRequest request, InodeNumber inode, std::uint64_t offset, Bytes data, bool has_append_flag) {
   Write command{inode, offset, DataAccess::opened};
-  // The kernel derives the offset of an append from a size that another mount may have changed.
-  const bool is_append =
-      co_await request.mount.call_inspector.is_append(request.get_thread(), inode, offset, has_append_flag);
-  if (is_append) command.offset.reset();
+  // The kernel gives an append its own copy of the size as the offset, which another mount may have made obsolete.
+  const KernelSizes::Bounds size = request.mount.kernel_sizes.get_bounds(inode);
+  if (has_append_flag || offset >= size.lower) {
+    const WriteRequest write{inode, offset, has_append_flag, offset + data.size() > size.upper};
+    if (co_await request.mount.call_inspector.is_append(request.get_thread(), write)) command.offset.reset();
+  }
   const auto reply = co_await execute_write(request, command, data);
   if (!reply) co_return request.reply_status(reply);
+  request.mount.kernel_sizes.record_extension(inode, offset + data.size());
   fuse_reply_write(request.release(), data.size());
 }
 
@@ -95,6 +99,7 @@ Task<> copy_range(FuseRequest request, InodeNumber source, std::uint64_t source_
   if (error_number == kOutcomeUnknown || (error_number != 0 && copied_size == 0)) {
     co_return request.reply_status(error_number);
   }
+  if (copied_size > 0) request.mount.kernel_sizes.record_extension(target, target_offset + copied_size);
   fuse_reply_write(request.release(), copied_size);
 }
 
@@ -104,6 +109,7 @@ Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uin
   if ((mode & ~(kPunchingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return request.reply_status(EOPNOTSUPP);
   const Allocate command{inode, offset, length, (mode & kPunchingModes) != 0, (mode & FALLOC_FL_KEEP_SIZE) == 0};
   const auto reply = co_await request.mount.session.execute(request.get_caller(), command);
+  if (reply && command.extends_size) request.mount.kernel_sizes.record_extension(inode, offset + length);
   if (reply && command.punches_hole) request.mount.page_snapshots.record_zeroing(inode, offset, offset + length);
   request.reply_status(reply);
 }

@@ -20,11 +20,17 @@ std::uint32_t get_access_mask(int flags) {
 }
 
 // The caller must reply with `file` before it suspends.
-void assign_handle(MountState& mount, InodeNumber inode, fuse_file_info& file) {
+void assign_handle(MountState& mount, InodeNumber inode, std::uint64_t size, fuse_file_info& file) {
   file.fh = ++mount.last_handle;
+  mount.kernel_sizes.add_handle(inode, (file.flags & O_TRUNC) != 0 ? 0 : size);
   if ((file.flags & O_ACCMODE) == O_RDWR) mount.page_snapshots.add_handle(inode, file.fh);
   file.direct_io = 1;
   mount.is_next_reply_an_open = true;
+}
+
+void discard_handle(MountState& mount, InodeNumber inode, const fuse_file_info& file) {
+  mount.kernel_sizes.remove_handle(inode);
+  mount.page_snapshots.remove_handle(inode, file.fh);
 }
 
 Task<FileResult<void>> prepare_open(const FuseRequest& request, InodeNumber inode, int flags) {
@@ -41,9 +47,11 @@ Task<> open_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
   session.add_open_file(inode);
   request.mount.kernel_inodes.add_reference(inode);
   if (const auto prepared = co_await prepare_open(request, inode, file.flags); prepared) {
-    assign_handle(request.mount, inode, file);
+    const std::uint64_t size =
+        request.follows_reply_for(inode) ? request.previous_reply->attributes.size : kMaxFileSize;
+    assign_handle(request.mount, inode, size, file);
     if (fuse_reply_open(request.release(), &file) == 0) co_return;
-    request.mount.page_snapshots.remove_handle(inode, file.fh);
+    discard_handle(request.mount, inode, file);
   } else {
     request.reply_status(prepared);
   }
@@ -62,11 +70,11 @@ Task<> create_file(FuseRequest request, InodeNumber directory, std::string name,
   if (!reply) co_return request.reply_status(reply.error() == EEXIST && !is_exclusive ? ESTALE : reply.error());
 
   const fuse_entry_param entry = issue_entry(request, reply->attributes);
-  assign_handle(request.mount, entry.ino, file);
+  assign_handle(request.mount, entry.ino, reply->attributes.size, file);
   session.record_reply(request.get_thread(), session.get_lookup_epoch(),
                        {ThreadReply::Type::create, reply->attributes});
   if (fuse_reply_create(request.release(), &entry, &file) == 0) co_return session.add_open_file(entry.ino);
-  request.mount.page_snapshots.remove_handle(entry.ino, file.fh);
+  discard_handle(request.mount, entry.ino, file);
 }
 
 Task<> flush_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
@@ -77,7 +85,7 @@ Task<> flush_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
 Task<> release_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
   co_await request.mount.locks.release_handle(inode, file.fh);
   request.mount.session.remove_open_file(inode);
-  request.mount.page_snapshots.remove_handle(inode, file.fh);
+  discard_handle(request.mount, inode, file);
   request.mount.kernel_inodes.schedule_pruning(inode);
   request.reply_status(0);
 }

@@ -7,6 +7,7 @@
 #include "gateway/fuse/call_inspector.h"
 #include "gateway/fuse/entry_cache.h"
 #include "gateway/fuse/kernel_inodes.h"
+#include "gateway/fuse/kernel_sizes.h"
 #include "gateway/fuse/lock_table.h"
 #include "gateway/fuse/lookup_predictor.h"
 #include "gateway/fuse/mount.h"
@@ -27,6 +28,7 @@ struct MountState {
   LockTable locks{session};
   CallInspector call_inspector;
   KernelInodes kernel_inodes;  // Empty with a cache timeout, since the kernel then skips lookups.
+  KernelSizes kernel_sizes;
   LookupPredictor lookup_predictor;
   EntryCache entry_cache;
   PageSnapshots page_snapshots;
@@ -47,7 +49,7 @@ class FuseRequest {
  public:
   explicit FuseRequest(fuse_req_t request);
   FuseRequest(FuseRequest&& other) noexcept
-      : mount(other.mount), previous_reply(std::move(other.previous_reply)), request_(other.release()) {}
+      : mount(other.mount), previous_reply(other.previous_reply), request_(other.release()) {}
   ~FuseRequest() {
     if (request_ != nullptr) reply_status(EIO);
   }
@@ -73,7 +75,7 @@ class FuseRequest {
   }
 
   MountState& mount;
-  std::optional<ThreadReply> previous_reply;
+  const std::optional<ThreadReply> previous_reply;
 
  private:
   fuse_req_t request_;

@@ -120,12 +120,12 @@ void MountSession::invalidate_lookups() {
 
 void MountSession::record_reply(pid_t thread, std::uint64_t start_epoch, ThreadReply reply) {
   // Thread 0 stands for every caller outside the mount's PID namespace.
-  if (thread != 0 && start_epoch == lookup_epoch_ && pending_removals_.empty()) replies_[thread] = std::move(reply);
+  if (thread != 0 && start_epoch == lookup_epoch_ && pending_removals_.empty()) replies_[thread] = reply;
 }
 
 std::optional<ThreadReply> MountSession::take_reply(pid_t thread) {
-  auto node = replies_.extract(thread);
-  return node ? std::optional(std::move(node.mapped())) : std::nullopt;
+  const auto node = replies_.extract(thread);
+  return node ? std::optional(node.mapped()) : std::nullopt;
 }
 
 }  // namespace fhv::file
