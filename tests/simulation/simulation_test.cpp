@@ -20,12 +20,26 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
     ADD_FAILURE() << violation << "; replay with: build/simulate --replay " << seed;
   }
   // Without these, the seeds would pass without having tested the protocol.
-  for (const char* counter :
-       {"interrupted_moves.at_seed_or_detach", "interrupted_moves.at_prepare", "interrupted_moves.at_release",
-        "interrupted_moves.at_fence", "interrupted_moves.at_activate", "generation.rollback", "generation.failover",
-        "base_merges", "resynchronizations", "disk_loss.old_disk", "disk_loss.empty_disk", "disk_loss.corruption",
-        "write.ok", "write.unknown", "write.wrong_state", "compared_copies", "frozen_retirements.survivor_serves",
-        "upgrades"}) {
+  for (const char* counter : {"interrupted_moves.at_seed_or_detach",
+                              "interrupted_moves.at_prepare",
+                              "interrupted_moves.at_release",
+                              "interrupted_moves.at_fence",
+                              "interrupted_moves.at_activate",
+                              "generation.rollback",
+                              "generation.failover",
+                              "base_merges",
+                              "resynchronizations",
+                              "disk_loss.old_disk",
+                              "disk_loss.empty_disk",
+                              "disk_loss.corruption",
+                              "write.ok",
+                              "write.unknown",
+                              "write.wrong_state",
+                              "write.conflict",
+                              "write.fenced",
+                              "compared_copies",
+                              "frozen_retirements.survivor_serves",
+                              "upgrades"}) {
     EXPECT_TRUE(result.counters.contains(counter)) << counter;
   }
 }

@@ -9,6 +9,11 @@ namespace {
 
 using Type = RegisterOperation::Type;
 
+Task<> run_after_delay(Duration delay, Task<bool> request) {
+  co_await sleep_for(delay);
+  co_await request;
+}
+
 std::uint64_t find_last_known_value(const std::vector<RegisterOperation>& history) {
   for (auto operation = history.rbegin(); operation != history.rend(); ++operation) {
     if (!operation->result || (operation->type == Type::compare_and_set && operation->result == 0)) continue;
@@ -125,12 +130,10 @@ Task<> Workload::run_session(ClientProcess& process, std::shared_ptr<VolumeClien
 // Closes the connection before or during `request`, and writes the same cells through a new one.
 Task<> Workload::abandon_write(ClientProcess& process, VolumeClient& volume, Session& session, CellRequest request) {
   Simulator& random = cluster_.simulator;
-  const auto run_after_delay = [&](Duration delay) -> Task<> {
-    co_await sleep_for(delay);
-    co_await run_request(process, volume, request);
-  };
+
   TaskScope gateway;
-  gateway.spawn(run_after_delay(random.draw_chance(0.5) ? 0us : random.draw_duration(10us, 100ms)));
+  const Duration delay = random.draw_chance(0.5) ? 0us : random.draw_duration(10us, 100ms);
+  gateway.spawn(run_after_delay(delay, run_request(process, volume, request)));
   co_await sleep_for(random.draw_duration(10us, 5ms));
   session.connection.is_closed = true;
   close_times_[request.operation.value] = ++event_count_;
