@@ -28,6 +28,10 @@ and not built:
 - **Provisioned bytes in the band.** Thin disks are provisioned many times over, so that differences of hundreds of
   points would hide both the real fill and the links. They decide for new volumes, and only break ties for moves.
 
+The band costs a drain nothing that a small run shows. `bench/drain --link-rate 200mbit --no-aged --data-size 600M --copies 200`
+with seeds 1 and 2, alternately on a loaded machine, gave ratios of 1.36 and 1.38 for 0.2.0, and 1.30 and 1.35 now. Its nodes
+are nearly empty, and the newer binary has other changes too, so this is no gain of placement and says nothing about uneven fleets.
+
 Half of the unwritten bytes count as expected growth. That share is a guess, and was not measured against a trace.
 
 A witness without room is still chosen if no other node is as far from the copies. As a constraint, room would leave a full
