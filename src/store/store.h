@@ -176,6 +176,14 @@ class Store {
   // Resets the copy to an empty CopyState. Space is reclaimed in the background.
   virtual void drop(VolumeId volume) = 0;
 
+  // Yields once the index entries that the current tail replaces are in memory, so that apply does not wait for the
+  // disk.
+  virtual Future<Done> prefetch_tail(VolumeId /*volume*/) { return Future<Done>::make_ready({}); }
+  // Between these two calls, which no suspension may separate, a read fails with `busy` instead of waiting for the disk
+  // to deliver index entries. If any did, the second returns the loading of those entries. See store/cached_reads.h.
+  virtual void begin_cached_reads() {}
+  virtual std::optional<Future<Done>> end_cached_reads() { return std::nullopt; }
+
   // Every read sees the applied state at the time of the call, and verifies checksums, failing with `corrupt`.
   virtual Result<std::optional<Bytes>> get_value(VolumeId volume, std::string_view key) = 0;
   // Returns the first `max_count` live keys in [start, end).
