@@ -29,6 +29,12 @@ with its source before it counts as ready, from the indexes alone: keys, values,
 | Compare after the handoff, before the deletion | The new owner would serve the wrong content meanwhile |
 | The receiver lists a chunk at its sequence S; the source returns a digest of what is stamped up to S, and the ranges stamped later | Chosen: no pause in writes, and bytes on the link only for recent writes |
 
+The first version reported a false difference in 9 of 1,200 simulated runs. A pull omits what its source has overwritten,
+so a seed lacked data that a mirror, which applies later than the owner, still held. Waiting until the seed had applied as
+much as its pulls' sources left 1 in 2,000: a mirror that had just been backfilled lacked such data itself. The overwriting
+mutation is committed, so it is in the mirror's log, and the reply now lists the ranges of the unapplied tail too. The
+simulation fails a run in which any comparison finds a difference.
+
 A chunk that differs is fetched again from every source. If it still equals none, the seed holds something that it should
 not, and restarts once. A mirror that was backfilled runs the same comparison before the copy that it replaced is deleted.
 

@@ -18,7 +18,6 @@ constexpr Duration kSubscribeTimeout = 3s;
 constexpr Duration kHandoffTimeout = 30s;
 constexpr Duration kLimitUpdateInterval = 2s;
 constexpr Duration kLimitTimeout = 300ms;
-constexpr Duration kCatchUpPollInterval = 1ms;
 
 // Forwarded mutations are synced at this interval, which bounds both their memory and the work of the prepare step.
 constexpr std::size_t kForwardSyncBytes = 256 * kKiB;
@@ -40,7 +39,6 @@ void Destination::stop() {
   disconnection_time_.reset();
   scope_.cancel();
   transfer_scope_.cancel();
-  job_.highest_source_sequence = 0;  // The next generation can start at a lower sequence.
   stream_state_ = StreamState::absent;
 }
 
@@ -303,11 +301,6 @@ Task<> Destination::compare_with_sources() {
   if (const JobSource& leaving = job_.sources.back(); leaving.is_avoided() || leaving.state == JobSource::State::failed)
     std::ranges::reverse(sources);
   for (Backoff backoff(20ms, 2s); compared_end_.space != Address::Space::end && volume_.get_copy().gaps.empty();) {
-    // Until then the seed lacks data that one source has overwritten and the other may still hold.
-    if (volume_.get_copy().applied < job_.highest_source_sequence) {
-      co_await sleep_for(kCatchUpPollInterval);
-      continue;
-    }
     Result<Address> next = co_await compare_index_chunk(sources, compared_end_);
     if (next) {
       compared_end_ = std::move(*next);

@@ -185,7 +185,6 @@ struct PullChangesReply {
   std::uint64_t staged_id = 0;
   std::uint64_t staged_size = 0;
   std::optional<std::uint64_t> checksum;  // Of the batch with all its changes. Version 0.2 sends none.
-  Sequence applied = 0;  // The source's. The batch omits what the mutations up to this one have overwritten.
 };
 
 struct PullChangesRequest {
@@ -263,7 +262,7 @@ struct AddressRange {
 struct CompareIndexReply {
   Address next;                       // The reply covers the range up to here.
   std::uint64_t digest = 0;           // Of the live keys and extent ranges stamped up to range.through.
-  std::vector<AddressRange> changed;  // What is stamped later, in address order.
+  std::vector<AddressRange> changed;  // What is stamped or logged later, sorted by start.
 };
 
 // To a node that has applied range.through or more. It reads no extent data.

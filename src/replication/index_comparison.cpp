@@ -25,7 +25,7 @@ void append_change(std::vector<Change>& changes, Change change) {
   changes.push_back(std::move(change));
 }
 
-// Hashes the live part of `listed` that lies outside `excluded`. Both are in address order.
+// Hashes the live part of `listed` that lies outside `excluded`. Both are sorted by their start addresses.
 std::uint64_t compute_index_digest(const std::vector<Change>& listed, const std::vector<AddressRange>& excluded) {
   std::vector<Change> included;
   auto next_excluded = excluded.begin();
@@ -107,6 +107,14 @@ Result<CompareIndexReply> serve_index_comparison(Store& store, const CompareInde
   for (const Change& change : batch.changes) {
     if (change.sequence > through) reply.changed.push_back(get_address_range(change.operation));
   }
+  // A transfer omits what its source has overwritten, so either copy can lack data that only the tail replaces here.
+  for (const Mutation& mutation : copy.tail) {
+    for (const Operation& operation : mutation.operations) {
+      AddressRange changed = get_address_range(operation);
+      if (changed.start < reply.next && changed.end > range.start) reply.changed.push_back(std::move(changed));
+    }
+  }
+  std::ranges::sort(reply.changed, {}, &AddressRange::start);
   reply.digest = compute_index_digest(batch.changes, reply.changed);
   return reply;
 }

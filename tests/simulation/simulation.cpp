@@ -1,5 +1,6 @@
 #include "simulation/simulation.h"
 
+#include "base/metrics.h"
 #include "fleet/volumes.h"
 #include "simulation/call_checker.h"
 #include "simulation/convergence.h"
@@ -19,11 +20,21 @@ void create_initial_volumes(SimulatedCluster& cluster, const Scenario& scenario,
   }
 }
 
+// No simulated fault changes data without failing a checksum, so the nodes' own comparisons must find nothing.
+std::int64_t count_detected_differences() {
+  std::int64_t count = 0;
+  for (const char* name :
+       {"fhv_transfer_checksum_failures_total", "fhv_transfer_differences_total", "fhv_scrub_differences_total"})
+    count += get_metric(MetricType::counter, name, "");
+  return count;
+}
+
 }  // namespace
 
 Report run_simulation(std::uint64_t seed) {
   const Scenario scenario = draw_scenario(seed);
   Report report;
+  const std::int64_t difference_count = count_detected_differences();
   SimulatedCluster cluster(scenario.cluster);
   cluster.simulator.set_wall_clock_skew(scenario.wall_clock_skew);
   ReleasedNodes released_nodes(cluster, scenario, report);
@@ -49,6 +60,7 @@ Report run_simulation(std::uint64_t seed) {
     check_convergence(cluster, scenario, oracle, report, workload, injector.get_disk_loss());
   }
   workload.check_histories();
+  if (count_detected_differences() != difference_count) report.record_violation("a node found that two copies differ");
   injector.get_move_tracker().count_outcomes();
   report.increment_counter("runs");
   report.increment_counter("steps", cluster.simulator.get_step_count());

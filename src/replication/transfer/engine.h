@@ -48,7 +48,6 @@ struct TransferJob {
 
   bool is_running = false;
   Instant last_progress;
-  Sequence highest_source_sequence = 0;  // The highest PullChangesReply::applied.
 };
 
 // Schedules all bulk transfers into and out of one node.

@@ -280,7 +280,6 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
     }
     record_progress(worker.source);
     unmerged_bytes_ -= std::exchange(worker.fetched_bytes, 0);
-    job_.highest_source_sequence = std::max(job_.highest_source_sequence, reply->applied);
     chunk->range.start = std::move(reply->batch.next);
     scope_.spawn(merge_changes(chunk, std::move(reply->batch.changes), byte_count));
   }

@@ -71,7 +71,6 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
   if (!batch) co_return std::unexpected(std::move(batch.error()));
   reply.checksum = compute_checksum(range, *batch);
   reply.batch = std::move(*batch);
-  reply.applied = store_.get_copy(volume).applied;
   const std::size_t inline_size = estimate_plain_size(reply.batch.changes);
   if (!request.may_stage || inline_size <= kMaxInlineBytes) {
     sent_bytes_ += inline_size;
