@@ -49,6 +49,18 @@ tree during the first four jobs, and their names repeat, which is the cache's be
 | untar, entries | 107 | 92 | 97 | 102 |
 | 4 KiB overwrite | 807 | 902 | 791 | 797 |
 
+Three alternating runs of `bench/io --nodes 3 --duration 2s --data-size 512M`, at a load average of 49, per second:
+
+| job | 8336441 | edc8669 |
+|---|---|---|
+| `file_stat_1` | 4,203, 4,013, 5,673 | 4,723, 3,012, 3,165 |
+| `file_stat_16` | 16,993, 12,546, 18,757 | 11,780, 15,322, 6,601 |
+| `file_create_fsync_1` | 355, 284, 613 | 238, 240, 65 |
+| `file_untar` | 191, 111, 235 | 139, 223, 73 |
+| `file_write_4k_shared_16` | 5,159, 8,004, 4,553 | 6,005, 15,292, 3,157 |
+
+The medians of the first four are 25 to 33% lower, but runs of one binary differ by more. No idle machine was measured.
+
 What remains is one more exchange with the kernel per directory, which the option makes unavoidable, and one read for each
 directory that a call changes.
 
