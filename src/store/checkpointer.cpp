@@ -222,11 +222,14 @@ Task<> Checkpointer::commit_buffers(WriteBuffers buffers) {
   co_await log_.sync();
   is_committing_ = true;
   const ScopedAmount suspension = files.get_reserve().suspend_growth();
-  co_await files.prepare_checkpoint_space();
+  // The log would take the space that was released for the checkpoint.
+  if (co_await files.prepare_checkpoint_space()) log_.set_paused(true);
   for (;;) {
     const Status status = co_await worker.run([&database, buffers] { return database.commit(buffers); });
     if (status) break;
     if (status.error().code != ErrorCode::no_space) terminate_process(status.error());
+    // Once the reserve is empty, the checkpoint may fail for long, and votes must not wait for it.
+    log_.set_paused(files.get_reserve().get_size() > 0 || exceeds_limits(kPauseFactor));
     co_await files.recover_checkpoint_space(status.error());
   }
   is_committing_ = false;

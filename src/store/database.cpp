@@ -182,6 +182,8 @@ rocksdb::ColumnFamilyOptions make_family_options(Family family) {
     table.block_restart_interval = 8;
   }
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  // On a full file system compactions fail, and checkpoints must go on without them.
+  options.level0_stop_writes_trigger = 1 << 20;
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = kGiB;  // Only commit flushes.
   options.arena_block_size = kMiB;

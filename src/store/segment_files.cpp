@@ -13,13 +13,15 @@ constexpr std::size_t kMaxRecycledSegments = 64;
 constexpr std::size_t kRecycledTickCount = 8;
 // The reserve is released in steps of at least this size.
 constexpr std::uint64_t kReleaseStepSize = 256 * kKiB;
+// What a checkpoint writes besides the changes: the manifest, and each file's filter and parity.
+constexpr std::uint64_t kCheckpointOverhead = 256 * kKiB;
 // What the file system's own structures may need for an allocation.
 constexpr std::uint64_t kAllocationOverhead = 32 * kKiB;
 constexpr int kDeletionPauseFactor = 15;
 constexpr Duration kMaxDeletionPause = 25ms;
 constexpr std::uint64_t kDeletionStepSize = 4 * kMiB;
 constexpr Duration kSampleInterval = 100ms;
-constexpr Duration kSpaceRetryInterval = 200ms;
+constexpr Duration kSpaceRetryInterval = 1s;
 constexpr Duration kErrorLogInterval = 10s;
 
 std::uint64_t add_trailers(std::uint64_t payload_bytes) { return payload_bytes / kFramePayloadSize * kFrameSize; }
@@ -150,14 +152,14 @@ Task<> SegmentFiles::recover_write_space(Error error, std::shared_ptr<File> file
 }
 
 Task<> SegmentFiles::recover_checkpoint_space(Error error) {
-  co_await release_reserve(std::move(error), reserve_.get_size(), 0);
+  co_await release_reserve(std::move(error), round_up(buffered_bytes_ + kCheckpointOverhead, kBlockSize), 0);
 }
 
-Task<> SegmentFiles::prepare_checkpoint_space() {
+Task<bool> SegmentFiles::prepare_checkpoint_space() {
   next_sample_time_ = {};
-  const std::uint64_t missing_bytes =
-      subtract_saturating(buffered_bytes_ + 2 * kReleaseStepSize, get_available_bytes());
+  const std::uint64_t missing_bytes = subtract_saturating(buffered_bytes_ + kCheckpointOverhead, get_available_bytes());
   if (missing_bytes > 0) co_await reserve_.release(round_up(missing_bytes, kBlockSize), 0);
+  co_return missing_bytes > 0;
 }
 
 Task<bool> SegmentFiles::release_reserve(Error error, std::uint64_t byte_count, std::uint64_t min_size) {

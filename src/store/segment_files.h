@@ -53,10 +53,11 @@ class SegmentFiles {
   ReserveFile& get_reserve() { return reserve_; }
   // To be called after ENOSPC, before the write is repeated. Gives the range space from the reserve, or else waits.
   Task<> recover_write_space(Error error, std::shared_ptr<File> file, std::uint64_t offset, std::uint64_t length);
-  // The same for a checkpoint, which may take the whole reserve. The caller suspends the reserve's growth.
+  // The same for a checkpoint, which may take the whole reserve in steps. The caller suspends the reserve's growth.
   Task<> recover_checkpoint_space(Error error);
-  // Releases what the next checkpoint lacks, since RocksDB does not survive every failed write.
-  Task<> prepare_checkpoint_space();
+  // Releases what the next checkpoint lacks, since RocksDB does not survive every failed write. Yields
+  // whether it lacked anything.
+  Task<bool> prepare_checkpoint_space();
   // Brings the reserve to its size, as far as possible. If `is_idle`, it no longer covers an earlier peak of writes.
   Task<> restore_reserve(bool is_idle = false);
 

@@ -183,6 +183,28 @@ TEST_F(FullDiskTest, CanBeDrainedAfterAnotherProgramFillsTheDisk) {
   check_drain(/*should_restart=*/true);
 }
 
+// The votes take twice the reserve in the log, and never complete its segment.
+TEST_F(FullDiskTest, KeepsVotingAndStartingWhileAnotherProgramKeepsTheDiskFull) {
+  create_file_system("ext4", 128 * kMiB);
+  options_.segment_bytes = 32 * kMiB;
+  options_.checkpoint_log_bytes = 256 * kMiB;
+  open_store();
+  run_for(10 * options_.maintenance_interval);
+  for (int index = 0; index < 400; ++index) {
+    if (index % 100 == 0) {
+      run_for(10 * options_.maintenance_interval);
+      fill_file_system();
+    }
+    const Bytes vote = make_random_bytes(10 * kKiB);
+    store_->put_metadata("vote", vote);
+    const Future<Done> synced = store_->sync();
+    ASSERT_TRUE(wait_until([&] { return synced.is_ready(); })) << "vote " << index;
+    if (index < 399) continue;
+    open_store();
+    EXPECT_TRUE(store_->find_metadata("vote") == vote);
+  }
+}
+
 TEST_F(FullDiskTest, RepeatsACheckpointThatMeetsAFullDisk) {
   create_file_system("ext4", 64 * kMiB);
   open_store();
