@@ -1,0 +1,57 @@
+# Full disks: growth, garbage and the reserve
+
+## Problem
+
+One figure, the bytes that were neither live nor garbage, admitted every write. Overwrites therefore failed whenever they
+outran garbage collection, at 40% live data, and placement saw a figure that moved by tens of percent. A mutation with a
+punch was exempt, so writes with zero blocks filled the file system. The reserve was released whole and once, so a program
+that kept writing took it, and the next start failed.
+
+## Two limits
+
+Growth is compared with the live bytes, and overwrites with what collection can free. Only on a full node does the owner
+look up which blocks a write allocates. The room for garbage, 8% of the capacity, follows from the highest rank that is
+collected, 31/32, plus a margin for growth in flight. Small stores got 256 segments instead of 64, since six segments are
+overhead: that was 9% of 1 GiB.
+
+## Who waits
+
+| option | verdict |
+|---|---|
+| One queue for the disk | Not tried: heavy writers take each freed byte, so a light one waits for every checkpoint |
+| A controller that estimates the rate of collection | Not tried: it has state and constants to tune, and the owner needs the mirror's |
+| Each volume may write the writable bytes once per second | Chosen. Those bytes settle where the rates add up to what is freed, which is max-min fair |
+
+The mirror delays its reply instead of reporting a rate. That binds owners of the earlier release too, and many owners
+cannot each spend the same bytes. A scheduler per disk can replace `WriteAdmission` behind `Store::admit_write`.
+
+`bench/overwrites --directory /dev/shm`, on a 32-vCPU VM whose load average moved between 25 and 60, so that only the absence
+of errors is a firm result:
+
+| run | heavy volume's writes/s at 10% and 85% | light volume's p99 in ms: alone; at 10%; at 85% |
+|---|---|---|
+| 8336441 | 42,001; ENOSPC | 2.7; 3.8; ENOSPC |
+| 20 s | 18,270; 6,041 | 4.0; 8.2; 9.8 |
+| 10 minutes | 37,205; 4,417 | 2.3; 3.5; 15.5 |
+
+## Failures on the way
+
+Twelve volumes with 4 MiB overwrites on one mirror of 256 MiB found four faults.
+
+- The capacity was sampled as used plus available, less the unwritten bytes. It dipped under load, and stopped falling once
+  nothing was available. It is now an estimate that moves only when it leaves the range that a sample allows.
+- A held request carried the commit of the earlier ones. Until that is applied, their overwritten data is live, so the mirror
+  waited for garbage that it withheld.
+- Segments that a tail pins look empty. Collecting them took space and freed none.
+- The first guess for the last ENOSPC was ext4's delay in reusing blocks. In fact a pin registers a segment before its file
+  exists, so large writes were counted twice and raised the estimate.
+
+## A file system that another program keeps full
+
+Votes need log space for ever, and a segment of 32 MiB is freed only when it is complete. A reserve of two segments would cost
+every idle node 64 MiB, so the blocks of checkpointed records are punched instead.
+
+Votes that ran during a checkpoint took the space that was released for it. It failed, released everything, and lost that to
+the other program. The log now waits for such a checkpoint. With 512 KiB released, and the log resuming after a failed attempt,
+2 of about 22 runs of the test still failed; with 256 KiB and no resumption, none of 24. RocksDB cannot write into blocks that
+we already own, so a program that takes each free block at once still wears the reserve down.
