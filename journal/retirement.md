@@ -32,6 +32,9 @@ code had three unchecked ones: a seed, `inform`, and a scan between the ban and 
 - **Only the sender's ban is checked**, not each voter's. A survivor continues alone only after both are banned.
 - **The recorder is optional where one host, or one of three racks, holds all candidates.** Requiring it there would turn the
   loss of that rack into an outage in a fleet of four nodes.
+- **A retired node is no candidate.** The first version waited for one that was still in the inventory, and stopped a fleet of
+  four at its next failure (`test_move_pulls_from_a_mirror_in_backfill`). A silent node shows no id, so nodes now store the names
+  too. A dead node that is not retired still counts: an owner cannot tell it from a partition.
 - **No gossip.** Idle nodes send nothing, and the simulation checks that. Bans spread at a node's start, on a refusal, and from
   the orchestrator, which asks every node for its status each second anyway.
 - **Bans spread, retirements do not.** A node that hears of a retirement stops waiting for the retired members, which is safe

@@ -192,8 +192,12 @@ Task<Status> commit_retirement(Transport& transport, const Retirement& retiremen
   for (const Result<VolumeStatus>& reply : co_await await_all(std::move(calls))) {
     if (!reply && reply.error().code <= ErrorCode::unreachable) co_return std::unexpected(reply.error());
   }
-  co_return require_answers(
-      co_await set_intent(transport, retirement.survivors, {.retired_nodes = retirement.node_ids}));
+  SetIntentRequest request{.retired_nodes = retirement.node_ids};
+  for (const NodeView& node : view.nodes) {
+    if (!node.status && std::ranges::count(retirement.survivors, node.entry.name, &NodeEntry::name) == 0)
+      request.vacant_names.push_back(node.entry.name);
+  }
+  co_return require_answers(co_await set_intent(transport, retirement.survivors, std::move(request)));
 }
 
 std::vector<std::pair<std::string, InformRequest>> list_inform_requests(const VolumeView& volume,

@@ -36,6 +36,9 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   intent.drain_rate_limit = request.drain_rate_limit.value_or(intent.drain_rate_limit);
   if (request.is_slow_source || !intent.is_draining) node.transfers.get_source().set_avoided(intent.is_draining);
   add_node_ids(intent.retired_nodes, request.retired_nodes);
+  for (std::string& name : request.vacant_names) {
+    if (std::ranges::count(intent.vacant_names, name) == 0) intent.vacant_names.push_back(std::move(name));
+  }
   add_node_ids(request.banned_nodes, request.retired_nodes);
   add_bans(node, context.volumes, request.banned_nodes);
   save_node_metadata(node.store, {.id = node.self.id, .name = node.self.name, .intent = intent});

@@ -23,4 +23,9 @@ void add_bans(NodeContext& node, VolumeTable& volumes, const std::vector<NodeId>
   static_cast<void>(node.store.sync());
 }
 
+void observe_live_peer(NodeContext& node, const Member& peer) {
+  if (node.is_banned(peer.id) || std::erase(node.intent.vacant_names, peer.name) == 0) return;
+  save_node_metadata(node.store, {.id = node.self.id, .name = node.self.name, .intent = node.intent});
+}
+
 }  // namespace fhv

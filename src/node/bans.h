@@ -8,4 +8,7 @@ namespace fhv {
 // or votes again (R21). Not callable from a task that a volume has spawned.
 void add_bans(NodeContext& node, VolumeTable& volumes, const std::vector<NodeId>& banned_ids);
 
+// Call it for a peer that was heard from. Unless that is banned, its name is no longer vacant.
+void observe_live_peer(NodeContext& node, const Member& peer);
+
 }  // namespace fhv

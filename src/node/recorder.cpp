@@ -17,12 +17,13 @@ constexpr std::size_t kMaxBatchSize = 16;
 struct Candidates {
   std::vector<std::string> names;  // Other than the witness, on neither copy's host, and best first.
   bool is_witness_eligible = true;
-  bool survives_witness_failure = false;  // Some candidate is outside the witness's failure domain.
+  bool survives_witness_failure = false;  // Some candidate is neither retired nor in the witness's failure domain.
 };
 
 // The replaced copy, which has become the witness, has usually just failed, and its rack may have too. The copies'
 // racks would be retired with them.
-Candidates list_candidates(const std::vector<NodeEntry>& entries, const Configuration& configuration) {
+Candidates list_candidates(const std::vector<NodeEntry>& entries, const Configuration& configuration,
+                           const NodeIntent& intent) {
   const auto find_entry = [&](const Member& member) {
     const auto entry = std::ranges::find(entries, member.name, &NodeEntry::name);
     return entry == entries.end() ? NodeEntry{.name = member.name, .host = member.name} : *entry;
@@ -42,8 +43,9 @@ Candidates list_candidates(const std::vector<NodeEntry>& entries, const Configur
     const std::string host = get_host_name(entry);
     if (entry.name == witness.name || copy_hosts.contains(host)) continue;
     const bool fails_with_witness = host == witness_host || (racks.size() >= 3 && entry.rack == witness.rack);
-    candidates.survives_witness_failure |= !fails_with_witness;
-    ranks.emplace_back(fails_with_witness, entry.rack == owner.rack || entry.rack == mirror.rack,
+    const bool may_be_down = fails_with_witness || std::ranges::count(intent.vacant_names, entry.name) > 0;
+    candidates.survives_witness_failure |= !may_be_down;
+    ranks.emplace_back(may_be_down, entry.rack == owner.rack || entry.rack == mirror.rack,
                        std::hash<std::string>{}(entry.name) ^ configuration.volume.value, entry.name);
   }
   std::ranges::sort(ranks);
@@ -75,7 +77,7 @@ Task<> record_generation(Volume& volume) {
   for (Backoff backoff(2 * kWitnessDelay, kProbeTimeout); volume.is_active_copy();) {
     // A retired node continues no generation.
     if (node.is_retired(configuration.witness.id)) co_return;
-    const Candidates candidates = list_candidates(node.transport.list_nodes(), configuration);
+    const Candidates candidates = list_candidates(node.transport.list_nodes(), configuration, node.intent);
     const bool is_optional = !candidates.survives_witness_failure;
     if (is_optional && (candidates.names.empty() || get_time() >= start_time + kOptionalRecordTimeout)) co_return;
     if (candidates.is_witness_eligible) requests.spawn(request_record(volume, configuration.witness, recorded));

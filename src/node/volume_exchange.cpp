@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/try.h"
+#include "node/bans.h"
 #include "node/destination.h"
 #include "node/lost_tail.h"
 #include "node/owner_role.h"
@@ -27,6 +28,7 @@ Task<Result<ExchangeReply>> Volume::exchange(Member peer, ExchangeRequest reques
   Result<ExchangeReply> received = co_await node_.transport.call(peer.name, request, {.timeout = timeout});
   FHV_TRY(co_return, node_.check_peer(peer));
   if (!received && received.error().code == ErrorCode::permission_denied) node_.ban_fetcher.fetch_from(peer.name);
+  if (received) observe_live_peer(node_, received->node);
   if (received && received->later_configuration) co_await learn(std::move(*received->later_configuration));
   co_return received;
 }
@@ -46,6 +48,7 @@ Task<> Volume::announce_to(Member peer, bool is_persistent) {
 }
 
 Task<Result<ExchangeReply>> Volume::handle_exchange(ExchangeRequest request) {
+  observe_live_peer(node_, request.sender);
   install(request.configuration);
   ExchangeReply reply{.node = node_.self};
   if (request.configuration.generation < get_configuration().generation) {

@@ -27,6 +27,7 @@ struct SetIntentRequest {
   bool is_slow_source =
       false;  // From a planner: moves are to prefer their other source, until the drain or the boot ends.
   std::optional<bool> keeps_racks_apart;
+  std::vector<std::string> vacant_names;
 };
 
 struct ScanReply {

@@ -65,10 +65,11 @@ struct NodeIntent {
   bool is_draining = false;        // Orchestrators move everything off it.
   bool is_in_maintenance = false;  // Rotates its copies out, and takes them back when this is cleared.
   bool is_drain_paused = false;
-  std::uint64_t drain_rate_limit = 0;  // Bytes per second for all moves whose source is this node; 0 is unlimited.
-  std::vector<NodeId> banned_nodes;    // Their messages are refused. A retired node can list itself.
-  std::vector<NodeId> retired_nodes;   // Banned on every node, so catch-up and ballots no longer wait for them.
-  bool keeps_racks_apart = false;      // Its drain must not make the members of a volume share more racks.
+  std::uint64_t drain_rate_limit = 0;     // Bytes per second for all moves whose source is this node; 0 is unlimited.
+  std::vector<NodeId> banned_nodes;       // Their messages are refused. A retired node can list itself.
+  std::vector<NodeId> retired_nodes;      // Banned on every node, so catch-up and ballots no longer wait for them.
+  bool keeps_racks_apart = false;         // Its drain must not make the members of a volume share more racks.
+  std::vector<std::string> vacant_names;  // Of retired nodes, until a new node is heard from under that name.
 };
 
 // The copies on one node whose other copies are in `rack`.
