@@ -1,11 +1,15 @@
 // Measures one store on one event loop, without network or replication. Prints one line per job.
 // Usage: store_benchmark DIRECTORY JOB...    DIRECTORY must not exist, and is removed afterwards.
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <fstream>
 #include <random>
 
 #include "io/event_loop.h"
+#include "store/cached_reads.h"
 #include "store/disk_store.h"
 
 namespace fhv {
@@ -16,6 +20,10 @@ constexpr std::uint64_t kVolumeSize = kGiB;
 constexpr std::uint64_t kBlockSize = 4 * kKiB;
 constexpr std::uint64_t kDeduplicationKeyCount = 32;
 constexpr VolumeId kKeyVolume{100};
+// Has one short extent per block, so that a large index needs little data.
+constexpr VolumeId kAgedVolume{101};
+constexpr std::uint64_t kAgedExtentSize = 16;
+constexpr std::uint64_t kAgedBatchCount = 1000;
 
 double get_cpu_seconds(clockid_t clock) {
   timespec time{};
@@ -57,6 +65,21 @@ class Benchmark {
                read_process_figure("status", "VmRSS:") / kKiB, read_process_figure("status", "Threads:"));
   }
 
+  // Takes a checkpoint, and removes the index from the kernel's page cache.
+  Task<std::uint64_t> evict_index() {
+    co_await store_->take_checkpoint();
+    std::uint64_t size = 0;
+    for (const auto& entry : std::filesystem::directory_iterator(options_.directory / "index")) {
+      const int descriptor = ::open(entry.path().c_str(), O_RDONLY);
+      if (descriptor < 0) continue;  // A compaction has deleted it.
+      size += ::lseek(descriptor, 0, SEEK_END);
+      ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+      ::close(descriptor);
+    }
+    fmt::print("{:<16} {} KiB\n", "index", size / kKiB);
+    co_return 0;
+  }
+
   // Keeps `depth` requests in flight until the job's time is over or `max_count` have started.
   Task<> measure(std::string_view name, Request request, int depth, std::uint64_t max_count) {
     latencies_.clear();
@@ -67,7 +90,9 @@ class Benchmark {
     const double loop_cpu = get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID),
                  all_cpu = get_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
     const std::uint64_t written = read_process_figure("io", "write_bytes:");
-    TaskScope clients;
+    TaskScope clients, monitor;
+    std::vector<Duration> delays{{}};
+    monitor.spawn(measure_loop_delays(delays));
     for (int client = 0; client < depth; ++client) clients.spawn(run_client(request));
     co_await clients.join();
     co_await store_->sync();
@@ -75,13 +100,14 @@ class Benchmark {
     const auto count = static_cast<double>(latencies_.size());
     fmt::print(
         "{:<16} {:8.0f}/s {:6.0f} MiB/s  us p50 {:5} p99 {:6} p99.9 {:6} max {:6}  CPU us loop {:6.1f} all {:6.1f}  "
-        "written/byte {:.2f}  RSS {} MiB\n",
+        "written/byte {:.2f}  RSS {} MiB  timer delay us p99 {} max {}\n",
         name, count / seconds, byte_count_ / seconds / kMiB, get_percentile(latencies_, 0.5) / 1us,
         get_percentile(latencies_, 0.99) / 1us, get_percentile(latencies_, 0.999) / 1us,
         get_percentile(latencies_, 1) / 1us, (get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - loop_cpu) * 1e6 / count,
         (get_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID) - all_cpu) * 1e6 / count,
         static_cast<double>(read_process_figure("io", "write_bytes:") - written) / (byte_count_ + 1),
-        read_process_figure("status", "VmRSS:") / kKiB);
+        read_process_figure("status", "VmRSS:") / kKiB, get_percentile(delays, 0.99) / 1us,
+        get_percentile(delays, 1) / 1us);
     std::fflush(stdout);
   }
 
@@ -124,6 +150,64 @@ class Benchmark {
     co_return 0;
   }
 
+  // Adds kAgedBatchCount extents, whose stamps and order of positions are random.
+  Task<std::uint64_t> merge_aged_extents() {
+    std::vector<Change> changes;
+    for (std::uint64_t index = 0; index < kAgedBatchCount; ++index) {
+      changes.push_back({1 + random_() % (1U << 30), make_write(aged_count_++ * kBlockSize, kAgedExtentSize)});
+    }
+    std::ranges::shuffle(changes, random_);
+    if (store_->get_copy(kAgedVolume).applied == 0) store_->skip_to(kAgedVolume, 1U << 30);
+    co_await store_->merge(kAgedVolume, std::move(changes));
+    co_return kAgedBatchCount* kAgedExtentSize;
+  }
+
+  // Plans the transfer of the next kAgedBatchCount extents.
+  Task<std::uint64_t> split_aged_changes() {
+    const std::uint64_t offset = sequential_count_++ * kAgedBatchCount % aged_count_ * kBlockSize;
+    const ChangeRange range{.start = {Address::Space::extents, {}, 0, offset},
+                            .end = {Address::Space::extents, {}, 0, offset + kAgedBatchCount * kBlockSize}};
+    co_await sleep_for(0s);
+    const auto split = [&] { return store_->split_changes(kAgedVolume, range, kMiB, 1); };
+    co_return (co_await run_cached_read(*store_, split)).value().front().byte_count;
+  }
+
+  Task<std::uint64_t> read_aged_extent() {
+    const ExtentRange range{0, random_() % aged_count_ * kBlockSize, kAgedExtentSize};
+    const auto read = co_await run_cached_read(*store_, [&] { return store_->read_extent(kAgedVolume, range); });
+    co_return (co_await read).value().size();
+  }
+
+  Task<std::uint64_t> write_aged_extent() {
+    return write_extent(kAgedVolume, random_() % aged_count_ * kBlockSize, kBlockSize);
+  }
+
+  // Adds 1,000 consecutive keys, as the destination of a move does.
+  Task<std::uint64_t> merge_keys() {
+    std::vector<Change> changes;
+    std::uint64_t size = 0;
+    for (int count = 0; count < 1000; ++count) {
+      changes.push_back({1, {.key = fmt::format("objects/{:016x}", merged_key_count_++), .data = draw_payload(200)}});
+      size += get_payload_size(changes.back().operation);
+    }
+    co_await store_->merge(kKeyVolume, std::move(changes));
+    co_await sleep_for(0s);
+    co_return size;
+  }
+
+  // Reads the next 1,000 of those, as its source does.
+  Task<std::uint64_t> read_key_changes() {
+    const std::uint64_t first = sequential_count_++ * 1000 % merged_key_count_;
+    const ChangeRange range{.start = {.key = fmt::format("objects/{:016x}", first)},
+                            .end = {.key = fmt::format("objects/{:016x}", first + 1000)}};
+    co_await sleep_for(0s);
+    const auto read = co_await run_cached_read(*store_, [&] { return store_->read_changes(kKeyVolume, range, kMiB); });
+    const ChangeBatch batch = (co_await read).value();
+    std::uint64_t size = 0;
+    for (const Change& change : batch.changes) size += get_payload_size(change.operation);
+    co_return size;
+  }
+
   Task<std::uint64_t> put_small_key() { return put_key(100); }
   Task<std::uint64_t> put_large_key() { return put_key(kBlockSize); }
 
@@ -152,6 +236,15 @@ class Benchmark {
   static constexpr std::uint64_t kUnlimited = ~0ULL;
 
  private:
+  // Shows how long the event loop keeps a neighbor waiting.
+  static Task<> measure_loop_delays(std::vector<Duration>& delays) {
+    for (;;) {
+      const Instant due = get_time() + 1ms;
+      co_await sleep_until(due);
+      delays.push_back(get_time() - due);
+    }
+  }
+
   Task<> run_client(Request request) {
     for (Instant start = get_time(); start < deadline_ && remaining_count_ > 0;) {
       --remaining_count_;
@@ -169,7 +262,9 @@ class Benchmark {
     Mutation mutation{sequence, {std::move(operation), {.data = payload_.slice(0, 32)}}};
     mutation.operations.back().key = {'\0', static_cast<char>(sequence % kDeduplicationKeyCount)};
     store_->append(volume, std::move(mutation));
-    co_await store_->sync();
+    const Future<Done> synced = store_->sync();
+    co_await store_->prefetch_tail(volume);
+    co_await synced;
     store_->apply(volume, sequence);
   }
 
@@ -201,6 +296,8 @@ class Benchmark {
   std::mt19937_64 random_{1};
   Bytes payload_ = Bytes::allocate(2 * kMiB);
   std::uint64_t sequential_count_ = 0;
+  std::uint64_t aged_count_ = 0;
+  std::uint64_t merged_key_count_ = 0;
   std::uint64_t first_key_ = 0;
   std::uint64_t key_count_ = 0;
   Instant deadline_;
@@ -216,7 +313,8 @@ struct Job {
   std::uint64_t max_count = Benchmark::kUnlimited;
 };
 
-// A job uses what the earlier ones stored: reads need `fill`, and the jobs on keys need a `put`.
+// A job uses what the earlier ones stored: reads need `fill`, the jobs on keys a `put` or `merge_keys`, and those on
+// aged extents an `age`.
 constexpr Job kJobs[] = {
     {"write_4k_d1", &Benchmark::write_small_extent},
     {"write_4k_d32", &Benchmark::write_small_extent, 32},
@@ -236,6 +334,14 @@ constexpr Job kJobs[] = {
     {"get", &Benchmark::get_key, 1, 200'000},
     {"scan_1000", &Benchmark::scan_keys, 1, 1000},
     {"recent_changes", &Benchmark::read_recent_changes, 1, 3},
+    {"age_10m", &Benchmark::merge_aged_extents, 64, 10'000'000 / kAgedBatchCount},
+    {"age_100m", &Benchmark::merge_aged_extents, 64, 100'000'000 / kAgedBatchCount},
+    {"split_aged", &Benchmark::split_aged_changes},
+    {"read_aged_d32", &Benchmark::read_aged_extent, 32},
+    {"write_aged_d128", &Benchmark::write_aged_extent, 128},
+    {"merge_keys_5m", &Benchmark::merge_keys, 4, 5000},
+    {"read_key_changes", &Benchmark::read_key_changes},
+    {"evict_index", &Benchmark::evict_index, 1, 1},
     {"reopen", nullptr},
 };
 
