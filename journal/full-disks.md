@@ -32,7 +32,14 @@ of errors is a firm result:
 |---|---|---|
 | 8336441 | 42,001; ENOSPC | 2.7; 3.8; ENOSPC |
 | 20 s | 18,270; 6,041 | 4.0; 8.2; 9.8 |
-| 10 minutes | 37,205; 4,417 | 2.3; 3.5; 15.5 |
+| 10 minutes, ending at a load average of 49 | 37,205; 4,417 | 2.3; 3.5; 15.5 |
+| 10 minutes, at 39 | 53,715; 4,478 | 3.2; 2.6; 12.9 |
+| 20 s, at 25 | 43,417; 6,226 | 1.4; 2.9; 2.8 |
+| At the same time, with collection's reads always limited to 2 of 128 KiB | 44,577; 6,158 | 1.4; 2.6; 2.3 |
+
+The ten-minute runs miss the target of twice the usual p99, and the short ones are near it. The long ones spanned the machine's
+busiest minutes, but that does not prove the cause. The limited reads were not kept: one run on tmpfs does not show what they
+cost where a read takes time.
 
 ## Failures on the way
 
