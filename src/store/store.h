@@ -70,6 +70,16 @@ struct ChangeBatch {
   Address next;                 // Where to continue; the range's end once it is exhausted.
 };
 
+// A ChangeBatch whose extent data is one payload, which the event loop need not touch. See store/packed_changes.h.
+struct PackedChanges {
+  ChangeBatch batch;                   // Each write_extent has `length` instead of `data`.
+  ByteChain payload;                   // The data of those operations in order, fragmented arbitrarily.
+  std::uint64_t payload_checksum = 0;  // The XXH3 of `payload`.
+};
+
+// The priority of disk I/O, from the highest to the lowest.
+enum class IoClass : std::uint8_t { tenant, repair, drain, collection, scrub };
+
 // The part of a ChangeRange from the previous chunk's end, or the range's start, to `end`.
 struct ChangeChunk {
   Address end;
@@ -173,6 +183,9 @@ class Store {
   // A lose_extent replaces only lower stamps, and its bytes then read as `corrupt`.
   // It counts as a modification from the moment the result is ready, and is discarded if drop is called before that.
   virtual Future<Done> merge(VolumeId volume, std::vector<Change> changes) = 0;
+  // The same, with the per-byte work off the event loop. It starts with the call. Fails with `io_error`, and merges
+  // nothing, if the bytes that go to the disk do not match the lengths or the checksum.
+  virtual Task<Status> merge_packed_changes(VolumeId volume, PackedChanges changes, IoClass io_class);
   // Resets the copy to an empty CopyState. Space is reclaimed in the background.
   virtual void drop(VolumeId volume) = 0;
 
@@ -198,12 +211,18 @@ class Store {
   // Yields about `max_bytes` of changes; the limit is exceeded by at most one key and value.
   virtual Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range,
                                                    std::size_t max_bytes) = 0;
+  // The same, with the per-byte work off the event loop. It starts with the call.
+  virtual Task<Result<PackedChanges>> read_packed_changes(VolumeId volume, const ChangeRange& range,
+                                                          std::size_t max_bytes, IoClass io_class);
   // The same from the index alone: each write_extent has `length` instead of `data`, and does not count in `max_bytes`.
   virtual Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) = 0;
   // Splits a prefix of `range` into 1 to `max_count` chunks of about `chunk_bytes` each, without reading extent data.
   // A chunk of small keys can be smaller.
   virtual Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range,
                                                          std::size_t chunk_bytes, std::size_t max_count) = 0;
+
+  // Calls `job`, which must own what it uses, on a low-priority thread if the store has any. For per-byte work.
+  virtual Future<Done> run_background_job(std::move_only_function<void()> job);
 };
 
 // The bytes of keys, values and extents that `operations` carry.

@@ -1,0 +1,60 @@
+#include "store/packed_changes.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "base/metrics.h"
+
+namespace fhv {
+
+PackedChanges pack_changes(ChangeBatch batch) {
+  PackedChanges packed{std::move(batch)};
+  for (auto& [sequence, operation] : packed.batch.changes) {
+    if (operation.type != Operation::Type::write_extent) continue;
+    operation.length = operation.data.size();
+    packed.payload.push_back(std::exchange(operation.data, {}));
+  }
+  packed.payload_checksum = compute_payload_checksum(packed.payload);
+  return packed;
+}
+
+ChangeBatch unpack_changes(PackedChanges changes) {
+  const Bytes payload = Bytes::concatenate(changes.payload);
+  std::size_t offset = 0;
+  for (auto& [sequence, operation] : changes.batch.changes) {
+    if (operation.type != Operation::Type::write_extent) continue;
+    operation.data = payload.slice(offset, operation.length);
+    offset += std::exchange(operation.length, 0);
+  }
+  return std::move(changes.batch);
+}
+
+Status check_payload_size(const PackedChanges& changes) {
+  const std::size_t size = get_total_size(changes.payload);
+  std::size_t remaining = size;
+  bool is_valid = true;
+  for (const auto& [sequence, operation] : changes.batch.changes) {
+    if (operation.type != Operation::Type::write_extent) continue;
+    is_valid &= operation.data.empty() && operation.length <= remaining;
+    remaining -= operation.length;
+  }
+  if (is_valid && remaining == 0) return {};
+  return make_error(ErrorCode::io_error, "the lengths of {} changes do not match their payload of {} bytes",
+                    changes.batch.changes.size(), size);
+}
+
+std::uint64_t compute_payload_checksum(std::span<const Bytes> payload) {
+  XXH3_state_t state;
+  XXH3_64bits_reset(&state);
+  for (const Bytes& part : payload) XXH3_64bits_update(&state, part.data(), part.size());
+  return XXH3_64bits_digest(&state);
+}
+
+Status verify_payload_checksum(std::uint64_t expected, std::uint64_t actual) {
+  if (expected == actual) return {};
+  ++get_metric(MetricType::counter, "fhv_transfer_checksum_failures_total",
+               "Batches that changed between the sender's store and this node's.");
+  return make_error(ErrorCode::io_error, "a payload has checksum {:016x} instead of {:016x}", actual, expected);
+}
+
+}  // namespace fhv
