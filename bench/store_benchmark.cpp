@@ -19,6 +19,8 @@ constexpr std::uint64_t kVolumeCount = 4;
 constexpr std::uint64_t kVolumeSize = kGiB;
 constexpr std::uint64_t kBlockSize = 4 * kKiB;
 constexpr std::uint64_t kDeduplicationKeyCount = 32;
+constexpr VolumeId kMovedVolume{98};
+constexpr VolumeId kNeighborVolume{99};
 constexpr VolumeId kKeyVolume{100};
 // Has one short extent per block, so that a large index needs little data.
 constexpr VolumeId kAgedVolume{101};
@@ -93,6 +95,8 @@ class Benchmark {
     TaskScope clients, monitor;
     std::vector<Duration> delays{{}};
     monitor.spawn(measure_loop_delays(delays));
+    std::array<std::vector<Duration>, 2> neighbor_latencies;
+    if (has_neighbor_) monitor.spawn(run_neighbor(neighbor_latencies));
     for (int client = 0; client < depth; ++client) clients.spawn(run_client(request));
     co_await clients.join();
     co_await store_->sync();
@@ -108,6 +112,11 @@ class Benchmark {
         static_cast<double>(read_process_figure("io", "write_bytes:") - written) / (byte_count_ + 1),
         read_process_figure("status", "VmRSS:") / kKiB, get_percentile(delays, 0.99) / 1us,
         get_percentile(delays, 1) / 1us);
+    if (auto& [reads, writes] = neighbor_latencies; !writes.empty()) {
+      fmt::print("{:<16} us read p50 {} p99 {}  write p50 {} p99 {}\n", "  neighbor", get_percentile(reads, 0.5) / 1us,
+                 get_percentile(reads, 0.99) / 1us, get_percentile(writes, 0.5) / 1us,
+                 get_percentile(writes, 0.99) / 1us);
+    }
     std::fflush(stdout);
   }
 
@@ -122,15 +131,35 @@ class Benchmark {
     co_return (co_await store_->read_extent(draw_volume(), {0, draw_offset(), kBlockSize})).value().size();
   }
 
-  // Reads the next MiB of a volume as a move's source does.
-  Task<std::uint64_t> read_changes() {
-    const std::uint64_t offset = sequential_count_++ * kMiB % kVolumeSize;
-    ChangeRange range{.start = {Address::Space::extents, {}, 0, offset},
-                      .end = {Address::Space::extents, {}, 0, offset + kMiB}};
-    std::uint64_t size = 0;
-    const ChangeBatch batch = (co_await store_->read_changes(VolumeId{1}, range, kMiB)).value();
-    for (const Change& change : batch.changes) size += get_payload_size(change.operation);
+  Task<std::uint64_t> fill_first_volume() { return write_extent(VolumeId{1}, remaining_count_ * kMiB, kMiB); }
+
+  // Overwrites 4 to 16 KiB of the first volume at random.
+  Task<std::uint64_t> scatter_extent() {
+    return write_extent(VolumeId{1}, std::min(draw_offset(), kVolumeSize - 4 * kBlockSize),
+                        (1 + random_() % 4) * kBlockSize);
+  }
+
+  // Each reads the next MiB of a volume as a move's source does.
+  Task<std::uint64_t> read_changes() { co_return get_total_size((co_await read_chunk(VolumeId{1})).payload); }
+  Task<std::uint64_t> read_moved_changes() { co_return get_total_size((co_await read_chunk(kMovedVolume)).payload); }
+
+  // Does the work of both ends of a move for the next MiB of the first volume.
+  Task<std::uint64_t> move_chunk() {
+    PackedChanges chunk = co_await read_chunk(VolumeId{1});
+    const std::uint64_t size = get_total_size(chunk.payload);
+    (co_await store_->merge_packed_changes(kMovedVolume, std::move(chunk), IoClass::drain)).value();
     co_return size;
+  }
+
+  // The later jobs report the latency of a light tenant.
+  Task<std::uint64_t> add_neighbor() {
+    has_neighbor_ = true;
+    co_return 0;
+  }
+
+  Task<std::uint64_t> wait_idle() {
+    co_await sleep_for(1ms);
+    co_return 0;
   }
 
   Task<std::uint64_t> merge_extent() {
@@ -245,6 +274,28 @@ class Benchmark {
     }
   }
 
+  // A tenant that alternates between reads and writes of 4 KiB, one at a time.
+  Task<> run_neighbor(std::array<std::vector<Duration>, 2>& latencies) {
+    co_await write_extent(kNeighborVolume, 0, kMiB);
+    for (std::size_t count = 0;; ++count) {
+      const Instant start = get_time();
+      if (count % 2 == 0) {
+        co_await store_->read_extent(kNeighborVolume, {0, draw_offset() % kMiB, kBlockSize});
+      } else {
+        co_await write_extent(kNeighborVolume, draw_offset() % kMiB, kBlockSize);
+      }
+      latencies[count % 2].push_back(get_time() - start);
+      co_await sleep_for(500us);
+    }
+  }
+
+  Task<PackedChanges> read_chunk(VolumeId volume) {
+    const std::uint64_t offset = sequential_count_++ * kMiB % kVolumeSize;
+    const ChangeRange range{.start = {Address::Space::extents, {}, 0, offset},
+                            .end = {Address::Space::extents, {}, 0, offset + kMiB}};
+    co_return (co_await store_->read_packed_changes(volume, range, kMiB, IoClass::drain)).value();
+  }
+
   Task<> run_client(Request request) {
     for (Instant start = get_time(); start < deadline_ && remaining_count_ > 0;) {
       --remaining_count_;
@@ -300,6 +351,7 @@ class Benchmark {
   std::uint64_t merged_key_count_ = 0;
   std::uint64_t first_key_ = 0;
   std::uint64_t key_count_ = 0;
+  bool has_neighbor_ = false;
   Instant deadline_;
   std::uint64_t remaining_count_ = 0;
   std::uint64_t byte_count_ = 0;
@@ -323,7 +375,13 @@ constexpr Job kJobs[] = {
     {"write_1m_d8", &Benchmark::write_large_extent, 8},
     {"read_4k_d1", &Benchmark::read_small_extent},
     {"read_4k_d32", &Benchmark::read_small_extent, 32},
-    {"read_changes", &Benchmark::read_changes, 4},
+    {"fill_first", &Benchmark::fill_first_volume, 8, kVolumeSize / kMiB},
+    {"scatter", &Benchmark::scatter_extent, 128, kVolumeSize * 23 / 10 / (10 * kKiB)},  // Reaches 90% of the blocks.
+    {"read_changes", &Benchmark::read_changes, 8, kVolumeSize / kMiB},
+    {"move", &Benchmark::move_chunk, 16, kVolumeSize / kMiB},
+    {"read_moved", &Benchmark::read_moved_changes, 8, kVolumeSize / kMiB},
+    {"neighbor", &Benchmark::add_neighbor, 1, 1},
+    {"idle", &Benchmark::wait_idle},
     {"merge_256k", &Benchmark::merge_extent, 32},
     {"fragment", &Benchmark::fragment_volume, 128, kVolumeSize / kBlockSize},
     {"punch", &Benchmark::punch_volume, 1, 2000},
