@@ -101,6 +101,7 @@ std::uint64_t Catalog::save(Position replay_start, SegmentId next_bulk_segment) 
     table_.put_value(IndexKey(KeyKind::copy, {volume.value}), encode_copy(copy).view());
   }
   checkpoint_ = {checkpoint_.number + 1, replay_start, checkpoint_.next_copy_id, next_bulk_segment};
+  index_.get_extent_index().save_pages();
   index_.get_segment_usage().save(checkpoint_.number);
   table_.put_value(IndexKey(KeyKind::checkpoint, {}), encode(checkpoint_).view());
   return checkpoint_.number;
@@ -170,12 +171,6 @@ bool Catalog::execute(const ApplyRecord& record) {
   Copy& copy = modify_copy(record.volume);
   CopyState& state = copy.state;
   if (record.through > state.get_last_sequence()) return false;
-  for (Sequence sequence = state.applied; sequence < record.through; ++sequence) {
-    for (const Operation& operation : state.tail[sequence - state.applied].operations) {
-      if (operation.type != Operation::Type::write_extent) continue;
-      index_.get_extent_index().prefetch_extent(copy.content.id, {operation.object, operation.offset});
-    }
-  }
   copy.punches.renew_budget();
   for (; state.applied < record.through; ++state.applied) {
     Position position = copy.tail_data.front().get_range().position;

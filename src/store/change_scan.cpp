@@ -3,16 +3,19 @@
 namespace fhv::store {
 namespace {
 
-// Bounds one call's time on the event loop. A value costs one unit more per KiB.
-constexpr std::int64_t kScanBudget = 4096;
+// Bounds one call's time on the event loop, in units of about 50 ns.
+constexpr std::int64_t kScanBudget = 16384;
+// The cost of an index entry, and of each KiB of its value.
+constexpr std::int64_t kEntryCost = 4;
 // A chunk is read, encoded and compressed without a pause, at about 1 µs of the event loop per key.
 constexpr std::size_t kMaxChunkKeyCount = 1024;
 // Small values share buffers of this size.
 constexpr std::size_t kValueBufferSize = 16 * kKiB;
 // An entry that is selected through the filter needs a second lookup.
-constexpr std::int64_t kVerifiedEntryCost = 8;
+constexpr std::int64_t kVerifiedEntryCost = 8 * kEntryCost;
 
 // Visits a range's changes in address order, within the budget. The consumer has:
+//   std::int64_t kExtentCost             of a selected extent;
 //   std::uint64_t get_remaining_bytes()  0 stops the scan;
 //   void add_key(Sequence, std::string_view key, std::optional<std::string_view> value);
 //   void add_extent(const Extent&)       for tombstones, and data of at most get_remaining_bytes().
@@ -39,8 +42,8 @@ class ChangeScan {
   bool is_exhausted() const { return budget_ <= 0 || consumer_.get_remaining_bytes() == 0; }
 
   void charge_entry(Sequence stamp, std::size_t value_size) {
-    budget_ -=
-        (filter_ && stamp > filter_->after ? kVerifiedEntryCost : 1) + static_cast<std::int64_t>(value_size / kKiB);
+    budget_ -= (filter_ && stamp > filter_->after ? kVerifiedEntryCost : kEntryCost) +
+               kEntryCost * static_cast<std::int64_t>(value_size / kKiB);
   }
 
   Table::Cursor open_key_cursor(KeyKind kind) {
@@ -73,36 +76,50 @@ class ChangeScan {
     return std::nullopt;
   }
 
-  std::optional<Address> scan_extents() {
-    const Address first{.space = Address::Space::extents};
-    const Address last{.space = Address::Space::extents, .object = ~0ULL, .offset = kMaxObjectSize};
-    const Address start = std::max(range_.start, first), end = std::min(range_.end, last);
-    Address next = start;
-    {
-      ExtentCursor cursor(index_.get_extent_table(), copy_.id, {start.object, start.offset},
-                          {end.object, kMaxObjectSize}, filter_);
-      for (; cursor.is_valid() && next < end && !is_exhausted(); cursor.advance()) {
-        const Extent extent = cursor.get_extent();
-        if (auto stop = visit_extent(extent, start, end)) return stop;
-        next = {Address::Space::extents, {}, extent.range.object, extent.get_end()};
-      }
-      if (!cursor.is_valid()) return std::nullopt;
-    }
-    // Through the filter, `next` can be the end of an outdated extent, and lie within one that was not visited.
-    if (filter_ && next > start) {
-      const ExtentCursor cursor(index_.get_extent_table(), copy_.id, {next.object, next.offset},
-                                {next.object, kMaxObjectSize});
-      if (cursor.is_valid()) {
-        if (auto stop = visit_extent(cursor.get_extent(), start, std::min(next, end))) return stop;
-      }
-    }
-    return next < end ? std::optional(next) : std::nullopt;
+  static Address make_address(ByteAddress address) {
+    return {Address::Space::extents, {}, address.object, address.offset};
   }
 
-  // Offers the part of `extent` in [start, end). Returns the first address that the consumer did not accept, if any.
-  std::optional<Address> visit_extent(Extent extent, const Address& start, const Address& end) {
-    charge_entry(extent.stamp, 0);
+  PageCursor open_page_cursor(ByteAddress start, std::optional<StampFilter> filter) {
+    return {index_.get_extent_table(), &index_.get_extent_index().get_cache(), copy_.id, start, filter};
+  }
+
+  std::optional<Address> scan_extents() {
+    const Address first = std::max(range_.start, make_address({})),
+                  last = std::min(range_.end, make_address(kAddressLimit));
+    if (first >= last) return std::nullopt;
+    const ByteAddress start{first.object, first.offset}, end{last.object, last.offset};
+    ByteAddress next = start;
+    if (is_exhausted()) return first;
+    for (PageCursor cursor = open_page_cursor(start, filter_);; cursor.advance()) {
+      if (!cursor.is_valid()) return std::nullopt;
+      budget_ -= filter_ && !cursor.get_extents().empty() ? kVerifiedEntryCost : kEntryCost;
+      if (auto stop = visit_page(cursor.get_extents(), start, end)) return stop;
+      next = cursor.get_end();
+      if (next >= end || is_exhausted()) break;
+    }
+    // Through the filter, `next` can be the end of an outdated page, and lie within one that was not visited.
+    if (filter_) {
+      const PageCursor cursor = open_page_cursor(next, std::nullopt);
+      if (cursor.is_valid()) {
+        if (auto stop = visit_page(cursor.get_extents(), start, std::min(next, end))) return stop;
+      }
+    }
+    return next < end ? std::optional(make_address(next)) : std::nullopt;
+  }
+
+  // Offers the parts of `extents` in [start, end). Returns the first address that the consumer did not accept, if any.
+  std::optional<Address> visit_page(std::span<const Extent> extents, ByteAddress start, ByteAddress end) {
+    for (const Extent& extent : extents.subspan(find_extent_slot(extents, start))) {
+      if (extent.get_start_address() >= end) break;
+      if (auto stop = visit_extent(extent, start, end)) return stop;
+    }
+    return std::nullopt;
+  }
+
+  std::optional<Address> visit_extent(Extent extent, ByteAddress start, ByteAddress end) {
     if (!is_selected(extent.stamp)) return std::nullopt;
+    budget_ -= Consumer::kExtentCost;
     const std::uint64_t object = extent.range.object;
     extent = extent.clip(object == start.object ? start.offset : 0, object == end.object ? end.offset : kMaxObjectSize);
     while (extent.range.length > 0) {
@@ -125,6 +142,7 @@ class ChangeScan {
 };
 
 struct PlanBuilder {
+  static constexpr std::int64_t kExtentCost = kEntryCost;
   std::uint64_t remaining_bytes = 0;
   ChangePlan plan;
   Status status;
@@ -172,6 +190,7 @@ struct ListBuilder : PlanBuilder {
 };
 
 struct ChunkBuilder {
+  static constexpr std::int64_t kExtentCost = 1;
   std::uint64_t chunk_bytes = 0;
   std::size_t max_count = 0;
   std::vector<ChangeChunk> chunks{1};

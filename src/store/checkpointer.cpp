@@ -21,9 +21,12 @@ constexpr std::uint64_t kMaxSkippedDeletions = 1'000'000;
 constexpr std::uint64_t kPauseFactor = 4;
 // An idle store keeps less than this in its tables' buffers.
 constexpr std::uint64_t kMaxIdleBufferedBytes = kMiB;
+// Saving a page takes about 1 µs.
+constexpr std::size_t kPagesPerStep = 128;
 
 std::uint64_t get_buffered_bytes(ContentIndex& index) {
-  return index.get_extent_table().get_buffered_bytes() + index.get_key_table().get_buffered_bytes();
+  return index.get_extent_table().get_buffered_bytes() + index.get_key_table().get_buffered_bytes() +
+         index.get_extent_index().get_unsaved_bytes();
 }
 
 }  // namespace
@@ -170,6 +173,7 @@ Task<> Checkpointer::handle_tick() {
 
 Task<std::vector<SegmentId>> Checkpointer::prepare_checkpoint() {
   SegmentUsage& usage = components_.index.get_segment_usage();
+  ExtentIndex& extents = components_.index.get_extent_index();
   std::vector<SegmentId> removed;
   do {
     for (; usage.has_queued_removals(); co_await sleep_for(0s)) usage.run_removal_step();
@@ -179,9 +183,15 @@ Task<std::vector<SegmentId>> Checkpointer::prepare_checkpoint() {
       removed.insert(removed.end(), segments.begin(), segments.end());
       if (segments.size() < SegmentUsage::kSegmentsPerStep) break;
     }
-    for (auto count = usage.get_unsaved_count() / SegmentUsage::kSegmentsPerStep; count > 0; --count) {
+    for (auto count = usage.get_save_step_count(); count > 0; --count) {
       usage.save_step();
       co_await sleep_for(0s);
+    }
+    // Each step also saves twice as many pages as were changed since the last one, so the writes cannot outrun it.
+    for (std::size_t old_count = extents.get_unsaved_count(); extents.get_unsaved_count() > kPagesPerStep;) {
+      extents.save_pages(kPagesPerStep + 2 * subtract_saturating(extents.get_unsaved_count(), old_count));
+      old_count = extents.get_unsaved_count();
+      if (old_count > kPagesPerStep) co_await sleep_for(0s);
     }
   } while (usage.has_queued_removals());
   co_return removed;

@@ -158,7 +158,7 @@ Result<std::vector<ExtentRange>> ContentIndex::list_extents(CopyId copy, const D
     return true;
   };
   const DeferredPunches selected = punches.select_range(range);
-  visit_extents(extent_table_, copy, range, [&](const Extent& extent) {
+  visit_extents(extent_table_, &extents_.get_cache(), copy, range, [&](const Extent& extent) {
     return !extent.is_allocated() ||
            std::ranges::all_of(selected.find_visible_parts(extent.clip(range.offset, range.offset + range.length)),
                                add_part);

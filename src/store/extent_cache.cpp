@@ -1,136 +1,168 @@
 #include "store/extent_cache.h"
 
-#include <xxhash.h>
-
 namespace fhv::store {
 namespace {
 
-constexpr std::uint64_t kPageSpan = 512 * kKiB;
-constexpr std::size_t kMaxPageExtents = 1024;
-constexpr std::uint64_t kMaxLookupLength = 128 * kKiB;
-// A lookup ends at the first extent that reaches its end. In a sparse object, a seek finds that one sooner.
-constexpr std::uint64_t kMaxLookupPages = 3;
-// About 150 MiB: 16 GiB of data in 4 KiB extents. A page's own overhead counts as a few extents.
-constexpr std::uint64_t kMaxExtentCount = 4'000'000;
-constexpr std::uint64_t kPageOverhead = 6;
-// Loading a page costs several seeks, so a full cache admits only one of this many misses.
-constexpr std::uint64_t kAdmissionInterval = 16;
-
-std::uint32_t get_relative_end(const Extent& extent) { return (extent.get_end() - 1) % kPageSpan + 1; }
+constexpr std::size_t kPageOverhead = 160;
+// Bounds the time of an eviction when every page has been referenced.
+constexpr int kMaxSecondChances = 32;
+// A page with fewer extents absorbs its successors when it is loaded. This packs the entries of format 1, and the pages
+// that overwrites and deletions have shrunk.
+constexpr std::size_t kMinPageExtents = kMaxPageExtents / 4;
 
 }  // namespace
 
-std::size_t ExtentCache::PageKeyHash::operator()(const PageKey& key) const { return XXH3_64bits(&key, sizeof key); }
-
-std::size_t ExtentCache::Page::estimate_slot(std::uint32_t end) const { return (end - 1) * ends.size() / kPageSpan; }
-
-std::size_t ExtentCache::Page::find_slot(std::uint32_t end) const {
-  const std::size_t slot = estimate_slot(end);
-  if (slot < ends.size() && ends[slot] >= end && (slot == 0 || ends[slot - 1] < end)) return slot;
-  return std::ranges::lower_bound(ends, end) - ends.begin();
+ExtentCache::Entry* ExtentCache::find_page(CopyId copy, ByteAddress address) {
+  const auto has_address = [&](PageMap::iterator page) {
+    return page != pages_.end() && page->first.copy == copy && page->second.start <= address &&
+           address < page->first.end;
+  };
+  if (has_address(last_page_)) return &*last_page_;
+  const auto found = pages_.upper_bound({copy, address});
+  if (!has_address(found)) return nullptr;
+  found->second.is_referenced = true;
+  last_page_ = found;
+  return &*found;
 }
 
-void ExtentCache::prefetch_extent(CopyId copy, ByteAddress address) const {
-  const auto found = pages_.find({copy, address.object, address.offset / kPageSpan});
-  if (found == pages_.end()) return;
-  const Page& page = found->second;
-  const std::size_t slot = page.estimate_slot(address.offset % kPageSpan + 1);
-  __builtin_prefetch(page.ends.data() + slot);
-  __builtin_prefetch(page.values.data() + slot);
+ExtentCache::Entry* ExtentCache::load_page(CopyId copy, ByteAddress address) {
+  evict_pages();
+  Entry* entry = find_page(copy, address);
+  return entry != nullptr ? entry : read_page(copy, address);
 }
 
-ExtentList ExtentCache::find_extents(CopyId copy, ExtentRange range, std::size_t max_count, bool may_load) {
-  ExtentList extents;
-  if (range.length == 0 || search_pages(copy, range, may_load, extents)) return extents;
-  extents.clear();
-  visit_extents(table_, copy, range, [&](const Extent& extent) {
-    extents.push_back(extent);
-    return extents.size() < max_count;
-  });
-  return extents;
-}
-
-std::optional<ExtentList> ExtentCache::find_cached_extents(CopyId copy, ExtentRange range) {
-  std::optional<ExtentList> extents(std::in_place);
-  if (!search_pages(copy, range, /*may_load=*/false, *extents)) extents.reset();
-  return extents;
-}
-
-bool ExtentCache::search_pages(CopyId copy, ExtentRange range, bool may_load, ExtentList& extents) {
-  if (range.length > kMaxLookupLength) return false;
-  const std::uint64_t end = range.offset + range.length;
-  const std::uint64_t first = range.offset / kPageSpan;
-  for (std::uint64_t index = first; index < first + kMaxLookupPages; ++index) {
-    const PageKey key{copy, range.object, index};
-    const auto found = pages_.find(key);
-    const Page* page = found != pages_.end() ? &found->second : nullptr;
-    if (page == nullptr && may_load) page = load_page(key);
-    if (page == nullptr || page->is_overfull) return false;
-    for (auto slot = index == first ? page->find_slot(range.offset % kPageSpan + 1) : 0; slot < page->ends.size();
-         ++slot) {
-      const Extent extent = page->values[slot].make_extent(range.object, index * kPageSpan + page->ends[slot]);
-      if (extent.range.offset < end) extents.push_back(extent);
-      if (extent.get_end() >= end) return true;
+ExtentCache::Entry* ExtentCache::read_page(CopyId copy, ByteAddress address) {
+  const auto next = pages_.upper_bound({copy, address});
+  const bool has_next = next != pages_.end() && next->first.copy == copy;
+  Page page{.start = address};
+  ByteAddress end = kAddressLimit;
+  {
+    Table::Cursor cursor(table_, make_page_bound(copy, address),
+                         make_page_bound(copy, has_next ? next->second.start : kAddressLimit));
+    for (; cursor.is_valid(); cursor.advance()) {
+      const std::size_t old_count = page.extents.size();
+      if (Status status = decode_page(cursor.get_key(), cursor.get_value(), page.extents); !status) {
+        table_.report_error(std::move(status.error()));
+        return nullptr;
+      }
+      if (page.extents.size() > kMaxPageExtents) {
+        page.extents.resize(old_count);
+        page.extents.shrink_to_fit();
+        break;
+      }
+      if (old_count > 0) page.absorbed_ends.push_back(end);
+      end = get_page_end(cursor.get_key());
+      if (page.extents.size() - old_count >= kMinPageExtents || page.extents.size() == kMaxPageExtents) break;
     }
   }
-  return false;
-}
-
-const ExtentCache::Page* ExtentCache::load_page(const PageKey& key) {
-  if (extent_count_ >= kMaxExtentCount && ++miss_count_ % kAdmissionInterval != 0) return nullptr;
-  Page page;
-  const std::uint64_t start = key.index * kPageSpan;
-  for (ExtentCursor cursor(table_, key.copy, {key.object, start}, {key.object, start + kPageSpan});
-       cursor.is_valid() && !page.is_overfull; cursor.advance()) {
-    const Extent extent = cursor.get_extent();
-    page.ends.push_back(get_relative_end(extent));
-    page.values.push_back(ExtentValue::make_value(extent));
-    if (page.ends.size() > kMaxPageExtents) page = {.is_overfull = true};
-  }
   if (table_.has_error()) return nullptr;
-  evict_pages();
-  extent_count_ += kPageOverhead + page.ends.size();
-  load_order_.push_back(key);
-  return &(pages_[key] = std::move(page));
+  if (page.extents.empty() && has_next) {
+    next->second.start = address;
+    return &*next;
+  }
+  if (!page.extents.empty()) page.start = std::min(address, page.extents.front().get_start_address());
+  last_page_ = pages_.emplace_hint(next, PageKey{copy, end}, std::move(page));
+  update_charge(last_page_->second);
+  return &*last_page_;
 }
 
-ExtentCache::Page* ExtentCache::find_page(CopyId copy, const Extent& extent) {
-  const auto found = pages_.find({copy, extent.range.object, (extent.get_end() - 1) / kPageSpan});
-  return found == pages_.end() || found->second.is_overfull ? nullptr : &found->second;
+ExtentCache::Entry* ExtentCache::join_next_page(Entry& entry) {
+  const auto [copy, end] = entry.first;
+  Entry* next = find_page(copy, end);
+  if (next == nullptr) next = read_page(copy, end);
+  if (next == nullptr) return nullptr;
+  std::vector<Extent>& extents = entry.second.extents;
+  extents.insert(extents.end(), next->second.extents.begin(), next->second.extents.end());
+  next->second.extents = std::move(extents);
+  next->second.start = entry.second.start;
+  mark_dirty(*next);
+  for (const ByteAddress absorbed : entry.second.absorbed_ends) table_.delete_key(make_page_key(copy, absorbed));
+  table_.delete_key(make_page_key(copy, end));
+  erase_page(pages_.find(entry.first));
+  return next;
 }
 
-void ExtentCache::put_extent(CopyId copy, const Extent& extent) {
-  Page* page = find_page(copy, extent);
-  if (page == nullptr) return;
-  const std::uint32_t end = get_relative_end(extent);
-  const std::size_t slot = page->find_slot(end);
-  if (slot < page->ends.size() && page->ends[slot] == end) {
-    page->values[slot] = ExtentValue::make_value(extent);
-  } else if (page->ends.size() == kMaxPageExtents) {
-    extent_count_ -= page->ends.size();
-    *page = {.is_overfull = true};
+void ExtentCache::replace_extents(Entry& entry, std::size_t slot, std::size_t count,
+                                  std::span<const Extent> replacement) {
+  std::vector<Extent>& extents = entry.second.extents;
+  const bool is_append = slot == extents.size();
+  if (replacement.size() > count) {
+    // A full page then has no more unused capacity than one insertion needs.
+    const std::size_t size = extents.size() + replacement.size() - count;
+    if (size > extents.capacity()) extents.reserve(std::max(size, std::min(2 * size, kMaxPageExtents + 2)));
+    extents.insert(extents.begin() + slot, replacement.size() - count, {});
   } else {
-    page->ends.insert(page->ends.begin() + slot, end);
-    page->values.insert(page->values.begin() + slot, ExtentValue::make_value(extent));
-    ++extent_count_;
-    evict_pages();
+    extents.erase(extents.begin() + slot, extents.begin() + slot + count - replacement.size());
+  }
+  std::ranges::copy(replacement, extents.begin() + slot);
+  mark_dirty(entry);
+  if (extents.size() > kMaxPageExtents) split_page(entry, is_append);
+  if (extents.capacity() > 2 * kMaxPageExtents) extents.shrink_to_fit();
+  update_charge(entry.second);
+}
+
+void ExtentCache::mark_dirty(Entry& entry) {
+  if (std::exchange(entry.second.is_dirty, true)) return;
+  dirty_keys_.push_back(entry.first);
+  for (const ByteAddress end : std::exchange(entry.second.absorbed_ends, {})) {
+    table_.delete_key(make_page_key(entry.first.copy, end));
   }
 }
 
-void ExtentCache::delete_extent(CopyId copy, const Extent& extent) {
-  Page* page = find_page(copy, extent);
-  if (page == nullptr) return;
-  const std::size_t slot = page->find_slot(get_relative_end(extent));
-  page->ends.erase(page->ends.begin() + slot);
-  page->values.erase(page->values.begin() + slot);
-  --extent_count_;
+// The last part keeps the key. An append leaves full pages behind, since more are likely to follow.
+void ExtentCache::split_page(Entry& entry, bool is_append) {
+  Page& page = entry.second;
+  const std::size_t page_count = round_up(page.extents.size(), kMaxPageExtents) / kMaxPageExtents;
+  const std::size_t part_size = is_append ? kMaxPageExtents : round_up(page.extents.size(), page_count) / page_count;
+  const auto successor = pages_.find(entry.first);
+  auto first = page.extents.begin();
+  for (; std::cmp_greater(page.extents.end() - first, part_size); first += part_size) {
+    const ByteAddress end = first[part_size - 1].get_end_address();
+    Entry& part = *pages_.emplace_hint(successor, PageKey{entry.first.copy, end},
+                                       Page{std::exchange(page.start, end), {first, first + part_size}});
+    mark_dirty(part);
+    update_charge(part.second);
+  }
+  page.extents.erase(page.extents.begin(), first);
+}
+
+void ExtentCache::save_pages(std::size_t max_count) {
+  for (; max_count > 0 && !dirty_keys_.empty(); --max_count, dirty_keys_.pop_front()) {
+    if (const auto found = pages_.find(dirty_keys_.front()); found != pages_.end()) save_page(*found);
+  }
+}
+
+void ExtentCache::save_page(Entry& entry) {
+  if (!std::exchange(entry.second.is_dirty, false)) return;
+  const IndexKey key = make_page_key(entry.first.copy, entry.first.end);
+  if (entry.second.extents.empty()) return table_.delete_key(key);
+  encode_page(entry.second.extents, encoded_page_);
+  table_.put_value(key, encoded_page_);
+}
+
+void ExtentCache::update_charge(Page& page) {
+  byte_count_ -= page.charged_bytes;
+  page.charged_bytes =
+      kPageOverhead + page.extents.capacity() * sizeof(Extent) + page.absorbed_ends.capacity() * sizeof(ByteAddress);
+  byte_count_ += page.charged_bytes;
+}
+
+void ExtentCache::erase_page(PageMap::iterator page) {
+  byte_count_ -= page->second.charged_bytes;
+  if (last_page_ == page) last_page_ = pages_.end();
+  if (clock_hand_ == page) ++clock_hand_;
+  pages_.erase(page);
 }
 
 void ExtentCache::evict_pages() {
-  for (; extent_count_ > kMaxExtentCount + kMaxPageExtents; load_order_.pop_front()) {
-    const auto oldest = pages_.find(load_order_.front());
-    extent_count_ -= kPageOverhead + oldest->second.ends.size();
-    pages_.erase(oldest);
+  for (int chance_count = 0; byte_count_ > max_byte_count_;) {
+    if (clock_hand_ == pages_.end()) clock_hand_ = pages_.begin();
+    if (std::exchange(clock_hand_->second.is_referenced, false) && ++chance_count <= kMaxSecondChances) {
+      ++clock_hand_;
+    } else {
+      save_page(*clock_hand_);
+      erase_page(clock_hand_);
+    }
   }
 }
 

@@ -1,60 +1,71 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <map>
 
-#include "store/extent.h"
+#include "store/extent_page.h"
+#include "store/table.h"
 
 namespace fhv::store {
 
-// Decoded pages of the extent index, for small lookups: a search of a page costs a few cache misses, and a seek in the
-// table costs dozens. A page holds all extents whose last byte lies in one aligned range of an object.
+// Decoded pages of the extent index. Every change is made here, and reaches the table when its page is saved or
+// evicted. A cached page therefore overrides the table's entries that end within its range.
 class ExtentCache {
  public:
-  explicit ExtentCache(Table& table) : table_(table) {}
-
-  // Returns the whole extents that intersect `range`. It may stop after `max_count` of them. Unless `may_load`, it
-  // adds no page to the cache.
-  ExtentList find_extents(CopyId copy, ExtentRange range, std::size_t max_count, bool may_load = true);
-  // Returns all of them, or nullopt if that would need the table.
-  std::optional<ExtentList> find_cached_extents(CopyId copy, ExtentRange range);
-  // Starts loading the memory that a lookup of `address` reads, so that the cache misses of several lookups overlap.
-  void prefetch_extent(CopyId copy, ByteAddress address) const;
-  // These mirror each change to the table.
-  void put_extent(CopyId copy, const Extent& extent);
-  void delete_extent(CopyId copy, const Extent& extent);
-
- private:
   struct PageKey {
     CopyId copy = 0;
-    std::uint64_t object = 0;
-    std::uint64_t index = 0;
-    bool operator==(const PageKey&) const = default;
+    ByteAddress end;
+    auto operator<=>(const PageKey&) const = default;
   };
-  struct PageKeyHash {
-    std::size_t operator()(const PageKey& key) const;
-  };
-  // The ends are stored apart and relative to the page, so that a search touches few cache lines.
   struct Page {
-    std::vector<std::uint32_t> ends;
-    std::vector<ExtentValue> values;
-    bool is_overfull = false;  // It has too many extents to be cached.
-    // It is exact if extents of one size fill the page.
-    std::size_t estimate_slot(std::uint32_t end) const;
-    std::size_t find_slot(std::uint32_t end) const;
+    ByteAddress start;  // No other page has an address in [start, end). The true range may start lower.
+    std::vector<Extent> extents;
+    std::vector<ByteAddress> absorbed_ends;  // Of the table's small pages that were loaded as part of this one.
+    std::size_t charged_bytes = 0;
+    bool is_dirty = false;
+    bool is_referenced = false;
   };
+  using PageMap = std::map<PageKey, Page>;
+  using Entry = PageMap::value_type;
 
-  // Returns false if the cache cannot answer.
-  bool search_pages(CopyId copy, ExtentRange range, bool may_load, ExtentList& extents);
-  const Page* load_page(const PageKey& key);
-  Page* find_page(CopyId copy, const Extent& extent);
+  // About 10 GiB of data in 4 KiB extents.
+  static constexpr std::size_t kDefaultByteCount = 160 * kMiB;
+
+  ExtentCache(Table& table, std::size_t max_byte_count) : table_(table), max_byte_count_(max_byte_count) {}
+
+  const PageMap& get_pages() const { return pages_; }
+  // Returns the page of `address`, or nullptr if that would need the table. Precondition: address < kAddressLimit.
+  Entry* find_page(CopyId copy, ByteAddress address);
+  // The same, but returns nullptr only after an error of the table. It invalidates the results of earlier calls.
+  Entry* load_page(CopyId copy, ByteAddress address);
+  // Returns a page that replaces `entry` and its successor, or nullptr after an error of the table. A call of
+  // replace_extents must follow. Precondition: `entry` ends below kAddressLimit.
+  Entry* join_next_page(Entry& entry);
+  // Replaces `count` extents from index `slot` on. It invalidates `entry`.
+  void replace_extents(Entry& entry, std::size_t slot, std::size_t count, std::span<const Extent> replacement);
+
+  // An upper bound.
+  std::size_t get_dirty_count() const { return dirty_keys_.size(); }
+  // Writes up to `max_count` changed pages to the table, oldest first.
+  void save_pages(std::size_t max_count);
+
+ private:
+  Entry* read_page(CopyId copy, ByteAddress address);
+  void mark_dirty(Entry& entry);
+  void split_page(Entry& entry, bool is_append);
+  void save_page(Entry& entry);
+  void update_charge(Page& page);
+  void erase_page(PageMap::iterator page);
   void evict_pages();
 
   Table& table_;
-  boost::unordered_flat_map<PageKey, Page, PageKeyHash> pages_;
-  std::deque<PageKey> load_order_;
-  std::uint64_t extent_count_ = 0;
-  std::uint64_t miss_count_ = 0;
+  std::size_t max_byte_count_;
+  PageMap pages_;
+  PageMap::iterator last_page_ = pages_.end();  // Of the last lookup.
+  PageMap::iterator clock_hand_ = pages_.end();
+  std::deque<PageKey> dirty_keys_;  // It may name pages that were saved or removed since.
+  std::size_t byte_count_ = 0;
+  std::string encoded_page_;
 };
 
 }  // namespace fhv::store

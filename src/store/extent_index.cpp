@@ -1,51 +1,109 @@
 #include "store/extent_index.h"
 
+#include "base/log.h"
+
 namespace fhv::store {
 namespace {
 
-// A seek steps over deleted entries until they are compacted. An extent that replaces many is therefore stored in
-// parts, each of which reuses the key of a replaced entry.
-constexpr std::size_t kMaxConsecutiveDeletions = 64;
+// Returns how many of `extents` start below `end`. They are usually few.
+std::size_t count_extents_below(std::span<const Extent> extents, ByteAddress end) {
+  return std::ranges::find_if(extents, [&](const Extent& extent) { return extent.get_start_address() >= end; }) -
+         extents.begin();
+}
 
-IndexKey make_key(CopyId copy, const Extent& extent) {
-  return {KeyKind::extent, {copy, extent.range.object, extent.get_end()}};
+void append_nonempty(std::vector<Extent>& extents, const Extent& extent) {
+  if (extent.range.length > 0) extents.push_back(extent);
 }
 
 }  // namespace
 
+bool ExtentIndex::visit_pages(ExtentRange range, auto get_page, auto visit) {
+  const ByteAddress end{range.object, range.offset + range.length};
+  for (ByteAddress next{range.object, range.offset}; next < end;) {
+    const ExtentCache::Entry* entry = get_page(next);
+    if (entry == nullptr) return false;
+    const auto extents = std::span(entry->second.extents).subspan(find_extent_slot(entry->second.extents, next));
+    if (!visit(extents.first(count_extents_below(extents, end)))) break;
+    next = entry->first.end;
+  }
+  return true;
+}
+
+ExtentList ExtentIndex::find_extents(CopyId copy, ExtentRange range, std::size_t max_count) {
+  ExtentList extents;
+  visit_pages(
+      range, [&](ByteAddress address) { return cache_.load_page(copy, address); },
+      [&](std::span<const Extent> found) {
+        found = found.first(std::min(found.size(), max_count - extents.size()));
+        extents.insert(extents.end(), found.begin(), found.end());
+        return extents.size() < max_count;
+      });
+  return extents;
+}
+
+std::optional<ExtentList> ExtentIndex::find_cached_extents(CopyId copy, ExtentRange range) {
+  std::optional<ExtentList> extents(std::in_place);
+  const auto add_extents = [&](std::span<const Extent> found) {
+    extents->insert(extents->end(), found.begin(), found.end());
+    return true;
+  };
+  if (!visit_pages(range, [&](ByteAddress address) { return cache_.find_page(copy, address); }, add_extents))
+    extents.reset();
+  return extents;
+}
+
+void ExtentIndex::load_extents(CopyId copy, ExtentRange range, std::size_t max_count) {
+  std::size_t count = 0;
+  visit_pages(
+      range, [&](ByteAddress address) { return cache_.load_page(copy, address); },
+      [&](std::span<const Extent> found) { return (count += found.size()) < max_count; });
+}
+
 std::int64_t ExtentIndex::store_prefix(CopyId copy, Extent& remainder, std::size_t& budget) {
-  // A write at offset 0 usually creates a file or an object. Loading its empty pages would take four seeks, not one.
-  const ExtentList covered =
-      cache_.find_extents(copy, remainder.range, budget, /*may_load=*/remainder.range.offset != 0);
-  const Extent extent = covered.size() < budget ? remainder : remainder.clip(0, covered.back().get_end());
-  budget -= std::min(budget, covered.size());
-  remainder = remainder.clip(extent.get_end(), kMaxObjectSize);
+  Extent extent = std::exchange(remainder, remainder.clip(kMaxObjectSize, kMaxObjectSize));
+  if (extent.range.length == 0) return 0;
+  ExtentCache::Entry* entry = cache_.load_page(copy, extent.get_start_address());
+  if (entry == nullptr) return 0;
+  const std::size_t slot = find_extent_slot(entry->second.extents, extent.get_start_address());
+  while (entry->first.end < extent.get_end_address() && entry->second.extents.size() - slot < budget) {
+    entry = cache_.join_next_page(*entry);
+    if (entry == nullptr) return 0;
+  }
+  std::span<const Extent> covered = std::span(entry->second.extents).subspan(slot);
+  covered = covered.first(count_extents_below(covered, extent.get_end_address()));
+  if (covered.size() >= budget) {
+    covered = covered.first(budget);
+    remainder = extent.clip(covered.back().get_end(), kMaxObjectSize);
+    extent = extent.clip(0, covered.back().get_end());
+  }
+  budget -= covered.size();
+
+  replacement_.clear();
   std::int64_t growth = 0;
   std::uint64_t stored_end = extent.range.offset;
-  std::size_t deletion_count = 0;
   const auto store_up_to = [&](std::uint64_t end) {
     const Extent part = extent.clip(stored_end, end);
-    add_extent(copy, part);
+    append_nonempty(replacement_, part);
+    if (part.has_data()) usage_.add_live_data(part.position, {copy, part.range});
     if (part.is_allocated()) growth += part.range.length;
-    stored_end = end;
-    deletion_count = 0;
   };
+  Extent suffix;
   for (const Extent& existing : covered) {
     if (existing.stamp > extent.stamp || (existing.stamp == extent.stamp && extent.position == Extent::kLost)) {
       store_up_to(existing.range.offset);
+      replacement_.push_back(existing);
       stored_end = existing.get_end();
       continue;
     }
-    const Extent removed = cut_extent(copy, existing, extent.range.offset, extent.get_end());
+    append_nonempty(replacement_, existing.clip(0, extent.range.offset));
+    suffix = existing.clip(extent.get_end(), kMaxObjectSize);
+    const Extent removed = existing.clip(extent.range.offset, extent.get_end());
+    if (removed.has_data()) usage_.remove_live_data({removed.position, removed.range.length});
     if (removed.is_allocated()) growth -= removed.range.length;
-    if (existing.get_end() >= extent.get_end()) continue;
-    if (++deletion_count > kMaxConsecutiveDeletions) {
-      store_up_to(existing.get_end());
-    } else {
-      delete_entry(copy, existing);
-    }
   }
   store_up_to(extent.get_end());
+  append_nonempty(replacement_, suffix);
+  cache_.replace_extents(*entry, slot, covered.size(), replacement_);
   return growth;
 }
 
@@ -53,42 +111,32 @@ void ExtentIndex::relocate_extent(CopyId copy, const Extent& source, Position ta
   for (const Extent& existing : find_extents(copy, source.range)) {
     const bool is_same_data = existing.position - existing.range.offset == source.position - source.range.offset;
     if (!existing.has_data() || !is_same_data) continue;
-    const Extent removed = cut_extent(copy, existing, source.range.offset, source.get_end());
-    add_extent(copy, Extent{source.range, existing.stamp, target}.clip(removed.range.offset, removed.get_end()));
+    const Extent removed = existing.clip(source.range.offset, source.get_end());
+    const Extent moved = Extent{source.range, existing.stamp, target}.clip(removed.range.offset, removed.get_end());
+    usage_.remove_live_data({removed.position, removed.range.length});
+    if (moved.has_data()) usage_.add_live_data(moved.position, {copy, moved.range});
+    replace_extent(copy, existing,
+                   {existing.clip(0, source.range.offset), moved, existing.clip(source.get_end(), kMaxObjectSize)});
   }
 }
 
 ExtentRange ExtentIndex::remove_tombstones(CopyId copy, ExtentRange range, Sequence horizon, std::size_t& budget) {
-  const ExtentList extents = cache_.find_extents(copy, range, budget);
+  const ExtentList extents = find_extents(copy, range, budget);
   for (const Extent& extent : extents) {
-    if (!extent.is_allocated() && extent.stamp <= horizon) delete_entry(copy, extent);
+    if (!extent.is_allocated() && extent.stamp <= horizon) replace_extent(copy, extent, {});
   }
-  budget -= std::min(budget, extents.size());
+  budget -= extents.size();
   return budget > 0 ? ExtentRange{} : Extent{range}.clip(extents.back().get_end(), kMaxObjectSize).range;
 }
 
-void ExtentIndex::put_entry(CopyId copy, const Extent& extent) {
-  if (extent.range.length == 0) return;
-  table_.put_value(make_key(copy, extent), view_object(ExtentValue::make_value(extent)));
-  cache_.put_extent(copy, extent);
-}
-
-void ExtentIndex::delete_entry(CopyId copy, const Extent& extent) {
-  table_.delete_key(make_key(copy, extent));
-  cache_.delete_extent(copy, extent);
-}
-
-void ExtentIndex::add_extent(CopyId copy, const Extent& extent) {
-  put_entry(copy, extent);
-  if (extent.has_data()) usage_.add_live_data(extent.position, {copy, extent.range});
-}
-
-Extent ExtentIndex::cut_extent(CopyId copy, const Extent& existing, std::uint64_t start, std::uint64_t end) {
-  put_entry(copy, existing.clip(0, start));
-  put_entry(copy, existing.clip(end, kMaxObjectSize));
-  const Extent removed = existing.clip(start, end);
-  if (removed.has_data()) usage_.remove_live_data({removed.position, removed.range.length});
-  return removed;
+void ExtentIndex::replace_extent(CopyId copy, const Extent& existing, std::initializer_list<Extent> parts) {
+  ExtentCache::Entry* entry = cache_.load_page(copy, existing.get_start_address());
+  if (entry == nullptr) return;
+  const std::size_t slot = find_extent_slot(entry->second.extents, existing.get_start_address());
+  FHV_CHECK(slot < entry->second.extents.size() && entry->second.extents[slot].get_end() == existing.get_end());
+  replacement_.clear();
+  for (const Extent& part : parts) append_nonempty(replacement_, part);
+  cache_.replace_extents(*entry, slot, 1, replacement_);
 }
 
 }  // namespace fhv::store

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/extent_cache.h"
+#include "store/extent_cursor.h"
 #include "store/segment_usage.h"
 
 namespace fhv::store {
@@ -8,14 +8,15 @@ namespace fhv::store {
 // Changes the extents of copies, and keeps the segments' live bytes in step.
 class ExtentIndex {
  public:
-  ExtentIndex(Table& table, SegmentUsage& usage) : table_(table), usage_(usage) {}
+  ExtentIndex(Table& table, SegmentUsage& usage, std::size_t cache_bytes = ExtentCache::kDefaultByteCount)
+      : usage_(usage), cache_(table, cache_bytes) {}
 
-  // Returns the whole extents that intersect `range`.
-  ExtentList find_extents(CopyId copy, ExtentRange range) { return cache_.find_extents(copy, range, SIZE_MAX); }
-  std::optional<ExtentList> find_cached_extents(CopyId copy, ExtentRange range) {
-    return cache_.find_cached_extents(copy, range);
-  }
-  void prefetch_extent(CopyId copy, ByteAddress address) const { cache_.prefetch_extent(copy, address); }
+  // Returns the whole extents that intersect `range`, but at most `max_count`.
+  ExtentList find_extents(CopyId copy, ExtentRange range, std::size_t max_count = SIZE_MAX);
+  // Returns all of them, or nullopt if that would need the table.
+  std::optional<ExtentList> find_cached_extents(CopyId copy, ExtentRange range);
+  // Loads the pages of `range` into the cache, until they hold about `max_count` extents.
+  void load_extents(CopyId copy, ExtentRange range, std::size_t max_count);
   // Stores `extent` wherever the existing stamp is not higher. Returns the change in allocated bytes.
   std::int64_t store_extent(CopyId copy, Extent extent) {
     std::size_t budget = SIZE_MAX;
@@ -30,17 +31,24 @@ class ExtentIndex {
   // examines from `budget`, which must be positive, and returns the part of `range` that it did not reach.
   ExtentRange remove_tombstones(CopyId copy, ExtentRange range, Sequence horizon, std::size_t& budget);
 
- private:
-  void delete_entry(CopyId copy, const Extent& extent);
-  void put_entry(CopyId copy, const Extent& extent);
-  void add_extent(CopyId copy, const Extent& extent);
-  // Removes [start, end) from the entry `existing`, and returns the removed part. Its key stays for the caller to reuse
-  // or delete if nothing remains after `end`.
-  Extent cut_extent(CopyId copy, const Extent& existing, std::uint64_t start, std::uint64_t end);
+  const ExtentCache& get_cache() const { return cache_; }
+  // The estimated size of the changed pages that are not in the table yet. A checkpoint needs all of them there.
+  std::uint64_t get_unsaved_bytes() const { return cache_.get_dirty_count() * kTypicalPageSize; }
+  std::size_t get_unsaved_count() const { return cache_.get_dirty_count(); }
+  void save_pages(std::size_t max_count = SIZE_MAX) { cache_.save_pages(max_count); }
 
-  Table& table_;
+ private:
+  static constexpr std::uint64_t kTypicalPageSize = 12 * kMaxPageExtents;
+
+  // Calls `visit` with the extents of each page that intersect `range`, until it returns false. Returns false if
+  // `get_page` supplied no page.
+  bool visit_pages(ExtentRange range, auto get_page, auto visit);
+  // Replaces the stored extent `existing` by the nonempty elements of `parts`, which lie within it.
+  void replace_extent(CopyId copy, const Extent& existing, std::initializer_list<Extent> parts);
+
   SegmentUsage& usage_;
-  ExtentCache cache_{table_};
+  ExtentCache cache_;
+  std::vector<Extent> replacement_;  // Reused by each change.
 };
 
 }  // namespace fhv::store

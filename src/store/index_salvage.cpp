@@ -113,10 +113,13 @@ class IndexCopier {
       case KeyKind::segment_summary:
         return {};
       case KeyKind::extent: {
-        const Extent extent = decode_extent(key, value);
+        std::vector<Extent> extents;
+        FHV_TRY(return, decode_page(key, value, extents));
         const CopyId copy = get_key_number(key, 0);
-        if (extent.is_allocated()) totals_[copy].allocated_bytes += extent.range.length;
-        if (extent.has_data()) index_.get_segment_usage().add_live_data(extent.position, {copy, extent.range});
+        for (const Extent& extent : extents) {
+          if (extent.is_allocated()) totals_[copy].allocated_bytes += extent.range.length;
+          if (extent.has_data()) index_.get_segment_usage().add_live_data(extent.position, {copy, extent.range});
+        }
         break;
       }
       case KeyKind::live_key:
@@ -187,7 +190,7 @@ std::optional<Address> find_lost_address(const SalvageRecord& record, CopyId cop
   }
   std::optional<std::string> suffix = find_lost_suffix(record.lost_extent_ranges, KeyKind::extent, copy);
   if (!suffix) return std::nullopt;
-  // The suffix is the object and the end of the last extent that was read.
+  // The suffix is the end of the last page that was read.
   suffix->resize(2 * sizeof(std::uint64_t));
   const std::string key = '\0' + *suffix;
   return Address{Address::Space::extents, {}, get_key_number(key, 0), std::min(get_key_number(key, 1), kMaxObjectSize)};

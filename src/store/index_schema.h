@@ -20,8 +20,8 @@ enum class KeyKind : char {
   dropped_copy = 'c',     // copy
   metadata = 'd',         // name
   segment_usage = 'e',    // segment
-  segment_summary = 'f',  // segment, checkpoint number
-  extent = 'x',           // copy, object, end offset
+  segment_summary = 'f',  // segment, checkpoint number, part number (since format 2)
+  extent = 'x',           // copy, object and offset of the page's end
   // Family::keys
   live_key = 'k',         // copy, key
   tombstone_queue = 'q',  // copy, stamp, encoded address
@@ -73,7 +73,7 @@ inline std::string_view get_key_text(std::string_view key, std::size_t number_co
   return key.substr(1 + number_count * sizeof(std::uint64_t));
 }
 
-// The value of a stamped entry starts with its stamp.
+// The value of a stamped entry starts with its stamp, or the highest stamp of its extents.
 inline constexpr std::size_t kStampSize = sizeof(std::uint64_t);
 inline std::uint64_t get_stamp(std::string_view value) { return load_number(value); }
 inline bool is_stamped(std::string_view key) {

@@ -5,7 +5,7 @@ namespace {
 
 // Bounds the time on the event loop between two polls.
 constexpr std::size_t kLookupsPerStep = 128;
-constexpr std::size_t kPrefetchDistance = 8;
+constexpr std::size_t kExtentsPerLookup = 16;  // They cost about the same.
 
 // Gathers the parts of extents whose data is in one segment.
 class LiveExtentSet {
@@ -27,7 +27,7 @@ class LiveExtentSet {
     });
     Table table(database, Family::extents);
     for (const SummaryEntry& entry : entries) {
-      visit_extents(table, entry.copy, entry.range, [&](const Extent& extent) {
+      visit_extents(table, nullptr, entry.copy, entry.range, [&](const Extent& extent) {
         add_extent(entry.copy, extent);
         return true;
       });
@@ -72,12 +72,14 @@ Task<Result<std::vector<LiveExtent>>> find_live_extents(Components components, S
   LiveExtentSet found(files.get_layout(), segment);
   std::vector<SummaryEntry> misses;
   for (std::size_t count = 0; const SummaryEntry& entry : *summary) {
-    if (++count % kLookupsPerStep == 0) co_await sleep_for(0s);
-    const SummaryEntry& later = (*summary)[std::min(count + kPrefetchDistance, summary->size() - 1)];
-    index.get_extent_index().prefetch_extent(later.copy, {later.range.object, later.range.offset});
+    if (++count >= kLookupsPerStep) {
+      count = 0;
+      co_await sleep_for(0s);
+    }
     if (!catalog.is_live(entry.copy)) continue;
     if (const auto extents = index.get_extent_index().find_cached_extents(entry.copy, entry.range)) {
       for (const Extent& extent : *extents) found.add_extent(entry.copy, extent);
+      count += extents->size() / kExtentsPerLookup;
     } else {
       misses.push_back(entry);
     }

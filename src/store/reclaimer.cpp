@@ -41,11 +41,12 @@ constexpr std::array<std::pair<Family, KeyKind>, 4> kCopyKeyKinds = {{{Family::e
 Result<std::vector<StreamRange>> sum_live_bytes(const Database& database, const Layout& layout, CopyId copy) {
   Table table(database, Family::extents);
   std::map<SegmentId, std::uint64_t> sums;
-  for (ExtentCursor cursor(table, copy, {}, {~0ULL, kMaxObjectSize}); cursor.is_valid(); cursor.advance()) {
-    const Extent extent = cursor.get_extent();
-    if (!extent.has_data()) continue;
-    split_range({extent.position, extent.range.length}, layout.get_segment_payload_size(),
-                [&](StreamRange part) { sums[layout.get_segment(part.position)] += part.length; });
+  for (PageCursor cursor(table, nullptr, copy, {}); cursor.is_valid(); cursor.advance()) {
+    for (const Extent& extent : cursor.get_extents()) {
+      if (!extent.has_data()) continue;
+      split_range({extent.position, extent.range.length}, layout.get_segment_payload_size(),
+                  [&](StreamRange part) { sums[layout.get_segment(part.position)] += part.length; });
+    }
   }
   std::vector<StreamRange> ranges;
   ranges.reserve(sums.size());

@@ -1,8 +1,70 @@
 #include "store/segment_usage.h"
 
+#include "base/codec.h"
 #include "base/log.h"
+#include "store/extent_page.h"
 
 namespace fhv::store {
+namespace {
+
+// Bounds the extents that the lookup of one entry returns.
+constexpr std::uint64_t kMaxExtendedEntryLength = kMiB;
+
+bool can_extend_entry(const SummaryEntry& entry, const SummaryEntry& next) {
+  return entry.copy == next.copy && entry.range.object == next.range.object &&
+         entry.range.offset + entry.range.length == next.range.offset && entry.range.length < kMaxExtendedEntryLength;
+}
+
+// Entries that differ only in their offsets form a group, in which each offset is stored as a difference.
+Bytes encode_summary(std::span<SummaryEntry> entries) {
+  const auto get_group = [](const SummaryEntry& entry) {
+    return std::tuple(entry.copy, entry.range.object, entry.range.length);
+  };
+  std::ranges::sort(entries, {},
+                    [&](const SummaryEntry& entry) { return std::pair(get_group(entry), entry.range.offset); });
+  Encoder encoder;
+  for (std::uint64_t previous_object = 0; !entries.empty();) {
+    const auto [copy, object, length] = get_group(entries.front());
+    const auto end = std::ranges::upper_bound(entries, get_group(entries.front()), {}, get_group);
+    const std::uint64_t count = end - entries.begin();
+    for (const auto number : {copy, object - std::exchange(previous_object, object), pack_size(length), count})
+      encoder.write(number);
+    for (std::uint64_t previous_offset = 0; const SummaryEntry& entry : entries.first(count)) {
+      encoder.write(pack_size(entry.range.offset - std::exchange(previous_offset, entry.range.offset)));
+    }
+    entries = entries.subspan(count);
+  }
+  return std::move(encoder).finish_contiguous();
+}
+
+// These append to `entries`, and return false if `value` is malformed.
+bool decode_summary(std::string_view value, std::vector<SummaryEntry>& entries) {
+  std::uint64_t object = 0;
+  for (Decoder decoder(value, nullptr); !decoder.is_complete();) {
+    std::uint64_t copy = 0, object_step = 0, length = 0, count = 0;
+    for (auto* number : {&copy, &object_step, &length, &count}) decoder.read(*number);
+    if (count == 0 || count > value.size()) return false;
+    object += object_step;
+    for (std::uint64_t offset = 0, step = 0; count > 0; --count) {
+      decoder.read(step);
+      offset += unpack_size(step);
+      entries.push_back({copy, {object, offset, unpack_size(length)}});
+    }
+  }
+  return true;
+}
+
+bool decode_format_1_summary(std::string_view value, std::vector<SummaryEntry>& entries) {
+  for (Decoder decoder(value, nullptr); !decoder.is_complete();) {
+    SummaryEntry& entry = entries.emplace_back();
+    for (auto* number : {&entry.copy, &entry.range.object, &entry.range.offset, &entry.range.length})
+      decoder.read(*number);
+    if (entry.range.length == 0) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 void SegmentUsage::load(std::uint64_t checkpoint_number) {
   next_checkpoint_ = checkpoint_number + 1;
@@ -18,10 +80,6 @@ void SegmentUsage::load(std::uint64_t checkpoint_number) {
 void SegmentUsage::save(std::uint64_t checkpoint_number) {
   FHV_CHECK(!has_queued_removals());
   while (!dirty_segments_.empty()) save_step();
-  for (auto& [segment, summary] : std::exchange(unsaved_summaries_, {})) {
-    table_.put_value(IndexKey(KeyKind::segment_summary, {segment, checkpoint_number}),
-                     std::move(summary).finish_contiguous().view());
-  }
   next_checkpoint_ = checkpoint_number + 1;
 }
 
@@ -30,22 +88,27 @@ void SegmentUsage::save_step() {
     if (const auto found = entries_.find(dirty_segments_.back()); found != entries_.end()) {
       found->second.is_dirty = false;
       table_.put_value(IndexKey(KeyKind::segment_usage, {found->first}), view_object(found->second.live_bytes));
+      count += save_summary(found->first) / kEntriesPerSegment;
     }
     dirty_segments_.pop_back();
   }
 }
 
+std::size_t SegmentUsage::save_summary(SegmentId segment) {
+  const auto summary = unsaved_summaries_.extract(segment);
+  if (!summary) return 0;
+  table_.put_value(IndexKey(KeyKind::segment_summary, {segment, next_checkpoint_, summary_part_count_++}),
+                   encode_summary(summary.mapped()).view());
+  unsaved_entry_count_ -= summary.mapped().size();
+  return summary.mapped().size();
+}
+
 void SegmentUsage::remove_segment(SegmentId segment) {
   entries_.erase(segment);
   ranking_.erase({0, segment});
-  unsaved_summaries_.erase(segment);
+  if (const auto summary = unsaved_summaries_.extract(segment)) unsaved_entry_count_ -= summary.mapped().size();
   table_.delete_key(IndexKey(KeyKind::segment_usage, {segment}));
-  std::vector<std::string> summary_keys;
-  for (Table::Cursor cursor(table_, get_key_range(KeyKind::segment_summary, segment)); cursor.is_valid();
-       cursor.advance()) {
-    summary_keys.emplace_back(cursor.get_key());
-  }
-  for (const std::string& key : summary_keys) table_.delete_key(key);
+  table_.discard_range(get_key_range(KeyKind::segment_summary, segment));
 }
 
 SegmentId SegmentUsage::find_unused_id(SegmentId first, SegmentId limit) const {
@@ -62,8 +125,13 @@ void SegmentUsage::add_live_data(Position position, SummaryEntry owner) {
     set_live_bytes(segment, entry, entry.live_bytes + part.length);
     entry.summary_checkpoint = next_checkpoint_;
     entry.is_collected = false;
-    Encoder& summary = unsaved_summaries_[segment];
-    for (const auto number : {owner.copy, owner.range.object, owner.range.offset, part.length}) summary.write(number);
+    std::vector<SummaryEntry>& summary = unsaved_summaries_[segment];
+    if (!summary.empty() && can_extend_entry(summary.back(), owner)) {
+      summary.back().range.length += part.length;
+    } else {
+      summary.push_back({owner.copy, {owner.range.object, owner.range.offset, part.length}});
+      ++unsaved_entry_count_;
+    }
     owner.range.offset += part.length;
   });
 }
@@ -114,12 +182,9 @@ Result<std::vector<SummaryEntry>> SegmentUsage::read_summary(Table& table, Segme
   std::vector<SummaryEntry> summary;
   for (Table::Cursor cursor(table, get_key_range(KeyKind::segment_summary, segment)); cursor.is_valid();
        cursor.advance()) {
-    for (Decoder decoder(cursor.get_value(), nullptr); !decoder.is_complete();) {
-      SummaryEntry& entry = summary.emplace_back();
-      for (auto* number : {&entry.copy, &entry.range.object, &entry.range.offset, &entry.range.length}) {
-        decoder.read(*number);
-      }
-      if (entry.range.length == 0) return make_error(ErrorCode::corrupt, "malformed summary of segment {:x}", segment);
+    const bool is_grouped = !get_key_text(cursor.get_key(), 2).empty();
+    if (!(is_grouped ? decode_summary : decode_format_1_summary)(cursor.get_value(), summary)) {
+      return make_error(ErrorCode::corrupt, "malformed summary of segment {:x}", segment);
     }
   }
   return summary;

@@ -49,7 +49,10 @@ class SegmentUsage {
   void save(std::uint64_t checkpoint_number);
   // Does one step of that in advance.
   void save_step();
-  std::size_t get_unsaved_count() const { return dirty_segments_.size(); }
+  // About how many steps the changes so far need.
+  std::size_t get_save_step_count() const {
+    return (dirty_segments_.size() + unsaved_entry_count_ / kEntriesPerSegment) / kSegmentsPerStep;
+  }
 
   void add_segment(SegmentId segment) { get_entry(segment); }
   void remove_segment(SegmentId segment);
@@ -80,6 +83,9 @@ class SegmentUsage {
   static Result<std::vector<SummaryEntry>> read_summary(Table& table, SegmentId segment);
 
  private:
+  // Saving this many summary entries costs about as much as saving a segment's live bytes.
+  static constexpr std::size_t kEntriesPerSegment = 16;
+
   struct Entry {
     std::uint64_t live_bytes = 0;
     std::int64_t pin_count = 0;
@@ -90,6 +96,8 @@ class SegmentUsage {
   };
 
   Entry& get_entry(SegmentId segment);
+  // Returns the number of entries.
+  std::size_t save_summary(SegmentId segment);
   void change_pins(StreamRange range, int difference);
   void set_live_bytes(SegmentId segment, Entry& entry, std::uint64_t live_bytes);
   std::uint64_t get_rank(std::uint64_t live_bytes) const;
@@ -101,7 +109,9 @@ class SegmentUsage {
   std::uint64_t live_bytes_ = 0;
   std::vector<SegmentId> dirty_segments_;  // It may name removed segments.
   std::vector<StreamRange> queued_removals_;
-  std::map<SegmentId, Encoder> unsaved_summaries_;
+  std::map<SegmentId, std::vector<SummaryEntry>> unsaved_summaries_;
+  std::uint64_t summary_part_count_ = 0;
+  std::uint64_t unsaved_entry_count_ = 0;
   std::uint64_t next_checkpoint_ = 0;
 };
 

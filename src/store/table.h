@@ -64,6 +64,8 @@ class Table {
   // Returns the first database error since the last call.
   Status take_status() { return std::exchange(status_, {}); }
 
+  // For an entry that its reader finds malformed.
+  void report_error(Error error) { status_ = std::unexpected(std::move(error)); }
   bool has_error() const { return !status_; }
 
   // The size of the changes since the last call to freeze.

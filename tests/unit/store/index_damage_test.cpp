@@ -28,7 +28,7 @@ void overwrite_range(const fs::path& path, std::uint64_t offset, std::uint64_t l
 
 class IndexDamageTest : public DiskStoreTest {
  protected:
-  static constexpr int kKeyCount = 1500, kExtentCount = 20'000;
+  static constexpr int kKeyCount = 1500, kExtentCount = 60'000;
 
   IndexDamageTest() {
     options_.maintenance_interval = 1h;
@@ -49,10 +49,10 @@ class IndexDamageTest : public DiskStoreTest {
     commit(operations, volume);
   }
 
-  void write_extents(VolumeId volume) {
+  void write_extents(VolumeId volume, int extent_count = kExtentCount) {
     std::vector<Operation> operations;
-    operations.reserve(kExtentCount);
-    for (int index = 0; index < kExtentCount; ++index) {
+    operations.reserve(extent_count);
+    for (int index = 0; index < extent_count; ++index) {
       operations.push_back(make_write(index * kBlock, make_random_bytes(50)));
     }
     commit(operations, volume);
@@ -203,7 +203,7 @@ TEST_F(IndexDamageTest, FailsOnlyTheReadsOfKeysBeyondTheParityAndSalvagesTheRest
 
 TEST_F(IndexDamageTest, SalvagesWhenTheReplayMeetsExtentsBeyondTheParity) {
   write_extents(kVolume);
-  write_extents(kOtherVolume);
+  write_extents(kOtherVolume, kExtentCount / 3);
   wait_for_result(store_->take_checkpoint());
   for (int index = 0; index < kExtentCount; index += 50) commit({make_write(index * kBlock, make_random_bytes(50))});
   store_->set_gaps(kVolume, {{.after = 0, .through = 1}});
@@ -211,7 +211,7 @@ TEST_F(IndexDamageTest, SalvagesWhenTheReplayMeetsExtentsBeyondTheParity) {
   sync_store();
   const std::vector<Change> content = read_content(kVolume), other_content = read_content(kOtherVolume);
   store_.reset();
-  // The summaries precede the extents, and each take about a sixth of the table.
+  // The summaries take the first quarter of the table, and the extents of kVolume the next half.
   const fs::path path = find_pattern(identity_.view()).first;
   destroy_blocks({path, fs::file_size(path) / 3});
   open_store();
