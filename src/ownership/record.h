@@ -36,9 +36,10 @@ struct MovePlan {
   std::string initiator;
   // A planner's hint: the share of the bytes, in thousandths, to pull from `source` rather than the copy that stays.
   std::optional<std::uint32_t> source_share_permille;
-  bool keeps_detached = false;  // For a move that no user asked for by name: its handoff does not end a detach.
-  std::string id_text;          // The caller's own text from which `id` was derived, if any.
-  bool keeps_seed = false;      // After an abort, for a while, because the initiator will start another move.
+  bool keeps_detached = false;   // For a move that no user asked for by name: its handoff does not end a detach.
+  std::string id_text;           // The caller's own text from which `id` was derived, if any.
+  bool keeps_seed = false;       // After an abort, for a while, because the initiator will start another move.
+  std::uint64_t rate_limit = 0;  // Bytes per second for the copy; 0 is unlimited.
 };
 
 // Precondition: `plan` is a move of the volume of `configuration`.
