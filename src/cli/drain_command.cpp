@@ -6,6 +6,7 @@
 #include "cli/units.h"
 #include "fleet/intent.h"
 #include "fleet/scan.h"
+#include "orchestrator/drain_estimate.h"
 #include "orchestrator/json.h"
 #include "orchestrator/operations.h"
 
@@ -15,6 +16,7 @@ namespace {
 // A cause is printed once it has lasted this long, since most end with the next generation change.
 constexpr Duration kCauseDelay = 2s;
 constexpr Duration kRateWindow = 10s;
+constexpr std::size_t kDryRunRowCount = 10;
 
 class ProgressPrinter {
  public:
@@ -86,7 +88,36 @@ class ProgressPrinter {
   std::map<std::string, Cause> causes_;
 };
 
-Status print_dry_run(const DryRun& dry_run, bool is_json) {
+void print_first_rows(std::vector<TableRow> rows, bool prints_all) {
+  if (rows.empty()) return;
+  const std::size_t omitted_count = prints_all ? 0 : rows.size() - std::min(rows.size(), kDryRunRowCount);
+  rows.resize(rows.size() - omitted_count);
+  print_line("");
+  print_table({"VOLUME", "BYTES", "ACTION"}, rows);
+  if (omitted_count > 0) print_line(fmt::format("... and {} more; --verbose lists them", omitted_count));
+}
+
+// Adds the estimate to `document`, and returns its lines for people.
+std::vector<std::string> describe_estimate(const Arguments& arguments, const DryRun& dry_run, Json& document) {
+  const double link_rate = static_cast<double>(arguments.get_number("--link-rate")) / 8;
+  const PlanEstimate estimate =
+      estimate_plan(dry_run.view, dry_run.plan, link_rate, static_cast<double>(arguments.get_number("--rate-limit")));
+  document.update({{"move_count", estimate.move_count},
+                   {"destination_host_count", estimate.destination_host_count},
+                   {"expected_seconds", estimate.seconds},
+                   {"bottleneck", estimate.bottleneck}});
+  if (estimate.move_count == 0) return {};
+  const auto duration = std::chrono::duration<double>(std::min(estimate.seconds, 1e9));
+  return {fmt::format("Moves: {} to {}; witness changes and others: {}", format_count(estimate.move_count, "volume"),
+                      format_count(estimate.destination_host_count, "host"),
+                      dry_run.plan.actions.size() - estimate.move_count),
+          fmt::format("Expected time: {} on links of {} (--link-rate), set by {}",
+                      format_duration(std::chrono::duration_cast<Duration>(duration)),
+                      arguments.get_text("--link-rate"), estimate.bottleneck)};
+}
+
+Status print_dry_run(const Arguments& arguments, const DryRun& dry_run) {
+  const bool is_json = arguments.is_json;
   FHV_TRY(return, dry_run.view.nodes.check_access());
   const DrainAdmission& admission = dry_run.admission;
   Json document = admission.status ? Json::object() : format_error(admission.status.error());
@@ -111,18 +142,24 @@ Status print_dry_run(const DryRun& dry_run, bool is_json) {
     if (!pending.cause.empty())
       blocked.push_back({dry_run.view.volumes.at(pending.volume).configuration.properties.name, pending.cause});
   }
+  std::vector<TableRow> blocked_rows;
   for (const auto& [name, cause] : blocked) {
     document["blocked"].push_back({{"name", name}, {"cause", cause}});
-    rows.push_back({name, "-", "blocked: " + cause});
+    blocked_rows.push_back({name, "-", "blocked: " + cause});
   }
+  rows.insert(rows.begin(), blocked_rows.begin(), blocked_rows.end());
   document["total_bytes"] = total_bytes;
   const std::vector<std::string> unreachable = dry_run.view.nodes.list_unreachable();
   document["unreachable"] = unreachable;
-  if (!is_json && !unreachable.empty()) print_line("Planned without the unreachable " + join_names(unreachable));
-  if (!is_json && !rows.empty()) print_table({"VOLUME", "BYTES", "ACTION"}, rows);
+  const std::vector<std::string> estimate_lines = describe_estimate(arguments, dry_run, document);
   print_result(is_json, document,
                fmt::format("Dry run: {}, {} to copy, {} blocked", format_count(document["actions"].size(), "action"),
                            format_size(total_bytes), format_count(document["blocked"].size(), "volume")));
+  if (!is_json) {
+    std::ranges::for_each(estimate_lines, print_line);
+    if (!unreachable.empty()) print_line("Planned without the unreachable " + join_names(unreachable));
+    print_first_rows(std::move(rows), arguments.has_value("--verbose"));
+  }
   return admission.status ? dry_run.view.nodes.require_any_answer() : admission.status;
 }
 
@@ -185,7 +222,7 @@ Task<Status> run_drain(const Arguments& arguments, Transport& transport) {
   std::string label = rack.empty() ? "host " + host : "rack " + rack;
   if (arguments.has_value("--node")) label = join_names(arguments.get_list("--node"));
   if (arguments.has_value("--dry-run")) {
-    co_return print_dry_run(co_await preview_drain(transport, *nodes, allows_shared_rack), arguments.is_json);
+    co_return print_dry_run(arguments, co_await preview_drain(transport, *nodes, allows_shared_rack));
   }
   if (arguments.has_value("--pause") || arguments.has_value("--resume"))
     co_return co_await adjust_drain(arguments, transport, *nodes, label);
@@ -197,17 +234,31 @@ Task<Status> run_drain(const Arguments& arguments, Transport& transport) {
 }
 
 Task<Status> run_rebalance(const Arguments& arguments, Transport& transport) {
-  const RebalanceGoal goal = arguments.has_value("--spread") ? RebalanceGoal::spread : RebalanceGoal::fill;
-  if (arguments.has_value("--dry-run")) {
-    co_return print_dry_run(co_await preview_rebalance(transport, goal), arguments.is_json);
+  if (arguments.has_value("--dry-run") && arguments.has_value("--cancel"))
+    co_return make_error(ErrorCode::invalid_argument, "give at most one of --dry-run and --cancel");
+  if (arguments.has_value("--dry-run")) co_return print_dry_run(arguments, co_await preview_rebalance(transport));
+  if (arguments.has_value("--cancel")) {
+    const Result<std::size_t> move_count = co_await cancel_rebalance(transport);
+    if (!move_count) co_return std::unexpected(move_count.error());
+    if (*move_count == 0) co_return make_error(ErrorCode::wrong_state, "no move of a rebalance is in progress");
+    print_result(arguments.is_json, {{"aborted_move_count", *move_count}},
+                 fmt::format("Cancelled the rebalance, and aborted {}", format_count(*move_count, "move")));
+    co_return Status();
   }
   ProgressPrinter printer;
-  const Status status = co_await rebalance_fleet(transport, goal, printer.make_observer());
+  const Status status =
+      co_await rebalance_fleet(transport, arguments.get_number("--rate-limit"), printer.make_observer());
   co_return printer.print_outcome(arguments, status, "Rebalanced");
 }
 
 const Parameter kDryRunParameter{
     .name = "--dry-run", .help = "Print the plan and change nothing", .type = ValueType::flag};
+const Parameter kVerboseParameter{
+    .name = "--verbose", .help = "With --dry-run, list every action", .type = ValueType::flag};
+const Parameter kLinkRateParameter{.name = "--link-rate",
+                                   .help = "With --dry-run, the rate of each host's link, for the expected time",
+                                   .type = ValueType::link_rate,
+                                   .default_value = "10gbit"};
 
 const CommandRegistration kDrain({
     .name = "drain",
@@ -219,6 +270,8 @@ const CommandRegistration kDrain({
                     .help = "Put two members of a volume into one rack where too few racks are left",
                     .type = ValueType::flag},
                    kDryRunParameter,
+                   kVerboseParameter,
+                   kLinkRateParameter,
                    {.name = "--rate-limit",
                     .help = "Bytes per second moved off each node; 0 is unlimited. Also changes a drain in progress",
                     .type = ValueType::size},
@@ -234,9 +287,13 @@ const CommandRegistration kRebalance({
     .name = "rebalance",
     .summary = "Move copies from the fullest nodes to the emptiest, and wait",
     .parameters = {kDryRunParameter,
-                   {.name = "--spread",
-                    .help = "Instead, even out within each rack the bytes that its hosts share with each other rack, "
-                            "which shortens every rack's drain and repair",
+                   kVerboseParameter,
+                   kLinkRateParameter,
+                   {.name = "--rate-limit",
+                    .help = "Bytes per second moved off each node; 0 is unlimited",
+                    .type = ValueType::size},
+                   {.name = "--cancel",
+                    .help = "Abort the moves of a rebalance in progress, which ends it",
                     .type = ValueType::flag}},
     .run = run_with_transport<run_rebalance>,
 });

@@ -15,9 +15,6 @@ constexpr Duration kWitnessTimeout = 1500ms;
 constexpr Duration kIneffectiveReportTimeout = 8s;
 // Longer than the nodes take for any verdict on a peer.
 constexpr Duration kUnreachableCopyTimeout = 30s;
-// A draining host is slow if it sends less than this share of a typical link's rate to at least this many moves.
-constexpr double kSlowSourceShare = 0.25;
-constexpr int kSlowSourceMoveCount = 8;
 
 bool holds_role(const Planner& planner, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
@@ -60,28 +57,6 @@ void count_backfill(Planner& planner, const VolumeView& volume) {
   Candidate* receiver = planner.get_placement().find_candidate(mirror.name);
   if (record == nullptr || receiver == nullptr || std::ranges::count(volume.complete_copies, mirror.name) > 0) return;
   Placement::add_incoming_bytes(*receiver, get_backfill_bytes(volume));
-}
-
-// Transfers would keep a slow host's link full, which delays its tenants and its handoffs, and hardly shortens the
-// drain.
-void plan_slow_sources(Planner& planner, const std::vector<const VolumeView*>& volumes) {
-  const PlanInput& input = planner.get_input();
-  if (!planner.get_typical_rate() || planner.is_drain_limited()) return;
-  const Placement& placement = planner.get_placement();
-  std::map<const Host*, double> send_rates;
-  for (const auto& [name, rates] : input.link_rates) {
-    if (rates.sent) send_rates[placement.find_host(name)] += *rates.sent;
-  }
-  std::map<const Host*, int> move_counts;
-  for (const VolumeView* volume : volumes) {
-    if (volume->move) ++move_counts[placement.find_host(volume->move->plan.source_name)];
-  }
-  for (const std::string& name : input.draining_nodes) {
-    const Host* host = placement.find_host(name);
-    if (send_rates.contains(host) && send_rates[host] < kSlowSourceShare * *planner.get_typical_rate() &&
-        move_counts[host] >= kSlowSourceMoveCount)
-      planner.add_slow_source(name);
-  }
 }
 
 void plan_relocation(Planner& planner, const VolumeView& volume, Role role, const PlacementLimits& limits) {
@@ -153,6 +128,17 @@ bool plan_unreachable_copy(Planner& planner, const VolumeView& volume) {
   return true;
 }
 
+// The replacement of a displaced witness starts a backfill of the whole volume.
+bool is_witness_overdue(const Planner& planner, const VolumeView& volume) {
+  const Member& witness = volume.configuration.witness;
+  const Duration silence = planner.get_silence(witness);
+  if (silence < kWitnessTimeout || planner.is_in_maintenance(witness)) return false;
+  if (!is_witness_displaced(volume.configuration)) return true;
+  // The move of the copy that it held replaces the incomplete mirror instead.
+  if (planner.is_draining(witness.name)) return !volume.move || volume.move->plan.source != witness.id;
+  return silence >= std::min(kBriefOutageDuration, planner.get_input().grace);
+}
+
 void plan_volume(Planner& planner, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
   const Member& witness = configuration.witness;
@@ -167,9 +153,7 @@ void plan_volume(Planner& planner, const VolumeView& volume) {
                                fmt::format("its state is unknown without {}", fmt::join(volume.needed_nodes, ", ")));
   }
   if (volume.state == VolumeState::moving || planner.add_silence_report(volume)) return planner.add_pending(volume);
-  if (planner.get_silence(witness) >= kWitnessTimeout && !planner.is_in_maintenance(witness)) {
-    return plan_witness(planner, volume);
-  }
+  if (is_witness_overdue(planner, volume)) return plan_witness(planner, volume);
   if (const Member* member = find_paused_member(planner, configuration)) {
     return planner.add_pending(volume, fmt::format("the drain of {} is paused", member->name));
   }
@@ -206,7 +190,6 @@ void plan_drain(Planner& planner, std::set<VolumeId>& tracked) {
   }
   sort_largest_first(volumes);
   for (const VolumeView* volume : volumes) plan_volume(planner, *volume);
-  plan_slow_sources(planner, volumes);
 }
 
 }  // namespace fhv

@@ -39,20 +39,16 @@ void LinkRateMeter::add_sample(const NodeStatus& status, Instant time) {
   };
   const double transfer = get_rate(transfer_bytes_, status.bulk_bytes_received);
   const double foreground = get_rate(foreground_bytes_, status.foreground_bytes_received);
-  const double sent = get_rate(sent_bytes_, status.transfer_bytes_sent);
   receiving_sample_count_ =
       is_same_boot && status.incoming_move_count > 0 && transfer > 0 ? receiving_sample_count_ + 1 : 0;
-  sending_sample_count_ = is_same_boot && sent > 0 ? sending_sample_count_ + 1 : 0;
   if (!is_same_boot) {
     rates_ = {};
     return;
   }
   const double weight = get_sample_weight(receiving_sample_count_);
-  send_rate_ = std::lerp(send_rate_, sent, get_sample_weight(sending_sample_count_));
   rates_ = {.transfer = std::lerp(rates_.transfer, transfer, weight),
             .foreground = std::lerp(rates_.foreground, foreground, weight),
-            .is_measured = receiving_sample_count_ >= kMinSampleCount,
-            .sent = sending_sample_count_ >= kMinSampleCount ? std::optional(send_rate_) : std::nullopt};
+            .is_measured = receiving_sample_count_ >= kMinSampleCount};
 }
 
 std::optional<double> estimate_receive_rates(Placement& placement, const std::map<std::string, LinkRates>& rates) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// How fast each host can receive and send moves, derived from the nodes' byte counters. No node is told its link's
+// How fast each host can receive moves, derived from the nodes' byte counters. No node is told its link's
 // rate.
 
 #include <map>
@@ -11,10 +11,9 @@ namespace fhv {
 
 // In bytes per second.
 struct LinkRates {
-  double transfer = 0;         // Received.
-  double foreground = 0;       // Received: tenants' writes, and requests of every other kind.
-  bool is_measured = false;    // Transfers have arrived for long enough that `transfer` excludes their start.
-  std::optional<double> sent;  // Of transfers, once they have left for that long.
+  double transfer = 0;       // Received.
+  double foreground = 0;     // Received: tenants' writes, and requests of every other kind.
+  bool is_measured = false;  // Transfers have arrived for long enough that `transfer` excludes their start.
 };
 
 // Averages one node's counters. The averaging time grows with the duration of its transfers, as does the cost of a
@@ -29,10 +28,7 @@ class LinkRateMeter {
   Instant time_;
   std::uint64_t transfer_bytes_ = 0;
   std::uint64_t foreground_bytes_ = 0;
-  std::uint64_t sent_bytes_ = 0;
   int receiving_sample_count_ = 0;  // Consecutive samples with incoming transfers.
-  int sending_sample_count_ = 0;
-  double send_rate_ = 0;
   LinkRates rates_;
 };
 

@@ -3,8 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/try.h"
+#include "fleet/feature_level.h"
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
@@ -13,8 +15,13 @@ namespace fhv {
 namespace {
 
 constexpr Duration kBlockedTimeout = 5s;
-// The command that stores a drain's intent plans it at once. A plan from a scan in the middle of that would collide.
-constexpr Duration kAdoptionDelay = 500ms;
+// The command that stores a drain's intent starts its moves within a second. A plan from a scan in the middle of that
+// would collide with them, and unbalance the destinations.
+constexpr Duration kAdoptionDelay = 1200ms;
+// The links belong to a drain, and to the repairs that may follow it, until this long after its end.
+constexpr Duration kBalanceDelayAfterDrain = 60s;
+// Bounds the traffic of the sender balance, and keeps it from undoing an operator's move at once.
+constexpr Duration kMinCopyAge = 1h;
 constexpr int kMaxCancelRoundCount = 20;
 
 std::set<std::string> get_names(const std::vector<NodeEntry>& nodes) {
@@ -75,10 +82,12 @@ class DrainIntent {
                  .drain_rate_limit = rate_limit,
                  .keeps_racks_apart = keeps_racks_apart} {}
 
-  Task<> store_intent(std::vector<NodeEntry> nodes) {
-    for (const NodeView& node : co_await set_intent(transport_, std::move(nodes), request_)) {
+  Task<> store_intent(Reconciler& reconciler, std::vector<NodeEntry> nodes) {
+    const NodeTable replies = co_await set_intent(transport_, std::move(nodes), request_);
+    for (const NodeView& node : replies) {
       if (node.status) confirmed_ids_.insert(node.status->node.id);
     }
+    reconciler.update_intents(replies);
   }
 
   // Also stores the intent on nodes that were silent at first, and then requests a scan.
@@ -93,7 +102,7 @@ class DrainIntent {
       returned_nodes.push_back(entry);
     }
     if (returned_nodes.empty()) co_return Status();
-    co_await store_intent(std::move(returned_nodes));
+    co_await store_intent(reconciler, std::move(returned_nodes));
     reconciler.request_scan();
     co_return Status();
   }
@@ -155,6 +164,64 @@ std::set<std::string> list_draining_nodes(const NodeTable& nodes) {
   return names;
 }
 
+// Yields the number of aborted moves.
+Task<Result<std::size_t>> abort_moves(Transport& transport, std::function<bool(const MovePlan&)> is_selected) {
+  std::set<MoveId> aborted_moves;
+  // A planner may still send seeds from a view that it took before the cancellation, so one clean scan is not enough.
+  for (int round = 0, clean_count = 0; clean_count < 2; ++round) {
+    if (round == kMaxCancelRoundCount) co_return make_error(ErrorCode::timeout, "some moves could not be aborted");
+    if (round > 0) co_await sleep_for(500ms);
+    const FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
+    FHV_TRY(co_return, view.nodes.require_any_answer());
+    std::vector<std::pair<MoveId, Task<Result<VolumeStatus>>>> calls;
+    for (const auto& [id, volume] : view.volumes) {
+      if (!volume.move || !is_selected(volume.move->plan)) continue;
+      const VerbRequest request{
+          .target = get_owner_target(volume.configuration), .verb = Verb::abort, .move = volume.move->plan.id};
+      calls.emplace_back(request.move, transport.call(volume.configuration.owner.name, request));
+    }
+    clean_count = calls.empty() ? clean_count + 1 : 0;
+    for (auto& [move, call] : calls) {
+      if (co_await call) aborted_moves.insert(move);
+    }
+  }
+  co_return aborted_moves.size();
+}
+
+// Counts the moves that have ended without a copy on their destination.
+std::size_t count_failed_moves(const Planner& planner, const MoveLog& moves) {
+  const FleetView& view = planner.get_input().view;
+  return std::ranges::count_if(moves, [&](const auto& entry) {
+    const auto found = view.volumes.find(entry.first);
+    if (found == view.volumes.end() || !is_live(found->second)) return false;
+    const Configuration& configuration = found->second.configuration;
+    const std::string& name = entry.second.destination_name;
+    return configuration.owner.name != name && configuration.mirror.name != name;
+  });
+}
+
+// The volumes whose copies have changed their nodes within kMinCopyAge, as far as this process has seen.
+class RecentMoves {
+ public:
+  void update_volumes(const FleetView& view) {
+    std::erase_if(copies_, [&](const auto& entry) { return !view.volumes.contains(entry.first); });
+    std::erase_if(move_times_, [](const auto& entry) { return get_time() > entry.second + kMinCopyAge; });
+    for (const auto& [id, volume] : view.volumes) {
+      const Copies copies{volume.configuration.owner.id, volume.configuration.mirror.id};
+      if (std::exchange(copies_.try_emplace(id, copies).first->second, copies) != copies) move_times_[id] = get_time();
+    }
+  }
+  std::set<VolumeId> list_volumes() const {
+    const auto ids = std::views::keys(move_times_);
+    return {ids.begin(), ids.end()};
+  }
+
+ private:
+  using Copies = std::pair<NodeId, NodeId>;
+  std::unordered_map<VolumeId, Copies> copies_;
+  std::map<VolumeId, Instant> move_times_;
+};
+
 }  // namespace
 
 Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
@@ -167,14 +234,13 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
     co_return admission.status;
   }
   DrainIntent intent(transport, nodes, rate_limit, admission.keeps_racks_apart);
-  co_await intent.store_intent(nodes);
-  reconciler.request_scan();
+  co_await intent.store_intent(reconciler, nodes);
   ProgressTracker tracker(std::move(observer));
   std::set<VolumeId> tracked;
   RedirectBudget redirect_budget;
   Instant progress_time = get_time();
-  while (true) {
-    const bool is_full_scan = co_await reconciler.update_view();
+  // The first pass uses the view from before the cordon, which is no evidence that the nodes are empty.
+  for (bool is_full_scan = false;; is_full_scan = co_await reconciler.update_view()) {
     if (Status status = co_await intent.check_intent(reconciler); !status) co_return status;
     const Plan& plan = reconciler.update_plan([&](Planner& planner) {
       if (admission.keeps_racks_apart) planner.keep_racks_apart();
@@ -204,38 +270,32 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
 Task<Result<std::size_t>> cancel_drain(Transport& transport, std::vector<NodeEntry> nodes) {
   const Status intent_status = require_answers(co_await set_intent(transport, nodes, make_drain_cancellation()));
   const std::set<std::string> names = get_names(nodes);
-  std::set<MoveId> aborted_moves;
-  // A planner may still send seeds from a view that it took before the cancellation, so one clean scan is not enough.
-  for (int round = 0, clean_count = 0; clean_count < 2; ++round) {
-    if (round == kMaxCancelRoundCount)
-      co_return make_error(ErrorCode::timeout, "some moves of the drain could not be aborted");
-    if (round > 0) co_await sleep_for(500ms);
-    const FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
-    std::vector<std::pair<MoveId, Task<Result<VolumeStatus>>>> calls;
-    for (const auto& [id, volume] : view.volumes) {
-      if (!volume.move || volume.move->plan.initiator != kDrainInitiator ||
-          !names.contains(volume.move->plan.source_name))
-        continue;
-      const VerbRequest request{
-          .target = get_owner_target(volume.configuration), .verb = Verb::abort, .move = volume.move->plan.id};
-      calls.emplace_back(request.move, transport.call(volume.configuration.owner.name, request));
-    }
-    clean_count = calls.empty() ? clean_count + 1 : 0;
-    for (auto& [move, call] : calls) {
-      if (co_await call) aborted_moves.insert(move);
-    }
-  }
+  const auto is_selected = [&](const MovePlan& plan) {
+    return plan.initiator == kDrainInitiator && names.contains(plan.source_name);
+  };
+  const Result<std::size_t> move_count = co_await abort_moves(transport, is_selected);
   if (!intent_status) co_return std::unexpected(intent_status.error());
-  co_return aborted_moves.size();
+  co_return move_count;
 }
 
-Task<Status> rebalance_fleet(Transport& transport, RebalanceGoal goal, ProgressObserver observer) {
+Task<Status> rebalance_fleet(Transport& transport, std::uint64_t rate_limit, ProgressObserver observer) {
   Reconciler reconciler(transport, {});
   ProgressTracker tracker(std::move(observer));
   MoveLog moves;
+  std::size_t failure_count = 0;
   while (true) {
     const bool is_full_scan = co_await reconciler.update_view();
-    const Plan& plan = reconciler.update_plan([&](Planner& planner) { plan_rebalance(planner, goal, moves); });
+    if (rate_limit > 0 && moves.empty()) {
+      FHV_TRY(co_return, require_feature_level(reconciler.get_view().nodes, FeatureLevel::exact_configurations,
+                                               "the rate limit of a rebalance"));
+    }
+    const Plan& plan = reconciler.update_plan([&](Planner& planner) {
+      if (supervise_rebalance(planner, moves)) return;
+      failure_count = count_failed_moves(planner, moves);
+      if (failure_count > 0) return;
+      plan_rebalance(planner, moves);
+      if (rate_limit > 0) planner.limit_move_rates(rate_limit);
+    });
     reconciler.send_actions();
 
     for (const PlannedAction& action : plan.actions) {
@@ -247,16 +307,13 @@ Task<Status> rebalance_fleet(Transport& transport, RebalanceGoal goal, ProgressO
     co_await reconciler.wait_for_pass();
   }
   FHV_TRY(co_return, reconciler.get_view().nodes.require_any_answer());
-  const auto failure_count = std::ranges::count_if(moves, [&](const auto& entry) {
-    const auto volume = reconciler.get_view().volumes.find(entry.first);
-    if (volume == reconciler.get_view().volumes.end() || !is_live(volume->second)) return false;
-    const Configuration& configuration = volume->second.configuration;
-    return configuration.owner.name != entry.second.destination_name &&
-           configuration.mirror.name != entry.second.destination_name;
-  });
   if (failure_count == 0) co_return Status();
-  co_return make_error(ErrorCode::io_error, "{} of {} moves were refused or aborted; run rebalance again",
+  co_return make_error(ErrorCode::io_error, "{} of {} moves were refused, aborted or cancelled; run rebalance again",
                        failure_count, moves.size());
+}
+
+Task<Result<std::size_t>> cancel_rebalance(Transport& transport) {
+  return abort_moves(transport, [](const MovePlan& plan) { return plan.initiator == kRebalanceInitiator; });
 }
 
 Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes, bool allows_shared_rack) {
@@ -271,9 +328,11 @@ Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes, b
   co_return result;
 }
 
-Task<DryRun> preview_rebalance(Transport& transport, RebalanceGoal goal) {
+Task<DryRun> preview_rebalance(Transport& transport) {
   DryRun result{co_await scan_fleet(transport)};
-  result.plan = preview_plan(result.view, {}, [goal](Planner& planner) { plan_rebalance(planner, goal, {}); });
+  result.plan = preview_plan(result.view, {}, [](Planner& planner) {
+    if (!supervise_rebalance(planner, {})) plan_rebalance(planner, {});
+  });
   co_return result;
 }
 
@@ -282,11 +341,16 @@ Task<> run_orchestrator(Reconciler& reconciler) {
   RedirectBudget redirect_budget;
   std::set<std::string> draining_nodes;
   std::map<VolumeId, Instant> shared_rack_times;
+  RecentMoves recent_moves;
+  Instant balance_time = Instant::min();
+  bool is_balancing = false;
   while (true) {
-    co_await reconciler.update_view();
+    const bool is_full_scan = co_await reconciler.update_view();
+    if (is_full_scan) recent_moves.update_volumes(reconciler.get_view());
     const std::set<std::string> previous =
         std::exchange(draining_nodes, list_draining_nodes(reconciler.get_view().nodes));
     if (!std::ranges::includes(previous, draining_nodes)) {
+      balance_time = get_time() + kBalanceDelayAfterDrain;
       co_await sleep_for(kAdoptionDelay);
       reconciler.request_scan();
       continue;
@@ -302,6 +366,12 @@ Task<> run_orchestrator(Reconciler& reconciler) {
       const std::set<VolumeId> shared_rack_volumes = plan_repair(planner, drained_volumes, overdue);
       std::erase_if(shared_rack_times, [&](const auto& entry) { return !shared_rack_volumes.contains(entry.first); });
       for (const VolumeId id : shared_rack_volumes) shared_rack_times.try_emplace(id, get_time());
+      if (std::ranges::any_of(drained_volumes,
+                              [&](VolumeId id) { return planner.get_input().view.volumes.at(id).move.has_value(); }))
+        balance_time = get_time() + kBalanceDelayAfterDrain;
+      // Between scans, only the end of one of its own moves can give the balance more to do.
+      if (get_time() >= balance_time && (is_full_scan || is_balancing))
+        is_balancing = plan_sender_balance(planner, recent_moves.list_volumes());
     });
     reconciler.send_actions();
     co_await reconciler.wait_for_pass();

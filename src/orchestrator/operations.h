@@ -28,8 +28,11 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
                          ProgressObserver observer, bool allows_shared_rack = false);
 // Clears the intent and the cordon, and aborts the drain's moves off `nodes`. Yields the number of aborted moves.
 Task<Result<std::size_t>> cancel_drain(Transport& transport, std::vector<NodeEntry> nodes);
-// Moves each copy at most once.
-Task<Status> rebalance_fleet(Transport& transport, RebalanceGoal goal, ProgressObserver observer);
+// Moves each copy at most once, at up to `rate_limit` bytes per second off each node unless that is 0. Fails after a
+// round in which a move was refused or aborted.
+Task<Status> rebalance_fleet(Transport& transport, std::uint64_t rate_limit, ProgressObserver observer);
+// Aborts the moves of every rebalance, which ends its process too. Yields the number of aborted moves.
+Task<Result<std::size_t>> cancel_rebalance(Transport& transport);
 
 struct DryRun {
   FleetView view;
@@ -38,7 +41,7 @@ struct DryRun {
 };
 // These plan the first pass, and change nothing.
 Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes, bool allows_shared_rack);
-Task<DryRun> preview_rebalance(Transport& transport, RebalanceGoal goal);
+Task<DryRun> preview_rebalance(Transport& transport);
 
 // Finishes the drains that the nodes' intents name, and repairs the fleet. Never yields.
 Task<> run_orchestrator(Reconciler& reconciler);

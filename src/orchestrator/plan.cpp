@@ -12,6 +12,7 @@ namespace {
 // A restarted destination resumes from its cursor, so the wait for it grows with what an abort would discard.
 constexpr Duration kDestinationTimeout = 1500ms;
 constexpr std::uint64_t kCopiedBytesPerTimeoutSecond = 256 * kMiB;
+constexpr std::uint64_t kNegligibleProgressDivisor = 16;
 constexpr Duration kRebootTimeout = 15min;
 constexpr std::uint64_t kReadyTimeoutMs = 10'000;
 
@@ -60,6 +61,8 @@ void Planner::count_copies() {
     const Configuration& configuration = volume.configuration;
     count_copy(configuration.owner.name, volume);
     count_copy(configuration.mirror.name, volume);
+    const auto [first_name, second_name] = get_final_copies(volume);
+    placement_.add_rack_shares(first_name, second_name, get_copy_load(volume));
     if (!volume.move) {
       if (const std::uint64_t byte_count = get_backfill_bytes(volume); byte_count > 0)
         backfill_bytes_[configuration.mirror.name] += byte_count;
@@ -71,27 +74,21 @@ void Planner::count_copies() {
     placement_.raise_load(candidates[index], loads[index]);
 }
 
-Plan Planner::finish() && {
-  std::vector<Transfer> transfers;
-  std::vector<MovePlan*> new_plans;
-  std::set<VolumeId> seeded_volumes;
+void Planner::limit_move_rates(std::uint64_t bytes_per_second) {
+  const auto get_bytes = [&](const PlannedAction& action) {
+    return static_cast<double>(get_planned_bytes(input_.view.volumes.at(action.volume)));
+  };
+  std::map<NodeId, double> source_bytes;
+  for (const PlannedAction& action : plan_.actions) {
+    if (const auto* seed = std::get_if<SeedRequest>(&action.request))
+      source_bytes[seed->plan.source] += get_bytes(action);
+  }
   for (PlannedAction& action : plan_.actions) {
-    if (auto* seed = std::get_if<SeedRequest>(&action.request)) {
-      new_plans.push_back(&seed->plan);
-      seeded_volumes.insert(action.volume);
-      transfers.push_back(make_transfer(placement_, input_.view.volumes.at(action.volume), seed->plan));
-    }
+    auto* seed = std::get_if<SeedRequest>(&action.request);
+    if (seed == nullptr) continue;
+    const double rate = static_cast<double>(bytes_per_second) * get_bytes(action) / source_bytes[seed->plan.source];
+    seed->plan.rate_limit = static_cast<std::uint64_t>(std::clamp(rate, 1.0, 0x1p63));
   }
-  if (new_plans.empty()) return std::move(plan_);
-  for (const auto& [id, volume] : input_.view.volumes) {
-    if (volume.move && !seeded_volumes.contains(id))
-      transfers.push_back(make_transfer(placement_, volume, volume.move->plan));
-  }
-  balance_senders(transfers);
-  for (std::size_t index = 0; index < new_plans.size(); ++index) {
-    if (!transfers[index].is_fixed) new_plans[index]->source_share_permille = transfers[index].source_share_permille;
-  }
-  return std::move(plan_);
 }
 
 bool Planner::has_new_moves() const {
@@ -208,6 +205,7 @@ void Planner::assign_relocation(const VolumeView& volume, const Relocation& relo
     return;
   }
   placement_.assign_copy(*relocation.destination, get_copy_load(volume));
+  placement_.add_rack_shares(relocation.members.owner, relocation.members.mirror, get_copy_load(volume));
   Placement::add_incoming_bytes(*relocation.destination, get_planned_bytes(volume));
 }
 
@@ -307,6 +305,26 @@ void Planner::add_abort(const VolumeView& volume, std::string_view reason) {
   add_verb(volume, make_abort(volume), fmt::format("abort {}, {}", describe_move(volume.move->plan), reason));
 }
 
+bool Planner::has_draining_member(const VolumeView& volume) const {
+  const Configuration& configuration = volume.configuration;
+  return is_draining(configuration.owner.name) || is_draining(configuration.mirror.name) ||
+         is_draining(configuration.witness.name);
+}
+
+Duration Planner::get_destination_timeout(const VolumeView& volume) const {
+  const MoveStatus& move = *volume.move;
+  const MovePlan& plan = move.plan;
+  const bool is_urgent = plan.is_offline || plan.is_repair;
+  const bool has_progress = move.copied_bytes > volume.allocated_bytes / kNegligibleProgressDivisor;
+  if (has_progress && !is_urgent && is_in_maintenance({.name = plan.destination_name})) return Duration::max();
+  // Nobody would start a user's move again, so it outlasts a reboot unless something else waits for its end.
+  if (!is_planned_move(plan))
+    return is_urgent || has_draining_member(volume) ? input_.grace : std::max(input_.grace, kRebootTimeout);
+  const Duration base = has_progress && !is_urgent ? kBriefOutageDuration : kDestinationTimeout;
+  const Duration copy_time = static_cast<std::int64_t>(move.copied_bytes / kCopiedBytesPerTimeoutSecond) * 1s;
+  return std::min(std::min(base, input_.grace) + copy_time, kRebootTimeout);
+}
+
 std::string Planner::supervise_move(const VolumeView& volume) {
   const MoveStatus& move = *volume.move;
   const MovePlan& plan = move.plan;
@@ -315,19 +333,14 @@ std::string Planner::supervise_move(const VolumeView& volume) {
     add_abort(volume, "which is draining");
     return {};
   }
+  if (plan.initiator == kSenderBalanceInitiator && has_draining_member(volume) && !is_draining(plan.source_name)) {
+    add_abort(volume, "which would delay a drain");
+    return {};
+  }
   const NodeView* destination = input_.view.nodes.find_node(plan.destination_name);
   if (destination == nullptr || !destination->status) {
-    const Configuration& configuration = volume.configuration;
-    const bool holds_up_drain = is_draining(configuration.owner.name) || is_draining(configuration.mirror.name) ||
-                                is_draining(configuration.witness.name);
-    // Nobody would start a user's move again, so it outlasts a reboot unless something else waits for its end.
-    Duration timeout =
-        plan.is_offline || plan.is_repair || holds_up_drain ? input_.grace : std::max(input_.grace, kRebootTimeout);
-    if (is_planned_move(plan)) {
-      const Duration copy_time = static_cast<std::int64_t>(move.copied_bytes / kCopiedBytesPerTimeoutSecond) * 1s;
-      timeout = std::min(std::min(kDestinationTimeout, input_.grace) + copy_time, kRebootTimeout);
-    }
-    if (get_silence({.name = plan.destination_name}) >= timeout) add_abort(volume, "which is unreachable");
+    if (get_silence({.name = plan.destination_name}) >= get_destination_timeout(volume))
+      add_abort(volume, "which is unreachable");
     return "the destination of " + move_name + " is unreachable";
   }
 
@@ -363,14 +376,12 @@ std::uint64_t get_uncopied_bytes(const VolumeView& volume) {
   return planned_bytes - std::min(planned_bytes, volume.move ? volume.move->copied_bytes : 0);
 }
 
-Transfer make_transfer(const Placement& placement, const VolumeView& volume, const MovePlan& plan) {
+std::pair<std::string_view, std::string_view> get_final_copies(const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
-  return {.source_host = placement.find_host(plan.source_name),
-          .other_host = placement.find_host(get_other_copy(configuration, find_role(configuration, plan.source)).name),
-          .byte_count = plan.id ? get_uncopied_bytes(volume) : get_planned_bytes(volume),
-          .source_share_permille =
-              volume.complete_copies == std::vector{plan.source_name} ? 1000 : plan.source_share_permille.value_or(500),
-          .is_fixed = static_cast<bool>(plan.id) || volume.complete_copies.size() < 2};
+  if (!volume.move) return {configuration.owner.name, configuration.mirror.name};
+  const MovePlan& plan = volume.move->plan;
+  return {plan.destination_name,
+          plan.source == configuration.owner.id ? configuration.mirror.name : configuration.owner.name};
 }
 
 void sort_largest_first(std::vector<const VolumeView*>& volumes) {
@@ -380,8 +391,9 @@ void sort_largest_first(std::vector<const VolumeView*>& volumes) {
 }
 
 bool is_planned_move(const MovePlan& plan) {
-  return plan.hands_off_when_ready && (plan.initiator == kDrainInitiator || plan.initiator == kRepairInitiator ||
-                                       plan.initiator == kRebalanceInitiator);
+  return plan.hands_off_when_ready &&
+         (plan.initiator == kDrainInitiator || plan.initiator == kRepairInitiator ||
+          plan.initiator == kRebalanceInitiator || plan.initiator == kSenderBalanceInitiator);
 }
 
 }  // namespace fhv

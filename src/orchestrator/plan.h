@@ -9,7 +9,6 @@
 
 #include "fleet/view.h"
 #include "orchestrator/link_rate.h"
-#include "orchestrator/sender_balance.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 
@@ -19,6 +18,10 @@ namespace fhv {
 inline constexpr std::string_view kDrainInitiator = "drain";
 inline constexpr std::string_view kRepairInitiator = "repair";
 inline constexpr std::string_view kRebalanceInitiator = "rebalance";
+inline constexpr std::string_view kSenderBalanceInitiator = "sender balance";
+
+// Most restarts, freezes and partitions end within this time. A drain waits for it before it discards copied data.
+inline constexpr Duration kBriefOutageDuration = 10s;
 
 struct PlannedAction {
   VolumeId volume;
@@ -39,7 +42,6 @@ struct PendingVolume {
 struct Plan {
   std::vector<PlannedAction> actions;
   std::vector<PendingVolume> pending;
-  std::set<std::string> slow_sources;  // Draining nodes that are to send only what no other copy can.
 };
 
 // What has happened to the recent actions on one volume.
@@ -76,8 +78,7 @@ struct Relocation {
 class Planner {
  public:
   explicit Planner(const PlanInput& input);
-  // Balances the senders of the new moves, and returns the plan.
-  Plan finish() &&;
+  Plan finish() && { return std::move(plan_); }
 
   const PlanInput& get_input() const { return input_; }
   Placement& get_placement() { return placement_; }
@@ -135,11 +136,14 @@ class Planner {
   // string.
   std::string supervise_move(const VolumeView& volume);
 
-  void add_slow_source(const std::string& node_name) { plan_.slow_sources.insert(node_name); }
+  // Divides `bytes_per_second` among the new moves off each node, so that they end together.
+  void limit_move_rates(std::uint64_t bytes_per_second);
   void add_pending(const VolumeView& volume, std::string cause = {}, bool is_permanent = false);
 
  private:
   void count_copies();
+  Duration get_destination_timeout(const VolumeView& volume) const;
+  bool has_draining_member(const VolumeView& volume) const;
   PlacementRequest make_request(const VolumeView& volume, Purpose purpose) const;
   void add_move(const VolumeView& volume, const Relocation& relocation, std::string_view initiator);
   // `reason` is a relative clause about the destination.
@@ -163,7 +167,8 @@ inline CopyLoad get_copy_load(const VolumeView& volume) {
 }
 // The planned bytes that the destination of the volume's move, if any, has yet to receive.
 std::uint64_t get_uncopied_bytes(const VolumeView& volume);
-Transfer make_transfer(const Placement& placement, const VolumeView& volume, const MovePlan& plan);
+// The node names of the volume's two copies once its move, if any, has been committed.
+std::pair<std::string_view, std::string_view> get_final_copies(const VolumeView& volume);
 void sort_largest_first(std::vector<const VolumeView*>& volumes);
 bool is_planned_move(const MovePlan& plan);
 

@@ -32,17 +32,19 @@ void plan_evictions(Planner& planner, const std::set<VolumeId>& skipped);
 // True if a node has grown so much since the status `scanned` that plan_evictions needs a new view.
 bool may_need_eviction(const NodeStatus& scanned, const NodeStatus& current);
 
-enum class RebalanceGoal : std::uint8_t {
-  fill,  // Equal fill of all nodes.
-  // The hosts of a rack share equally many bytes, relative to their capacities, with each other rack. They then send
-  // equal parts when that rack is drained or lost (journal/drain-balance.md). No copy changes its rack.
-  spread,
-};
+// Bounds the bytes that each host shares with each rack, which it has to send when that rack is drained or lost
+// (journal/sender-bound.md). Plans at most one move for each host, and none for a host that has a transfer or for a
+// volume in `skipped`. Returns true if one of its moves is new or in progress.
+bool plan_sender_balance(Planner& planner, const std::set<VolumeId>& skipped);
+// True if a node has grown so much since the status `scanned` that plan_sender_balance needs a new view.
+bool may_need_sender_balance(const NodeStatus& scanned, const NodeStatus& current);
 
-// Moves copies from the highest loads to the lowest, until each is within a twentieth of the mean or no move helps.
-// Plans one move per volume, and nothing new while a rebalancing move is in progress. `moves` holds the earlier moves
-// of this run. A copy on the source or the destination of one of them stays, so that a run ends whatever tenants write.
+// Moves copies from the highest fills to the lowest, until each is within a twentieth of the mean or no move helps.
+// Plans one move per volume. `moves` holds the earlier moves of this run. A copy on the source or the destination of
+// one of them stays, so that a run ends whatever tenants write.
 using MoveLog = std::multimap<VolumeId, MovePlan>;
-void plan_rebalance(Planner& planner, RebalanceGoal goal, const MoveLog& moves);
+void plan_rebalance(Planner& planner, const MoveLog& moves);
+// Returns true while a rebalancing move is in progress, which the next plan_rebalance has to wait for.
+bool supervise_rebalance(Planner& planner, const MoveLog& moves);
 
 }  // namespace fhv

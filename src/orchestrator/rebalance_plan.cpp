@@ -14,18 +14,15 @@ struct Copy {
   Role role;
 };
 
-// The copies that count towards the load of one node, or of one host.
+// The copies that count towards the fill of one node.
 struct Bin {
-  std::vector<Candidate*> nodes;
+  Candidate* node = nullptr;
   double capacity_bytes = 0;
   double bytes = 0;
   std::vector<Copy> movable_copies;
 
   double get_fill(double extra_bytes = 0) const { return (bytes + extra_bytes) / capacity_bytes; }
 };
-
-// Bins whose fills are to be equal. Copies move only within a group.
-using BinGroup = std::vector<Bin>;
 
 bool was_moved(const MoveLog& moves, VolumeId volume, std::string_view node_name) {
   const auto [first, last] = moves.equal_range(volume);
@@ -37,20 +34,9 @@ bool was_moved(const MoveLog& moves, VolumeId volume, std::string_view node_name
 class RebalancePlanner {
  public:
   // Loads are summed from the volumes, since a node's own figure includes superseded copies until they are deleted.
-  RebalancePlanner(Planner& planner, RebalanceGoal goal, const MoveLog& moves)
-      : planner_(planner), placement_(planner.get_placement()), spreads_(goal == RebalanceGoal::spread) {
-    std::map<std::pair<std::size_t, const Host*>, std::size_t> index_by_host;
-    for (Candidate& candidate : placement_.get_candidates()) {
-      BinGroup& bins = empty_groups_[get_group_rack(candidate)];
-      const std::size_t index =
-          spreads_
-              ? index_by_host.try_emplace({candidate.location.rack_index, candidate.host}, bins.size()).first->second
-              : bins.size();
-      Bin& bin = index == bins.size() ? bins.emplace_back() : bins[index];
-      bin.nodes.push_back(&candidate);
-      bin.capacity_bytes += static_cast<double>(std::max(candidate.node->status->capacity_bytes, kMiB));
-      bin_indexes_.emplace(&candidate, index);
-    }
+  RebalancePlanner(Planner& planner, const MoveLog& moves) : planner_(planner), placement_(planner.get_placement()) {
+    for (Candidate& candidate : placement_.get_candidates())
+      bins_.push_back({&candidate, static_cast<double>(std::max(candidate.node->status->capacity_bytes, kMiB))});
     for (const auto& [id, volume] : planner.get_input().view.volumes) {
       if (!is_live(volume)) continue;
       for (const Role role : {Role::mirror, Role::owner}) add_copy({&volume, role}, moves);
@@ -58,27 +44,17 @@ class RebalancePlanner {
   }
 
   void add_moves() {
-    for (auto& [racks, bins] : groups_) {
-      while (planned_.size() < kMaxMoveCount && add_next_move(bins)) {
-      }
+    while (planned_.size() < kMaxMoveCount && add_next_move()) {
     }
   }
 
  private:
-  std::size_t get_group_rack(const Candidate& candidate) const { return spreads_ ? candidate.location.rack_index : 0; }
-
+  // Precondition: bins_ is still in the order of the candidates.
   void add_copy(Copy copy, const MoveLog& moves) {
     const VolumeView& volume = *copy.volume;
     const Candidate* node = placement_.find_candidate(get_member(volume.configuration, copy.role).name);
     if (node == nullptr) return;
-    const std::size_t rack = get_group_rack(*node);
-    const std::optional<Location> other =
-        spreads_ ? planner_.get_topology().find_location(get_other_copy(volume.configuration, copy.role).name)
-                 : std::nullopt;
-    const std::optional<std::size_t> other_rack = other ? std::optional(other->rack_index) : std::nullopt;
-    if (spreads_ && other_rack.value_or(rack) == rack) return;
-    BinGroup& bins = groups_.try_emplace({rack, other_rack.value_or(0)}, empty_groups_.at(rack)).first->second;
-    Bin& bin = bins[bin_indexes_.at(node)];
+    Bin& bin = bins_[node - placement_.get_candidates().data()];
     bin.bytes += static_cast<double>(get_planned_bytes(volume));
     if (volume.state == VolumeState::attached && is_redundant(volume) && !volume.move &&
         !was_moved(moves, volume.configuration.volume, node->get_name())) {
@@ -87,25 +63,24 @@ class RebalancePlanner {
   }
 
   // Returns false if no move helps.
-  bool add_next_move(BinGroup& bins) {
+  bool add_next_move() {
     double total_bytes = 0;
     double total_capacity = 0;
-    for (const Bin& bin : bins) {
+    for (const Bin& bin : bins_) {
       total_bytes += bin.bytes;
       total_capacity += bin.capacity_bytes;
     }
     const double mean_fill = total_bytes / total_capacity;
-    std::ranges::sort(bins, {}, [](const Bin& bin) { return std::pair(bin.get_fill(), bin.nodes.front()); });
-    for (Bin& source : std::views::reverse(bins)) {
-      // Only the busiest sender matters to a drain, so a spread does not fill a bin for its own sake.
+    std::ranges::sort(bins_, {}, [](const Bin& bin) { return std::pair(bin.get_fill(), bin.node); });
+    for (Bin& source : std::views::reverse(bins_)) {
       const bool is_overfull = source.get_fill() > mean_fill * (1 + kTolerance);
-      if (spreads_ ? !is_overfull : source.get_fill() <= mean_fill) break;
-      for (Bin& destination : bins) {
+      if (source.get_fill() <= mean_fill) break;
+      for (Bin& destination : bins_) {
         if (source.movable_copies.empty() || destination.get_fill() >= mean_fill * (is_overfull ? 1 : 1 - kTolerance))
           break;
         if (add_best_move(source, destination)) return true;
       }
-      if (is_overfull && !spreads_) source.movable_copies.clear();
+      if (is_overfull) source.movable_copies.clear();
     }
     return false;
   }
@@ -124,7 +99,7 @@ class RebalancePlanner {
     const auto chosen = std::ranges::find_if(options, [&](const auto& option) {
       const auto& [volume, role] = *option.second;
       PlacementLimits limits = planner_.get_separation_limits(*volume);
-      limits.scope = destination.nodes;
+      limits.scope = {&destination.node, 1};
       return planner_.add_relocation(*volume, planner_.choose_relocation(*volume, role, limits), kRebalanceInitiator);
     });
     if (chosen == options.end()) return false;
@@ -138,17 +113,15 @@ class RebalancePlanner {
 
   Planner& planner_;
   Placement& placement_;
-  const bool spreads_;
-  // A spread has one group for each rack and each rack of the other copies. Otherwise both rack indexes are 0.
-  std::map<std::pair<std::size_t, std::size_t>, BinGroup> groups_;
-  std::map<std::size_t, BinGroup> empty_groups_;         // By the first rack index.
-  std::map<const Candidate*, std::size_t> bin_indexes_;  // Valid until a group is sorted.
+  std::vector<Bin> bins_;
   std::set<const VolumeView*> planned_;
 };
 
 }  // namespace
 
-void plan_rebalance(Planner& planner, RebalanceGoal goal, const MoveLog& moves) {
+void plan_rebalance(Planner& planner, const MoveLog& moves) { RebalancePlanner(planner, moves).add_moves(); }
+
+bool supervise_rebalance(Planner& planner, const MoveLog& moves) {
   bool is_in_progress = false;
   for (const auto& [id, volume] : planner.get_input().view.volumes) {
     const bool is_busy =
@@ -157,7 +130,7 @@ void plan_rebalance(Planner& planner, RebalanceGoal goal, const MoveLog& moves) 
     planner.add_pending(volume, is_busy ? "" : planner.supervise_move(volume));
     is_in_progress = true;
   }
-  if (!is_in_progress) RebalancePlanner(planner, goal, moves).add_moves();
+  return is_in_progress;
 }
 
 }  // namespace fhv

@@ -1,6 +1,7 @@
 #include "orchestrator/reconciler.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
 #include "base/metrics.h"
@@ -23,14 +24,15 @@ constexpr Duration kFullAuditInterval = 1h;
 constexpr Duration kMaxAuditBackoff = 5min;
 constexpr Duration kBlockedRefreshInterval = 1s;
 constexpr Duration kBackgroundPassInterval = 500ms;
-constexpr Duration kMinPassInterval = 20ms;
-constexpr Duration kMaxPassInterval = 200ms;
+constexpr Duration kMinBackoff = 20ms;
 constexpr Duration kMaxBackoff = 10s;
 // A role change opens about five connections. All of a node's at once would occupy its event loop, and delay its
 // tenants, for over 100 ms (journal/handoff-interruption.md).
 constexpr Duration kRoleChangeInterval = 10ms;
 constexpr Duration kMaxRoleChangeDelay = 1s;
 constexpr int kImmediateRoleChangeCount = 6;
+// A move is large above this part of the new moves to its destination.
+constexpr std::uint64_t kLargeMoveDivisor = 16;
 // For this long after an owner has failed to reach a node, its volumes go elsewhere.
 constexpr Duration kPeerFailureLifetime = 60s;
 // A volume is blocked once its owner has reached no node that could take the role for this long.
@@ -61,6 +63,26 @@ std::string get_joining_node(const PlannedAction& action) {
   if (const auto* seed = std::get_if<SeedRequest>(&action.request)) return seed->plan.destination_name;
   const auto* verb = std::get_if<VerbRequest>(&action.request);
   return verb != nullptr && verb->verb == Verb::replace_witness ? verb->node_name : "";
+}
+
+// A destination runs its moves in the order of their arrival. The large ones must run from the start, since each has
+// only two senders. The others follow in the order of their random ids, so that handoffs come at an even rate: in the
+// order of their sizes, half of them would fall into the last tenth of a drain.
+std::vector<const PlannedAction*> order_actions(const FleetView& view, const std::vector<PlannedAction>& actions) {
+  const auto get_bytes = [&](const PlannedAction& action) {
+    return std::holds_alternative<SeedRequest>(action.request) ? get_planned_bytes(view.volumes.at(action.volume)) : 0;
+  };
+  std::map<std::string_view, std::uint64_t> received_bytes;
+  for (const PlannedAction& action : actions) received_bytes[action.node_name] += get_bytes(action);
+  std::vector<std::tuple<std::uint64_t, VolumeId, const PlannedAction*>> ranks;
+  for (const PlannedAction& action : actions) {
+    const std::uint64_t byte_count = get_bytes(action);
+    const bool is_large = byte_count > received_bytes[action.node_name] / kLargeMoveDivisor;
+    ranks.emplace_back(is_large ? byte_count : 0, action.volume, &action);
+  }
+  std::ranges::sort(ranks, std::greater());
+  const auto ordered = std::views::elements<2>(ranks);
+  return {ordered.begin(), ordered.end()};
 }
 
 Task<Result<VolumeStatus>> send_requests(Transport& transport, const PlannedAction& action) {
@@ -94,6 +116,18 @@ Task<bool> Reconciler::update_view() {
   co_return is_full_scan;
 }
 
+void Reconciler::update_intents(const NodeTable& replies) {
+  for (const NodeView& reply : replies) {
+    NodeView* node = view_.nodes.find_node(reply.entry.name);
+    if (!reply.status || node == nullptr) continue;
+    if (node->status && node->status->node == reply.status->node) {
+      node->status->intent = reply.status->intent;
+    } else {
+      request_scan();
+    }
+  }
+}
+
 // Resets the audit's backoff if a node has restarted or returned.
 void Reconciler::update_answering_boots() {
   std::set<BootId> boots;
@@ -118,7 +152,8 @@ bool Reconciler::is_scan_due() const {
     } else if (node == nullptr || !node->status || scanned == scanned_statuses_.end() ||
                !has_same_boot_and_intent(scanned->second, *health.last_status) ||
                (options_.is_background && may_need_eviction(scanned->second, *health.last_status)) ||
-               (is_active_scan_due && !has_same_roles(scanned->second, *health.last_status))) {
+               (is_active_scan_due && (!has_same_roles(scanned->second, *health.last_status) ||
+                                       may_need_sender_balance(scanned->second, *health.last_status)))) {
       return true;
     }
   }
@@ -278,21 +313,12 @@ const Plan& Reconciler::update_plan(const PlanFunction& plan_function) {
 void Reconciler::send_actions() {
   std::map<std::string_view, int> total_counts, started_counts;
   for (const PlannedAction& action : plan_.actions) ++total_counts[get_leaving_node(view_, action)];
-  for (const PlannedAction& action : plan_.actions) {
-    const std::string_view name = get_leaving_node(view_, action);
+  for (const PlannedAction* action : order_actions(view_, plan_.actions)) {
+    const std::string_view name = get_leaving_node(view_, *action);
     const Duration interval = std::min(kRoleChangeInterval, kMaxRoleChangeDelay / total_counts[name]);
     const int delayed_count = name.empty() ? 0 : std::max(0, ++started_counts[name] - kImmediateRoleChangeCount);
-    actions_.spawn(run_action(action, interval * delayed_count));
+    actions_.spawn(run_action(*action, interval * delayed_count));
   }
-  for (const std::string& name : plan_.slow_sources) {
-    if (!marked_sources_.contains(name)) actions_.spawn(mark_slow_source(name));
-  }
-  marked_sources_ = plan_.slow_sources;
-}
-
-Task<> Reconciler::mark_slow_source(std::string node_name) {
-  if (!co_await transport_.call(node_name, SetIntentRequest{.is_slow_source = true}, kActionCall))
-    marked_sources_.erase(node_name);
 }
 
 Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
@@ -323,7 +349,7 @@ Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
   attempts.cut_off_time =
       is_peer_failure && is_last_resort ? std::optional(attempts.cut_off_time.value_or(get_time())) : std::nullopt;
   attempts.last_error = reply ? "" : fmt::format("cannot {}: {}", action.description, reply.error().message);
-  const Duration backoff = std::min<Duration>(kMaxBackoff, kMinPassInterval * (1 << std::min(attempts.count - 1, 10U)));
+  const Duration backoff = std::min<Duration>(kMaxBackoff, kMinBackoff * (1 << std::min(attempts.count - 1, 10U)));
   attempts.retry_time = get_time() + backoff;
   // A poll of the destination follows an accepted seed, unless a scan has replaced the view since.
   const auto current = view_.volumes.find(action.volume);
@@ -337,13 +363,16 @@ Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
 
 Task<> Reconciler::wait_for_pass() {
   if (is_scan_requested_) co_return;
-  // The control traffic is about constant: the fewer volumes are left, the sooner their completion is noticed.
-  const auto active_count =
-      std::ranges::count_if(plan_.pending, [](const PendingVolume& pending) { return pending.cause.empty(); });
-  const Duration interval = active_count == 0
-                                ? kMaxPassInterval
-                                : std::clamp<Duration>(active_count * 500us, kMinPassInterval, kMaxPassInterval);
-  co_await sleep_for(options_.is_background ? kBackgroundPassInterval : interval);
+  std::uint64_t remaining_bytes = 0;
+  for (const PendingVolume& pending : plan_.pending) {
+    const VolumeView& volume = view_.volumes.at(pending.volume);
+    remaining_bytes += volume.move
+                           ? volume.allocated_bytes - std::min(volume.allocated_bytes, volume.move->copied_bytes)
+                           : get_backfill_bytes(volume);
+  }
+  co_await sleep_for(options_.is_background
+                         ? kBackgroundPassInterval
+                         : pass_schedule_.choose_interval(get_time(), plan_.pending.size(), remaining_bytes));
 }
 
 }  // namespace fhv

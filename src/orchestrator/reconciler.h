@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "orchestrator/node_monitor.h"
+#include "orchestrator/pass_schedule.h"
 #include "orchestrator/plan.h"
 
 namespace fhv {
@@ -29,11 +30,13 @@ class Reconciler {
   // Yields true if it ran a full scan.
   Task<bool> update_view();
   const Plan& update_plan(const PlanFunction& plan_function);
-  // Starts the actions of the plan, in their order for each node that loses a role. Does not wait for their replies.
+  // Starts the actions of the plan, gradually for each node that loses a role. Does not wait for their replies.
   void send_actions();
   // Yields when the next pass is due.
   Task<> wait_for_pass();
   void request_scan() { is_scan_requested_ = true; }
+  // Puts the replies to a change of intent into the view, so that a plan need not wait for another scan.
+  void update_intents(const NodeTable& replies);
 
   const FleetView& get_view() const { return view_; }
   // Absent until the first scan has ended.
@@ -60,7 +63,6 @@ class Reconciler {
   void update_unreachable_peers(PlanInput& input);
   void mark_cut_off_volumes();
   Task<> run_action(PlannedAction action, Duration delay);
-  Task<> mark_slow_source(std::string node_name);
 
   Transport& transport_;
   ReconcilerOptions options_;
@@ -72,7 +74,7 @@ class Reconciler {
   // By the names of an owner and of a destination or new witness, when they last failed to reach each other.
   std::map<std::pair<std::string, std::string>, Instant> peer_failure_times_;
   std::set<VolumeId> outdated_volumes_;
-  std::set<std::string> marked_sources_;  // The slow sources of the previous plan.
+  PassSchedule pass_schedule_;
   bool is_scan_requested_ = true;
   bool is_scanning_ = false;
   std::optional<Instant> scan_time_;

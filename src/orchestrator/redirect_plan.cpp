@@ -38,16 +38,14 @@ class RedirectPlanner {
 
   void add_redirects() {
     if (!collect_moves() || !planner_.get_typical_rate()) return;
-    const double mean_seconds = get_mean_seconds();
+    const double limit_seconds = get_mean_seconds();
     std::vector<const Candidate*> late_nodes;
     for (const Candidate& candidate : planner_.get_placement().get_candidates()) {
-      if (own_moves_.contains(candidate.host) && is_late(*candidate.host, mean_seconds))
+      if (own_moves_.contains(candidate.host) && is_late(*candidate.host, limit_seconds))
         late_nodes.push_back(&candidate);
     }
-    if (late_nodes.empty()) return;
     std::ranges::sort(late_nodes, std::greater(),
                       [](const Candidate* node) { return std::pair(node->host->get_receive_seconds(), node); });
-    const double limit_seconds = std::max(mean_seconds, get_sender_seconds());
     for (const Candidate* node : late_nodes) {
       Host& host = *node->host;
       while (is_late(host, limit_seconds) &&
@@ -69,8 +67,6 @@ class RedirectPlanner {
     for (const auto& [id, volume] : input.view.volumes) {
       if (!volume.move) continue;
       const MovePlan& plan = volume.move->plan;
-      transfers_.push_back(make_transfer(planner_.get_placement(), volume, plan));
-      transfers_.back().is_fixed = volume.complete_copies.size() < 2;
       const Candidate* destination = planner_.get_placement().find_candidate(plan.destination_name);
       if (plan.initiator != kDrainInitiator || !input.own_moves.contains(plan.id) || destination == nullptr) continue;
       own_bytes += static_cast<double>(get_planned_bytes(volume));
@@ -97,14 +93,6 @@ class RedirectPlanner {
       total_rate += candidate.host->receive_rate;
     }
     return total_bytes / total_rate;
-  }
-
-  // No other destination helps a drain that its senders limit. One busy sender does not excuse the receivers of the
-  // others, so this is the time of the senders' upper quartile.
-  double get_sender_seconds() {
-    std::vector<double> loads = balance_senders(transfers_);
-    std::ranges::sort(loads);
-    return loads.empty() ? 0 : loads[loads.size() * 3 / 4] / *planner_.get_typical_rate();
   }
 
   bool may_displace_moves(const Host& host, double limit_seconds) const {
@@ -169,7 +157,6 @@ class RedirectPlanner {
 
   Planner& planner_;
   RedirectBudget& budget_;
-  std::vector<Transfer> transfers_;
   std::map<const Host*, std::vector<const VolumeView*>> own_moves_;  // Those that may be aborted, by destination.
 };
 

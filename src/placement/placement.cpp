@@ -8,8 +8,6 @@
 namespace fhv {
 namespace {
 
-// One move has only two senders, and its destination's link idles whenever both are busy.
-constexpr double kLargestMoveOverhead = 0.1;
 // A host is busy above this multiple of the mean rate. A finer order would make two planners choose differently.
 constexpr std::uint64_t kBusyRateFactor = 3;
 constexpr std::uint64_t kMinBusyRate = 256 * kKiB;
@@ -38,9 +36,9 @@ std::uint64_t get_placeable_bytes(const NodeStatus& status) {
 }
 
 std::uint64_t round_planned_bytes(std::uint64_t allocated_bytes) {
-  // At most 1/64 of the size, or 256 KiB.
-  const std::uint64_t unit = std::max(256 * kKiB, std::bit_floor(allocated_bytes) / 64);
-  return (allocated_bytes / unit + 1) * unit;
+  // The middle of the interval, since rounding up would overrate the hosts that receive many small volumes.
+  const std::uint64_t unit = std::max(32 * kKiB, std::bit_floor(allocated_bytes) / 128);
+  return allocated_bytes / unit * unit + unit / 2;
 }
 
 void Host::add_move(std::uint64_t byte_count) {
@@ -54,14 +52,24 @@ void Host::remove_move(std::uint64_t byte_count) {
 }
 
 double Host::get_receive_seconds(std::uint64_t extra_bytes) const {
-  const double overhead_bytes = kLargestMoveOverhead * static_cast<double>(std::max(get_largest_move(), extra_bytes));
-  return (static_cast<double>(incoming_bytes + extra_bytes) + overhead_bytes) / receive_rate;
+  return static_cast<double>(incoming_bytes + extra_bytes) / receive_rate;
+}
+
+void Host::add_rack_share(std::size_t rack_index, const CopyLoad& load) {
+  if (rack_index >= rack_shares.size()) rack_shares.resize(rack_index + 1);
+  rack_shares[rack_index].add_load(load);
 }
 
 void CopyLoad::add_load(const CopyLoad& other) {
   allocated_bytes += other.allocated_bytes;
   provisioned_bytes += other.provisioned_bytes;
   copy_count += other.copy_count;
+}
+
+void CopyLoad::remove_load(const CopyLoad& other) {
+  allocated_bytes -= other.allocated_bytes;
+  provisioned_bytes -= other.provisioned_bytes;
+  copy_count -= other.copy_count;
 }
 
 Placement::Placement(std::span<const NodeView> nodes, const std::set<std::string>& excluded_nodes) {
@@ -72,9 +80,14 @@ Placement::Placement(std::span<const NodeView> nodes, const std::set<std::string
     const Location location = *topology_.find_location(node.entry.name);
     Host& host = hosts_[location.host_index];
     ++host.node_count;
-    const std::uint64_t foreground_rate = node.status ? node.status->recent_foreground_rate : 0;
-    host.foreground_rate += foreground_rate;
-    total_foreground_rate += foreground_rate;
+    if (!node.status) continue;
+    host.usable_bytes += get_usable_bytes(*node.status);
+    host.foreground_rate += node.status->recent_foreground_rate;
+    total_foreground_rate += node.status->recent_foreground_rate;
+    for (const RackShare& share : node.status->rack_shares) {
+      if (const std::optional<std::size_t> rack_index = topology_.find_rack(share.rack))
+        host.add_rack_share(*rack_index, {share.allocated_bytes, share.provisioned_bytes, share.copy_count});
+    }
     if (is_schedulable(node) && !excluded_nodes.contains(node.entry.name)) add_candidate(node, location);
   }
   busy_foreground_rate_ =
@@ -95,11 +108,6 @@ void Placement::add_candidate(const NodeView& node, const Location& location) {
                 .owner_count = status.owner_count,
                 .witness_count = status.witness_count});
   if (status.free_bytes == 0) candidate.load.allocated_bytes = candidate.usable_bytes;
-  for (const RackShare& share : status.rack_shares) {
-    if (const std::optional<std::size_t> rack_index = topology_.find_rack(share.rack)) {
-      candidate.get_rack_share(*rack_index) = {share.allocated_bytes, share.provisioned_bytes, share.copy_count};
-    }
-  }
 }
 
 void Placement::summarize_candidates() {
@@ -170,26 +178,35 @@ Placement::Score Placement::compute_score(const PlacementRequest& request, const
     return {fill > kMaxPlacedFill ? 1.0 : 0.0,
             (candidate.witness_count + hash) * mean_capacity_bytes_ / get_capacity_bytes(candidate)};
   }
+  const Host& host = *candidate.host;
+  const auto shards = host.shard_counts.find(request.root);
+  const double shard_count = shards == host.shard_counts.end() ? 0 : shards->second;
+  CopyLoad own_share, other_share;
+  if (other_copy != nullptr) {
+    own_share = host.get_rack_share(other_copy->location.rack_index);
+    other_share = other_copy->host->get_rack_share(candidate.location.rack_index);
+  }
+  double expected_fill = get_expected_fill(candidate.usable_bytes, candidate.load);
   if (request.purpose == Purpose::new_copy) {
-    double expected_fill =
-        get_expected_fill(candidate, candidate.load) + (1 + hash) * get_expected_fill(candidate, request.copy);
+    expected_fill += (1 + hash) * get_expected_fill(candidate.usable_bytes, request.copy);
     if (other_copy != nullptr) {
-      expected_fill += get_shared_fill(candidate, other_copy->location.rack_index) +
-                       get_shared_fill(*other_copy, candidate.location.rack_index);
+      expected_fill += get_expected_fill(host.usable_bytes, own_share) +
+                       get_expected_fill(other_copy->host->usable_bytes, other_share);
     }
-    return {expected_fill};
+    return {shard_count, expected_fill};
   }
   // Fills change with every write, so they are rounded: two planners are to choose alike.
   const std::uint64_t byte_count = round_planned_bytes(missing_bytes);
   const double fill_on_typical_node = typical_fill_ + static_cast<double>(request.copy.allocated_bytes) *
                                                           static_cast<double>(candidates_.size()) / total_usable_bytes_;
-  const Host& host = *candidate.host;
   const double overlap_seconds = static_cast<double>(std::min(byte_count, host.get_largest_move())) / host.receive_rate;
   return {std::floor(std::max(0.0, fill - fill_on_typical_node) / kFillTolerance),
+          shard_count,
           host.get_receive_seconds(byte_count) + overlap_seconds,
           host.foreground_rate > busy_foreground_rate_ ? 1.0 : 0.0,
+          static_cast<double>(std::max(own_share.allocated_bytes, other_share.allocated_bytes) / byte_count),
           static_cast<double>(candidate.incoming_bytes),
-          std::floor(get_expected_fill(candidate, candidate.load) / kFillTolerance),
+          std::floor(expected_fill / kFillTolerance),
           static_cast<double>(candidate.load.copy_count),
           hash};
 }
@@ -199,11 +216,34 @@ void Placement::assign_copy(Candidate& candidate, const CopyLoad& copy) {
   typical_fill_ += static_cast<double>(copy.allocated_bytes) / total_usable_bytes_;
 }
 
-void Placement::assign_new_volume(Candidate& owner, Candidate& mirror, const CopyLoad& copy) {
-  for (const auto& [candidate, other] : {std::pair(&owner, &mirror), std::pair(&mirror, &owner)}) {
+void Placement::assign_new_volume(Candidate& owner, Candidate& mirror, const CopyLoad& copy, VolumeId root) {
+  for (Candidate* candidate : {&owner, &mirror}) {
     assign_copy(*candidate, copy);
-    candidate->get_rack_share(other->location.rack_index).add_load(copy);
+    count_shard_copy(root, candidate->get_name());
   }
+  add_rack_shares(owner.get_name(), mirror.get_name(), copy);
+}
+
+void Placement::add_rack_shares(std::string_view first_name, std::string_view second_name, const CopyLoad& copy) {
+  const std::optional<Location> first = topology_.find_location(first_name);
+  const std::optional<Location> second = topology_.find_location(second_name);
+  if (!first || !second) return;
+  hosts_[first->host_index].add_rack_share(second->rack_index, copy);
+  hosts_[second->host_index].add_rack_share(first->rack_index, copy);
+}
+
+void Placement::remove_rack_shares(std::string_view first_name, std::string_view second_name, const CopyLoad& copy) {
+  const std::optional<Location> first = topology_.find_location(first_name);
+  const std::optional<Location> second = topology_.find_location(second_name);
+  if (!first || !second) return;
+  hosts_[first->host_index].rack_shares[second->rack_index].remove_load(copy);
+  hosts_[second->host_index].rack_shares[first->rack_index].remove_load(copy);
+}
+
+void Placement::count_shard_copy(VolumeId root, std::string_view node_name) {
+  if (!root) return;
+  if (const std::optional<Location> location = topology_.find_location(node_name))
+    ++hosts_[location->host_index].shard_counts[root];
 }
 
 void Placement::raise_load(Candidate& candidate, const CopyLoad& load) {
@@ -227,16 +267,11 @@ const Host* Placement::find_host(std::string_view node_name) const {
   return location ? &hosts_[location->host_index] : nullptr;
 }
 
-double Placement::get_expected_fill(const Candidate& candidate, const CopyLoad& load) const {
+double Placement::get_expected_fill(std::uint64_t usable_bytes, const CopyLoad& load) const {
   const std::uint64_t unwritten_bytes = load.provisioned_bytes - std::min(load.provisioned_bytes, load.allocated_bytes);
   return (static_cast<double>(load.allocated_bytes + load.copy_count * copy_overhead_) +
           kExpectedGrowthShare * static_cast<double>(unwritten_bytes)) /
-         static_cast<double>(candidate.usable_bytes);
-}
-
-double Placement::get_shared_fill(const Candidate& candidate, std::size_t rack_index) const {
-  return rack_index < candidate.rack_shares.size() ? get_expected_fill(candidate, candidate.rack_shares[rack_index])
-                                                   : 0;
+         static_cast<double>(std::max<std::uint64_t>(usable_bytes, 1));
 }
 
 }  // namespace fhv

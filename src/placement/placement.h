@@ -5,6 +5,7 @@
 
 #include <array>
 #include <limits>
+#include <map>
 #include <set>
 
 #include "placement/node_view.h"
@@ -23,22 +24,6 @@ inline std::uint64_t get_usable_bytes(const NodeStatus& status) {
 // The bytes that the node can receive within kMaxPlacedFill.
 std::uint64_t get_placeable_bytes(const NodeStatus& status);
 
-// The nodes of one machine, which share its link.
-struct Host {
-  std::multiset<std::uint64_t> move_sizes;  // The bytes that each incoming move or backfill has yet to receive.
-  std::uint64_t incoming_bytes = 0;         // Their sum.
-  double receive_rate = 1;  // Bytes per second for moves. It is equal for all hosts until it has been measured.
-  std::uint64_t foreground_rate = 0;
-  std::uint32_t node_count = 0;
-
-  void add_move(std::uint64_t byte_count);
-  // Precondition: `byte_count` is in `move_sizes`.
-  void remove_move(std::uint64_t byte_count);
-  std::uint64_t get_largest_move() const { return move_sizes.empty() ? 0 : *move_sizes.rbegin(); }
-  // The time for all incoming moves, and a further one of `extra_bytes`.
-  double get_receive_seconds(std::uint64_t extra_bytes = 0) const;
-};
-
 // One copy, or the sum of several.
 struct CopyLoad {
   std::uint64_t allocated_bytes = 0;
@@ -50,6 +35,33 @@ struct CopyLoad {
     return {allocated_bytes, std::max(std::min(properties.size_bytes, kMaxCountedSize), allocated_bytes), 1};
   }
   void add_load(const CopyLoad& other);
+  // Precondition: `other` has been added.
+  void remove_load(const CopyLoad& other);
+};
+
+// The nodes of one machine, which share its link.
+struct Host {
+  std::multiset<std::uint64_t> move_sizes;  // The bytes that each incoming move or backfill has yet to receive.
+  std::uint64_t incoming_bytes = 0;         // Their sum.
+  double receive_rate = 1;  // Bytes per second for moves. It is equal for all hosts until it has been measured.
+  std::uint64_t foreground_rate = 0;
+  std::uint32_t node_count = 0;
+  std::uint64_t usable_bytes = 0;  // Of the nodes that answered.
+  // Its copies, by the rack index of their other copies. It sends them when that rack is drained or lost. Missing
+  // elements are zero.
+  std::vector<CopyLoad> rack_shares;
+  std::map<VolumeId, std::uint32_t> shard_counts;  // Its copies of each sharded volume, by the root's id.
+
+  CopyLoad get_rack_share(std::size_t rack_index) const {
+    return rack_index < rack_shares.size() ? rack_shares[rack_index] : CopyLoad();
+  }
+  void add_rack_share(std::size_t rack_index, const CopyLoad& load);
+  void add_move(std::uint64_t byte_count);
+  // Precondition: `byte_count` is in `move_sizes`.
+  void remove_move(std::uint64_t byte_count);
+  std::uint64_t get_largest_move() const { return move_sizes.empty() ? 0 : *move_sizes.rbegin(); }
+  // The time for all incoming moves, and a further one of `extra_bytes`.
+  double get_receive_seconds(std::uint64_t extra_bytes = 0) const;
 };
 
 // A node that accepts new roles, including its incoming moves and what has been assigned to it so far.
@@ -62,26 +74,21 @@ struct Candidate {
   std::uint64_t incoming_bytes = 0;  // Still to be received for moves.
   std::uint32_t owner_count = 0;
   std::uint32_t witness_count = 0;
-  std::vector<CopyLoad> rack_shares;  // By the rack index of the other copies. Missing elements are zero.
 
   const std::string& get_name() const { return node->entry.name; }
   double get_fill(std::uint64_t extra_bytes = 0) const {
     return static_cast<double>(load.allocated_bytes + extra_bytes) / static_cast<double>(usable_bytes);
   }
-  CopyLoad& get_rack_share(std::size_t other_rack_index) {
-    if (other_rack_index >= rack_shares.size()) rack_shares.resize(other_rack_index + 1);
-    return rack_shares[other_rack_index];
-  }
 };
 
 enum class Purpose : std::uint8_t {
-  // The lowest expected fill, which counts half of the provisioned bytes that are not written yet. What the node and
-  // the
-  // other copy already share with each other's rack counts twice, which evens out the senders of any rack's drain.
+  // The lowest expected fill, which counts half of the provisioned bytes that are not written yet. What the two hosts
+  // already share with each other's rack counts twice, which evens out the senders of any rack's drain.
   new_copy,
   // Of the nodes that stay near the fleet's typical fill, the one whose host would have the bytes first, so that all
   // links finish together. A large move avoids hosts that have another one, since only small moves are cheap to
-  // redirect. Of equal hosts, those with heavy tenant traffic come last, so they get smaller moves.
+  // redirect. Of equal hosts, those with heavy tenant traffic come last, so they get smaller moves, and then those
+  // that share the most with the other copy's rack.
   moved_copy,
   // The fewest witness roles for its capacity. A witness is a future mirror, so a node that lacks room for the copy is
   // chosen only if no other is as far from the copies: a volume needs the third vote in any case.
@@ -99,6 +106,7 @@ struct PlacementRequest {
   Purpose purpose = Purpose::new_copy;
   VolumeId volume;  // Its hash decides between equal nodes, which spreads the node pairs.
   CopyLoad copy;
+  VolumeId root;  // For a shard or its root. The hosts with the fewest copies of that volume then come first.
   // The members that stay, which may be empty names. The choice is never on their hosts, and in their racks only if
   // every other candidate is too.
   std::string_view copy_name;
@@ -123,7 +131,13 @@ class Placement {
   Candidate* choose_node(const PlacementRequest& request);
 
   void assign_copy(Candidate& candidate, const CopyLoad& copy);
-  void assign_new_volume(Candidate& owner, Candidate& mirror, const CopyLoad& copy);
+  void assign_new_volume(Candidate& owner, Candidate& mirror, const CopyLoad& copy, VolumeId root = {});
+  // Counts a volume in the rack shares of its two copies' hosts. No effect if a node is not in the inventory.
+  void add_rack_shares(std::string_view first_name, std::string_view second_name, const CopyLoad& copy);
+  // Precondition: add_rack_shares has been called with the same arguments.
+  void remove_rack_shares(std::string_view first_name, std::string_view second_name, const CopyLoad& copy);
+  // No effect if `root` is 0, or if the node is not in the inventory.
+  void count_shard_copy(VolumeId root, std::string_view node_name);
   // For a caller that knows of more copies on the node than its status, which may predate them.
   void raise_load(Candidate& candidate, const CopyLoad& load);
   static void add_incoming_bytes(Candidate& candidate, std::uint64_t byte_count);
@@ -138,15 +152,14 @@ class Placement {
   const Host* find_host(std::string_view node_name) const;
 
  private:
-  using Score = std::array<double, 7>;  // Compared in order; the lowest wins.
+  using Score = std::array<double, 9>;  // Compared in order; the lowest wins.
 
   void add_candidate(const NodeView& node, const Location& location);
   void summarize_candidates();
   // `missing_bytes` is what the candidate has to receive.
   Score compute_score(const PlacementRequest& request, const Candidate& candidate, const Candidate* other_copy,
                       std::uint64_t missing_bytes) const;
-  double get_expected_fill(const Candidate& candidate, const CopyLoad& load) const;
-  double get_shared_fill(const Candidate& candidate, std::size_t rack_index) const;
+  double get_expected_fill(std::uint64_t usable_bytes, const CopyLoad& load) const;
 
   Topology topology_;
   std::vector<Host> hosts_;  // By Location::host_index.
@@ -161,8 +174,8 @@ class Placement {
   std::uint64_t copy_overhead_ = kMiB;  // What a copy counts for beyond its bytes, since one without a size grows too.
 };
 
-// The size by which moves are ordered and balanced. It is rounded up, so that live writes seldom change a plan and an
-// empty volume still counts.
+// The size by which moves are ordered and balanced. It is rounded, so that live writes seldom change a plan, and is not
+// 0, so that an empty volume still counts.
 std::uint64_t round_planned_bytes(std::uint64_t allocated_bytes);
 
 }  // namespace fhv

@@ -25,7 +25,7 @@ def add_load_options(parser):
                         help="add disks that are written at the start, and not used until they are read at the end")
     parser.add_argument("--heavy", action="store_true",
                         help="add values of up to 3 MB, concurrent requests on one connection or mount, resizes, "
-                        "offline moves, changes of limits, and `rebalance --spread` after each drain")
+                        "offline moves, changes of limits, and `rebalance` after each drain")
     parser.add_argument("--offline-probability", type=float, default=0.1,
                         help="with --heavy: the probability that an operator's move is offline")
     parser.add_argument("--all-operations", action="store_true",
@@ -125,7 +125,7 @@ def drain_racks(workload, options):
             if node["rack"] == rack:
                 repeat_until_success(cluster, "node", "uncordon", node["name"])
         if options.heavy:
-            workload.record_command("spread", "rebalance", "--spread")
+            workload.record_command("rebalance", "rebalance")
 
 
 def create_workload(cluster, specs, options, history, key_count, interval):

@@ -65,7 +65,7 @@ TEST(Placement, EvensTheBytesThatEachNodeSharesWithEachRack) {
     const auto size = std::min(static_cast<std::uint64_t>(size_distribution(random)), 64 * kMiB);
     for (const auto& [copy, other] : {std::pair(owner, mirror), std::pair(mirror, owner)}) {
       copy->load.allocated_bytes += size;
-      copy->get_rack_share(other->location.rack_index).allocated_bytes += size;
+      copy->host->add_rack_share(other->location.rack_index, {.allocated_bytes = size});
       shares[{copy, other->location.rack_index}] += static_cast<double>(size);
       total_bytes += static_cast<double>(size);
     }
@@ -76,6 +76,23 @@ TEST(Placement, EvensTheBytesThatEachNodeSharesWithEachRack) {
   for (const auto& [key, bytes] : shares) excess_bytes += std::max(0.0, bytes - mean_bytes);
   // A rack of a tenth of the nodes can send a ninth of its data while the others receive it.
   EXPECT_LT(excess_bytes / total_bytes, 1.0 / 9);
+}
+
+TEST(Placement, PutsTheShardsOfAVolumeOnDifferentHosts) {
+  FakeFleet fleet(24, 4);
+  for (std::size_t index = 0; index < 24; ++index) fleet.nodes[index].entry.host = fmt::format("h{}", index % 12);
+  fleet.add_volume(0, 1, 2, 100 * kGiB);
+  const FleetView view = fleet.scan();
+  for (const Purpose purpose : {Purpose::new_copy, Purpose::moved_copy}) {
+    Placement placement(view.nodes);
+    std::set<const Host*> hosts;
+    for (std::uint64_t id = 1; id <= 12; ++id) {
+      Candidate* node = placement.choose_node({.purpose = purpose, .volume = VolumeId{id}, .root = VolumeId{1}});
+      placement.count_shard_copy(VolumeId{1}, node->get_name());
+      hosts.insert(node->host);
+    }
+    EXPECT_EQ(hosts.size(), 12);
+  }
 }
 
 TEST(Placement, UsesThreeHostsInOneRack) {

@@ -1,9 +1,10 @@
+#include "orchestrator/drain_estimate.h"
 #include "planner_fixture.h"
 
 namespace fhv {
 namespace {
 
-TEST_F(PlannerTest, DrainStartsEverythingAtOnceAndBalancesBothEndsOfTheLinks) {
+TEST_F(PlannerTest, DrainStartsEverythingAtOnceAndBalancesTheDestinations) {
   FakeFleet fleet = make_large_fleet();
   std::size_t role_count = 0;
   for (std::size_t index = 0; index < 100; index += 10) {
@@ -13,7 +14,6 @@ TEST_F(PlannerTest, DrainStartsEverythingAtOnceAndBalancesBothEndsOfTheLinks) {
   const Plan plan = make_drain_plan(fleet);
   ASSERT_EQ(plan.actions.size(), role_count);
   std::map<std::string, double> received_bytes;
-  std::map<std::string, double> sent_bytes;
   double total_bytes = 0;
   std::uint64_t previous_size = UINT64_MAX;
   const auto get_rack = [&](const std::string& name) { return view.nodes.find_node(name)->entry.rack; };
@@ -33,11 +33,8 @@ TEST_F(PlannerTest, DrainStartsEverythingAtOnceAndBalancesBothEndsOfTheLinks) {
     const auto bytes = static_cast<double>(volume.allocated_bytes);
     total_bytes += bytes;
     received_bytes[move.destination_name] += bytes;
-    sent_bytes[move.source_name] += bytes * move.source_share_permille.value() / 1000;
-    sent_bytes[staying_name] += bytes * (1000 - move.source_share_permille.value()) / 1000;
   }
-  for (const auto& [name, bytes] : received_bytes) EXPECT_LT(bytes, 1.03 * total_bytes / 90) << name;
-  for (const auto& [name, bytes] : sent_bytes) EXPECT_LT(bytes, 1.3 * total_bytes / 90) << name;
+  for (const auto& [name, bytes] : received_bytes) EXPECT_LT(bytes, 1.02 * total_bytes / 90) << name;
 
   // A second planner, whose scan differs by live writes.
   for (FakeFleet::FakeNode& node : fleet.nodes) node.status.allocated_bytes += node.status.node.id.value * 4096;
@@ -143,19 +140,6 @@ TEST_F(PlannerTest, DrainGivesTheSmallestMoveToTheHostWithHeavyTenantTraffic) {
   }
 }
 
-TEST_F(PlannerTest, DrainGivesFewerBytesToTheHostWithTheLargestMove) {
-  FakeFleet fleet(5, 5);
-  const Configuration largest = fleet.add_volume(0, 1, 2, 80 * kGiB);
-  for (int count = 0; count < 120; ++count) fleet.add_volume(0, 1, 2, kGiB);
-  fleet.nodes[2].status.free_bytes = 0;
-  input.draining_nodes = {"n0"};
-  const Plan plan = make_drain_plan(fleet);
-  ASSERT_EQ(plan.actions.at(0).volume, largest.volume);
-  const auto small_move_count =
-      std::ranges::count(plan.actions, plan.actions[0].node_name, &PlannedAction::node_name) - 1;
-  EXPECT_NEAR(small_move_count, 16, 1);  // Equal bytes would be 20.
-}
-
 TEST_F(PlannerTest, DrainGivesEachHostAnEqualPartWhateverItsNodeCount) {
   FakeFleet fleet(8, 8);
   for (std::size_t index = 3; index < 8; ++index)
@@ -168,12 +152,72 @@ TEST_F(PlannerTest, DrainGivesEachHostAnEqualPartWhateverItsNodeCount) {
   EXPECT_EQ(move_counts["n7"], 10);
 }
 
-TEST(BalanceSenders, GivesSharedSourceToTheBusiestOtherCopy) {
-  const Host source, busy, idle;
-  std::vector<Transfer> transfers = {{&source, &busy, 1000}, {&source, &busy, 1000}, {&source, &idle, 500}};
-  balance_senders(transfers);
-  EXPECT_NEAR(transfers[0].source_share_permille + transfers[1].source_share_permille, 1000, 2);
-  EXPECT_EQ(transfers[2].source_share_permille, 0);
+TEST_F(PlannerTest, DrainBalancesTheLinksAndDisksOfThreeHosts) {
+  FakeFleet fleet(16, 4);
+  for (std::size_t index = 0; index < 16; ++index) fleet.nodes[index].entry.host = fmt::format("h{}", index % 4);
+  std::mt19937_64 random(1);
+  std::lognormal_distribution<double> size_distribution(14, 1.5);
+  for (std::size_t index = 0; index < 800; ++index) {
+    const std::size_t rack = 1 + index % 3;
+    fleet.add_volume(index % 4 * 4, rack + random() % 4 * 4, 1 + rack % 3,
+                     static_cast<std::uint64_t>(size_distribution(random)));
+  }
+  input.draining_nodes = {"n0", "n4", "n8", "n12"};
+  std::map<std::string, double> node_bytes, host_bytes;
+  double total_bytes = 0;
+  for (const PlannedAction& action : make_drain_plan(fleet).actions) {
+    const auto byte_count = static_cast<double>(view.volumes.at(action.volume).allocated_bytes);
+    node_bytes[action.node_name] += byte_count;
+    host_bytes[view.nodes.find_node(action.node_name)->entry.host] += byte_count;
+    total_bytes += byte_count;
+  }
+  for (const auto& [name, byte_count] : host_bytes) EXPECT_LT(byte_count, 1.005 * total_bytes / 3) << name;
+  for (const auto& [name, byte_count] : node_bytes) EXPECT_LT(byte_count, 1.02 * total_bytes / 12) << name;
+}
+
+TEST_F(PlannerTest, DrainPrefersTheNodeThatRetainsASeed) {
+  for (std::size_t retaining_index = 3; retaining_index < 8; ++retaining_index) {
+    FakeFleet fleet(8, 8);
+    const Configuration volume = fleet.add_volume(0, 1, 2, kGiB);
+    FakeFleet::FakeNode& node = fleet.nodes[retaining_index];
+    node.records[volume.volume] = {
+        .configuration = volume, .node = node.status.node, .has_data = true, .allocated_bytes = kGiB / 2};
+    input.draining_nodes = {"n0"};
+    EXPECT_EQ(make_drain_plan(fleet).actions.at(0).node_name, node.entry.name);
+  }
+}
+
+TEST_F(PlannerTest, DrainKeepsACopiedPartThroughABriefOrAnnouncedOutageOfItsDestination) {
+  FakeFleet fleet(5, 5);
+  add_move(fleet, fleet.add_volume(0, 1, 2, 100 * kMiB), "n3").copied_bytes = 50 * kMiB;
+  input.draining_nodes = {"n0"};
+  const auto is_aborted_after = [&](Duration silence) {
+    set_silent(fleet, 3, silence);
+    return !make_drain_plan(fleet).actions.empty();
+  };
+  EXPECT_FALSE(is_aborted_after(9s));
+  EXPECT_TRUE(is_aborted_after(11s));
+  input.maintenance_nodes = {"n3"};
+  EXPECT_FALSE(is_aborted_after(14min));
+  EXPECT_TRUE(is_aborted_after(16min));
+}
+
+TEST_F(PlannerTest, EstimateNamesTheBusiestReceiverSenderOrRateLimit) {
+  FakeFleet fleet(9, 9);
+  for (std::size_t index = 0; index < 12; ++index) fleet.add_volume(0, 1 + index % 8, 1 + (index + 1) % 8, 85 * kMiB);
+  input.draining_nodes = {"n0"};
+  Plan plan = make_drain_plan(fleet);
+  PlanEstimate estimate = estimate_plan(view, plan, 100 * kMiB, 0);
+  EXPECT_EQ(estimate.move_count, 12);
+  EXPECT_NEAR(estimate.seconds, 2, 0.01);
+  EXPECT_TRUE(estimate.bottleneck.contains("receives 170")) << estimate.bottleneck;
+  EXPECT_NEAR(estimate_plan(view, plan, 100 * kMiB, 85 * kMiB).seconds, 12, 0.01);
+  // Only n0 and n1 hold these.
+  for (std::size_t index = 0; index < 40; ++index) fleet.add_volume(0, 1, 2, 85 * kMiB);
+  plan = make_drain_plan(fleet);
+  estimate = estimate_plan(view, plan, 100 * kMiB, 0);
+  EXPECT_NEAR(estimate.seconds, 21, 0.1);
+  EXPECT_TRUE(estimate.bottleneck.contains("sends")) << estimate.bottleneck;
 }
 
 }  // namespace

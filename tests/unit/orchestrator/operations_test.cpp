@@ -462,7 +462,7 @@ TEST_F(SimulatedFleet, RebalanceRefillsDrainedRack) {
   start_cluster(8, 4, 64);
   ASSERT_OK(caller->run_task(drain_nodes(get_transport(), get_rack("r0"), {}, {})));
   caller->run_task(set_intent(get_transport(), get_rack("r0"), make_drain_cancellation()));
-  ASSERT_OK(caller->run_task(rebalance_fleet(get_transport(), RebalanceGoal::fill, {})));
+  ASSERT_OK(caller->run_task(rebalance_fleet(get_transport(), 0, {})));
   for (const NodeView& node : scan().nodes) EXPECT_NEAR(node.status->owner_count + node.status->mirror_count, 16, 1);
   expect_redundant_data();
 }

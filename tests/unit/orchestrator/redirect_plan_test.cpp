@@ -78,18 +78,6 @@ TEST_F(RedirectTest, MovesLargeVolumeOffHostWithLargeBackfillToHostWithSmallMove
   EXPECT_GE(plan.actions[0].node_name, "n14");
 }
 
-TEST_F(RedirectTest, AvoidsDrainingHostOnlyIfAllItsNodesTogetherSendSlowly) {
-  for (std::size_t index = 1; index < 7; ++index) {
-    fleet.nodes[index].entry.address = fmt::format("10.0.0.1:{}", index);
-    input.link_rates[fleet.nodes[index].entry.name].sent = 15e6;
-  }
-  input.link_rates["n0"].sent = 15e6;
-  input.link_rates["n10"].sent = 15e6;
-  EXPECT_EQ(make_redirect_plan().slow_sources, std::set<std::string>{"n0"});
-  fleet.nodes[0].status.intent.drain_rate_limit = 15'000'000;
-  EXPECT_TRUE(make_redirect_plan().slow_sources.empty());
-}
-
 TEST_F(RedirectTest, KeepsTheOnlyMoveOfASlowHostIfTheHostHasSeveralNodes) {
   replace_moves(10, 900 * kMiB);
   input.link_rates["n10"].transfer = 25e6;
@@ -140,16 +128,14 @@ TEST(LinkRateMeter, SkipsTheStartOfTransfersAndForgetsAnEarlierBoot) {
   const auto add_second = [&](std::uint64_t bulk_bytes) {
     status.bulk_bytes_received += bulk_bytes;
     status.foreground_bytes_received += 10;
-    status.transfer_bytes_sent += 2 * bulk_bytes;
     meter.add_sample(status, time += 1s);
   };
   for (const std::uint64_t bulk_bytes : {0, 5, 90}) add_second(bulk_bytes);
-  EXPECT_FALSE(meter.get_rates().is_measured || meter.get_rates().sent);
+  EXPECT_FALSE(meter.get_rates().is_measured);
   add_second(110);
   EXPECT_TRUE(meter.get_rates().is_measured);
   EXPECT_DOUBLE_EQ(meter.get_rates().transfer, 100);
   EXPECT_DOUBLE_EQ(meter.get_rates().foreground, 10);
-  EXPECT_EQ(meter.get_rates().sent, 200);
   status = {.node = {.id = NodeId{1}, .boot = BootId{2}}};
   add_second(1);
   EXPECT_FALSE(meter.get_rates().is_measured);

@@ -80,7 +80,6 @@ class SimulatedFleet : public testing::Test {
   std::unique_ptr<SimulatedCaller> caller;
   std::vector<VolumeSpec> specs;
 
- private:
   static Task<> run_process(Transport& transport) {
     Reconciler reconciler(transport, {.is_background = true});
     co_await run_orchestrator(reconciler);

@@ -1,0 +1,95 @@
+// What a drain and a rebalance cost in time and bytes, on a virtual clock.
+
+#include "simulated_fleet.h"
+
+namespace fhv {
+namespace {
+
+class DrainTiming : public SimulatedFleet {
+ protected:
+  void start_operation(std::function<Task<Status>(Transport&)> operation) {
+    command = cluster->create_caller("command");
+    result = {};
+    start_time = cluster->simulator.get_time();
+    command->spawn([](Task<Status> task, Future<Status> future) -> Task<> { future.set_value(co_await task); }(
+                                                                    operation(command->get_transport()), result));
+  }
+  void start_drain(std::uint64_t rate_limit) {
+    start_operation([&](Transport& transport) { return drain_nodes(transport, get_rack("r0"), rate_limit, {}); });
+  }
+  Duration wait_for_operation() {
+    EXPECT_TRUE(cluster->simulator.run_until([&] { return result.is_ready(); }, 600s));
+    return cluster->simulator.get_time() - start_time;
+  }
+  void TearDown() override { command.reset(); }
+
+  std::uint64_t count_sent_bytes() {
+    std::uint64_t byte_count = 0;
+    for (const NodeView& node : scan().nodes) byte_count += node.status->transfer_bytes_sent;
+    return byte_count;
+  }
+  std::uint64_t count_rack_bytes() {
+    std::uint64_t byte_count = 0;
+    for (const NodeView& node : scan().nodes) byte_count += node.entry.rack == "r0" ? node.status->allocated_bytes : 0;
+    return byte_count;
+  }
+  void drain_and_uncordon_rack() {
+    ASSERT_TRUE(caller->run_task(drain_nodes(get_transport(), get_rack("r0"), {}, {})));
+    caller->run_task(set_intent(get_transport(), get_rack("r0"), make_drain_cancellation()));
+  }
+
+  std::unique_ptr<SimulatedCaller> command;
+  Future<Status> result;
+  Instant start_time;
+};
+
+TEST_F(DrainTiming, DrainScansOnceBeforeItsFirstSeedAndEndsSoonAfterItsLastHandoff) {
+  start_cluster(8, 4, 100);
+  int scan_count = 0, scan_count_at_seed = 0;
+  Instant handoff_time;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) {
+    const bool is_scan = call.method == std::to_underlying(Method::scan) && call.server_name == "n1";
+    if (is_scan && decode<ScanRequest>(call.body)->volumes.empty()) ++scan_count;
+    if (call.method == std::to_underlying(Method::seed) && scan_count_at_seed == 0) scan_count_at_seed = scan_count;
+    if (call.method == std::to_underlying(Method::verb)) handoff_time = cluster->simulator.get_time();
+    return ReplyObserver();
+  });
+  start_drain(kMiB);
+  wait_for_operation();
+  cluster->network.set_call_observer({});
+  EXPECT_EQ(scan_count_at_seed, 1);
+  EXPECT_LT(cluster->simulator.get_time() - handoff_time, 50ms);
+}
+
+TEST_F(DrainTiming, CancelledRebalanceEndsAndStartsNoFurtherMove) {
+  data_size = 4 * kMiB;
+  start_cluster(4, 4, 24);
+  drain_and_uncordon_rack();
+  for (const NodeEntry& node : get_transport().list_nodes())
+    ASSERT_TRUE(caller->call_node(node.name, SetIntentRequest{.drain_rate_limit = kKiB}));
+  start_operation([&](Transport& transport) { return rebalance_fleet(transport, 0, {}); });
+  cluster->simulator.run_for(2s);
+  EXPECT_GT(caller->run_task(cancel_rebalance(get_transport())).value(), 0);
+  EXPECT_LT(wait_for_operation(), 10s);
+  EXPECT_TRUE(result.get_value().error().message.contains("cancelled"));
+  for (const auto& [id, volume] : scan().volumes) EXPECT_FALSE(volume.move);
+  expect_redundant_data();
+}
+
+TEST(PassSchedule, PollsSeldomUntilTheEndIsNearAndBacksOffAfterIt) {
+  constexpr Duration kCopyDuration = 30s;
+  PassSchedule schedule;
+  const Instant start_time;
+  Instant time = start_time;
+  int pass_count = 0;
+  for (; time < start_time + kCopyDuration; ++pass_count)
+    time += schedule.choose_interval(time, 10, (start_time + kCopyDuration - time) / 1us);
+  EXPECT_LT(time - start_time, kCopyDuration + 6ms);
+  EXPECT_LT(pass_count, 80);
+  for (pass_count = 0; time < start_time + 2 * kCopyDuration; ++pass_count)
+    time += schedule.choose_interval(time, 1, 0);
+  EXPECT_LT(pass_count, 60);
+}
+
+}  // namespace
+}  // namespace fhv
