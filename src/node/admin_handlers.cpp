@@ -148,7 +148,7 @@ Task<Status> resolve_claim(HandlerContext& context, VolumeId id, const ResolveCl
   if (!found) co_return std::unexpected(found.error());
   Volume& volume = **found;
   if (volume.get_owner() == nullptr) co_return volume.refuse_in_state("resolve the claim of");
-  if (Status started = volume.get_owner()->resolve_claim(request.activates, request.initiator); !started)
+  if (Status started = volume.get_owner()->get_verbs().resolve_claim(request.activates, request.initiator); !started)
     co_return started;
   const Instant deadline = get_time() + kClaimResolutionTimeout;
   while (volume.get_configuration().generation == 0 ||

@@ -48,7 +48,8 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, cons
     if (reply) reply->committed = primary->get_committed_sequence();
     if (reply) reply->checks_bases = true;
     if (!reply) reply = volume.attach_status(std::move(reply.error()));
-    if (reply && volume.get_owner() != nullptr) reply->next_owner_name = volume.get_owner()->get_next_owner_name();
+    if (reply && volume.get_owner() != nullptr)
+      reply->next_owner_name = volume.get_owner()->get_moves().get_next_owner_name();
   }
   if (!reply && reply.error().code == ErrorCode::conflict) co_return reply;
   if (!reply) ++failure_count;

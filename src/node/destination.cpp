@@ -239,14 +239,14 @@ Task<> Destination::request_handoff() {
   const Result<VolumeStatus> reply =
       co_await node_.transport.call(configuration.owner.name, request, {.timeout = kHandoffTimeout});
   if (!reply) last_error_ = reply.error().message;
-  co_await volume_.notify_peer(configuration.owner);
+  co_await volume_.get_peers().notify_peer(configuration.owner);
 }
 
 Task<> Destination::find_later_generation() {
   const Configuration& configuration = volume_.get_configuration();
   TaskScope queries;
   for (const Member& member : {configuration.owner, configuration.mirror, configuration.witness}) {
-    if (member.id != node_.self.id) static_cast<void>(start_task(queries, volume_.notify_peer(member)));
+    if (member.id != node_.self.id) static_cast<void>(start_task(queries, volume_.get_peers().notify_peer(member)));
   }
   co_await queries.join();
 }

@@ -19,7 +19,7 @@ Task<> evacuate_copy(Volume& volume, bool is_planned) {
     log_message(LogLevel::debug, "volume '{}': {} did not take over: {}", volume.get_name(), other.name,
                 reply.error().message);
   }
-  co_await volume.notify_peer(other);
+  co_await volume.get_peers().notify_peer(other);
 }
 
 Task<> run_maintenance(Volume& volume) {

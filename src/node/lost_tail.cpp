@@ -61,9 +61,9 @@ enum class TailOutcome : std::uint8_t { finished, not_held, silent };
 Task<TailOutcome> fetch_tail_from(Volume& volume, Member holder) {
   const Configuration& configuration = volume.get_configuration();
   while (volume.get_copy().get_last_sequence() < configuration.start_sequence) {
-    ExchangeRequest request = volume.make_exchange(holder, Action::notify);
+    ExchangeRequest request = volume.get_peers().make_exchange(holder, Action::notify);
     request.tail_after = volume.get_copy().get_last_sequence();
-    Result<ExchangeReply> reply = co_await volume.exchange(holder, request, kTailTimeout);
+    Result<ExchangeReply> reply = co_await volume.get_peers().exchange(holder, request, kTailTimeout);
     // A sealed copy has reported its last sequence.
     if (!volume.is_active_copy()) break;
     if (!reply) co_return TailOutcome::silent;
@@ -78,7 +78,7 @@ Task<TailOutcome> fetch_tail_from(Volume& volume, Member holder) {
 Task<std::optional<Gap>> find_lost_range(Volume& volume) {
   Gap range = volume.get_copy().gaps.front();
   for (const Member& holder : list_holders(volume)) {
-    const Result<ExchangeReply> reply = co_await volume.notify_peer(holder);
+    const Result<ExchangeReply> reply = co_await volume.get_peers().notify_peer(holder);
     if (!reply) co_return std::nullopt;
     volume.learn_commit(reply->committed_sequence);
     range.through = std::min(range.through, find_unusable_end(*reply, range, volume.get_copy().tombstone_horizon));
@@ -146,16 +146,16 @@ Task<bool> discard_lost_tail(Volume& volume) {
   const Configuration& configuration = volume.get_configuration();
   const std::optional<Gap> range = co_await find_lost_range(volume);
   if (!range) {
-    volume.get_lost_range().reset();
+    volume.get_backfill().get_lost_range().reset();
   } else if (const Sequence end = find_discard_end(configuration, range->after); end > range->after) {
     close_gap_through(volume, std::min(end, range->through));
     co_return true;
   } else if (!may_be_acknowledged(volume, *range) &&
              !co_await has_merged_changes(volume.get_node().store, configuration.volume,
                                           {range->after, range->through})) {
-    volume.get_lost_range().reset();
+    volume.get_backfill().get_lost_range().reset();
     co_await propose_discard(volume, *range, volume.get_node().self.name);
-  } else if (!std::exchange(volume.get_lost_range(), range)) {
+  } else if (!std::exchange(volume.get_backfill().get_lost_range(), range)) {
     log_message(LogLevel::error, "volume '{}': mutations {} to {} are lost and may have been acknowledged; I/O stops",
                 volume.get_name(), range->after + 1, range->through);
   }
@@ -170,7 +170,7 @@ Task<> propose_discard(Volume& volume, Gap range, std::string initiator) {
   Configuration successor = draft_successor(volume.get_record(), current.start_sequence);
   successor.committed_sequence = current.committed_sequence;
   successor.unreported_copy = current.unreported_copy;
-  const bool is_accepted_loss = volume.get_lost_range().has_value();
+  const bool is_accepted_loss = volume.get_backfill().get_lost_range().has_value();
   if (is_accepted_loss) successor.reported_loss = {.accepted_generation = successor.generation};
   // A loss that a client reported lies beyond the start sequence, so no copy holds or awaits any part of it.
   if (range.after < current.start_sequence)

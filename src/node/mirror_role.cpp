@@ -49,21 +49,21 @@ Task<> MirrorRole::run_owner_watch() {
     co_await sleep_for(backoff.draw_delay());
     if (is_started_ || !volume_.is_active_copy()) co_return;
     node_.monitor.suspect_peer(volume_.get_other_copy());
-    co_await volume_.notify_peer(volume_.get_other_copy());
+    co_await volume_.get_peers().notify_peer(volume_.get_other_copy());
   }
 }
 
 Task<> MirrorRole::run_backfill() {
   // A gap that does not start at 0 is a resynchronization, which is cheap enough to start at once.
-  while (volume_.get_copy().gaps.front().after == 0 && get_time() < volume_.get_backfill_start()) {
-    co_await volume_.get_change_signal().wait_until(volume_.get_backfill_start());
+  while (volume_.get_copy().gaps.front().after == 0 && get_time() < volume_.get_backfill().get_grace_end()) {
+    co_await volume_.get_change_signal().wait_until(volume_.get_backfill().get_grace_end());
   }
-  co_await volume_.backfill_copy();
+  co_await volume_.get_backfill().fill_gaps();
   log_message(LogLevel::info, "volume '{}': the mirror is complete", volume_.get_name());
   const Member& owner = volume_.get_other_copy();
-  ExchangeRequest request = volume_.make_exchange(owner, Action::notify);
+  ExchangeRequest request = volume_.get_peers().make_exchange(owner, Action::notify);
   request.is_sender_complete = true;
-  for (Backoff backoff(100ms, 30s); !co_await volume_.exchange(owner, request, 2s);) {
+  for (Backoff backoff(100ms, 30s); !co_await volume_.get_peers().exchange(owner, request, 2s);) {
     co_await sleep_for(backoff.draw_delay());
   }
 }

@@ -1,107 +1,75 @@
-// The owner's verbs that involve no destination.
+#include "node/owner_verbs.h"
 
-#include "node/owner_role.h"
-#include "node/proposer.h"
 #include "placement/topology.h"
 
 namespace fhv {
-namespace {
 
-constexpr Duration kPeerTimeout = 2s;
-
-}  // namespace
-
-Future<Status> OwnerRole::start_verb(const VerbRequest& request) {
+Future<Status> OwnerVerbs::start_verb(const VerbRequest& request) {
   // An owner never becomes active if the data that it lacks is lost, and a deletion needs none of it.
   const bool erases_incomplete_copy =
-      request.verb == Verb::erase && (!volume_.is_complete() || volume_.get_lost_range());
-  if ((!is_active() && !erases_incomplete_copy) || is_operation_running_) {
+      request.verb == Verb::erase && (!volume_.is_complete() || volume_.get_backfill().get_lost_range());
+  if ((!primary_.is_active() && !erases_incomplete_copy) || changer_.is_operation_running()) {
     return Future<Status>::make_ready(volume_.refuse_in_state("run a verb on"));
   }
   Future<Status> result;
-  spawn_operation(run_verb(request), result);
+  changer_.spawn_operation(run_verb(request), result);
   return result;
 }
 
-Task<Status> OwnerRole::run_verb(VerbRequest request) {
-  const auto with_cause = [&](Cause cause) { return make_provenance(cause, request.initiator); };
+Status OwnerVerbs::resolve_claim(bool activates, const std::string& initiator) {
+  if (volume_.get_configuration().generation != 0 || !volume_.is_active_copy() || changer_.is_operation_running()) {
+    return volume_.refuse_in_state("resolve the claim of");
+  }
+  const Provenance provenance = changer_.make_provenance(activates ? Cause::create : Cause::deletion, initiator);
+  changer_.spawn_operation(
+      changer_.change_generation(provenance, [activates](Configuration& next) { next.is_deleted = !activates; }));
+  return {};
+}
+
+Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
+  const auto with_cause = [&](Cause cause) { return changer_.make_provenance(cause, request.initiator); };
   switch (request.verb) {
     case Verb::detach:
       if (volume_.get_record().is_detached) co_return volume_.refuse_in_state("detach");
-      co_return co_await run_detach(std::nullopt);
+      co_return co_await changer_.run_detach(std::nullopt);
     case Verb::attach:
       if (!volume_.get_record().is_detached) co_return volume_.refuse_in_state("attach");
       // The bump keeps a request that was refused while detached from landing later (R4).
-      co_return co_await change_generation(with_cause(Cause::attach),
-                                           [](Configuration& next) { next.is_detached = false; });
+      co_return co_await changer_.change_generation(with_cause(Cause::attach),
+                                                    [](Configuration& next) { next.is_detached = false; });
     case Verb::handoff:
       if (request.node_name == volume_.get_other_copy().name) co_return co_await run_swap(with_cause(Cause::swap));
-      co_return co_await run_handoff(request, with_cause(Cause::move));
+      co_return co_await moves_.run_handoff(request, with_cause(Cause::move));
     case Verb::abort:
-      co_return co_await run_abort(request.move, with_cause(Cause::rollback));
+      co_return co_await moves_.run_abort(request.move, with_cause(Cause::rollback));
     case Verb::replace_witness:
       co_return co_await run_witness_replacement(request.node_name, with_cause(Cause::witness_change));
     case Verb::update:
       co_return co_await run_update(request.properties, with_cause(Cause::update));
     case Verb::erase:
-      if (is_active() && !co_await detach_primary()) co_return volume_.refuse_in_state("delete");
-      co_return co_await propose_successor(with_cause(Cause::deletion),
-                                           [](Configuration& next) { next.is_deleted = true; });
+      if (primary_.is_active() && !co_await changer_.detach_primary()) co_return volume_.refuse_in_state("delete");
+      co_return co_await changer_.propose_successor(with_cause(Cause::deletion),
+                                                    [](Configuration& next) { next.is_deleted = true; });
     default:
       co_return volume_.refuse(ErrorCode::unsupported, "unknown verb {}", std::to_underlying(request.verb));
   }
 }
 
-Task<Status> OwnerRole::run_detach(std::optional<DetachingMove> move) {
-  if (!co_await detach_primary()) co_return volume_.refuse_in_state("detach");
-  volume_.update_record([&](Record& record) { detach_record(record, move); });
-  if (move) volume_.spawn(run_detach_watch());
-  const Future<Done> synced = node_.store.sync();
-  const Member& mirror = volume_.get_other_copy();
-  ExchangeRequest request = volume_.make_exchange(mirror, Action::detach);
-  request.detaching_move = move;
-  const Result<ExchangeReply> reply = co_await volume_.exchange(mirror, std::move(request), kPeerTimeout);
-  co_await synced;
-  if (reply && reply->is_granted) co_return Status{};
-  volume_.get_proposer()->start_recovery();
-  co_return volume_.refuse(ErrorCode::unknown, "mirror {} did not confirm the detach of volume '{}'", mirror.name,
-                           volume_.get_name());
-}
-
-Task<Status> OwnerRole::run_swap(Provenance provenance) {
-  if (outgoing_move_) {
-    co_return volume_.refuse(ErrorCode::busy, "volume '{}' is being moved to {}", volume_.get_name(),
-                             outgoing_move_->destination.name);
-  }
-  if (!primary_->is_mirror_complete()) {
+Task<Status> OwnerVerbs::run_swap(Provenance provenance) {
+  if (moves_.get_move() != nullptr) co_return moves_.refuse_as_busy();
+  if (!primary_.is_mirror_complete()) {
     co_return volume_.refuse(ErrorCode::wrong_state, "mirror {} of volume '{}' is incomplete",
                              volume_.get_other_copy().name, volume_.get_name());
   }
-  co_return co_await change_generation(std::move(provenance), [](Configuration& next) {
+  co_return co_await changer_.change_generation(std::move(provenance), [](Configuration& next) {
     std::swap(next.owner, next.mirror);
     next.is_detached = false;
     next.displacement.reset();
   });
 }
 
-Task<Result<Member>> OwnerRole::resolve_witness(std::string node_name) {
-  const Result<ProbeReply> reply = co_await node_.transport.call(node_name, ProbeRequest{}, {.timeout = kPeerTimeout});
-  if (!reply) {
-    co_return volume_.refuse(ErrorCode::unreachable, "new witness {} did not answer: {}", node_name,
-                             reply.error().message);
-  }
-  if (reply->is_cordoned || node_.is_banned(reply->node.id)) {
-    co_return volume_.refuse(ErrorCode::wrong_state, "new witness {} is cordoned or retired", node_name);
-  }
-  if (reply->sync_stall_ms >= kHungDiskStallMs) {
-    co_return volume_.refuse(ErrorCode::wrong_state, "the disk of new witness {} has not completed a write for {} ms",
-                             node_name, reply->sync_stall_ms);
-  }
-  co_return reply->node;
-}
-
-Task<Status> OwnerRole::run_witness_replacement(std::string node_name, Provenance provenance) {
-  const Result<Member> witness = co_await resolve_witness(node_name);
+Task<Status> OwnerVerbs::run_witness_replacement(std::string node_name, Provenance provenance) {
+  const Result<Member> witness = co_await changer_.resolve_witness(node_name);
   if (!witness) co_return std::unexpected(witness.error());
   if (const Role role = find_role(volume_.get_configuration(), witness->id); role != Role::none) {
     co_return volume_.refuse(ErrorCode::wrong_state, "node {} is already the {} of volume '{}'", node_name,
@@ -114,13 +82,13 @@ Task<Status> OwnerRole::run_witness_replacement(std::string node_name, Provenanc
   const Topology topology(node_.transport.list_nodes(), volume_.get_configuration(), {node_name});
   if (Status separated = topology.check_witness(node_name, volume_.get_configuration()); !separated)
     co_return volume_.attach_status(std::move(separated.error()));
-  co_return co_await change_generation(std::move(provenance), [&](Configuration& next) {
+  co_return co_await changer_.change_generation(std::move(provenance), [&](Configuration& next) {
     next.witness = *witness;
     next.displacement.reset();
   });
 }
 
-Task<Status> OwnerRole::run_update(VolumeProperties requested, Provenance provenance) {
+Task<Status> OwnerVerbs::run_update(VolumeProperties requested, Provenance provenance) {
   const VolumeProperties& current = volume_.get_configuration().properties;
   VolumeProperties properties = current;
   properties.size_bytes = requested.size_bytes;
@@ -131,8 +99,8 @@ Task<Status> OwnerRole::run_update(VolumeProperties requested, Provenance proven
     co_return volume_.refuse(ErrorCode::invalid_argument, "block volume '{}' cannot shrink from {} to {} bytes",
                              current.name, current.size_bytes, properties.size_bytes);
   }
-  co_return co_await change_generation(std::move(provenance),
-                                       [&](Configuration& next) { next.properties = properties; });
+  co_return co_await changer_.change_generation(std::move(provenance),
+                                                [&](Configuration& next) { next.properties = properties; });
 }
 
 }  // namespace fhv

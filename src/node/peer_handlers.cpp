@@ -76,7 +76,7 @@ Task<Result<ExchangeReply>> handle_exchange(HandlerContext& context, ExchangeReq
     co_return std::unexpected(std::move(checked.error()));
   }
   Volume& volume = context.volumes.install(request.configuration);
-  co_return co_await volume.handle_exchange(std::move(request));
+  co_return co_await volume.get_peers().handle_exchange(std::move(request));
 }
 
 Task<Result<EmptyReply>> handle_report_commit(HandlerContext& context, ReportCommitRequest request) {
@@ -164,7 +164,7 @@ Task<Result<SubscribeReply>> handle_subscribe(HandlerContext& context, Subscribe
   const Result<Volume*> volume = find_current_volume(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
   if ((*volume)->get_owner() == nullptr) co_return (*volume)->refuse_in_state("seed");
-  Result<SubscribeReply> reply = (*volume)->get_owner()->handle_subscribe(request);
+  Result<SubscribeReply> reply = (*volume)->get_owner()->get_moves().handle_subscribe(request);
   if (const MovePlan& plan = request.move.plan; reply && !plan.is_repair && plan.source == context.node.self.id) {
     reply->source = make_probe_reply(context, {request.move.phase == MovePhase::seeding ? plan.id : MoveId{}});
   }
@@ -236,7 +236,7 @@ Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesR
   Result<PullChangesReply> reply = co_await context.node.transfers.get_source().serve_pull(request, report_damage);
   if (!reply && reply.error().code == ErrorCode::wrong_state) {
     // Only repairs are not staged. The other copy's damage cannot be repaired until this one is complete.
-    if (!request.may_stage) context.volumes.find_volume(id)->end_backfill_grace();
+    if (!request.may_stage) context.volumes.find_volume(id)->get_backfill().end_grace();
     if (context.node.transfers.is_backfilling(id)) reply.error().code = ErrorCode::busy;
   }
   co_return reply;

@@ -84,8 +84,8 @@ Task<> Proposer::run_catch_up() {
 
 Task<> Proposer::catch_up_from(Member peer) {
   for (Backoff backoff(50ms, 3s); !node_.is_retired(peer.id);) {
-    const Result<ExchangeReply> reply =
-        co_await volume_.exchange(peer, volume_.make_exchange(peer, Action::catch_up), kCatchUpTimeout);
+    const Result<ExchangeReply> reply = co_await volume_.get_peers().exchange(
+        peer, volume_.get_peers().make_exchange(peer, Action::catch_up), kCatchUpTimeout);
     if (reply) {
       volume_.update_record([&](Record& record) { adopt_votes(record, reply->promise, reply->vote); });
       adopt_reply(*reply);
@@ -133,7 +133,7 @@ Task<> Proposer::run_claim_expiry() {
                   volume_.get_name());
       co_await volume_.learn(make_lost_volume_deletion(volume_.get_record(), node_.self.name, get_unix_milliseconds()));
     }
-    for (const Member& peer : list_other_members()) co_await volume_.notify_peer(peer);
+    for (const Member& peer : list_other_members()) co_await volume_.get_peers().notify_peer(peer);
     co_await sleep_for(kClaimLifetime);
   }
 }

@@ -39,7 +39,7 @@ Task<> Proposer::propose_handoff(Configuration successor) {
 void Proposer::start_round(Round& round, Action action, const Ballot& ballot,
                            const std::optional<Configuration>& successor) {
   for (const Member& peer : list_other_members()) {
-    ExchangeRequest request = volume_.make_exchange(peer, action);
+    ExchangeRequest request = volume_.get_peers().make_exchange(peer, action);
     request.ballot = ballot;
     request.successor = successor;
     round.scope.spawn(collect_reply(round, peer, std::move(request)));
@@ -52,10 +52,10 @@ Task<> Proposer::collect_reply(Round& round, Member peer, ExchangeRequest reques
   const bool is_decisive = !is_witness && request.action == Action::prepare && !is_other_copy_silent_;
   const Duration timeout = is_decisive ? kSlowPeerTimeout : kBallotTimeout;
   const Instant send_time = get_time();
-  Result<ExchangeReply> reply = co_await volume_.exchange(peer, request, timeout);
+  Result<ExchangeReply> reply = co_await volume_.get_peers().exchange(peer, request, timeout);
   if (!reply && reply.error().code != ErrorCode::timeout &&
       is_transient_failure(reply.error(), get_time() - send_time)) {
-    reply = co_await volume_.exchange(peer, request, is_other_copy_silent_ ? kBallotTimeout : timeout);
+    reply = co_await volume_.get_peers().exchange(peer, request, is_other_copy_silent_ ? kBallotTimeout : timeout);
   }
   (is_witness ? round.is_witness_pending : round.is_copy_pending) = false;
   if (reply) {
@@ -156,7 +156,7 @@ Task<std::optional<RecoveryCandidate>> Proposer::find_base_holder() {
     const Topology topology(node_.transport.list_nodes(), volume_.get_configuration(), {source.name});
     const bool costs_host =
         topology.is_same_host(source.name, node_.self.name) && !topology.is_same_host(other_copy.name, node_.self.name);
-    if (!costs_host || node_.is_retired(other_copy.id)) queries.push_back(volume_.notify_peer(source));
+    if (!costs_host || node_.is_retired(other_copy.id)) queries.push_back(volume_.get_peers().notify_peer(source));
   }
   std::optional<RecoveryCandidate> best;
   for (const Result<ExchangeReply>& reply : co_await await_all(std::move(queries))) {
@@ -189,7 +189,7 @@ Task<> Proposer::run_accept_phase(Vote vote) {
   std::vector<Member> recipients{next.owner, next.mirror, next.witness};
   std::ranges::copy(list_other_members(), std::back_inserter(recipients));
   std::ranges::copy(next.backfill_sources, std::back_inserter(recipients));
-  volume_.announce_after_install(std::move(recipients));
+  volume_.get_peers().announce_after_install(std::move(recipients));
   co_await volume_.learn(next);
 }
 

@@ -54,7 +54,7 @@ Candidates list_candidates(const std::vector<NodeEntry>& entries, const Configur
 }
 
 Task<> request_record(Volume& volume, Member recorder, Future<Done> recorded) {
-  if (co_await volume.notify_peer(recorder)) recorded.set_value({});
+  if (co_await volume.get_peers().notify_peer(recorder)) recorded.set_value({});
 }
 
 Task<> request_record_by_name(Volume& volume, std::string name, Future<Done> recorded) {

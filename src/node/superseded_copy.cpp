@@ -36,7 +36,7 @@ Task<> Destination::reclaim_role() {
     if (!node_.has_hung_disk() && !node_.can_host_copy()) co_return;
     // A disk that has stalled for less than the limit must not get a copy either.
     co_await node_.store.sync();
-    if (node_.has_hung_disk() || !co_await volume_.notify_peer(configuration.owner)) {
+    if (node_.has_hung_disk() || !co_await volume_.get_peers().notify_peer(configuration.owner)) {
       co_await sleep_for(backoff.draw_delay());
       contact_start = get_time();
     } else if (get_time() < contact_start + hold_down) {
@@ -93,8 +93,8 @@ Task<> Destination::delete_superseded_copy() {
   const Configuration& configuration = volume_.get_configuration();
   for (Backoff backoff(50ms, 10s); volume_.get_copy().get_last_sequence() > 0;) {
     co_await sleep_for(backoff.draw_delay());
-    const Result<ExchangeReply> owner = co_await volume_.notify_peer(configuration.owner);
-    const Result<ExchangeReply> mirror = co_await volume_.notify_peer(configuration.mirror);
+    const Result<ExchangeReply> owner = co_await volume_.get_peers().notify_peer(configuration.owner);
+    const Result<ExchangeReply> mirror = co_await volume_.get_peers().notify_peer(configuration.mirror);
     if (!owner || !mirror || !owner->is_complete || !mirror->is_complete) continue;
     if (!co_await request_release()) continue;
     log_message(LogLevel::debug, "volume '{}': deleting the superseded copy", volume_.get_name());

@@ -198,7 +198,7 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
     return volume.is_active_copy() && volume.is_complete() && request.target.generation > 0;
   };
   // The other copy may be giving up corrupt data, which cannot be repaired until this one is complete.
-  if (!request.is_planned && !volume.is_complete()) volume.end_backfill_grace();
+  if (!request.is_planned && !volume.is_complete()) volume.get_backfill().end_grace();
   if (!can_take_over()) co_return volume.refuse_in_state("fail over");
   const Member witness = volume.get_configuration().witness;
   const Result<ProbeReply> probe =
@@ -221,11 +221,11 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
 }
 
 Task<Result<VolumeStatus>> accept_data_loss(Volume& volume, const VerbRequest& request) {
-  if (!volume.get_lost_range() || !volume.is_active_copy()) {
+  if (!volume.get_backfill().get_lost_range() || !volume.is_active_copy()) {
     co_return volume.refuse(ErrorCode::wrong_state, "volume '{}' has no data loss to accept on node {}",
                             volume.get_name(), volume.get_node().self.name);
   }
-  volume.spawn(propose_discard(volume, *volume.get_lost_range(), request.initiator));
+  volume.spawn(propose_discard(volume, *volume.get_backfill().get_lost_range(), request.initiator));
   co_return co_await await_verb(volume, request, {});
 }
 
@@ -259,7 +259,7 @@ Task<Result<VolumeStatus>> handle_verb(HandlerContext& context, VerbRequest requ
     co_return co_await context.node.transport.call(owner.name, request, {.timeout = kVerbTimeout + 2 * kSettleTimeout});
   }
   if (volume.get_owner() == nullptr) co_return volume.refuse_in_state("run a verb on");
-  co_return co_await await_verb(volume, request, volume.get_owner()->start_verb(request));
+  co_return co_await await_verb(volume, request, volume.get_owner()->get_verbs().start_verb(request));
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "node/backfill.h"
 #include "node/interruption_log.h"
 #include "node/node_context.h"
+#include "node/volume_exchange.h"
 #include "ownership/acceptor.h"
 #include "protocol/admin_messages.h"
 
@@ -28,8 +30,6 @@ class Volume {
   // For spawned tasks: installs `next`, and so never resumes.
   Task<> learn(Configuration next);
   void spawn(Task<> task) { generation_scope_.spawn(std::move(task)); }
-  // The next generation to be installed is sent to `recipients`.
-  void announce_after_install(std::vector<Member> recipients) { pending_announcements_ = std::move(recipients); }
 
   NodeContext& get_node() const { return node_; }
   const Record& get_record() const { return record_; }
@@ -51,8 +51,6 @@ class Volume {
   // The highest sequence that this node knows to be committed, beyond what the configuration says.
   Sequence get_committed_sequence() const;
   void learn_commit(Sequence committed);
-  // What an owner lacks under this generation, and may discard only if an operator accepts the loss (R18).
-  std::optional<Gap>& get_lost_range() { return lost_range_; }
 
   // Changes the record in memory and logs it. It is durable after the next sync of the store.
   template <typename Function>
@@ -65,6 +63,8 @@ class Volume {
   OwnerRole* get_owner() const { return owner_.get(); }       // Null unless it is an active copy with that role.
   MirrorRole* get_mirror() const { return mirror_.get(); }
   Destination& get_destination() const { return *destination_; }
+  VolumeExchange& get_peers() { return peers_; }
+  Backfill& get_backfill() { return backfill_; }
   InterruptionLog& get_interruption_log() { return interruption_log_; }
 
   // See VolumeStatus::damage.
@@ -86,31 +86,17 @@ class Volume {
   std::unexpected<Error> attach_status(Error error) const;
   Status check_generation(Generation generation) const;
 
-  ExchangeRequest make_exchange(const Member& peer, Action action) const;
-  // For spawned tasks. Never resumes if the peer knows a later generation.
-  Task<Result<ExchangeReply>> exchange(Member peer, ExchangeRequest request, Duration timeout);
-  Task<Result<ExchangeReply>> notify_peer(const Member& peer);
-  Task<Result<ExchangeReply>> handle_exchange(ExchangeRequest request);
-
-  // For spawned tasks: fills the gaps of a copy, from the other copy or a backfill source.
-  Task<> backfill_copy();
-  // The end of the wait for a displaced copy, during which its replacement does not backfill.
-  Instant get_backfill_start() const;
-  void end_backfill_grace();
-
  private:
   void start_generation();
   void handle_record_change();
-  bool perform_action(const ExchangeRequest& request);
+  void settle_tail(const Configuration& next);
   Task<> run_install(Configuration next);
-  Task<> announce_to(Member peer, bool is_persistent);
 
   NodeContext& node_;
   Record record_;
-  Instant displacement_time_;
-  std::optional<Gap> lost_range_;
+  VolumeExchange peers_;
+  Backfill backfill_;
   std::string damage_;
-  std::vector<Member> pending_announcements_;
   InterruptionLog interruption_log_;
   Signal changed_;
   std::unique_ptr<Destination> destination_;

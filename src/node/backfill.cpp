@@ -1,0 +1,65 @@
+#include "node/backfill.h"
+
+#include "node/lost_tail.h"
+#include "replication/copy.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kDamagedSourceDelay = 3s;
+
+}  // namespace
+
+Instant Backfill::get_grace_end() const {
+  const NodeContext& node = volume_.get_node();
+  const std::optional<Displacement>& displacement = volume_.get_configuration().displacement;
+  if (!displacement || node.is_banned(displacement->node)) return displacement_time_;
+  // Once both copies have been complete, the displaced node has no data to wait for.
+  if (std::ranges::count(volume_.get_configuration().backfill_sources, displacement->node, &Member::id) == 0)
+    return displacement_time_;
+  return displacement_time_ + node.options.backfill_grace * (displacement->is_planned ? kMaintenanceGraceFactor : 1);
+}
+
+void Backfill::end_grace() {
+  displacement_time_ = Instant::min();
+  volume_.get_change_signal().notify_all();
+}
+
+Task<> Backfill::fill_gaps() {
+  NodeContext& node = volume_.get_node();
+  const Configuration& configuration = volume_.get_configuration();
+  TransferJob job{.volume = configuration.volume, .generation = configuration.generation, .is_repair = true};
+  job.sources.push_back({.member = volume_.get_other_copy()});
+  for (const Member& source : configuration.backfill_sources) {
+    if (!node.is_banned(source.id)) job.sources.push_back({.member = source, .kind = JobSource::Kind::fallback});
+  }
+  for (Backoff backoff(20ms, 5s);;) {
+    Status filled = co_await node.transfers.fill_gaps(job);
+    if (!filled && job.sources.size() > 1) {
+      // The other copy may be damaged. An attempt without it splits the gap where a superseded copy's data ends.
+      for (JobSource& source : job.sources) source.retry_time = {};
+      job.sources.front().retry_time = get_time() + kDamagedSourceDelay;
+      filled = co_await node.transfers.fill_gaps(job);
+    }
+    if (filled) break;
+
+    // A source serves only once it knows this generation.
+    for (JobSource& source : job.sources) {
+      const Result<ExchangeReply> reply = co_await volume_.get_peers().notify_peer(source.member);
+      if (!reply) continue;
+      source.retry_time = {};
+      // An owner on an old disk may have missed deletions that a source with all its data can no longer list.
+      if (volume_.get_role() == Role::owner &&
+          reply->copy.complete_through >= get_copy_report(volume_.get_copy()).highest_held) {
+        static_cast<void>(join_stream(node.store, configuration.volume,
+                                      {configuration.start_sequence, reply->copy.tombstone_horizon}));
+      }
+    }
+    if (co_await discard_lost_tail(volume_)) continue;
+    co_await sleep_for(backoff.draw_delay());
+  }
+  lost_range_.reset();
+  co_await node.store.sync();
+}
+
+}  // namespace fhv

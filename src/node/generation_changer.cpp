@@ -1,0 +1,103 @@
+#include "node/generation_changer.h"
+
+#include "base/log.h"
+#include "node/proposer.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kPeerTimeout = 2s;
+
+}  // namespace
+
+GenerationChanger::GenerationChanger(Volume& volume, Primary& primary)
+    : volume_(volume), node_(volume.get_node()), primary_(primary), witness_(volume.get_configuration().witness) {}
+
+void GenerationChanger::spawn_operation(Task<Status> operation, const Future<Status>& result) {
+  volume_.spawn(run_operation(std::move(operation), result));
+}
+
+Task<> GenerationChanger::run_operation(Task<Status> operation, Future<Status> result) {
+  is_operation_running_ = true;
+  result.set_value(co_await operation);
+  is_operation_running_ = false;
+  volume_.get_change_signal().notify_all();
+  update_witness_boot();
+}
+
+Task<Status> GenerationChanger::change_generation(Provenance provenance, SuccessorEdit edit) {
+  if (!co_await detach_primary()) co_return volume_.refuse_in_state("change");
+  co_return co_await propose_successor(provenance, edit);
+}
+
+Task<bool> GenerationChanger::detach_primary() {
+  volume_.get_interruption_log().record_detach();
+  primary_.pause();
+  volume_.get_change_signal().notify_all();
+  co_return co_await primary_.wait_until_drained() && volume_.is_active_copy();
+}
+
+Task<Status> GenerationChanger::propose_successor(const Provenance& provenance, const SuccessorEdit& edit) {
+  if (!volume_.is_active_copy()) co_return volume_.refuse_in_state("change");
+  FHV_CHECK(!primary_.is_serving());  // Otherwise a write could follow the final sequence.
+  // An owner that deletes its volume may not hold the generation's start yet.
+  const Sequence final_sequence =
+      std::max(volume_.get_copy().get_last_sequence(), volume_.get_configuration().start_sequence);
+  Configuration successor = draft_successor(volume_.get_record(), final_sequence);
+  successor.witness = witness_;
+  if (primary_.is_mirror_complete()) successor.backfill_sources.clear();
+  if (edit) edit(successor);
+  finish_successor(successor, provenance);
+  co_await volume_.get_proposer()->propose_handoff(std::move(successor));
+  co_return volume_.refuse(ErrorCode::unknown, "no majority of volume '{}' answered the vote; recovery decides it",
+                           volume_.get_name());
+}
+
+Provenance GenerationChanger::make_provenance(Cause cause, std::string initiator) const {
+  return {cause, initiator.empty() ? node_.self.name : std::move(initiator), get_unix_milliseconds()};
+}
+
+Task<Status> GenerationChanger::run_detach(std::optional<DetachingMove> move, std::function<void()> on_recorded) {
+  if (!co_await detach_primary()) co_return volume_.refuse_in_state("detach");
+  volume_.update_record([&](Record& record) { detach_record(record, move); });
+  if (on_recorded) on_recorded();
+  const Future<Done> synced = node_.store.sync();
+  const Member& mirror = volume_.get_other_copy();
+  ExchangeRequest request = volume_.get_peers().make_exchange(mirror, Action::detach);
+  request.detaching_move = move;
+  const Result<ExchangeReply> reply = co_await volume_.get_peers().exchange(mirror, std::move(request), kPeerTimeout);
+  co_await synced;
+  if (reply && reply->is_granted) co_return Status{};
+  volume_.get_proposer()->start_recovery();
+  co_return volume_.refuse(ErrorCode::unknown, "mirror {} did not confirm the detach of volume '{}'", mirror.name,
+                           volume_.get_name());
+}
+
+Task<Result<Member>> GenerationChanger::resolve_witness(std::string node_name) {
+  const Result<ProbeReply> reply = co_await node_.transport.call(node_name, ProbeRequest{}, {.timeout = kPeerTimeout});
+  if (!reply) {
+    co_return volume_.refuse(ErrorCode::unreachable, "new witness {} did not answer: {}", node_name,
+                             reply.error().message);
+  }
+  if (reply->is_cordoned || node_.is_banned(reply->node.id)) {
+    co_return volume_.refuse(ErrorCode::wrong_state, "new witness {} is cordoned or retired", node_name);
+  }
+  if (reply->sync_stall_ms >= kHungDiskStallMs) {
+    co_return volume_.refuse(ErrorCode::wrong_state, "the disk of new witness {} has not completed a write for {} ms",
+                             node_name, reply->sync_stall_ms);
+  }
+  co_return reply->node;
+}
+
+void GenerationChanger::observe_witness(const Member& witness) {
+  // A delayed message from the listed boot must not hide a later one.
+  if (witness != volume_.get_configuration().witness) witness_ = witness;
+  update_witness_boot();
+}
+
+void GenerationChanger::update_witness_boot() {
+  if (witness_ == volume_.get_configuration().witness || !primary_.is_active() || is_operation_running_) return;
+  spawn_operation(change_generation(make_provenance(Cause::restart, witness_.name), nullptr));
+}
+
+}  // namespace fhv

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "io/task.h"
+#include "protocol/peer_messages.h"
+
+namespace fhv {
+
+// The owner's knowledge of the volume's one move. It is not durable: the destination keeps the move, and resubscribes.
+struct OutgoingMove {
+  MoveStatus status;
+  Member destination;
+  Instant last_contact;
+};
+
+// The owner's state, as far as it decides a subscription.
+struct SubscriptionContext {
+  enum class Stream : std::uint8_t { none, running, broken, rejected };
+
+  Instant time;
+  Stream stream = Stream::none;
+  bool are_hosts_separate = true;  // After the requested move.
+  bool is_operation_running = false;
+  bool is_detached = false;
+  std::optional<MoveId> detaching_move;
+};
+
+// The caller applies the fields in this order, and then answers with the verdict.
+struct SubscriptionEffects {
+  enum class Verdict : std::uint8_t { accepted, unchanged, shared_host, other_move, wrong_state };
+
+  std::optional<MoveId> aborted_move;  // Record the abort, and stop the stream.
+  bool rolls_back_detach = false;
+  bool starts_watch = false;
+  StreamAction stream_action = StreamAction::keep;
+  bool detaches = false;
+  Verdict verdict = Verdict::accepted;
+};
+
+// The states of the owner's one move. It performs no I/O and reads no clock.
+//
+//   Idle -> Seeding <-> Ready -> HandingOff
+//
+// An abort returns to Idle from any state. A handoff ends with the generation, and so with this object.
+class MoveMachine {
+ public:
+  // Null in Idle.
+  const OutgoingMove* get_move() const;
+  // An empty `move` matches any move.
+  bool has_move(MoveId move) const;
+  bool is_ready() const { return std::holds_alternative<Ready>(state_); }
+
+  // Enters Seeding, since a stream does not outlive its generation.
+  void inherit_move(OutgoingMove move);
+  [[nodiscard]] SubscriptionEffects handle_subscription(const SubscribeRequest& request,
+                                                        const SubscriptionContext& context);
+  // Precondition: is_ready().
+  void begin_handoff();
+  // Precondition: the state is not Idle. Returns the move that ended.
+  OutgoingMove abort_move();
+
+  void record_waiting_client(Instant time);
+  // When the first client began to wait for the handoff. Empty in other states.
+  std::optional<Instant> get_client_wait_start() const;
+
+ private:
+  struct Idle {};
+  struct Seeding {
+    OutgoingMove move;
+  };
+  struct Ready {
+    OutgoingMove move;
+  };
+  // Relies on the destination's boot and stream as they were when it began, so subscriptions change nothing.
+  struct HandingOff {
+    OutgoingMove move;
+    std::optional<Instant> client_wait_start;
+  };
+
+  std::variant<Idle, Seeding, Ready, HandingOff> state_;
+};
+
+}  // namespace fhv

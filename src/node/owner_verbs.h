@@ -1,0 +1,30 @@
+#pragma once
+
+#include "node/move_source.h"
+
+namespace fhv {
+
+// Checks the verbs that an owner receives against its state, and runs them as operations of the GenerationChanger.
+class OwnerVerbs {
+ public:
+  OwnerVerbs(Volume& volume, Primary& primary, GenerationChanger& changer, MoveSource& moves)
+      : volume_(volume), node_(volume.get_node()), primary_(primary), changer_(changer), moves_(moves) {}
+
+  // If the verb bumps the generation, the result never becomes a success: the caller watches for the successor instead.
+  Future<Status> start_verb(const VerbRequest& request);
+  Status resolve_claim(bool activates, const std::string& initiator);
+
+ private:
+  Task<Status> run_verb(VerbRequest request);
+  Task<Status> run_swap(Provenance provenance);
+  Task<Status> run_witness_replacement(std::string node_name, Provenance provenance);
+  Task<Status> run_update(VolumeProperties requested, Provenance provenance);
+
+  Volume& volume_;
+  NodeContext& node_;
+  Primary& primary_;
+  GenerationChanger& changer_;
+  MoveSource& moves_;
+};
+
+}  // namespace fhv

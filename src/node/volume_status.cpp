@@ -1,0 +1,85 @@
+// What a volume reports about itself: its status, and the refusals that carry it.
+
+#include "node/destination.h"
+#include "node/mirror_role.h"
+#include "node/owner_role.h"
+#include "node/proposer.h"
+#include "node/volume.h"
+
+namespace fhv {
+namespace {
+
+// The handoff ballot chose it, so the volume is mid-move rather than recovering until its owner serves.
+bool is_planned_generation(const Configuration& configuration) {
+  if (configuration.history.empty()) return false;
+  const Cause cause = configuration.history.back().cause;
+  return cause != Cause::failover && cause != Cause::recovery && cause != Cause::discard;
+}
+
+}  // namespace
+
+LocalState Volume::get_state() const {
+  const Configuration& configuration = get_configuration();
+  if (configuration.is_deleted) return LocalState::deleted;
+  if (get_role() == Role::none) return LocalState::superseded;
+  if (!proposer_->can_vote()) return LocalState::catching_up;
+  if (is_sealed(record_)) {
+    const bool is_handoff = is_copy(get_role()) && record_.promise == kHandoffBallot && record_.vote;
+    return is_handoff && is_in_listed_boot() ? LocalState::moving : LocalState::recovering;
+  }
+  if (configuration.generation == 0) return LocalState::claimed;
+  if (get_role() == Role::witness) return LocalState::attached;
+  if (!is_in_listed_boot() || backfill_.get_lost_range()) return LocalState::recovering;
+  if (!(owner_ ? owner_->is_active() : mirror_->is_started())) {
+    return is_planned_generation(configuration) ? LocalState::moving : LocalState::recovering;
+  }
+  if (record_.is_detached) return LocalState::detached;
+  return owner_ && !owner_->is_serving() ? LocalState::moving : LocalState::attached;
+}
+
+VolumeStatus Volume::get_status(bool includes_history) const {
+  const Configuration& current = get_configuration();
+  const std::optional<Gap>& lost_range = backfill_.get_lost_range();
+  VolumeStatus status{.configuration = includes_history ? current : copy_without_history(current),
+                      .node = node_.self,
+                      .state = get_state(),
+                      .has_data = get_copy().get_last_sequence() > 0,
+                      .is_complete = is_copy(get_role()) && is_in_listed_boot() && is_complete(),
+                      .allocated_bytes = get_copy().allocated_bytes,
+                      .last_sequence = get_copy().get_last_sequence(),
+                      .move = destination_->get_move_status(),
+                      .lost_mutation_count = lost_range ? lost_range->through - lost_range->after : 0};
+  status.damage = damage_;
+  status.interruptions = interruption_log_.get_entries();
+  if (includes_history) status.aborted_moves = record_.aborted_moves;
+  if (owner_) owner_->describe(status);
+  return status;
+}
+
+std::unexpected<Error> Volume::refuse_in_state(std::string_view action) const {
+  if (const std::optional<Gap>& lost_range = backfill_.get_lost_range()) {
+    return refuse(ErrorCode::wrong_state,
+                  "cannot {} volume '{}': both copies of {} writes are lost; {}run `fhv volume accept-loss`", action,
+                  get_name(), lost_range->through - lost_range->after,
+                  is_complete() ? "" : "restore a disk that has them, or ");
+  }
+  return refuse(ErrorCode::wrong_state,
+                "cannot {} volume '{}' on node {}: at generation {} its role is {} and its state {}", action,
+                get_name(), node_.self.name, get_configuration().generation, get_role_name(get_role()),
+                get_state_name(get_state()));
+}
+
+std::unexpected<Error> Volume::attach_status(Error error) const {
+  error.detail = encode(get_status());
+  return std::unexpected(std::move(error));
+}
+
+Status Volume::check_generation(Generation generation) const {
+  const Generation stored = get_configuration().generation;
+  if (generation == stored) return {};
+  return refuse(generation < stored ? ErrorCode::stale_generation : ErrorCode::wrong_state,
+                "requested generation {} of volume '{}' differs from generation {} on node {}", generation, get_name(),
+                stored, node_.self.name);
+}
+
+}  // namespace fhv
