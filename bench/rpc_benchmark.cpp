@@ -1,5 +1,5 @@
 // Measures the RPC layer on loopback, with TLS if the argument is --tls, and prints one JSON line. The client and the
-// server each have a thread, and CPU figures are their sum.
+// server each have an event loop. CPU figures are the sum of all threads, and apart from that the client's loop.
 
 #include <fstream>
 #include <future>
@@ -22,37 +22,64 @@ struct SinkRequest {
   Bytes data;
 };
 
+struct PullRequest {
+  static constexpr std::uint16_t kMethod = 2;
+  using Reply = SinkRequest;
+  std::uint64_t size = 0;
+};
+
 struct Job {
   std::string_view name;
   std::size_t request_size = 0;
   int depth = 1;
   bool reconnects = false;
+  std::size_t pull_size = 0;  // Unless 0, the job pulls replies of this size on Channel::bulk.
 };
 
 constexpr Job kJobs[] = {{"connect_and_call", 0, 1, true},
                          {"call_4k_depth_1", 4 * kKiB, 1},
                          {"call_4k_depth_32", 4 * kKiB, 32},
-                         {"call_1m_depth_8", kMiB, 8}};
+                         {"call_1m_depth_8", kMiB, 8},
+                         {.name = "pull_256k_depth_4", .depth = 4, .pull_size = 256 * kKiB},
+                         {.name = "pull_1m_depth_4", .depth = 4, .pull_size = kMiB}};
+
+Task<Result<SinkRequest>> serve_pull(PullRequest request) {
+  static const Bytes kData = Bytes::allocate_zeroed(kMiB);
+  co_return SinkRequest{kData.slice(0, request.size)};
+}
+
+double read_cpu_microseconds(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return 1e6 * static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e3;
+}
 
 Task<> call_until(Transport& transport, const Job& job, Instant deadline, std::uint64_t& call_count) {
   const SinkRequest request{Bytes::allocate_zeroed(job.request_size)};
   for (; get_time() < deadline; ++call_count) {
-    (co_await transport.call("n0", request)).value();
+    if (job.pull_size > 0) {
+      (co_await transport.call("n0", PullRequest{job.pull_size}, {Channel::bulk})).value();
+    } else {
+      (co_await transport.call("n0", request)).value();
+    }
     if (job.reconnects) transport.disconnect("n0");
   }
 }
 
 Task<std::string> run_job(Transport& transport, const Job& job) {
-  const std::clock_t start_cpu_time = std::clock();
+  const double start_cpu_us = read_cpu_microseconds(CLOCK_PROCESS_CPUTIME_ID);
+  const double start_loop_us = read_cpu_microseconds(CLOCK_THREAD_CPUTIME_ID);
   std::uint64_t call_count = 0;
   TaskScope scope;
   for (int index = 0; index < job.depth; ++index) {
     scope.spawn(call_until(transport, job, get_time() + kJobDuration, call_count));
   }
   co_await scope.join();
-  const double cpu_us = 1e6 * static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC;
-  co_return fmt::format(R"("{}": {{"calls_per_second": {}, "cpu_us_per_call": {:.1f}}})", job.name,
-                        call_count / (kJobDuration / 1s), cpu_us / static_cast<double>(call_count));
+  const double cpu_us = read_cpu_microseconds(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_us;
+  const double loop_us = read_cpu_microseconds(CLOCK_THREAD_CPUTIME_ID) - start_loop_us;
+  co_return fmt::format(R"("{}": {{"calls_per_second": {}, "cpu_us_per_call": {:.1f}, "loop_us_per_call": {:.1f}}})",
+                        job.name, call_count / (kJobDuration / 1s), cpu_us / static_cast<double>(call_count),
+                        loop_us / static_cast<double>(call_count));
 }
 
 std::size_t read_resident_size() {
@@ -77,6 +104,8 @@ void run_server(const std::filesystem::path& directory, std::promise<std::string
   Dispatcher dispatcher;
   dispatcher.add_handler<SinkRequest>(
       Identity::Role::tenant, [](SinkRequest, const Identity&) -> Task<Result<SinkReply>> { co_return SinkReply{}; });
+  dispatcher.add_handler<PullRequest>(Identity::Role::tenant,
+                                      [](PullRequest request, const Identity&) { return serve_pull(request); });
   const auto server = start_rpc_server(directory, "127.0.0.1:0", dispatcher).value();
   address.set_value(server->get_address());
   const Future<Done> stopped;

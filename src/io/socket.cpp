@@ -21,6 +21,8 @@ namespace {
 constexpr Duration kAcceptRetryInterval = 100ms;
 // A socket that always has data must not keep the other coroutines of the thread from running.
 constexpr int kMaxReadsWithoutSuspension = 16;
+// A reader that expects more still wakes at this size, so that its work overlaps the arrival of the rest.
+constexpr std::size_t kMaxLowWatermark = 256 * kKiB;
 
 void enable_option(int descriptor, int level, int option) {
   const int value = 1;
@@ -87,18 +89,35 @@ ssize_t send_chain(int descriptor, std::span<const Bytes> chain) {
 class SocketStream final : public Stream {
  public:
   SocketStream(UniqueDescriptor socket, const SocketAddress& peer)
-      : socket_(std::move(socket)), peer_host_(peer.format_host()), is_unix_(peer.is_unix()) {}
+      : socket_(std::move(socket)), peer_host_(peer.format_host()), is_unix_(peer.is_unix()) {
+    attach_to_loop();
+  }
+  ~SocketStream() override { detach_from_loop(); }
 
-  Readiness& get_readiness() const { return socket_.get_readiness(); }
+  Readiness& get_readiness() const { return *readiness_; }
+
+  void attach_to_loop() override {
+    loop_ = &EventLoop::get_current();
+    readiness_ = &loop_->watch_descriptor(socket_.get());
+  }
+
+  void detach_from_loop() override {
+    watch_.reset();
+    if (loop_ != nullptr) std::exchange(loop_, nullptr)->forget_descriptor(socket_.get());
+  }
+
+  void expect_input(std::size_t byte_count) override { expected_size_ = byte_count; }
 
   Task<Result<std::size_t>> read_some(std::span<char> buffer) override {
     Readiness& readiness = get_readiness();
+    const std::size_t expected_size = std::exchange(expected_size_, 0);
     if (readiness.is_readable && ++reads_without_suspension_ > kMaxReadsWithoutSuspension) {
       co_await sleep_for(0s);
       reads_without_suspension_ = 0;
     }
     while (true) {
       if (!readiness.is_readable && !(watch_ && watch_->has_read_ahead())) {
+        set_low_watermark(static_cast<int>(std::clamp<std::size_t>(expected_size, 1, kMaxLowWatermark)));
         co_await readiness.readable.wait();
         reads_without_suspension_ = 0;
       }
@@ -139,7 +158,17 @@ class SocketStream final : public Stream {
   }
 
  private:
-  WatchedDescriptor socket_;
+  // If that many bytes have already arrived, the kernel reports a new edge.
+  void set_low_watermark(int byte_count) {
+    if (std::exchange(low_watermark_, byte_count) == byte_count) return;
+    ::setsockopt(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, &byte_count, sizeof byte_count);
+  }
+
+  UniqueDescriptor socket_;
+  EventLoop* loop_ = nullptr;
+  Readiness* readiness_ = nullptr;
+  std::size_t expected_size_ = 0;
+  int low_watermark_ = 1;
   std::string peer_host_;
   bool is_unix_;
   std::uint64_t read_size_ = 0;

@@ -6,6 +6,7 @@ namespace fhv {
 namespace {
 
 constexpr std::size_t kReadAheadSize = 64 * kKiB;
+constexpr std::size_t kLargeMessageReadAheadSize = 4 * kKiB;
 // From this size on, a system call of its own costs less than copying from the read-ahead buffer.
 constexpr std::size_t kMinimumDirectReadSize = 16 * kKiB;
 // A larger batch saves nothing, and the receiver would be idle while it is collected.
@@ -37,7 +38,8 @@ void BufferedReader::unread(Bytes bytes) {
 }
 
 Task<Status> BufferedReader::fill_buffer() {
-  const std::span<char> buffer = get_read_ahead_buffer();
+  std::span<char> buffer = get_read_ahead_buffer();
+  if (pattern_ == ReadPattern::large_messages) buffer = buffer.first(kLargeMessageReadAheadSize);
   Result<std::size_t> count = co_await stream_.read_some(buffer);
   if (!count) co_return std::unexpected(std::move(count.error()));
   buffered_ = Bytes::copy_from({buffer.data(), *count});
@@ -58,6 +60,7 @@ Task<Result<Bytes>> BufferedReader::read_exactly(std::size_t length) {
     if (*count > 0) {
       std::copy_n(take_buffered(*count)->data(), *count, unfilled.data());
     } else if (unfilled.size() >= kMinimumDirectReadSize) {
+      if (pattern_ == ReadPattern::large_messages) stream_.expect_input(unfilled.size());
       count = co_await stream_.read_some(unfilled);
     } else if (Status status = co_await fill_buffer(); !status) {
       count = std::unexpected(std::move(status.error()));

@@ -32,6 +32,13 @@ class Stream {
   virtual std::uint64_t get_transferred_size() const { return 0; }
   // Starts to watch for the peer's close. The result lives as long as the stream, and is null unless that is a socket.
   virtual PeerWatch* watch_peer() { return nullptr; }
+  // Promises that at least `byte_count` more bytes arrive, so that the next read_some may sleep until many have.
+  virtual void expect_input(std::size_t /*byte_count*/) {}
+
+  // Moves a socket to another thread: the old thread detaches it, and the new one attaches it to its own EventLoop.
+  // Precondition: no operation is in progress, and watch_peer was not called.
+  virtual void detach_from_loop() {}
+  virtual void attach_to_loop() {}
 };
 
 class Listener {
@@ -54,11 +61,15 @@ std::unique_ptr<Stream> adopt_socket(UniqueDescriptor socket);
 // True if the peer is on this machine: a loopback address or a Unix socket.
 bool is_peer_local(const Stream& stream);
 
+// With `large_messages`, a reader copies little through its read-ahead buffer, and wakes seldom inside a message.
+enum class ReadPattern : std::uint8_t { small_messages, large_messages };
+
 // Reads ahead, so that a run of small messages costs one system call. The results of one system call
 // share a buffer of its size, and a reader that waits between messages holds none.
 class BufferedReader {
  public:
-  explicit BufferedReader(Stream& stream) : stream_(stream) {}
+  explicit BufferedReader(Stream& stream, ReadPattern pattern = ReadPattern::small_messages)
+      : stream_(stream), pattern_(pattern) {}
   // Fails if the stream ends first. The caller bounds `length`.
   Task<Result<Bytes>> read_exactly(std::size_t length);
   // Yields between 1 and `max_length` bytes, or none at the end of the stream.
@@ -66,6 +77,7 @@ class BufferedReader {
 
   // Returns the next `length` bytes if they have already been read ahead.
   std::optional<Bytes> take_buffered(std::size_t length);
+  Bytes take_all_buffered() { return std::exchange(buffered_, {}); }
   // Puts the unused end of the last result back.
   void unread(Bytes bytes);
 
@@ -73,6 +85,7 @@ class BufferedReader {
   Task<Status> fill_buffer();
 
   Stream& stream_;
+  ReadPattern pattern_;
   Bytes buffered_;
 };
 

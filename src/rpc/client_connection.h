@@ -2,8 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "rpc/frame.h"
-#include "rpc/handshake.h"
+#include "rpc/frame_link.h"
 #include "rpc/node_directory.h"
 
 namespace fhv {
@@ -13,7 +12,7 @@ class ClientConnection {
  public:
   // `files` must outlive the connection. It connects at its first use. `predecessor` is the closed connection that it
   // replaces, or nullptr. `lookup` yields the node's address.
-  ClientConnection(std::string node_name, NodeDirectory::Lookup lookup, const ClusterFiles& files,
+  ClientConnection(std::string node_name, Channel channel, NodeDirectory::Lookup lookup, const ClusterFiles& files,
                    const ClientConnection* predecessor);
   ~ClientConnection();
 
@@ -48,6 +47,7 @@ class ClientConnection {
   void fail_calls(const Error& cause);
 
   NodeEntry node_;
+  Channel channel_;
   NodeDirectory::Lookup lookup_;
   const ClusterFiles& files_;
   bool is_started_ = false;
@@ -62,7 +62,7 @@ class ClientConnection {
 
   // Set while the connection is established. The objects live in exchange_frames.
   const Session* session_ = nullptr;
-  BatchWriter* writer_ = nullptr;
+  FrameLink* link_ = nullptr;
   std::shared_ptr<const Credential> presented_credential_;
 
   // One timer serves every call's timeout, the set-up timeout and the idle timeout.

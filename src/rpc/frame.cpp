@@ -19,6 +19,12 @@ thread_local Traffic foreground_traffic;
 
 Traffic get_thread_foreground_traffic() { return foreground_traffic; }
 
+void count_received_frame(const FrameHeader& header) {
+  const bool is_bulk = header.channel == Channel::bulk;
+  (is_bulk ? foreground_traffic.bulk_received_bytes : foreground_traffic.received_bytes) +=
+      header.body_size + kFrameOverhead;
+}
+
 ByteChain make_frame(FrameHeader header, ByteChain body) {
   header.body_size = get_total_size(body);
   if (header.channel != Channel::bulk) foreground_traffic.sent_bytes += header.body_size + kFrameOverhead;
@@ -35,8 +41,7 @@ Task<Result<Frame>> read_frame(BufferedReader& reader, std::size_t max_body_size
   if (body_size > max_body_size) {
     co_return make_error(ErrorCode::corrupt, "frame of {} bytes exceeds the limit of {}", body_size, max_body_size);
   }
-  const bool is_bulk = frame.header.channel == Channel::bulk;
-  (is_bulk ? foreground_traffic.bulk_received_bytes : foreground_traffic.received_bytes) += body_size + kFrameOverhead;
+  count_received_frame(frame.header);
   if (std::optional<Bytes> body = reader.take_buffered(body_size)) {
     frame.body = std::move(*body);
     co_return frame;

@@ -35,6 +35,9 @@ struct Frame {
 // Counts the frames that this thread has made, and those whose header it has read.
 Traffic get_thread_foreground_traffic();
 
+// Adds a frame that another thread has read.
+void count_received_frame(const FrameHeader& header);
+
 // To be called for each frame that a connection sends or receives.
 inline void report_frame(Channel channel) {
   if (channel != Channel::bulk) Scheduler::get_current().record_foreground_message();

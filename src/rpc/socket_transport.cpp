@@ -82,7 +82,7 @@ class SocketTransport final : public Transport {
     if (files_.refresh_files()) handle_changed_files();
     NodeDirectory::Lookup lookup = look_up_node(node_name);
     auto& connection = connections_[node_name].at(std::to_underlying(channel));
-    connection = std::make_unique<ClientConnection>(node_name, std::move(lookup), files_, connection.get());
+    connection = std::make_unique<ClientConnection>(node_name, channel, std::move(lookup), files_, connection.get());
     return *connection;
   }
 
