@@ -59,6 +59,10 @@ std::uint64_t hash_table(std::string_view table) {
   return XXH3_64bits(table.data() + sizeof TableHeader::hash, table.size() - sizeof TableHeader::hash);
 }
 
+std::uint64_t read_data_size(std::string_view table) {
+  return load_number(table.substr(offsetof(TableHeader, data_size)));
+}
+
 void xor_block(char* __restrict target, const char* __restrict source) {
   for (std::size_t offset = 0; offset < kBlockSize; ++offset) target[offset] ^= source[offset];
 }
@@ -112,7 +116,9 @@ Status ParityFile::load_checksums(std::uint64_t block_count) {
     std::string table(layout.get_table_count() * kBlockSize, '\0');
     const Result<std::size_t> size = file_->read_with_retries(offset, table);
     if (!size) read_status = std::unexpected(size.error());
-    if (size && load_number(table) == hash_table(table)) {
+    // A file whose trailer was cut short by a full disk can have the size, and end with the table, of a shorter one.
+    if (size && load_number(table) == hash_table(table) &&
+        round_up(read_data_size(table), kBlockSize) == block_count * kBlockSize) {
       intact_table = std::move(table);
     } else {
       damaged_offset = offset;
@@ -120,7 +126,7 @@ Status ParityFile::load_checksums(std::uint64_t block_count) {
   }
   if (intact_table.empty()) return read_status;
   if (damaged_offset) rewrite_range(*damaged_offset, intact_table);
-  data_size_ = load_number(std::string_view(intact_table).substr(offsetof(TableHeader, data_size)));
+  data_size_ = read_data_size(intact_table);
   checksums_.resize(block_count);
   std::memcpy(checksums_.data(), &intact_table[sizeof(TableHeader)], block_count * sizeof checksums_.front());
   return {};
