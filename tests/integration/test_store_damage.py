@@ -1,7 +1,9 @@
 """Bad sectors in a node's log and index cost no acknowledged write, no node and no undamaged volume."""
 
+import contextlib
 import os
 import random
+import threading
 from pathlib import Path
 
 import pytest
@@ -94,6 +96,25 @@ class DamagedCluster:
         wait_until(lambda: self.cluster.run("verify", expected_status=None).returncode == 0, "equal copies")
 
 
+@contextlib.contextmanager
+def supervise_node(cluster, name):
+    """Starts the node again if it exits after a storage failure, as its systemd unit does."""
+    is_stopped = threading.Event()
+
+    def restart_after_failure():
+        while not is_stopped.wait(0.1):
+            if "terminating after a storage failure" in cluster.read_log(name) and not cluster.get_process(name)["pid"]:
+                cluster.run("cluster", "start", name)
+
+    thread = threading.Thread(target=restart_after_failure)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_stopped.set()
+        thread.join()
+
+
 @pytest.fixture
 def nodes(create_cluster):
     return DamagedCluster(create_cluster(4, arguments=ARGUMENTS))
@@ -176,12 +197,16 @@ def test_a_write_that_meets_damage_beyond_the_parity_costs_at_most_one_restart(n
     nodes.write_bucket()
     nodes.cluster.run("cluster", "down")
     nodes.overwrite_sectors(damaged_name, "index", OBJECTS["object-100"], sector_count=20)
-    nodes.start_all()
-    # The request that finds the damage on the owner can fail with status 500, which S3 clients retry.
-    nodes.connect_bucket(attempt_count=5).put_object(Bucket="bucket", Key="object-100", Body=OBJECTS["object-100"])
-    nodes.assert_bucket()
+    with supervise_node(nodes.cluster, damaged_name):
+        nodes.start_all()
+        # The request that finds the damage on the owner can fail with status 500, which S3 clients retry.
+        client = nodes.connect_bucket(attempt_count=5)
+        client.put_object(Bucket="bucket", Key="object-100", Body=OBJECTS["object-100"])
+        nodes.assert_bucket()
+        nodes.cluster.run("verify", expected_status=None)  # A mirror may not have met its damage yet.
     nodes.restart_all()
-    assert "copying its readable entries" in nodes.cluster.read_log(damaged_name)
     nodes.wait_for_equal_copies()
+    log = nodes.cluster.read_log(damaged_name)
+    assert "copying its readable entries" in log and log.count("terminating after a storage failure") <= 1
     nodes.assert_bucket()
     nodes.assert_disks()
