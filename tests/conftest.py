@@ -7,6 +7,7 @@ import shutil
 import subprocess
 
 import pytest
+import xdist.scheduler
 
 pytest.register_assert_rewrite("harness")
 
@@ -23,6 +24,17 @@ def pytest_configure(config):
 def pytest_xdist_auto_num_workers():
     """Each test runs several busy processes, so a worker gets two cores."""
     return max(2, len(os.sched_getaffinity(0)) // 2)
+
+
+class SmallBatchScheduling(xdist.scheduler.LoadScheduling):
+    """The default hands out dozens of consecutive tests, so one worker gets all the slow fault tests of a file."""
+
+    def _send_tests(self, node, num):
+        super()._send_tests(node, min(num, 2))
+
+
+def pytest_xdist_make_scheduler(config, log):
+    return SmallBatchScheduling(config, log)
 
 
 def pytest_runtest_setup(item):
