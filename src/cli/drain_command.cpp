@@ -5,7 +5,7 @@
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/intent.h"
-#include "fleet/scan.h"
+#include "orchestrator/drain_control.h"
 #include "orchestrator/drain_estimate.h"
 #include "orchestrator/json.h"
 #include "orchestrator/operations.h"
@@ -166,41 +166,18 @@ Status print_dry_run(const Arguments& arguments, const DryRun& dry_run) {
 // Changes the settings of a drain in progress, without waiting for it.
 Task<Status> adjust_drain(const Arguments& arguments, Transport& transport, std::vector<NodeEntry> nodes,
                           std::string label) {
-  const NodeTable current = co_await query_nodes(transport, nodes);
-  FHV_TRY(co_return, current.require_any_answer());
-  std::erase_if(nodes, [&](const NodeEntry& node) {
-    const Result<NodeStatus> status = current.get_status(node.name);
-    return !status || !status->intent.is_draining;
-  });
-  if (nodes.empty())
-    co_return make_error(ErrorCode::wrong_state, "no drain of {} is in progress on a reachable node", label);
   const bool is_paused = arguments.has_value("--pause");
-  const NodeTable changed = co_await set_intent(
-      transport, nodes, {.is_drain_paused = is_paused, .drain_rate_limit = arguments.find_number("--rate-limit")});
-  FHV_TRY(co_return, require_answers(changed));
-  FHV_TRY(co_return, require_answers(current));
+  FHV_TRY_VALUE(co_return, changed,
+                co_await change_drain_settings(transport, std::move(nodes), label, is_paused,
+                                               arguments.find_number("--rate-limit")));
   print_result(arguments.is_json, format_nodes(changed),
                fmt::format("{} the drain of {}", is_paused ? "Paused" : "Resumed", label));
   co_return Status();
 }
 
-// True also if a cancellation was interrupted before it had aborted every move.
-bool may_be_draining(const FleetView& view, const std::string& node_name) {
-  const Result<NodeStatus> status = view.nodes.get_status(node_name);
-  return !status || status->intent.is_draining || std::ranges::any_of(view.volumes, [&](const auto& entry) {
-    const std::optional<MoveStatus>& move = entry.second.move;
-    return move && move->plan.initiator == kDrainInitiator && move->plan.source_name == node_name;
-  });
-}
-
-// Naming the wrong rack must neither uncordon it nor look like a success.
 Task<Status> run_cancel(const Arguments& arguments, Transport& transport, std::vector<NodeEntry> nodes,
                         std::string label) {
-  const FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
-  if (std::ranges::none_of(nodes, [&](const NodeEntry& node) { return may_be_draining(view, node.name); })) {
-    co_return make_error(ErrorCode::wrong_state, "no drain of {} is in progress", label);
-  }
-  const Result<std::size_t> move_count = co_await cancel_drain(transport, nodes);
+  const Result<std::size_t> move_count = co_await cancel_existing_drain(transport, std::move(nodes), label);
   if (!move_count) co_return std::unexpected(move_count.error());
   print_result(arguments.is_json, {{"aborted_move_count", *move_count}},
                fmt::format("Cancelled the drain of {}, and aborted {}", label, format_count(*move_count, "move")));

@@ -1,20 +1,17 @@
 #pragma once
 
-// Parsers for quantities as users type them. Units are case-insensitive, and a fraction, such as 1.5G, is accepted if
-// the result is a whole number. Each parser fails with `invalid_argument` and a message that quotes `text`.
+// The quantities that only the command line parses, by the rules of base/quantity.h.
 
 #include <string>
 #include <string_view>
 
-#include "base/error.h"
+#include "base/quantity.h"
 #include "base/size_format.h"
 #include "io/scheduler.h"
 
 namespace fhv {
 
 Result<std::uint64_t> parse_integer(std::string_view text);
-// Bytes, or K, M, G, T, P (powers of 1024), optionally followed by B or iB.
-Result<std::uint64_t> parse_size(std::string_view text);
 // ms, s, m, h or d, up to 100 years. Only 0 needs no unit.
 Result<Duration> parse_duration(std::string_view text);
 // kbit, mbit or gbit (powers of 1000). Returns a positive number of bits per second.

@@ -129,25 +129,6 @@ Status check_unlisted_nodes(const NodeTable& table, const std::vector<NodeEntry>
   return {};
 }
 
-// A node that answers lists its own roles. Those of a silent one are known only from the other members.
-Status check_hidden_volumes(const FleetView& view, const std::vector<NodeEntry>& nodes) {
-  const NodeTable& table = view.nodes;
-  FHV_TRY(return, table.require_any_answer());
-  FHV_TRY(return, check_unlisted_nodes(table, nodes));
-  if (std::ranges::all_of(nodes, [&](const NodeEntry& node) { return table.get_status(node.name).has_value(); }))
-    return {};
-  for (const VolumeView* volume : list_live_volumes(view)) {
-    if (volume->state != VolumeState::unknown) continue;
-    return make_error(ErrorCode::unreachable,
-                      "volume '{}' may have moved to an unreachable node of the drain: its state is unknown without {}",
-                      volume->configuration.properties.name, fmt::join(volume->needed_nodes, ", "));
-  }
-  if (!table.can_hide_all_members()) return {};
-  return make_error(ErrorCode::unreachable,
-                    "every visible volume is drained, but others may exist on the unreachable nodes {}",
-                    fmt::join(table.list_unreachable(), ", "));
-}
-
 Plan preview_plan(const FleetView& view, std::set<std::string> draining_nodes,
                   const Reconciler::PlanFunction& plan_function) {
   const PlanInput input{.view = view, .draining_nodes = std::move(draining_nodes)};
@@ -223,6 +204,25 @@ class RecentMoves {
 };
 
 }  // namespace
+
+// A node that answers lists its own roles. Those of a silent one are known only from the other members.
+Status check_hidden_volumes(const FleetView& view, const std::vector<NodeEntry>& nodes) {
+  const NodeTable& table = view.nodes;
+  FHV_TRY(return, table.require_any_answer());
+  FHV_TRY(return, check_unlisted_nodes(table, nodes));
+  if (std::ranges::all_of(nodes, [&](const NodeEntry& node) { return table.get_status(node.name).has_value(); }))
+    return {};
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    if (volume->state != VolumeState::unknown) continue;
+    return make_error(ErrorCode::unreachable,
+                      "volume '{}' may have moved to an unreachable node of the drain: its state is unknown without {}",
+                      volume->configuration.properties.name, fmt::join(volume->needed_nodes, ", "));
+  }
+  if (!table.can_hide_all_members()) return {};
+  return make_error(ErrorCode::unreachable,
+                    "every visible volume is drained, but others may exist on the unreachable nodes {}",
+                    fmt::join(table.list_unreachable(), ", "));
+}
 
 Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
                          ProgressObserver observer, bool allows_shared_rack) {

@@ -26,6 +26,8 @@ using ProgressObserver = std::function<void(const Progress&)>;
 // blocked by a lack of nodes or space; the intent then remains.
 Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
                          ProgressObserver observer, bool allows_shared_rack = false);
+// For a drain with no pending volume: fails if `view` cannot show that `nodes` are empty.
+Status check_hidden_volumes(const FleetView& view, const std::vector<NodeEntry>& nodes);
 // Clears the intent and the cordon, and aborts the drain's moves off `nodes`. Yields the number of aborted moves.
 Task<Result<std::size_t>> cancel_drain(Transport& transport, std::vector<NodeEntry> nodes);
 // Moves each copy at most once, at up to `rate_limit` bytes per second off each node unless that is 0. Fails after a

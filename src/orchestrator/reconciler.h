@@ -39,6 +39,7 @@ class Reconciler {
   void update_intents(const NodeTable& replies);
 
   const FleetView& get_view() const { return view_; }
+  const Plan& get_plan() const { return plan_; }
   // Absent until the first scan has ended.
   std::optional<Instant> get_scan_time() const { return scan_time_; }
 

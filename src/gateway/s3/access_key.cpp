@@ -28,11 +28,4 @@ std::string derive_secret_key(std::string_view cluster_secret, std::string_view 
   return encode_hex(Hmac(cluster_secret).sign(fmt::format("s3 secret key 1\n{}", access_key))).substr(0, kSecretLength);
 }
 
-Status check_unreserved_name(std::string_view name) {
-  if (!name.starts_with(kKeyVolumePrefix)) return {};
-  return make_error(ErrorCode::invalid_argument,
-                    "name '{}' has the prefix '{}', which is reserved for the volumes that `fhv key` manages", name,
-                    kKeyVolumePrefix);
-}
-
 }  // namespace fhv::s3

@@ -4,6 +4,7 @@
 // signature without a lookup. Whether the key is still valid is recorded in each bucket that it opens, and checked in
 // the transaction of the request.
 
+#include "fleet/reserved_names.h"
 #include "volume/bucket/commands.h"
 
 namespace fhv::s3 {
@@ -20,12 +21,7 @@ std::string format_access_key(const AccessKey& key);
 std::optional<AccessKey> parse_access_key(std::string_view text);
 std::string derive_secret_key(std::string_view cluster_secret, std::string_view access_key);
 
-// A tenant's keys are listed in its key volume, an ordinary bucket volume whose name S3 cannot create or open. A bucket
-// of the tenant learns a key from there on the key's first use.
-inline constexpr std::string_view kKeyVolumePrefix = "tenant_keys.";
-
-// Fails for a name with that prefix.
-Status check_unreserved_name(std::string_view name);
+using fhv::check_unreserved_name;
 
 // The volume that lists `key`: its bucket, or its tenant's key volume.
 inline std::string get_home_volume(const AccessKey& key) {

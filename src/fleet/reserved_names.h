@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/error.h"
+
+namespace fhv {
+
+// A tenant's keys are listed in its key volume, an ordinary bucket volume whose name S3 cannot create or open. A bucket
+// of the tenant learns a key from there on the key's first use.
+inline constexpr std::string_view kKeyVolumePrefix = "tenant_keys.";
+
+// Fails for a name with that prefix.
+inline Status check_unreserved_name(std::string_view name) {
+  if (!name.starts_with(kKeyVolumePrefix)) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "name '{}' has the prefix '{}', which is reserved for the volumes that `fhv key` manages", name,
+                    kKeyVolumePrefix);
+}
+
+}  // namespace fhv
