@@ -34,6 +34,9 @@ FAULT_ROOFLINE_FRACTION = 0.3  # When the faults are injected.
 MIN_SPACE_FACTOR = 4  # Of --data-size.
 DISK_SAMPLE_BYTES = 2 << 30
 MAX_VIOLATION_COUNT = 20
+# Above this holder limit, as a fraction of the roofline, the orchestrator may move copies to even out the senders.
+BALANCED_HOLDER_FRACTION = 0.95
+BALANCE_QUIET_SECONDS = 8.0  # It notices growth within 6 s.
 
 
 def record_exit_time(process: subprocess.Popen[bytes]) -> int:
@@ -159,6 +162,26 @@ class DrainRun:
         total_rate = self.count_links(self.other_nodes) * self.options.link_rate / self.options.oversubscription
         return round(moved_bytes * 8 / total_rate, 3)
 
+    def wait_for_balance(self) -> Document:
+        """Lets the orchestrator react to the growth, for which a real fleet has months. Returns what that changed."""
+        entries = self.scan_volumes()
+        population = self.describe_population(list(entries.values()))
+        roofline, holder_limit = self.compute_limits(population)[0], self.find_holder_limit(list(entries.values()))
+        start_time = change_time = time.monotonic()
+        if roofline and holder_limit and holder_limit > BALANCED_HOLDER_FRACTION * roofline:
+            log_progress("Waiting for the orchestrator's moves")
+            while time.monotonic() < min(change_time + BALANCE_QUIET_SECONDS, start_time + self.options.timeout):
+                time.sleep(self.options.scan_interval)
+                previous, entries = entries, self.scan_volumes()
+                if any(entry["move"] or entry["generation"] != previous.get(name, entry)["generation"]
+                       for name, entry in entries.items()):
+                    change_time = time.monotonic()
+        sent_bytes = sum(node.get("transfer_bytes_sent") or 0 for node in self.cluster.list_nodes().values())
+        for volume in self.volumes:
+            volume.is_moved = count_copies(entries[volume.name], self.rack_nodes) > 0
+        return {"holder_limit_seconds_after_fill": holder_limit, "wait_seconds": round(change_time - start_time, 1),
+                "bytes_sent_per_allocated_byte": compute_ratio(sent_bytes, population["bytes_in_rack"])}
+
     def measure_before(self) -> tuple[Interval, list[float]]:
         """Throttles the links and starts the tenants. Returns the measured interval and the probes' longest gaps."""
         if self.options.link_rate is not None:
@@ -268,6 +291,7 @@ class DrainRun:
         log_progress(f"Writing {sum(volume.data_bytes for volume in self.volumes) >> 20} MiB to "
                      f"{len(self.volumes)} volumes ({', '.join(self.options.kinds)})")
         self.tenants.fill_volumes()
+        balance = self.wait_for_balance()
         entries = list(self.scan_volumes().values())
         population = self.describe_population(entries)
         roofline, source_limit = self.compute_limits(population)
@@ -298,6 +322,7 @@ class DrainRun:
         return {
             "parameters": json.loads(json.dumps(dataclasses.asdict(self.options), default=str)),
             "population": population,
+            "automatic_balance": balance,
             "tenant_latency_ms": summarize_latencies(self.volumes, samples, before, during),
             "interruption_ms": {
                 "method": f"longest gap between the acknowledgements of a 4 KiB writer that sends at most once per "

@@ -225,7 +225,11 @@ Task<Status> MoveSource::run_handoff(VerbRequest request, Provenance provenance)
   co_return co_await changer_.propose_successor(provenance, [&](Configuration& next) {
     const Member source = plan.source == next.owner.id ? next.owner : next.mirror;
     apply_move(next, plan, destination, primary_.is_mirror_complete());
-    const bool has_new_witness = witness && topology.check_witness(witness->name, next);
+    // A witness that was displaced after the move was planned needs only what it missed, and its substitute everything.
+    const bool keeps_witness = next.displacement && next.displacement->node == next.witness.id &&
+                               !primary_.is_mirror_complete() &&
+                               !topology.is_same_host(next.witness.name, destination.name);
+    const bool has_new_witness = !keeps_witness && witness && topology.check_witness(witness->name, next);
     if (has_new_witness) next.witness = *witness;
     if (has_new_witness || topology.separate_witness(next, source, destination)) next.displacement.reset();
   });

@@ -128,15 +128,24 @@ bool plan_unreachable_copy(Planner& planner, const VolumeView& volume) {
   return true;
 }
 
+bool has_outlasted_brief_outage(const Planner& planner, const Member& member) {
+  return planner.get_silence(member) >= std::min(kBriefOutageDuration, planner.get_input().grace);
+}
+
+// A move continues from one copy, and a volume with I/O fails over by itself.
+bool is_failover_due(const Planner& planner, const VolumeView& volume) {
+  return !volume.move || has_outlasted_brief_outage(planner, volume.configuration.owner) ||
+         has_outlasted_brief_outage(planner, volume.configuration.mirror);
+}
+
 // The replacement of a displaced witness starts a backfill of the whole volume.
 bool is_witness_overdue(const Planner& planner, const VolumeView& volume) {
   const Member& witness = volume.configuration.witness;
-  const Duration silence = planner.get_silence(witness);
-  if (silence < kWitnessTimeout || planner.is_in_maintenance(witness)) return false;
+  if (planner.get_silence(witness) < kWitnessTimeout || planner.is_in_maintenance(witness)) return false;
   if (!is_witness_displaced(volume.configuration)) return true;
   // The move of the copy that it held replaces the incomplete mirror instead.
   if (planner.is_draining(witness.name)) return !volume.move || volume.move->plan.source != witness.id;
-  return silence >= std::min(kBriefOutageDuration, planner.get_input().grace);
+  return has_outlasted_brief_outage(planner, witness);
 }
 
 void plan_volume(Planner& planner, const VolumeView& volume) {
@@ -152,7 +161,8 @@ void plan_volume(Planner& planner, const VolumeView& volume) {
     return planner.add_pending(volume,
                                fmt::format("its state is unknown without {}", fmt::join(volume.needed_nodes, ", ")));
   }
-  if (volume.state == VolumeState::moving || planner.add_silence_report(volume)) return planner.add_pending(volume);
+  if (volume.state == VolumeState::moving || (is_failover_due(planner, volume) && planner.add_silence_report(volume)))
+    return planner.add_pending(volume);
   if (is_witness_overdue(planner, volume)) return plan_witness(planner, volume);
   if (const Member* member = find_paused_member(planner, configuration)) {
     return planner.add_pending(volume, fmt::format("the drain of {} is paused", member->name));

@@ -67,6 +67,10 @@ def test_drain_does_what_its_dry_run_plans(loaded_cluster):
     assert loaded_cluster.run_json("status")["node_counts"] == {"active": 8}
     expected_bytes = pytest.approx(count_rack_copies(loaded_cluster) * (4 << 20), rel=0.001)  # Keys vary with writes.
     assert plan["total_bytes"] == expected_bytes
+    text = loaded_cluster.run("drain", "--rack", "r0", "--dry-run", "--link-rate", "8mbit").stdout.splitlines()
+    assert text[0].startswith("Dry run: ") and text[2].startswith("Expected time: ") and len(text) <= 16
+    slow_plan = loaded_cluster.run_json("drain", "--rack", "r0", "--dry-run", "--link-rate", "8mbit")
+    assert plan["total_bytes"] / 6e6 < slow_plan["expected_seconds"] < plan["total_bytes"] / 1e6
     assert loaded_cluster.run_json("drain", "--rack", "r0")["moved_bytes"] == expected_bytes
     for action in plan["actions"]:
         assert action["to"] in (None, *loaded_cluster.get_volume(action["name"])["complete_copies"])
@@ -148,7 +152,8 @@ def test_rebalance_refills_drained_rack(loaded_cluster):
     cluster.run("drain", "--rack", "r0")
     cluster.run("node", "uncordon", "--rack", "r0")
     assert cluster.run_json("rebalance", "--dry-run")["total_bytes"] > 0 == count_rack_copies(cluster)
-    cluster.run("rebalance")
+    assert "no move of a rebalance" in cluster.run("rebalance", "--cancel", expected_status=3).stderr
+    cluster.run("rebalance", "--rate-limit", "1G")
     assert {node["owner_count"] + node["mirror_count"] for node in cluster.run_json("node", "list")["nodes"]} == {3}
     assert cluster.run_json("rebalance", "--dry-run")["actions"] == []
 

@@ -29,9 +29,10 @@ class DrainTiming : public SimulatedFleet {
     return byte_count;
   }
   std::uint64_t count_rack_bytes() {
-    std::uint64_t byte_count = 0;
-    for (const NodeView& node : scan().nodes) byte_count += node.entry.rack == "r0" ? node.status->allocated_bytes : 0;
-    return byte_count;
+    std::uint64_t copy_count = 0;
+    for (const NodeView& node : scan().nodes)
+      copy_count += node.entry.rack == "r0" ? node.status->owner_count + node.status->mirror_count : 0;
+    return copy_count * data_size;
   }
   void drain_and_uncordon_rack() {
     ASSERT_TRUE(caller->run_task(drain_nodes(get_transport(), get_rack("r0"), {}, {})));
@@ -60,6 +61,56 @@ TEST_F(DrainTiming, DrainScansOnceBeforeItsFirstSeedAndEndsSoonAfterItsLastHando
   EXPECT_EQ(scan_count_at_seed, 1);
   EXPECT_LT(cluster->simulator.get_time() - handoff_time, 50ms);
 }
+
+// The parameter is true if the volumes fail over at once, as those with I/O do.
+class DrainOutages : public DrainTiming, public testing::WithParamInterface<bool> {
+ protected:
+  // A frozen node keeps its counters, and looks to the others like one that has lost power.
+  void freeze_node(const std::string& name, Duration duration) {
+    const FleetView view = scan();
+    cluster->get_host(name).get_process().freeze(false);
+    for (const auto& [id, volume] : view.volumes) {
+      const Configuration& configuration = volume.configuration;
+      if (!GetParam() || !has_copy_on(configuration, name)) continue;
+      const Member& survivor = configuration.owner.name == name ? configuration.mirror : configuration.owner;
+      caller->spawn([](Transport& transport, std::string node_name, Target target) -> Task<> {
+        co_await transport.call(node_name, ReportSilentRequest{target});
+      }(get_transport(), survivor.name, {id, survivor.id, configuration.generation}));
+    }
+    cluster->simulator.run_for(duration);
+    cluster->get_host(name).get_process().resume();
+  }
+};
+
+TEST_P(DrainOutages, CostTheirDurationAndATenthOfTheBytes) {
+  constexpr Duration kOutageDuration = 5500ms;
+  constexpr std::uint64_t kRateLimit = 512 * kKiB;
+  data_size = 2 * kMiB;
+  start_cluster(15, 5, 100);
+  start_drain(kRateLimit);
+  const Duration undisturbed_duration = wait_for_operation();
+  command.reset();
+
+  start_cluster(15, 5, 100);
+  const std::uint64_t rack_bytes = count_rack_bytes();
+  auto orchestrator = start_orchestrator("orchestrator");
+  start_drain(kRateLimit);
+  // n5 is in the rack.
+  for (const char* name : {"n1", "n7", "n13", "n5"}) {
+    cluster->simulator.run_for(4s);
+    ASSERT_FALSE(result.is_ready());
+    freeze_node(name, kOutageDuration);
+  }
+  const Duration duration = wait_for_operation();
+  ASSERT_TRUE(result.get_value()) << result.get_value().error().message;
+  const double sent_ratio = static_cast<double>(count_sent_bytes()) / static_cast<double>(rack_bytes);
+  fmt::print("{} ms instead of {} ms, {:.3f} bytes per byte\n", duration / 1ms, undisturbed_duration / 1ms, sent_ratio);
+  EXPECT_LT(duration, undisturbed_duration + 4 * kOutageDuration);
+  EXPECT_LT(sent_ratio, 1.1);
+  expect_drained("r0");
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutFailovers, DrainOutages, testing::Bool());
 
 TEST_F(DrainTiming, CancelledRebalanceEndsAndStartsNoFurtherMove) {
   data_size = 4 * kMiB;
