@@ -70,24 +70,30 @@ std::unique_ptr<DiskQueue> DiskQueue::create() {
 DiskQueue::DiskQueue(std::unique_ptr<io_uring> ring) : ring_(std::move(ring)) {}
 
 DiskQueue::~DiskQueue() {
-  while (has_operations()) {
-    io_uring_submit_and_wait(ring_.get(), 1);
-    reap_completions();
-  }
+  while (has_operations()) wait_for_completions(1);
   io_uring_queue_exit(ring_.get());
 }
 
 int DiskQueue::get_descriptor() const { return ring_->ring_fd; }
 
 void DiskQueue::enqueue(std::unique_ptr<DiskOperation> operation) {
+  // A lone read has nothing to be batched with, and the disk then works while the pass sends its messages.
+  const bool is_urgent = operation->kind == DiskOperation::Kind::read && operation_count_ == 0;
+  enqueue_deferred(std::move(operation));
+  if (is_urgent) submit_pending();
+}
+
+void DiskQueue::enqueue_deferred(std::unique_ptr<DiskOperation> operation) {
   const bool is_read = operation->kind == DiskOperation::Kind::read;
   prepare_entry(std::move(operation));
-  // A lone read has nothing to be batched with, and the disk then works while the pass sends its messages.
-  const bool is_urgent = is_read && operation_count_ == 0;
   read_count_ += is_read;
   has_pending_write_ |= !is_read;
   ++operation_count_;
-  if (is_urgent) submit_pending();
+}
+
+void DiskQueue::wait_for_completions(std::size_t count) {
+  io_uring_submit_and_wait(ring_.get(), std::min(count, operation_count_));
+  reap_completions();
 }
 
 void DiskQueue::prepare_entry(std::unique_ptr<DiskOperation> operation) {

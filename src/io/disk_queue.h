@@ -42,7 +42,11 @@ class DiskQueue {
   int get_descriptor() const;
   // The operation starts by the next submit_pending call.
   void enqueue(std::unique_ptr<DiskOperation> operation);
+  // The same, but not before that call, unless the ring is full.
+  void enqueue_deferred(std::unique_ptr<DiskOperation> operation);
   void submit_pending();
+  // Submits, blocks until about `count` operations have completed, and reaps them. For a thread without an event loop.
+  void wait_for_completions(std::size_t count);
   // The same, but keeps reads back while more than as many are in progress, since a submission costs a virtual machine
   // about as much as the rest of a read.
   void submit_batch();

@@ -118,10 +118,24 @@ struct EventLoop::State {
   }
 
   void post(std::move_only_function<void()> function) {
-    const std::lock_guard lock(posted_mutex);
-    // Each write is an edge, so the counter is never read.
-    if (posted.empty()) ::eventfd_write(wakeup.get(), 1);
-    posted.push_back(std::move(function));
+    bool was_empty = false;
+    {
+      const std::lock_guard lock(posted_mutex);
+      was_empty = posted.empty();
+      posted.push_back(std::move(function));
+    }
+    // Without the lock, since the loop may preempt this thread. Each write is an edge, so the counter is never read.
+    if (was_empty) ::eventfd_write(wakeup.get(), 1);
+  }
+
+  Future<Done> submit_function(WorkerPool& pool, std::move_only_function<void()> function) {
+    Future<Done> result;
+    pool.submit([this, function = std::move(function), result]() mutable {
+      function();
+      // The captures of `function` are destroyed on the loop's thread, since they need not be thread-safe.
+      post([function = std::move(function), result = std::move(result)] { result.set_value({}); });
+    });
+    return result;
   }
 
   Future<std::int64_t> start_disk_operation(DiskOperation parameters) {
@@ -160,6 +174,7 @@ struct EventLoop::State {
   Readiness disk_readiness;
   std::unique_ptr<DiskQueue> disk_queue;
   WorkerPool workers;
+  WorkerPool background_workers{/*has_low_priority=*/true};
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {
@@ -172,6 +187,7 @@ EventLoop::EventLoop() : state_(std::make_unique<State>()) {
 EventLoop::~EventLoop() {
   Scheduler* previous_scheduler = state_->previous_scheduler;
   state_->workers.join_workers();
+  state_->background_workers.join_workers();
   state_->posted.clear();
   state_.reset();
   set_current(previous_scheduler);
@@ -196,13 +212,11 @@ void EventLoop::run_once() {
 void EventLoop::post(std::move_only_function<void()> function) { state_->post(std::move(function)); }
 
 Future<Done> EventLoop::run_blocking(std::move_only_function<void()> function) {
-  Future<Done> result;
-  state_->workers.submit([state = state_.get(), function = std::move(function), result]() mutable {
-    function();
-    // The captures of `function` are destroyed on the loop's thread, since they need not be thread-safe.
-    state->post([function = std::move(function), result = std::move(result)] { result.set_value({}); });
-  });
-  return result;
+  return state_->submit_function(state_->workers, std::move(function));
+}
+
+Future<Done> EventLoop::run_background(std::move_only_function<void()> function) {
+  return state_->submit_function(state_->background_workers, std::move(function));
 }
 
 Readiness& EventLoop::watch_descriptor(int descriptor) {

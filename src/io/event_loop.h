@@ -47,6 +47,8 @@ class EventLoop final : public Scheduler {
   void post(std::move_only_function<void()> function);
   // Calls `function` on a worker thread. It keeps running if the result is dropped, so it must own what it uses.
   Future<Done> run_blocking(std::move_only_function<void()> function);
+  // The same on a thread that yields the CPU to those that serve tenants.
+  Future<Done> run_background(std::move_only_function<void()> function);
 
   // Waits for level-triggered readiness of a non-blocking descriptor. Call forget_descriptor before closing it.
   Task<> wait_readable(int descriptor);
@@ -54,7 +56,7 @@ class EventLoop final : public Scheduler {
   // Like wait_readable, without a system call per wait. The result is valid until forget_descriptor.
   Readiness& watch_descriptor(int descriptor);
 
-  // Asynchronous disk I/O. Each yields the system call's result, or -errno, and holds the buffers until completion.
+  // Asynchronous disk I/O. Each yields the transferred size, or -errno, and holds the buffers until completion.
   // Operations start by the end of the scheduler pass, or, for reads of a busy disk, before the loop sleeps; keep
   // `descriptor` open until they complete.
   Future<std::int64_t> read_file(int descriptor, std::uint64_t offset, Bytes buffer);

@@ -1,5 +1,7 @@
 #include "io/worker_pool.h"
 
+#include "io/background.h"
+
 namespace fhv {
 namespace {
 
@@ -29,6 +31,7 @@ void WorkerPool::submit(std::move_only_function<void()> function) {
 }
 
 void WorkerPool::run_worker() {
+  if (has_low_priority_) lower_thread_priority();
   while (true) {
     std::unique_lock lock(mutex_);
     ++idle_count_;

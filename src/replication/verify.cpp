@@ -5,11 +5,12 @@
 
 #include "base/try.h"
 #include "replication/intact_changes.h"
+#include "store/packed_changes.h"
 
 namespace fhv {
 namespace {
 
-// Bounds the time for which one request occupies each copy's event loop.
+// Bounds the index lookups and the memory of one request.
 constexpr std::size_t kChunkBytes = 2 * kMiB;
 constexpr std::size_t kScrubChunkBytes = 256 * kKiB;
 constexpr int kMaxAttemptCount = 20;
@@ -41,15 +42,17 @@ void hash_changes(const std::vector<Change>& changes, DigestReply& reply) {
 
 }  // namespace
 
-Task<Result<DigestReply>> compute_digest(Store& store, VolumeId volume, ChangeRange range) {
+Task<Result<DigestReply>> compute_digest(Store& store, VolumeId volume, ChangeRange range, IoClass io_class) {
   if (const Sequence applied = store.get_copy(volume).applied; applied != range.through) {
     co_return make_error(ErrorCode::busy, "the copy is at sequence {}, not {}", applied, range.through);
   }
-  Result<ChangeBatch> batch = co_await store.read_changes(volume, range, 4 * kChunkBytes);
-  if (!batch) co_return std::unexpected(std::move(batch.error()));
-  DigestReply reply{.next = std::move(batch->next)};
-  hash_changes(batch->changes, reply);
-  co_return reply;
+  FHV_TRY_VALUE(co_return, packed, co_await store.read_packed_changes(volume, range, 4 * kChunkBytes, io_class));
+  const auto reply = std::make_shared<DigestReply>(DigestReply{.next = packed.batch.next});
+  const Future<Done> hashed = store.run_background_job([reply, changes = std::move(packed)]() mutable {
+    hash_changes(unpack_changes(std::move(changes)).changes, *reply);
+  });
+  co_await hashed;
+  co_return std::move(*reply);
 }
 
 Task<Result<ChunkComparison>> compare_chunk(Store& store, Transport& transport, Configuration configuration,
@@ -70,7 +73,8 @@ Task<Result<ChunkComparison>> compare_chunk(Store& store, Transport& transport, 
     // copies hash the same sequence.
     range.through = store.get_copy(volume).applied;
     auto remote_call = transport.call(configuration.mirror.name, request, {Channel::data, 30s});
-    const Result<DigestReply> local = co_await compute_digest(store, volume, range);
+    const Result<DigestReply> local =
+        co_await compute_digest(store, volume, range, is_scrub ? IoClass::scrub : IoClass::drain);
     const Result<DigestReply> remote = co_await remote_call;
     if (!local || !remote) {
       const Error& error = local ? remote.error() : local.error();

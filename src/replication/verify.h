@@ -8,7 +8,8 @@ namespace fhv {
 
 // Hashes a prefix of the live content of `range`, independently of how it is split into extents. Fails with `busy`
 // unless the copy's applied sequence is range.through.
-Task<Result<DigestReply>> compute_digest(Store& store, VolumeId volume, ChangeRange range);
+Task<Result<DigestReply>> compute_digest(Store& store, VolumeId volume, ChangeRange range,
+                                         IoClass io_class = IoClass::drain);
 
 struct ChunkComparison {
   Address next;

@@ -161,10 +161,7 @@ Task<> Checkpointer::handle_tick() {
     is_active_ = true;
     co_await take_checkpoint();
   }
-  if (is_log_idle_) {
-    log_.release_buffers();
-    streams.get_bulk().release_buffers();
-  }
+  if (is_log_idle_) log_.release_buffers();
   files.trim_recycled_segments(is_log_idle_);
   co_await files.restore_reserve(is_log_idle_);
   files.set_index_bytes(co_await worker.run([&database] { return database.get_file_bytes(); }));

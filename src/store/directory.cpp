@@ -1,8 +1,10 @@
 #include "store/directory.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -188,6 +190,8 @@ Status Directory::load_format_file() {
 }
 
 void Directory::probe_direct_io() {
+  struct statfs file_system{};
+  is_in_memory_ = ::fstatfs(root_->get_descriptor(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
   const auto file = File::open(path_ / kFormatName, O_RDONLY | O_DIRECT);
   const Bytes buffer = Bytes::allocate(kBlockSize, kBlockSize);
   for (const std::uint64_t alignment : {kFrameSize, kBlockSize}) {

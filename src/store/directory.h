@@ -24,6 +24,8 @@ class Directory {
   const Layout& get_layout() const { return layout_; }
   // The alignment of a read's file offset and length.
   std::uint64_t get_read_alignment() const { return read_alignment_; }
+  // Whether the file system is a tmpfs, where every read and write is a copy.
+  bool is_in_memory() const { return is_in_memory_; }
   // Whether open formatted the directory.
   bool is_new() const { return is_new_; }
   std::filesystem::path get_index_path() const;
@@ -59,6 +61,7 @@ class Directory {
   std::shared_ptr<File> segments_;
   Layout layout_;
   bool is_new_ = false;
+  bool is_in_memory_ = false;
   int segment_flags_ = 0;
   std::uint64_t read_alignment_ = kFrameSize;
 };

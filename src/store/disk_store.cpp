@@ -4,6 +4,7 @@
 #include "base/try.h"
 #include "store/change_scan.h"
 #include "store/index_salvage.h"
+#include "store/packed_changes.h"
 #include "store/reclaimer.h"
 #include "store/recovery.h"
 #include "store/write_admission.h"
@@ -34,6 +35,11 @@ ExtentRange clamp_range(ExtentRange range) {
   return range;
 }
 
+template <typename T>
+Task<T> await_future(Future<T> future) {
+  co_return co_await future;
+}
+
 class DiskStore final : public Store {
  public:
   DiskStore(Directory directory, std::unique_ptr<Database> database, std::uint64_t capacity_bytes)
@@ -54,12 +60,9 @@ class DiskStore final : public Store {
     Result<RecoveryResult> recovered = recover_store(directory_, *database_, index_, catalog_);
     if (!recovered) return std::unexpected(recovered.error());
     damaged_tails_ = std::move(recovered->damaged_tails);
-    streams_.emplace(
-        files_, index_.get_segment_usage(),
-        StreamWriter::Options{
-            .first_segment = recovered->log_segment, .first_file = recovered->log_file, .should_prewrite = true},
-        StreamWriter::Options{.first_segment = recovered->bulk_segment,
-                              .write_interval = options.merge_write_interval});
+    streams_.emplace(files_, index_.get_segment_usage(), worker_,
+                     StreamWriter::Options{recovered->log_segment, recovered->log_file},
+                     BulkWriter::Options{recovered->bulk_segment, options.merge_write_interval});
     const Components components{*database_, index_, catalog_, files_, *streams_, worker_};
     checkpointer_.emplace(components, recovered->checkpoint_number, options);
     admission_.emplace(components, *checkpointer_);
@@ -84,6 +87,7 @@ class DiskStore final : public Store {
   void append(VolumeId volume, Mutation mutation) override {
     FHV_CHECK(mutation.sequence == get_copy(volume).get_last_sequence() + 1);
     damaged_tails_.erase(volume);
+    streams_->get_scheduler().record_tenant_activity();
     LogRecord record = AppendRecord{volume, std::move(mutation)};
     Mutation& logged = std::get<AppendRecord>(record).mutation;
     for (Operation& operation : logged.operations) detach_extent_data(operation, extent_data_);
@@ -136,7 +140,14 @@ class DiskStore final : public Store {
   }
 
   Future<Done> merge(VolumeId volume, std::vector<Change> changes) override {
-    return start_task(scope_, run_merge(volume, std::move(changes)));
+    return start_task(scope_, run_unpacked_merge(volume, std::move(changes)));
+  }
+
+  Task<Status> merge_packed_changes(VolumeId volume, PackedChanges changes, IoClass io_class) override {
+    if (Status status = check_payload_size(changes); !status) return await_future(Future<Status>::make_ready(status));
+    Payload payload{std::move(changes.payload), changes.payload_checksum};
+    return await_future(
+        start_task(scope_, run_merge(volume, std::move(changes.batch.changes), std::move(payload), io_class)));
   }
 
   void drop(VolumeId volume) override {
@@ -155,6 +166,7 @@ class DiskStore final : public Store {
   }
 
   Future<Result<Bytes>> read_extent(VolumeId volume, ExtentRange range) override {
+    streams_->get_scheduler().record_tenant_activity();
     return start_task(scope_, run_extent_read(volume, range));
   }
 
@@ -164,8 +176,14 @@ class DiskStore final : public Store {
   }
 
   Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
+    return start_task(scope_, unpack_read_changes(read_packed_changes(volume, range, max_bytes, IoClass::repair)));
+  }
+
+  Task<Result<PackedChanges>> read_packed_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes,
+                                                  IoClass io_class) override {
     const ChangeRange prefix = prepare_scan(volume, range);
-    return start_task(scope_, read_planned_changes(plan_changes(index_, get_content(volume), prefix, max_bytes)));
+    Result<ChangePlan> plan = plan_changes(index_, get_content(volume), prefix, max_bytes);
+    return await_future(start_task(scope_, read_planned_changes(std::move(plan), io_class)));
   }
 
   Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
@@ -177,6 +195,10 @@ class DiskStore final : public Store {
                                                  std::size_t max_count) override {
     const ChangeRange prefix = prepare_scan(volume, range);
     return store::split_changes(index_, get_content(volume), prefix, chunk_bytes, max_count);
+  }
+
+  Future<Done> run_background_job(std::move_only_function<void()> job) override {
+    return EventLoop::get_current().run_background(std::move(job));
   }
 
  private:
@@ -199,21 +221,31 @@ class DiskStore final : public Store {
     checkpointer_->record_activity();
   }
 
+  Task<Done> run_unpacked_merge(VolumeId volume, std::vector<Change> changes) {
+    Payload payload;
+    for (Change& change : changes) detach_extent_data(change.operation, payload.parts);
+    require_success(co_await run_merge(volume, std::move(changes), std::move(payload), IoClass::repair));
+    co_return Done{};
+  }
+
   // The extent data is durable in the bulk stream before the log refers to it, so no sync of the log waits for it.
-  Task<Done> run_merge(VolumeId volume, std::vector<Change> changes) {
+  Task<Status> run_merge(VolumeId volume, std::vector<Change> changes, Payload payload, IoClass io_class) {
     const auto token = catalog_.start_merge(volume);
-    ByteChain data;
-    for (Change& change : changes) detach_extent_data(change.operation, data);
-    for (const std::size_t size = get_total_size(data); size > 0 && !token->is_discarded;) {
+    const std::size_t size = get_total_size(payload.parts);
+    while (size > 0 && !token->is_discarded) {
       // A merge that no longer fits waits for a deletion or a drop, and leaves the reserve alone.
       const Duration delay = size > get_usage().get_write_limit() ? kFullMergeRetryInterval : admit_write(volume, size);
       if (delay == Duration()) break;
       co_await sleep_for(delay);
     }
-    if (token->is_discarded) co_return Done{};
-    const SegmentUsage::Pin pin = streams_->append_bulk(std::exchange(data, {}));
-    if (pin.get_range().length > 0) co_await streams_->get_bulk().sync();
-    Position data_position = pin.get_range().position;
+    if (token->is_discarded) co_return Status();
+    std::optional<SegmentUsage::Pin> pin;
+    if (size > 0) {
+      const auto write = streams_->get_bulk().write_payload(std::move(payload), io_class);
+      FHV_TRY_VALUE(co_return, written, co_await write);
+      pin.emplace(std::move(written));
+    }
+    Position data_position = pin ? pin->get_range().position : streams_->get_bulk().get_end();
     for (std::span<Change> remaining = changes; !remaining.empty();) {
       co_await checkpointer_->wait_for_capacity();
       if (token->is_discarded) break;
@@ -221,7 +253,7 @@ class DiskStore final : public Store {
       if (!remaining.empty()) co_await sleep_for(0s);
     }
     checkpointer_->record_activity();
-    co_return Done{};
+    co_return Status();
   }
 
   Task<Result<Bytes>> run_extent_read(VolumeId volume, ExtentRange range) {
@@ -248,16 +280,16 @@ class DiskStore final : public Store {
     co_return co_await streams_->read_pieces(std::move(pieces), std::move(output));
   }
 
-  Task<Result<ChangeBatch>> read_planned_changes(Result<ChangePlan> plan) {
+  Task<Result<PackedChanges>> read_planned_changes(Result<ChangePlan> plan, IoClass io_class) {
     if (!plan) co_return std::unexpected(plan.error());
-    const Result<Bytes> data = co_await streams_->read_pieces(plan->pieces, Bytes::allocate(plan->extent_bytes));
-    if (!data) co_return std::unexpected(data.error());
-    auto piece = plan->pieces.begin();
-    for (auto& [sequence, operation] : plan->batch.changes) {
-      if (operation.type != Operation::Type::write_extent) continue;
-      operation.data = data->slice(piece++->output_offset, std::exchange(operation.length, 0));
-    }
-    co_return std::move(plan->batch);
+    FHV_TRY_VALUE(co_return, payload,
+                  co_await streams_->read_payload(std::move(plan->pieces), plan->extent_bytes, io_class));
+    co_return PackedChanges{std::move(plan->batch), std::move(payload.parts), *payload.checksum};
+  }
+
+  static Task<Result<ChangeBatch>> unpack_read_changes(Task<Result<PackedChanges>> read) {
+    FHV_TRY_VALUE(co_return, changes, co_await read);
+    co_return unpack_changes(std::move(changes));
   }
 
   Directory directory_;

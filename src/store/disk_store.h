@@ -14,7 +14,7 @@ struct DiskStoreOptions {
   std::uint64_t segment_bytes = 0;
   // A checkpoint starts after this much log, which bounds the replay at the next start.
   std::uint64_t checkpoint_log_bytes = 256 * kMiB;
-  // The minimum time between two writes of less than 1 MiB of merged extent data.
+  // The minimum time between two writes of less than 256 KiB of merged extent data.
   Duration merge_write_interval = 20ms;
   // How often a store that is in use looks for space to reclaim.
   Duration maintenance_interval = 1s;

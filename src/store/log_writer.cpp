@@ -35,8 +35,8 @@ void LogWriter::DuplicateQueue::write_batch(LogWriter& log, Position limit, bool
   if (duplicates_.capacity() > kMaxSpareCapacity + 2 * duplicates_.size()) duplicates_.shrink_to_fit();
 }
 
-LogWriter::LogWriter(SegmentFiles& files, Options options)
-    : StreamWriter(files, std::move(options)), salt_(files.get_layout().salt), last_record_end_(get_end()) {}
+LogWriter::LogWriter(SegmentFiles& files, DiskScheduler& scheduler, Options options)
+    : StreamWriter(files, scheduler, std::move(options)), salt_(files.get_layout().salt), last_record_end_(get_end()) {}
 
 Position LogWriter::write_record(const LogRecord& record, std::span<const Bytes> data) {
   // A duplicate makes recovery accept its record, so the record's extent data must be durable by then.

@@ -9,7 +9,7 @@ namespace fhv::store {
 // volume can repair extent data, but not a record, since nothing else tells which volume or key that changed.
 class LogWriter final : public StreamWriter {
  public:
-  LogWriter(SegmentFiles& files, Options options);
+  LogWriter(SegmentFiles& files, DiskScheduler& scheduler, Options options);
 
   // `data` is the extent data of an AppendRecord. Returns its position.
   Position write_record(const LogRecord& record, std::span<const Bytes> data = {});

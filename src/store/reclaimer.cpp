@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/try.h"
 
 namespace fhv::store {
 namespace {
@@ -23,9 +24,6 @@ constexpr std::uint64_t kWritableSlackDivisor = 3;
 constexpr std::uint64_t kMaxWritableTarget = 256 * kMiB;
 constexpr double kUrgentLiveFraction = 1 - 1.0 / SegmentUsage::kRankCount;
 constexpr int kCollectorCount = 2;
-// A log write and its flush each wait for whatever is in the disk's queue, so relocation keeps that short unless space
-// is low.
-constexpr ReadLimits kBackgroundReadLimits{.request_count = 2, .merged_size = 128 * kKiB};
 constexpr std::uint64_t kRelocationBatchSize = kMiB;
 // Bounds the time on the event loop between two polls.
 constexpr std::size_t kRelocationsPerStep = 32;
@@ -126,20 +124,28 @@ Task<Status> Reclaimer::collect_segment(SegmentId segment) {
   co_return Status();
 }
 
-Task<Status> Reclaimer::relocate_extents(std::span<const LiveExtent> extents) {
+Task<Status> Reclaimer::relocate_extents(std::span<const LiveExtent> batch) {
+  // In address order, so that neighbors which were written separately become contiguous.
+  std::vector<LiveExtent> extents(batch.begin(), batch.end());
+  std::ranges::sort(extents, {}, [](const LiveExtent& live) {
+    return std::tuple(live.copy, live.extent.range.object, live.extent.range.offset);
+  });
   std::vector<ReadPiece> pieces;
   std::uint64_t size = 0;
   for (const LiveExtent& live : extents) {
     pieces.push_back({{live.extent.position, live.extent.range.length}, size});
     size += live.extent.range.length;
   }
-  const ReadLimits limits = get_space_shortage() > 0 ? ReadLimits{} : kBackgroundReadLimits;
-  const Result<Bytes> data = co_await components_.streams.read_pieces(pieces, Bytes::allocate(size), limits);
-  if (!data && data.error().code == ErrorCode::corrupt) co_return co_await relocate_damaged_extents(extents);
+  // Tenants' writes are paced by the collection once space is tight.
+  const IoClass io_class = components_.files.get_space().is_tight() ? IoClass::tenant
+                           : get_space_shortage() > 0               ? IoClass::repair
+                                                                    : IoClass::collection;
+  Result<Payload> data = co_await components_.streams.read_payload(pieces, size, io_class);
+  if (is_corrupt(data)) co_return co_await relocate_damaged_extents(extents);
   if (!data) co_return std::unexpected(data.error());
-  const SegmentUsage::Pin target = components_.streams.append_bulk({&*data, 1});
+  const auto write = components_.streams.get_bulk().write_payload(std::move(*data), io_class);
   components_.files.set_relocated_bytes(components_.files.get_relocated_bytes() + size);
-  co_await components_.streams.get_bulk().sync();
+  FHV_TRY_VALUE(co_return, target, co_await write);
   get_metric(MetricType::counter, "fhv_store_relocated_bytes_total", "Bytes moved by garbage collection.") += size;
   for (std::size_t index = 0; index < extents.size(); ++index) {
     if (index % kRelocationsPerStep == 0) co_await sleep_for(0s);
@@ -173,8 +179,8 @@ Task<Status> Reclaimer::relocate_damaged_extents(std::span<const LiveExtent> ext
 Task<Status> Reclaimer::handle_damaged_frame(LiveExtent live) {
   const ExtentRange& range = live.extent.range;
   const std::vector<ReadPiece> pieces{{{live.extent.position, range.length}}};
-  const Result<Bytes> data = co_await components_.streams.read_pieces(pieces, Bytes::allocate(range.length),
-                                                                      {.media_error_code = ErrorCode::io_error});
+  const Result<Bytes> data =
+      co_await components_.streams.read_pieces(pieces, Bytes::allocate(range.length), ErrorCode::io_error);
   if (!components_.catalog.is_live(live.copy)) co_return Status();
   if (is_corrupt(data)) {
     components_.index.get_extent_index().relocate_extent(live.copy, live.extent, Extent::kLost);

@@ -20,7 +20,7 @@ class Reclaimer {
   double get_max_live_fraction() const;
   Task<> run_collector();
   Task<Status> collect_segment(SegmentId segment);
-  Task<Status> relocate_extents(std::span<const LiveExtent> extents);
+  Task<Status> relocate_extents(std::span<const LiveExtent> batch);
   Task<Status> relocate_damaged_extents(std::span<const LiveExtent> extents);
   Task<Status> handle_damaged_frame(LiveExtent live);
   Task<> return_victim_later(SegmentId segment);

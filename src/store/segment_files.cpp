@@ -29,15 +29,24 @@ std::uint64_t add_trailers(std::uint64_t payload_bytes) { return payload_bytes /
 }  // namespace
 
 Result<std::shared_ptr<File>> SegmentFiles::open_segment(SegmentId segment) {
-  if (const auto found = open_files_.find(segment); found != open_files_.end()) return found->second;
+  if (auto file = find_open_segment(segment)) return file;
   auto file = directory_.open_segment(segment);
   if (!file && !open_files_.empty() && file.error().code == ErrorCode::busy) {
     open_files_.clear();
     file = directory_.open_segment(segment);
   }
-  if (!file) return file;
-  if (open_files_.size() >= kMaxOpenFiles) open_files_.erase(open_files_.begin());
-  return open_files_[segment] = std::move(*file);
+  if (file) add_open_segment(segment, *file);
+  return file;
+}
+
+std::shared_ptr<File> SegmentFiles::find_open_segment(SegmentId segment) const {
+  const auto found = open_files_.find(segment);
+  return found == open_files_.end() ? nullptr : found->second;
+}
+
+void SegmentFiles::add_open_segment(SegmentId segment, std::shared_ptr<File> file) {
+  if (open_files_.size() >= kMaxOpenFiles && !open_files_.contains(segment)) open_files_.erase(open_files_.begin());
+  open_files_.try_emplace(segment, std::move(file));
 }
 
 void SegmentFiles::adopt_segments() {

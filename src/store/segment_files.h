@@ -22,6 +22,10 @@ class SegmentFiles {
   const Layout& get_layout() const { return directory_.get_layout(); }
 
   Result<std::shared_ptr<File>> open_segment(SegmentId segment);
+  // The cache of open_segment, for jobs that open files off the event loop. The first returns null after a miss.
+  std::shared_ptr<File> find_open_segment(SegmentId segment) const;
+  // Precondition: `segment` has been pinned since before `file` was opened.
+  void add_open_segment(SegmentId segment, std::shared_ptr<File> file);
   // Counts the segments that recovery has found, the last of which is the empty one that the log starts with.
   void adopt_segments();
   // Waits while the file system is full.

@@ -20,9 +20,6 @@ constexpr std::size_t kMaxSmallWritesInFlight = 2;
 // Behind a larger write, a small one waits for no more than half of this size.
 constexpr std::uint64_t kMaxAwaitedWriteSize = 256 * kKiB;
 constexpr std::size_t kMaxLargeWritesInFlight = 8;
-// A writer keeps this much in flight, for this long after a write of its foreground stream.
-constexpr std::uint64_t kMaxYieldingFrames = kMiB / kFrameSize;
-constexpr Duration kYieldDuration = 100ms;
 // The next segment file is created this many writes before it is needed.
 constexpr std::uint64_t kWritesPerCreation = 64;
 
@@ -59,19 +56,16 @@ Bytes allocate_zero_buffer() {
 
 }  // namespace
 
-StreamWriter::StreamWriter(SegmentFiles& files, Options options, const StreamWriter* foreground)
+StreamWriter::StreamWriter(SegmentFiles& files, DiskScheduler& scheduler, Options options)
     : files_(files),
       layout_(files.get_layout()),
-      options_(std::move(options)),
-      foreground_(foreground),
-      end_(layout_.get_segment_start(options_.first_segment)),
+      scheduler_(scheduler),
+      end_(layout_.get_segment_start(options.first_segment)),
       submitted_end_(end_ / kFramePayloadSize),
-      durable_end_(submitted_end_) {
-  if (options_.first_file) {
-    files_.adopt_segments();
-    segments_[options_.first_segment] =
-        std::make_shared<OpenSegment>(OpenSegment{{std::move(options_.first_file)}, Future<Done>::make_ready({})});
-  }
+      durable_end_(submitted_end_),
+      segments_(files) {
+  files_.adopt_segments();
+  segments_.adopt_segment(options.first_segment, std::move(options.first_file));
   scope_.spawn(run_flusher());
 }
 
@@ -137,8 +131,6 @@ Task<> StreamWriter::run_flusher() {
   for (;;) {
     if (!can_start_write()) {
       co_await state_changed_.wait();
-    } else if (get_unsubmitted_size() < kLargeBatchSize && get_time() < last_write_time_ + options_.write_interval) {
-      co_await state_changed_.wait_until(last_write_time_ + options_.write_interval);
     } else {
       co_await defer_until_idle();
       submit_writes();
@@ -152,16 +144,14 @@ void StreamWriter::submit_writes() {
   std::atomic_thread_fence(std::memory_order_seq_cst);  // Completes the non-temporal stores.
   const StreamRange batch{submitted_end_, end_ / kFramePayloadSize - submitted_end_};
   submitted_end_ += batch.length;
-  const bool is_yielding = foreground_ != nullptr && get_time() < foreground_->last_write_time_ + kYieldDuration;
-  const std::uint64_t max_frames = is_yielding ? kMaxYieldingFrames : kMaxWriteFrames;
-  split_range(batch, std::min(max_frames, layout_.get_segment_frame_count()), [&](StreamRange frames) {
+  split_range(batch, std::min(kMaxWriteFrames, layout_.get_segment_frame_count()), [&](StreamRange frames) {
     ByteChain chain;
     split_range(frames, kBufferFrames, [&](StreamRange part) {
       const Bytes& buffer = buffers_[part.position / kBufferFrames - durable_end_ / kBufferFrames];
       chain.push_back(buffer.slice(part.position % kBufferFrames * kFrameSize, part.length * kFrameSize));
     });
-    scope_.spawn(write_batch(frames, std::move(chain),
-                             writes_.emplace_back(PendingWrite{frames.position + frames.length}), is_yielding));
+    scope_.spawn(
+        write_batch(frames, std::move(chain), writes_.emplace_back(PendingWrite{frames.position + frames.length})));
   });
   const Instant now = get_time();
   const Duration interval = std::min(now - std::exchange(last_write_time_, now), 16 * kBusyWriteInterval);
@@ -170,13 +160,14 @@ void StreamWriter::submit_writes() {
   mean_write_size_ = (15 * mean_write_size_ + batch.length * kFrameSize) / 16;
   const std::uint64_t lead =
       std::clamp(kWritesPerCreation * mean_write_size_, layout_.segment_size / 8, layout_.segment_size * 3 / 4);
-  prepare_segment(layout_.get_segment(end_ + lead));
+  segments_.prepare_segment(layout_.get_segment(end_ + lead));
 }
 
-Task<> StreamWriter::write_batch(StreamRange frames, ByteChain chain, PendingWrite& write, bool is_yielding) {
+Task<> StreamWriter::write_batch(StreamRange frames, ByteChain chain, PendingWrite& write) {
   while (prewrite_start_ && write.end > *prewrite_start_) co_await prewrite_completed_.wait();
-  while (is_yielding && write.end > durable_end_ + kMaxYieldingFrames) co_await state_changed_.wait();
+  const Instant start_time = get_time();
   co_await write_frames(frames.position, std::move(chain));
+  scheduler_.record_tenant_latency(DiskScheduler::RequestKind::write, start_time);
   write.is_complete = true;
   complete_writes();
   start_prewrite();  // The disk is idle while the replies and the next requests travel.
@@ -185,7 +176,7 @@ Task<> StreamWriter::write_batch(StreamRange frames, ByteChain chain, PendingWri
 Task<> StreamWriter::write_frames(FrameIndex first, ByteChain chain) {
   static Metric& written_bytes =
       get_metric(MetricType::counter, "fhv_store_written_bytes_total", "Bytes written to segment files.");
-  const auto segment = prepare_segment(first / layout_.get_segment_frame_count());
+  const auto segment = segments_.prepare_segment(first / layout_.get_segment_frame_count());
   co_await segment->created;
   const File& file = *segment->file.file;
   chain.front() = attach_file(std::move(chain.front()), segment->file.file);
@@ -214,28 +205,14 @@ void StreamWriter::complete_writes() {
   for (; !syncs_.empty() && syncs_.front().end <= get_durable_end(); syncs_.pop_front()) {
     syncs_.front().completed.set_value({});
   }
-  segments_.erase(segments_.begin(), segments_.lower_bound(layout_.get_segment(get_durable_end())));
+  segments_.forget_segments(layout_.get_segment(get_durable_end()));
   state_changed_.notify_all();
-}
-
-std::shared_ptr<StreamWriter::OpenSegment> StreamWriter::prepare_segment(SegmentId segment) {
-  std::shared_ptr<OpenSegment>& entry = segments_[segment];
-  if (!entry) {
-    entry = std::make_shared<OpenSegment>();
-    scope_.spawn(create_segment(segment, entry));
-  }
-  return entry;
-}
-
-Task<> StreamWriter::create_segment(SegmentId segment, std::shared_ptr<OpenSegment> result) {
-  result->file = co_await files_.create_segment(segment);
-  result->created.set_value({});
 }
 
 // Keeps a window of written blocks ahead of the end. The window grows with the use, so an idle node stays small.
 void StreamWriter::start_prewrite() {
   const bool is_busy = mean_write_interval_ < kBusyWriteInterval;
-  if (!options_.should_prewrite || prewrite_start_ || write_count_ < kWritesBeforePrewrite ||
+  if (prewrite_start_ || write_count_ < kWritesBeforePrewrite ||
       mean_write_size_ > (is_busy ? kMaxBusyPrewrittenWriteSize : kMaxPrewrittenWriteSize)) {
     return;
   }
@@ -255,7 +232,7 @@ void StreamWriter::start_prewrite() {
 
 Task<> StreamWriter::prewrite(StreamRange frames) {
   static const Bytes zeros = allocate_zero_buffer();
-  const auto segment = prepare_segment(frames.position / layout_.get_segment_frame_count());
+  const auto segment = segments_.prepare_segment(frames.position / layout_.get_segment_frame_count());
   co_await segment->created;
   if (!segment->file.is_prewritten) {
     ByteChain chain;

@@ -2,23 +2,21 @@
 
 #include <array>
 #include <deque>
-#include <map>
 
-#include "store/segment_files.h"
+#include "store/disk_scheduler.h"
+#include "store/open_segments.h"
 
 namespace fhv::store {
 
-// Appends to a stream with group commit. Several writes can be in flight; they count as durable in stream order.
+// Appends to the log's stream with group commit. Several writes can be in flight; they count as durable in stream
+// order.
 class StreamWriter {
  public:
   struct Options {
     SegmentId first_segment = 0;
-    std::shared_ptr<File> first_file;  // If null, it is created on first use.
-    Duration write_interval{};         // The minimum time between two small writes.
-    bool should_prewrite = false;      // Write zeros ahead of small writes.
+    std::shared_ptr<File> first_file;
   };
-  // While `foreground` is in use, this writer keeps little in flight, since the disk serves both in one queue.
-  StreamWriter(SegmentFiles& files, Options options, const StreamWriter* foreground = nullptr);
+  StreamWriter(SegmentFiles& files, DiskScheduler& scheduler, Options options);
 
   Position get_end() const { return end_; }
   Position get_durable_end() const { return durable_end_ * kFramePayloadSize; }
@@ -42,10 +40,6 @@ class StreamWriter {
     FrameIndex end = 0;
     bool is_complete = false;
   };
-  struct OpenSegment {
-    SegmentFile file;
-    Future<Done> created;
-  };
 
   char* get_frame(FrameIndex frame);
   void finish_frame(FrameIndex index);
@@ -53,18 +47,15 @@ class StreamWriter {
   bool can_start_write() const;
   Task<> run_flusher();
   void submit_writes();
-  Task<> write_batch(StreamRange frames, ByteChain chain, PendingWrite& write, bool is_yielding);
+  Task<> write_batch(StreamRange frames, ByteChain chain, PendingWrite& write);
   Task<> write_frames(FrameIndex first, ByteChain chain);
   void complete_writes();
-  std::shared_ptr<OpenSegment> prepare_segment(SegmentId segment);
-  Task<> create_segment(SegmentId segment, std::shared_ptr<OpenSegment> result);
   void start_prewrite();
   Task<> prewrite(StreamRange frames);
 
   SegmentFiles& files_;
   const Layout& layout_;
-  Options options_;
-  const StreamWriter* foreground_;
+  DiskScheduler& scheduler_;
   Position end_;
   FrameIndex submitted_end_;
   FrameIndex durable_end_;
@@ -74,7 +65,7 @@ class StreamWriter {
   std::vector<Bytes> free_buffers_;
   std::deque<PendingSync> syncs_;
   std::deque<PendingWrite> writes_;
-  std::map<SegmentId, std::shared_ptr<OpenSegment>> segments_;
+  OpenSegments segments_;
   Instant last_write_time_;
   bool is_paused_ = false;
 

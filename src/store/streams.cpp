@@ -3,81 +3,102 @@
 #include "base/metrics.h"
 #include "base/try.h"
 #include "io/disk_error.h"
+#include "store/packed_changes.h"
 
 namespace fhv::store {
 namespace {
 
-// Reading a gap of this size costs less than a second request.
-constexpr std::uint64_t kMaxReadGap = 16 * kKiB;
+// The limits of one read on the event loop.
+constexpr std::size_t kMaxRequestCount = 32;
+constexpr std::uint64_t kMaxMergedSize = kMiB;
 
-Position get_end(const ReadPiece& piece) { return piece.range.position + piece.range.length; }
-
-// Returns the pieces in stream order, each within one segment.
-std::vector<ReadPiece> sort_pieces(const std::vector<ReadPiece>& pieces, const Layout& layout) {
-  std::vector<ReadPiece> sorted;
-  sorted.reserve(pieces.size());
-  for (const ReadPiece& piece : pieces) {
-    split_range(piece.range, layout.get_segment_payload_size(), [&](StreamRange part) {
-      sorted.push_back({part, piece.output_offset + part.position - piece.range.position});
-    });
-  }
-  std::ranges::sort(sorted, {}, [](const ReadPiece& piece) { return piece.range.position; });
-  return sorted;
-}
-
-// Returns the longest prefix of `pieces` that one disk read serves.
-std::span<const ReadPiece> select_read(std::span<const ReadPiece> pieces, const Layout& layout,
-                                       std::uint64_t max_size) {
-  const Position start = pieces.front().range.position;
-  const Position limit = std::min(start + max_size, layout.get_segment_start(layout.get_segment(start) + 1));
-  std::size_t count = 1;
-  while (count < pieces.size() && get_end(pieces[count]) <= limit &&
-         pieces[count].range.position <= get_end(pieces[count - 1]) + kMaxReadGap) {
-    ++count;
-  }
-  return pieces.first(count);
-}
+struct ReadJobResult {
+  std::optional<std::uint64_t> checksum;  // Absent after a failure.
+  SegmentFileMap files;
+};
 
 }  // namespace
 
 bool Streams::is_sealed(SegmentId segment) const {
-  const StreamWriter& writer = segment < kFirstBulkSegment ? log_ : bulk_;
-  return segment < files_.get_layout().get_segment(writer.get_durable_end());
+  const Position end = segment < kFirstBulkSegment ? log_.get_durable_end() : bulk_.get_end();
+  return segment < files_.get_layout().get_segment(end);
 }
 
-SegmentUsage::Pin Streams::append_bulk(std::span<const Bytes> parts) {
-  const Position start = bulk_.get_end();
-  for (const Bytes& part : parts) bulk_.append(part.view());
-  return {usage_, {start, bulk_.get_end() - start}};
-}
-
-Task<Result<Bytes>> Streams::read_pieces(std::vector<ReadPiece> pieces, Bytes output, ReadLimits limits) {
+std::vector<SegmentUsage::Pin> Streams::pin_segments(std::span<const ReadPiece> sorted_pieces) {
   const Layout& layout = files_.get_layout();
-  pieces = sort_pieces(pieces, layout);
   std::vector<SegmentUsage::Pin> pins;
-  pins.reserve(pieces.size());
-  bool needs_sync = false;
-  for (const ReadPiece& piece : pieces) {
+  for (Position pinned_end = 0; const ReadPiece& piece : sorted_pieces) {
+    if (piece.range.position < pinned_end) continue;
     pins.emplace_back(usage_, piece.range);
-    needs_sync |= get_end(piece) > log_.get_durable_end() && get_end(piece) <= log_.get_end();
+    pinned_end = layout.get_segment_start(layout.get_segment(piece.range.position) + 1);
   }
-  if (needs_sync) co_await log_.sync();
+  return pins;
+}
 
+bool Streams::has_unwritten_piece(std::span<const ReadPiece> pieces) const {
+  return std::ranges::any_of(pieces, [this](const ReadPiece& piece) {
+    const Position end = piece.range.position + piece.range.length;
+    return end > log_.get_durable_end() && end <= log_.get_end();
+  });
+}
+
+Task<Result<Bytes>> Streams::read_pieces(std::vector<ReadPiece> pieces, Bytes output, ErrorCode media_error_code) {
+  if (pieces.empty()) co_return output;
+  pieces = sort_pieces(pieces, files_.get_layout());
+  const std::vector<SegmentUsage::Pin> pins = pin_segments(pieces);
+  if (has_unwritten_piece(pieces)) co_await log_.sync();
+  const Instant start_time = get_time();
+  Result<Bytes> result = co_await read_written_pieces(pieces, std::move(output), kMaxMergedSize, media_error_code);
+  scheduler_.record_tenant_latency(DiskScheduler::RequestKind::read, start_time);
+  co_return result;
+}
+
+Task<Result<Payload>> Streams::read_payload(std::vector<ReadPiece> pieces, std::uint64_t size, IoClass io_class) {
+  if (pieces.empty()) co_return Payload{{}, compute_payload_checksum({})};
+  pieces = sort_pieces(pieces, files_.get_layout());
+  const std::vector<SegmentUsage::Pin> pins = pin_segments(pieces);
+  if (has_unwritten_piece(pieces)) co_await log_.sync();
+
+  const DiskScheduler::Permit permit = co_await scheduler_.request_permit(io_class);
+  const Bytes output = Bytes::allocate(size);
+  SegmentFileMap files;
+  for (const SegmentUsage::Pin& pin : pins) {
+    const SegmentId segment = files_.get_layout().get_segment(pin.get_range().position);
+    files.emplace_hint(files.end(), segment, files_.find_open_segment(segment));
+  }
+  auto read_in_thread = [&directory = files_.get_directory(), pieces, output, files = std::move(files),
+                         limits = permit.get_limits()]() mutable {
+    const bool is_intact = read_sorted_pieces(pieces, directory, files, limits, output.mutable_data());
+    return ReadJobResult{is_intact ? std::optional(compute_payload_checksum({&output, 1})) : std::nullopt,
+                         std::move(files)};
+  };
+  ReadJobResult result = co_await worker_.run(std::move(read_in_thread), io_class);
+  for (auto& [segment, file] : result.files) {
+    if (file) files_.add_open_segment(segment, std::move(file));
+  }
+  if (result.checksum) co_return Payload{{output}, result.checksum};
+  // The event loop's reader tells damage from a transient error or a lack of descriptors.
+  FHV_TRY(co_return, co_await read_written_pieces(pieces, output, kMaxMergedSize, ErrorCode::corrupt));
+  co_return Payload{{output}, compute_payload_checksum({&output, 1})};
+}
+
+Task<Result<Bytes>> Streams::read_written_pieces(std::span<const ReadPiece> sorted_pieces, Bytes output,
+                                                 std::uint64_t merged_size, ErrorCode media_error_code) {
   std::vector<DiskRead> reads;
-  std::span<const ReadPiece> remaining = pieces;
-  for (std::size_t finished_count = 0; !remaining.empty() || finished_count < reads.size(); ++finished_count) {
-    while (!remaining.empty() && reads.size() - finished_count < limits.request_count) {
-      Result<DiskRead> read = start_read(select_read(remaining, layout, limits.merged_size));
+  for (std::size_t finished_count = 0; !sorted_pieces.empty() || finished_count < reads.size(); ++finished_count) {
+    while (!sorted_pieces.empty() && reads.size() - finished_count < kMaxRequestCount) {
+      Result<DiskRead> read =
+          start_read(ReadRequest::select_prefix(sorted_pieces, files_.get_directory(), merged_size));
       if (!read) co_return std::unexpected(read.error());
-      remaining = remaining.subspan(read->pieces.size());
+      sorted_pieces = sorted_pieces.subspan(read->request.pieces.size());
       reads.push_back(std::move(*read));
     }
     const DiskRead read = std::move(reads[finished_count]);
     co_await read.result;
     if (has_media_error(read)) {
-      FHV_TRY(co_return, co_await retry_read(read, output, limits));
+      FHV_TRY(co_return, co_await retry_read(read, output, media_error_code));
     } else {
-      FHV_TRY(co_return, finish_read(read, output, limits.media_error_code));
+      FHV_TRY(co_return, finish_read(read, output, media_error_code));
     }
   }
   co_return output;
@@ -88,63 +109,45 @@ bool Streams::has_media_error(const DiskRead& read) {
   return size < 0 && classify_disk_error(static_cast<int>(-size)) == DiskErrorKind::media;
 }
 
-Task<Status> Streams::retry_read(DiskRead read, Bytes output, ReadLimits limits) {
+Task<Status> Streams::retry_read(DiskRead read, Bytes output, ErrorCode media_error_code) {
   // The bad sector can lie between two pieces.
-  if (read.pieces.size() > 1) {
-    limits.merged_size = 0;
-    FHV_TRY(co_return, co_await read_pieces(std::vector(read.pieces.begin(), read.pieces.end()), output, limits));
+  if (read.request.pieces.size() > 1) {
+    FHV_TRY(co_return, co_await read_written_pieces(read.request.pieces, output, /*merged_size=*/0, media_error_code));
     co_return Status();
   }
   for (const Duration delay : kReadRetryDelays) {
     if (!has_media_error(read)) break;
     co_await sleep_for(delay);
-    FHV_TRY_VALUE(co_return, repeated, start_read(read.pieces));
+    FHV_TRY_VALUE(co_return, repeated, start_read(read.request));
     read = std::move(repeated);
     co_await read.result;
   }
-  co_return finish_read(read, output, limits.media_error_code);
+  co_return finish_read(read, output, media_error_code);
 }
 
-Result<Streams::DiskRead> Streams::start_read(std::span<const ReadPiece> pieces) {
-  const Layout& layout = files_.get_layout();
-  const auto file = files_.open_segment(layout.get_segment(pieces.front().range.position));
+Result<Streams::DiskRead> Streams::start_read(const ReadRequest& request) {
+  const auto file = files_.open_segment(request.segment);
   if (!file) {
     const bool is_missing = file.error().code == ErrorCode::not_found;
     return make_error(is_missing ? ErrorCode::corrupt : file.error().code, "{}", file.error().message);
   }
-  const std::uint64_t aligned_frames = files_.get_directory().get_read_alignment() / kFrameSize;
-  const FrameIndex first = pieces.front().range.position / kFramePayloadSize / aligned_frames * aligned_frames;
-  const FrameIndex end = round_up(get_end(pieces.back()), aligned_frames * kFramePayloadSize) / kFramePayloadSize;
-  const Bytes buffer = attach_file(Bytes::allocate((end - first) * kFrameSize, kBlockSize), *file);
-  return DiskRead{pieces, first, buffer,
-                  EventLoop::get_current().read_file((*file)->get_descriptor(), layout.get_file_offset(first), buffer)};
+  const Bytes buffer = attach_file(Bytes::allocate(request.size, kBlockSize), *file);
+  const std::uint64_t offset = files_.get_layout().get_file_offset(request.first_frame);
+  return DiskRead{request, buffer, EventLoop::get_current().read_file((*file)->get_descriptor(), offset, buffer)};
 }
 
 Status Streams::finish_read(const DiskRead& read, const Bytes& output, ErrorCode media_error_code) const {
   const Layout& layout = files_.get_layout();
   const std::int64_t size = read.result.get_value();
   if (size < 0 && !has_media_error(read)) return make_system_error(static_cast<int>(-size), "read segment");
-  std::optional<FrameIndex> damaged_frame;
-  for (const ReadPiece& piece : read.pieces) {
-    char* destination = output.mutable_data() + piece.output_offset;
-    split_range(piece.range, kFramePayloadSize, [&](StreamRange part) {
-      const FrameIndex index = part.position / kFramePayloadSize;
-      const std::uint64_t offset = (index - read.first_frame) * kFrameSize;
-      const char* frame = read.buffer.data() + offset;
-      if (std::cmp_greater(offset + kFrameSize, size) || !layout.verify_frame(frame, index)) {
-        damaged_frame = index;
-      } else {
-        destination = std::copy_n(frame + part.position % kFramePayloadSize, part.length, destination);
-      }
-    });
-  }
+  const std::optional<FrameIndex> damaged_frame = read.request.unpack_frames(
+      read.buffer.view().substr(0, std::max<std::int64_t>(size, 0)), layout, output.mutable_data());
   if (!damaged_frame) return {};
   ++get_metric(MetricType::counter, "fhv_store_corrupt_reads_total", "Segment reads that failed verification.");
-  return make_error(
-      size < 0 ? media_error_code : ErrorCode::corrupt, "{} at offset {} of {}",
-      size < 0 ? std::generic_category().message(static_cast<int>(-size)) : "checksum mismatch",
-      layout.get_file_offset(*damaged_frame),
-      files_.get_directory().get_segment_path(*damaged_frame / layout.get_segment_frame_count()).string());
+  return make_error(size < 0 ? media_error_code : ErrorCode::corrupt, "{} at offset {} of {}",
+                    size < 0 ? std::generic_category().message(static_cast<int>(-size)) : "checksum mismatch",
+                    layout.get_file_offset(*damaged_frame),
+                    files_.get_directory().get_segment_path(read.request.segment).string());
 }
 
 }  // namespace fhv::store

@@ -1,59 +1,59 @@
 #pragma once
 
+#include "store/bulk_writer.h"
 #include "store/log_writer.h"
+#include "store/piece_reader.h"
 
 namespace fhv::store {
 
-// Asks for the bytes of `range` at `output_offset` of a read's result.
-struct ReadPiece {
-  StreamRange range;
-  std::uint64_t output_offset = 0;
-};
-
-// How much of the disk's queue one read may take, and how it fails.
-struct ReadLimits {
-  std::size_t request_count = 32;
-  std::uint64_t merged_size = kMiB;                 // Neighboring pieces are merged into requests of up to this size.
-  ErrorCode media_error_code = ErrorCode::corrupt;  // The result if the disk keeps failing the read of a piece.
-};
-
-// The two streams of a store.
+// The two streams of a store, and the scheduler of their disk.
 class Streams {
  public:
-  Streams(SegmentFiles& files, SegmentUsage& usage, StreamWriter::Options log_options,
-          StreamWriter::Options bulk_options)
+  Streams(SegmentFiles& files, SegmentUsage& usage, Worker& worker, StreamWriter::Options log_options,
+          BulkWriter::Options bulk_options)
       : files_(files),
         usage_(usage),
-        log_(files, std::move(log_options)),
-        bulk_(files, std::move(bulk_options), &log_) {}
+        worker_(worker),
+        log_(files, scheduler_, std::move(log_options)),
+        bulk_(files, usage, worker, scheduler_, bulk_options) {}
 
+  DiskScheduler& get_scheduler() { return scheduler_; }
   LogWriter& get_log() { return log_; }
-  StreamWriter& get_bulk() { return bulk_; }
-  // Whether `segment` is durable and will not be appended to.
+  BulkWriter& get_bulk() { return bulk_; }
+  // Whether nothing more will be written to `segment`, unless it is pinned.
   bool is_sealed(SegmentId segment) const;
 
-  // Fills the ranges of `output` that `pieces` name, and yields `output`. Fails with `corrupt` if a frame is damaged.
-  // The pieces are pinned when the task starts.
-  Task<Result<Bytes>> read_pieces(std::vector<ReadPiece> pieces, Bytes output, ReadLimits limits = {});
-  // Appends `parts` to the bulk stream. They are durable after the bulk stream's next sync.
-  SegmentUsage::Pin append_bulk(std::span<const Bytes> parts);
+  // Fills the ranges of `output` that `pieces` name, on the event loop, and yields `output`. Fails with `corrupt` if a
+  // frame is damaged, and with `media_error_code` if the disk keeps failing the read of a piece. The pieces are pinned
+  // when the task starts.
+  Task<Result<Bytes>> read_pieces(std::vector<ReadPiece> pieces, Bytes output,
+                                  ErrorCode media_error_code = ErrorCode::corrupt);
+  // The same as a background job, for pieces that fill `size` bytes. The result has one part and a checksum.
+  Task<Result<Payload>> read_payload(std::vector<ReadPiece> pieces, std::uint64_t size, IoClass io_class);
 
  private:
   struct DiskRead {
-    std::span<const ReadPiece> pieces;
-    FrameIndex first_frame = 0;
+    ReadRequest request;
     Bytes buffer;
     Future<std::int64_t> result;
   };
-  Result<DiskRead> start_read(std::span<const ReadPiece> pieces);
+  // Pins each segment of `sorted_pieces` once.
+  std::vector<SegmentUsage::Pin> pin_segments(std::span<const ReadPiece> sorted_pieces);
+  bool has_unwritten_piece(std::span<const ReadPiece> pieces) const;
+  // Neighboring pieces share requests of up to `merged_size`.
+  Task<Result<Bytes>> read_written_pieces(std::span<const ReadPiece> sorted_pieces, Bytes output,
+                                          std::uint64_t merged_size, ErrorCode media_error_code);
+  Result<DiskRead> start_read(const ReadRequest& request);
   static bool has_media_error(const DiskRead& read);
-  Task<Status> retry_read(DiskRead read, Bytes output, ReadLimits limits);
+  Task<Status> retry_read(DiskRead read, Bytes output, ErrorCode media_error_code);
   Status finish_read(const DiskRead& read, const Bytes& output, ErrorCode media_error_code) const;
 
   SegmentFiles& files_;
   SegmentUsage& usage_;
+  Worker& worker_;
+  DiskScheduler scheduler_;
   LogWriter log_;
-  StreamWriter bulk_;
+  BulkWriter bulk_;
 };
 
 }  // namespace fhv::store

@@ -4,6 +4,7 @@
 #include <shared_mutex>
 
 #include "io/event_loop.h"
+#include "store/store.h"
 
 namespace fhv::store {
 
@@ -21,14 +22,18 @@ class Worker {
     state_->is_closed = true;
   }
 
-  // Yields the return value of `job`, which must not be void.
+  // Yields the return value of `job`, which must not be void. Only IoClass::tenant runs at the normal CPU priority.
   template <typename Job, typename T = std::invoke_result_t<Job>>
-  Task<T> run(Job job) {
+  Task<T> run(Job job, IoClass io_class = IoClass::tenant) {
     const auto result = std::make_shared<std::optional<T>>();
-    co_await EventLoop::get_current().run_blocking([state = state_, result, job = std::move(job)]() mutable {
+    auto run_unless_closed = [state = state_, result, job = std::move(job)]() mutable {
       const std::shared_lock lock(state->mutex);
       if (!state->is_closed) result->emplace(job());
-    });
+    };
+    EventLoop& loop = EventLoop::get_current();
+    const Future<Done> finished = io_class == IoClass::tenant ? loop.run_blocking(std::move(run_unless_closed))
+                                                              : loop.run_background(std::move(run_unless_closed));
+    co_await finished;
     co_return std::move(**result);
   }
 

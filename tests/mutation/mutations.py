@@ -163,7 +163,7 @@ MUTATIONS = [
     force_false("R13-erased-member-awaited", "node/proposer.cpp", "co_await has_lost_disk(peer)", "fleet_test"),
     remove_store_safeguard("write-not-durable", "stream_writer.cpp", "chain, /*is_durable=*/true", "chain, false"),
     remove_store_safeguard("directory-not-synced", "directory.cpp", "if (status) status = segments_->sync();"),
-    remove_store_safeguard("relocation-not-synced", "reclaimer.cpp", "co_await components_.streams.get_bulk().sync();"),
+    remove_store_safeguard("relocation-not-synced", "bulk_writer.cpp", "offset, RWF_DSYNC}", "offset, 0}"),
     remove_store_safeguard("manifest-appended", "database.cpp", "options.max_manifest_file_size = 1;"),
     remove_store_safeguard("segment-freed-early", "checkpointer.cpp", "co_await commit_buffers({",
                            "files.retire_segments(std::exchange(const_cast<std::vector<SegmentId>&>(unreferenced),"

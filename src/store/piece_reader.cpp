@@ -1,0 +1,178 @@
+#include "store/piece_reader.h"
+
+#include <list>
+
+#include "io/disk_queue.h"
+
+namespace fhv::store {
+namespace {
+
+// Reading a gap of this size costs less than a second request.
+constexpr std::uint64_t kMaxReadGap = 16 * kKiB;
+constexpr std::uint64_t kMaxMemoryReadGap = 2 * kKiB;
+// Where a read is a copy, the frames of this size stay in the processor's cache until they are unpacked.
+constexpr std::uint64_t kMemoryReadSize = 128 * kKiB;
+
+Position get_end(const ReadPiece& piece) { return piece.range.position + piece.range.length; }
+
+void append_split_piece(const ReadPiece& piece, std::uint64_t unit, std::vector<ReadPiece>& output) {
+  split_range(piece.range, unit, [&](StreamRange part) {
+    output.push_back({part, piece.output_offset + part.position - piece.range.position});
+  });
+}
+
+class BlockingReader {
+ public:
+  BlockingReader(const Directory& directory, SegmentFileMap& files, char* output)
+      : directory_(directory), layout_(directory.get_layout()), files_(files), output_(output) {}
+
+  // For a file system in memory, where io_uring would pass each request to a thread of its own.
+  bool read_sequentially(std::span<const ReadPiece> pieces, std::uint64_t request_size) {
+    Bytes buffer;
+    DiskOperation operation;
+    while (!pieces.empty()) {
+      const ReadRequest request = ReadRequest::select_prefix(pieces, directory_, request_size);
+      pieces = pieces.subspan(request.pieces.size());
+      if (buffer.size() < request.size) buffer = Bytes::allocate(std::max(request.size, request_size), kBlockSize);
+      if (!prepare_operation(request, buffer, operation)) return false;
+      if (!unpack_result(request, buffer, operation.execute_blocking())) return false;
+    }
+    return true;
+  }
+
+  bool read_concurrently(std::span<const ReadPiece> pieces, const DiskScheduler::Limits& limits, DiskQueue& queue) {
+    struct PendingRead {
+      ReadRequest request;
+      Bytes buffer;
+      Future<std::int64_t> result;
+    };
+    std::list<PendingRead> reads;
+    std::uint64_t pending_bytes = 0;
+    bool is_intact = true;
+    while (!reads.empty() || (is_intact && !pieces.empty())) {
+      while (is_intact && !pieces.empty() && reads.size() < limits.read_count && pending_bytes < limits.read_bytes) {
+        const ReadRequest request = ReadRequest::select_prefix(pieces, directory_, limits.read_bytes);
+        pieces = pieces.subspan(request.pieces.size());
+        const Bytes buffer = Bytes::allocate(request.size, kBlockSize);
+        auto operation = std::make_unique<DiskOperation>();
+        is_intact = prepare_operation(request, buffer, *operation);
+        if (!is_intact) break;
+        pending_bytes += request.size;
+        reads.push_back({request, buffer, operation->result});
+        queue.enqueue_deferred(std::move(operation));
+      }
+      // Waiting for several at once saves wake-ups, while the others keep the disk busy.
+      queue.wait_for_completions(pieces.empty() ? reads.size() : (reads.size() + 1) / 2);
+      std::erase_if(reads, [&](const PendingRead& read) {
+        if (!read.result.is_ready()) return false;
+        is_intact = is_intact && unpack_result(read.request, read.buffer, read.result.get_value());
+        pending_bytes -= read.request.size;
+        return true;
+      });
+    }
+    return is_intact;
+  }
+
+ private:
+  bool prepare_operation(const ReadRequest& request, const Bytes& buffer, DiskOperation& operation) {
+    std::shared_ptr<File>& file = files_[request.segment];
+    if (!file) file = directory_.open_segment(request.segment).value_or(nullptr);
+    if (!file) return false;
+    operation.descriptor = file->get_descriptor();
+    operation.offset = layout_.get_file_offset(request.first_frame);
+    operation.vectors = {{buffer.mutable_data(), request.size}};
+    operation.transferred_size = 0;
+    return true;
+  }
+
+  bool unpack_result(const ReadRequest& request, const Bytes& buffer, std::int64_t size) const {
+    return size >= 0 && !request.unpack_frames(buffer.view().substr(0, size), layout_, output_);
+  }
+
+  const Directory& directory_;
+  const Layout& layout_;
+  SegmentFileMap& files_;
+  char* output_;
+};
+
+DiskQueue* get_thread_queue() {
+  thread_local const std::unique_ptr<DiskQueue> queue = DiskQueue::create();
+  return queue.get();
+}
+
+}  // namespace
+
+std::vector<ReadPiece> sort_pieces(std::span<const ReadPiece> pieces, const Layout& layout) {
+  std::vector<ReadPiece> sorted;
+  sorted.reserve(pieces.size());
+  for (auto next = pieces.begin(); next != pieces.end();) {
+    ReadPiece joined = *next++;
+    for (; next != pieces.end() && next->range.position == get_end(joined) &&
+           next->output_offset == joined.output_offset + joined.range.length;
+         ++next) {
+      joined.range.length += next->range.length;
+    }
+    append_split_piece(joined, layout.get_segment_payload_size(), sorted);
+  }
+  std::ranges::sort(sorted, {}, [](const ReadPiece& piece) { return piece.range.position; });
+  return sorted;
+}
+
+ReadRequest ReadRequest::select_prefix(std::span<const ReadPiece> sorted_pieces, const Directory& directory,
+                                       std::uint64_t max_size) {
+  const Layout& layout = directory.get_layout();
+  const Position start = sorted_pieces.front().range.position;
+  const SegmentId segment = layout.get_segment(start);
+  const Position limit = std::min(start + max_size, layout.get_segment_start(segment + 1));
+  const std::uint64_t max_gap = directory.is_in_memory() ? kMaxMemoryReadGap : kMaxReadGap;
+  std::size_t count = 1;
+  while (count < sorted_pieces.size() && get_end(sorted_pieces[count]) <= limit &&
+         sorted_pieces[count].range.position <= get_end(sorted_pieces[count - 1]) + max_gap) {
+    ++count;
+  }
+  const std::uint64_t aligned_frames = directory.get_read_alignment() / kFrameSize;
+  const FrameIndex first = start / kFramePayloadSize / aligned_frames * aligned_frames;
+  const FrameIndex end =
+      round_up(get_end(sorted_pieces[count - 1]), aligned_frames * kFramePayloadSize) / kFramePayloadSize;
+  return {sorted_pieces.first(count), segment, first, (end - first) * kFrameSize};
+}
+
+std::optional<FrameIndex> ReadRequest::unpack_frames(std::string_view frames, const Layout& layout,
+                                                     char* output) const {
+  std::optional<FrameIndex> damaged_frame, verified_frame;
+  for (const ReadPiece& piece : pieces) {
+    char* destination = output + piece.output_offset;
+    split_range(piece.range, kFramePayloadSize, [&](StreamRange part) {
+      const FrameIndex index = part.position / kFramePayloadSize;
+      const std::uint64_t offset = (index - first_frame) * kFrameSize;
+      if (offset + kFrameSize > frames.size() ||
+          (verified_frame != index && !layout.verify_frame(frames.data() + offset, index))) {
+        damaged_frame = index;
+        return;
+      }
+      verified_frame = index;
+      destination = std::copy_n(frames.data() + offset + part.position % kFramePayloadSize, part.length, destination);
+    });
+  }
+  return damaged_frame;
+}
+
+bool read_sorted_pieces(std::span<const ReadPiece> sorted_pieces, const Directory& directory, SegmentFileMap& files,
+                        const DiskScheduler::Limits& limits, char* output) {
+  const std::uint64_t request_size = directory.is_in_memory() ? kMemoryReadSize : limits.read_bytes;
+  std::vector<ReadPiece> pieces;
+  pieces.reserve(sorted_pieces.size());
+  for (const ReadPiece& piece : sorted_pieces) {
+    if (piece.range.length <= request_size) {
+      pieces.push_back(piece);
+    } else {
+      append_split_piece(piece, request_size / kBlockSize * kBlockPayloadSize, pieces);
+    }
+  }
+  BlockingReader reader(directory, files, output);
+  DiskQueue* queue = directory.is_in_memory() || pieces.size() == 1 ? nullptr : get_thread_queue();
+  return queue != nullptr ? reader.read_concurrently(pieces, limits, *queue)
+                          : reader.read_sequentially(pieces, request_size);
+}
+
+}  // namespace fhv::store
