@@ -13,8 +13,6 @@ namespace {
 
 constexpr std::size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr std::size_t kRecordsPerWrite = 16;
-// RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
-constexpr std::uint64_t kRecordsPerKey = 1 << 22;
 
 std::unexpected<Error> make_tls_error(ErrorCode code, std::string_view operation) {
   const unsigned long error = ERR_get_error();
@@ -45,6 +43,23 @@ class OpenSslStream final : public TlsStream {
     FHV_CHECK(capacity >= key.size());
     std::ranges::copy(key, output);
     return key.size();
+  }
+
+  // OpenSSL discloses the traffic secrets only as lines of a key log: a label, the client's random value, the secret.
+  static void record_secret(const SSL* session, const char* line) {
+    auto& stream = *static_cast<OpenSslStream*>(SSL_get_app_data(session));
+    const std::string_view text = line;
+    const bool is_of_client = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+    if (!is_of_client && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+    const bool is_own = is_of_client != (SSL_is_server(session) == 1);
+    (is_own ? stream.send_secret_ : stream.receive_secret_) = parse_secret(line + text.rfind(' ') + 1);
+  }
+
+  // Precondition: a handshake by shared key is complete, and nothing has been read or written since.
+  std::unique_ptr<TlsRecordLayer> create_record_layer(std::uint64_t records_per_key) {
+    FHV_CHECK(send_secret_ && receive_secret_ && SSL_has_pending(session_.get()) == 0);
+    return std::make_unique<TlsRecordLayer>(stream_, *send_secret_, *receive_secret_, std::move(input_),
+                                            records_per_key);
   }
 
   Task<Status> start_handshake() override {
@@ -156,7 +171,7 @@ class OpenSslStream final : public TlsStream {
       chain.front() = chain.front().slice(count);
       if (chain.front().empty()) chain = chain.subspan(1);
     }
-    if (++record_count_ % kRecordsPerKey == 0 && SSL_version(session_.get()) == TLS1_3_VERSION) {
+    if (++record_count_ % kTlsRecordsPerKey == 0 && SSL_version(session_.get()) == TLS1_3_VERSION) {
       SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
     }
     std::size_t count = 0;
@@ -169,7 +184,37 @@ class OpenSslStream final : public TlsStream {
   ByteChain output_;
   std::uint64_t record_count_ = 0;
   std::optional<Block256> shared_key_;
+  std::optional<Block256> send_secret_;
+  std::optional<Block256> receive_secret_;
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
+};
+
+// OpenSSL performs the handshake, and is then replaced with a TlsRecordLayer.
+class SharedKeyStream final : public TlsStream {
+ public:
+  SharedKeyStream(Stream& stream, std::unique_ptr<OpenSslStream> handshake, std::uint64_t records_per_key)
+      : stream_(stream), handshake_(std::move(handshake)), records_per_key_(records_per_key) {}
+
+  Task<Status> start_handshake() override { return handshake_->start_handshake(); }
+
+  Task<Status> complete_handshake() override {
+    const Status status = co_await handshake_->complete_handshake();
+    if (status) records_ = std::exchange(handshake_, nullptr)->create_record_layer(records_per_key_);
+    co_return status;
+  }
+
+  Task<Result<std::size_t>> read_some(std::span<char> buffer) override { return records_->read_some(buffer); }
+  Task<Status> write_all(ByteChain chain) override { return records_->write_all(std::move(chain)); }
+  void expect_input(std::size_t byte_count) override { records_->expect_input(byte_count); }
+  void shut_down() override { stream_.shut_down(); }
+  std::string get_peer_host() const override { return stream_.get_peer_host(); }
+  int get_descriptor() const override { return stream_.get_descriptor(); }
+
+ private:
+  Stream& stream_;
+  std::unique_ptr<OpenSslStream> handshake_;
+  std::uint64_t records_per_key_;
+  std::unique_ptr<TlsRecordLayer> records_;
 };
 
 SSL_CTX* create_shared_key_context() {
@@ -178,6 +223,7 @@ SSL_CTX* create_shared_key_context() {
   FHV_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
   FHV_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_keylog_callback(context, OpenSslStream::record_secret);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_psk_client_callback(context, [](SSL* session, const char*, char* identity, unsigned identity_capacity,
@@ -193,9 +239,11 @@ SSL_CTX* create_shared_key_context() {
 
 }  // namespace
 
-std::unique_ptr<TlsStream> create_shared_key_tls_stream(Stream& stream, TlsRole role, const Block256& shared_key) {
+std::unique_ptr<TlsStream> create_shared_key_tls_stream(Stream& stream, TlsRole role, const Block256& shared_key,
+                                                        std::uint64_t records_per_key) {
   static SSL_CTX* const kContext = create_shared_key_context();
-  return std::make_unique<OpenSslStream>(stream, kContext, role, shared_key);
+  return std::make_unique<SharedKeyStream>(stream, std::make_unique<OpenSslStream>(stream, kContext, role, shared_key),
+                                           records_per_key);
 }
 
 Result<TlsContext> load_tls_server_context(const std::filesystem::path& certificate_file,

@@ -2,8 +2,7 @@
 
 #include <filesystem>
 
-#include "io/stream.h"
-#include "rpc/crypto.h"
+#include "rpc/tls_records.h"
 
 struct ssl_ctx_st;
 
@@ -20,8 +19,10 @@ class TlsStream : public Stream {
 
 enum class TlsRole : std::uint8_t { client, server };
 
-// TLS 1.3 in which both ends authenticate by `shared_key`, with an X25519 exchange for forward secrecy.
-std::unique_ptr<TlsStream> create_shared_key_tls_stream(Stream& stream, TlsRole role, const Block256& shared_key);
+// TLS 1.3 in which both ends authenticate by `shared_key`, with an X25519 exchange for forward secrecy. It may be
+// read and written only after complete_handshake has succeeded.
+std::unique_ptr<TlsStream> create_shared_key_tls_stream(Stream& stream, TlsRole role, const Block256& shared_key,
+                                                        std::uint64_t records_per_key = kTlsRecordsPerKey);
 
 using TlsContext = std::shared_ptr<ssl_ctx_st>;
 

@@ -54,6 +54,11 @@ class Tenant:
 
 def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_binary):
     cluster = create_cluster(len(NODE_NAMES), binary=previous_binary, orchestrator=True)
+    # Between hosts the two versions speak TLS, each with its own record layer.
+    inventory_file = cluster.directory / "cluster.toml"
+    new_file = inventory_file.with_suffix(".new")
+    new_file.write_text("encrypt_loopback = true\n" + inventory_file.read_text())
+    new_file.replace(inventory_file)
     for name, kind in zip(VOLUME_NAMES, ("block", "file", "bucket")):
         cluster.create_volume(name, kind=kind, owner="n0", mirror="n1")
     cluster.create_volume("second-disk", owner="n1", mirror="n2")
