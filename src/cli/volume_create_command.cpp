@@ -1,6 +1,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/volumes.h"
@@ -22,7 +23,7 @@ Result<VolumeKind> parse_kind(std::string_view text) {
 // The keys of a line of --from, with the values of the options as defaults.
 using Fields = std::map<std::string, std::string>;
 
-Result<VolumeSpec> make_spec(const Fields& fields) {
+Result<VolumeSpec> make_spec(const Fields& fields, std::vector<RequestedNodes> shard_nodes = {}) {
   const Result<VolumeKind> kind = parse_kind(fields.at("kind"));
   if (!kind) return std::unexpected(kind.error());
   if (*kind == VolumeKind::block && fields.at("size").empty()) {
@@ -30,11 +31,35 @@ Result<VolumeSpec> make_spec(const Fields& fields) {
   }
   const Result<std::uint64_t> size = fields.at("size").empty() ? 0 : parse_size(fields.at("size"));
   if (!size) return std::unexpected(size.error());
-  VolumeSpec spec{{fields.at("name"), *kind, *size, fields.at("tenant")}, fields.at("owner"), fields.at("mirror")};
+  VolumeSpec spec{{fields.at("name"), *kind, *size, fields.at("tenant")},
+                  fields.at("owner"),
+                  fields.at("mirror"),
+                  std::move(shard_nodes)};
+  if (!fields.at("shard_size").empty()) {
+    FHV_TRY_VALUE(return, shard_size, parse_size(fields.at("shard_size")));
+    spec.properties.shard_size = shard_size;
+    spec.properties.is_kept_whole = shard_size == 0;
+  }
   if (const Status status = validate_spec(spec); !status) return std::unexpected(status.error());
   if (const Status status = s3::check_unreserved_name(spec.properties.name); !status)
     return std::unexpected(status.error());
   return spec;
+}
+
+Result<std::vector<RequestedNodes>> parse_shard_nodes(const Json& list) {
+  const auto error = make_error(ErrorCode::invalid_argument,
+                                "shard_nodes {} is not an array of objects with the string keys owner and mirror",
+                                list.dump().substr(0, 80));
+  if (!list.is_array()) return error;
+  std::vector<RequestedNodes> shard_nodes;
+  for (const Json& element : list) {
+    if (!element.is_object()) return error;
+    for (const auto& [key, value] : element.items()) {
+      if ((key != "owner" && key != "mirror") || !value.is_string()) return error;
+    }
+    shard_nodes.push_back({element.value("owner", ""), element.value("mirror", "")});
+  }
+  return shard_nodes;
 }
 
 Result<VolumeSpec> parse_line(const std::string& line, Fields fields) {
@@ -42,18 +67,21 @@ Result<VolumeSpec> parse_line(const std::string& line, Fields fields) {
   if (!object.is_object())
     return make_error(ErrorCode::invalid_argument, "{:?} is not a JSON object", line.substr(0, 80));
   for (const auto& [key, value] : object.items()) {
+    if (key == "shard_nodes") continue;
     if (!fields.contains(key)) {
-      return make_error(ErrorCode::invalid_argument, "key {:?} is not name, kind, size, owner, mirror or tenant", key);
+      return make_error(ErrorCode::invalid_argument,
+                        "key {:?} is not name, kind, size, owner, mirror, tenant, shard_size or shard_nodes", key);
     }
     if (value.is_string()) {
       fields[key] = value.get<std::string>();
-    } else if (key == "size" && value.is_number()) {
+    } else if (key.ends_with("size") && value.is_number()) {
       fields[key] = value.dump();
     } else if (!value.is_null()) {
       return make_error(ErrorCode::invalid_argument, "key '{}' has a value of type {}", key, value.type_name());
     }
   }
-  return make_spec(fields);
+  FHV_TRY_VALUE(return, shard_nodes, parse_shard_nodes(object.value("shard_nodes", Json::array())));
+  return make_spec(fields, std::move(shard_nodes));
 }
 
 Status read_specs(const std::string& path, const Fields& defaults, std::vector<VolumeSpec>& specs) {
@@ -76,7 +104,7 @@ Result<std::vector<VolumeSpec>> collect_specs(const Arguments& arguments) {
   if (!arguments.has_value("NAME") && !arguments.has_value("--from")) {
     return make_error(ErrorCode::invalid_argument, "give at least one NAME, or --from FILE");
   }
-  Fields fields = {{"name", ""}};
+  Fields fields = {{"name", ""}, {"shard_size", arguments.get_text("--shard-size")}};
   for (const std::string key : {"kind", "size", "owner", "mirror", "tenant"})
     fields[key] = arguments.get_text("--" + key);
   std::vector<VolumeSpec> specs;
@@ -132,13 +160,19 @@ const CommandRegistration kCreate({
                    {.name = "--size",
                     .help = "The size of a block volume, or the quota of a file tree or bucket",
                     .type = ValueType::size},
-                   {.name = "--owner", .help = "The owner's node, instead of the emptiest", .type = ValueType::node},
+                   {.name = "--shard-size",
+                    .help = "The size of a shard of a disk or bucket, 64G by default; 0 keeps the volume whole",
+                    .type = ValueType::size},
+                   {.name = "--owner",
+                    .help = "The owner's node, instead of the emptiest; keeps the volume whole",
+                    .type = ValueType::node},
                    {.name = "--mirror",
                     .help = "The mirror's node, instead of the emptiest in another rack",
                     .type = ValueType::node},
                    {.name = "--tenant", .help = "The tenant whose keys open a bucket"},
                    {.name = "--from",
-                    .help = "JSON Lines with the keys name, kind, size, owner, mirror and tenant; - is standard input",
+                    .help = "JSON Lines with the keys name, kind, size, owner, mirror, tenant, shard_size and "
+                            "shard_nodes; - is standard input",
                     .type = ValueType::path}},
     .run = run_with_transport<run_create>,
 });

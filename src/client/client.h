@@ -45,6 +45,11 @@ class VolumeClient {
   virtual void record_base(CallerConnection& /*connection*/) {}
   // The volume counts as open, which a deletion checks, until the result is destroyed. It must not outlive the handle.
   [[nodiscard]] virtual std::shared_ptr<void> hold_open() { return nullptr; }
+  // Returns the cached handle of a further shard of this root, or locates it. The caller may know of a shard before
+  // get_configuration() lists it, so it passes the id (get_shard_id). Errors are those of Client::open_volume.
+  virtual Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId /*shard*/) {
+    co_return make_error(ErrorCode::unsupported, "volume '{}' has no shards", get_configuration().properties.name);
+  }
 };
 
 // One thread's access to the cluster's volumes. It needs no orchestrator. `transport` must outlive it.

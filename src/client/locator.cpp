@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "ownership/shards.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 
@@ -143,8 +144,9 @@ Task<Done> Locator::query_node(NodeEntry node, Searches searches) {
   }
   const bool have_names = std::ranges::none_of(searches, [](const auto& search) { return search->name.empty(); });
   if (may_batch_ && have_names && searches.size() > 1) {
-    FindNamesRequest request;
-    for (const auto& search : searches) request.names.push_back(search->name);
+    std::set<std::string> names;  // The shards of a volume share one.
+    for (const auto& search : searches) names.insert(search->name);
+    const FindNamesRequest request{{names.begin(), names.end()}};
     Result<ScanReply> reply = co_await transport_.call(node.name, request);
     if (reply && !admit_report(reply->node.node, reply->node.intent.banned_nodes))
       reply = make_retired_error(node.name);
@@ -184,7 +186,9 @@ Task<> Locator::query_single(std::string node_name, std::shared_ptr<Search> sear
 
 void Locator::record_status(const std::shared_ptr<Search>& search, const VolumeStatus& status) {
   const Configuration& configuration = status.configuration;
-  if (search->result || (search->volume && search->volume != configuration.volume)) return;
+  if (search->result ||
+      (search->volume ? search->volume != configuration.volume : has_parent(configuration.properties)))
+    return;
   discard_banned_reports(*search);
   const auto [entry, is_first] = search->latest.try_emplace(configuration.volume, status);
   const Generation known_generation = entry->second.configuration.generation;

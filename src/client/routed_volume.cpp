@@ -50,6 +50,7 @@ class RoutedVolume::MutationGuard {
 
 RoutedVolume::RoutedVolume(Transport& transport, Locator& locator, ClientOptions options, Configuration configuration)
     : transport_(transport),
+      locator_(locator),
       options_(options),
       shared_entry_((options.shared_positions != nullptr ? *options.shared_positions : own_positions_)
                         .get_entry(configuration.volume)),
@@ -103,6 +104,30 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     guard->mark_settled();
   }
   co_return std::unexpected(std::move(error));
+}
+
+Task<Result<std::shared_ptr<VolumeClient>>> RoutedVolume::open_shard(VolumeId shard) {
+  if (const auto cached = shards_.find(shard); cached != shards_.end()) co_return cached->second;
+  if (!shard_searches_.contains(shard) || shard_searches_.at(shard).is_ready())
+    shard_searches_.insert_or_assign(shard, start_task(shard_search_scope_, locate_shard(shard)));
+  const Future<Status> search = shard_searches_.at(shard);
+  co_await search.wait_until(Instant::max());
+  if (!search.get_value()) co_return std::unexpected(search.get_value().error());
+  co_return shards_.at(shard);
+}
+
+// Silent members are awaited as long as a failover would be.
+Task<Status> RoutedVolume::locate_shard(VolumeId shard) {
+  const Instant deadline = get_time() + get_failover_timeout();
+  for (Duration backoff = 50ms;; backoff = std::min<Duration>(2 * backoff, 1s)) {
+    Result<VolumeStatus> status = co_await locator_.locate_volume(get_configuration().properties.name, shard);
+    if (status) {
+      shards_[shard] = std::make_shared<RoutedVolume>(transport_, locator_, options_, std::move(status->configuration));
+      co_return Status();
+    }
+    if (!is_retryable(status.error()) || get_time() >= deadline) co_return std::unexpected(std::move(status.error()));
+    co_await sleep_for(draw_jitter(backoff));
+  }
 }
 
 void RoutedVolume::record_base(CallerConnection& connection) {

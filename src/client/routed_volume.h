@@ -17,6 +17,7 @@ class RoutedVolume final : public VolumeClient {
   const Configuration& get_configuration() const override { return tracker_.get_configuration(); }
   void record_base(CallerConnection& connection) override;
   std::shared_ptr<void> hold_open() override { return open_lease_.acquire_hold(); }
+  Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId shard) override;
 
  private:
   // One transmission of a request.
@@ -30,6 +31,7 @@ class RoutedVolume final : public VolumeClient {
   class MutationGuard;
   enum class Reaction : std::uint8_t { fail, resend, wait_for_attachment, wait_for_failover, back_off };
 
+  Task<Status> locate_shard(VolumeId shard);
   Task<Result<IoReply>> send_for_connection(IoRequest& request, CallerConnection& connection);
   Task<Result<IoReply>> send_attempt(IoRequest& request);
   Reaction classify_failure(const IoRequest& request, const Error& error);
@@ -40,6 +42,7 @@ class RoutedVolume final : public VolumeClient {
   std::unexpected<Error> make_deleted_error() const;
 
   Transport& transport_;
+  Locator& locator_;
   const ClientOptions options_;
   const ClientId client_id_ = draw_id<ClientId>();
   std::uint64_t epoch_ = 1;
@@ -54,6 +57,9 @@ class RoutedVolume final : public VolumeClient {
   SharedPositions::Entry& shared_entry_;
   OwnerTracker tracker_;
   OpenLease open_lease_{transport_, tracker_};
+  std::map<VolumeId, std::shared_ptr<VolumeClient>> shards_;
+  std::map<VolumeId, Future<Status>> shard_searches_;  // The latest for each shard.
+  TaskScope shard_search_scope_;
 };
 
 }  // namespace fhv

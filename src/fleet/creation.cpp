@@ -1,4 +1,5 @@
 // Creates volumes in batches: place, claim on all three members, ask the fleet for the names, then activate (R16).
+// The shards of a volume are created just before its activation, which adopts them (R22).
 
 #include <fmt/ranges.h>
 
@@ -6,8 +7,12 @@
 #include <span>
 #include <unordered_set>
 
+#include "base/log.h"
+#include "base/try.h"
+#include "fleet/feature_level.h"
 #include "fleet/record_audit.h"
 #include "fleet/scan.h"
+#include "fleet/shards.h"
 #include "fleet/volumes.h"
 #include "placement/placement.h"
 
@@ -100,8 +105,7 @@ Error describe_placement_failure(const VolumeSpec& spec, const NodeTable& nodes,
       .error();
 }
 
-Result<Configuration> place_volume(const VolumeSpec& spec, const NodeTable& nodes, Placement& placement) {
-  const auto id = draw_id<VolumeId>();
+Result<Configuration> place_volume(const VolumeSpec& spec, VolumeId id, const NodeTable& nodes, Placement& placement) {
   PlacementRequest request{.volume = id, .copy = CopyLoad::from_volume(spec.properties, 0)};
   const std::array<const std::string*, 2> requested_names = {&spec.owner_name, &spec.mirror_name};
   std::array<Candidate*, 2> copies{};
@@ -142,6 +146,61 @@ Result<Configuration> place_volume(const VolumeSpec& spec, const NodeTable& node
   return claim;
 }
 
+// Returns the number of shards that `spec` asks for.
+std::uint64_t count_requested_shards(const VolumeSpec& spec) {
+  VolumeProperties empty = spec.properties;
+  empty.size_bytes = 0;
+  return spec.owner_name.empty() ? count_needed_shards(empty, spec.properties.size_bytes) : 1;
+}
+
+// Adds the shard map and the root's requested nodes. A fleet that cannot have shards yet gets a whole volume, unless
+// `spec` has a choice of its own.
+Result<VolumeSpec> make_root_spec(const VolumeSpec& spec, const Status& shard_support) {
+  Configuration root{.properties = spec.properties};
+  VolumeProperties& properties = root.properties;
+  const std::uint64_t shard_count = count_requested_shards(spec);
+  if (properties.kind == VolumeKind::file) properties.is_kept_whole = false;
+  if (!shard_support) {
+    if (properties.shard_size != 0 || properties.is_kept_whole) return std::unexpected(shard_support.error());
+    if (shard_count > 1)
+      log_message(LogLevel::warning, "volume '{}' stays whole: {}", properties.name, shard_support.error().message);
+  } else if (!spec.owner_name.empty() && properties.kind != VolumeKind::file) {
+    properties.shard_size = 0;
+    properties.is_kept_whole = true;
+  } else if (shard_count > 1) {
+    properties.size_bytes = 0;
+    append_shard_group(root, static_cast<std::uint32_t>(shard_count), draw_random());
+    properties.size_bytes = spec.properties.size_bytes;
+  }
+  if (spec.shard_nodes.empty()) return VolumeSpec{std::move(properties), spec.owner_name, spec.mirror_name};
+  return VolumeSpec{std::move(properties), spec.shard_nodes[0].owner_name, spec.shard_nodes[0].mirror_name};
+}
+
+// The shards of the last group in a root's map.
+struct NewShards {
+  NewShards(const Configuration& root, const std::vector<RequestedNodes>& shard_nodes, const NodeTable& nodes,
+            Placement& placement) {
+    const std::vector<ShardGroup>& groups = root.properties.shard_groups;
+    const std::uint32_t first_index = groups.size() > 1 ? groups[groups.size() - 2].end_index : 1;
+    for (std::uint32_t index = first_index; index < groups.back().end_index && result; ++index) {
+      const RequestedNodes requested = shard_nodes.empty() ? RequestedNodes{} : shard_nodes[index % shard_nodes.size()];
+      const VolumeSpec spec{make_shard_properties(root.volume, root.properties, index), requested.owner_name,
+                            requested.mirror_name};
+      Result<Configuration> claim =
+          place_volume(spec, get_shard_id(root.volume, root.properties, index), nodes, placement);
+      if (claim) {
+        items.push_back({.result = &result, .claim = std::move(*claim)});
+      } else {
+        result = std::unexpected(std::move(claim.error()));
+      }
+    }
+  }
+  NewShards(const NewShards&) = delete;
+
+  std::vector<Item> items;
+  Status result;  // Shared by `items`, since one failure ends them all.
+};
+
 class BatchCreator {
  public:
   BatchCreator(Transport& transport, std::string initiator) : transport_(transport), initiator_(std::move(initiator)) {}
@@ -161,15 +220,37 @@ class BatchCreator {
     }
   }
 
+  Task<> activate_shards(NewShards& shards, const NodeTable& nodes) {
+    if (!shards.result) co_return;
+    Items items;
+    for (Item& item : shards.items) items.push_back(&item);
+    co_await send_claims(items);
+    co_await spread_claims(select_items(items, true), nodes);
+    const bool activates = shards.result.has_value();
+    co_await resolve_claims(items, activates);
+    if (activates) make_failures_retryable(items);
+  }
+
  private:
+  using ShardsByRoot = std::map<VolumeId, NewShards>;
+
   Task<> run_attempt(Items items) {
     const NodeTable nodes = co_await check_names(items, false);
     if (!std::exchange(has_audited_, true)) co_await audit_records(transport_, nodes);
-    place_items(items, nodes);
+    ShardsByRoot shards_by_root = place_items(items, nodes);
     items = select_items(items, true);
     co_await send_claims(items);
     co_await spread_claims(select_items(items, true), nodes);
     co_await check_names(select_items(items, true), true);
+    TaskScope shard_creations;
+    for (Item* item : select_items(items, true)) {
+      if (const auto shards = shards_by_root.find(item->claim.volume); shards != shards_by_root.end())
+        shard_creations.spawn(activate_shards(shards->second, nodes));
+    }
+    co_await shard_creations.join();
+    Items sharded_items = select_items(items, true);
+    std::erase_if(sharded_items, [&](const Item* item) { return !shards_by_root.contains(item->claim.volume); });
+    for (Item* item : sharded_items) *item->result = shards_by_root.at(item->claim.volume).result;
     const Items failed_items = select_items(items, false);
     const Items claimed_items = select_items(items, true);
     co_await resolve_claims(claimed_items, true);
@@ -178,19 +259,27 @@ class BatchCreator {
       if (item->result->error().code == ErrorCode::wrong_state) item->result->error().code = ErrorCode::busy;
     }
     co_await resolve_claims(failed_items, false);
+    for (const Item* item : select_items(sharded_items, false))
+      std::ignore = co_await correct_shards(transport_, item->spec->properties.name, initiator_);
   }
 
-  void place_items(const Items& items, const NodeTable& nodes) {
+  ShardsByRoot place_items(const Items& items, const NodeTable& nodes) {
     Placement placement(nodes);
-    for (Item* item : select_items(items, true)) {
-      Result<Configuration> claim = place_volume(*item->spec, nodes, placement);
-      if (claim) {
-        item->claim = std::move(*claim);
-        own_claims_.insert(item->claim.volume);
-      } else {
-        *item->result = std::unexpected(std::move(claim.error()));
-      }
-    }
+    const Status shard_support = require_feature_level(nodes, FeatureLevel::shards, "sharding");
+    ShardsByRoot shards_by_root;
+    const auto place_item = [&](Item& item) -> Status {
+      FHV_TRY_VALUE(return, spec, make_root_spec(*item.spec, shard_support));
+      FHV_TRY_VALUE(return, claim, place_volume(spec, draw_id<VolumeId>(), nodes, placement));
+      item.claim = std::move(claim);
+      own_claims_.insert(item.claim.volume);
+      if (!is_sharded(spec.properties)) return {};
+      std::vector<RequestedNodes> shard_nodes = item.spec->shard_nodes;
+      if (shard_nodes.empty()) shard_nodes.push_back({.mirror_name = spec.mirror_name});
+      return shards_by_root.try_emplace(item.claim.volume, item.claim, shard_nodes, nodes, placement)
+          .first->second.result;
+    };
+    for (Item* item : select_items(items, true)) *item->result = place_item(*item);
+    return shards_by_root;
   }
 
   // Fails each item whose name is, or may be, used by another volume or claim.
@@ -201,6 +290,8 @@ class BatchCreator {
     for (Item* item : items) {
       options.names.push_back(item->spec->properties.name);
       options.required_nodes.insert({item->spec->owner_name, item->spec->mirror_name});
+      for (const RequestedNodes& requested : item->spec->shard_nodes)
+        options.required_nodes.insert({requested.owner_name, requested.mirror_name});
       items_by_name.emplace(item->spec->properties.name, item);
       if (has_claimed)
         options.required_nodes.insert({item->claim.owner.name, item->claim.mirror.name, item->claim.witness.name});
@@ -209,6 +300,7 @@ class BatchCreator {
     for (const auto& [id, volume] : view.volumes) {
       const auto found = items_by_name.find(volume.configuration.properties.name);
       if (found == items_by_name.end() || volume.configuration.is_deleted) continue;
+      if (has_parent(volume.configuration.properties)) continue;
       if (volume.configuration.generation == 0 && own_claims_.contains(id)) continue;
       Status& result = *found->second->result;
       if (result || result.error().code != ErrorCode::exists) result = report_conflict(volume);
@@ -328,7 +420,12 @@ Status validate_spec(const VolumeSpec& spec) {
     return make_error(ErrorCode::invalid_argument, "owner and mirror of volume {:?} are both node {:?}",
                       spec.properties.name, spec.owner_name);
   }
-  return validate_properties(spec.properties);
+  if (!spec.shard_nodes.empty() && !(spec.owner_name.empty() && spec.mirror_name.empty())) {
+    return make_error(ErrorCode::invalid_argument, "volume {:?} names nodes both for its shards and for itself",
+                      spec.properties.name);
+  }
+  FHV_TRY(return, validate_properties(spec.properties));
+  return check_shard_count(spec.properties, count_requested_shards(spec));
 }
 
 Task<std::vector<Status>> create_volumes(Transport& transport, std::vector<VolumeSpec> specs, std::string initiator) {
@@ -346,14 +443,23 @@ Task<std::vector<Status>> create_volumes(Transport& transport, std::vector<Volum
   const std::size_t batch_size =
       std::clamp(transport.list_nodes().size() * kBatchSizePerNode, kBatchSizePerNode, kMaxBatchSize);
   BatchCreator creator(transport, std::move(initiator));
-  for (std::size_t start = 0; start < items.size(); start += batch_size) {
+  for (auto item = items.begin(); item != items.end();) {
     Items batch;
-    for (std::size_t index = start; index < std::min(items.size(), start + batch_size); ++index) {
-      batch.push_back(&items[index]);
+    for (std::size_t claim_count = 0; item != items.end() && claim_count < batch_size; ++item) {
+      batch.push_back(&*item);
+      claim_count += count_requested_shards(*item->spec);
     }
     co_await creator.create_batch(std::move(batch));
   }
   co_return results;
+}
+
+Task<Status> create_shards(Transport& transport, const FleetView& view, const Configuration& root,
+                           const std::vector<RequestedNodes>& shard_nodes, std::string initiator) {
+  Placement placement(view.nodes);
+  NewShards shards(root, shard_nodes, view.nodes, placement);
+  co_await BatchCreator(transport, std::move(initiator)).activate_shards(shards, view.nodes);
+  co_return shards.result;
 }
 
 Task<Status> create_volume(Transport& transport, VolumeSpec spec, std::string initiator) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fleet/shards.h"
 #include "protocol/admin_messages.h"
 
 namespace fhv {
@@ -76,6 +77,10 @@ bool is_confirmed_by_mirror(const VolumeStatus& owner, const std::vector<VolumeS
          std::ranges::any_of(reports, [&](const auto& report) { return is_active(report, configuration.mirror); });
 }
 
+bool is_further_shard(const std::vector<VolumeStatus>& reports) {
+  return !reports.empty() && has_parent(reports.front().configuration.properties);
+}
+
 class RecordQuery {
  public:
   RecordQuery(Transport& transport, FleetView& view, ScanOptions options)
@@ -96,6 +101,7 @@ class RecordQuery {
     }
     co_await resolve_and_repeat(list_reported_volumes());
     if (may_need_archived && !view_.includes_archived) co_await query_archived_records();
+    if (options_.names.empty()) co_await query_missing_relatives();
   }
 
   Task<> query_volumes(std::vector<VolumeId> volumes) {
@@ -229,6 +235,15 @@ class RecordQuery {
     resolve_all(volumes);
   }
 
+  // The deletion of a root can be archived, and a shard can be newer than the answers of its members.
+  Task<> query_missing_relatives() {
+    std::vector<VolumeId> volumes = list_missing_relatives(view_);
+    if (volumes.empty()) co_return;
+    co_await ask_answering_nodes({.volumes = volumes, .confirms_authority = options_.confirms_authority});
+    std::erase_if(volumes, [&](VolumeId id) { return !reports_.contains(id); });
+    resolve_all(volumes);
+  }
+
   template <typename Request>
   void send_request(const std::string& name, const Request& request) {
     pending_nodes_.insert(name);
@@ -259,7 +274,8 @@ class RecordQuery {
     const std::size_t asked_count = pending_nodes_.size();
     const Instant majority_deadline =
         std::max(deadline, get_time() + static_cast<std::int64_t>(asked_count) * kMajorityTimeoutPerNode);
-    while (!pending_nodes_.empty() && !(may_end_early && has_required_replies() && is_volume_found(true))) {
+    while (!pending_nodes_.empty() &&
+           !(may_end_early && !options_.waits_for_all && has_required_replies() && is_volume_found(true))) {
       if (co_await replied_.wait_until(last_reply_time_ + kReplyGap)) continue;
       // This process may have been too busy to poll, so replies may be waiting in its sockets.
       if (co_await replied_.wait_for(10ms) || get_time() < last_reply_time_ + kReplyGap) continue;
@@ -340,17 +356,28 @@ class RecordQuery {
                                 [&](const std::string& name) { return pending_nodes_.contains(name); });
   }
 
-  // True if the query is for one name, and the current generation of a volume with that name is known.
+  // True if the query is for one name, and the current generations of a volume with that name and of its shards are
+  // known.
   bool is_volume_found(bool needs_all_members) {
     if (options_.names.size() != 1) return false;
     return std::ranges::any_of(reports_, [&](const auto& entry) {
-      const VolumeView& volume = resolve(entry.first);
-      const Configuration& configuration = volume.configuration;
-      const bool has_all_members =
-          std::ranges::none_of(std::array{&configuration.owner, &configuration.mirror, &configuration.witness},
-                               [&](const Member* member) { return pending_nodes_.contains(member->name); });
-      return is_live(volume) && volume.state != VolumeState::unknown && (has_all_members || !needs_all_members);
+      if (is_further_shard(entry.second) || !is_generation_found(entry.first, needs_all_members)) return false;
+      const VolumeProperties& root = view_.volumes.at(entry.first).configuration.properties;
+      for (std::uint32_t index = 1; index < count_shards(root); ++index) {
+        if (!is_generation_found(get_shard_id(entry.first, root, index), needs_all_members)) return false;
+      }
+      return true;
     });
+  }
+
+  bool is_generation_found(VolumeId id, bool needs_all_members) {
+    if (!reports_.contains(id)) return false;
+    const VolumeView& volume = resolve(id);
+    const Configuration& configuration = volume.configuration;
+    const bool has_all_members =
+        std::ranges::none_of(std::array{&configuration.owner, &configuration.mirror, &configuration.witness},
+                             [&](const Member* member) { return pending_nodes_.contains(member->name); });
+    return is_live(volume) && volume.state != VolumeState::unknown && (has_all_members || !needs_all_members);
   }
 
   bool is_absence_proven() {

@@ -22,6 +22,7 @@ struct ScanOptions {
   bool includes_archived = false;
   // Also reads them while one rack is silent, which the result of NodeTable::can_hide_all_members relies on.
   bool proves_absence = false;
+  bool waits_for_all = false;  // With `names`: does not end once the volume is found, for placement or to find orphans.
   // How long a node may take to answer. It is extended while other nodes' replies still arrive, and while most nodes of
   // a large fleet have not answered. It restarts if the caller's process stalls.
   Duration timeout = 2500ms;

@@ -2,9 +2,13 @@
 
 #include <fmt/ranges.h>
 
+#include "base/log.h"
 #include "base/try.h"
+#include "fleet/feature_level.h"
 #include "fleet/intent.h"
 #include "fleet/scan.h"
+#include "fleet/shards.h"
+#include "io/task_pool.h"
 #include "protocol/client_messages.h"
 
 namespace fhv {
@@ -75,6 +79,106 @@ Task<Status> delete_lost_volume(Transport& transport, LocatedVolume located, std
   co_return Status();
 }
 
+Task<Status> delete_located_volume(Transport& transport, LocatedVolume located, std::string initiator) {
+  if (find_lost_volume_record(located) != nullptr) {
+    co_return co_await delete_lost_volume(transport, std::move(located), std::move(initiator));
+  }
+  FHV_TRY(co_return, co_await send_owner_verb(transport, std::move(located), [&](VerbRequest& request) {
+            request.verb = Verb::erase;
+            request.initiator = initiator;
+          }));
+  co_return Status();
+}
+
+LocatedVolume select_volume(const FleetView& view, VolumeId id) {
+  LocatedVolume located{.view = {.nodes = view.nodes}, .id = id};
+  located.view.volumes.emplace(id, view.volumes.at(id));
+  return located;
+}
+
+Task<Status> send_correction(Transport& transport, const FleetView& view, VerbRequest correction) {
+  // The first attempt needs no copy of the nodes, which is large in a large fleet.
+  const std::string& owner_name = view.volumes.at(correction.target.volume).configuration.owner.name;
+  if (co_await transport.call(owner_name, correction, kVerbCall)) co_return Status();
+  LocatedVolume shard = select_volume(view, correction.target.volume);
+  if (correction.verb == Verb::erase) {
+    co_return co_await delete_located_volume(transport, std::move(shard), correction.initiator);
+  }
+  FHV_TRY(co_return, co_await send_owner_verb(transport, std::move(shard), [&](VerbRequest& request) {
+            request.verb = Verb::update;
+            request.initiator = correction.initiator;
+            if (has_parent(request.properties)) request.properties = correction.properties;
+          }));
+  co_return Status();
+}
+
+// Returns `root` with `change` applied, and with a new group in its map if the change needs further shards.
+Task<Result<Configuration>> prepare_update(Transport& transport, const LocatedVolume& root,
+                                           const PropertyChange& change) {
+  Configuration next = root.get_configuration();
+  VolumeProperties& properties = next.properties;
+  const std::uint64_t size_bytes = change.size_bytes.value_or(properties.size_bytes);
+  if (change.shard_size) {
+    properties.shard_size = *change.shard_size;
+    properties.is_kept_whole = *change.shard_size == 0;
+  }
+  // A disk that is too large fails the validation below, which has the better message.
+  std::uint64_t shard_count = std::max<std::uint64_t>(
+      size_bytes <= kMaxVolumeSize ? count_needed_shards(properties, size_bytes) : 1, change.min_shard_count);
+  if (change.shard_size && is_sharded(properties)) {
+    FHV_TRY(co_return, apply_update(root.get_configuration(), properties));
+  }
+  if (shard_count > 1 && !is_sharded(properties) && !change.shard_size) {
+    FHV_TRY_VALUE(co_return, stored, co_await fetch_history(transport, root.get_volume()));
+    if (stored.properties.is_kept_whole && change.min_shard_count > 1)
+      co_return make_error(ErrorCode::invalid_argument, "volume '{}' must stay whole", properties.name);
+    if (stored.properties.is_kept_whole) shard_count = 1;
+  }
+  if (change.shard_size || shard_count > count_shards(properties)) {
+    const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+    if (Status supported = require_feature_level(nodes, FeatureLevel::shards, "sharding"); !supported) {
+      if (properties.shard_size != 0 || change.shard_size || change.min_shard_count > 1)
+        co_return std::unexpected(std::move(supported.error()));
+      log_message(LogLevel::warning, "volume '{}' stays whole: {}", properties.name, supported.error().message);
+      shard_count = 1;
+    }
+  }
+  FHV_TRY(co_return, check_shard_count(properties, shard_count));
+  if (shard_count > count_shards(properties))
+    append_shard_group(next, static_cast<std::uint32_t>(shard_count), draw_random());
+  properties.size_bytes = size_bytes;
+  properties.iops_limit = change.iops_limit.value_or(properties.iops_limit);
+  properties.bandwidth_limit = change.bandwidth_limit.value_or(properties.bandwidth_limit);
+  FHV_TRY(co_return, apply_update(root.get_configuration(), properties));
+  co_return next;
+}
+
+// Sets `has_shards` once shards may exist.
+Task<Result<VolumeStatus>> send_update(Transport& transport, const LocatedVolume& root, const PropertyChange& change,
+                                       const std::string& initiator, bool& has_shards) {
+  FHV_TRY_VALUE(co_return, next, co_await prepare_update(transport, root, change));
+  const std::vector<ShardGroup>& groups = next.properties.shard_groups;
+  has_shards |= !groups.empty();
+  if (groups != root.get_configuration().properties.shard_groups) {
+    const ScanOptions options{.names = {next.properties.name}, .includes_rack_shares = true, .waits_for_all = true};
+    const FleetView view = co_await scan_fleet(transport, options);
+    if (Status created = co_await create_shards(transport, view, next, change.shard_nodes, initiator); !created) {
+      // The next attempt draws new ids and nodes.
+      if (created.error().code == ErrorCode::busy) created.error().code = ErrorCode::stale_generation;
+      co_return std::unexpected(std::move(created.error()));
+    }
+  }
+  const VerbRequest request{
+      .target = get_owner_target(next), .verb = Verb::update, .properties = next.properties, .initiator = initiator};
+  Result<VolumeStatus> reply = co_await transport.call(next.owner.name, request, kVerbCall);
+  // The owner reports success for any update that ended the generation.
+  if (reply && std::ranges::mismatch(groups, reply->configuration.properties.shard_groups).in1 != groups.end()) {
+    co_return make_error(ErrorCode::stale_generation, "another update ended generation {} of volume '{}'",
+                         next.generation, next.properties.name);
+  }
+  co_return reply;
+}
+
 }  // namespace
 
 Target get_owner_target(const Configuration& configuration) {
@@ -96,7 +200,9 @@ Task<Result<std::vector<Configuration>>> list_volumes(Transport& transport) {
                          fmt::join(view.nodes.list_unreachable(), ", "));
   }
   std::vector<Configuration> configurations;
-  for (const VolumeView* volume : list_live_volumes(view)) configurations.push_back(volume->configuration);
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    if (!has_parent(volume->configuration.properties)) configurations.push_back(volume->configuration);
+  }
   co_return configurations;
 }
 
@@ -104,6 +210,7 @@ Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, 
   LocatedVolume located{co_await scan_fleet(transport, {.names = {name}, .required_nodes = {required_node}})};
   FHV_TRY(co_return, located.view.nodes.check_access());
   for (const VolumeView* volume : list_live_volumes(located.view)) {
+    if (has_parent(volume->configuration.properties)) continue;
     // An outdated record of a deleted volume can share the name, and is then `unknown`.
     if (!located.id || volume->state != VolumeState::unknown) located.id = volume->configuration.volume;
   }
@@ -112,6 +219,18 @@ Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, 
     co_return make_error(ErrorCode::not_found, "no volume is named {:?}", name);
   co_return make_error(ErrorCode::unreachable, "volume {:?} was not found, but may exist on the unreachable nodes {}",
                        name, fmt::join(located.view.nodes.list_unreachable(), ", "));
+}
+
+Result<LocatedVolume> select_shard(const LocatedVolume& located, std::uint64_t index) {
+  const VolumeProperties& root = located.get_configuration().properties;
+  if (index >= count_shards(root)) {
+    return make_error(ErrorCode::not_found, "volume '{}' has no shard {}; its last is {}", root.name, index,
+                      count_shards(root) - 1);
+  }
+  const VolumeId id = get_shard_id(located.id, root, static_cast<std::uint32_t>(index));
+  if (!located.view.volumes.contains(id))
+    return make_error(ErrorCode::unreachable, "no node reported shard {} of volume '{}'", index, root.name);
+  return select_volume(located.view, id);
 }
 
 Task<Result<VolumeView>> inspect_volume(Transport& transport, std::string name) {
@@ -191,30 +310,58 @@ Task<Status> delete_volume(Transport& transport, std::string name, std::string i
   Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
   if (!located) co_return std::unexpected(std::move(located.error()));
   if (expected_id && located->id != expected_id) co_return make_error(ErrorCode::not_found, "the volume was replaced");
-  if (find_lost_volume_record(*located) != nullptr) {
-    co_return co_await delete_lost_volume(transport, std::move(*located), std::move(initiator));
+  const VolumeProperties properties = located->get_configuration().properties;
+  const bool has_shards = std::ranges::any_of(located->view.volumes, [](const auto& entry) {
+    return is_live(entry.second) && is_sharded(entry.second.configuration.properties);
+  });
+  FHV_TRY(co_return, co_await delete_located_volume(transport, std::move(*located), initiator));
+  if (!has_shards) co_return Status();
+  if (const Status status = co_await correct_shards(transport, properties.name, initiator); !status) {
+    log_message(LogLevel::warning, "an orchestrator will delete the remaining shards of volume '{}': {}",
+                properties.name, status.error().message);
   }
-  const auto fill_request = [&](VerbRequest& request) {
-    request.verb = Verb::erase;
-    request.initiator = initiator;
-  };
-  const Result<VolumeStatus> reply = co_await send_owner_verb(transport, std::move(*located), fill_request);
-  if (!reply) co_return std::unexpected(reply.error());
   co_return Status();
 }
 
 Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name, PropertyChange change,
                                          std::string initiator) {
-  Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
-  if (!located) co_return std::unexpected(std::move(located.error()));
-  co_return co_await send_owner_verb(transport, std::move(*located), [&](VerbRequest& request) {
-    VolumeProperties& properties = request.properties;
-    properties.size_bytes = change.size_bytes.value_or(properties.size_bytes);
-    properties.iops_limit = change.iops_limit.value_or(properties.iops_limit);
-    properties.bandwidth_limit = change.bandwidth_limit.value_or(properties.bandwidth_limit);
-    request.verb = Verb::update;
-    request.initiator = initiator;
-  });
+  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, name));
+  if (change.expected_id && located.id != change.expected_id)
+    co_return make_error(ErrorCode::not_found, "the volume was replaced");
+  GenerationRetry retry;
+  bool has_shards = false;
+  Result<VolumeStatus> reply;
+  while (true) {
+    reply = co_await send_update(transport, located, change, initiator, has_shards);
+    if (reply || !co_await retry.prepare_retry(transport, located, reply.error())) break;
+  }
+  if (!has_shards) co_return reply;
+  if (const Status status = co_await correct_shards(transport, name, initiator); !status && reply) {
+    log_message(LogLevel::warning, "an orchestrator will update the remaining shards of volume '{}': {}", name,
+                status.error().message);
+  }
+  co_return reply;
+}
+
+Task<Status> correct_shards(Transport& transport, std::string name, std::string initiator) {
+  const ScanOptions options{.names = {std::move(name)}, .waits_for_all = true};
+  const FleetView view = co_await scan_fleet(transport, options);
+  std::vector<Task<Status>> corrections;
+  std::set<VolumeId> targets;
+  for (const auto& [id, volume] : view.volumes) {
+    std::optional<VerbRequest> correction = find_shard_correction(view, volume, get_unix_milliseconds());
+    if (!correction || !targets.insert(correction->target.volume).second) continue;
+    correction->initiator = initiator;
+    corrections.push_back(send_correction(transport, view, std::move(*correction)));
+  }
+  co_return co_await await_first_failure(std::move(corrections), kMaxConcurrentShardCount);
+}
+
+Task<> correct_volumes(Transport& transport, std::set<std::string> names, std::string initiator) {
+  for (const std::string& name : names) {
+    if (const Status status = co_await correct_shards(transport, name, initiator); !status)
+      log_message(LogLevel::info, "volume {}: cannot correct its shards: {}", name, status.error().message);
+  }
 }
 
 Task<Result<VolumeStatus>> accept_volume_loss(Transport& transport, std::string name, std::string initiator) {

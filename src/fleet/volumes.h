@@ -2,15 +2,25 @@
 
 // Operations on volumes by name. They need no orchestrator. `transport` must outlive each task.
 
+#include <set>
+
 #include "fleet/view.h"
 #include "protocol/admin_messages.h"
 
 namespace fhv {
 
+// An empty name selects the node by placement.
+struct RequestedNodes {
+  std::string owner_name;
+  std::string mirror_name;
+};
+
 struct VolumeSpec {
   VolumeProperties properties;  // Creation sets created_unix_ms.
-  std::string owner_name;       // Empty selects the node by placement.
+  std::string owner_name;       // Empty selects the node by placement. Otherwise the volume is kept whole.
   std::string mirror_name;
+  // Shard i, the root included, takes element i modulo the size. If this is empty, all take the names above.
+  std::vector<RequestedNodes> shard_nodes;
 };
 
 Status validate_spec(const VolumeSpec& spec);
@@ -20,11 +30,16 @@ Status validate_spec(const VolumeSpec& spec);
 Task<std::vector<Status>> create_volumes(Transport& transport, std::vector<VolumeSpec> specs, std::string initiator);
 Task<Status> create_volume(Transport& transport, VolumeSpec spec, std::string initiator);
 
-// Yields the configuration of every live volume, sorted by name, without history. It reads all records of the fleet.
-// Fails with `unreachable` if silent nodes may hide a volume.
+// Creates and activates the shards of the last group in the map of `root`, which has not adopted them yet. `view` is
+// the result of a query for the root's name, with rack shares. After a failure, the group's seed must not be reused.
+Task<Status> create_shards(Transport& transport, const FleetView& view, const Configuration& root,
+                           const std::vector<RequestedNodes>& shard_nodes, std::string initiator);
+
+// Yields the configuration of every live volume, without further shards, sorted by name, without history. It reads all
+// records of the fleet. Fails with `unreachable` if silent nodes may hide a volume.
 Task<Result<std::vector<Configuration>>> list_volumes(Transport& transport);
 
-// One volume, with the nodes that answered the query for it.
+// One volume or shard, with the nodes that answered the query for it. The view has the other shards too.
 struct LocatedVolume {
   FleetView view;
   VolumeId id;
@@ -36,6 +51,10 @@ struct LocatedVolume {
 // `unknown`. Fails with `not_found` only if the silent nodes cannot hide the volume, and otherwise with `unreachable`.
 Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, std::string required_node = {});
 
+// Returns shard `index` of the root `located`, with a view of its own. Fails with `not_found` if the map has no such
+// index, and with `unreachable` if no node reported the shard.
+Result<LocatedVolume> select_shard(const LocatedVolume& located, std::uint64_t index);
+
 // Like find_volume, and also asks for the progress of its move and for its authority.
 Task<Result<VolumeView>> inspect_volume(Transport& transport, std::string name);
 
@@ -44,6 +63,7 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
 
 // The following operations are sent to the owner, and retried for up to 10 s while the generation changes.
 // A volume whose copies are both retired can be deleted too, if every node other than its copies answers.
+// The root is deleted first, and an orchestrator deletes the shards that this call does not reach.
 // With `expected_id`, deletion fails with `not_found` if the name now belongs to another volume.
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id = {});
 
@@ -51,9 +71,21 @@ struct PropertyChange {
   std::optional<std::uint64_t> size_bytes;
   std::optional<std::uint64_t> iops_limit;
   std::optional<std::uint64_t> bandwidth_limit;
+  std::optional<std::uint64_t> shard_size;  // Only before the first further shard. 0 keeps the volume whole.
+  std::uint32_t min_shard_count = 1;        // For a bucket, the root included. A disk's count follows from its size.
+  std::vector<RequestedNodes> shard_nodes;  // For the new shards, as in VolumeSpec.
+  VolumeId expected_id;                     // As for delete_volume.
 };
+// Creates the shards that the change needs, which the root then adopts together with it (R22).
 Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name, PropertyChange change,
                                          std::string initiator);
+
+// Deletes the orphans with the root's `name`, and gives each other shard its share of the limits. Yields the first
+// failure.
+Task<Status> correct_shards(Transport& transport, std::string name, std::string initiator);
+
+// Calls correct_shards for each of `names`, and logs the failures.
+Task<> correct_volumes(Transport& transport, std::set<std::string> names, std::string initiator);
 
 // Lets a volume resume without the writes that both of its copies lost (R18). Fails with `wrong_state` if none is lost.
 Task<Result<VolumeStatus>> accept_volume_loss(Transport& transport, std::string name, std::string initiator);

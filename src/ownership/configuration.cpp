@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "ownership/shards.h"
 
 namespace fhv {
 namespace {
@@ -18,9 +19,11 @@ std::string_view get_name(const std::string_view (&names)[Count], std::size_t in
 }  // namespace
 
 Configuration copy_without_history(const Configuration& configuration) {
+  VolumeProperties properties = configuration.properties;
+  properties.is_kept_whole = false;
   return {.volume = configuration.volume,
           .generation = configuration.generation,
-          .properties = configuration.properties,
+          .properties = std::move(properties),
           .owner = configuration.owner,
           .mirror = configuration.mirror,
           .witness = configuration.witness,
@@ -87,7 +90,7 @@ Status validate_properties(const VolumeProperties& properties) {
     return make_error(ErrorCode::invalid_argument, "size {} of block volume '{}' must be a positive multiple of {}",
                       properties.size_bytes, name, kSectorSize);
   }
-  return {};
+  return validate_shard_map(properties);
 }
 
 }  // namespace fhv

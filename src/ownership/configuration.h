@@ -26,6 +26,23 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+// The shards that one generation of a root created, from the end of the previous group or else from index 1.
+struct ShardGroup {
+  static constexpr std::size_t kBaseFieldCount = 3;
+  Generation root_generation = 0;
+  std::uint64_t seed = 0;  // Random. The shards' ids are derived from it.
+  std::uint32_t end_index = 0;
+  bool operator==(const ShardGroup&) const = default;
+};
+
+struct ShardParent {
+  static constexpr std::size_t kBaseFieldCount = 3;
+  VolumeId root;
+  Generation root_generation = 0;  // Only its successor can adopt the shard (R22).
+  std::uint32_t index = 0;
+  bool operator==(const ShardParent&) const = default;
+};
+
 struct VolumeProperties {
   static constexpr std::size_t kBaseFieldCount = 7;
   std::string name;
@@ -35,6 +52,12 @@ struct VolumeProperties {
   std::uint64_t iops_limit = 0;       // 0 is unlimited.
   std::uint64_t bandwidth_limit = 0;  // Bytes per second; 0 is unlimited.
   std::uint64_t created_unix_ms = 0;
+  // Read these through ownership/shards.h. They need FeatureLevel::shards.
+  std::uint64_t shard_size = 0;  // 0 is the default.
+  bool is_kept_whole = false;    // Omitted by copy_without_history, so that older clients can open the volume.
+  std::uint64_t root_size = 0;   // The length of the range that the root of a sharded disk holds itself.
+  std::vector<ShardGroup> shard_groups;
+  std::optional<ShardParent> parent;  // `name` is then the root's, and serves only for authorization.
   bool operator==(const VolumeProperties&) const = default;
 };
 

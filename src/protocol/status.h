@@ -84,8 +84,9 @@ struct RackShare {
 enum class FeatureLevel : std::uint32_t {
   base,                  // Up to version 0.2.0.
   exact_configurations,  // Never drops a field of a configuration.
+  shards,
 };
-inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::exact_configurations;
+inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::shards;
 
 struct NodeStatus {
   Member node;

@@ -39,6 +39,7 @@ class OwnerTransaction final : public Transaction {
 
   const VolumeProperties& get_properties() const override { return configuration_.properties; }
   VolumeId get_volume_id() const override { return configuration_.volume; }
+  Generation get_generation() const override { return configuration_.generation; }
   bool is_read_only() const override { return pending_ == nullptr; }
   Sequence get_sequence() const override {
     const CopyState& copy = store_.get_copy(get_volume_id());

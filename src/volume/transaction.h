@@ -19,6 +19,8 @@ class Transaction {
 
   virtual const VolumeProperties& get_properties() const = 0;
   virtual VolumeId get_volume_id() const = 0;
+  // Unlike a sequence, a generation is never used again (R19).
+  virtual Generation get_generation() const { return 1; }
   virtual bool is_read_only() const = 0;
   // The sequence that this request's mutation gets. It is unique in the volume's history, so it can serve as an id.
   // A read-only request gets the one after the last mutation that it sees.
