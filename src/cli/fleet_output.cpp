@@ -12,6 +12,51 @@
 #include "cli/units.h"
 
 namespace fhv {
+namespace {
+
+// `is_unknown` is about the generation of `volume.configuration` alone.
+TableRow make_volume_row(const VolumeView& volume, std::string name, std::uint64_t size_bytes, bool is_unknown) {
+  const Configuration& configuration = volume.configuration;
+  TableRow row = {std::move(name), std::string(get_kind_name(configuration.properties.kind)),
+                  size_bytes == 0 ? "-" : format_size(size_bytes), std::to_string(configuration.generation),
+                  std::string(get_state_name(volume.state))};
+  if (is_unknown) {
+    row.insert(row.end(), {"-", "-", "-", "-", "-"});
+  } else {
+    row.insert(row.end(), {configuration.owner.name, configuration.mirror.name, configuration.witness.name,
+                           format_size(volume.allocated_bytes), join_names(volume.complete_copies)});
+  }
+  if (volume.state == VolumeState::unknown) {
+    row.push_back(volume.needed_nodes.empty() ? "no node reported a shard"
+                                              : "needs " + join_names(volume.needed_nodes));
+  } else {
+    row.push_back(volume.move ? describe_move(*volume.move) : "");
+  }
+  return row;
+}
+
+}  // namespace
+
+void print_volumes(const std::vector<ShardSet>& volumes, bool includes_shards) {
+  std::vector<TableRow> rows;
+  for (const ShardSet& set : volumes) {
+    const VolumeProperties& root = set.get_root().configuration.properties;
+    rows.push_back(
+        make_volume_row(set.merge_shards(), root.name, root.size_bytes, set.get_root().state == VolumeState::unknown));
+    if (set.get_shards().size() == 1) continue;
+    std::string& detail = rows.back().back();
+    detail = fmt::format("{} shards{}{}", set.get_shards().size(), detail.empty() ? "" : "; ", detail);
+    if (!includes_shards) continue;
+    for (const VolumeView* shard : set.get_shards()) {
+      const VolumeProperties& properties = shard->configuration.properties;
+      rows.push_back(make_volume_row(*shard, fmt::format("{}#{}", root.name, get_shard_index(properties)),
+                                     get_local_size(properties), shard->state == VolumeState::unknown));
+    }
+  }
+  print_table(
+      {"NAME", "KIND", "SIZE", "GENERATION", "STATE", "OWNER", "MIRROR", "WITNESS", "ALLOCATED", "COMPLETE", "DETAIL"},
+      rows);
+}
 
 std::string get_initiator() {
   std::array<char, 256> host_name{};
@@ -36,7 +81,7 @@ std::string describe_move(const MoveStatus& move) {
 }
 
 std::string describe_configuration(const Configuration& configuration) {
-  return fmt::format("{}: generation {}, owner {}, mirror {}, witness {}", configuration.properties.name,
+  return fmt::format("{}: generation {}, owner {}, mirror {}, witness {}", get_display_name(configuration.properties),
                      configuration.generation, configuration.owner.name, configuration.mirror.name,
                      configuration.witness.name);
 }

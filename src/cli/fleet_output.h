@@ -4,11 +4,14 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "fleet/view.h"
+#include "fleet/shards.h"
 
 namespace fhv {
 
 inline const Parameter kVolumeParameter{.name = "NAME", .help = "The volume", .is_required = true};
+inline const Parameter kShardParameter{
+    .name = "--shard", .help = "The index of the shard; the root is 0", .type = ValueType::integer};
+inline const Parameter kShardsParameter{.name = "--shards", .help = "Also show each shard", .type = ValueType::flag};
 
 // Returns USER@HOST, for the history of a volume.
 std::string get_initiator();
@@ -20,6 +23,10 @@ std::string describe_move(const MoveStatus& move);
 // Returns the name of an unreachable node and the cause.
 std::string describe_silence(const NodeView& node);
 std::string describe_configuration(const Configuration& configuration);
+
+// Prints the table of `fhv scan`. With `includes_shards`, the row of a sharded volume is followed by one for each
+// shard.
+void print_volumes(const std::vector<ShardSet>& volumes, bool includes_shards);
 
 // Shows a waiting command's progress on standard error: one updated line on a terminal, otherwise a line every 5 s.
 class ProgressLine {

@@ -21,9 +21,10 @@ Task<Status> list_moves(const Arguments& arguments, Transport& transport) {
   for (const VolumeView* volume : list_live_volumes(view)) {
     if (!volume->move) continue;
     const MoveStatus& move = *volume->move;
-    rows.push_back({volume->configuration.properties.name, format_move_id(move.plan), move.plan.source_name,
-                    move.plan.destination_name, std::string(get_phase_name(move.phase)), format_size(move.copied_bytes),
-                    format_size(move.total_bytes), move.plan.initiator, move.last_error});
+    rows.push_back({get_display_name(volume->configuration.properties), format_move_id(move.plan),
+                    move.plan.source_name, move.plan.destination_name, std::string(get_phase_name(move.phase)),
+                    format_size(move.copied_bytes), format_size(move.total_bytes), move.plan.initiator,
+                    move.last_error});
   }
   print_table({"VOLUME", "ID", "FROM", "TO", "PHASE", "COPIED", "TOTAL", "INITIATOR", "LAST ERROR"}, rows);
   co_return Status();
@@ -46,7 +47,8 @@ Task<Status> run_move(const Arguments& arguments, Transport& transport) {
     } else if (move) {
       last_error = move->last_error;
     }
-    progress.show(fmt::format("{}: {} {}", name, move ? describe_move(*move) : "waiting", last_error));
+    progress.show(fmt::format("{}: {} {}", get_display_name(located.get_configuration().properties),
+                              move ? describe_move(*move) : "waiting", last_error));
   };
   const Result<VolumeView> volume = co_await move_volume(transport,
                                                          {.volume_name = name,
@@ -54,15 +56,19 @@ Task<Status> run_move(const Arguments& arguments, Transport& transport) {
                                                           .source_name = arguments.get_text("--from"),
                                                           .generation = arguments.find_number("--generation"),
                                                           .is_offline = arguments.has_value("--offline"),
-                                                          .initiator = get_initiator()},
+                                                          .initiator = get_initiator(),
+                                                          .shard_index = arguments.find_number("--shard")},
                                                          show_progress);
   progress.clear();
   if (!volume && !last_error.empty()) progress.print_note(fmt::format("{}: last error: {}", name, last_error));
   if (!volume) co_return std::unexpected(volume.error());
+  if (!arguments.is_json) {
+    print_line("Moved " + describe_configuration(volume->configuration));
+    co_return Status();
+  }
   // Only an inspection confirms the authority, which the document lists.
-  const Result<VolumeView> inspected = arguments.is_json ? co_await inspect_volume(transport, name) : volume;
-  print_result(arguments.is_json, format_volume(inspected.value_or(*volume)),
-               "Moved " + describe_configuration(volume->configuration));
+  const Result<LocatedVolume> inspected = co_await inspect_volume(transport, name);
+  print_json(inspected ? format_volume(inspected->view, inspected->get_volume()) : format_volume({}, *volume));
   co_return Status();
 }
 
@@ -75,7 +81,8 @@ Task<Status> run_verb(const Arguments& arguments, Transport& transport) {
                                          .destination_name = arguments.get_text("--to"),
                                          .source_name = arguments.get_text("--from"),
                                          .move_id = arguments.get_text("--move-id"),
-                                         .initiator = get_initiator()});
+                                         .initiator = get_initiator(),
+                                         .shard_index = arguments.find_number("--shard").value_or(0)});
   if (!status) co_return std::unexpected(status.error());
   std::string line = fmt::format("{}; {} on {}", describe_configuration(status->configuration),
                                  get_state_name(status->state), status->node.name);
@@ -95,7 +102,10 @@ const CommandRegistration kMove({
           .type = ValueType::node},
          {.name = "--from", .help = "The node whose copy moves; the owner by default", .type = ValueType::node},
          {.name = "--generation", .help = "Refuse the move under any other generation", .type = ValueType::integer},
-         {.name = "--offline", .help = "Refuse I/O for the whole copy", .type = ValueType::flag}},
+         {.name = "--offline", .help = "Refuse I/O for the whole copy", .type = ValueType::flag},
+         {.name = "--shard",
+          .help = "The index of one shard; by default every shard with a copy on --from moves",
+          .type = ValueType::integer}},
     .run = run_with_transport<run_move>,
 });
 
@@ -114,7 +124,8 @@ const CommandRegistration kVerb({
           .help = "seed: the destination, if not the receiver; handoff: the mirror swaps the roles",
           .type = ValueType::node},
          {.name = "--from", .help = "seed: the node whose copy is replaced", .type = ValueType::node},
-         {.name = "--move-id", .help = "Any text, or an id from scan; by default a new or the current move"}},
+         {.name = "--move-id", .help = "Any text, or an id from scan; by default a new or the current move"},
+         kShardParameter},
     .run = run_with_transport<run_verb>,
 });
 

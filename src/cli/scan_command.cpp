@@ -3,28 +3,11 @@
 
 #include "base/try.h"
 #include "cli/fleet_output.h"
-#include "cli/units.h"
 #include "fleet/scan.h"
 #include "orchestrator/json.h"
 
 namespace fhv {
 namespace {
-
-TableRow make_volume_row(const VolumeView& volume) {
-  const Configuration& configuration = volume.configuration;
-  const std::uint64_t size_bytes = configuration.properties.size_bytes;
-  TableRow row = {configuration.properties.name, std::string(get_kind_name(configuration.properties.kind)),
-                  size_bytes == 0 ? "-" : format_size(size_bytes), std::to_string(configuration.generation),
-                  std::string(get_state_name(volume.state))};
-  if (volume.state == VolumeState::unknown) {
-    row.insert(row.end(), {"-", "-", "-", "-", "-", "needs " + join_names(volume.needed_nodes)});
-  } else {
-    row.insert(row.end(), {configuration.owner.name, configuration.mirror.name, configuration.witness.name,
-                           format_size(volume.allocated_bytes), join_names(volume.complete_copies),
-                           volume.move ? describe_move(*volume.move) : ""});
-  }
-  return row;
-}
 
 Task<Status> run_scan(const Arguments& arguments, Transport& transport) {
   const FleetView view = co_await scan_fleet(
@@ -43,11 +26,7 @@ Task<Status> run_scan(const Arguments& arguments, Transport& transport) {
     std::puts(dump_scan(view).c_str());
     co_return Status();
   }
-  std::vector<TableRow> rows;
-  for (const VolumeView* volume : list_live_volumes(view)) rows.push_back(make_volume_row(*volume));
-  print_table(
-      {"NAME", "KIND", "SIZE", "GENERATION", "STATE", "OWNER", "MIRROR", "WITNESS", "ALLOCATED", "COMPLETE", "DETAIL"},
-      rows);
+  print_volumes(list_shard_sets(view), arguments.has_value("--shards"));
   if (const std::vector<std::string> names = view.nodes.list_unreachable(); !names.empty()) {
     print_line(fmt::format("Unreachable: {}{}", join_names(names, names.size()),
                            view.nodes.can_hide_all_members() ? " (they may hold volumes that are not listed)" : ""));
@@ -64,14 +43,14 @@ const Parameter kTimeoutParameter{.name = "--timeout",
 const CommandRegistration kScan({
     .name = "scan",
     .summary = "Ask every node for its records, and show each volume's owner and state",
-    .parameters = {kTimeoutParameter},
+    .parameters = {kTimeoutParameter, kShardsParameter},
     .run = run_with_transport<run_scan>,
 });
 
 const CommandRegistration kList({
     .name = "volume list",
     .summary = "List the volumes; the same as scan",
-    .parameters = {kTimeoutParameter},
+    .parameters = {kTimeoutParameter, kShardsParameter},
     .run = run_with_transport<run_scan>,
 });
 

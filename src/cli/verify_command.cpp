@@ -1,53 +1,61 @@
+#include <deque>
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/volumes.h"
+#include "io/task_pool.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::size_t kVerifyConcurrency = 16;
 
-Task<Result<std::vector<Configuration>>> select_volumes(Transport& transport, const std::vector<std::string>& names) {
-  if (names.empty()) co_return co_await list_volumes(transport);
-  std::vector<Configuration> configurations;
-  for (const std::string& name : names) {
-    const Result<LocatedVolume> located = co_await find_volume(transport, name);
-    if (!located) co_return std::unexpected(located.error());
-    configurations.push_back(located->get_configuration());
-  }
-  co_return configurations;
-}
+// The comparison of all shards of one volume.
+struct Verification {
+  std::string name;
+  std::uint64_t compared_bytes = 0;
+  std::string difference;  // The first one found.
+  std::string failure;
+};
 
-Task<> verify_remaining(Transport& transport, const std::vector<Configuration>& volumes, std::size_t& next_index,
-                        std::vector<Result<VerifyReply>>& results) {
-  while (next_index < volumes.size()) {
-    const std::size_t index = next_index++;
-    results[index] = co_await verify_volume(transport, volumes[index]);
-  }
+Task<Status> verify_shard(Transport& transport, VolumeView shard, Verification& total) {
+  const VolumeProperties& properties = shard.configuration.properties;
+  Result<VerifyReply> reply = make_error(ErrorCode::unreachable, "no node reported it");
+  if (is_reported(shard)) reply = co_await verify_volume(transport, shard.configuration);
+  if (reply) total.compared_bytes += reply->compared_bytes;
+  const std::string& detail = reply ? reply->difference : reply.error().message;
+  std::string& first_detail = reply ? total.difference : total.failure;
+  if (!detail.empty() && first_detail.empty())
+    first_detail = is_sharded(properties) ? fmt::format("shard {}: {}", get_shard_index(properties), detail) : detail;
+  co_return Status();
 }
 
 Task<Status> run_verify(const Arguments& arguments, Transport& transport) {
-  const Result<std::vector<Configuration>> volumes = co_await select_volumes(transport, arguments.get_list("NAME"));
-  if (!volumes) co_return std::unexpected(volumes.error());
-  std::vector<Result<VerifyReply>> results(volumes->size());
-  std::size_t next_index = 0;
-  TaskScope workers;
-  for (std::size_t count = 0; count < kVerifyConcurrency; ++count) {
-    workers.spawn(verify_remaining(transport, *volumes, next_index, results));
+  std::deque<Verification> results;
+  std::vector<Task<Status>> comparisons;
+  const auto add_volume = [&](const ShardSet& set) {
+    results.push_back({set.get_root().configuration.properties.name});
+    for (const VolumeView* shard : set.get_shards())
+      comparisons.push_back(verify_shard(transport, *shard, results.back()));
+  };
+  for (const std::string& name : arguments.get_list("NAME")) {
+    FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, name));
+    add_volume(ShardSet(located.view, located.get_volume()));
   }
-  co_await workers.join();
+  if (results.empty()) {
+    FHV_TRY_VALUE(co_return, view, co_await scan_all_volumes(transport));
+    std::ranges::for_each(list_shard_sets(view), add_volume);
+  }
+  FHV_TRY(co_return, co_await await_first_failure(std::move(comparisons), kVerifyConcurrency));
 
   Json elements = Json::array();
   std::vector<TableRow> rows;
   std::map<std::string, std::size_t> counts;
-  for (std::size_t index = 0; index < results.size(); ++index) {
-    const Result<VerifyReply>& reply = results[index];
-    const std::string& name = (*volumes)[index].properties.name;
-    const std::string detail = reply ? reply->difference : reply.error().message;
-    const std::string outcome = !reply ? "unverified" : (detail.empty() ? "equal" : "different");
-    const std::uint64_t compared_bytes = reply ? reply->compared_bytes : 0;
+  for (const auto& [name, compared_bytes, difference, failure] : results) {
+    const std::string& detail = difference.empty() ? failure : difference;
+    const std::string outcome = detail.empty() ? "equal" : (difference.empty() ? "unverified" : "different");
     ++counts[outcome];
     elements.push_back({{"name", name}, {"result", outcome}, {"compared_bytes", compared_bytes}, {"detail", detail}});
     rows.push_back({name, outcome, format_size(compared_bytes), detail});

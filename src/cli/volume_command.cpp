@@ -16,11 +16,12 @@ namespace {
 std::string describe_limit(std::uint64_t limit, std::string text) { return limit == 0 ? "none" : std::move(text); }
 
 Task<Status> run_show(const Arguments& arguments, Transport& transport) {
-  const Result<VolumeView> inspected = co_await inspect_volume(transport, arguments.get_text("NAME"));
+  const Result<LocatedVolume> inspected = co_await inspect_volume(transport, arguments.get_text("NAME"));
   if (!inspected) co_return std::unexpected(inspected.error());
-  const VolumeView& volume = *inspected;
+  const ShardSet set(inspected->view, inspected->get_volume());
+  const VolumeView volume = set.merge_shards();
   if (arguments.is_json) {
-    print_json(format_volume(volume));
+    print_json(format_volume(inspected->view, set.get_root()));
     co_return Status();
   }
   const Configuration& configuration = volume.configuration;
@@ -34,9 +35,12 @@ Task<Status> run_show(const Arguments& arguments, Transport& transport) {
       {"bandwidth limit", describe_limit(properties.bandwidth_limit, format_size(properties.bandwidth_limit) + "/s")},
       {"state", std::string(get_state_name(volume.state))},
       {"generation", std::to_string(configuration.generation)}};
-  if (volume.state == VolumeState::unknown) {
-    rows.push_back({"needed nodes", join_names(volume.needed_nodes)});
-  } else {
+  if (is_sharded(properties)) {
+    rows.push_back(
+        {"shards", fmt::format("{} of {}", set.get_shards().size(), format_size(get_shard_size(properties)))});
+  }
+  if (volume.state == VolumeState::unknown) rows.push_back({"needed nodes", join_names(volume.needed_nodes)});
+  if (set.get_root().state != VolumeState::unknown) {
     rows.insert(rows.end(),
                 {{"owner", configuration.owner.name},
                  {"mirror", configuration.mirror.name},
@@ -48,11 +52,13 @@ Task<Status> run_show(const Arguments& arguments, Transport& transport) {
   if (!properties.tenant.empty()) rows.push_back({"tenant", properties.tenant});
   if (volume.move) rows.push_back({"move", describe_move(*volume.move)});
   print_table({}, rows);
+  if (arguments.has_value("--shards")) print_volumes({set}, true);
   co_return Status();
 }
 
 Task<Status> run_history(const Arguments& arguments, Transport& transport) {
-  const Result<LocatedVolume> located = co_await find_volume(transport, arguments.get_text("NAME"));
+  const Result<LocatedVolume> located =
+      co_await find_shard(transport, arguments.get_text("NAME"), arguments.find_number("--shard").value_or(0));
   if (!located) co_return std::unexpected(located.error());
   const Result<Configuration> configuration = co_await fetch_history(transport, located->get_volume());
   if (!configuration) co_return std::unexpected(configuration.error());
@@ -80,7 +86,9 @@ Task<Status> apply_change(const Arguments& arguments, Transport& transport, Prop
 }
 
 Task<Status> run_resize(const Arguments& arguments, Transport& transport) {
-  return apply_change(arguments, transport, {.size_bytes = arguments.get_number("--size")});
+  return apply_change(
+      arguments, transport,
+      {.size_bytes = arguments.get_number("--size"), .shard_size = arguments.find_number("--shard-size")});
 }
 
 Task<Status> run_limit(const Arguments& arguments, Transport& transport) {
@@ -119,14 +127,14 @@ Task<Status> run_accept_loss(const Arguments& arguments, Transport& transport) {
 const CommandRegistration kShow({
     .name = "volume show",
     .summary = "Show a volume's state, members and move",
-    .parameters = {kVolumeParameter},
+    .parameters = {kVolumeParameter, kShardsParameter},
     .run = run_with_transport<run_show>,
 });
 
 const CommandRegistration kHistory({
     .name = "volume history",
     .summary = "Show the time, cause and initiator of a volume's last 32 generations",
-    .parameters = {kVolumeParameter},
+    .parameters = {kVolumeParameter, kShardParameter},
     .run = run_with_transport<run_history>,
 });
 
@@ -134,7 +142,10 @@ const CommandRegistration kResize({
     .name = "volume resize",
     .summary = "Grow a block volume, or change the quota of a file tree or bucket, online",
     .parameters = {kVolumeParameter,
-                   {.name = "--size", .help = "The new size", .type = ValueType::size, .is_required = true}},
+                   {.name = "--size", .help = "The new size", .type = ValueType::size, .is_required = true},
+                   {.name = "--shard-size",
+                    .help = "For a volume without shards, the size of those that it gains; 0 keeps it whole",
+                    .type = ValueType::size}},
     .run = run_with_transport<run_resize>,
 });
 

@@ -1,6 +1,7 @@
 #include "client/block_client.h"
 
 #include "base/try.h"
+#include "io/task_pool.h"
 
 namespace fhv::block {
 namespace {
@@ -35,13 +36,35 @@ Task<Result<DiskDescription>> describe_disk(VolumeClient& volume, Duration attac
   co_return co_await execute_command<DiskDescription>(volume, Describe{});
 }
 
+// A refusal of one part does not show that the request had no effect (R10).
+Task<Status> await_concurrent_parts(std::vector<Task<Status>> parts) {
+  Status status = co_await await_first_failure(std::move(parts), kMaxConcurrentShardCount);
+  if (!status && is_retryable(status.error()) && status.error().code != ErrorCode::conflict)
+    status.error().code = ErrorCode::unknown;
+  co_return status;
+}
+
+Task<Status> await_parts(std::vector<Task<Status>> parts) {
+  return parts.size() == 1 ? std::move(parts.front()) : await_concurrent_parts(std::move(parts));
+}
+
+Task<Status> fence_shard(VolumeClient& root, VolumeId id, const Attachment& attachment) {
+  FHV_TRY_VALUE(co_return, shard, co_await root.open_shard(id));
+  FHV_TRY(co_return, co_await execute_command<DiskDescription>(*shard, Fence{attachment}, /*is_mutation=*/true));
+  co_return Status();
+}
+
 }  // namespace
 
 DiskClient::DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder, DiskDescription description)
     : volume_(std::move(volume)),
       holder_(std::move(holder)),
       description_(std::move(description)),
-      open_epoch_(description_.attachment.epoch) {}
+      properties_(volume_->get_configuration().properties),
+      shards_(count_shards(properties_)),
+      open_epoch_(description_.attachment.epoch) {
+  shards_.front().volume = volume_;
+}
 
 Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, std::string name, std::string holder,
                                                                 Duration attach_timeout) {
@@ -67,10 +90,44 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(std::shared_ptr<
   co_return std::unique_ptr<DiskClient>(new DiskClient(std::move(volume), std::move(holder), std::move(description)));
 }
 
+Task<> DiskClient::prepare_shards(Duration timeout) {
+  std::vector<Task<Status>> descriptions;
+  for (std::uint32_t index = 1; index < shards_.size(); ++index) descriptions.push_back(describe_shard(index));
+  const Future<Status> result =
+      start_task(preparation_, await_first_failure(std::move(descriptions), kMaxConcurrentShardCount));
+  co_await result.wait_for(timeout);
+}
+
+Task<Status> DiskClient::describe_shard(std::uint32_t index) {
+  FHV_TRY(co_return, co_await open_shard(index));
+  FHV_TRY(co_return, co_await execute_command<DiskDescription>(*shards_[index].volume, Describe{}));
+  if (connection_ != nullptr) shards_[index].volume->record_base(*connection_);
+  co_return Status();
+}
+
+Task<Status> DiskClient::open_shard(std::uint32_t index) {
+  if (shards_[index].volume) co_return Status();
+  FHV_TRY_VALUE(co_return, shard, co_await volume_->open_shard(get_shard_id(get_volume_id(), properties_, index)));
+  shards_[index].volume = std::move(shard);
+  co_return Status();
+}
+
+// The owner checks the range of a whole disk.
+Result<ShardRange> DiskClient::find_range(std::uint64_t offset, std::uint64_t length) const {
+  const std::uint64_t size = properties_.size_bytes;
+  if (shards_.size() > 1 && (offset >= size || length > size - offset)) {
+    return make_error(ErrorCode::invalid_argument, "offset {} and length {} exceed the volume size {}", offset, length,
+                      size);
+  }
+  return find_shard_range(properties_, offset, length);
+}
+
 void DiskClient::bind_connection(CallerConnection& connection, ProcessId process) {
   process_ = process;
   connection_ = &connection;
-  volume_->record_base(connection);
+  for (const Shard& shard : shards_) {
+    if (shard.volume) shard.volume->record_base(connection);
+  }
   open_hold_ = volume_->hold_open();
 }
 
@@ -86,11 +143,27 @@ Task<Status> DiskClient::attach_writer() {
   // Such an owner does not record which connections precede a claim, so exclusive ones attach when they open.
   if (!description_.tracks_admission && !holder_.empty()) open_epoch_ = description_.attachment.epoch;
   if (!is_writable()) co_return make_fenced_error();
+  FHV_TRY(co_return, co_await spread_attachment());
   is_attached_ = true;
   co_return Status{};
 }
 
-Task<Status> DiskClient::take_volume() { return change_attachment(Attach{holder_, true}); }
+Task<Status> DiskClient::take_volume() {
+  FHV_TRY(co_return, co_await change_attachment(Attach{holder_, true}));
+  co_return co_await spread_attachment();
+}
+
+// Completes a takeover, also one whose client has crashed. The map is at least as recent as the attachment.
+Task<Status> DiskClient::spread_attachment() {
+  const Attachment attachment = description_.attachment;
+  if (attachment.unspread_epoch == 0) co_return Status();
+  const VolumeProperties& root = volume_->get_configuration().properties;
+  std::vector<Task<Status>> fences;
+  for (std::uint32_t index = 1; index < count_shards(root); ++index)
+    fences.push_back(fence_shard(*volume_, get_shard_id(get_volume_id(), root, index), attachment));
+  FHV_TRY(co_return, co_await await_first_failure(std::move(fences), kMaxConcurrentShardCount));
+  co_return co_await change_attachment(ConfirmFence{attachment.epoch});
+}
 
 Task<Status> DiskClient::share_volume() {
   if (!description_.tracks_admission) {
@@ -108,16 +181,38 @@ Task<Status> DiskClient::change_attachment(Command command) {
 }
 
 Task<Result<Bytes>> DiskClient::read_range(std::uint64_t offset, std::uint64_t length) {
-  Result<IoReply> reply = co_await volume_->execute({.command = encode(Command{Read{offset, length}})});
-  if (!reply) co_return std::unexpected(std::move(reply.error()));
-  if (get_total_size(reply->data) != length) {
-    co_return make_error(ErrorCode::corrupt, "a read of {} bytes returned {}", length, get_total_size(reply->data));
+  std::vector<ShardRange> ranges;
+  do {
+    FHV_TRY_VALUE(co_return, range, find_range(offset, length));
+    ranges.push_back(range);
+    offset += range.length;
+    length -= range.length;
+  } while (length > 0);
+  std::vector<ByteChain> parts(ranges.size());
+  std::vector<Task<Status>> reads;
+  for (std::size_t index = 0; index < ranges.size(); ++index) reads.push_back(read_part(ranges[index], parts[index]));
+  FHV_TRY(co_return, co_await await_parts(std::move(reads)));
+  for (std::size_t index = 1; index < parts.size(); ++index)
+    std::ranges::move(parts[index], std::back_inserter(parts.front()));
+  co_return Bytes::concatenate(parts.front());
+}
+
+Task<Status> DiskClient::read_part(ShardRange range, ByteChain& data) {
+  FHV_TRY(co_return, co_await open_shard(range.index));
+  FHV_TRY_VALUE(co_return, reply,
+                co_await shards_[range.index].volume->execute({encode(Command{Read{range.offset, range.length}})}));
+  if (get_total_size(reply.data) != range.length) {
+    co_return make_error(ErrorCode::corrupt, "a read of {} bytes returned {}", range.length,
+                         get_total_size(reply.data));
   }
-  co_return Bytes::concatenate(reply->data);
+  data = std::move(reply.data);
+  co_return Status();
 }
 
 template <typename Modification>
-Task<Status> DiskClient::execute_modification(Modification command, Bytes data) {
+Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification command, Bytes data) {
+  FHV_TRY(co_return, co_await open_shard(index));
+  Shard& shard = shards_[index];
   while (true) {
     while (is_attaching_) co_await attach_finished_.wait();
     if (!is_writable()) co_return make_fenced_error();
@@ -126,33 +221,53 @@ Task<Status> DiskClient::execute_modification(Modification command, Bytes data) 
     }
 
     command.epoch = description_.attachment.epoch;
-    Result<IoReply> reply = co_await volume_->execute(
+    command.attachment.reset();
+    if (index > 0 && shard.epoch != command.epoch) command.attachment = description_.attachment;
+    Result<IoReply> reply = co_await shard.volume->execute(
         {.command = encode(Command{command}), .data = data, .is_mutation = true, .connection = connection_});
     if (!reply) co_return std::unexpected(std::move(reply.error()));
+    shard.epoch = command.epoch;
     if (reply->result.empty()) co_return Status{};
-    Result<Attachment> attachment = decode<Attachment>(reply->result);
-    if (!attachment) co_return std::unexpected(std::move(attachment.error()));
-    adopt_attachment(std::move(*attachment));
+    FHV_TRY_VALUE(co_return, attachment, decode<Attachment>(reply->result));
+    shard.epoch = attachment.epoch;
+    if (index == 0 && attachment.epoch < command.epoch) {
+      // An accepted loss has returned the root to an earlier attachment.
+      description_.attachment = std::move(attachment);
+      is_attached_ = false;
+    } else {
+      adopt_attachment(std::move(attachment));
+    }
   }
 }
 
 Task<Status> DiskClient::write_range(std::uint64_t offset, Bytes data) {
-  return execute_modification(Write{.offset = offset}, std::move(data));
+  std::vector<Task<Status>> writes;
+  std::uint64_t position = 0;
+  do {
+    FHV_TRY_VALUE(co_return, range, find_range(offset + position, data.size() - position));
+    writes.push_back(
+        execute_modification(range.index, Write{.offset = range.offset}, data.slice(position, range.length)));
+    position += range.length;
+  } while (position < data.size());
+  co_return co_await await_parts(std::move(writes));
 }
 
 Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length) {
-  Status status;
   do {
-    const std::uint64_t part_length = std::min(length, kMaxZeroLength);
-    status = co_await execute_modification(Zero{.offset = offset, .length = part_length}, {});
-    offset += part_length;
-    length -= part_length;
-  } while (status && length > 0);
-  co_return status;
+    FHV_TRY_VALUE(co_return, range, find_range(offset, std::min(length, kMaxZeroLength)));
+    FHV_TRY(co_return,
+            co_await execute_modification(range.index, Zero{.offset = range.offset, .length = range.length}, {}));
+    offset += range.length;
+    length -= range.length;
+  } while (length > 0);
+  co_return Status();
 }
 
 Task<Result<std::vector<Extent>>> DiskClient::map_extents(MapExtents command) {
-  return execute_command<std::vector<Extent>>(*volume_, command);
+  FHV_TRY_VALUE(co_return, range, find_range(command.offset, command.length));
+  FHV_TRY(co_return, co_await open_shard(range.index));
+  co_return co_await execute_command<std::vector<Extent>>(*shards_[range.index].volume,
+                                                          MapExtents{range.offset, range.length, command.max_count});
 }
 
 void DiskClient::adopt_attachment(Attachment attachment) {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "client/client.h"
+#include "ownership/shards.h"
 #include "volume/block/commands.h"
 
 namespace fhv::block {
 
 // One writer's access to a block volume, such as one NBD connection. Any number of calls may be in progress. Errors are
-// those of VolumeClient::execute, and `fenced` for a modification while another holder has the volume.
+// those of VolumeClient::execute, and `fenced` for a modification while another holder has the volume. A request that
+// spans shards is split, so a failure can leave some of its parts applied.
 class DiskClient {
  public:
   // Fails with `invalid_argument` if `name` is not a block volume, and with `wrong_state` if it is not attached within
@@ -22,12 +24,16 @@ class DiskClient {
   const DiskDescription& get_description() const { return description_; }
   // False if the holder's name is not admitted, or has not been at some time since the disk was opened.
   bool is_writable() const { return admits_writer(description_.attachment, holder_, process_, open_epoch_); }
+  // Asks every further shard for its position, so that bind_connection can give the connection a base in each. Yields
+  // after `timeout` at the latest, and continues in the background.
+  Task<> prepare_shards(Duration timeout);
   // Makes the volume count as open. Modifications then carry `connection`, which must outlive them (see IoCall).
   void bind_connection(CallerConnection& connection, ProcessId process = {});
 
   // Raises the epoch, and claims a volume that has no holder. The first modification calls this unless the caller has.
   Task<Status> attach_writer();
-  // Fences every other holder, or all of them if this client's holder name is empty.
+  // Fences every other holder, or all of them if this client's holder name is empty. Success means that every shard
+  // has.
   Task<Status> take_volume();
   // Makes this client's holder the second one.
   Task<Status> share_volume();
@@ -41,8 +47,18 @@ class DiskClient {
  private:
   DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder, DiskDescription description);
 
+  struct Shard {
+    std::shared_ptr<VolumeClient> volume;  // Null until it has been located.
+    std::uint64_t epoch = 0;               // Of the attachment that it is known to have.
+  };
+
+  Result<ShardRange> find_range(std::uint64_t offset, std::uint64_t length) const;
+  Task<Status> open_shard(std::uint32_t index);
+  Task<Status> describe_shard(std::uint32_t index);
+  Task<Status> read_part(ShardRange range, ByteChain& data);
   template <typename Modification>
-  Task<Status> execute_modification(Modification command, Bytes data);
+  Task<Status> execute_modification(std::uint32_t index, Modification command, Bytes data);
+  Task<Status> spread_attachment();
   Task<Status> change_attachment(Command command);
   void adopt_attachment(Attachment attachment);
   std::unexpected<Error> make_fenced_error() const;
@@ -50,6 +66,10 @@ class DiskClient {
   const std::shared_ptr<VolumeClient> volume_;
   const std::string holder_;
   DiskDescription description_;
+  // As of the opening. A shard that is added later gets no attachment from this client, which a takeover before that
+  // growth may have fenced.
+  const VolumeProperties properties_;
+  std::vector<Shard> shards_;  // By index, from the root on.
   std::uint64_t open_epoch_;
   ProcessId process_;
   bool is_attached_ = false;
@@ -57,6 +77,7 @@ class DiskClient {
   Signal attach_finished_;
   CallerConnection* connection_ = nullptr;
   std::shared_ptr<void> open_hold_;
+  TaskScope preparation_;
 };
 
 }  // namespace fhv::block

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/try.h"
+#include "fleet/shards.h"
+#include "io/task_pool.h"
 #include "protocol/client_messages.h"
 
 namespace fhv {
@@ -11,29 +14,34 @@ namespace {
 constexpr std::size_t kMaxMoveIdLength = 255;
 constexpr CallOptions kVerbCall{.timeout = 30s};
 constexpr std::uint32_t kLongPollMs = 500;
+constexpr std::size_t kMaxConcurrentMoveCount = 128;  // Half of what a destination queues.
+
+Status check_generation(const VolumeView& volume, std::optional<Generation> requested) {
+  const Configuration& configuration = volume.configuration;
+  if (!requested || *requested == configuration.generation) return {};
+  return make_refusal(*requested < configuration.generation ? ErrorCode::stale_generation : ErrorCode::wrong_state,
+                      volume,
+                      fmt::format("requested generation {} of volume '{}' differs from current generation {}",
+                                  *requested, get_display_name(configuration.properties), configuration.generation));
+}
 
 Result<Member> find_source(const VolumeView& volume, const std::string& name) {
   const Configuration& configuration = volume.configuration;
   if (name.empty() || name == configuration.owner.name) return configuration.owner;
   if (name == configuration.mirror.name) return configuration.mirror;
-  return make_refusal(ErrorCode::wrong_state, volume,
-                      fmt::format("node {:?} holds no copy of volume '{}': the owner is {} and the mirror is {}", name,
-                                  configuration.properties.name, configuration.owner.name, configuration.mirror.name));
+  return make_refusal(
+      ErrorCode::wrong_state, volume,
+      fmt::format("node {:?} holds no copy of volume '{}': the owner is {} and the mirror is {}", name,
+                  get_display_name(configuration.properties), configuration.owner.name, configuration.mirror.name));
 }
 
 // Sends the seed, or the swap, after which the move needs no caller. Yields true for a swap, which is then complete.
 Task<Result<bool>> start_move(Transport& transport, const LocatedVolume& located, const MoveRequest& request,
                               MoveId id) {
   const Configuration& configuration = located.get_configuration();
-  const std::string& name = configuration.properties.name;
+  const std::string name = get_display_name(configuration.properties);
   Target target = get_owner_target(configuration);
-  if (request.generation && *request.generation != target.generation) {
-    co_return make_refusal(
-        *request.generation < target.generation ? ErrorCode::stale_generation : ErrorCode::wrong_state,
-        located.get_volume(),
-        fmt::format("requested generation {} of volume '{}' differs from current generation {}", *request.generation,
-                    name, target.generation));
-  }
+  FHV_TRY(co_return, check_generation(located.get_volume(), request.generation));
   const Result<Member> source = find_source(located.get_volume(), request.source_name);
   if (!source) co_return std::unexpected(source.error());
   const Result<NodeStatus> destination = located.view.nodes.get_status(request.destination_name);
@@ -117,8 +125,8 @@ Task<Status> wait_for_move(Transport& transport, LocatedVolume& located, const M
   co_return make_error(
       ErrorCode::io_error,
       "move {} of volume '{}' to {} was aborted or rolled back; generation {} has owner {} and mirror {}",
-      format_id(id.value), request.volume_name, request.destination_name, configuration.generation,
-      configuration.owner.name, configuration.mirror.name);
+      format_id(id.value), get_display_name(configuration.properties), request.destination_name,
+      configuration.generation, configuration.owner.name, configuration.mirror.name);
 }
 
 Result<SeedRequest> make_seed_request(const RawVerb& verb, const VolumeView& volume, Target target) {
@@ -137,29 +145,50 @@ Result<SeedRequest> make_seed_request(const RawVerb& verb, const VolumeView& vol
   return SeedRequest{target, plan, configuration.owner};
 }
 
+Task<Status> move_shard(Transport& transport, const LocatedVolume& root, std::uint64_t index, MoveRequest request,
+                        const MoveObserver& observer, VolumeView& result) {
+  FHV_TRY_VALUE(co_return, located, select_shard(root, index));
+  const auto id = draw_id<MoveId>();
+  GenerationRetry retry;
+  Result<bool> is_swap = co_await start_move(transport, located, request, id);
+  while (!is_swap && !request.generation && co_await retry.prepare_retry(transport, located, is_swap.error())) {
+    is_swap = co_await start_move(transport, located, request, id);
+  }
+  if (!is_swap) co_return std::unexpected(std::move(is_swap.error()));
+  Status status = *is_swap ? co_await refresh_volume(transport, located)
+                           : co_await wait_for_move(transport, located, request, id, observer);
+  if (status && located.get_volume().state != VolumeState::attached) {
+    co_await wait_for_generation(transport, located.get_configuration(), located.get_configuration().generation);
+    status = co_await refresh_volume(transport, located);
+  }
+  if (!status) co_return status;
+  result = located.get_volume();
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<VolumeView>> move_volume(Transport& transport, MoveRequest request, MoveObserver observer) {
-  Result<LocatedVolume> located = co_await find_volume(transport, request.volume_name, request.destination_name);
-  if (!located) co_return std::unexpected(std::move(located.error()));
-  if (const Result<NodeStatus> status = located->view.nodes.get_status(request.destination_name); !status) {
-    co_return std::unexpected(status.error());
+  FHV_TRY_VALUE(co_return, root, co_await find_volume(transport, request.volume_name, request.destination_name));
+  FHV_TRY(co_return, root.view.nodes.get_status(request.destination_name));
+  const ShardSet set(root.view, root.get_volume());
+  VolumeView result;
+  std::vector<Task<Status>> moves;
+  if (!request.shard_index && set.get_shards().size() > 1) {
+    FHV_TRY(co_return, check_generation(root.get_volume(), request.generation));
+    MoveRequest shard_request = request;
+    if (request.source_name.empty()) shard_request.source_name = root.get_configuration().owner.name;
+    for (std::size_t index = 0; index < set.get_shards().size(); ++index, shard_request.generation.reset()) {
+      // The move of a shard that no node reported fails, since it may have a copy there.
+      const VolumeView& shard = *set.get_shards()[index];
+      if (!is_reported(shard) || has_copy_on(shard.configuration, shard_request.source_name))
+        moves.push_back(move_shard(transport, root, index, shard_request, observer, result));
+    }
   }
-  const auto id = draw_id<MoveId>();
-  GenerationRetry retry;
-  Result<bool> is_swap = co_await start_move(transport, *located, request, id);
-  while (!is_swap && !request.generation && co_await retry.prepare_retry(transport, *located, is_swap.error())) {
-    is_swap = co_await start_move(transport, *located, request, id);
-  }
-  if (!is_swap) co_return std::unexpected(std::move(is_swap.error()));
-  Status status = *is_swap ? co_await refresh_volume(transport, *located)
-                           : co_await wait_for_move(transport, *located, request, id, observer);
-  if (status && located->get_volume().state != VolumeState::attached) {
-    co_await wait_for_generation(transport, located->get_configuration(), located->get_configuration().generation);
-    status = co_await refresh_volume(transport, *located);
-  }
-  if (!status) co_return std::unexpected(std::move(status.error()));
-  co_return located->get_volume();
+  if (moves.empty())
+    moves.push_back(move_shard(transport, root, request.shard_index.value_or(0), request, observer, result));
+  FHV_TRY(co_return, co_await await_first_failure(std::move(moves), kMaxConcurrentMoveCount));
+  co_return result;
 }
 
 Task<Result<VolumeStatus>> send_raw_verb(Transport& transport, RawVerb verb) {
@@ -175,7 +204,8 @@ Task<Result<VolumeStatus>> send_raw_verb(Transport& transport, RawVerb verb) {
     co_return make_error(ErrorCode::invalid_argument, "a move id of {} bytes exceeds the limit of {}",
                          verb.move_id.size(), kMaxMoveIdLength);
   }
-  const Result<LocatedVolume> located = co_await find_volume(transport, verb.volume_name, verb.node_name);
+  const Result<LocatedVolume> located =
+      co_await find_shard(transport, verb.volume_name, verb.shard_index, verb.node_name);
   if (!located) co_return std::unexpected(located.error());
   const Result<NodeStatus> receiver = located->view.nodes.get_status(verb.node_name);
   if (!receiver) co_return std::unexpected(receiver.error());

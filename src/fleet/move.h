@@ -15,13 +15,15 @@ struct MoveRequest {
   std::optional<Generation> generation;  // If set, the move is refused under any other generation.
   bool is_offline = false;
   std::string initiator;
+  // If absent, every shard with a copy on the source moves. The default source and `generation` are then the root's.
+  std::optional<std::uint64_t> shard_index;
 };
 
 using MoveObserver = std::function<void(const LocatedVolume&)>;
 
-// Starts the move, or swaps the roles if the destination is the other copy, and yields the volume once the result
-// serves. Cancelling the task cancels nothing on the nodes. There is no deadline (R4). `observer`, if set, is called
-// with the progress.
+// Starts the move, or swaps the roles if the destination is the other copy, and yields the volume, or its last moved
+// shard, once the result serves. Cancelling the task cancels nothing on the nodes. There is no deadline (R4).
+// `observer`, if set, is called with the progress.
 Task<Result<VolumeView>> move_volume(Transport& transport, MoveRequest request, MoveObserver observer = {});
 
 inline constexpr std::array<std::string_view, 6> kRawVerbNames = {"seed",    "detach", "attach",
@@ -36,6 +38,7 @@ struct RawVerb {
   std::string source_name;       // For seed. The default is the receiver if that is a copy, and otherwise the owner.
   std::string move_id;           // See parse_move_id. If empty, seed draws one and other verbs select the current move.
   std::string initiator;
+  std::uint64_t shard_index = 0;
 };
 
 // Sends one verb to one node, once, and yields that node's status after it.

@@ -1,5 +1,8 @@
 #include "fleet/shards.h"
 
+#include <algorithm>
+#include <span>
+
 #include "fleet/volumes.h"
 
 namespace fhv {
@@ -10,14 +13,76 @@ constexpr std::uint64_t kAbandonedShardAgeMs = 120'000;
 
 }  // namespace
 
-std::vector<const VolumeView*> list_shards(const FleetView& view, const VolumeView& root) {
-  const Configuration& configuration = root.configuration;
-  std::vector<const VolumeView*> shards = {&root};
-  for (std::uint32_t index = 1; index < count_shards(configuration.properties); ++index) {
-    const auto found = view.volumes.find(get_shard_id(configuration.volume, configuration.properties, index));
-    shards.push_back(found == view.volumes.end() ? nullptr : &found->second);
+ShardSet::ShardSet(const FleetView& view, const VolumeView& root) : shards_{&root} {
+  const VolumeId root_id = root.configuration.volume;
+  const VolumeProperties& properties = root.configuration.properties;
+  for (std::uint32_t index = 1; index < count_shards(properties); ++index) {
+    const VolumeId id = get_shard_id(root_id, properties, index);
+    if (const auto found = view.volumes.find(id); found != view.volumes.end() && is_live(found->second)) {
+      shards_.push_back(&found->second);
+    } else {
+      add_unreported_shard(view, {.volume = id, .properties = make_shard_properties(root_id, properties, index)});
+    }
   }
-  return shards;
+}
+
+ShardSet::ShardSet(const FleetView& view, const std::vector<const VolumeView*>& shards) {
+  const Configuration& first = shards.front()->configuration;
+  add_unreported_shard(
+      view, {.volume = get_root_id(first),
+             .properties = {
+                 .name = first.properties.name, .kind = first.properties.kind, .tenant = first.properties.tenant}});
+  shards_.insert(shards_.end(), shards.begin(), shards.end());
+}
+
+void ShardSet::add_unreported_shard(const FleetView& view, Configuration configuration) {
+  unreported_shards_.push_back(std::make_shared<const VolumeView>(
+      VolumeView{.configuration = std::move(configuration), .needed_nodes = view.nodes.list_unreachable()}));
+  shards_.push_back(unreported_shards_.back().get());
+}
+
+VolumeState ShardSet::get_worst_state() const {
+  return (*std::ranges::max_element(shards_, {}, &VolumeView::state))->state;
+}
+
+VolumeView ShardSet::merge_shards() const {
+  VolumeView total = get_root();
+  if (shards_.size() == 1) return total;
+  total.state = get_worst_state();
+  std::set<std::string> needed_nodes(total.needed_nodes.begin(), total.needed_nodes.end());
+  for (const VolumeView* shard : std::span(shards_).subspan(1)) {
+    total.allocated_bytes += shard->allocated_bytes;
+    total.lost_mutation_count += shard->lost_mutation_count;
+    needed_nodes.insert(shard->needed_nodes.begin(), shard->needed_nodes.end());
+    if (!total.move) total.move = shard->move;
+    if (total.damage.empty() && !shard->damage.empty())
+      total.damage = fmt::format("shard {}: {}", get_shard_index(shard->configuration.properties), shard->damage);
+  }
+  total.needed_nodes.assign(needed_nodes.begin(), needed_nodes.end());
+  return total;
+}
+
+std::vector<ShardSet> list_shard_sets(const FleetView& view) {
+  std::vector<ShardSet> sets;
+  std::map<VolumeId, std::vector<const VolumeView*>> shards_by_unreported_root;
+  for (const auto& [id, volume] : view.volumes) {
+    if (!is_live(volume)) continue;
+    if (!has_parent(volume.configuration.properties)) {
+      sets.emplace_back(view, volume);
+    } else if (const VolumeId root_id = get_root_id(volume.configuration); !view.volumes.contains(root_id)) {
+      shards_by_unreported_root[root_id].push_back(&volume);
+    }
+  }
+  for (auto& [root_id, shards] : shards_by_unreported_root) {
+    std::ranges::sort(shards, {},
+                      [](const VolumeView* shard) { return get_shard_index(shard->configuration.properties); });
+    sets.emplace_back(view, shards);
+  }
+  std::ranges::sort(sets, {}, [](const ShardSet& set) {
+    const Configuration& root = set.get_root().configuration;
+    return std::tie(root.properties.name, root.volume);
+  });
+  return sets;
 }
 
 Adoption find_adoption(const FleetView& view, const Configuration& shard) {

@@ -2,6 +2,7 @@
 
 // Relates the roots and the shards in a FleetView, where each shard is a volume of its own. Pure.
 
+#include <memory>
 #include <set>
 
 #include "fleet/view.h"
@@ -10,8 +11,33 @@
 
 namespace fhv {
 
-// Returns the shards of `root` by index, starting with `root`. An element is null if no node reported that shard.
-std::vector<const VolumeView*> list_shards(const FleetView& view, const VolumeView& root);
+// One named volume, as operators see it. It points into the view that it was made from.
+class ShardSet {
+ public:
+  // A shard that no node reported has the state `unknown` and no members.
+  ShardSet(const FleetView& view, const VolumeView& root);
+  // For the shards of a root that no node reported. Precondition: `shards` is not empty, and is sorted by index.
+  ShardSet(const FleetView& view, const std::vector<const VolumeView*>& shards);
+
+  const VolumeView& get_root() const { return *shards_.front(); }
+  // In the order of their indexes, from the root on.
+  const std::vector<const VolumeView*>& get_shards() const { return shards_; }
+  VolumeState get_worst_state() const;
+  // Returns the root with the worst state, the totals of bytes and of lost writes, all needed nodes, and the first move
+  // and damage of any shard.
+  VolumeView merge_shards() const;
+
+ private:
+  void add_unreported_shard(const FleetView& view, Configuration configuration);
+
+  std::vector<const VolumeView*> shards_;
+  std::vector<std::shared_ptr<const VolumeView>> unreported_shards_;
+};
+
+inline bool is_reported(const VolumeView& shard) { return !shard.configuration.owner.name.empty(); }
+
+// Returns the live volumes, sorted by name. Shards that their root has not adopted belong to none.
+std::vector<ShardSet> list_shard_sets(const FleetView& view);
 
 // The adoption is pending while `view` lacks the root, since a silent root proves nothing.
 Adoption find_adoption(const FleetView& view, const Configuration& shard);

@@ -112,6 +112,24 @@ Task<Status> send_correction(Transport& transport, const FleetView& view, VerbRe
   co_return Status();
 }
 
+// Yields `absence` if there is none. A root's claim precedes its shards, so the second query would find it.
+Task<Status> delete_rootless_shards(Transport& transport, std::string name, std::string initiator, Error absence) {
+  const ScanOptions options{.names = {name}, .waits_for_all = true};
+  const FleetView first_view = co_await scan_fleet(transport, options);
+  if (list_live_volumes(first_view).empty()) co_return std::unexpected(std::move(absence));
+  const FleetView view = co_await scan_fleet(transport, options);
+  std::vector<Task<Status>> deletions;
+  for (const auto& [id, volume] : view.volumes) {
+    const Configuration& shard = volume.configuration;
+    if (!is_live(volume) || !first_view.volumes.contains(id) || view.volumes.contains(get_root_id(shard))) continue;
+    FHV_TRY(co_return, require_answers(view.nodes));
+    deletions.push_back(send_correction(
+        transport, view, {.target = get_owner_target(shard), .verb = Verb::erase, .initiator = initiator}));
+  }
+  if (deletions.empty()) co_return std::unexpected(std::move(absence));
+  co_return co_await await_first_failure(std::move(deletions), kMaxConcurrentShardCount);
+}
+
 // Returns `root` with `change` applied, and with a new group in its map if the change needs further shards.
 Task<Result<Configuration>> prepare_update(Transport& transport, const LocatedVolume& root,
                                            const PropertyChange& change) {
@@ -192,13 +210,18 @@ std::unexpected<Error> make_refusal(ErrorCode code, const VolumeView& volume, st
   return std::unexpected(Error{code, std::move(message), encode(status)});
 }
 
-Task<Result<std::vector<Configuration>>> list_volumes(Transport& transport) {
-  const FleetView view = co_await scan_fleet(transport);
+Task<Result<FleetView>> scan_all_volumes(Transport& transport) {
+  FleetView view = co_await scan_fleet(transport);
   FHV_TRY(co_return, view.nodes.check_access());
   if (view.nodes.can_hide_volume()) {
     co_return make_error(ErrorCode::unreachable, "volumes may exist on the unreachable nodes {}",
                          fmt::join(view.nodes.list_unreachable(), ", "));
   }
+  co_return view;
+}
+
+Task<Result<std::vector<Configuration>>> list_volumes(Transport& transport) {
+  FHV_TRY_VALUE(co_return, view, co_await scan_all_volumes(transport));
   std::vector<Configuration> configurations;
   for (const VolumeView* volume : list_live_volumes(view)) {
     if (!has_parent(volume->configuration.properties)) configurations.push_back(volume->configuration);
@@ -233,17 +256,24 @@ Result<LocatedVolume> select_shard(const LocatedVolume& located, std::uint64_t i
   return select_volume(located.view, id);
 }
 
-Task<Result<VolumeView>> inspect_volume(Transport& transport, std::string name) {
-  Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
-  if (!located) co_return std::unexpected(located.error());
-  if (located->get_volume().move) {
-    if (Status status = co_await refresh_volume(transport, *located); !status)
-      co_return std::unexpected(status.error());
+Task<Result<LocatedVolume>> find_shard(Transport& transport, std::string name, std::uint64_t index,
+                                       std::string required_node) {
+  FHV_TRY_VALUE(co_return, root, co_await find_volume(transport, std::move(name), std::move(required_node)));
+  co_return select_shard(root, index);
+}
+
+Task<Result<LocatedVolume>> inspect_volume(Transport& transport, std::string name) {
+  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, std::move(name)));
+  if (located.get_volume().move) {
+    FHV_TRY(co_return, co_await refresh_volume(transport, located));
   }
-  if (located->get_volume().state == VolumeState::attached) {
-    co_await refresh_volumes(transport, located->view, {located->id}, {.confirms_authority = true});
+  std::vector<VolumeId> attached_ids;
+  for (const ShardSet set(located.view, located.get_volume()); const VolumeView* shard : set.get_shards()) {
+    if (shard->state == VolumeState::attached) attached_ids.push_back(shard->configuration.volume);
   }
-  co_return located->get_volume();
+  if (!attached_ids.empty())
+    co_await refresh_volumes(transport, located.view, std::move(attached_ids), {.confirms_authority = true});
+  co_return std::move(located);
 }
 
 Task<Status> refresh_volume(Transport& transport, LocatedVolume& located) {
@@ -307,7 +337,9 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
 }
 
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id) {
-  Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
+  Result<LocatedVolume> located = co_await find_volume(transport, name);
+  if (!located && located.error().code == ErrorCode::not_found && !expected_id)
+    co_return co_await delete_rootless_shards(transport, name, initiator, std::move(located.error()));
   if (!located) co_return std::unexpected(std::move(located.error()));
   if (expected_id && located->id != expected_id) co_return make_error(ErrorCode::not_found, "the volume was replaced");
   const VolumeProperties properties = located->get_configuration().properties;
@@ -367,10 +399,18 @@ Task<> correct_volumes(Transport& transport, std::set<std::string> names, std::s
 Task<Result<VolumeStatus>> accept_volume_loss(Transport& transport, std::string name, std::string initiator) {
   const Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
   if (!located) co_return std::unexpected(located.error());
-  const Configuration& configuration = located->get_configuration();
-  const VerbRequest request{
-      .target = get_owner_target(configuration), .verb = Verb::accept_loss, .initiator = std::move(initiator)};
-  co_return co_await transport.call(configuration.owner.name, request, kVerbCall);
+  const ShardSet set(located->view, located->get_volume());
+  std::vector<const VolumeView*> shards = set.get_shards();
+  std::erase_if(shards, [](const VolumeView* shard) { return shard->lost_mutation_count == 0; });
+  if (shards.empty()) shards.push_back(&set.get_root());  // Its owner explains the refusal.
+  Result<VolumeStatus> reply;
+  for (auto shard = shards.rbegin(); shard != shards.rend() && reply; ++shard) {
+    const Configuration& configuration = (*shard)->configuration;
+    const VerbRequest request{
+        .target = get_owner_target(configuration), .verb = Verb::accept_loss, .initiator = initiator};
+    reply = co_await transport.call(configuration.owner.name, request, kVerbCall);
+  }
+  co_return reply;
 }
 
 Task<Result<VerifyReply>> verify_volume(Transport& transport, Configuration configuration) {

@@ -35,8 +35,9 @@ Task<Status> create_volume(Transport& transport, VolumeSpec spec, std::string in
 Task<Status> create_shards(Transport& transport, const FleetView& view, const Configuration& root,
                            const std::vector<RequestedNodes>& shard_nodes, std::string initiator);
 
-// Yields the configuration of every live volume, without further shards, sorted by name, without history. It reads all
-// records of the fleet. Fails with `unreachable` if silent nodes may hide a volume.
+// Reads all records of the fleet. Fails with `unreachable` if silent nodes may hide a volume.
+Task<Result<FleetView>> scan_all_volumes(Transport& transport);
+// Yields the configuration of every live root in such a scan, sorted by name, without history.
 Task<Result<std::vector<Configuration>>> list_volumes(Transport& transport);
 
 // One volume or shard, with the nodes that answered the query for it. The view has the other shards too.
@@ -55,14 +56,19 @@ Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, 
 // index, and with `unreachable` if no node reported the shard.
 Result<LocatedVolume> select_shard(const LocatedVolume& located, std::uint64_t index);
 
-// Like find_volume, and also asks for the progress of its move and for its authority.
-Task<Result<VolumeView>> inspect_volume(Transport& transport, std::string name);
+// Combines find_volume and select_shard.
+Task<Result<LocatedVolume>> find_shard(Transport& transport, std::string name, std::uint64_t index,
+                                       std::string required_node = {});
+
+// Like find_volume, and also asks each shard for the progress of its move and for its authority.
+Task<Result<LocatedVolume>> inspect_volume(Transport& transport, std::string name);
 
 // Yields the current configuration with its history, from any member that holds it.
 Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView& volume);
 
 // The following operations are sent to the owner, and retried for up to 10 s while the generation changes.
 // A volume whose copies are both retired can be deleted too, if every node other than its copies answers.
+// So can the shards of a root of which no record is left, if every node answers.
 // The root is deleted first, and an orchestrator deletes the shards that this call does not reach.
 // With `expected_id`, deletion fails with `not_found` if the name now belongs to another volume.
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id = {});
@@ -87,7 +93,8 @@ Task<Status> correct_shards(Transport& transport, std::string name, std::string 
 // Calls correct_shards for each of `names`, and logs the failures.
 Task<> correct_volumes(Transport& transport, std::set<std::string> names, std::string initiator);
 
-// Lets a volume resume without the writes that both of its copies lost (R18). Fails with `wrong_state` if none is lost.
+// Lets a volume resume without the writes that both of its copies lost (R18), in each shard that has lost some. Fails
+// with `wrong_state` if none is lost.
 Task<Result<VolumeStatus>> accept_volume_loss(Transport& transport, std::string name, std::string initiator);
 
 // Compares the two copies in full. The result's `difference` is empty if they are equal.

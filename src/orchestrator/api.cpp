@@ -193,9 +193,9 @@ Task<Result<ApiHandler::Reply>> ApiHandler::get_nodes(HttpExchange&, Parameters)
 }
 
 Task<Result<ApiHandler::Reply>> ApiHandler::get_volume(HttpExchange&, Parameters parameters) {
-  const Result<VolumeView> volume = co_await inspect_volume(transport_, parameters[0]);
+  const Result<LocatedVolume> volume = co_await inspect_volume(transport_, parameters[0]);
   if (!volume) co_return std::unexpected(volume.error());
-  co_return Reply{kJsonType, dump_json(format_volume(*volume))};
+  co_return Reply{kJsonType, dump_json(format_volume(volume->view, volume->get_volume()))};
 }
 
 Task<Result<ApiHandler::Reply>> ApiHandler::get_history(HttpExchange&, Parameters parameters) {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "fleet/move.h"
+#include "fleet/shards.h"
 #include "orchestrator/summary.h"
 
 namespace fhv {
@@ -65,6 +66,47 @@ Json format_problems(const std::vector<VolumeProblem>& problems) {
   return elements;
 }
 
+// `is_unknown` is about the generation of `volume.configuration` alone.
+Json format_figures(const VolumeView& volume, bool is_unknown) {
+  Json document = format_configuration(volume.configuration, get_state_name(volume.state));
+  // The members of a generation that may be superseded are not presented as current (F27).
+  if (is_unknown) document["owner"] = document["mirror"] = document["witness"] = nullptr;
+  document["allocated_bytes"] = volume.allocated_bytes;
+  document["authoritative"] = volume.authoritative;
+  document["complete_copies"] = is_unknown ? Json::array() : Json(volume.complete_copies);
+  document["witness_confirmed"] = volume.is_witness_confirmed;
+  document["needed_nodes"] = volume.needed_nodes;
+  document["lost_writes"] = volume.lost_mutation_count;
+  document["damage"] = volume.damage.empty() ? Json() : Json(volume.damage);
+  Json& interruptions = document["interruptions"] = Json::array();
+  for (const auto& [generation, duration_us] : volume.interruptions) {
+    interruptions.push_back({{"generation", generation}, {"milliseconds", static_cast<double>(duration_us) / 1000}});
+  }
+  document["move"] = volume.move ? format_move(*volume.move) : Json();
+  return document;
+}
+
+std::string dump_shard(const VolumeView& shard) {
+  return dump_json(format_figures(shard, shard.state == VolumeState::unknown));
+}
+
+// Joins the objects as text, so that a whole volume is formatted only once.
+std::string dump_volume(const ShardSet& set) {
+  const VolumeView& root = set.get_root();
+  const std::string root_text = dump_shard(root);
+  std::string text = set.get_shards().size() == 1
+                         ? root_text
+                         : dump_json(format_figures(set.merge_shards(), root.state == VolumeState::unknown));
+  text.back() = ',';
+  text += R"("shards":[)";
+  for (const VolumeView* shard : set.get_shards()) {
+    text +=
+        fmt::format(R"({}{{"index":{},)", shard == &root ? "" : ",", get_shard_index(shard->configuration.properties));
+    text.append(shard == &root ? root_text : dump_shard(*shard), 1);
+  }
+  return text + "]}";
+}
+
 }  // namespace
 
 Json format_error(const Error& error) {
@@ -123,30 +165,15 @@ Json format_move(const MoveStatus& move) {
       {"initiator", move.plan.initiator},    {"idle_ms", move.idle_ms},           {"last_error", move.last_error}};
 }
 
-Json format_volume(const VolumeView& volume) {
-  Json document = format_configuration(volume.configuration, get_state_name(volume.state));
-  // The members of a generation that may be superseded are not presented as current (F27).
-  if (volume.state == VolumeState::unknown) document["owner"] = document["mirror"] = document["witness"] = nullptr;
-  document["allocated_bytes"] = volume.allocated_bytes;
-  document["authoritative"] = volume.authoritative;
-  document["complete_copies"] = volume.state == VolumeState::unknown ? Json::array() : Json(volume.complete_copies);
-  document["witness_confirmed"] = volume.is_witness_confirmed;
-  document["needed_nodes"] = volume.needed_nodes;
-  document["lost_writes"] = volume.lost_mutation_count;
-  document["damage"] = volume.damage.empty() ? Json() : Json(volume.damage);
-  Json& interruptions = document["interruptions"] = Json::array();
-  for (const auto& [generation, duration_us] : volume.interruptions) {
-    interruptions.push_back({{"generation", generation}, {"milliseconds", static_cast<double>(duration_us) / 1000}});
-  }
-  document["move"] = volume.move ? format_move(*volume.move) : Json();
-  return document;
+Json format_volume(const FleetView& view, const VolumeView& root) {
+  return Json::parse(dump_volume(ShardSet(view, root)));
 }
 
 std::string dump_scan(const FleetView& view) {
   std::string text = R"({"volumes":[)";
-  for (const VolumeView* volume : list_live_volumes(view)) {
+  for (const ShardSet& set : list_shard_sets(view)) {
     if (!text.ends_with('[')) text += ',';
-    text += dump_json(format_volume(*volume));
+    text += dump_volume(set);
   }
   text += fmt::format(R"(],"unreachable":{},"complete":{}}})", dump_json(view.nodes.list_unreachable()),
                       !view.nodes.can_hide_all_members());
@@ -166,7 +193,8 @@ Json format_moves(const FleetView& view, std::size_t max_count) {
   volumes.resize(std::min(volumes.size(), max_count));
   Json moves = Json::array();
   for (const VolumeView* volume : volumes) {
-    moves.push_back({{"volume", volume->configuration.properties.name}});
+    const VolumeProperties& properties = volume->configuration.properties;
+    moves.push_back({{"volume", properties.name}, {"shard", get_shard_index(properties)}});
     moves.back().update(format_move(*volume->move));
   }
   return {{"moves", std::move(moves)}};
@@ -190,11 +218,14 @@ Json format_history(const Configuration& configuration) {
                        {"witness", entry.witness},
                        {"move_id", entry.move ? Json(format_id(entry.move.value)) : Json()}});
   }
-  return {{"name", configuration.properties.name}, {"history", std::move(entries)}};
+  return {{"name", configuration.properties.name},
+          {"shard", get_shard_index(configuration.properties)},
+          {"history", std::move(entries)}};
 }
 
 Json format_record(const VolumeStatus& status) {
   Json document = format_configuration(status.configuration, get_state_name(status.state));
+  document["shard"] = get_shard_index(status.configuration.properties);
   document["node"] = status.node.name;
   document["move"] = status.move ? format_move(*status.move) : Json();
   return document;

@@ -14,7 +14,8 @@ using Json = nlohmann::ordered_json;
 Json format_error(const Error& error);
 
 Json format_move(const MoveStatus& move);
-Json format_volume(const VolumeView& volume);
+// The figures of all shards together, and "shards" with those of each.
+Json format_volume(const FleetView& view, const VolumeView& root);
 // Returns the text of {"volumes", "unreachable"}. A tree of 100,000 volumes would cost as much time as the scan itself.
 std::string dump_scan(const FleetView& view);
 // Returns one line. Invalid UTF-8 is replaced with U+FFFD.

@@ -120,22 +120,50 @@ void add_node(FleetSummary& summary, const NodeView& node) {
   summary.fullest_nodes.push_back(&node);
 }
 
-void add_volume(FleetSummary& summary, const VolumeView& volume, const NodeTable& nodes, const Topology& topology) {
-  ++summary.volume_counts.at(std::to_underlying(volume.state));
-  const MemberPair closest = find_closest_members(volume.configuration, topology);
-  summary.shared_host_count += closest.proximity == Proximity::same_host ? 1 : 0;
-  summary.shared_rack_count += closest.proximity == Proximity::same_rack ? 1 : 0;
-  if (std::string cause = describe_risk(volume, nodes); !cause.empty()) {
-    summary.volumes_at_risk.push_back({&volume, std::move(cause)});
-  } else if (closest.proximity != Proximity::different_racks) {
-    summary.volumes_at_risk.push_back(
-        {&volume, describe_sharing(volume.configuration, closest, nodes), closest.proximity});
+auto get_severity(const VolumeProblem& problem) {
+  const VolumeView& volume = *problem.volume;
+  return std::tuple(volume.state != VolumeState::unknown, volume.lost_mutation_count == 0,
+                    volume.complete_copies.size(), problem.sharing != Proximity::different_racks,
+                    problem.sharing == Proximity::same_rack, std::string_view(volume.configuration.properties.name));
+}
+
+// Reports the most severe of the problems of one volume's shards, if there is any.
+void add_worst_problem(std::vector<VolumeProblem>& reported, const std::vector<VolumeProblem>& problems,
+                       std::size_t shard_count) {
+  if (problems.empty()) return;
+  VolumeProblem& worst = reported.emplace_back(*std::ranges::min_element(problems, {}, get_severity));
+  if (shard_count == 1) return;
+  worst.cause = fmt::format("shard {}: {} ({} of {} shards)", get_shard_index(worst.volume->configuration.properties),
+                            worst.cause, problems.size(), shard_count);
+}
+
+void add_volume(FleetSummary& summary, const ShardSet& set, const NodeTable& nodes, const Topology& topology) {
+  ++summary.volume_counts.at(std::to_underlying(set.get_worst_state()));
+  std::vector<VolumeProblem> risks;
+  std::vector<VolumeProblem> stalls;
+  Proximity proximity = Proximity::different_racks;
+  for (const VolumeView* shard : set.get_shards()) {
+    if (!is_reported(*shard)) {
+      risks.push_back({shard, "no node reported it"});
+      continue;
+    }
+    const MemberPair closest = find_closest_members(shard->configuration, topology);
+    proximity = std::max(proximity, closest.proximity);
+    if (std::string cause = describe_risk(*shard, nodes); !cause.empty()) {
+      risks.push_back({shard, std::move(cause)});
+    } else if (closest.proximity != Proximity::different_racks) {
+      risks.push_back({shard, describe_sharing(shard->configuration, closest, nodes), closest.proximity});
+    }
+    if (!shard->move) continue;
+    ++summary.move_count;
+    summary.remaining_move_bytes += get_remaining_bytes(*shard->move);
+    if (std::string cause = describe_stall(*shard->move, nodes); !cause.empty())
+      stalls.push_back({shard, std::move(cause)});
   }
-  if (!volume.move) return;
-  ++summary.move_count;
-  summary.remaining_move_bytes += get_remaining_bytes(*volume.move);
-  if (std::string cause = describe_stall(*volume.move, nodes); !cause.empty())
-    summary.stalled_moves.push_back({&volume, std::move(cause)});
+  summary.shared_host_count += proximity == Proximity::same_host ? 1 : 0;
+  summary.shared_rack_count += proximity == Proximity::same_rack ? 1 : 0;
+  add_worst_problem(summary.volumes_at_risk, risks, set.get_shards().size());
+  add_worst_problem(summary.stalled_moves, stalls, set.get_shards().size());
 }
 
 // Unlike the series of base/metrics.h, these disappear with the node that they describe.
@@ -178,15 +206,8 @@ FleetSummary summarize_fleet(const FleetView& view) {
     add_node(summary, node);
     topology.add_node(node.entry);
   }
-  for (const auto& [id, volume] : view.volumes) {
-    if (is_live(volume)) add_volume(summary, volume, view.nodes, topology);
-  }
-  const auto get_severity = [](const VolumeProblem& problem) {
-    const VolumeView& volume = *problem.volume;
-    return std::tuple(volume.state != VolumeState::unknown, volume.complete_copies.size(),
-                      problem.sharing != Proximity::different_racks, problem.sharing == Proximity::same_rack,
-                      std::string_view(volume.configuration.properties.name));
-  };
+  summary.volumes = list_shard_sets(view);
+  for (const ShardSet& set : summary.volumes) add_volume(summary, set, view.nodes, topology);
   std::ranges::sort(summary.volumes_at_risk, {}, get_severity);
   if (view.nodes.can_hide_all_members()) {
     summary.volumes_at_risk.insert(

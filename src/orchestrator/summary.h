@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "fleet/view.h"
+#include "fleet/shards.h"
 #include "placement/topology.h"
 
 namespace fhv {
@@ -21,7 +21,7 @@ struct RackSummary {
 };
 
 struct VolumeProblem {
-  const VolumeView* volume = nullptr;  // Null stands for the volumes that no answering node knows.
+  const VolumeView* volume = nullptr;  // Its worst shard. Null stands for the volumes that no answering node knows.
   std::string cause;
   Proximity sharing = Proximity::different_racks;  // Otherwise every member works, and the cause is what two share.
 
@@ -32,6 +32,7 @@ struct VolumeProblem {
 
 // Points into the view that it was made from.
 struct FleetSummary {
+  std::vector<ShardSet> volumes;
   std::map<std::string, RackSummary> racks;
   std::map<std::string_view, std::vector<std::string>> nodes_by_state;  // By get_node_state_name.
   std::vector<std::string> unlisted_nodes;     // Known only from the inventories of other nodes.

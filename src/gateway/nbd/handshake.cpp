@@ -6,6 +6,8 @@
 namespace fhv::nbd {
 namespace {
 
+// A shard that is down must not keep a client from the others.
+constexpr Duration kShardPreparationTimeout = 1s;
 constexpr std::uint32_t kMaxOptionSize = 64 * kKiB;
 constexpr Duration kOptionTimeout = 30s;  // For the client to take the previous reply and send its next option.
 constexpr std::uint32_t kMinBlockSize = 1, kPreferredBlockSize = 4 * kKiB;
@@ -181,6 +183,7 @@ class Handshake {
     // A fenced writer's export stays writable: QEMU would reject a read-only one and reconnect, and never see EPERM.
     negotiation_.is_read_only = options.is_read_only;
     if (is_selected) {
+      co_await (*disk)->prepare_shards(kShardPreparationTimeout);
       negotiation_.connection = std::make_unique<SocketConnection>(stream_.watch_peer(), /*is_pipelined=*/true);
       (*disk)->bind_connection(*negotiation_.connection, identify_peer_process(stream_));
       negotiation_.disk = std::move(*disk);

@@ -1,6 +1,7 @@
 #pragma once
 
-// The commands of a block volume, carried in IoRequest::command. The disk is object 0.
+// The commands of a block volume, carried in IoRequest::command. The disk is object 0, and offsets are
+// relative to the shard.
 
 #include <string>
 #include <variant>
@@ -23,6 +24,9 @@ using ProcessId = StrongId<struct ProcessIdTag>;
 // Every writer attaches first, which raises `epoch`, and a modification takes effect only if it names the current
 // epoch. A writer whose epoch is rejected therefore learns of every change of the holders, and resends only if
 // admits_writer still holds for it.
+//
+// On a sharded disk the root alone issues attachments. A further shard starts without one, refuses every modification
+// until it has one, and replaces it only with one of a higher epoch.
 struct Attachment {
   std::uint32_t format_version = 1;
   std::uint64_t epoch = 0;
@@ -37,6 +41,8 @@ struct Attachment {
   // A writer without a holder name is recognized by its process, where the gateway can tell it.
   std::vector<ProcessId> shared_processes;  // Those that have attached since the volume last had a holder.
   std::vector<ProcessId> fenced_processes;
+  // If not 0, this epoch fenced a writer, and some shard may not have it yet. Whoever attaches must spread it first.
+  std::uint64_t unspread_epoch = 0;
 };
 
 // True if a connection that was opened at `open_epoch` may write, or claim the volume by writing.
@@ -78,6 +84,7 @@ struct Read {
 struct Write {
   std::uint64_t epoch = 0;
   std::uint64_t offset = 0;
+  std::optional<Attachment> attachment;  // For a further shard that may lack `epoch`. It is applied as by Fence.
 };
 
 // Deallocates a range, which then reads as zeros. It serves both trim and write-zeroes. The result is that of Write.
@@ -85,6 +92,17 @@ struct Zero {
   std::uint64_t epoch = 0;
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
+  std::optional<Attachment> attachment;
+};
+
+// Gives a further shard an attachment that its root has issued. The result is a DiskDescription.
+struct Fence {
+  Attachment attachment;
+};
+
+// Tells the root that every shard has reached `epoch`. The result is a DiskDescription.
+struct ConfirmFence {
+  std::uint64_t epoch = 0;
 };
 
 struct Extent {
@@ -100,6 +118,6 @@ struct MapExtents {
   std::uint32_t max_count = kMaxExtentCount;
 };
 
-using Command = std::variant<Describe, Attach, Read, Write, Zero, MapExtents, Share>;
+using Command = std::variant<Describe, Attach, Read, Write, Zero, MapExtents, Share, Fence, ConfirmFence>;
 
 }  // namespace fhv::block

@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "base/try.h"
+#include "ownership/shards.h"
 #include "protocol/client_messages.h"
 #include "volume/block/commands.h"
 #include "volume/transaction.h"
@@ -16,6 +17,7 @@ constexpr std::string_view kAttachmentKey = "attachment";
 constexpr std::uint64_t kSparseUnitSize = 4 * kKiB;
 constexpr std::uint64_t kMapWindowSize = 16 * kMiB;
 constexpr std::uint64_t kMaxMapLength = kGiB;
+constexpr std::size_t kMaxAttachmentSize = 32 * kKiB;  // Above that of full lists.
 
 bool is_all_zero(std::string_view bytes) {
   return bytes.empty() || (bytes.front() == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
@@ -71,7 +73,7 @@ class Executor {
   }
 
   Result<Bytes> operator()(const Attach& command) {
-    if (Status status = check_request_type(true); !status) return std::unexpected(status.error());
+    FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
     if (Status status = validate_holder(command.holder); !status && !command.holder.empty()) {
       return std::unexpected(status.error());
     }
@@ -81,14 +83,17 @@ class Executor {
         !admits_writer(*attachment, command.holder, command.process, command.open_epoch.value_or(attachment->epoch))) {
       return encode_description(*attachment);
     }
-    ++attachment->epoch;
+    raise_epoch(*attachment);
     if (command.takes_over || attachment->holder.empty()) set_sole_holder(*attachment, command.holder);
+    if (is_sharded(transaction_.get_properties()) &&
+        (command.takes_over || attachment->holder_epoch == attachment->epoch))
+      attachment->unspread_epoch = attachment->epoch;
     if (command.holder.empty() && command.process) append_entry(attachment->shared_processes, command.process);
     return store_attachment(*attachment);
   }
 
   Result<Bytes> operator()(const Share& command) {
-    FHV_TRY(return, check_request_type(true));
+    FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
     FHV_TRY(return, validate_holder(command.holder));
     FHV_TRY_VALUE(return, attachment, load_attachment());
     if (command.holder == attachment.holder || command.holder == attachment.second_holder) {
@@ -108,8 +113,21 @@ class Executor {
           attachment.holder, attachment.second_holder);
     }
     attachment.second_holder = command.holder;
-    attachment.second_admission_epoch = ++attachment.epoch;
+    raise_epoch(attachment);
+    attachment.second_admission_epoch = attachment.epoch;
     std::erase(attachment.fenced_holders, command.holder);
+    return store_attachment(attachment);
+  }
+
+  Result<Bytes> operator()(const Fence& command) {
+    FHV_TRY_VALUE(return, attachment, adopt_attachment(command.attachment));
+    return encode_description(attachment);
+  }
+
+  Result<Bytes> operator()(const ConfirmFence& command) {
+    FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
+    FHV_TRY_VALUE(return, attachment, load_attachment());
+    if (attachment.unspread_epoch <= command.epoch) attachment.unspread_epoch = 0;
     return store_attachment(attachment);
   }
 
@@ -122,7 +140,7 @@ class Executor {
   }
 
   Result<Bytes> operator()(const Write& command) {
-    Result<Bytes> rejection = check_modification(command.epoch, command.offset, data_.size(), kMaxIoSize);
+    Result<Bytes> rejection = check_modification(command, data_.size(), kMaxIoSize);
     if (!rejection || !rejection->empty()) return rejection;
     std::uint64_t position = 0;
     for (const Extent& run : split_zero_runs(command.offset)) {
@@ -137,7 +155,7 @@ class Executor {
   }
 
   Result<Bytes> operator()(const Zero& command) {
-    Result<Bytes> rejection = check_modification(command.epoch, command.offset, command.length, kMaxVolumeSize);
+    Result<Bytes> rejection = check_modification(command, command.length, kMaxVolumeSize);
     if (rejection && rejection->empty()) transaction_.punch_extent({kDiskObject, command.offset, command.length});
     return rejection;
   }
@@ -192,6 +210,30 @@ class Executor {
     return attachment;
   }
 
+  // An accepted loss can return the root to an epoch that its shards have passed, but it starts a new generation.
+  void raise_epoch(Attachment& attachment) const {
+    const bool has_shards = is_sharded(transaction_.get_properties());
+    attachment.epoch = std::max(attachment.epoch + 1, has_shards ? transaction_.get_generation() << 32 : 0);
+  }
+
+  // Returns the shard's attachment after the change.
+  Result<Attachment> adopt_attachment(const Attachment& issued) {
+    FHV_TRY(return, check_attachment_change(/*is_for_root=*/false));
+    if (issued.format_version != Attachment{}.format_version || encode(issued).size() > kMaxAttachmentSize)
+      return make_error(ErrorCode::invalid_argument, "the attachment with epoch {} is malformed", issued.epoch);
+    Result<Attachment> stored = load_attachment();
+    if (!stored || stored->epoch >= issued.epoch) return stored;
+    store_attachment(issued);
+    return issued;
+  }
+
+  Status check_attachment_change(bool is_for_root) const {
+    if (has_parent(transaction_.get_properties()) != is_for_root) return check_request_type(true);
+    return make_error(ErrorCode::invalid_argument, "the command needs {}, not '{}'",
+                      is_for_root ? "the root of a disk" : "a further shard",
+                      get_display_name(transaction_.get_properties()));
+  }
+
   Bytes store_attachment(const Attachment& attachment) {
     transaction_.put_value(std::string(kAttachmentKey), encode(attachment));
     return encode_description(attachment);
@@ -208,7 +250,7 @@ class Executor {
   }
 
   Status check_request(bool is_mutation, std::uint64_t offset, std::uint64_t length, std::uint64_t max_length) const {
-    const std::uint64_t size = transaction_.get_properties().size_bytes;
+    const std::uint64_t size = get_local_size(transaction_.get_properties());
     if (length == 0 || length > max_length) {
       return make_error(ErrorCode::invalid_argument, "length {} is not between 1 and {}", length, max_length);
     }
@@ -221,14 +263,12 @@ class Executor {
 
   // Returns the encoded Attachment if `epoch` is not current, and otherwise no bytes. The rejection is a result rather
   // than an error so that it is deduplicated, and therefore stays definite after an attempt with an unknown outcome.
-  Result<Bytes> check_modification(std::uint64_t epoch, std::uint64_t offset, std::uint64_t length,
-                                   std::uint64_t max_length) {
-    if (Status status = check_request(true, offset, length, max_length); !status) {
-      return std::unexpected(status.error());
-    }
-    const Result<Attachment> attachment = load_attachment();
-    if (!attachment) return std::unexpected(attachment.error());
-    return attachment->epoch == epoch ? Bytes{} : encode(*attachment);
+  template <typename Modification>
+  Result<Bytes> check_modification(const Modification& command, std::uint64_t length, std::uint64_t max_length) {
+    FHV_TRY(return, check_request(true, command.offset, length, max_length));
+    FHV_TRY_VALUE(return, attachment, command.attachment ? adopt_attachment(*command.attachment) : load_attachment());
+    const bool is_unattached_shard = attachment.epoch == 0 && has_parent(transaction_.get_properties());
+    return attachment.epoch == command.epoch && !is_unattached_shard ? Bytes{} : encode(attachment);
   }
 
   std::vector<Extent> split_zero_runs(std::uint64_t offset) const {
