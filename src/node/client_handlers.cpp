@@ -5,6 +5,7 @@
 #include "node/lost_tail.h"
 #include "node/open_leases.h"
 #include "node/owner_role.h"
+#include "ownership/shards.h"
 
 namespace fhv {
 namespace {
@@ -59,7 +60,8 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, cons
 
 // Among records with one name, a live one is preferred, then one of which this node is a member, then the newest.
 Volume* find_best_record(HandlerContext& context, const std::string& name) {
-  const std::vector<VolumeStatus> matches = context.volumes.list_by_name(name);
+  std::vector<VolumeStatus> matches = context.volumes.list_by_name(name);
+  std::erase_if(matches, [](const VolumeStatus& status) { return has_parent(status.configuration.properties); });
   const auto best = std::ranges::max_element(matches, {}, [](const VolumeStatus& status) {
     const Configuration& configuration = status.configuration;
     return std::tuple(!configuration.is_deleted, configuration.generation > 0, status.state != LocalState::superseded,

@@ -1,5 +1,6 @@
 #include "node/owner_verbs.h"
 
+#include "ownership/shards.h"
 #include "placement/topology.h"
 
 namespace fhv {
@@ -89,18 +90,10 @@ Task<Status> OwnerVerbs::run_witness_replacement(std::string node_name, Provenan
 }
 
 Task<Status> OwnerVerbs::run_update(VolumeProperties requested, Provenance provenance) {
-  const VolumeProperties& current = volume_.get_configuration().properties;
-  VolumeProperties properties = current;
-  properties.size_bytes = requested.size_bytes;
-  properties.iops_limit = requested.iops_limit;
-  properties.bandwidth_limit = requested.bandwidth_limit;
-  if (Status valid = validate_properties(properties); !valid) co_return volume_.attach_status(std::move(valid.error()));
-  if (properties.kind == VolumeKind::block && properties.size_bytes < current.size_bytes) {
-    co_return volume_.refuse(ErrorCode::invalid_argument, "block volume '{}' cannot shrink from {} to {} bytes",
-                             current.name, current.size_bytes, properties.size_bytes);
-  }
+  Result<VolumeProperties> properties = apply_update(volume_.get_configuration(), requested);
+  if (!properties) co_return volume_.attach_status(std::move(properties.error()));
   co_return co_await changer_.change_generation(std::move(provenance),
-                                                [&](Configuration& next) { next.properties = properties; });
+                                                [&](Configuration& next) { next.properties = *properties; });
 }
 
 }  // namespace fhv

@@ -7,6 +7,8 @@
 #include "base/metrics.h"
 #include "fleet/record_audit.h"
 #include "fleet/scan.h"
+#include "fleet/shards.h"
+#include "fleet/volumes.h"
 #include "orchestrator/planners.h"
 
 namespace fhv {
@@ -192,6 +194,7 @@ Task<> Reconciler::run_scan() {
       audit_retry_time_ = get_time() + std::min(start_time - node_return_time_, kMaxAuditBackoff);
     }
     actions_.spawn(send_record_audit(transport_, std::move(audit)));
+    actions_.spawn(correct_volumes(transport_, list_uncorrected_names(view_, get_unix_milliseconds()), "orchestrator"));
   }
   plan_ = {};
   scan_time_ = get_time();

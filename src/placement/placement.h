@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "ownership/shards.h"
 #include "placement/node_view.h"
 #include "placement/topology.h"
 
@@ -32,7 +33,7 @@ struct CopyLoad {
 
   static CopyLoad from_volume(const VolumeProperties& properties, std::uint64_t allocated_bytes) {
     constexpr std::uint64_t kMaxCountedSize = 16 * kTiB;  // More than a node holds. It keeps the sums in range.
-    return {allocated_bytes, std::max(std::min(properties.size_bytes, kMaxCountedSize), allocated_bytes), 1};
+    return {allocated_bytes, std::max(std::min(get_local_size(properties), kMaxCountedSize), allocated_bytes), 1};
   }
   void add_load(const CopyLoad& other);
   // Precondition: `other` has been added.

@@ -284,7 +284,7 @@ TEST_F(SimulatedFleet, RetireListsUncheckedVolumesFirstAndLetsSurvivorsContinue)
   // Volumes whose two copies are both on these nodes are lost by definition.
   std::erase_if(specs, [&](const VolumeSpec& spec) {
     const std::vector<std::string> copies =
-        caller->run_task(inspect_volume(get_transport(), spec.properties.name)).value().complete_copies;
+        caller->run_task(inspect_volume(get_transport(), spec.properties.name)).value().get_volume().complete_copies;
     return std::ranges::max(copies) == "n1" &&
            caller->run_task(delete_volume(get_transport(), spec.properties.name, "test"));
   });
