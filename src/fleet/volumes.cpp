@@ -143,9 +143,6 @@ Task<Result<Configuration>> prepare_update(Transport& transport, const LocatedVo
   // A disk that is too large fails the validation below, which has the better message.
   std::uint64_t shard_count = std::max<std::uint64_t>(
       size_bytes <= kMaxVolumeSize ? count_needed_shards(properties, size_bytes) : 1, change.min_shard_count);
-  if (change.shard_size && is_sharded(properties)) {
-    FHV_TRY(co_return, apply_update(root.get_configuration(), properties));
-  }
   if (shard_count > 1 && !is_sharded(properties) && !change.shard_size) {
     FHV_TRY_VALUE(co_return, stored, co_await fetch_history(transport, root.get_volume()));
     if (stored.properties.is_kept_whole && change.min_shard_count > 1)
@@ -167,7 +164,10 @@ Task<Result<Configuration>> prepare_update(Transport& transport, const LocatedVo
   properties.size_bytes = size_bytes;
   properties.iops_limit = change.iops_limit.value_or(properties.iops_limit);
   properties.bandwidth_limit = change.bandwidth_limit.value_or(properties.bandwidth_limit);
-  FHV_TRY(co_return, apply_update(root.get_configuration(), properties));
+  // The owner checks this too, but only after the shards have been created.
+  if (properties.shard_groups != root.get_configuration().properties.shard_groups) {
+    FHV_TRY(co_return, apply_update(root.get_configuration(), properties));
+  }
   co_return next;
 }
 
