@@ -35,8 +35,9 @@ class Volume:
 
     def get_record(self):
         record = self.cluster.get_volume(self.name)
-        if record["move"]:
-            record["move"] = {key: record["move"][key] for key in ("id", "from", "to", "phase")}
+        for entry in (record, *record["shards"]):
+            if entry["move"]:
+                entry["move"] = {key: entry["move"][key] for key in ("id", "from", "to", "phase")}
         return record
 
     def send(self, verb, *arguments, node=None, generation=None, move_id="first", expected_status=0):
