@@ -106,7 +106,9 @@ Error describe_placement_failure(const VolumeSpec& spec, const NodeTable& nodes,
 }
 
 Result<Configuration> place_volume(const VolumeSpec& spec, VolumeId id, const NodeTable& nodes, Placement& placement) {
-  PlacementRequest request{.volume = id, .copy = CopyLoad::from_volume(spec.properties, 0)};
+  PlacementRequest request{.volume = id,
+                           .copy = CopyLoad::from_volume(spec.properties, 0),
+                           .root = find_shard_root({.volume = id, .properties = spec.properties})};
   const std::array<const std::string*, 2> requested_names = {&spec.owner_name, &spec.mirror_name};
   std::array<Candidate*, 2> copies{};
   for (std::size_t index = 0; index < copies.size(); ++index) {
@@ -134,7 +136,7 @@ Result<Configuration> place_volume(const VolumeSpec& spec, VolumeId id, const No
   Candidate* witness = placement.choose_node(request);
   if (witness == nullptr) return std::unexpected(describe_placement_failure(spec, nodes, placement));
   if (chooses_roles && mirror->owner_count < owner->owner_count) std::swap(owner, mirror);
-  placement.assign_new_volume(*owner, *mirror, request.copy);
+  placement.assign_new_volume(*owner, *mirror, request.copy, request.root);
   ++owner->owner_count;
   ++witness->witness_count;
   Configuration claim{.volume = id,
@@ -457,6 +459,11 @@ Task<std::vector<Status>> create_volumes(Transport& transport, std::vector<Volum
 Task<Status> create_shards(Transport& transport, const FleetView& view, const Configuration& root,
                            const std::vector<RequestedNodes>& shard_nodes, std::string initiator) {
   Placement placement(view.nodes);
+  for (const auto& [id, volume] : view.volumes) {
+    if (!is_live(volume) || get_root_id(volume.configuration) != root.volume) continue;
+    placement.count_shard_copy(root.volume, volume.configuration.owner.name);
+    placement.count_shard_copy(root.volume, volume.configuration.mirror.name);
+  }
   NewShards shards(root, shard_nodes, view.nodes, placement);
   co_await BatchCreator(transport, std::move(initiator)).activate_shards(shards, view.nodes);
   co_return shards.result;

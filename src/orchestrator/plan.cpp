@@ -63,6 +63,8 @@ void Planner::count_copies() {
     count_copy(configuration.mirror.name, volume);
     const auto [first_name, second_name] = get_final_copies(volume);
     placement_.add_rack_shares(first_name, second_name, get_copy_load(volume));
+    for (const std::string_view name : {first_name, second_name})
+      placement_.count_shard_copy(find_shard_root(configuration), name);
     if (!volume.move) {
       if (const std::uint64_t byte_count = get_backfill_bytes(volume); byte_count > 0)
         backfill_bytes_[configuration.mirror.name] += byte_count;
@@ -138,6 +140,7 @@ PlacementRequest Planner::make_request(const VolumeView& volume, Purpose purpose
   return {.purpose = purpose,
           .volume = volume.configuration.volume,
           .copy = get_copy_load(volume),
+          .root = find_shard_root(volume.configuration),
           .avoided_nodes = peers == input_.unreachable_peers.end() ? nullptr : &peers->second};
 }
 
@@ -205,6 +208,7 @@ void Planner::assign_relocation(const VolumeView& volume, const Relocation& relo
     return;
   }
   placement_.assign_copy(*relocation.destination, get_copy_load(volume));
+  placement_.count_shard_copy(find_shard_root(volume.configuration), relocation.destination->get_name());
   placement_.add_rack_shares(relocation.members.owner, relocation.members.mirror, get_copy_load(volume));
   Placement::add_incoming_bytes(*relocation.destination, get_planned_bytes(volume));
 }

@@ -193,7 +193,10 @@ Placement::Score Placement::compute_score(const PlacementRequest& request, const
       expected_fill += get_expected_fill(host.usable_bytes, own_share) +
                        get_expected_fill(other_copy->host->usable_bytes, other_share);
     }
-    return {shard_count, expected_fill};
+    // The ratio is rounded, so that hosts of about one capacity tie, and their fill decides.
+    const double relative_capacity =
+        static_cast<double>(host.usable_bytes) * static_cast<double>(host_count_) / total_usable_bytes_;
+    return {shard_count / std::max(1.0, std::round(4 * relative_capacity)), expected_fill};
   }
   // Fills change with every write, so they are rounded: two planners are to choose alike.
   const std::uint64_t byte_count = round_planned_bytes(missing_bytes);
@@ -201,7 +204,7 @@ Placement::Score Placement::compute_score(const PlacementRequest& request, const
                                                           static_cast<double>(candidates_.size()) / total_usable_bytes_;
   const double overlap_seconds = static_cast<double>(std::min(byte_count, host.get_largest_move())) / host.receive_rate;
   return {std::floor(std::max(0.0, fill - fill_on_typical_node) / kFillTolerance),
-          shard_count,
+          std::min(shard_count, 1.0),
           host.get_receive_seconds(byte_count) + overlap_seconds,
           host.foreground_rate > busy_foreground_rate_ ? 1.0 : 0.0,
           static_cast<double>(std::max(own_share.allocated_bytes, other_share.allocated_bytes) / byte_count),

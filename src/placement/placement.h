@@ -103,11 +103,18 @@ struct PlacementLimits {
   std::span<Candidate* const> scope;                       // If not empty, the only nodes to consider.
 };
 
+// Returns 0 for a volume that has no shards.
+inline VolumeId find_shard_root(const Configuration& configuration) {
+  return is_sharded(configuration.properties) ? get_root_id(configuration) : VolumeId();
+}
+
 struct PlacementRequest {
   Purpose purpose = Purpose::new_copy;
   VolumeId volume;  // Its hash decides between equal nodes, which spreads the node pairs.
   CopyLoad copy;
-  VolumeId root;  // For a shard or its root. The hosts with the fewest copies of that volume then come first.
+  // From find_shard_root. Hosts without a copy of that volume come first. If there is none, a new shard goes where the
+  // volume has the fewest copies for the host's capacity, and a move follows the links as usual.
+  VolumeId root;
   // The members that stay, which may be empty names. The choice is never on their hosts, and in their racks only if
   // every other candidate is too.
   std::string_view copy_name;
