@@ -192,6 +192,7 @@ bool Catalog::execute(const TruncateRecord& record) {
     copy.state.tail.pop_back();
     copy.tail_data.pop_back();
   }
+  copy.prefetched_sequence = std::min(copy.prefetched_sequence, record.last_kept);
   return true;
 }
 
@@ -279,6 +280,12 @@ void Catalog::discard_merges(VolumeId volume) {
   if (const auto node = merge_tokens_.extract(volume)) node.mapped()->is_discarded = true;
 }
 
+void Catalog::prefetch_punch_step() {
+  if (!has_deferred_punches()) return;
+  const Copy& copy = get_copy(punching_volumes_.front());
+  copy.punches.prefetch_step(index_.get_extent_index(), copy.content.id);
+}
+
 Status Catalog::run_punch_step() {
   const VolumeId volume = punching_volumes_.front();
   punching_volumes_.pop_front();
@@ -303,6 +310,11 @@ std::vector<VolumeId> Catalog::find_expired_tombstones() const {
     if (has_expired_tombstones(copy)) volumes.push_back(volume);
   }
   return volumes;
+}
+
+void Catalog::prefetch_tombstones(VolumeId volume) {
+  const Copy& copy = get_copy(volume);
+  if (has_expired_tombstones(copy)) index_.prefetch_tombstones(copy.content, copy.state.tombstone_horizon);
 }
 
 Result<bool> Catalog::remove_tombstones(VolumeId volume) {

@@ -11,6 +11,8 @@ struct Copy {
   std::deque<SegmentUsage::Pin> tail_data;  // Where the extent data of each mutation of state.tail is.
   DeferredPunches punches;
   bool is_dirty = false;
+  Sequence prefetched_sequence = 0;
+  std::optional<Future<Done>> tail_load;  // Of the index entries that the tail up to prefetched_sequence replaces.
 };
 
 // Held by the merges of one copy that are in progress.
@@ -66,6 +68,8 @@ class Catalog {
   Signal& get_punch_signal() { return punch_deferred_; }
   // Advances the deferred punches of one volume by a bounded step. Precondition: has_deferred_punches().
   Status run_punch_step();
+  // Loads what that step will change.
+  void prefetch_punch_step();
   // Must precede each scan of changes. Returns a nonempty prefix of `range` in which no punch is deferred.
   Result<ChangeRange> complete_punches(VolumeId volume, ChangeRange range);
 
@@ -73,6 +77,8 @@ class Catalog {
   std::vector<VolumeId> find_expired_tombstones() const;
   // Removes a bounded number of tombstones. Returns false if none was left to remove.
   Result<bool> remove_tombstones(VolumeId volume);
+  // Loads what that will read.
+  void prefetch_tombstones(VolumeId volume);
 
  private:
   Copy& modify_copy(VolumeId volume);

@@ -14,12 +14,70 @@ struct QueuedTombstone {
   ExtentRange range;
 };
 
+QueuedTombstone decode_tombstone(std::string_view queue_key) {
+  return decode<QueuedTombstone>(get_key_text(queue_key, 2)).value_or(QueuedTombstone{});
+}
+
 }  // namespace
 
 Status ContentIndex::take_status() {
   Status key_status = key_table_.take_status();
   Status extent_status = extent_table_.take_status();
   return extent_status ? key_status : extent_status;
+}
+
+void ContentIndex::set_read_mode(ReadMode mode) {
+  extent_table_.set_read_mode(mode);
+  key_table_.set_read_mode(mode);
+}
+
+std::vector<Table::Miss> ContentIndex::take_misses() {
+  std::vector<Table::Miss> misses;
+  extent_table_.take_misses(misses);
+  key_table_.take_misses(misses);
+  return misses;
+}
+
+void ContentIndex::prefetch_operation(const ContentSummary& copy, const Operation& operation) {
+  if (operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key) {
+    const IndexKey live_key(KeyKind::live_key, {copy.id}, operation.key);
+    const bool is_live = !key_table_.is_in_memory(live_key) && find_live_entry(live_key);
+    if (!is_live && copy.deleted_key_count > 0)
+      key_table_.find_value(IndexKey(KeyKind::deleted_key, {copy.id}, operation.key));
+    std::ignore = key_table_.take_status();
+    return;
+  }
+  const std::uint64_t length = std::max(operation.length, get_extent_size(operation));
+  extents_.load_extents(
+      copy.id, {operation.object, operation.offset, length},
+      operation.type == Operation::Type::punch_extent ? DeferredPunches::kFirstStepExtents : SIZE_MAX);
+  std::ignore = extent_table_.take_status();
+}
+
+// The keys of a seed are sorted and nearly all new, so one seek usually proves all of them absent.
+void ContentIndex::prefetch_changes(const ContentSummary& copy, std::span<const Change> changes) {
+  if (changes.empty()) return;
+  const Operation &first = changes.front().operation, &last = changes.back().operation;
+  if (first.type == Operation::Type::put_key) expect_new_keys(copy, first.key);
+  const auto is_absent = [&](const Operation& operation) {
+    return operation.type == Operation::Type::put_key &&
+           key_table_.is_known_absent(IndexKey(KeyKind::live_key, {copy.id}, operation.key));
+  };
+  if (copy.deleted_key_count == 0 && is_absent(first) && is_absent(last)) return;
+  for (const Change& change : changes) prefetch_operation(copy, change.operation);
+}
+
+void ContentIndex::prefetch_tombstones(const ContentSummary& copy, Sequence horizon) {
+  Sequence next_stamp = 0;
+  for (const std::string& queue_key : list_queued_tombstones(copy, horizon, next_stamp)) {
+    const QueuedTombstone tombstone = decode_tombstone(queue_key);
+    std::ignore = take_status();
+    if (tombstone.is_key) {
+      key_table_.find_value(IndexKey(KeyKind::deleted_key, {copy.id}, tombstone.key));
+    } else {
+      extents_.load_extents(copy.id, tombstone.range, kExaminedExtentsPerStep);
+    }
+  }
 }
 
 void ContentIndex::store_operation(ContentSummary& copy, DeferredPunches& punches, const Operation& operation,
@@ -53,10 +111,11 @@ void ContentIndex::expect_new_keys(const ContentSummary& copy, std::string_view 
 void ContentIndex::store_key(ContentSummary& copy, const Operation& operation, Sequence stamp) {
   const IndexKey live_key(KeyKind::live_key, {copy.id}, operation.key);
   const IndexKey deleted_key(KeyKind::deleted_key, {copy.id}, operation.key);
-  // An owner has usually just looked a new key up.
-  const bool is_missing = values_.invalidate_value(live_key);
+  // A transaction or a prefetch has usually just looked the key up.
+  const std::optional<ValueCache::Value> cached = values_.invalidate_value(live_key);
+  const auto cached_view = cached && *cached ? std::optional((*cached)->view()) : std::nullopt;
   const bool is_put = operation.type == Operation::Type::put_key;
-  if (const auto value = is_missing ? std::nullopt : key_table_.find_value(live_key)) {
+  if (const auto value = cached ? cached_view : key_table_.find_value(live_key)) {
     if (get_stamp(*value) > stamp) return;
     copy.allocated_bytes -= operation.key.size() + value->size() - kStampSize;
 
@@ -84,20 +143,20 @@ void ContentIndex::queue_tombstone(ContentSummary& copy, const Operation& operat
   copy.lowest_queued_stamp = std::min(copy.lowest_queued_stamp, stamp);
 }
 
-void ContentIndex::remove_tombstones(ContentSummary& copy, Sequence horizon) {
+std::vector<std::string> ContentIndex::list_queued_tombstones(const ContentSummary& copy, Sequence horizon,
+                                                              Sequence& next_stamp) {
   std::vector<std::string> queue_keys;
-  {
-    Table::Cursor cursor(key_table_, IndexKey(KeyKind::tombstone_queue, {copy.id, copy.lowest_queued_stamp}),
-                         IndexKey(KeyKind::tombstone_queue, {copy.id + 1}));
-    const auto get_next_stamp = [&] {
-      return cursor.is_valid() ? get_key_number(cursor.get_key(), 1) : std::numeric_limits<Sequence>::max();
-    };
-    for (; cursor.is_valid() && get_next_stamp() <= horizon && queue_keys.size() < kTombstonesPerStep;
-         cursor.advance()) {
-      queue_keys.emplace_back(cursor.get_key());
-    }
-    copy.lowest_queued_stamp = get_next_stamp();
+  Table::Cursor cursor(key_table_, IndexKey(KeyKind::tombstone_queue, {copy.id, copy.lowest_queued_stamp}),
+                       IndexKey(KeyKind::tombstone_queue, {copy.id + 1}));
+  for (;; cursor.advance()) {
+    next_stamp = cursor.is_valid() ? get_key_number(cursor.get_key(), 1) : std::numeric_limits<Sequence>::max();
+    if (!cursor.is_valid() || next_stamp > horizon || queue_keys.size() == kTombstonesPerStep) return queue_keys;
+    queue_keys.emplace_back(cursor.get_key());
   }
+}
+
+void ContentIndex::remove_tombstones(ContentSummary& copy, Sequence horizon) {
+  const std::vector<std::string> queue_keys = list_queued_tombstones(copy, horizon, copy.lowest_queued_stamp);
   std::size_t budget = kExaminedExtentsPerStep;
   for (const std::string& queue_key : queue_keys) {
     const Sequence stamp = get_key_number(queue_key, 1);
@@ -106,7 +165,7 @@ void ContentIndex::remove_tombstones(ContentSummary& copy, Sequence horizon) {
       break;
     }
     key_table_.delete_key(queue_key);
-    const auto tombstone = decode<QueuedTombstone>(get_key_text(queue_key, 2)).value_or(QueuedTombstone{});
+    const QueuedTombstone tombstone = decode_tombstone(queue_key);
     if (!tombstone.is_key) {
       const auto [object, offset, length] = extents_.remove_tombstones(copy.id, tombstone.range, horizon, budget);
       if (length > 0) queue_tombstone(copy, {Operation::Type::punch_extent, {}, object, offset, length}, stamp);
@@ -120,14 +179,17 @@ void ContentIndex::remove_tombstones(ContentSummary& copy, Sequence horizon) {
   }
 }
 
-Result<std::optional<Bytes>> ContentIndex::get_value(CopyId copy, std::string_view key) {
-  const IndexKey live_key(KeyKind::live_key, {copy}, key);
+std::optional<Bytes> ContentIndex::find_live_entry(std::string_view live_key) {
   if (const auto* cached = values_.find_value(live_key)) return *cached;
   std::optional<Bytes> result;
-  if (const auto value = key_table_.find_value(live_key)) {
-    result = Bytes::copy_from(value->substr(kStampSize));
-  }
+  if (const auto value = key_table_.find_value(live_key)) result = Bytes::copy_from(*value);
   if (!key_table_.has_error()) values_.store_value(live_key, result);
+  return result;
+}
+
+Result<std::optional<Bytes>> ContentIndex::get_value(CopyId copy, std::string_view key) {
+  std::optional<Bytes> result = find_live_entry(IndexKey(KeyKind::live_key, {copy}, key));
+  if (result) result = result->slice(kStampSize);
   return make_result(take_status(), std::move(result));
 }
 

@@ -28,6 +28,14 @@ class ContentIndex {
   SegmentUsage& get_segment_usage() { return usage_; }
   ExtentIndex& get_extent_index() { return extents_; }
   Status take_status();
+  void set_read_mode(ReadMode mode);
+  std::vector<Table::Miss> take_misses();
+
+  // These read what store_operation or remove_tombstones will, and keep it in memory. They continue after an error, so
+  // that one call finds all the misses.
+  void prefetch_operation(const ContentSummary& copy, const Operation& operation);
+  void prefetch_changes(const ContentSummary& copy, std::span<const Change> changes);
+  void prefetch_tombstones(const ContentSummary& copy, Sequence horizon);
 
   // Stores the effect of `operation` wherever the existing stamp is not above `stamp`. `data_position` is that of a
   // write_extent's data.
@@ -45,6 +53,10 @@ class ContentIndex {
                                                 std::size_t max_count);
 
  private:
+  // Returns the entry's value, with its stamp.
+  std::optional<Bytes> find_live_entry(std::string_view live_key);
+  // Returns the keys of the next tombstones to remove. Sets `next_stamp` to that of the one after them.
+  std::vector<std::string> list_queued_tombstones(const ContentSummary& copy, Sequence horizon, Sequence& next_stamp);
   void store_key(ContentSummary& copy, const Operation& operation, Sequence stamp);
   void queue_tombstone(ContentSummary& copy, const Operation& operation, Sequence stamp);
 

@@ -38,6 +38,7 @@ Status convert_status(const rocksdb::Status& status, const std::filesystem::path
   if (status.ok()) return {};
   ErrorCode code = status.IsCorruption() || status.IsPathNotFound() ? ErrorCode::corrupt : ErrorCode::io_error;
   if (status.IsNoSpace()) code = ErrorCode::no_space;
+  if (status.IsBusy()) code = ErrorCode::busy;
   if (code == ErrorCode::corrupt) std::ignore = File::open(path / kDamageMarkerName, O_RDONLY | O_CREAT);
   return make_error(code, "store index: {}", status.ToString());
 }

@@ -3,8 +3,6 @@
 namespace fhv::store {
 namespace {
 
-// Removing an extent takes about 1 µs.
-constexpr std::size_t kFirstStepExtents = 512;
 constexpr std::size_t kLaterStepExtents = 128;
 // A punch of fewer extents is never deferred.
 constexpr std::size_t kMinStepExtents = 4;
@@ -15,6 +13,14 @@ Extent intersect_extent(const Extent& extent, ExtentRange range) {
 
 Address make_address(std::uint64_t object, std::uint64_t offset) {
   return {Address::Space::extents, {}, object, offset};
+}
+
+// Returns the part of `tombstone` from the start of `range` on, if the two intersect.
+std::optional<Extent> select_suffix(const Extent& tombstone, const ChangeRange& range) {
+  const std::uint64_t object = tombstone.range.object;
+  const Address start = std::max(range.start, make_address(object, tombstone.range.offset));
+  if (start >= std::min(range.end, make_address(object, tombstone.get_end()))) return std::nullopt;
+  return tombstone.clip(start.offset, kMaxObjectSize);
 }
 
 }  // namespace
@@ -66,6 +72,16 @@ std::int64_t DeferredPunches::prepare_write(ExtentIndex& index, CopyId copy, con
   return growth;
 }
 
+void DeferredPunches::prefetch_step(ExtentIndex& index, CopyId copy) const {
+  index.load_extents(copy, tombstones_.front().range, kLaterStepExtents);
+}
+
+void DeferredPunches::prefetch_prefix(ExtentIndex& index, CopyId copy, const ChangeRange& range) const {
+  for (const Extent& whole : tombstones_) {
+    if (const auto part = select_suffix(whole, range)) index.load_extents(copy, part->range, kFirstStepExtents);
+  }
+}
+
 std::int64_t DeferredPunches::run_step(ExtentIndex& index, CopyId copy) {
   budget_ = kLaterStepExtents;
   const std::int64_t growth = store_prefix(index, copy, tombstones_.front());
@@ -79,13 +95,14 @@ std::int64_t DeferredPunches::complete_prefix(ExtentIndex& index, CopyId copy, C
   for (std::size_t slot = 0, count = tombstones_.size(); slot < count; ++slot) {
     const Extent whole = tombstones_[slot];
     const std::uint64_t object = whole.range.object;
-    const Address start = std::max(range.start, make_address(object, whole.range.offset));
-    if (start >= std::min(range.end, make_address(object, whole.get_end()))) continue;
+    const std::optional<Extent> suffix = select_suffix(whole, range);
+    if (!suffix) continue;
+    const Address start = make_address(object, suffix->range.offset);
     if (budget_ == 0 && start > range.start) {
       range.end = start;
       continue;
     }
-    Extent remainder = whole.clip(start.offset, kMaxObjectSize);
+    Extent remainder = *suffix;
     growth += store_prefix(index, copy, remainder);
     tombstones_[slot] = whole.clip(0, start.offset);
     tombstones_.push_back(remainder);

@@ -11,6 +11,8 @@ namespace fhv::store {
 // Each modifying method returns the change in the copy's allocated bytes.
 class DeferredPunches {
  public:
+  static constexpr std::size_t kFirstStepExtents = 512;
+
   DeferredPunches() = default;
   explicit DeferredPunches(std::vector<Extent> tombstones) : tombstones_(std::move(tombstones)) {}
 
@@ -20,6 +22,10 @@ class DeferredPunches {
   DeferredPunches select_range(ExtentRange range) const;
   // Returns the parts of `extent` that no punch hides, in address order.
   ExtentList find_visible_parts(const Extent& extent) const;
+
+  // These load what run_step and complete_prefix will change.
+  void prefetch_step(ExtentIndex& index, CopyId copy) const;
+  void prefetch_prefix(ExtentIndex& index, CopyId copy, const ChangeRange& range) const;
 
   // Renews the number of extents that the following calls of start_punch may remove together.
   void renew_budget();

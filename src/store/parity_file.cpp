@@ -1,6 +1,7 @@
 #include "store/parity_file.h"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 #include <xxhash.h>
 
 #include <ranges>
@@ -61,6 +62,10 @@ std::uint64_t hash_table(std::string_view table) {
 
 std::uint64_t read_data_size(std::string_view table) {
   return load_number(table.substr(offsetof(TableHeader, data_size)));
+}
+
+std::unexpected<Error> make_uncached_error(std::uint64_t offset) {
+  return make_error(ErrorCode::busy, "offset {} of an index file is not in memory", offset);
 }
 
 void xor_block(char* __restrict target, const char* __restrict source) {
@@ -133,17 +138,41 @@ Status ParityFile::load_checksums(std::uint64_t block_count) {
 }
 
 Result<std::size_t> ParityFile::read_data(std::uint64_t offset, std::span<char> output) const {
+  return read_blocks(offset, output, /*may_wait=*/true);
+}
+
+Result<std::size_t> ParityFile::read_cached_data(std::uint64_t offset, std::span<char> output) const {
+  if (!has_nonblocking_reads_) return read_data(offset, output);
+  Result<std::size_t> size = read_blocks(offset, output, /*may_wait=*/false);
+  return has_nonblocking_reads_ ? size : read_data(offset, output);
+}
+
+// Any other failure is also left for a blocking read to classify.
+Result<std::size_t> ParityFile::read_without_waiting(std::uint64_t offset, std::span<char> output) const {
+  if (output.empty()) return 0;
+  const iovec vector{output.data(), output.size()};
+  const ssize_t size = ::preadv2(file_->get_descriptor(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT);
+  if (std::cmp_equal(size, output.size())) return output.size();
+  if (size < 0 && errno == EOPNOTSUPP) has_nonblocking_reads_ = false;
+  return make_uncached_error(offset);
+}
+
+Result<std::size_t> ParityFile::read_blocks(std::uint64_t offset, std::span<char> output, bool may_wait) const {
   output = output.first(std::min<std::uint64_t>(output.size(), data_size_ - std::min(offset, data_size_)));
-  if (!has_parity() || output.empty()) return file_->read_with_retries(offset, output);
+  if (!has_parity() || output.empty())
+    return may_wait ? file_->read_with_retries(offset, output) : read_without_waiting(offset, output);
   const std::uint64_t start = offset / kBlockSize * kBlockSize;
   const std::uint64_t size = round_up(offset + output.size(), kBlockSize) - start;
   const auto buffer = std::make_unique_for_overwrite<char[]>(size);
-  const Result<std::size_t> result = file_->read_once(start, {buffer.get(), size});
+  const Result<std::size_t> result =
+      may_wait ? file_->read_once(start, {buffer.get(), size}) : read_without_waiting(start, {buffer.get(), size});
   if (!result && !is_corrupt(result)) return result;
   for (std::uint64_t block_offset = 0; block_offset < size; block_offset += kBlockSize) {
     const std::uint64_t index = (start + block_offset) / kBlockSize;
     const std::span block(buffer.get() + block_offset, kBlockSize);
-    if (!is_intact(index, block)) FHV_TRY(return, recover_block(index, block));
+    if (is_intact(index, block)) continue;
+    if (!may_wait) return make_uncached_error(offset);
+    FHV_TRY(return, recover_block(index, block));
   }
   std::copy_n(buffer.get() + (offset - start), output.size(), output.data());
   return output.size();

@@ -3,6 +3,7 @@
 // A parity file holds its data unchanged, followed by a checksum for each 4 KiB block and by XOR parity, from which a
 // damaged block is restored. docs/formats.md describes the bytes.
 
+#include <atomic>
 #include <mutex>
 #include <set>
 #include <vector>
@@ -40,8 +41,13 @@ class ParityFile {
   // Returns the count of bytes before the end of the data. Rewrites each damaged block that it restores, and fails with
   // `corrupt` if it cannot restore one.
   Result<std::size_t> read_data(std::uint64_t offset, std::span<char> output) const;
+  // The same, but fails with `busy` unless the kernel's page cache holds the data intact. On a file system that cannot
+  // tell, such as tmpfs, it is equal to read_data.
+  Result<std::size_t> read_cached_data(std::uint64_t offset, std::span<char> output) const;
 
  private:
+  Result<std::size_t> read_blocks(std::uint64_t offset, std::span<char> output, bool may_wait) const;
+  Result<std::size_t> read_without_waiting(std::uint64_t offset, std::span<char> output) const;
   Status load_checksums(std::uint64_t block_count);
   bool is_intact(std::uint64_t index, std::span<const char> block) const;
   Status recover_block(std::uint64_t index, std::span<char> block) const;
@@ -51,6 +57,7 @@ class ParityFile {
   std::shared_ptr<File> file_;
   std::uint64_t data_size_ = 0;
   std::vector<std::uint32_t> checksums_;
+  mutable std::atomic<bool> has_nonblocking_reads_ = true;
   mutable std::mutex mutex_;
   mutable std::set<std::uint64_t> retried_blocks_;  // Unrecoverable. A further read of one fails without the delays.
 };

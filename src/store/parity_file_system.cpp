@@ -4,8 +4,10 @@
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
 
+#include "base/metrics.h"
 #include "base/try.h"
 #include "store/parity_file.h"
+#include "store/read_mode.h"
 
 namespace fhv::store {
 namespace {
@@ -22,14 +24,27 @@ IOStatus convert_result(const Result<T>& result) {
   const std::string& message = result.error().message;
   if (result.error().code == ErrorCode::corrupt) return IOStatus::Corruption(message);
   if (result.error().code == ErrorCode::not_found) return IOStatus::PathNotFound(message);
+  if (result.error().code == ErrorCode::busy) return IOStatus::Busy(message);
   if (result.error().code != ErrorCode::no_space) return IOStatus::IOError(message);
   IOStatus status = IOStatus::NoSpace(message);
   status.SetRetryable(true);  // Otherwise DB::Resume refuses to continue.
   return status;
 }
 
+// To be called before an operation that waits for the disk. Returns false if the thread must not do that.
+bool admit_blocking_read() {
+  const ReadMode mode = ScopedReadMode::get_current();
+  if (mode == ReadMode::counted) {
+    ++get_metric(MetricType::counter, "fhv_store_blocking_index_reads_total",
+                 "Index reads for which the event loop waited.");
+  }
+  return mode != ReadMode::cached;
+}
+
 IOStatus read_slice(const ParityFile& file, std::uint64_t offset, std::span<char> scratch, Slice& result) {
-  const Result<std::size_t> size = file.read_data(offset, scratch);
+  const bool is_blocking = ScopedReadMode::get_current() == ReadMode::blocking;
+  Result<std::size_t> size = is_blocking ? file.read_data(offset, scratch) : file.read_cached_data(offset, scratch);
+  if (!size && size.error().code == ErrorCode::busy && admit_blocking_read()) size = file.read_data(offset, scratch);
   result = {scratch.data(), size.value_or(0)};
   return convert_result(size);
 }
@@ -63,7 +78,8 @@ class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
   }
   // Without it RocksDB would read ahead by itself, and fail on damage in blocks that it does not need.
   IOStatus Prefetch(std::uint64_t offset, std::size_t size, const IOOptions&, IODebugContext*) override {
-    ::readahead(file_->get_file().get_descriptor(), static_cast<off_t>(offset), size);
+    if (ScopedReadMode::get_current() == ReadMode::blocking)
+      ::readahead(file_->get_file().get_descriptor(), static_cast<off_t>(offset), size);
     return IOStatus::OK();
   }
   void Hint(AccessPattern pattern) override {
@@ -125,6 +141,7 @@ class ParityFileSystem final : public rocksdb::FileSystemWrapper {
   }
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* result, IODebugContext*) override {
+    if (!admit_blocking_read()) return IOStatus::Busy("the table is not open", path);
     return wrap_file<RandomAccessFile>(ParityFile::open(path), *result);
   }
   IOStatus NewWritableFile(const std::string& path, const FileOptions&,

@@ -3,10 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bytes.h"
 #include "store/index_schema.h"
 
 namespace fhv::store {
 namespace {
+
+// Bounds the loads of one probe.
+constexpr std::size_t kMaxMissCount = 1024;
+// A cursor that misses is likely to continue, so each load multiplies the distance that it can cover.
+constexpr std::uint64_t kReadAheadFactor = 4;
+constexpr std::uint64_t kMaxReadAheadBytes = 8 * kMiB;
 
 // While a commit runs, the database holds the frozen entries but hides them, and an iterator steps over every hidden
 // entry up to its bound. Returns the frozen key below `end` that bounds a seek to a few of them, if one is needed.
@@ -19,11 +26,35 @@ std::optional<std::string_view> find_seek_limit(WriteBuffer::Iterator frozen, st
 
 }  // namespace
 
+void Table::record_miss(const Status& status, const auto& describe_miss) {
+  if (read_mode_ == ReadMode::cached && status.error().code == ErrorCode::busy && misses_.size() < kMaxMissCount) {
+    misses_.push_back(describe_miss());
+  }
+}
+
+void Table::take_misses(std::vector<Miss>& misses) {
+  std::ranges::move(misses_, std::back_inserter(misses));
+  misses_.clear();
+}
+
+void Table::load_miss(const Database& database, const Miss& miss) {
+  if (std::string value; !miss.end) return static_cast<void>(database.read_value(miss.family, miss.start, value));
+  const auto iterator = database.create_iterator(miss.family, miss.filter);
+  const std::uint64_t limit = miss.byte_count + std::min(kReadAheadFactor * miss.byte_count, kMaxReadAheadBytes);
+  std::uint64_t byte_count = 0;
+  for (bool has_entry = iterator->seek(miss.start, *miss.end); has_entry && byte_count < limit;
+       has_entry = iterator->advance()) {
+    byte_count += iterator->get_key().size() + iterator->get_value().size();
+  }
+}
+
 Table::Cursor::Cursor(Table& table, std::string_view start, std::string_view end, std::optional<StampFilter> filter)
     : table_(table),
       filter_(filter),
+      start_(table.read_mode_ == ReadMode::cached ? start : ""),
       end_(end),
       buffers_{table.frozen_->find_lower_bound(start), table.active_->find_lower_bound(start)} {
+  const ScopedReadMode mode(table.read_mode_);
   if (filter || table.idle_iterators_.empty()) {
     iterator_ = table.database_.create_iterator(table.family_, filter);
   } else {
@@ -36,11 +67,13 @@ Table::Cursor::Cursor(Table& table, std::string_view start, std::string_view end
 
 void Table::Cursor::seek_database(std::string_view start) {
   seek_limit_ = find_seek_limit(buffers_.front(), end_);
+  const ScopedReadMode mode(table_.read_mode_);
   has_database_entry_ = iterator_->seek(start, seek_limit_.value_or(end_));
 }
 
 Table::Cursor::~Cursor() {
   if (Status status = iterator_->get_status(); !status) {
+    table_.record_miss(status, [&] { return Miss{table_.family_, start_, end_, filter_, byte_count_}; });
     table_.status_ = std::move(status);
   } else if (!filter_) {
     table_.idle_iterators_.push_back(std::move(iterator_));
@@ -78,7 +111,10 @@ void Table::Cursor::skip_key() {
   for (WriteBuffer::Iterator& buffer : buffers_) {
     if (buffer.get_entry() != nullptr && buffer.get_entry()->key == key_) buffer.advance();
   }
-  if (has_database_entry_ && iterator_->get_key() == key_) has_database_entry_ = iterator_->advance();
+  if (!has_database_entry_ || iterator_->get_key() != key_) return;
+  byte_count_ += key_.size() + iterator_->get_value().size();
+  const ScopedReadMode mode(table_.read_mode_);
+  has_database_entry_ = iterator_->advance();
 }
 
 bool Table::Cursor::verify_filtered_entry() {
@@ -92,8 +128,12 @@ std::optional<std::string_view> Table::find_value(std::string_view key) {
     if (entry != nullptr) return entry->is_deleted ? std::nullopt : std::optional(entry->get_value());
   }
   if (is_known_absent(key)) return std::nullopt;
+  const ScopedReadMode mode(read_mode_);
   const Result<bool> is_found = database_.read_value(family_, key, database_value_);
-  if (!is_found) status_ = std::unexpected(is_found.error());
+  if (!is_found) {
+    status_ = std::unexpected(is_found.error());
+    record_miss(status_, [&] { return Miss{family_, std::string(key)}; });
+  }
   return is_found.value_or(false) ? std::optional<std::string_view>(database_value_) : std::nullopt;
 }
 
@@ -104,12 +144,16 @@ bool Table::is_known_absent(std::string_view key) const {
 
 void Table::probe_absent_range(std::string_view key) {
   if (is_known_absent(key)) return;
+  const ScopedReadMode mode(read_mode_);
   if (idle_iterators_.empty()) idle_iterators_.push_back(database_.create_iterator(family_, std::nullopt));
   DatabaseIterator& iterator = *idle_iterators_.back();
   const std::string kind_end = get_key_range(static_cast<KeyKind>(key.front())).end;
   const std::string end(find_seek_limit(frozen_->find_lower_bound(key), kind_end).value_or(kind_end));
   const bool has_entry = iterator.seek(key, end);
-  if (!iterator.get_status()) return idle_iterators_.pop_back();  // find_value meets the error itself, if it matters.
+  if (const Status status = iterator.get_status(); !status) {
+    record_miss(status, [&] { return Miss{family_, std::string(key), end}; });
+    return idle_iterators_.pop_back();  // find_value meets the error itself, if it matters.
+  }
   absent_ranges_[key.front()] = {std::string(key), has_entry ? std::string(iterator.get_key()) : end};
 }
 

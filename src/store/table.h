@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "store/database.h"
+#include "store/read_mode.h"
 
 namespace fhv::store {
 
@@ -12,6 +13,15 @@ namespace fhv::store {
 // After a database error, reads miss entries, so callers must check take_status before they use the results.
 class Table {
  public:
+  // A read that failed in ReadMode::cached.
+  struct Miss {
+    Family family = Family::extents;
+    std::string start;
+    std::optional<std::string> end;  // Absent for the lookup of one key.
+    std::optional<StampFilter> filter;
+    std::uint64_t byte_count = 0;  // How far a cursor had come.
+  };
+
   // Iterates over the entries in [start, end). Any change to the table invalidates it.
   class Cursor {
    public:
@@ -38,7 +48,9 @@ class Table {
 
     Table& table_;
     std::optional<StampFilter> filter_;
+    std::string start_;  // Only in ReadMode::cached.
     std::string end_;
+    std::uint64_t byte_count_ = 0;
     std::unique_ptr<DatabaseIterator> iterator_;
     bool has_database_entry_ = false;
     std::optional<std::string_view> seek_limit_;    // Where iterator_ stops, if that is before end_.
@@ -49,11 +61,22 @@ class Table {
 
   Table(const Database& database, Family family) : database_(database), family_(family) {}
 
+  void set_read_mode(ReadMode mode) { read_mode_ = mode; }
+  // Moves the misses since the last call to `misses`.
+  void take_misses(std::vector<Miss>& misses);
+  // Repeats a miss and reads ahead of it, so that the blocks are in memory. Blocks.
+  static void load_miss(const Database& database, const Miss& miss);
+
+  // Whether find_value needs no search of the database.
+  bool is_in_memory(std::string_view key) const {
+    return is_known_absent(key) || active_->find_entry(key) != nullptr || frozen_->find_entry(key) != nullptr;
+  }
   // The result is valid until the next call on the table.
   std::optional<std::string_view> find_value(std::string_view key);
   // Finds how far the database has no entry from `key` on, within its KeyKind, so that find_value need not search it
   // for the keys that follow. It costs about two lookups.
   void probe_absent_range(std::string_view key);
+  bool is_known_absent(std::string_view key) const;
   // The value is the concatenation of `value` and `suffix`.
   void put_value(std::string_view key, std::string_view value, std::string_view suffix = {}) {
     active_->put_value(key, value, suffix);
@@ -79,7 +102,7 @@ class Table {
   void release_iterators() { idle_iterators_.clear(); }
 
  private:
-  bool is_known_absent(std::string_view key) const;
+  void record_miss(const Status& status, const auto& describe_miss);
 
   const Database& database_;
   Family family_;
@@ -90,6 +113,8 @@ class Table {
   std::string database_value_;
   std::uint64_t skipped_count_ = 0;
   Status status_;
+  ReadMode read_mode_ = ReadMode::blocking;
+  std::vector<Miss> misses_;
 };
 
 }  // namespace fhv::store

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -12,7 +13,7 @@ namespace fhv::store {
 // first.
 class ValueCache {
  public:
-  using Value = std::optional<Bytes>;  // nullopt if the key does not exist.
+  using Value = std::optional<Bytes>;  // The index entry's, or nullopt if the key does not exist.
 
   const Value* find_value(std::string_view key) const {
     const auto found = entries_.find(key);
@@ -33,13 +34,11 @@ class ValueCache {
     }
   }
 
-  // Returns true if `key` was cached as missing. The entry stays until it is evicted, so that keys_ needs no search.
-  bool invalidate_value(std::string_view key) {
+  // Returns what was cached. The entry stays until it is evicted, so that keys_ needs no search.
+  std::optional<Value> invalidate_value(std::string_view key) {
     const auto found = entries_.find(key);
-    if (found == entries_.end()) return false;
-    const bool was_missing = found->second.is_valid && !found->second.value;
-    replace_entry(found->second, {});
-    return was_missing;
+    if (found == entries_.end() || !found->second.is_valid) return std::nullopt;
+    return std::make_optional(replace_entry(found->second, {}).value);
   }
 
  private:
@@ -49,9 +48,9 @@ class ValueCache {
     std::size_t get_size() const { return value ? value->size() : 0; }
   };
 
-  void replace_entry(Entry& entry, Entry replacement) {
+  Entry replace_entry(Entry& entry, Entry replacement) {
     byte_count_ += replacement.get_size() - entry.get_size();
-    entry = std::move(replacement);
+    return std::exchange(entry, std::move(replacement));
   }
 
   static constexpr std::uint64_t kMaxByteCount = 96 * kMiB;
