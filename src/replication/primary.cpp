@@ -167,8 +167,10 @@ void Primary::send_mutations() {
 Task<> Primary::track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync) {
   const Instant send_time = get_time();
   const Future<Done> synced = needs_sync ? store_.sync() : Future<Done>::make_ready({});
+  const Future<Done> prefetched = store_.prefetch_tail(configuration_.volume);
   if (!co_await wait_for_mirror(reply)) co_return;
   co_await synced;
+  co_await prefetched;
   if (is_stopped_) co_return;
   const Result<ReplicateReply> mirror = decode<ReplicateReply>(*reply.get_value());
   if (!mirror) co_return events_.on_failure(mirror.error());

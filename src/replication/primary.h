@@ -16,6 +16,8 @@
 
 namespace fhv {
 
+class CachedReads;
+
 // Called from the primary's own tasks, and never after stop. A callback may call stop but must not destroy the primary.
 struct PrimaryEvents {
   std::function<void()> on_active;
@@ -65,8 +67,9 @@ class Primary {
   bool must_wait(bool is_mutation) const;
   bool exceeds_fair_share(bool is_mutation) const;
   Status check_admission(const IoRequest& request);
-  // Yields nullopt after it has waited for another connection's reservation. The request must then be admitted again.
-  Task<std::optional<Result<IoReply>>> execute_mutation(const IoRequest& request);
+  // Yields nullopt after it has waited for the index or another connection's reservation. The request must then be
+  // admitted again.
+  Task<std::optional<Result<IoReply>>> execute_mutation(const IoRequest& request, CachedReads& index_reads);
   Task<Result<IoReply>> execute_read(const IoRequest& request);
   // Yields true if the read now succeeds.
   Task<bool> repair_index(DamagedRead read);

@@ -6,6 +6,7 @@
 #include "replication/command.h"
 #include "replication/primary.h"
 #include "replication/space_check.h"
+#include "store/cached_reads.h"
 
 namespace fhv {
 namespace {
@@ -29,6 +30,7 @@ Task<Result<IoReply>> Primary::execute(IoRequest request) {
   const bool is_mutation = request.request_id.has_value();
   neighbours_.record_request(configuration_.volume, get_copy().tail.size());
   const WriteQueue::Write write{configuration_.volume, request.command.size() + request.data.size()};
+  CachedReads index_reads(store_);
   for (bool needs_space = is_mutation;;) {
     const Instant start = std::max(iops_limiter_.get_next_start(), bandwidth_limiter_.get_next_start());
     if (is_serving() && start != Instant::min() && start > get_time()) {
@@ -41,7 +43,7 @@ Task<Result<IoReply>> Primary::execute(IoRequest request) {
       co_return std::unexpected(std::move(admitted.error()));
     } else if (!is_mutation) {
       co_return co_await execute_read(request);
-    } else if (std::optional<Result<IoReply>> reply = co_await execute_mutation(request)) {
+    } else if (std::optional<Result<IoReply>> reply = co_await execute_mutation(request, index_reads)) {
       co_return std::move(*reply);
     }
   }
@@ -69,15 +71,23 @@ Status Primary::check_admission(const IoRequest& request) {
   return {};
 }
 
-Task<std::optional<Result<IoReply>>> Primary::execute_mutation(const IoRequest& request) {
+Task<std::optional<Result<IoReply>>> Primary::execute_mutation(const IoRequest& request, CachedReads& index_reads) {
   const StoreUsage usage = get_usage();
   OwnerTransaction transaction(store_, configuration_, &pending_keys_, usage.free_bytes);
-  Result<Bytes> result = run_command(transaction, request);
-  Mutation mutation{transaction.get_sequence(), transaction.take_operations()};
-  const std::size_t payload_bytes = get_payload_size(mutation.operations);
-  if (Status space = result ? check_space(store_, configuration_, mutation.operations, usage) : Status(); !space) {
-    result = std::unexpected(std::move(space.error()));
+  Mutation mutation{transaction.get_sequence()};
+  Result<Bytes> result = index_reads.try_read([&] {
+    Result<Bytes> outcome = run_command(transaction, request);
+    mutation.operations = transaction.take_operations();
+    if (Status space = outcome ? check_space(store_, configuration_, mutation.operations, usage) : Status(); !space) {
+      outcome = std::unexpected(std::move(space.error()));
+    }
+    return outcome;
+  });
+  if (index_reads.has_missed()) {
+    co_await index_reads.get_load();
+    co_return std::nullopt;
   }
+  const std::size_t payload_bytes = get_payload_size(mutation.operations);
   if (!result) {
     if (result.error().code == ErrorCode::no_space) schedule_flush();  // Refreshes the mirror's free space.
     if (transaction.get_damaged_read() && co_await repair_index(*transaction.get_damaged_read()))
@@ -120,20 +130,31 @@ Task<std::optional<Result<IoReply>>> Primary::execute_mutation(const IoRequest& 
 Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
   const Future<bool> confirmation = confirm_generation();
   Result<IoReply> reply;
+  CachedReads index_reads(store_);
   for (std::optional<bool> is_mirror_intact; is_active();) {
     OwnerTransaction transaction(store_, configuration_, nullptr, get_usage().free_bytes);
-    Result<Bytes> result = run_command(transaction, request);
+    std::vector<Future<Result<Bytes>>> reads;
+    std::size_t byte_count = 0;
+    Result<Bytes> result = index_reads.try_read([&] {
+      Result<Bytes> outcome = run_command(transaction, request);
+      if (!outcome) return outcome;
+      for (const ExtentRange& range : transaction.get_attached_extents()) {
+        reads.push_back(store_.read_extent(configuration_.volume, range));
+        byte_count += range.length;
+      }
+      return outcome;
+    });
+    if (index_reads.has_missed()) {
+      reply = make_detached_error(configuration_);  // The result if the generation ends during the load.
+      co_await index_reads.get_load();
+      continue;
+    }
     if (!result) {
       reply = std::unexpected(std::move(result.error()));
       if (transaction.get_damaged_read() && co_await repair_index(*transaction.get_damaged_read())) continue;
       break;
     }
-    std::vector<Future<Result<Bytes>>> reads;
-    std::size_t byte_count = result->size();
-    for (const ExtentRange& range : transaction.get_attached_extents()) {
-      reads.push_back(store_.read_extent(configuration_.volume, range));
-      byte_count += range.length;
-    }
+    byte_count += result->size();
     charge_limits(byte_count);
     const ScopedAmount reading(reading_bytes_, byte_count, progress_), counted(reading_count_, 1, progress_);
     reply = IoReply{.result = std::move(*result)};

@@ -221,18 +221,8 @@ bool Catalog::execute(const MergeRecord& record) {
     return false;
   }
   Copy& copy = modify_copy(record.volume);
-  Position position = record.data_position;
-  // The keys of a seed are sorted and nearly all new. Probing only now and then bounds the cost where they are not.
-  constexpr std::size_t kProbeInterval = 8;
-  std::size_t key_count = 0;
   copy.punches.renew_budget();
-  for (const Change& change : record.changes) {
-    if (change.operation.type == Operation::Type::put_key && key_count++ % kProbeInterval == 0) {
-      index_.expect_new_keys(copy.content, change.operation.key);
-    }
-    index_.store_operation(copy.content, copy.punches, change.operation, change.sequence, position);
-    position += get_extent_size(change.operation);
-  }
+  index_.store_changes(copy.content, copy.punches, record.changes, record.data_position);
   update_state(record.volume, copy);
   return true;
 }

@@ -7,12 +7,18 @@ namespace {
 
 constexpr std::size_t kTombstonesPerStep = 64;
 constexpr std::size_t kExaminedExtentsPerStep = 512;
+// A seek costs about as much as the lookups of this many keys.
+constexpr std::size_t kMinJoinedKeys = 4;
 
 struct QueuedTombstone {
   bool is_key = false;
   std::string key;
   ExtentRange range;
 };
+
+bool is_key_operation(const Operation& operation) {
+  return operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key;
+}
 
 QueuedTombstone decode_tombstone(std::string_view queue_key) {
   return decode<QueuedTombstone>(get_key_text(queue_key, 2)).value_or(QueuedTombstone{});
@@ -39,9 +45,9 @@ std::vector<Table::Miss> ContentIndex::take_misses() {
 }
 
 void ContentIndex::prefetch_operation(const ContentSummary& copy, const Operation& operation) {
-  if (operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key) {
+  if (is_key_operation(operation)) {
     const IndexKey live_key(KeyKind::live_key, {copy.id}, operation.key);
-    const bool is_live = !key_table_.is_in_memory(live_key) && find_live_entry(live_key);
+    const bool is_live = !key_table_.is_buffered(live_key) && find_live_entry(live_key);
     if (!is_live && copy.deleted_key_count > 0)
       key_table_.find_value(IndexKey(KeyKind::deleted_key, {copy.id}, operation.key));
     std::ignore = key_table_.take_status();
@@ -54,17 +60,12 @@ void ContentIndex::prefetch_operation(const ContentSummary& copy, const Operatio
   std::ignore = extent_table_.take_status();
 }
 
-// The keys of a seed are sorted and nearly all new, so one seek usually proves all of them absent.
 void ContentIndex::prefetch_changes(const ContentSummary& copy, std::span<const Change> changes) {
-  if (changes.empty()) return;
-  const Operation &first = changes.front().operation, &last = changes.back().operation;
-  if (first.type == Operation::Type::put_key) expect_new_keys(copy, first.key);
-  const auto is_absent = [&](const Operation& operation) {
-    return operation.type == Operation::Type::put_key &&
-           key_table_.is_known_absent(IndexKey(KeyKind::live_key, {copy.id}, operation.key));
-  };
-  if (copy.deleted_key_count == 0 && is_absent(first) && is_absent(last)) return;
-  for (const Change& change : changes) prefetch_operation(copy, change.operation);
+  const std::vector<bool> is_new = find_new_keys(copy, changes);
+  if (!key_table_.take_status()) return;
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    if (!is_new[index]) prefetch_operation(copy, changes[index].operation);
+  }
 }
 
 void ContentIndex::prefetch_tombstones(const ContentSummary& copy, Sequence horizon) {
@@ -103,24 +104,61 @@ void ContentIndex::store_operation(ContentSummary& copy, DeferredPunches& punche
   }
 }
 
-void ContentIndex::expect_new_keys(const ContentSummary& copy, std::string_view key) {
-  key_table_.probe_absent_range(IndexKey(KeyKind::live_key, {copy.id}, key));
-  if (copy.deleted_key_count > 0) key_table_.probe_absent_range(IndexKey(KeyKind::deleted_key, {copy.id}, key));
+void ContentIndex::store_changes(ContentSummary& copy, DeferredPunches& punches, std::span<const Change> changes,
+                                 Position data_position) {
+  std::vector<bool> is_new = find_new_keys(copy, changes);
+  // The lookups meet the error again if it concerns these keys.
+  if (!key_table_.take_status()) is_new.assign(changes.size(), false);
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    const auto& [stamp, operation] = changes[index];
+    if (is_new[index]) {
+      store_key(copy, operation, stamp, /*is_new=*/true);
+    } else {
+      store_operation(copy, punches, operation, stamp, data_position);
+    }
+    data_position += get_extent_size(operation);
+  }
 }
 
-void ContentIndex::store_key(ContentSummary& copy, const Operation& operation, Sequence stamp) {
+// The keys of a transfer are sorted and nearly all new, so one seek replaces a lookup of each.
+std::vector<bool> ContentIndex::find_new_keys(const ContentSummary& copy, std::span<const Change> changes) {
+  std::vector<bool> is_new(changes.size());
+  const auto get_key = [&](std::size_t index) { return std::string_view(changes[index].operation.key); };
+  std::size_t count = 0;
+  while (count < changes.size() && is_key_operation(changes[count].operation) &&
+         (count == 0 || get_key(count - 1) < get_key(count)))
+    ++count;
+  if (count < kMinJoinedKeys) return is_new;
+  std::fill_n(is_new.begin(), count, true);
+  for (const KeyKind kind : {KeyKind::live_key, KeyKind::deleted_key}) {
+    if (kind == KeyKind::deleted_key && copy.deleted_key_count == 0) break;
+    Table::Cursor cursor(key_table_, IndexKey(kind, {copy.id}, get_key(0)),
+                         IndexKey(kind, {copy.id}, std::string(get_key(count - 1)) + '\0'));
+    // Where the copy has more keys than the changes, the cursor falls behind, and the rest is looked up.
+    for (std::size_t index = 0, step_count = 0; index < count && cursor.is_valid(); ++index) {
+      while (cursor.is_valid() && get_key_text(cursor.get_key(), 1) < get_key(index) && step_count++ < count)
+        cursor.advance();
+      if (cursor.is_valid() && get_key_text(cursor.get_key(), 1) <= get_key(index)) is_new[index] = false;
+    }
+  }
+  return is_new;
+}
+
+void ContentIndex::store_key(ContentSummary& copy, const Operation& operation, Sequence stamp, bool is_new) {
+  copy.highest_stamp = std::max(copy.highest_stamp, stamp);
   const IndexKey live_key(KeyKind::live_key, {copy.id}, operation.key);
   const IndexKey deleted_key(KeyKind::deleted_key, {copy.id}, operation.key);
   // A transaction or a prefetch has usually just looked the key up.
   const std::optional<ValueCache::Value> cached = values_.invalidate_value(live_key);
   const auto cached_view = cached && *cached ? std::optional((*cached)->view()) : std::nullopt;
+  const bool may_be_deleted = !is_new && copy.deleted_key_count > 0;
   const bool is_put = operation.type == Operation::Type::put_key;
-  if (const auto value = cached ? cached_view : key_table_.find_value(live_key)) {
+  if (const auto value = cached || is_new ? cached_view : key_table_.find_value(live_key)) {
     if (get_stamp(*value) > stamp) return;
     copy.allocated_bytes -= operation.key.size() + value->size() - kStampSize;
 
     if (!is_put) key_table_.delete_key(live_key);
-  } else if (const auto tombstone = copy.deleted_key_count > 0 ? key_table_.find_value(deleted_key) : std::nullopt) {
+  } else if (const auto tombstone = may_be_deleted ? key_table_.find_value(deleted_key) : std::nullopt) {
     if (get_stamp(*tombstone) > stamp) return;
     --copy.deleted_key_count;
     if (is_put) key_table_.delete_key(deleted_key);

@@ -41,8 +41,9 @@ class ContentIndex {
   // write_extent's data.
   void store_operation(ContentSummary& copy, DeferredPunches& punches, const Operation& operation, Sequence stamp,
                        Position data_position);
-  // Makes store_operation cheaper for the keys from `key` on that the copy does not have yet.
-  void expect_new_keys(const ContentSummary& copy, std::string_view key);
+  // The same for each of `changes`, whose extent data is contiguous from `data_position` on.
+  void store_changes(ContentSummary& copy, DeferredPunches& punches, std::span<const Change> changes,
+                     Position data_position);
   // Removes a bounded number of the tombstones that are stamped at or below `horizon`.
   void remove_tombstones(ContentSummary& copy, Sequence horizon);
 
@@ -53,11 +54,13 @@ class ContentIndex {
                                                 std::size_t max_count);
 
  private:
+  // Returns, for each of `changes`, whether it is known to be a key that the copy has neither live nor deleted.
+  std::vector<bool> find_new_keys(const ContentSummary& copy, std::span<const Change> changes);
   // Returns the entry's value, with its stamp.
   std::optional<Bytes> find_live_entry(std::string_view live_key);
   // Returns the keys of the next tombstones to remove. Sets `next_stamp` to that of the one after them.
   std::vector<std::string> list_queued_tombstones(const ContentSummary& copy, Sequence horizon, Sequence& next_stamp);
-  void store_key(ContentSummary& copy, const Operation& operation, Sequence stamp);
+  void store_key(ContentSummary& copy, const Operation& operation, Sequence stamp, bool is_new = false);
   void queue_tombstone(ContentSummary& copy, const Operation& operation, Sequence stamp);
 
   Table extent_table_;

@@ -17,6 +17,7 @@
 #include "store/index_schema.h"
 #include "store/parity_file.h"
 #include "store/parity_file_system.h"
+#include "store/read_mode.h"
 
 namespace fhv::store {
 namespace {
@@ -38,10 +39,11 @@ Status convert_status(const rocksdb::Status& status, const std::filesystem::path
   if (status.ok()) return {};
   ErrorCode code = status.IsCorruption() || status.IsPathNotFound() ? ErrorCode::corrupt : ErrorCode::io_error;
   if (status.IsNoSpace()) code = ErrorCode::no_space;
-  if (status.IsBusy()) code = ErrorCode::busy;
   if (code == ErrorCode::corrupt) std::ignore = File::open(path / kDamageMarkerName, O_RDONLY | O_CREAT);
   return make_error(code, "store index: {}", status.ToString());
 }
+
+std::unexpected<Error> make_miss_error() { return make_error(ErrorCode::busy, "the index entry is not in memory"); }
 
 // Errors reach the store as return values, so RocksDB's own log file is not needed.
 class DiscardingLogger final : public rocksdb::Logger {
@@ -123,17 +125,25 @@ class RocksIterator final : public DatabaseIterator {
     end_ = end;
     upper_bound_ = end_;
     iterator_->Seek(start);
-    return iterator_->Valid();
+    return check_entry();
   }
   bool advance() override {
     iterator_->Next();
-    return iterator_->Valid();
+    return check_entry();
   }
   std::string_view get_key() const override { return iterator_->key().ToStringView(); }
   std::string_view get_value() const override { return iterator_->value().ToStringView(); }
-  Status get_status() const override { return convert_status(iterator_->status(), path_); }
+  Status get_status() const override {
+    return has_missed_ ? make_miss_error() : convert_status(iterator_->status(), path_);
+  }
 
  private:
+  bool check_entry() {
+    has_missed_ |= ScopedReadMode::take_miss();
+    return !has_missed_ && iterator_->Valid();
+  }
+
+  bool has_missed_ = false;
   const std::filesystem::path& path_;
   std::string end_;
   rocksdb::Slice upper_bound_;
@@ -288,6 +298,7 @@ Database::~Database() {
 
 Result<bool> Database::read_value(Family family, std::string_view key, std::string& value) const {
   const rocksdb::Status status = database_->Get({}, get_handle(family), key, &value);
+  if (ScopedReadMode::take_miss()) return make_miss_error();
   if (status.IsNotFound()) return false;
   return make_result(convert_status(status, path_), true);
 }
@@ -303,7 +314,7 @@ std::uint64_t Database::get_file_bytes() const {
 }
 
 Status Database::commit(const WriteBuffers& buffers) {
-  rocksdb::WriteBatch batch;
+  rocksdb::WriteBatch batch(/*reserved_bytes=*/buffers[0]->get_byte_count() + buffers[1]->get_byte_count());
   for (std::size_t family = 0; family < kFamilyCount; ++family) {
     for (auto next = buffers[family]->find_lower_bound({}); const auto* entry = next.get_entry(); next.advance()) {
       entry->is_deleted ? batch.Delete(handles_[family], entry->key)

@@ -13,13 +13,14 @@ namespace fhv::store {
 namespace {
 
 // A merge is logged and applied in steps of this size, which bounds the delay of other requests and their syncs.
-constexpr std::size_t kMergeStepChanges = 128;
+constexpr std::size_t kMergeStepChanges = 256;
 constexpr std::size_t kMergeStepBytes = 128 * kKiB;
 constexpr Duration kFullMergeRetryInterval = 100ms;
 
 // Removes the changes of one step from `changes`, and advances `data_position` past their extent data.
 MergeRecord take_merge_step(VolumeId volume, std::span<Change>& changes, Position& data_position) {
   MergeRecord record{volume, {}, data_position};
+  record.changes.reserve(std::min(changes.size(), kMergeStepChanges));
   for (std::size_t size = 0; !changes.empty() && record.changes.size() < kMergeStepChanges && size < kMergeStepBytes;
        changes = changes.subspan(1)) {
     size += get_payload_size(changes.front().operation);
@@ -50,6 +51,7 @@ class DiskStore final : public Store {
   ~DiskStore() override {
     scope_.cancel();
     reclaimer_.reset();
+    loader_.reset();
     checkpointer_.reset();
     streams_.reset();
     database_->cancel_compactions();
@@ -66,7 +68,8 @@ class DiskStore final : public Store {
     const Components components{*database_, index_, catalog_, files_, *streams_, worker_};
     checkpointer_.emplace(components, recovered->checkpoint_number, options);
     admission_.emplace(components, *checkpointer_);
-    reclaimer_.emplace(components, *checkpointer_, recovered->damaged_ranges);
+    loader_.emplace(*database_, index_, catalog_, worker_);
+    reclaimer_.emplace(components, *checkpointer_, *loader_, recovered->damaged_ranges);
     return {};
   }
 
@@ -156,13 +159,17 @@ class DiskStore final : public Store {
     if (get_content(volume).id != 0) modify(DropRecord{volume});
   }
 
+  Future<Done> prefetch_tail(VolumeId volume) override { return loader_->prefetch_tail(volume); }
+  void begin_cached_reads() override { loader_->begin_cached_reads(); }
+  std::optional<Future<Done>> end_cached_reads() override { return loader_->end_cached_reads(); }
+
   Result<std::optional<Bytes>> get_value(VolumeId volume, std::string_view key) override {
-    return index_.get_value(get_content(volume).id, key);
+    return loader_->run_read([&] { return index_.get_value(get_content(volume).id, key); });
   }
 
   Result<std::vector<KeyValue>> scan_keys(VolumeId volume, std::string_view start, std::string_view end,
                                           std::size_t max_count) override {
-    return index_.scan_keys(get_content(volume).id, start, end, max_count);
+    return loader_->run_read([&] { return index_.scan_keys(get_content(volume).id, start, end, max_count); });
   }
 
   Future<Result<Bytes>> read_extent(VolumeId volume, ExtentRange range) override {
@@ -171,8 +178,10 @@ class DiskStore final : public Store {
   }
 
   Result<std::vector<ExtentRange>> list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) override {
-    return index_.list_extents(get_content(volume).id, catalog_.get_copy(volume).punches, clamp_range(range),
-                               max_count);
+    return loader_->run_read([&] {
+      return index_.list_extents(get_content(volume).id, catalog_.get_copy(volume).punches, clamp_range(range),
+                                 max_count);
+    });
   }
 
   Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
@@ -181,20 +190,17 @@ class DiskStore final : public Store {
 
   Task<Result<PackedChanges>> read_packed_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes,
                                                   IoClass io_class) override {
-    const ChangeRange prefix = prepare_scan(volume, range);
-    Result<ChangePlan> plan = plan_changes(index_, get_content(volume), prefix, max_bytes);
+    Result<ChangePlan> plan = run_scan(plan_changes, volume, range, max_bytes);
     return await_future(start_task(scope_, read_planned_changes(std::move(plan), io_class)));
   }
 
   Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
-    const ChangeRange prefix = prepare_scan(volume, range);
-    return store::list_changes(index_, get_content(volume), prefix, max_bytes);
+    return run_scan(store::list_changes, volume, range, max_bytes);
   }
 
   Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range, std::size_t chunk_bytes,
                                                  std::size_t max_count) override {
-    const ChangeRange prefix = prepare_scan(volume, range);
-    return store::split_changes(index_, get_content(volume), prefix, chunk_bytes, max_count);
+    return run_scan(store::split_changes, volume, range, chunk_bytes, max_count);
   }
 
   Future<Done> run_background_job(std::move_only_function<void()> job) override {
@@ -207,8 +213,12 @@ class DiskStore final : public Store {
     return catalog_.get_copy(volume).content;
   }
 
-  ChangeRange prepare_scan(VolumeId volume, const ChangeRange& range) {
-    return require_success(catalog_.complete_punches(volume, range));
+  // `scan` is a function of change_scan.h.
+  template <typename T, typename... Limits>
+  Result<T> run_scan(Result<T> (*scan)(ContentIndex&, const ContentSummary&, const ChangeRange&, Limits...),
+                     VolumeId volume, const ChangeRange& range, Limits... limits) {
+    FHV_TRY_VALUE(return, prefix, loader_->complete_punches(volume, range));
+    return loader_->run_read([&] { return scan(index_, get_content(volume), prefix, limits...); });
   }
 
   void modify(LogRecord record) {
@@ -246,12 +256,21 @@ class DiskStore final : public Store {
       pin.emplace(std::move(written));
     }
     Position data_position = pin ? pin->get_range().position : streams_->get_bulk().get_end();
+    // Merges take turns, so that one pass of the event loop has one step, however many are in progress.
+    const Future<Done> finished, previous = std::exchange(last_merge_, finished);
+    if (!previous.is_ready()) {
+      co_await previous;
+      co_await sleep_for(0s);
+    }
     for (std::span<Change> remaining = changes; !remaining.empty();) {
+      MergeRecord record = take_merge_step(volume, remaining, data_position);
       co_await checkpointer_->wait_for_capacity();
+      co_await loader_->load_merged_entries(volume, record.changes);
       if (token->is_discarded) break;
-      modify(take_merge_step(volume, remaining, data_position));
+      modify(std::move(record));
       if (!remaining.empty()) co_await sleep_for(0s);
     }
+    finished.set_value({});
     checkpointer_->record_activity();
     co_return Status();
   }
@@ -263,7 +282,8 @@ class DiskStore final : public Store {
     Status status;
     const ExtentRange clamped = clamp_range(range);
     const DeferredPunches punches = catalog_.get_copy(volume).punches.select_range(clamped);
-    for (const Extent& whole : index_.get_extent_index().find_extents(get_content(volume).id, clamped)) {
+    const auto find_extents = [&] { return index_.get_extent_index().find_extents(get_content(volume).id, clamped); };
+    for (const Extent& whole : loader_->run_read(find_extents)) {
       if (!whole.is_allocated()) continue;
       for (const Extent& extent :
            punches.find_visible_parts(whole.clip(clamped.offset, clamped.offset + clamped.length))) {
@@ -271,7 +291,14 @@ class DiskStore final : public Store {
         const std::uint64_t offset = extent.range.offset - range.offset;
         std::fill(output.mutable_data() + filled_size, output.mutable_data() + offset, 0);
         filled_size = offset + extent.range.length;
-        pieces.push_back({{extent.position, extent.range.length}, offset});
+        // The extents of a moved volume are adjacent, and read as one.
+        ReadPiece* last = pieces.empty() ? nullptr : &pieces.back();
+        if (last != nullptr && last->output_offset + last->range.length == offset &&
+            last->range.position + last->range.length == extent.position) {
+          last->range.length += extent.range.length;
+        } else {
+          pieces.push_back({{extent.position, extent.range.length}, offset});
+        }
       }
     }
     if (Status index_status = index_.take_status(); !index_status) status = std::move(index_status);
@@ -301,9 +328,11 @@ class DiskStore final : public Store {
   std::optional<Streams> streams_;
   std::optional<Checkpointer> checkpointer_;
   std::optional<WriteAdmission> admission_;
+  std::optional<IndexLoader> loader_;
   std::optional<Reclaimer> reclaimer_;
 
   DamagedTails damaged_tails_;
+  Future<Done> last_merge_ = Future<Done>::make_ready({});
   ByteChain extent_data_;  // Reused by append.
   TaskScope scope_;
 };

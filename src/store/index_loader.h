@@ -29,17 +29,10 @@ class IndexLoader {
     index_.set_read_mode(ReadMode::counted);
     return result;
   }
-  // Returns the result of `scan` for the content of `volume` and a nonempty prefix of `range`, in which no punch is
-  // deferred.
-  template <typename Scan>
-  auto run_scan(VolumeId volume, const ChangeRange& range, Scan&& scan) {
-    const Result<ChangeRange> prefix = complete_punches(volume, range);
-    const auto read = [&] { return scan(catalog_.get_copy(volume).content, *prefix); };
-    return prefix ? run_read(read) : std::unexpected(prefix.error());
-  }
+  // Catalog::complete_punches, in that mode.
+  Result<ChangeRange> complete_punches(VolumeId volume, const ChangeRange& range);
 
  private:
-  Result<ChangeRange> complete_punches(VolumeId volume, const ChangeRange& range);
   // Returns the misses of `probe`.
   std::vector<Table::Miss> run_probe(const auto& probe);
   Task<Done> load_misses(std::vector<Table::Miss> misses);

@@ -24,7 +24,6 @@ IOStatus convert_result(const Result<T>& result) {
   const std::string& message = result.error().message;
   if (result.error().code == ErrorCode::corrupt) return IOStatus::Corruption(message);
   if (result.error().code == ErrorCode::not_found) return IOStatus::PathNotFound(message);
-  if (result.error().code == ErrorCode::busy) return IOStatus::Busy(message);
   if (result.error().code != ErrorCode::no_space) return IOStatus::IOError(message);
   IOStatus status = IOStatus::NoSpace(message);
   status.SetRetryable(true);  // Otherwise DB::Resume refuses to continue.
@@ -38,6 +37,7 @@ bool admit_blocking_read() {
     ++get_metric(MetricType::counter, "fhv_store_blocking_index_reads_total",
                  "Index reads for which the event loop waited.");
   }
+  if (mode == ReadMode::cached) ScopedReadMode::record_miss();
   return mode != ReadMode::cached;
 }
 
@@ -141,7 +141,7 @@ class ParityFileSystem final : public rocksdb::FileSystemWrapper {
   }
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* result, IODebugContext*) override {
-    if (!admit_blocking_read()) return IOStatus::Busy("the table is not open", path);
+    if (!admit_blocking_read()) return IOStatus::IOError("the table is not open", path);
     return wrap_file<RandomAccessFile>(ParityFile::open(path), *result);
   }
   IOStatus NewWritableFile(const std::string& path, const FileOptions&,

@@ -21,8 +21,12 @@ class ScopedReadMode {
   ~ScopedReadMode() { current_ = previous_; }
 
   static ReadMode get_current() { return current_; }
+  static void record_miss() { has_missed_ = true; }
+  // Whether a read has failed in ReadMode::cached since the last call. RocksDB need not report every failed read.
+  static bool take_miss() { return std::exchange(has_missed_, false); }
 
  private:
+  static inline thread_local bool has_missed_ = false;
   static inline thread_local ReadMode current_ = ReadMode::blocking;
   ReadMode previous_;
 };

@@ -54,8 +54,9 @@ Result<std::vector<StreamRange>> sum_live_bytes(const Database& database, const 
 
 }  // namespace
 
-Reclaimer::Reclaimer(Components components, Checkpointer& checkpointer, std::vector<DamagedRange> damaged_ranges)
-    : components_(components), checkpointer_(checkpointer) {
+Reclaimer::Reclaimer(Components components, Checkpointer& checkpointer, IndexLoader& loader,
+                     std::vector<DamagedRange> damaged_ranges)
+    : components_(components), checkpointer_(checkpointer), loader_(loader) {
   for (int count = 0; count < kCollectorCount; ++count) scope_.spawn(run_collector());
   scope_.spawn(report_recovered_damage(std::move(damaged_ranges)));
   scope_.spawn(run_copy_deletion());
@@ -148,7 +149,10 @@ Task<Status> Reclaimer::relocate_extents(std::span<const LiveExtent> batch) {
   FHV_TRY_VALUE(co_return, target, co_await write);
   get_metric(MetricType::counter, "fhv_store_relocated_bytes_total", "Bytes moved by garbage collection.") += size;
   for (std::size_t index = 0; index < extents.size(); ++index) {
-    if (index % kRelocationsPerStep == 0) co_await sleep_for(0s);
+    if (index % kRelocationsPerStep == 0) {
+      co_await sleep_for(0s);
+      co_await load_pages(std::span(extents).subspan(index, std::min(kRelocationsPerStep, extents.size() - index)));
+    }
     if (!components_.catalog.is_live(extents[index].copy)) continue;
     components_.index.get_extent_index().relocate_extent(extents[index].copy, extents[index].extent,
                                                          target.get_range().position + pieces[index].output_offset);
@@ -156,6 +160,16 @@ Task<Status> Reclaimer::relocate_extents(std::span<const LiveExtent> batch) {
   }
   checkpointer_.record_activity();
   co_return Status();
+}
+
+Task<> Reclaimer::load_pages(std::span<const LiveExtent> extents) {
+  return loader_.load_entries([this, extents] {
+    for (const auto& [copy, extent] : extents) {
+      if (components_.catalog.is_live(copy))
+        components_.index.get_extent_index().load_extents(copy, extent.range, SIZE_MAX);
+      std::ignore = components_.index.take_status();
+    }
+  });
 }
 
 // Bisects `extents` down to the damaged frames.
@@ -252,7 +266,9 @@ Task<> Reclaimer::run_tombstone_removal() {
   for (;;) {
     co_await checkpointer_.get_progress_signal().wait();
     for (const VolumeId volume : components_.catalog.find_expired_tombstones()) {
-      while (require_success(components_.catalog.remove_tombstones(volume))) {
+      for (;;) {
+        co_await loader_.load_entries([&] { components_.catalog.prefetch_tombstones(volume); });
+        if (!require_success(components_.catalog.remove_tombstones(volume))) break;
         checkpointer_.record_activity();
         co_await checkpointer_.wait_for_capacity();
         co_await sleep_for(0s);
@@ -265,6 +281,8 @@ Task<> Reclaimer::run_deferred_punches() {
   Catalog& catalog = components_.catalog;
   for (;; co_await sleep_for(0s)) {
     while (!catalog.has_deferred_punches()) co_await catalog.get_punch_signal().wait();
+    co_await loader_.load_entries([&] { catalog.prefetch_punch_step(); });
+    if (!catalog.has_deferred_punches()) continue;
     require_success(catalog.run_punch_step());
     checkpointer_.record_activity();
     co_await checkpointer_.wait_for_capacity();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/checkpointer.h"
+#include "store/index_loader.h"
 #include "store/live_extents.h"
 #include "store/recovery.h"
 
@@ -11,7 +12,8 @@ namespace fhv::store {
 class Reclaimer {
  public:
   // `damaged_ranges` are reported to the first damage observer.
-  Reclaimer(Components components, Checkpointer& checkpointer, std::vector<DamagedRange> damaged_ranges);
+  Reclaimer(Components components, Checkpointer& checkpointer, IndexLoader& loader,
+            std::vector<DamagedRange> damaged_ranges);
   void set_damage_observer(const Store::DamageObserver& observer) { damage_observer_ = observer; }
 
  private:
@@ -21,6 +23,8 @@ class Reclaimer {
   Task<> run_collector();
   Task<Status> collect_segment(SegmentId segment);
   Task<Status> relocate_extents(std::span<const LiveExtent> batch);
+  // Loads the index pages of `extents`.
+  Task<> load_pages(std::span<const LiveExtent> extents);
   Task<Status> relocate_damaged_extents(std::span<const LiveExtent> extents);
   Task<Status> handle_damaged_frame(LiveExtent live);
   Task<> return_victim_later(SegmentId segment);
@@ -31,6 +35,7 @@ class Reclaimer {
 
   Components components_;
   Checkpointer& checkpointer_;
+  IndexLoader& loader_;
   Store::DamageObserver damage_observer_;
   std::set<SegmentId> unreadable_segments_;  // Those that return_victim_later waits for.
   TaskScope scope_;

@@ -9,6 +9,8 @@ namespace {
 
 // Bounds the extents that the lookup of one entry returns.
 constexpr std::uint64_t kMaxExtendedEntryLength = kMiB;
+// Bounds the time that sorting one part of a summary takes on the event loop.
+constexpr std::size_t kMaxPartEntries = 4096;
 
 bool can_extend_entry(const SummaryEntry& entry, const SummaryEntry& next) {
   return entry.copy == next.copy && entry.range.object == next.range.object &&
@@ -131,6 +133,7 @@ void SegmentUsage::add_live_data(Position position, SummaryEntry owner) {
     } else {
       summary.push_back({owner.copy, {owner.range.object, owner.range.offset, part.length}});
       ++unsaved_entry_count_;
+      if (summary.size() == kMaxPartEntries) save_summary(segment);
     }
     owner.range.offset += part.length;
   });

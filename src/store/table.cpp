@@ -127,7 +127,6 @@ std::optional<std::string_view> Table::find_value(std::string_view key) {
     const WriteBuffer::Entry* entry = buffer->find_entry(key);
     if (entry != nullptr) return entry->is_deleted ? std::nullopt : std::optional(entry->get_value());
   }
-  if (is_known_absent(key)) return std::nullopt;
   const ScopedReadMode mode(read_mode_);
   const Result<bool> is_found = database_.read_value(family_, key, database_value_);
   if (!is_found) {
@@ -135,26 +134,6 @@ std::optional<std::string_view> Table::find_value(std::string_view key) {
     record_miss(status_, [&] { return Miss{family_, std::string(key)}; });
   }
   return is_found.value_or(false) ? std::optional<std::string_view>(database_value_) : std::nullopt;
-}
-
-bool Table::is_known_absent(std::string_view key) const {
-  const auto range = absent_ranges_.find(key.front());
-  return range != absent_ranges_.end() && range->second.start <= key && key < range->second.end;
-}
-
-void Table::probe_absent_range(std::string_view key) {
-  if (is_known_absent(key)) return;
-  const ScopedReadMode mode(read_mode_);
-  if (idle_iterators_.empty()) idle_iterators_.push_back(database_.create_iterator(family_, std::nullopt));
-  DatabaseIterator& iterator = *idle_iterators_.back();
-  const std::string kind_end = get_key_range(static_cast<KeyKind>(key.front())).end;
-  const std::string end(find_seek_limit(frozen_->find_lower_bound(key), kind_end).value_or(kind_end));
-  const bool has_entry = iterator.seek(key, end);
-  if (const Status status = iterator.get_status(); !status) {
-    record_miss(status, [&] { return Miss{family_, std::string(key), end}; });
-    return idle_iterators_.pop_back();  // find_value meets the error itself, if it matters.
-  }
-  absent_ranges_[key.front()] = {std::string(key), has_entry ? std::string(iterator.get_key()) : end};
 }
 
 std::shared_ptr<const WriteBuffer> Table::freeze() {
@@ -165,7 +144,6 @@ std::shared_ptr<const WriteBuffer> Table::freeze() {
 
 void Table::release_frozen() {
   frozen_ = std::make_shared<WriteBuffer>();
-  absent_ranges_.clear();
   release_iterators();
 }
 

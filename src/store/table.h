@@ -68,15 +68,11 @@ class Table {
   static void load_miss(const Database& database, const Miss& miss);
 
   // Whether find_value needs no search of the database.
-  bool is_in_memory(std::string_view key) const {
-    return is_known_absent(key) || active_->find_entry(key) != nullptr || frozen_->find_entry(key) != nullptr;
+  bool is_buffered(std::string_view key) const {
+    return active_->find_entry(key) != nullptr || frozen_->find_entry(key) != nullptr;
   }
   // The result is valid until the next call on the table.
   std::optional<std::string_view> find_value(std::string_view key);
-  // Finds how far the database has no entry from `key` on, within its KeyKind, so that find_value need not search it
-  // for the keys that follow. It costs about two lookups.
-  void probe_absent_range(std::string_view key);
-  bool is_known_absent(std::string_view key) const;
   // The value is the concatenation of `value` and `suffix`.
   void put_value(std::string_view key, std::string_view value, std::string_view suffix = {}) {
     active_->put_value(key, value, suffix);
@@ -109,7 +105,6 @@ class Table {
   std::shared_ptr<WriteBuffer> active_ = std::make_shared<WriteBuffer>();
   std::shared_ptr<const WriteBuffer> frozen_ = std::make_shared<WriteBuffer>();
   std::vector<std::unique_ptr<DatabaseIterator>> idle_iterators_;
-  std::map<char, KeyRange> absent_ranges_;  // By KeyKind. Valid until the next release_frozen.
   std::string database_value_;
   std::uint64_t skipped_count_ = 0;
   Status status_;

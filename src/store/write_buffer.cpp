@@ -61,6 +61,12 @@ struct WriteBuffer::Node {
     return std::partition_point(slots.begin(), slots.begin() + count, is_before) - slots.begin();
   }
 
+  // Whether `probe` belongs in this leaf, and fits. Precondition: count > 0.
+  bool can_take(const Probe& probe) const {
+    return count < kSlotCount && probe.compare_to(slots[0]) >= 0 &&
+           (next == nullptr || probe.compare_to(next->slots[0]) < 0);
+  }
+
   bool is_match(std::size_t index, const Probe& probe) const {
     return index < count && probe.compare_to(slots[index]) == 0;
   }
@@ -119,7 +125,7 @@ WriteBuffer::Entry& WriteBuffer::find_or_add_entry(std::string_view key) {
     parent->children[0] = std::exchange(root_, parent);
   }
   const Probe probe{key};
-  Node* node = root_;
+  Node* node = last_leaf_ != nullptr && last_leaf_->can_take(probe) ? last_leaf_ : root_;
   std::size_t index = node->find_index(probe);
   while (node->children != nullptr) {
     if (node->children[index]->count == kSlotCount) {
@@ -129,6 +135,7 @@ WriteBuffer::Entry& WriteBuffer::find_or_add_entry(std::string_view key) {
     }
     index = node->find_index(probe);
   }
+  last_leaf_ = node;
   if (node->is_match(index, probe)) return *node->slots[index].entry;
   auto* entry = new (allocate_bytes(sizeof(Entry), alignof(Entry))) Entry;
   char* stored_key = static_cast<char*>(allocate_bytes(key.size(), 1));

@@ -70,6 +70,7 @@ class WriteBuffer {
 
   std::pmr::monotonic_buffer_resource arena_;  // Holds the nodes, entries, keys and values.
   Node* root_ = nullptr;
+  Node* last_leaf_ = nullptr;  // Of the last change. A transfer's next key usually belongs there too.
   std::vector<KeyRange> deleted_ranges_;
   std::uint64_t byte_count_ = 0;
 };

@@ -26,6 +26,18 @@ void overwrite_range(const fs::path& path, std::uint64_t offset, std::uint64_t l
       << std::string(length, 'x');
 }
 
+// Joins the adjacent parts of an extent, which a relocation can split.
+void append_change(std::vector<Change>& changes, const Change& change) {
+  const Operation& operation = change.operation;
+  Operation* last = changes.empty() || changes.back().sequence != change.sequence ? nullptr : &changes.back().operation;
+  if (last != nullptr && operation.type == Operation::Type::write_extent && last->type == operation.type &&
+      last->object == operation.object && last->offset + last->data.size() == operation.offset) {
+    last->data = Bytes::concatenate(std::array{last->data, operation.data});
+  } else {
+    changes.push_back(change);
+  }
+}
+
 class IndexDamageTest : public DiskStoreTest {
  protected:
   static constexpr int kKeyCount = 1500, kExtentCount = 60'000;
@@ -67,7 +79,7 @@ class IndexDamageTest : public DiskStoreTest {
     std::vector<Change> changes;
     while (range.start < range.end) {
       const ChangeBatch batch = wait_for_result(store_->read_changes(volume, range, kMiB)).value();
-      changes.insert(changes.end(), batch.changes.begin(), batch.changes.end());
+      for (const Change& change : batch.changes) append_change(changes, change);
       range.start = batch.next;
     }
     return changes;

@@ -31,7 +31,6 @@ class TableTest : public DiskStoreTest {
         actual.emplace(cursor.get_key(), cursor.get_value());
       }
       ASSERT_EQ(actual, std::map(expected_.lower_bound(start), expected_.lower_bound(end)));
-      table_.probe_absent_range(start);
       const auto next = expected_.lower_bound(start);
       ASSERT_TRUE(next == expected_.end() || table_.find_value(next->first) == next->second);
     }
