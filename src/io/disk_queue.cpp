@@ -47,7 +47,7 @@ std::int64_t DiskOperation::execute_blocking() {
   }
 }
 
-std::unique_ptr<DiskQueue> DiskQueue::create() {
+std::unique_ptr<DiskQueue> DiskQueue::create(bool is_blocking) {
   if (const char* setting = std::getenv("FHV_IO_URING"); setting != nullptr && std::string_view(setting) == "off") {
     return nullptr;
   }
@@ -56,8 +56,10 @@ std::unique_ptr<DiskQueue> DiskQueue::create() {
     io_uring_params parameters{.cq_entries = kCompletionEntryCount, .flags = IORING_SETUP_CQSIZE | flags};
     return io_uring_queue_init_params(kSubmissionEntryCount, ring.get(), &parameters);
   };
+  // A waiting thread then wakes up once for all the completions that it waits for. Linux 6.1 added it.
+  int result = is_blocking ? initialize_ring(IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN) : -EINVAL;
   // A completion then does not interrupt the running thread, but waits for its next system call. Linux 5.19 added it.
-  int result = initialize_ring(IORING_SETUP_COOP_TASKRUN);
+  if (result == -EINVAL) result = initialize_ring(IORING_SETUP_COOP_TASKRUN);
   if (result == -EINVAL) result = initialize_ring(0);
   if (result < 0) {
     log_message(LogLevel::warning, "{}; disk I/O uses worker threads",

@@ -33,8 +33,9 @@ struct DiskOperation {
 // Runs disk operations through one io_uring. The destructor waits for those in progress.
 class DiskQueue {
  public:
-  // Returns nullptr if the kernel refuses io_uring, or if $FHV_IO_URING is "off".
-  static std::unique_ptr<DiskQueue> create();
+  // Returns nullptr if the kernel refuses io_uring, or if $FHV_IO_URING is "off". If `is_blocking`, only the
+  // calling thread may use the queue, and operations complete only in wait_for_completions.
+  static std::unique_ptr<DiskQueue> create(bool is_blocking = false);
   explicit DiskQueue(std::unique_ptr<io_uring> ring);
   ~DiskQueue();
 

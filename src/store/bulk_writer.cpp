@@ -1,13 +1,11 @@
 #include "store/bulk_writer.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <cmath>
 
 #include "base/metrics.h"
 #include "io/disk_queue.h"
 #include "store/packed_changes.h"
+#include "store/payload_hasher.h"
 
 namespace fhv::store {
 namespace {
@@ -25,20 +23,19 @@ constexpr double kMaxScarceLeadSegments = 0.75;
 // Copies a sequence of payloads, followed by zeros, and hashes each at its destination.
 class PayloadCopier {
  public:
-  explicit PayloadCopier(std::span<const Payload> payloads) : payloads_(payloads) { XXH3_64bits_reset(&state_); }
+  explicit PayloadCopier(std::span<const Payload> payloads) : payloads_(payloads) {}
 
   void copy_bytes(std::span<char> output) {
     while (!output.empty() && checksums_.size() < payloads_.size()) {
       const ByteChain& parts = payloads_[checksums_.size()].parts;
       const std::string_view part = parts[part_index_].view().substr(offset_, output.size());
       std::ranges::copy(part, output.begin());
-      XXH3_64bits_update(&state_, output.data(), part.size());
+      hasher_.add_bytes({output.data(), part.size()});
       output = output.subspan(part.size());
       offset_ += part.size();
       for (; part_index_ < parts.size() && offset_ == parts[part_index_].size(); ++part_index_) offset_ = 0;
       if (part_index_ < parts.size()) continue;
-      checksums_.push_back(XXH3_64bits_digest(&state_));
-      XXH3_64bits_reset(&state_);
+      checksums_.push_back(hasher_.take_checksum());
       part_index_ = 0;
     }
     std::ranges::fill(output, 0);
@@ -48,7 +45,7 @@ class PayloadCopier {
   std::vector<std::uint64_t> take_checksums() { return std::move(checksums_); }
 
  private:
-  XXH3_state_t state_;
+  PayloadHasher hasher_;
   std::span<const Payload> payloads_;
   std::vector<std::uint64_t> checksums_;
   std::size_t part_index_ = 0;

@@ -1,9 +1,7 @@
 #include "store/packed_changes.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include "base/metrics.h"
+#include "store/payload_hasher.h"
 
 namespace fhv {
 
@@ -44,10 +42,9 @@ Status check_payload_size(const PackedChanges& changes) {
 }
 
 std::uint64_t compute_payload_checksum(std::span<const Bytes> payload) {
-  XXH3_state_t state;
-  XXH3_64bits_reset(&state);
-  for (const Bytes& part : payload) XXH3_64bits_update(&state, part.data(), part.size());
-  return XXH3_64bits_digest(&state);
+  store::PayloadHasher hasher;
+  for (const Bytes& part : payload) hasher.add_bytes(part.view());
+  return hasher.take_checksum();
 }
 
 Status verify_payload_checksum(std::uint64_t expected, std::uint64_t actual) {

@@ -96,7 +96,7 @@ class BlockingReader {
 };
 
 DiskQueue* get_thread_queue() {
-  thread_local const std::unique_ptr<DiskQueue> queue = DiskQueue::create();
+  thread_local const std::unique_ptr<DiskQueue> queue = DiskQueue::create(/*is_blocking=*/true);
   return queue.get();
 }
 

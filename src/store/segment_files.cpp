@@ -64,9 +64,11 @@ Task<SegmentFile> SegmentFiles::create_segment(SegmentId segment) {
       recycled = candidates.back();
       candidates.pop_back();
     }
-    auto file = co_await worker_.run([this, segment, recycled, should_allocate = has_spare_space()] {
+    auto create_file = [this, segment, recycled, should_allocate = has_spare_space()] {
       return directory_.create_segment(segment, recycled, should_allocate);
-    });
+    };
+    const bool is_urgent = segment < kFirstBulkSegment || !has_spare_space();
+    auto file = co_await worker_.run(create_file, is_urgent ? IoClass::tenant : IoClass::drain);
     if (file || file.error().code != ErrorCode::no_space) co_return require_success(std::move(file));
     const ScopedAmount suspension = reserve_.suspend_growth();
     co_await release_reserve(file.error(), kReleaseStepSize, get_sample().get_startup_bytes());
@@ -104,7 +106,8 @@ Task<> SegmentFiles::run_deletions() {
       size = has_spare_space() ? subtract_saturating(size, kDeletionStepSize) : 0;
       const Instant start = get_time();
       const Status status =
-          co_await worker_.run([this, segment, size] { return directory_.shrink_segment(segment, size); });
+          co_await worker_.run([this, segment, size] { return directory_.shrink_segment(segment, size); },
+                               has_spare_space() ? IoClass::collection : IoClass::tenant);
       if (!status) log_message(LogLevel::warning, "cannot free a segment: {}", status.error().message);
       next_sample_time_ = {};
       const Duration pause = std::min(kDeletionPauseFactor * (get_time() - start), kMaxDeletionPause);
