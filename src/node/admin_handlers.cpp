@@ -34,7 +34,6 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   intent.keeps_racks_apart = request.keeps_racks_apart.value_or(intent.keeps_racks_apart);
   intent.is_drain_paused = request.is_drain_paused.value_or(intent.is_drain_paused);
   intent.drain_rate_limit = request.drain_rate_limit.value_or(intent.drain_rate_limit);
-  if (request.is_slow_source || !intent.is_draining) node.transfers.get_source().set_avoided(intent.is_draining);
   add_node_ids(intent.retired_nodes, request.retired_nodes);
   for (std::string& name : request.vacant_names) {
     if (std::ranges::count(intent.vacant_names, name) == 0) intent.vacant_names.push_back(std::move(name));

@@ -257,7 +257,7 @@ Task<> Destination::run_transfer() {
   job_.volume = configuration.volume;
   job_.generation = configuration.generation;
   job_.is_repair = plan.is_repair;
-  job_.leaving_share = std::min(plan.source_share_permille.value_or(500), 1000U) / 1000.0;
+  if (job_.rate_limit == 0) job_.rate_limit = plan.rate_limit;
   // The copy that stays comes first, because the one that leaves may be on a failing host.
   const bool replaces_owner = plan.source == configuration.owner.id;
   job_.sources = {{replaces_owner ? configuration.mirror : configuration.owner, JobSource::Kind::staying},
@@ -298,8 +298,7 @@ Task<> Destination::compare_with_sources() {
   std::vector<RepairSource> sources;
   for (const JobSource& source : job_.sources | std::views::reverse)
     sources.push_back(make_repair_source(node_.store, node_.transport, configuration, source.member));
-  if (const JobSource& leaving = job_.sources.back(); leaving.is_avoided() || leaving.state == JobSource::State::failed)
-    std::ranges::reverse(sources);
+  if (job_.sources.back().state == JobSource::State::failed) std::ranges::reverse(sources);
   for (Backoff backoff(20ms, 2s); compared_end_.space != Address::Space::end && volume_.get_copy().gaps.empty();) {
     Result<Address> next = co_await compare_index_chunk(sources, compared_end_);
     if (next) {
@@ -344,10 +343,9 @@ Task<> Destination::fetch_limits() {
 
 void Destination::apply_limits(const ProbeReply& source) {
   job_.is_paused = source.is_drain_paused;
-  job_.rate_limit = source.move_rate_limit;
-  if (!job_.sources.empty() && job_.sources.back().member.id == source.node.id) {
-    job_.sources.back().backlog_ms = source.backlog_ms;
-  }
+  const std::optional<MovePlan>& plan = volume_.get_record().incoming_move;
+  const auto [lower, higher] = std::minmax({source.move_rate_limit, plan ? plan->rate_limit : 0});
+  job_.rate_limit = lower != 0 ? lower : higher;
 }
 
 Task<> Destination::run_limit_updates() {

@@ -11,8 +11,6 @@ struct HandlerContext {
   Scrubber& scrubber;
   // The moves off this node that share its drain rate limit, with the time of their last probe.
   std::map<MoveId, Instant> active_moves;
-  std::size_t running_pull_count = 0;
-  Signal pull_finished;
 };
 
 template <typename Request>

@@ -21,9 +21,10 @@ class StorageNode final : public Node {
                  .monitor = {store, transport,
                              [this](NodeId peer, std::optional<BootId> boot) { handle_probe_result(peer, boot); }},
                  .ban_fetcher = {transport, [this](const NodeStatus& status) { adopt_bans(status); }},
-                 .transfers = {store, transport}} {
+                 .transfers = {store, transport, metadata.node->name}} {
     add_client_handlers(dispatcher_, handlers_);
     add_peer_handlers(dispatcher_, handlers_);
+    context_.transfers.add_handlers(dispatcher_);
     add_admin_handlers(dispatcher_, handlers_);
     add_verb_handlers(dispatcher_, handlers_);
     for (Record& record : metadata.records) volumes_.start_record(std::move(record));

@@ -1,7 +1,6 @@
 // Requests from the other members of a volume, and between an owner and a destination.
 
 #include "base/try.h"
-#include "io/scoped_amount.h"
 #include "node/destination.h"
 #include "node/handlers.h"
 #include "node/mirror_role.h"
@@ -15,9 +14,6 @@ namespace {
 
 constexpr Duration kActiveMoveLifetime = 4s;
 constexpr Duration kRelayedProbeTimeout = 1s;
-// A tenant's write waits behind the reads of each running pull, at the disk and in the event loop.
-constexpr std::uint64_t kSharedPullCount = 2;
-constexpr std::uint64_t kSharedPullBytes = 256 * kKiB;
 
 Status check_peers(HandlerContext& context, NodeId receiver, const Member& sender) {
   const Status checked = context.node.check_peer(sender);
@@ -46,8 +42,7 @@ ProbeReply make_probe_reply(HandlerContext& context, const ProbeRequest& request
                    .sync_stall_ms = node.get_disk_stall_ms(),
                    .can_host_copy = node.can_host_copy(),
                    .is_cordoned = node.is_cordoned(),
-                   .is_drain_paused = node.intent.is_drain_paused,
-                   .backlog_ms = node.transfers.get_source().get_backlog_ms()};
+                   .is_drain_paused = node.intent.is_drain_paused};
   if (node.intent.drain_rate_limit > 0) {
     std::erase_if(context.active_moves,
                   [](const auto& entry) { return get_time() - entry.second > kActiveMoveLifetime; });
@@ -221,11 +216,6 @@ Task<Result<SplitChangesReply>> handle_split(HandlerContext& context, SplitChang
 }
 
 Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesRequest request) {
-  if (context.node.neighbours.has_active_volume()) {
-    request.max_bytes = std::min<std::uint64_t>(request.max_bytes, kSharedPullBytes);
-    while (context.running_pull_count >= kSharedPullCount) co_await context.pull_finished.wait();
-  }
-  const ScopedAmount running(context.running_pull_count, 1, context.pull_finished);
   if (Status prepared = prepare_source(context, request.target, request.range.through); !prepared) {
     co_return std::unexpected(std::move(prepared.error()));
   }
@@ -258,15 +248,6 @@ Task<Result<EmptyReply>> handle_release_copy(HandlerContext& context, ReleaseCop
   co_return EmptyReply{};
 }
 
-Task<Result<FetchFragmentReply>> handle_fetch_fragment(HandlerContext& context, FetchFragmentRequest request) {
-  return context.node.transfers.get_source().serve_fragment(request);
-}
-
-Task<Result<EmptyReply>> handle_hold_flows(HandlerContext& context, HoldFlowsRequest request) {
-  context.node.transfers.get_source().hold_flows(request);
-  co_return EmptyReply{};
-}
-
 }  // namespace
 
 void add_peer_handlers(Dispatcher& dispatcher, HandlerContext& context) {
@@ -283,8 +264,6 @@ void add_peer_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_administrator_handler<PullChangesRequest>(dispatcher, context, handle_pull);
   add_administrator_handler<CompareIndexRequest>(dispatcher, context, handle_compare_index);
   add_administrator_handler<ReleaseCopyRequest>(dispatcher, context, handle_release_copy);
-  add_administrator_handler<FetchFragmentRequest>(dispatcher, context, handle_fetch_fragment);
-  add_administrator_handler<HoldFlowsRequest>(dispatcher, context, handle_hold_flows);
 }
 
 }  // namespace fhv

@@ -33,7 +33,7 @@ enum class Method : std::uint16_t {
   pull_changes,
   digest,
   fetch_fragment,
-  hold_flows,
+  hold_flows,  // Only version 0.2 sends and serves it.
   confirm_records,
   get_file_digests,
   report_commit,
@@ -43,6 +43,7 @@ enum class Method : std::uint16_t {
   check_open_leases,
   relay_io,
   relay_locate,
+  get_window,
 };
 
 // Names what a request is meant for. The receiver checks all three fields (F06).

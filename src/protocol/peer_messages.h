@@ -9,9 +9,6 @@
 
 namespace fhv {
 
-// The backlog that a source reports if moves are to use it only when their other source fails.
-inline constexpr std::uint64_t kAvoidedBacklogMs = 1ULL << 40;
-
 struct ProbeReply {
   Member node;
   std::uint64_t sync_stall_ms = 0;
@@ -19,7 +16,7 @@ struct ProbeReply {
   bool is_cordoned = false;
   bool is_drain_paused = false;
   std::uint64_t move_rate_limit = 0;  // Bytes per second for `active_move`; 0 is unlimited.
-  std::uint64_t backlog_ms = 0;       // The time that its link needs for all its outgoing transfers.
+  std::uint64_t backlog_ms = 0;       // Only version 0.2 uses it.
   std::vector<Member> reached_nodes;  // Those of ProbeRequest::relayed_names that answered.
 };
 
@@ -185,6 +182,8 @@ struct PullChangesReply {
   std::uint64_t staged_id = 0;
   std::uint64_t staged_size = 0;
   std::optional<std::uint64_t> checksum;  // Of the batch with all its changes. Version 0.2 sends none.
+  // If present, this is a PackedChanges: batch.changes has the descriptors, and the staged bytes are the payload.
+  std::optional<std::uint64_t> payload_checksum;
 };
 
 struct PullChangesRequest {
@@ -195,31 +194,25 @@ struct PullChangesRequest {
   std::uint64_t max_bytes = 0;
   bool may_stage = false;
   bool accepts_lost_extents = false;  // Otherwise unreadable extent data fails the pull with `corrupt`.
-};
-
-// One volume's transfer from one source, as the pacers of both links see it.
-struct TransferFlow {
-  std::uint64_t id = 0;
-  std::uint64_t remaining_bytes = 0;
+  bool accepts_packed_changes = false;
   bool is_repair = false;
-  bool is_catching_up = false;
-  std::uint32_t remaining_permille = 1000;  // The part of the whole transfer, from all sources, that has yet to arrive.
 };
 
+// Only version 0.2 reads these two. Their further fields are not sent.
+struct TransferFlow {};
 struct Delivery {
   std::uint64_t byte_count = 0;
-  std::uint64_t queueing_delay_us = 0;  // Of the last of those fragments.
-  bool is_delay_outdated = false;
 };
 
+// Only version 0.2 reads the fields after the first.
 struct FetchFragmentReply {
   Bytes data;
-  std::int64_t send_time_us = 0;  // On the source's monotonic clock. Only differences are used, for pacing.
+  std::int64_t send_time_us = 0;  // On the source's monotonic clock.
   std::uint64_t backlog_ms = 0;
-  std::uint64_t fragment_size = 0;  // The largest fragment that suits the source's link.
+  std::uint64_t fragment_size = 0;  // The largest that the receiver may request.
 };
 
-// On Channel::bulk. The source replies when its link has capacity.
+// On Channel::bulk.
 struct FetchFragmentRequest {
   static constexpr Method kMethod = Method::fetch_fragment;
   using Reply = FetchFragmentReply;
@@ -227,15 +220,22 @@ struct FetchFragmentRequest {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   TransferFlow flow;
-  Delivery delivery;  // What arrived from this source since the previous request.
+  Delivery delivery;
 };
 
-// Postpones the replies to waiting fragment requests, because a tenant needs the sender's incoming link.
-struct HoldFlowsRequest {
-  static constexpr Method kMethod = Method::hold_flows;
-  using Reply = EmptyReply;
-  std::vector<std::uint64_t> flow_ids;
-  std::uint64_t duration_us = 0;
+// A node's incoming transfers. The first four fields are zero if it has none.
+struct WindowState {
+  std::uint64_t window_bytes = 0;
+  std::uint64_t rate = 0;  // Bytes per second.
+  std::uint64_t remaining_bytes = 0;
+  bool has_repair = false;
+  std::uint64_t foreground_bytes = 0;  // The running total of what it has received besides transfers.
+};
+
+// Between the nodes of a host, which divide one pull window.
+struct GetWindowRequest {
+  static constexpr Method kMethod = Method::get_window;
+  using Reply = WindowState;
 };
 
 struct DigestReply {

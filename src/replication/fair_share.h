@@ -19,7 +19,6 @@ class RecentVolumes {
     if (volume != std::exchange(last_volume_, volume)) other_volume_time_ = last_volume_time_;
     last_volume_time_ = get_time();
   }
-  bool has_any_volume() const { return last_volume_time_ > get_time() - kRecentDuration; }
   bool has_other_volume(VolumeId volume) const {
     return (volume == last_volume_ ? other_volume_time_ : last_volume_time_) > get_time() - kRecentDuration;
   }
@@ -41,7 +40,6 @@ class NeighbourTracker {
     deep_volumes_.record_volume(volume);
     if (deep_volumes_.has_other_volume(volume)) Scheduler::get_current().record_deep_queue();
   }
-  bool has_active_volume() const { return active_volumes_.has_any_volume(); }
   bool has_active_neighbour(VolumeId volume) const { return active_volumes_.has_other_volume(volume); }
 
  private:

@@ -25,7 +25,9 @@ void check_round_trip(const Bytes& input) {
 
 template <typename... Requests>
 constexpr auto list_checks() {
-  static_assert(sizeof...(Requests) == std::to_underlying(std::max({Requests::kMethod...})), "a method has no check");
+  constexpr std::size_t kRetiredMethodCount = 1;
+  static_assert(sizeof...(Requests) + kRetiredMethodCount == std::to_underlying(std::max({Requests::kMethod...})),
+                "a method has no check");
   return std::array{check_round_trip<Record>, check_round_trip<Error>, check_round_trip<Grant>,
                     check_round_trip<Requests>..., check_round_trip<typename Requests::Reply>...};
 }
@@ -36,7 +38,7 @@ constexpr auto kChecks =
                 VerbRequest, VerifyRequest, InformRequest, GetMetricsRequest, GetFileDigestsRequest, ProbeRequest,
                 ExchangeRequest, StartGenerationRequest, ReplicateRequest, ConfirmRequest, SubscribeRequest,
                 ForwardRequest, SplitChangesRequest, PullChangesRequest, DigestRequest, FetchFragmentRequest,
-                HoldFlowsRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest,
+                GetWindowRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest,
                 ReleaseCopyRequest>();
 
 }  // namespace

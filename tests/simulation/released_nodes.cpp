@@ -28,8 +28,8 @@ using ReleasedLayouts = std::tuple<
     Layout<StartGenerationRequest, 3>, Layout<ReplicateRequest, 4>, Layout<ConfirmRequest, 1>,
     Layout<SubscribeReply, 3>, Layout<SubscribeRequest, 4>, Layout<ForwardRequest, 6>, Layout<SplitChangesReply, 4>,
     Layout<SplitChangesRequest, 4>, Layout<PullChangesReply, 4>, Layout<PullChangesRequest, 4>,
-    Layout<TransferFlow, 5>, Layout<Delivery, 3>, Layout<FetchFragmentReply, 4>, Layout<FetchFragmentRequest, 5>,
-    Layout<HoldFlowsRequest, 2>, Layout<DigestReply, 3>, Layout<DigestRequest, 2>, Layout<MovePlan, 13>,
+    Layout<FetchFragmentReply, 4>, Layout<FetchFragmentRequest, 5>,
+    Layout<DigestReply, 3>, Layout<DigestRequest, 2>, Layout<MovePlan, 13>,
     Layout<CopyReport, 4>, Layout<Mutation, 2>, Layout<Operation, 6>, Layout<ChangeRange, 4>,
     Layout<ChangeBatch, 2>, Layout<ChangeChunk, 2>, Layout<Change, 2>>;
 // clang-format on

@@ -98,6 +98,9 @@ Scenario draw_scenario(std::uint64_t seed) {
   draw_faults(random, scenario);
   draw_workload(random, scenario);
   scenario.released_node_probability = draw_choice(random, {0.0, 0.0, 0.0, 0.0, 0.3, 0.8});
+  // In half of the runs, a link carries 100 to 10,000 cells a second, with their messages.
+  const std::uint64_t cell_rate = draw_choice(random, {0U, 0U, 0U, 100U, 1000U, 10'000U});
+  scenario.cluster.network.link_rate = scenario.faulty_network.link_rate = cell_rate * (scenario.cell_size + 2 * kKiB);
   return scenario;
 }
 

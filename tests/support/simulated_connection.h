@@ -14,6 +14,7 @@ struct SimulatedNetwork::Message {
   std::uint64_t call_id = 0;
   std::uint16_t method = 0;
   Result<Bytes> body;
+  Instant propagation_start;
 };
 
 struct SimulatedNetwork::Connection {

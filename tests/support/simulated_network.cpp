@@ -8,8 +8,44 @@ namespace fhv {
 namespace {
 
 constexpr Duration kMaxRetransmissionDelay = 500ms;
+constexpr std::size_t kMessageOverhead = 100;
 
 }  // namespace
+
+void SimulatedNetwork::add_node(NodeEntry entry) {
+  host_names_[entry.name] = "host " + get_host_name(entry);
+  if (options_.link_rate > 0) set_link_rate(entry.name, options_.link_rate);
+  inventory_.push_back(std::move(entry));
+}
+
+void SimulatedNetwork::set_link_rate(const std::string& node_name, std::uint64_t rate) {
+  get_link(node_name).rate = rate;
+  has_link_rates_ = true;
+}
+
+SimulatedNetwork::Link& SimulatedNetwork::get_link(const std::string& process_name) {
+  const auto host = host_names_.find(process_name);
+  return links_[host == host_names_.end() ? process_name : host->second];
+}
+
+Duration SimulatedNetwork::Link::get_transmission_time(std::size_t byte_count) const {
+  return Duration(rate == 0 ? 0 : (byte_count + kMessageOverhead) * (1s / 1ns) / rate);
+}
+
+// A message enters the receiver's queue as its first byte leaves the sender. A connection's messages keep their order.
+void SimulatedNetwork::cross_links(Link& from, Link& to, std::size_t byte_count, bool is_bulk,
+                                   Simulator::Callback arrive) {
+  const Instant now = simulator_.get_time();
+  const Duration sending_time = from.get_transmission_time(byte_count);
+  const Instant start = std::max(now, is_bulk ? from.outgoing_bulk_end : from.outgoing_end);
+  const Instant end = start + sending_time;
+  from.outgoing_bulk_end = std::max(now, from.outgoing_bulk_end) + sending_time;
+  if (!is_bulk) from.outgoing_end = end;
+  simulator_.schedule(start - now, [this, &to, byte_count, start, end, arrive = std::move(arrive)]() mutable {
+    to.incoming_end = std::max(start, to.incoming_end) + to.get_transmission_time(byte_count);
+    simulator_.schedule(std::max(end, to.incoming_end) - simulator_.get_time(), std::move(arrive));
+  });
+}
 
 void SimulatedNetwork::unblock_link(const std::string& from, const std::string& to) {
   FHV_CHECK(blocked_links_.extract({from, to}));
@@ -45,8 +81,24 @@ void SimulatedNetwork::send_message(const std::shared_ptr<Connection>& connectio
   if (connection->is_reset && message.type != Message::Type::reset) return;
   // The scrub's comparisons continue on an idle cluster, so they are not counted.
   if (message.type == Message::Type::request && message.method != std::to_underlying(Method::digest)) ++request_count_;
-  if (message.body) byte_count_ += message.body->size();
+  const std::size_t size = message.body ? message.body->size() : 0;
+  byte_count_ += size;
+  if (!has_link_rates_) return propagate_message(connection, direction, std::move(message));
+  Link& from = get_link(direction == kToServer ? connection->client_name : connection->server_name);
+  Link& to = get_link(direction == kToServer ? connection->server_name : connection->client_name);
+  if (&from == &to) return propagate_message(connection, direction, std::move(message));
+  cross_links(from, to, size, direction == kToClient && connection->channel == Channel::bulk,
+              [this, connection, direction, message = std::move(message)]() mutable {
+                // A reset may have discarded the messages before this one.
+                if (connection->is_reset && message.type != Message::Type::reset) return;
+                propagate_message(connection, direction, std::move(message));
+              });
+}
+
+void SimulatedNetwork::propagate_message(const std::shared_ptr<Connection>& connection, Direction direction,
+                                         Message message) {
   std::deque<Message>& queue = connection->in_transit[direction];
+  message.propagation_start = simulator_.get_time();
   queue.push_back(std::move(message));
   if (queue.size() > 1) return;
   const bool is_delayed = simulator_.draw_chance(options_.delay_probability);
@@ -86,8 +138,13 @@ void SimulatedNetwork::deliver_message(const std::shared_ptr<Connection>& connec
   }
   Message message = std::move(queue.front());
   queue.pop_front();
-  if (!queue.empty())
-    schedule_delivery(connection, direction, Duration(simulator_.draw_below(options_.min_latency.count())));
+  if (!queue.empty()) {
+    // Where links space the messages out, each takes the whole latency.
+    const Duration remaining_time = queue.front().propagation_start + options_.min_latency - simulator_.get_time();
+    schedule_delivery(connection, direction,
+                      has_link_rates_ ? std::max(remaining_time, Duration())
+                                      : Duration(simulator_.draw_below(options_.min_latency.count())));
+  }
   if (direction == kToServer) {
     deliver_to_server(connection, std::move(message));
   } else if (SimulatedTransport* client = connection->client) {

@@ -17,6 +17,8 @@ struct NetworkOptions {
   double duplicate_probability = 0;  // Delivers a request on Channel::control again, up to max_delay later.
   Duration max_delay = 10s;
   bool carries_datagrams = true;  // If not, a delayed connection looks like a failed node.
+  std::uint64_t link_rate =
+      0;  // Initially, in bytes per second each way for each host of the inventory; 0 is unlimited.
 };
 
 // One request, as the server receives it.
@@ -51,7 +53,10 @@ class SimulatedNetwork {
   void set_options(NetworkOptions options) { options_ = options; }
   void set_call_observer(CallObserver observer) { call_observer_ = std::move(observer); }
   void set_call_filter(CallFilter* filter) { call_filter_ = filter; }
-  void add_node(NodeEntry entry) { inventory_.push_back(std::move(entry)); }
+  void add_node(NodeEntry entry);
+  // Limits the link that the node's host has, in bytes per second each way. Its outgoing queue lets other messages
+  // overtake replies on Channel::bulk. Its incoming queue is FIFO, like a switch's. Neither drops anything.
+  void set_link_rate(const std::string& node_name, std::uint64_t rate);
   const std::vector<NodeEntry>& get_inventory() const { return inventory_; }
 
   // Links have a direction. Blocks nest: each needs its own unblock_link.
@@ -66,8 +71,19 @@ class SimulatedNetwork {
   struct Message;
   struct Connection;
   enum Direction : std::uint8_t { kToServer, kToClient };
+  struct Link {
+    std::uint64_t rate = 0;
+    // When each queue is empty.
+    Instant outgoing_end;
+    Instant outgoing_bulk_end;
+    Instant incoming_end;
+    Duration get_transmission_time(std::size_t byte_count) const;
+  };
 
   void send_message(const std::shared_ptr<Connection>& connection, Direction direction, Message message);
+  Link& get_link(const std::string& process_name);
+  void cross_links(Link& from, Link& to, std::size_t byte_count, bool is_bulk, Simulator::Callback arrive);
+  void propagate_message(const std::shared_ptr<Connection>& connection, Direction direction, Message message);
   void schedule_delivery(const std::shared_ptr<Connection>& connection, Direction direction, Duration delay);
   void deliver_message(const std::shared_ptr<Connection>& connection, Direction direction);
   void deliver_to_server(const std::shared_ptr<Connection>& connection, Message message);
@@ -82,6 +98,9 @@ class SimulatedNetwork {
   CallObserver call_observer_;
   CallFilter* call_filter_ = nullptr;
   std::vector<NodeEntry> inventory_;
+  std::map<std::string, std::string> host_names_;  // By node name.
+  std::map<std::string, Link> links_;              // By host name. A process outside the inventory has its own.
+  bool has_link_rates_ = false;
   std::map<std::string, SimulatedTransport*> listeners_;
   std::multiset<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::string> unpowered_hosts_;
@@ -101,6 +120,7 @@ class SimulatedTransport final : public Transport {
   void send_echo_request(const std::string& node_name, const Future<Done>& answered) override;
   void disconnect(const std::string& node_name) override;
   std::vector<NodeEntry> list_nodes() override { return network_.inventory_; }
+  Traffic get_foreground_traffic() override { return traffic_; }
 
   // Serves every caller as an administrator. Call stop_serving before `dispatcher` is destroyed.
   void start_serving(const Dispatcher& dispatcher);
@@ -127,6 +147,7 @@ class SimulatedTransport final : public Transport {
   const Identity identity_{.role = Identity::Role::administrator, .name = "simulation"};
   std::map<std::pair<std::string, Channel>, std::shared_ptr<Connection>> connections_;
   std::vector<std::shared_ptr<Connection>> accepted_connections_;
+  Traffic traffic_;
   std::uint64_t last_call_id_ = 0;
   std::size_t postponed_send_count_ = 0;
   TaskScope timers_;

@@ -129,6 +129,7 @@ void SimulatedTransport::receive_as_server(const std::shared_ptr<Connection>& co
   if (message.type == Message::Type::open) {
     send_message(connection, SimulatedNetwork::kToClient, {.type = Message::Type::opened});
   } else {
+    if (connection->channel != Channel::bulk) traffic_.received_bytes += message.body->size();
     handlers_.spawn(serve_request(connection, std::move(message)));
   }
 }

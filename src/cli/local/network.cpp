@@ -37,12 +37,32 @@ std::uint64_t get_offload_size(std::uint64_t bits_per_second) {
   return std::clamp<std::uint64_t>(get_bytes_per_millisecond(bits_per_second), 2 * kFrameSize, 64 * kKiB);
 }
 
-// The bucket holds 2 ms of tokens, which covers timer latency, and the queue holds 25 ms, like a switch port's buffer.
+// 25 ms, like a switch port's buffer.
+std::uint64_t get_queue_size(std::uint64_t bits_per_second) {
+  return std::clamp(25 * get_bytes_per_millisecond(bits_per_second), 16 * kFrameSize, kGiB);
+}
+
+// The bucket holds 2 ms of tokens, which covers timer latency.
 std::string format_queue_command(const std::string& device, std::uint64_t bits_per_second) {
   const std::uint64_t millisecond = get_bytes_per_millisecond(bits_per_second);
   return fmt::format("qdisc replace dev {} root handle 1: tbf rate {}bit burst {} limit {}\n", device, bits_per_second,
-                     std::clamp(2 * millisecond, 3 * kFrameSize, kGiB),
-                     std::clamp(25 * millisecond, 16 * kFrameSize, kGiB));
+                     std::clamp(2 * millisecond, 3 * kFrameSize, kGiB), get_queue_size(bits_per_second));
+}
+
+// Behind the bucket, transfers (DSCP CS1) have a queue of their own, with an eighth of the weight of all other traffic.
+// The classes limit no rate. An htb qdisc cannot be replaced in place, so a FIFO replaces the previous tree first.
+std::string format_host_queue_commands(std::uint64_t bits_per_second) {
+  constexpr std::string_view kClassLimits = "htb rate 1tbit burst 100m cburst 100m";
+  const std::uint64_t quantum = get_offload_size(bits_per_second);
+  return "qdisc replace dev eth0 root handle 9: pfifo\n" + format_queue_command("eth0", bits_per_second) +
+         fmt::format(
+             "qdisc add dev eth0 parent 1:1 handle 2: htb default 1\n"
+             "class add dev eth0 parent 2: classid 2:1 {0} quantum {1}\n"
+             "class add dev eth0 parent 2: classid 2:2 {0} quantum {2}\n"
+             "qdisc add dev eth0 parent 2:1 bfifo limit {3}\n"
+             "qdisc add dev eth0 parent 2:2 bfifo limit 64m\n"
+             "filter add dev eth0 parent 2: protocol ip u32 match ip dsfield 0x20 0xfc flowid 2:2\n",
+             kClassLimits, 8 * quantum, quantum, get_queue_size(bits_per_second));
 }
 
 std::string format_up_commands(const std::string& device) {
@@ -177,7 +197,7 @@ Status ThrottledNetwork::set_rates(const std::vector<Link>& links) const {
     const std::string name = get_node_namespace(link.index);
     if (!has_namespace(name)) continue;
     router_commands += format_queue_command(get_router_port(link.index), link.bits_per_second);
-    calls.push_back(make_batch("tc", format_queue_command("eth0", link.bits_per_second), name));
+    calls.push_back(make_batch("tc", format_host_queue_commands(link.bits_per_second), name));
   }
   if (!calls.empty()) calls.push_back(make_batch("tc", router_commands, get_router_namespace()));
   return run_programs(calls);

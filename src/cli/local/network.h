@@ -1,7 +1,8 @@
 #pragma once
 
 // The throttled network of a local cluster. Each node has a network namespace, joined by a veth pair to a router
-// namespace, and both ends of the pair have a token bucket with a FIFO queue. The host's own link to the router is not
+// namespace, and both ends of the pair have a token bucket. The router's queues are FIFO, and a node's gives
+// transfers a low priority. The host's own link to the router is not
 // throttled. Every neighbour entry is static, because the kernel's limit on dynamic ones spans all namespaces.
 
 #include <string>

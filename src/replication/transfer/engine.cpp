@@ -3,18 +3,20 @@
 #include <algorithm>
 
 #include "replication/transfer/gap_fill.h"
+#include "replication/transfer/host_share.h"
 
 namespace fhv {
 namespace {
 
-// Many concurrent sources keep the incoming link full while each of them also serves others. This bounds the memory.
-constexpr std::size_t kMaxRunningJobs = 32;
+// Enough sources to fill the incoming link while each of them also serves others.
+const std::size_t kMaxRunningJobs = getenv("W_JOBS") ? atoi(getenv("W_JOBS")) : 8;
+// Of the weight of all jobs. It lets a small transfer finish early beside a huge one.
+const double kMinimumWeightShare = getenv("W_FLOOR") ? atof(getenv("W_FLOOR")) : 1.0 / 64;
+constexpr Duration kRestartIdleTime = 1s;
 constexpr Duration kMaxBackfillPause = 2s;
 constexpr Duration kPausePollInterval = 200ms;
 
-std::tuple<bool, bool, std::uint64_t> get_priority(const TransferJob& job) {
-  return {job.is_repair, job.is_catching_up, job.total_bytes};
-}
+std::pair<bool, bool> get_priority(const TransferJob& job) { return {job.is_repair, job.is_catching_up}; }
 
 }  // namespace
 
@@ -26,9 +28,16 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
       (*entry)->is_running = false;
       engine.jobs_.erase(entry);
       engine.jobs_changed_.notify_all();
+      if (!engine.jobs_.empty()) return;
+      engine.host_share_.cancel();
+      engine.idle_start_ = get_time();
     }
   };
   const Registration registration{*this, jobs_.insert(jobs_.end(), &job)};
+  if (jobs_.size() == 1) {
+    if (get_time() - idle_start_ > kRestartIdleTime) window_.restart();
+    host_share_.spawn(run_host_share(transport_, node_name_, window_, [this] { return get_window_state(); }));
+  }
   while (!store_.get_copy(job.volume).gaps.empty()) {
     job.is_running = may_run(job);
     if (!job.is_running) {
@@ -47,14 +56,62 @@ bool TransferEngine::is_backfilling(VolumeId volume) const {
   });
 }
 
-// Repairs go first, and do not wait for moves that are running. Otherwise the largest job goes first.
+void TransferEngine::add_handlers(Dispatcher& dispatcher) {
+  dispatcher.add_handler<FetchFragmentRequest>(
+      Identity::Role::administrator,
+      [this](FetchFragmentRequest request, const Identity&) { return source_.serve_fragment(request); });
+  dispatcher.add_handler<GetWindowRequest>(
+      Identity::Role::administrator,
+      [this](GetWindowRequest, const Identity&) -> Task<Result<WindowState>> { co_return get_window_state(); });
+}
+
+WindowState TransferEngine::get_window_state() const {
+  WindowState state{.foreground_bytes = transport_.get_foreground_traffic().received_bytes};
+  for (const TransferJob* job : jobs_) {
+    if (job->is_paused) continue;
+    state.window_bytes = window_.get_window_bytes();
+    state.rate = window_.get_rate();
+    state.remaining_bytes += get_remaining_bytes(*job);
+    state.has_repair |= job->is_repair;
+  }
+  return state;
+}
+
+// Jobs start by priority and then in order of arrival. None waits for running jobs of a lower priority.
 bool TransferEngine::may_run(const TransferJob& job) const {
-  const auto precedes = [&](const TransferJob* other) {
-    if (other == &job || other->is_paused) return false;
-    if (other->is_running) return other->is_repair || !job.is_repair;
-    return !job.is_running && get_priority(*other) > get_priority(job);
-  };
-  return !job.is_paused && static_cast<std::size_t>(std::ranges::count_if(jobs_, precedes)) < kMaxRunningJobs;
+  std::size_t preceding_count = 0;
+  bool is_earlier = true;
+  for (const TransferJob* other : jobs_) {
+    is_earlier &= other != &job;
+    if (other == &job || other->is_paused) continue;
+    if (get_priority(*other) == get_priority(job)) {
+      preceding_count += other->is_running || (is_earlier && !job.is_running);
+    } else {
+      preceding_count += get_priority(*other) > get_priority(job) && !job.is_running;
+    }
+  }
+  return !job.is_paused && preceding_count < kMaxRunningJobs;
+}
+
+std::uint64_t TransferEngine::get_remaining_bytes(const TransferJob& job) const {
+  return job.total_bytes - std::min(job.total_bytes, store_.get_copy(job.volume).allocated_bytes);
+}
+
+// In proportion to their remaining bytes, all transfers of a link would end together. Each running job also stands for
+// its part of the queued ones, so that small jobs make way for those early, and the handoffs are spread over the drain.
+double TransferEngine::compute_weight(const TransferJob& job) const {
+  double total_bytes = 1;
+  double queued_bytes = 0;
+  double running_count = 0;
+  for (const TransferJob* other : jobs_) {
+    const auto byte_count = static_cast<double>(other->is_paused ? 0 : get_remaining_bytes(*other));
+    total_bytes += byte_count;
+    queued_bytes += other->is_running ? 0 : byte_count;
+    running_count += other->is_running;
+  }
+  const double own_bytes = static_cast<double>(get_remaining_bytes(job)) + queued_bytes / std::max(running_count, 1.0);
+  // Every write is forwarded until a job has caught up.
+  return own_bytes / total_bytes + kMinimumWeightShare + job.is_catching_up + kRepairWeight * job.is_repair;
 }
 
 }  // namespace fhv

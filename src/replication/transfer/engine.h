@@ -6,7 +6,6 @@
 #include <list>
 
 #include "replication/transfer/fetcher.h"
-#include "replication/transfer/merge_window.h"
 #include "replication/transfer/source.h"
 
 namespace fhv {
@@ -15,7 +14,7 @@ namespace fhv {
 struct JobSource {
   enum class Kind : std::uint8_t {
     staying,   // A copy that stays.
-    leaving,   // The copy that a move replaces. It supplies TransferJob::leaving_share of the bytes.
+    leaving,   // The copy that a move replaces.
     fallback,  // A superseded copy, used only if no other source makes progress.
   };
   enum class State : std::uint8_t {
@@ -26,11 +25,8 @@ struct JobSource {
   Member member;
   Kind kind = Kind::staying;
   State state = State::working;
-  Instant retry_time;                       // After a failure, the source is avoided until then.
-  std::optional<std::uint64_t> backlog_ms;  // The time that its link needs for all its transfers.
-  Duration chunk_time = Duration::max();    // How long its last chunk took.
-
-  bool is_avoided() const { return kind == Kind::leaving && backlog_ms == kAvoidedBacklogMs; }
+  Instant retry_time;                     // After a failure, the source is avoided until then.
+  Duration chunk_time = Duration::max();  // How long its last chunk took.
 };
 
 // One volume's transfer. Its owner may change the limits and read the progress while it runs.
@@ -41,8 +37,6 @@ struct TransferJob {
   bool is_repair = false;
   bool is_catching_up = false;    // Only what was written during the first pass remains.
   std::uint64_t total_bytes = 0;  // If 0, the first source supplies it.
-  // Shifts towards the source with the shorter backlog, which evens out the senders of the whole fleet.
-  double leaving_share = 0.5;
   bool is_paused = false;
   std::uint64_t rate_limit = 0;  // Bytes per second; 0 is unlimited.
 
@@ -53,8 +47,8 @@ struct TransferJob {
 // Schedules all bulk transfers into and out of one node.
 class TransferEngine {
  public:
-  TransferEngine(Store& store, Transport& transport)
-      : store_(store), transport_(transport), source_(store, transport), fetcher_(transport) {}
+  TransferEngine(Store& store, Transport& transport, std::string node_name)
+      : store_(store), transport_(transport), node_name_(std::move(node_name)) {}
 
   // Yields once the copy has no gaps, or with an error if no source could supply one. The cursor in the store lets a
   // later call resume. The caller cancels this before it drops the copy.
@@ -67,21 +61,30 @@ class TransferEngine {
   void set_loss_observer(LossObserver observer) { loss_observer_ = std::move(observer); }
   TransferSource& get_source() { return source_; }
   std::uint64_t get_received_bytes() const { return received_bytes_; }
+  void add_handlers(Dispatcher& dispatcher);
 
  private:
   friend class GapFill;
+  WindowState get_window_state() const;
   bool may_run(const TransferJob& job) const;
+  std::uint64_t get_remaining_bytes(const TransferJob& job) const;
+  double compute_weight(const TransferJob& job) const;
 
   Store& store_;
   Transport& transport_;
-  TransferSource source_;
-  Fetcher fetcher_;
-  std::list<TransferJob*> jobs_;
+  std::string node_name_;
+  TransferSource source_{store_};
+  PullWindow window_;
+  Fetcher fetcher_{transport_, window_};
+  std::list<TransferJob*> jobs_;  // In order of arrival.
+  Instant idle_start_;
   Signal jobs_changed_;
   LossObserver loss_observer_;
-  MergeWindow merge_window_;
+  std::size_t merging_bytes_ = 0;
+  Signal merge_finished_;
   std::uint64_t received_bytes_ = 0;
   Instant next_cursor_sync_;
+  TaskScope host_share_;
 };
 
 }  // namespace fhv

@@ -6,126 +6,147 @@ namespace fhv {
 namespace {
 
 constexpr CallOptions kFragmentOptions{Channel::bulk, 30s};
-// Requests beyond the round trip's worth, shared by all flows. They wait at the sources so that those links never idle.
-constexpr double kSpareFragmentCount = 8;
-constexpr int kMaxWindow = 64;
-// An older delay says nothing about the source's queue now.
-constexpr Duration kMaxDelayAge = 20ms;
+// A reply is overdue after this time plus so many times its source's last latency. The window then serves the others.
+constexpr Duration kOverdueTime = 20ms;
+constexpr int kOverdueFactor = 4;
+// Bounds how much less a source is asked for its latency, so that one that has recovered is noticed.
+constexpr int kMaxLatencyRatio = 16;
+// If no reply was on time for this long, the routes may have changed, and the base latencies are measured anew.
+constexpr Duration kBaseLifetime = 2s;
 
 }  // namespace
 
+// Requests outlive a cancelled fetch, since their replies still cross the link.
 struct Fetcher::Fetch {
-  const std::string& source_name;
+  std::string source_name;
   Path& path;
-  FetchObserver& observer;
+  std::uint64_t staged_id = 0;
   std::size_t size = 0;
-  Bytes payload;
-  int outstanding_count = 0;
-  std::optional<Error> error;
+  Flow* flow = nullptr;  // Null once nothing is left to request.
+  FragmentObserver observer;
+  std::size_t requested_size = 0;
+  std::size_t received_size = 0;
+  ByteChain fragments;
+  Future<Status> result;
 };
 
-// One outstanding request of a flow.
-class Fetcher::WindowSlot {
- public:
-  WindowSlot(Path& path, std::uint64_t flow_id) : path_(&path), flow_id_(flow_id) {
-    ++path.outstanding_counts[flow_id];
-  }
-  WindowSlot(WindowSlot&& other) noexcept : path_(std::exchange(other.path_, nullptr)), flow_id_(other.flow_id_) {}
-  ~WindowSlot() {
-    if (path_ == nullptr) return;
-    if (--path_->outstanding_counts[flow_id_] == 0) path_->outstanding_counts.erase(flow_id_);
-    path_->changed.notify_all();
-  }
-
- private:
-  Path* path_;
-  std::uint64_t flow_id_;
-};
-
-Fetcher::Fetcher(Transport& transport)
-    : transport_(transport),
-      pacer_([&transport] { return transport.get_foreground_traffic().received_bytes; },
-             [this](Duration duration) { hold_sources(duration); }) {}
-
-// Requests that wait at their sources would otherwise be answered in the middle of a tenant's burst.
-void Fetcher::hold_sources(Duration duration) {
-  for (const auto& [source_name, path] : paths_) {
-    if (path.outstanding_counts.empty()) continue;
-    HoldFlowsRequest request{.duration_us = static_cast<std::uint64_t>(duration / 1us)};
-    for (const auto& [flow_id, count] : path.outstanding_counts) request.flow_ids.push_back(flow_id);
-    static_cast<void>(transport_.start_request(source_name, request, kFragmentOptions));
-  }
-}
-
-std::size_t Fetcher::get_fragment_size(const Path& path) {
-  return std::clamp(path.source_fragment_size, kKiB, pacer_.get_estimator().get_fragment_size());
-}
-
-int Fetcher::get_window(const Path& path, const TransferFlow& flow) {
-  const RateEstimator& estimator = pacer_.get_estimator();
-  const double round_trip_seconds =
-      std::chrono::duration<double>(path.minimum_round_trip).count() + 2 * estimator.get_external_delay_seconds();
-  const double fragment_count =
-      estimator.get_capacity() * round_trip_seconds / static_cast<double>(estimator.get_fragment_size());
-  const double shared_count = (kSpareFragmentCount + fragment_count) * pacer_.get_share(flow);
-  return 1 + static_cast<int>(std::min<double>(shared_count + 0.5, kMaxWindow));
-}
-
-Task<Result<Bytes>> Fetcher::fetch_staged(std::string source_name, std::uint64_t staged_id, std::size_t size,
-                                          FetchObserver& observer) {
-  Fetch fetch{source_name, paths_[source_name], observer, size};
-  TaskScope fragments;
-  for (std::size_t offset = 0; offset < size && !fetch.error;) {
-    const TransferFlow flow = observer.get_flow();
-    const auto outstanding = fetch.path.outstanding_counts.find(flow.id);
-    if (outstanding != fetch.path.outstanding_counts.end() && outstanding->second >= get_window(fetch.path, flow)) {
-      co_await fetch.path.changed.wait();
-      continue;
+Task<Result<ByteChain>> Fetcher::fetch_staged(std::string source_name, std::uint64_t staged_id, std::size_t size,
+                                              Flow& flow, FragmentObserver observer) {
+  if (size == 0) co_return ByteChain{};
+  Path& path = paths_[source_name];
+  struct Registration {
+    Fetcher& fetcher;
+    std::shared_ptr<Fetch> fetch;
+    ~Registration() {
+      fetch->result.set_value({});
+      fetcher.stop_requests(*fetch);
     }
-    WindowSlot slot(fetch.path, flow.id);
-    const std::size_t fragment_size = get_fragment_size(fetch.path);
-    const std::size_t length = size - offset < fragment_size + fragment_size / 4 ? size - offset : fragment_size;
-    co_await pacer_.acquire(flow, length);
-    ++fetch.outstanding_count;
-    Delivery delivery = std::exchange(fetch.path.unreported, {});
-    delivery.is_delay_outdated = get_time() - fetch.path.last_delivery_time > kMaxDelayAge;
-    fragments.spawn(fetch_fragment(fetch, {staged_id, offset, length, flow, delivery}, std::move(slot)));
-    offset += length;
-  }
-  while (fetch.outstanding_count > 0 && !fetch.error) co_await fetch.path.changed.wait();
-  if (fetch.error) co_return std::unexpected(std::move(*fetch.error));
-  co_return std::move(fetch.payload);
+  };
+  const auto fetch = std::make_shared<Fetch>(Fetch{source_name, path, staged_id, size, &flow, std::move(observer)});
+  const Registration registration{*this, fetch};
+  fetches_.push_back(fetch);
+  ++flow.fetch_count;
+  request_fragments();
+  if (Status fetched = co_await fetch->result; !fetched) co_return std::unexpected(std::move(fetched.error()));
+  co_return std::move(fetch->fragments);
 }
 
-Task<> Fetcher::fetch_fragment(Fetch& fetch, FetchFragmentRequest request, WindowSlot) {
+void Fetcher::stop_requests(Fetch& fetch) {
+  if (fetch.flow == nullptr) return;
+  --std::exchange(fetch.flow, nullptr)->fetch_count;
+  std::erase_if(fetches_, [&](const auto& other) { return other.get() == &fetch; });
+}
+
+void Fetcher::request_fragments() {
+  if (std::exchange(is_requesting_, true)) return;
+  while (const std::size_t fragment_size = window_.get_request_size()) {
+    std::shared_ptr<Fetch> fetch = choose_fetch();
+    if (!fetch) break;
+    scope_.spawn(fetch_fragment(std::move(fetch), fragment_size));
+  }
+  is_requesting_ = false;
+}
+
+// A lottery. Each flow occupies the window in proportion to its weight, so a source with twice the latency supplies
+// half the bytes, and a busy one leaves the chunks to the volume's other copy.
+std::shared_ptr<Fetcher::Fetch> Fetcher::choose_fetch() const {
+  const auto count_tickets = [&](const Fetch& fetch) {
+    if (fetch.path.overdue_count > 0) return 0.0;
+    const Duration latency = std::clamp(fetch.path.latency, typical_latency_ / 2, typical_latency_ * kMaxLatencyRatio);
+    return fetch.flow->weight / fetch.flow->fetch_count / static_cast<double>(latency.count() + 1);
+  };
+  double ticket = 0;
+  for (const auto& fetch : fetches_) ticket += count_tickets(*fetch);
+  if (ticket == 0) return nullptr;
+  ticket *= static_cast<double>(draw_random() >> 11) * 0x1p-53;
+  const Flow* winner = nullptr;
+  for (auto fetch = fetches_.begin(); fetch != fetches_.end() && ticket >= 0; ++fetch) {
+    if ((*fetch)->path.overdue_count == 0) winner = (*fetch)->flow;
+    ticket -= count_tickets(**fetch);
+  }
+  return *std::ranges::find(fetches_, winner, [](const auto& fetch) { return fetch->flow; });
+}
+
+Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragment_size) {
+  const std::size_t unrequested_size = fetch->size - fetch->requested_size;
+  const std::size_t length =
+      unrequested_size / std::max<std::size_t>((unrequested_size + fragment_size / 2) / fragment_size, 1);
+  // A source of version 0.2 raises its own rate for as long as it hears of deliveries without a delay.
+  const FetchFragmentRequest request{fetch->staged_id, fetch->requested_size, length, {}, {length}};
+  const std::size_t index = fetch->fragments.size();
+  fetch->fragments.emplace_back();
+  fetch->requested_size += length;
+  if (fetch->requested_size == fetch->size) stop_requests(*fetch);
+
+  Path& path = fetch->path;
   const Instant start = get_time();
-  Result<FetchFragmentReply> reply = co_await transport_.call(fetch.source_name, request, kFragmentOptions);
-  --fetch.outstanding_count;
-  if (reply && reply->data.size() != request.length) {
-    reply = make_error(ErrorCode::corrupt, "a fragment has {} bytes, not {}", reply->data.size(), request.length);
+  const PullWindow::Request slot = window_.start_request(length);
+  const Future<Result<Bytes>> pending = transport_.start_request(fetch->source_name, request, kFragmentOptions);
+  const bool is_overdue =
+      !co_await pending.wait_for(kOverdueTime + kOverdueFactor * std::max(path.latency, typical_latency_));
+  if (is_overdue) {
+    ++path.overdue_count;
+    window_.release_request(slot);
+    request_fragments();
   }
-  if (!reply) {
-    fetch.error = std::move(reply.error());
-    co_return;
+  Result<FetchFragmentReply> reply = co_await Transport::decode_reply<FetchFragmentReply>(pending);
+  if (reply && reply->data.size() != length) {
+    reply = make_error(ErrorCode::corrupt, "a fragment has {} bytes, not {}", reply->data.size(), length);
   }
-  const Instant now = get_time();
-  Path& path = fetch.path;
-  const Duration one_way_delay = now.time_since_epoch() - 1us * reply->send_time_us;
-  const Duration queueing_delay = one_way_delay - path.one_way_delay.add_sample(one_way_delay);
-  const Delivery delivery{request.length, static_cast<std::uint64_t>(queueing_delay / 1us)};
-  pacer_.charge_foreground();
-  pacer_.add_delivery(delivery);
-  path.unreported = {path.unreported.byte_count + delivery.byte_count, delivery.queueing_delay_us};
-  path.last_delivery_time = now;
-  path.minimum_round_trip = path.round_trip.add_sample(now - start);
-  path.source_fragment_size = reply->fragment_size;
-  if (request.length == fetch.size) {
-    fetch.payload = reply->data;
+  if (reply) record_latency(path, slot, get_time() - start);
+  if (is_overdue) {
+    --path.overdue_count;
   } else {
-    if (fetch.payload.empty()) fetch.payload = Bytes::allocate(fetch.size);
-    std::ranges::copy(reply->data.view(), fetch.payload.mutable_data() + request.offset);
+    window_.release_request(slot);
   }
-  if (!fetch.observer.handle_fragment(*reply)) fetch.error = Error{ErrorCode::busy, "the fetch was abandoned"};
+
+  if (!fetch->result.is_ready()) {
+    if (reply && !fetch->observer(length)) reply = make_error(ErrorCode::busy, "the fetch was abandoned");
+    if (reply) {
+      fetch->fragments[index] = std::move(reply->data);
+      fetch->received_size += length;
+      if (fetch->received_size == fetch->size) fetch->result.set_value({});
+    } else {
+      stop_requests(*fetch);
+      fetch->result.set_value(std::unexpected(std::move(reply.error())));
+    }
+  }
+  request_fragments();
+}
+
+void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Duration latency) {
+  if (get_time() - typical_arrival_ > kBaseLifetime) {
+    for (auto& [source_name, other] : paths_) other.base_latency = {};
+    typical_delay_ = {};
+  }
+  // A new source's first reply has waited in the same queue as the others.
+  if (path.base_latency == Duration()) path.base_latency = std::max<Duration>(latency - typical_delay_, 1ns);
+  path.base_latency = std::min(path.base_latency, latency);
+  path.latency = latency;
+  if (!window_.record_reply(request, latency, latency - path.base_latency)) return;
+  typical_arrival_ = get_time();
+  typical_latency_ = latency;
+  typical_delay_ = latency - path.base_latency;
 }
 
 }  // namespace fhv

@@ -1,54 +1,55 @@
 #pragma once
 
+#include <list>
 #include <map>
 
-#include "replication/transfer/link_pacer.h"
-#include "replication/transfer/windowed_minimum.h"
+#include "replication/transfer/pull_window.h"
 #include "rpc/transport.h"
 
 namespace fhv {
 
-// What a fetch needs from, and reports to, the transfer that it belongs to.
-class FetchObserver {
- public:
-  virtual ~FetchObserver() = default;
-  virtual TransferFlow get_flow() = 0;
-  // Returns false to abandon the fetch.
-  virtual bool handle_fragment(const FetchFragmentReply& reply) = 0;
+// One volume's transfer from one source.
+struct Flow {
+  double weight = 1;    // Its claim on the window, relative to the node's other flows.
+  int fetch_count = 0;  // Those with bytes left to request.
 };
 
-// Fetches staged pulls into one node. Each fragment is requested only when the incoming link has room for it, which
-// keeps many senders from filling that link's queue.
+// Fetches staged pulls into one node, in fragments that it requests only while the window has space.
 class Fetcher {
  public:
-  explicit Fetcher(Transport& transport);
+  // Gets the size of each fragment that arrives, and returns false to abandon the fetch.
+  using FragmentObserver = std::function<bool(std::size_t byte_count)>;
 
-  Task<Result<Bytes>> fetch_staged(std::string source_name, std::uint64_t staged_id, std::size_t size,
-                                   FetchObserver& observer);
-  double get_rate() { return pacer_.get_estimator().get_rate(); }
+  Fetcher(Transport& transport, PullWindow& window) : transport_(transport), window_(window) {}
+
+  // Yields the fragments in order.
+  Task<Result<ByteChain>> fetch_staged(std::string source_name, std::uint64_t staged_id, std::size_t size, Flow& flow,
+                                       FragmentObserver observer);
 
  private:
   struct Path {
-    WindowedMinimum one_way_delay;  // Includes the offset between the two clocks.
-    WindowedMinimum round_trip;
-    Duration minimum_round_trip{};
-    Delivery unreported;
-    Instant last_delivery_time;
-    std::map<std::uint64_t, int> outstanding_counts;  // By flow id.
-    Signal changed;
-    std::size_t source_fragment_size = kKiB;
+    Duration base_latency{};  // Without any queue; zero until it is measured.
+    Duration latency{};       // Of the last fragment.
+    int overdue_count = 0;    // Requests that no longer count towards the window.
   };
   struct Fetch;
-  class WindowSlot;
 
-  Task<> fetch_fragment(Fetch& fetch, FetchFragmentRequest request, WindowSlot slot);
-  void hold_sources(Duration duration);
-  std::size_t get_fragment_size(const Path& path);
-  int get_window(const Path& path, const TransferFlow& flow);
+  void request_fragments();
+  std::shared_ptr<Fetch> choose_fetch() const;
+  void stop_requests(Fetch& fetch);
+  Task<> fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragment_size);
+  void record_latency(Path& path, const PullWindow::Request& request, Duration latency);
 
   Transport& transport_;
-  LinkPacer pacer_;
+  PullWindow& window_;
   std::map<std::string, Path> paths_;
+  std::list<std::shared_ptr<Fetch>> fetches_;  // With bytes left to request, oldest first.
+  // Of the last reply that was on time.
+  Instant typical_arrival_;
+  Duration typical_latency_{};
+  Duration typical_delay_{};
+  bool is_requesting_ = false;
+  TaskScope scope_;
 };
 
 }  // namespace fhv

@@ -4,39 +4,37 @@
 
 #include "base/log.h"
 #include "base/try.h"
+#include "io/scoped_amount.h"
 #include "replication/change_checksum.h"
 #include "replication/intact_changes.h"
 #include "replication/repair.h"
 #include "replication/transfer/change_codec.h"
+#include "store/packed_changes.h"
 
 namespace fhv {
 namespace {
 
 // A chunk is one read at the source: about 20 ms of the link, within these bounds.
 constexpr std::size_t kMinChunkBytes = 256 * kKiB;
-// Both event loops handle a chunk in one pass, for which tenants wait: about 5 ms for 2 MiB of small extents.
-constexpr std::size_t kMaxChunkBytes = 512 * kKiB;
-constexpr std::size_t kMaxPullBytes = 2 * kMaxChunkBytes;
+const std::size_t kMaxChunkBytes = getenv("W_CHUNK") ? atoi(getenv("W_CHUNK")) : kMiB;
+const std::size_t kMaxPullBytes = 2 * kMaxChunkBytes;
+constexpr std::size_t kMaxMergingBytes = 64 * kMiB;  // Per node. It bounds the memory behind a slow disk.
 // A takeover discards part of a chunk, so a small volume has small ones.
 constexpr std::uint64_t kMinChunkCount = 16;
 constexpr std::uint64_t kMinSmallChunkBytes = 32 * kKiB;
 constexpr double kChunkSeconds = 0.02;
 constexpr std::size_t kPlannedChunkCount = 16;
-// Further workers overlap the source's disk reads. They run only for a fast source, so that a slow one holds one chunk.
+// Further workers overlap the source's disk reads. They run only for a fast source, so that a slow one holds one chunk,
+// and only while few chunks wait for the window.
 constexpr int kWorkersPerSource = 4;
 constexpr Duration kFastChunkTime = 150ms;
+constexpr int kReadAheadChunkCount = 2;
 // A worker with nothing to do takes over a chunk that another source has held for this long.
 constexpr Duration kTakeoverAge = 1s;
-// A source that loses its share gives up a chunk of which it has sent less than this part.
-constexpr std::uint64_t kAbandonedChunkDivisor = 4;
 constexpr Duration kStallTime = 2s;
-constexpr Duration kAvoidedSourceStallTime = 10s;
 constexpr Duration kSourceRetryDelay = 3s;
 constexpr Duration kPollInterval = 250ms;
-constexpr Duration kRebalanceInterval = 200ms;
 constexpr Duration kCursorSyncInterval = 1s;
-constexpr double kRebalanceGain = 0.1;
-constexpr double kMinimumShare = 0.02;
 constexpr CallOptions kSplitOptions{Channel::bulk, 5s};
 constexpr CallOptions kPullOptions{Channel::bulk, 30s};
 
@@ -55,30 +53,6 @@ std::vector<AddressRange> list_unrecovered_ranges(const std::vector<Change>& cha
 
 }  // namespace
 
-class GapFill::Worker final : public FetchObserver {
- public:
-  Worker(GapFill& fill, JobSource& source) : source(source), fill_(fill) {}
-
-  TransferFlow get_flow() override { return fill_.get_flow(source); }
-  bool handle_fragment(const FetchFragmentReply& reply) override {
-    source.backlog_ms = reply.backlog_ms;
-    fetched_bytes += reply.data.size();
-    fill_.unmerged_bytes_ += reply.data.size();
-    fill_.record_progress(source);
-    fill_.rebalance_sources();
-    const bool may_abandon = source.is_avoided() || fetched_bytes < chunk->byte_count / kAbandonedChunkDivisor;
-    if (may_abandon && !fill_.is_preferred(source)) fill_.release_chunk(*chunk, *this);
-    return chunk->worker == this;
-  }
-
-  JobSource& source;
-  Chunk* chunk = nullptr;
-  std::size_t fetched_bytes = 0;  // Of the pull in progress.
-
- private:
-  GapFill& fill_;
-};
-
 GapFill::GapFill(TransferEngine& engine, TransferJob& job)
     : engine_(engine),
       store_(engine.store_),
@@ -88,8 +62,9 @@ GapFill::GapFill(TransferEngine& engine, TransferJob& job)
       last_staying_time_(get_time()) {}
 
 Task<Status> GapFill::run() {
-  for (JobSource& source : job_.sources) {
-    for (int index = 0; index < kWorkersPerSource; ++index) scope_.spawn(run_worker(source, index));
+  for (auto flow = flows_.begin(); JobSource & source : job_.sources) {
+    for (int index = 0; index < kWorkersPerSource; ++index) scope_.spawn(run_worker(source, *flow, index));
+    ++flow;
   }
   const auto is_unclaimed = [](const auto& chunk) { return chunk->worker == nullptr && !chunk->is_received(); };
   const auto is_merging = [](const auto& chunk) { return chunk->merge_count > 0; };
@@ -108,7 +83,7 @@ Task<Status> GapFill::run() {
 }
 
 Task<Status> GapFill::plan_chunks() {
-  const double rate = job_.rate_limit > 0 ? static_cast<double>(job_.rate_limit) : engine_.fetcher_.get_rate();
+  const double rate = static_cast<double>(job_.rate_limit > 0 ? job_.rate_limit : engine_.window_.get_rate());
   auto chunk_bytes = std::clamp(static_cast<std::size_t>(rate * kChunkSeconds), kMinChunkBytes, kMaxChunkBytes);
   if (job_.total_bytes > 0)
     chunk_bytes = std::clamp(job_.total_bytes / kMinChunkCount, kMinSmallChunkBytes, chunk_bytes);
@@ -153,19 +128,10 @@ Task<Status> GapFill::plan_chunks() {
 bool GapFill::is_usable(const JobSource& source) const { return source.retry_time <= get_time(); }
 
 bool GapFill::is_preferred(const JobSource& source) const {
-  if (source.kind == JobSource::Kind::staying) return true;
   const JobSource& staying = job_.sources.front();
-  if (source.is_avoided() && is_shared()) return get_time() - last_staying_time_ > kAvoidedSourceStallTime;
-  const bool has_share = source.kind == JobSource::Kind::leaving && staying.state != JobSource::State::backfilling &&
-                         (job_.leaving_share >= kMinimumShare || !is_shared());
-  return has_share || !is_usable(staying) || get_time() - last_staying_time_ > kStallTime;
-}
-
-bool GapFill::is_shared() const {
-  const auto is_working = [&](const JobSource& source) {
-    return is_usable(source) && source.state == JobSource::State::working;
-  };
-  return job_.sources.back().kind == JobSource::Kind::leaving && std::ranges::all_of(job_.sources, is_working);
+  if (source.kind == JobSource::Kind::staying) return true;
+  if (source.kind == JobSource::Kind::leaving && staying.state != JobSource::State::backfilling) return true;
+  return !is_usable(staying) || get_time() - last_staying_time_ > kStallTime;
 }
 
 // If the staying copy is a new mirror, the leaving one is the only source of both it and this move. The move then waits
@@ -180,8 +146,8 @@ void GapFill::record_progress(const JobSource& source) {
   if (source.kind == JobSource::Kind::staying) last_staying_time_ = job_.last_progress;
 }
 
-Task<> GapFill::run_worker(JobSource& source, int index) {
-  Worker worker(*this, source);
+Task<> GapFill::run_worker(JobSource& source, Flow& flow, int index) {
+  Worker worker{source, flow};
   while (true) {
     limiter_.set_rate(job_.rate_limit);
     if (limiter_.get_next_start() > get_time()) {
@@ -189,8 +155,8 @@ Task<> GapFill::run_worker(JobSource& source, int index) {
       last_staying_time_ = get_time();
       continue;
     }
-    const bool may_pull =
-        is_usable(source) && is_preferred(source) && (index == 0 || source.chunk_time < kFastChunkTime);
+    const bool may_read_ahead = source.chunk_time < kFastChunkTime && flow.fetch_count < kReadAheadChunkCount;
+    const bool may_pull = is_usable(source) && is_preferred(source) && (index == 0 || may_read_ahead);
     const std::shared_ptr<Chunk> chunk = may_pull ? claim_chunk(worker) : nullptr;
     if (!chunk) {
       co_await (index == 0 ? changed_.wait_for(kPollInterval) : changed_.wait());
@@ -200,7 +166,7 @@ Task<> GapFill::run_worker(JobSource& source, int index) {
     limiter_.charge(chunk->byte_count);
     changed_.notify_all();
     Status pulled = co_await pull_chunk(worker, chunk);
-    unmerged_bytes_ -= std::exchange(worker.fetched_bytes, 0);
+    worker.fetched_bytes = 0;
     source.chunk_time = get_time() - start;
     if (chunk->worker != &worker) continue;
     chunk->worker = nullptr;
@@ -233,18 +199,11 @@ std::shared_ptr<GapFill::Chunk> GapFill::claim_chunk(const Worker& worker) {
   return *chunk;
 }
 
-void GapFill::release_chunk(Chunk& chunk, const Worker& worker) {
-  if (chunk.worker != &worker) return;
-  chunk.worker = nullptr;
-  changed_.notify_all();
-}
-
 Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
   const Member& source = worker.source.member;
-  worker.chunk = chunk.get();
   while (!chunk->is_received() && chunk->worker == &worker) {
     const PullChangesRequest request{
-        {job_.volume, source.id, job_.generation}, chunk->range, kMaxPullBytes, true, true};
+        {job_.volume, source.id, job_.generation}, chunk->range, kMaxPullBytes, true, true, true, job_.is_repair};
     Result<PullChangesReply> reply = co_await engine_.transport_.call(source.name, request, kPullOptions);
     if (!reply && reply.error().code == ErrorCode::busy && may_follow_backfill(worker.source)) {
       worker.source.state = JobSource::State::backfilling;
@@ -254,24 +213,19 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
       continue;
     }
     if (!reply) co_return std::unexpected(std::move(reply.error()));
-    if (reply->staged_id != 0) {
-      if (reply->staged_size > kMaxMutationSize)
-        co_return make_error(ErrorCode::corrupt, "a pull has {} bytes", reply->staged_size);
-      const Result<Bytes> payload =
-          co_await engine_.fetcher_.fetch_staged(source.name, reply->staged_id, reply->staged_size, worker);
-      Result<std::vector<Change>> changes = payload ? decode_changes(*payload) : std::unexpected(payload.error());
-      if (!changes) co_return std::unexpected(std::move(changes.error()));
-      reply->batch.changes = std::move(*changes);
-    }
+    FHV_TRY_VALUE(co_return, payload, co_await fetch_payload(worker, *chunk, *reply));
     FHV_TRY_VALUE(co_return, recovered, co_await fetch_lost_extents(worker.source, reply->batch.changes));
-    co_await engine_.merge_window_.wait_for_space();
+    while (engine_.merging_bytes_ >= kMaxMergingBytes) co_await engine_.merge_finished_.wait();
     if (chunk->worker != &worker) break;
-    // Nothing suspends between this check and the store's own checksums.
+    // Nothing suspends between this check and the payload's checksum, which the store checks as it writes.
     FHV_TRY(co_return, verify_checksum(reply->checksum, compute_checksum(request.range, reply->batch), source.name));
     std::ranges::move(recovered, std::back_inserter(reply->batch.changes));
-    std::size_t byte_count = 0;
-    for (const Change& change : reply->batch.changes) byte_count += get_payload_size(change.operation);
-    if (byte_count + merging_bytes_ > store_.get_usage().free_bytes) {
+    PackedChanges changes = reply->payload_checksum
+                                ? PackedChanges{std::move(reply->batch), std::move(payload), *reply->payload_checksum}
+                                : pack_changes(std::move(reply->batch));
+    std::size_t byte_count = get_total_size(changes.payload);
+    for (const Change& change : changes.batch.changes) byte_count += get_payload_size(change.operation);
+    if (byte_count + engine_.merging_bytes_ > store_.get_usage().free_bytes) {
       co_return make_error(ErrorCode::no_space, "the destination has no space for {} more bytes", byte_count);
     }
     if (const Sequence horizon = std::min(reply->tombstone_horizon, gap_.through);
@@ -279,11 +233,28 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
       store_.raise_tombstone_horizon(job_.volume, horizon);
     }
     record_progress(worker.source);
-    unmerged_bytes_ -= std::exchange(worker.fetched_bytes, 0);
-    chunk->range.start = std::move(reply->batch.next);
-    scope_.spawn(merge_changes(chunk, std::move(reply->batch.changes), byte_count));
+    scope_.spawn(merge_changes(worker.source, chunk, std::move(changes), byte_count));
   }
   co_return Status{};
+}
+
+// Yields the extent bytes of packed changes. Anything else that is staged goes into `reply`.
+Task<Result<ByteChain>> GapFill::fetch_payload(Worker& worker, const Chunk& chunk, PullChangesReply& reply) {
+  if (reply.staged_id == 0) co_return ByteChain{};
+  if (reply.staged_size > kMaxMutationSize)
+    co_return make_error(ErrorCode::corrupt, "a pull has {} bytes", reply.staged_size);
+  const Fetcher::FragmentObserver count_fragment = [&](std::size_t byte_count) {
+    worker.fetched_bytes += byte_count;
+    record_progress(worker.source);
+    return chunk.worker == &worker;
+  };
+  worker.flow.weight = engine_.compute_weight(job_);
+  Result<ByteChain> payload = co_await engine_.fetcher_.fetch_staged(worker.source.member.name, reply.staged_id,
+                                                                     reply.staged_size, worker.flow, count_fragment);
+  if (!payload || reply.payload_checksum) co_return payload;
+  FHV_TRY_VALUE(co_return, changes, decode_changes(Bytes::concatenate(*payload)));
+  reply.batch.changes = std::move(changes);
+  co_return ByteChain{};
 }
 
 // Yields what the other sources hold of the lost extents among `changes`. A silent superseded copy is not awaited,
@@ -306,16 +277,27 @@ Task<Result<std::vector<Change>>> GapFill::fetch_lost_extents(const JobSource& d
   co_return recovered;
 }
 
-Task<> GapFill::merge_changes(std::shared_ptr<Chunk> chunk, std::vector<Change> changes, std::size_t byte_count) {
+// The chunk's range advances at once, so that the next pull overlaps the merge, and returns if that fails.
+Task<> GapFill::merge_changes(JobSource& source, std::shared_ptr<Chunk> chunk, PackedChanges changes,
+                              std::size_t byte_count) {
+  const Address start = std::exchange(chunk->range.start, changes.batch.next);
   ++chunk->merge_count;
-  merging_bytes_ += byte_count;
-  const MergeWindow::Merge merge(engine_.merge_window_, byte_count);
-  const std::vector<AddressRange> lost_ranges = list_unrecovered_ranges(changes);
-  if (!changes.empty()) co_await store_.merge(job_.volume, std::move(changes));
-  if (!lost_ranges.empty() && engine_.loss_observer_) engine_.loss_observer_(job_.volume, lost_ranges);
+  const ScopedAmount merging(engine_.merging_bytes_, byte_count, engine_.merge_finished_);
+  const std::vector<AddressRange> lost_ranges = list_unrecovered_ranges(changes.batch.changes);
+  const IoClass io_class = job_.is_repair ? IoClass::repair : IoClass::drain;
+  Status merged;
+  if (!changes.batch.changes.empty())
+    merged = co_await store_.merge_packed_changes(job_.volume, std::move(changes), io_class);
   --chunk->merge_count;
-  merging_bytes_ -= byte_count;
-  engine_.received_bytes_ += byte_count;
+  if (merged) {
+    if (!lost_ranges.empty() && engine_.loss_observer_) engine_.loss_observer_(job_.volume, lost_ranges);
+    engine_.received_bytes_ += byte_count;
+  } else {
+    chunk->range.start = std::min(chunk->range.start, start);
+    chunk->worker = nullptr;
+    log_message(LogLevel::error, "a batch from node {} is refused: {}", source.member.name, merged.error().message);
+    handle_failure(source, std::move(merged.error()));
+  }
   advance_cursor();
   changed_.notify_all();
 }
@@ -352,34 +334,6 @@ void GapFill::handle_failure(JobSource& source, Error error) {
   last_error_ = std::move(error);
   source.retry_time = get_time() + kSourceRetryDelay;
   changed_.notify_all();
-}
-
-TransferFlow GapFill::get_flow(const JobSource& source) const {
-  const std::uint64_t held_bytes = store_.get_copy(job_.volume).allocated_bytes + merging_bytes_ + unmerged_bytes_;
-  const auto remaining_bytes =
-      static_cast<double>(job_.total_bytes - std::min(job_.total_bytes, held_bytes) + kMinChunkBytes);
-  const bool is_leaving = source.kind == JobSource::Kind::leaving;
-  const bool has_two_sources = is_shared();
-  const double share = is_leaving ? job_.leaving_share : 1 - job_.leaving_share;
-  // If the staying copy cannot help, the other flows of the leaving one have to give way.
-  const bool is_only_source = is_leaving && !has_two_sources;
-  return {job_.volume.value ^ source.member.id.value,
-          static_cast<std::uint64_t>(remaining_bytes * (has_two_sources ? share : 1)), job_.is_repair || is_only_source,
-          job_.is_catching_up,
-          static_cast<std::uint32_t>(1000 * remaining_bytes / static_cast<double>(job_.total_bytes + kMinChunkBytes))};
-}
-
-// Every destination takes the same small gradient step, so the fleet's senders converge on one finishing time.
-void GapFill::rebalance_sources() {
-  const JobSource& staying = job_.sources.front();
-  const JobSource& leaving = job_.sources.back();
-  if (job_.last_progress < next_rebalance_ || !is_shared()) return;
-  next_rebalance_ = job_.last_progress + kRebalanceInterval;
-  if (!staying.backlog_ms || !leaving.backlog_ms) return;
-  const auto staying_ms = static_cast<double>(*staying.backlog_ms);
-  const auto leaving_ms = static_cast<double>(*leaving.backlog_ms);
-  const double step = kRebalanceGain * (staying_ms - leaving_ms) / (staying_ms + leaving_ms + 1);
-  job_.leaving_share = leaving.is_avoided() ? 0 : std::clamp(job_.leaving_share + step, 0.0, 1.0);
 }
 
 }  // namespace fhv

@@ -17,7 +17,11 @@ class GapFill {
   Task<Status> run();
 
  private:
-  class Worker;
+  struct Worker {
+    JobSource& source;
+    Flow& flow;
+    std::size_t fetched_bytes = 0;  // Of the pull in progress.
+  };
   struct Chunk {
     ChangeRange range;  // The part that has not been received.
     std::uint64_t byte_count = 0;
@@ -28,23 +32,19 @@ class GapFill {
   };
 
   Task<Status> plan_chunks();
-  Task<> run_worker(JobSource& source, int index);
+  Task<> run_worker(JobSource& source, Flow& flow, int index);
   bool is_usable(const JobSource& source) const;
   bool is_preferred(const JobSource& source) const;
-  // True if a staying and a leaving source both work, and so divide the bytes.
-  bool is_shared() const;
   bool may_follow_backfill(const JobSource& source) const;
   void record_progress(const JobSource& source);
   std::shared_ptr<Chunk> claim_chunk(const Worker& worker);
-  void release_chunk(Chunk& chunk, const Worker& worker);
   Task<Status> pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk);
+  Task<Result<ByteChain>> fetch_payload(Worker& worker, const Chunk& chunk, PullChangesReply& reply);
   Task<Result<std::vector<Change>>> fetch_lost_extents(const JobSource& damaged, const std::vector<Change>& changes);
-  Task<> merge_changes(std::shared_ptr<Chunk> chunk, std::vector<Change> changes, std::size_t byte_count);
+  Task<> merge_changes(JobSource& source, std::shared_ptr<Chunk> chunk, PackedChanges changes, std::size_t byte_count);
   void advance_cursor();
   void replace_gap(std::vector<Gap> replacement);
   void handle_failure(JobSource& source, Error error);
-  TransferFlow get_flow(const JobSource& source) const;
-  void rebalance_sources();
 
   TransferEngine& engine_;
   Store& store_;
@@ -53,10 +53,8 @@ class GapFill {
   Address planned_end_;
   std::deque<std::shared_ptr<Chunk>> chunks_;  // From the cursor on.
   bool is_finished_ = false;
-  std::size_t merging_bytes_ = 0;
-  std::size_t unmerged_bytes_ = 0;  // Received, and not yet part of the copy's allocated bytes.
-  Instant last_staying_time_;       // When a staying source last made progress.
-  Instant next_rebalance_;
+  std::vector<Flow> flows_{job_.sources.size()};
+  Instant last_staying_time_;  // When a staying source last made progress.
   RateLimiter limiter_;
   Error last_error_{ErrorCode::wrong_state, "no reachable node holds the missing data"};
   Signal changed_;

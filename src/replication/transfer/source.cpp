@@ -7,13 +7,16 @@
 #include "replication/copy.h"
 #include "replication/intact_changes.h"
 #include "replication/transfer/change_codec.h"
+#include "store/packed_changes.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::size_t kMaxPullBytes = 8 * kMiB;
 constexpr std::size_t kMaxSplitCount = 4096;
+// What a reply itself carries bypasses the receiver's window: this much, and descriptors up to this part of a payload.
 constexpr std::size_t kMaxInlineBytes = kKiB;
+constexpr std::size_t kPayloadBytesPerInlineByte = 32;
 constexpr std::size_t kMaxStagedBytes = 512 * kMiB;
 constexpr Duration kStagedLifetime = 30s;
 
@@ -28,9 +31,6 @@ std::vector<AddressRange> list_damaged_ranges(const ChangeRange& range, const Re
 }
 
 }  // namespace
-
-TransferSource::TransferSource(Store& store, Transport& transport)
-    : store_(store), pacer_([&transport] { return transport.get_foreground_traffic().sent_bytes; }) {}
 
 Result<SplitChangesReply> TransferSource::serve_split(const SplitChangesRequest& request) {
   const ChangeRange& range = request.range;
@@ -58,7 +58,20 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
   PullChangesReply reply{.tombstone_horizon = copy.tombstone_horizon};
   const std::size_t max_bytes = std::clamp<std::size_t>(request.max_bytes, 1, kMaxPullBytes);
   const Sequence applied = copy.applied;
-  Result<ChangeBatch> batch = co_await store_.read_changes(volume, range, max_bytes);
+  const IoClass io_class = request.is_repair || !request.may_stage ? IoClass::repair : IoClass::drain;
+  Result<PackedChanges> packed = co_await store_.read_packed_changes(volume, range, max_bytes, io_class);
+  if (const std::size_t size = packed ? get_total_size(packed->payload) : 0;
+      request.accepts_packed_changes && size > kMaxInlineBytes &&
+      estimate_plain_size(packed->batch.changes) <= kMaxInlineBytes + size / kPayloadBytesPerInlineByte) {
+    reply.checksum = compute_checksum(range, packed->batch);
+    reply.payload_checksum = packed->payload_checksum;
+    reply.batch = std::move(packed->batch);
+    stage_payload(reply, Bytes::concatenate(packed->payload));
+    co_return reply;
+  }
+  // Keys, tiny or damaged extents, and pulls by version 0.2 take this path, which handles the bytes on the event loop.
+  Result<ChangeBatch> batch =
+      packed ? Result<ChangeBatch>(unpack_changes(std::move(*packed))) : std::unexpected(packed.error());
   if (!batch && batch.error().code == ErrorCode::corrupt) {
     if (request.accepts_lost_extents) batch = co_await read_intact_changes(store_, volume, range, max_bytes);
     for (const AddressRange& damaged : list_damaged_ranges(range, batch)) report_damage(damaged);
@@ -76,19 +89,20 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
     sent_bytes_ += inline_size;
     co_return reply;
   }
-  const ByteChain encoded = encode_changes(reply.batch.changes);
-  const std::size_t size = get_total_size(encoded);
-  reply.batch.changes.clear();
-  reply.staged_id = draw_random() | 1;
-  reply.staged_size = size;
-  staged_[reply.staged_id] = {Bytes::concatenate(encoded), size, get_time()};
-  staged_bytes_ += size;
-  if (scope_.is_empty()) scope_.spawn(run_expiry());
+  stage_payload(reply, Bytes::concatenate(encode_changes(std::exchange(reply.batch.changes, {}))));
   co_return reply;
 }
 
+void TransferSource::stage_payload(PullChangesReply& reply, Bytes payload) {
+  const std::size_t size = payload.size();
+  reply.staged_id = draw_random() | 1;
+  reply.staged_size = size;
+  staged_[reply.staged_id] = {std::move(payload), size, get_time()};
+  staged_bytes_ += size;
+  if (scope_.is_empty()) scope_.spawn(run_expiry());
+}
+
 Task<Result<FetchFragmentReply>> TransferSource::serve_fragment(FetchFragmentRequest request) {
-  if (request.delivery.byte_count > 0) pacer_.add_delivery(request.delivery);
   const auto entry = staged_.find(request.staged_id);
   if (entry == staged_.end() || request.offset > entry->second.payload.size() ||
       request.length > entry->second.payload.size() - request.offset) {
@@ -96,28 +110,17 @@ Task<Result<FetchFragmentReply>> TransferSource::serve_fragment(FetchFragmentReq
                          request.length, request.offset);
   }
   StagedPull& staged = entry->second;
-  FetchFragmentReply reply{.data = staged.payload.slice(request.offset, request.length)};
+  FetchFragmentReply reply{.data = staged.payload.slice(request.offset, request.length),
+                           .send_time_us = get_time().time_since_epoch() / 1us,
+                           .fragment_size = kMiB};
   staged.last_use = get_time();
   staged.unsent_bytes -= std::min<std::size_t>(staged.unsent_bytes, request.length);
   if (staged.unsent_bytes == 0) {
     staged_bytes_ -= staged.payload.size();
     staged_.erase(entry);
   }
-  co_await pacer_.acquire(request.flow, request.length);
   sent_bytes_ += request.length;
-  reply.send_time_us = get_time().time_since_epoch() / 1us;
-  reply.backlog_ms = get_backlog_ms();
-  reply.fragment_size = pacer_.get_estimator().get_fragment_size();
   co_return reply;
-}
-
-void TransferSource::hold_flows(const HoldFlowsRequest& request) {
-  for (const std::uint64_t flow_id : request.flow_ids) pacer_.hold_flow(flow_id, 1us * request.duration_us);
-}
-
-void TransferSource::set_avoided(bool is_avoided) {
-  if (!std::exchange(is_avoided_, is_avoided) && is_avoided)
-    log_message(LogLevel::warning, "this host sends slowly, so its drain now copies from the volumes' other copies");
 }
 
 Task<> TransferSource::run_expiry() {

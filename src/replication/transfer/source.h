@@ -2,29 +2,25 @@
 
 #include <unordered_map>
 
-#include "replication/transfer/link_pacer.h"
-#include "rpc/transport.h"
+#include "protocol/peer_messages.h"
 
 namespace fhv {
 
 // The sending side of all transfers out of one node. The caller of each handler has checked the request's target.
 //
 // The disk is efficient with large reads, and the network's queue stays short with small messages. So a pull is read at
-// once and staged in memory, and the receiver fetches it in fragments.
+// once and staged in memory, and the receiver fetches it in fragments, whose latency then includes no disk time.
 class TransferSource {
  public:
-  TransferSource(Store& store, Transport& transport);
+  explicit TransferSource(Store& store) : store_(store) {}
 
   Result<SplitChangesReply> serve_split(const SplitChangesRequest& request);
   // Calls `report_damage` with each range that it finds unreadable.
   Task<Result<PullChangesReply>> serve_pull(PullChangesRequest request,
                                             std::function<void(const AddressRange&)> report_damage);
   Task<Result<FetchFragmentReply>> serve_fragment(FetchFragmentRequest request);
-  void hold_flows(const HoldFlowsRequest& request);
 
   std::uint64_t get_sent_bytes() const { return sent_bytes_; }
-  void set_avoided(bool is_avoided);
-  std::uint64_t get_backlog_ms() { return is_avoided_ ? kAvoidedBacklogMs : pacer_.get_backlog() / 1ms; }
 
  private:
   struct StagedPull {
@@ -32,14 +28,13 @@ class TransferSource {
     std::size_t unsent_bytes = 0;
     Instant last_use;
   };
+  void stage_payload(PullChangesReply& reply, Bytes payload);
   Task<> run_expiry();
 
   Store& store_;
-  LinkPacer pacer_;
   std::unordered_map<std::uint64_t, StagedPull> staged_;
   std::size_t staged_bytes_ = 0;
   std::uint64_t sent_bytes_ = 0;
-  bool is_avoided_ = false;
   TaskScope scope_;
 };
 

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "replication/transfer/pull_window.h"
+#include "rpc/transport.h"
+
+namespace fhv {
+
+// A repair weighs this many times as much as all transfers that compete with it.
+inline constexpr double kRepairWeight = 16;
+
+// The nodes of a host are processes that share one link. While this runs, it polls the host's other nodes, and gives
+// `window` this node's share of the sum of their windows. `get_state` describes this node.
+Task<> run_host_share(Transport& transport, std::string node_name, PullWindow& window,
+                      std::function<WindowState()> get_state);
+
+}  // namespace fhv

@@ -1,0 +1,80 @@
+#include "replication/transfer/pull_window.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fhv {
+namespace {
+
+double tune(const char* name, double value) { return getenv(name) ? atof(getenv(name)) : value; }
+
+// A reply is on time if it is delayed by less than this plus the time for which so many fragments occupy the link.
+const double kTargetDelaySeconds = tune("W_DELAY", 300e-6);
+const double kTargetFragmentCount = tune("W_FRAGS", 2);
+// Per byte received. The window is stable when a third of the replies are on time, so that busy sources and late
+// threads, which delay only some of them, do not close it.
+const double kIncrease = tune("W_INC", 1.0 / 6);
+const double kDecrease = tune("W_DEC", 1.0 / 12);
+// Tenants wait behind long fragments, and short ones cost CPU. The rate to this power gives 10 kB (2 ms) at 35 Mbit/s,
+// and 290 kB (0.2 ms) at 10 Gbit/s.
+const double kFragmentExponent = tune("W_EXP", 0.6);
+const double kFixedWindow = tune("W_FIXED", 0);
+constexpr double kMinimumFragmentBytes = 1300;
+constexpr double kMaximumWindowBytes = 64 * kMiB;
+const double kMaximumScale = tune("W_SCALE", 2);
+constexpr double kRateGain = 0.125;
+constexpr double kStarvationFactor = 1.25;
+
+}  // namespace
+
+double PullWindow::get_fragment_size() const { return std::pow(rate_ + sibling_rate_, kFragmentExponent); }
+
+std::size_t PullWindow::get_request_size() const {
+  if (kFixedWindow > 0) return outstanding_bytes_ < kFixedWindow ? kMiB : 0;
+  const double size = std::max(kMinimumFragmentBytes, std::min(get_fragment_size(), window_bytes_));
+  const bool has_space = outstanding_bytes_ == 0 || static_cast<double>(outstanding_bytes_) + size / 2 <= window_bytes_;
+  return has_space ? static_cast<std::size_t>(size) : 0;
+}
+
+PullWindow::Request PullWindow::start_request(std::size_t byte_count) {
+  outstanding_bytes_ += byte_count;
+  return {byte_count, received_bytes_};
+}
+
+bool PullWindow::record_reply(const Request& request, Duration latency, Duration delay) {
+  using Seconds = std::chrono::duration<double>;
+  received_bytes_ += request.byte_count;
+  const auto delivered_bytes = static_cast<double>(received_bytes_ - request.prior_received_bytes);
+  rate_ += kRateGain * (delivered_bytes / Seconds(std::max<Duration>(latency, 1us)).count() - rate_);
+  const double fragment_size = get_fragment_size();
+  const auto byte_count = static_cast<double>(request.byte_count);
+  const double target = kTargetDelaySeconds + kTargetFragmentCount * fragment_size / (rate_ + sibling_rate_);
+  // Between two divisions, this keeps a node from drifting away from its share.
+  const double scale = share_ < 1 ? std::clamp(assigned_bytes_ / window_bytes_, 1 / kMaximumScale, kMaximumScale) : 1;
+  const bool is_on_time = Seconds(delay).count() <= target * scale;
+  if (!is_on_time) {
+    window_bytes_ -= kDecrease * byte_count;
+  } else if (get_request_size() == 0) {
+    window_bytes_ += kIncrease * byte_count;
+  }
+  const double minimum = std::max({kMinimumFragmentBytes, 2 * fragment_size * share_, starvation_floor_bytes_});
+  window_bytes_ = std::min(std::max(window_bytes_, minimum), kMaximumWindowBytes);
+  return is_on_time;
+}
+
+void PullWindow::set_share(double share, const WindowState& siblings, bool is_starved) {
+  const bool needs_floor = is_starved && get_request_size() == 0;
+  starvation_floor_bytes_ =
+      needs_floor ? window_bytes_ * kStarvationFactor : starvation_floor_bytes_ / kStarvationFactor;
+  share_ = share;
+  sibling_rate_ = static_cast<double>(siblings.rate);
+  window_bytes_ = assigned_bytes_ = share * (window_bytes_ + static_cast<double>(siblings.window_bytes));
+}
+
+void PullWindow::restart() {
+  window_bytes_ = kMinimumWindowBytes;
+  rate_ = kInitialRate;
+  starvation_floor_bytes_ = sibling_rate_ = 0;
+}
+
+}  // namespace fhv

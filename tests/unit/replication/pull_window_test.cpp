@@ -1,0 +1,225 @@
+// Runs the fetchers of one host against sources with endless data, on simulated links.
+
+#include <gtest/gtest.h>
+
+#include "replication/transfer/fetcher.h"
+#include "replication/transfer/host_share.h"
+#include "support/simulated_network.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::uint64_t kMegabit = 1'000'000 / 8;
+constexpr std::size_t kSourceCount = 6;
+
+struct TestNode {
+  TestNode(Simulator& simulator, SimulatedNetwork& network, const NodeEntry& entry)
+      : process(simulator, entry.name), transport(network, process) {
+    network.add_node(entry);
+    dispatcher.add_handler<FetchFragmentRequest>(
+        Identity::Role::administrator,
+        [](FetchFragmentRequest request, const Identity&) { return serve_zeros(request); });
+    dispatcher.add_handler<GetWindowRequest>(Identity::Role::administrator,
+                                             [this](GetWindowRequest, const Identity&) { return serve_state(); });
+    transport.start_serving(dispatcher);
+  }
+  ~TestNode() {
+    const ProcessContext context(process);
+    scope.cancel();
+  }
+
+  static Task<Result<FetchFragmentReply>> serve_zeros(FetchFragmentRequest request) {
+    static const Bytes zeros = Bytes::allocate_zeroed(kMiB);
+    co_return FetchFragmentReply{zeros.slice(0, request.length)};
+  }
+  WindowState get_state() {
+    const std::uint64_t foreground_bytes = transport.get_foreground_traffic().received_bytes;
+    if (flows.empty()) return {.foreground_bytes = foreground_bytes};
+    return {window.get_window_bytes(), window.get_rate(), remaining_bytes, has_repair, foreground_bytes};
+  }
+  Task<Result<WindowState>> serve_state() { co_return get_state(); }
+
+  void start_flow(std::size_t source_index, double weight = 1) {
+    const ProcessContext context(process);
+    flows.push_back({weight});
+    if (flows.size() == 1)
+      scope.spawn(run_host_share(transport, process.get_name(), window, [this] { return get_state(); }));
+    for (int index = 0; index < 4; ++index) scope.spawn(fetch_chunks(source_index, flows.back()));
+  }
+  Task<> fetch_chunks(std::size_t source_index, Flow& flow) {
+    const Fetcher::FragmentObserver count_bytes = [&](std::size_t byte_count) {
+      received_bytes[source_index] += static_cast<double>(byte_count);
+      return true;
+    };
+    const std::string name = fmt::format("s{}", source_index);
+    while (true) std::ignore = co_await fetcher.fetch_staged(name, 1, kMiB, flow, count_bytes);
+  }
+  double get_received_bytes() const { return std::reduce(received_bytes.begin(), received_bytes.end()); }
+
+  SimulatedProcess process;
+  Dispatcher dispatcher;
+  SimulatedTransport transport;
+  PullWindow window;
+  std::deque<Flow> flows;
+  Fetcher fetcher{transport, window};
+  std::uint64_t remaining_bytes = kGiB;
+  bool has_repair = false;
+  std::array<double, kSourceCount> received_bytes{};
+  TaskScope scope;
+};
+
+class PullWindowTest : public testing::Test {
+ protected:
+  void create_nodes(std::uint64_t rate, Duration round_trip, std::size_t receiver_count) {
+    rate_ = rate;
+    network_.emplace(
+        simulator_,
+        NetworkOptions{.min_latency = round_trip / 2, .max_latency = round_trip / 2 + 50us, .link_rate = rate});
+    const auto add_node = [&](std::deque<TestNode>& nodes, const std::string& name, const std::string& host) {
+      nodes.emplace_back(simulator_, *network_, NodeEntry{name, name, "r0", host});
+    };
+    for (std::size_t index = 0; index < kSourceCount; ++index)
+      add_node(sources_, fmt::format("s{}", index), fmt::format("h{}", index));
+    for (std::size_t index = 0; index < receiver_count; ++index) add_node(receivers_, fmt::format("d{}", index), "d");
+    add_node(tenants_, "tenant", "tenant");
+  }
+
+  void start_all_flows() {
+    for (TestNode& receiver : receivers_) {
+      for (std::size_t index = 0; index < kSourceCount; ++index) receiver.start_flow(index);
+    }
+  }
+
+  // Sends requests of `size` bytes to the receivers' host, one at a time.
+  void start_tenant(std::size_t size, Duration pause) {
+    const ProcessContext context(tenants_.front().process);
+    tenants_.front().scope.spawn(send_requests(size, pause));
+  }
+  Task<> send_requests(std::size_t size, Duration pause) {
+    constexpr std::uint16_t kUnknownMethod = 999;
+    while (true) {
+      const Instant start = get_time();
+      std::ignore = co_await tenants_.front().transport.start_call("d0", kUnknownMethod, {Bytes::allocate_zeroed(size)},
+                                                                   {Channel::data});
+      latencies_.push_back(get_time() - start);
+      co_await sleep_for(draw_jitter(pause));
+    }
+  }
+
+  // Returns the part of the link that the transfers use in the next `duration`.
+  double measure_utilization(Duration duration) {
+    latencies_.clear();
+    for (TestNode& receiver : receivers_) receiver.received_bytes = {};
+    simulator_.run_for(duration);
+    double total = 0;
+    for (const TestNode& receiver : receivers_) total += receiver.get_received_bytes();
+    return total / static_cast<double>(rate_) / std::chrono::duration<double>(duration).count();
+  }
+  Duration get_p99_latency() {
+    std::ranges::sort(latencies_);
+    return latencies_.at(latencies_.size() * 99 / 100);
+  }
+
+  Simulator simulator_{1};
+  std::optional<SimulatedNetwork> network_;
+  std::uint64_t rate_ = 0;
+  std::vector<Duration> latencies_;
+  std::deque<TestNode> sources_;
+  std::deque<TestNode> receivers_;
+  std::deque<TestNode> tenants_;
+};
+
+struct LinkCase {
+  std::uint64_t megabits = 0;
+  Duration round_trip;
+  std::size_t receiver_count = 0;
+  Duration max_queue_delay;
+};
+
+class PullWindowOnLink : public PullWindowTest, public testing::WithParamInterface<LinkCase> {};
+
+TEST_P(PullWindowOnLink, FillsTheLinkWithin200MillisecondsAndKeepsItsQueueShort) {
+  const LinkCase& link = GetParam();
+  create_nodes(link.megabits * kMegabit, link.round_trip, link.receiver_count);
+  start_tenant(100, 1ms);
+  start_all_flows();
+  simulator_.run_for(200ms);
+  EXPECT_GT(measure_utilization(200ms), 0.85);
+  EXPECT_GT(measure_utilization(500ms), 0.95);
+  EXPECT_LT(get_p99_latency() / 1us, (link.round_trip + link.max_queue_delay) / 1us);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, PullWindowOnLink,
+                         testing::Values(LinkCase{35, 200us, 1, 10ms}, LinkCase{200, 3ms, 4, 7ms},
+                                         LinkCase{1000, 200us, 4, 3ms}, LinkCase{10'000, 200us, 4, 1500us},
+                                         LinkCase{10'000, 3ms, 1, 2ms}, LinkCase{25'000, 100us, 8, 1500us}));
+
+TEST_F(PullWindowTest, QueueDoesNotGrowOverMinutes) {
+  create_nodes(100 * kMegabit, 1ms, 2);
+  start_tenant(100, 20ms);
+  start_all_flows();
+  simulator_.run_for(1s);
+  measure_utilization(5s);
+  const Duration initial_latency = get_p99_latency();
+  simulator_.run_for(150s);
+  EXPECT_GT(measure_utilization(5s), 0.95);
+  EXPECT_LT(get_p99_latency() / 1us, 3 * initial_latency / 2us);
+}
+
+TEST_F(PullWindowTest, FlowsShareByWeight) {
+  create_nodes(1000 * kMegabit, 200us, 1);
+  receivers_[0].start_flow(0, 3);
+  receivers_[0].start_flow(1, 1);
+  measure_utilization(2s);
+  EXPECT_NEAR(receivers_[0].received_bytes[0] / receivers_[0].get_received_bytes(), 0.75, 0.05);
+}
+
+TEST_F(PullWindowTest, NodesOfAHostShareByRemainingBytesAndRepairsGoFirst) {
+  create_nodes(1000 * kMegabit, 200us, 2);
+  receivers_[0].remaining_bytes = 3 * kGiB;
+  start_all_flows();
+  const auto measure_first_share = [&] {
+    simulator_.run_for(300ms);
+    EXPECT_GT(measure_utilization(1s), 0.9);
+    return receivers_[0].get_received_bytes() /
+           (receivers_[0].get_received_bytes() + receivers_[1].get_received_bytes());
+  };
+  EXPECT_NEAR(measure_first_share(), 0.75, 0.1);
+  receivers_[1].has_repair = true;
+  EXPECT_LT(measure_first_share(), 0.15);
+}
+
+TEST_F(PullWindowTest, SlowAndFrozenSourcesLeaveTheLinkToTheOthers) {
+  create_nodes(1000 * kMegabit, 200us, 1);
+  network_->set_link_rate("s0", 10 * kMegabit);
+  start_all_flows();
+  simulator_.run_for(300ms);
+  sources_[1].process.freeze(false);
+  EXPECT_GT(measure_utilization(1s), 0.9);
+  sources_[1].process.resume();
+  measure_utilization(1s);
+  EXPECT_GT(receivers_[0].received_bytes[1], receivers_[0].received_bytes[2] / 2);
+}
+
+TEST_F(PullWindowTest, YieldsToATenantThatFillsTheLinkButIsNotStarved) {
+  create_nodes(100 * kMegabit, 200us, 2);
+  for (int index = 0; index < 16; ++index) start_tenant(32 * kKiB, 1us);
+  start_all_flows();
+  simulator_.run_for(2s);
+  EXPECT_NEAR(measure_utilization(5s), 0.25, 0.1);
+}
+
+TEST_F(PullWindowTest, FollowsALinkThatBecomesSlower) {
+  create_nodes(1000 * kMegabit, 200us, 1);
+  start_tenant(100, 5ms);
+  start_all_flows();
+  simulator_.run_for(500ms);
+  rate_ = 35 * kMegabit;
+  network_->set_link_rate("d0", rate_);
+  simulator_.run_for(2s);
+  EXPECT_GT(measure_utilization(1s), 0.85);
+  EXPECT_LT(get_p99_latency() / 1ms, 10);
+}
+
+}  // namespace
+}  // namespace fhv
