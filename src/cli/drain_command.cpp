@@ -9,6 +9,7 @@
 #include "orchestrator/drain_estimate.h"
 #include "orchestrator/json.h"
 #include "orchestrator/operations.h"
+#include "ownership/shards.h"
 
 namespace fhv {
 namespace {
@@ -126,21 +127,21 @@ Status print_dry_run(const Arguments& arguments, const DryRun& dry_run) {
   std::uint64_t total_bytes = 0;
   for (const PlannedAction& action : dry_run.plan.actions) {
     const VolumeView& volume = dry_run.view.volumes.at(action.volume);
-    const std::string& name = volume.configuration.properties.name;
+    const VolumeProperties& properties = volume.configuration.properties;
     const auto* seed = std::get_if<SeedRequest>(&action.request);
     const std::uint64_t byte_count = seed != nullptr ? volume.allocated_bytes : 0;
     total_bytes += byte_count;
-    document["actions"].push_back({{"name", name},
+    document["actions"].push_back({{"name", properties.name},
+                                   {"shard", get_shard_index(properties)},
                                    {"action", action.description},
                                    {"from", seed != nullptr ? Json(seed->plan.source_name) : Json()},
                                    {"to", seed != nullptr ? Json(seed->plan.destination_name) : Json()},
                                    {"bytes", byte_count}});
-    rows.push_back({name, format_size(byte_count), action.description});
+    rows.push_back({get_display_name(properties), format_size(byte_count), action.description});
   }
   std::vector<BlockedVolume> blocked = admission.blocked;
   for (const PendingVolume& pending : dry_run.plan.pending) {
-    if (!pending.cause.empty())
-      blocked.push_back({dry_run.view.volumes.at(pending.volume).configuration.properties.name, pending.cause});
+    if (!pending.cause.empty()) add_blocked_volume(blocked, dry_run.view.volumes.at(pending.volume), pending.cause);
   }
   std::vector<TableRow> blocked_rows;
   for (const auto& [name, cause] : blocked) {

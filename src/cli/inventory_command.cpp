@@ -13,6 +13,7 @@
 #include "fleet/file_comparison.h"
 #include "fleet/scan.h"
 #include "io/socket_address.h"
+#include "ownership/shards.h"
 #include "rpc/credential.h"
 
 namespace fhv {
@@ -126,7 +127,7 @@ Task<Status> check_node_is_unused(const Arguments& arguments, Transport& transpo
     co_return make_error(
         ErrorCode::wrong_state,
         "node {0} has a role in {1} of the volumes, such as '{2}': run 'fhv drain --node {0}' first, or pass --force",
-        name, volumes.size(), volumes.front()->configuration.properties.name);
+        name, volumes.size(), get_display_name(volumes.front()->configuration.properties));
   }
   if (view.nodes.get_status(name) || !view.nodes.can_hide_all_members()) co_return Status();
   co_return make_error(ErrorCode::unreachable,

@@ -6,6 +6,7 @@
 
 #include "base/try.h"
 #include "fleet/scan.h"
+#include "ownership/shards.h"
 #include "protocol/peer_messages.h"
 
 namespace fhv {
@@ -41,7 +42,7 @@ std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const s
   std::vector<AffectedVolume> volumes;
   for (const VolumeView* volume : list_live_volumes(view)) {
     const Configuration& configuration = volume->configuration;
-    AffectedVolume affected{configuration.properties.name, configuration.generation};
+    AffectedVolume affected{get_display_name(configuration.properties), configuration.generation};
     int survivor_count = 0;
     bool has_retired_member = false;
     for (const Role role : {Role::owner, Role::mirror, Role::witness}) {

@@ -6,6 +6,7 @@
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
+#include "ownership/shards.h"
 
 namespace fhv {
 namespace {
@@ -38,8 +39,8 @@ Status check_other_members(const FleetView& view, const Member& node, const std:
       if (condition.empty()) continue;
       return make_refusal(
           ErrorCode::busy, *volume,
-          fmt::format("volume '{}' needs node '{}' while its {} {} is {}", configuration.properties.name, node.name,
-                      get_role_name(role), member.name, condition));
+          fmt::format("volume '{}' needs node '{}' while its {} {} is {}", get_display_name(configuration.properties),
+                      node.name, get_role_name(role), member.name, condition));
     }
   }
   return {};
@@ -103,7 +104,8 @@ Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes,
     do {
       std::vector<std::string> names;
       names.reserve(pending_ids.size());
-      for (const VolumeId id : pending_ids) names.push_back(view.volumes.at(id).configuration.properties.name);
+      for (const VolumeId id : pending_ids)
+        names.push_back(get_display_name(view.volumes.at(id).configuration.properties));
       if (observer) observer(names);
       co_await sleep_for(kPollInterval);
       co_await refresh_volumes(transport, view, pending_ids);

@@ -113,8 +113,8 @@ std::optional<VerbRequest> find_shard_correction(const FleetView& view, const Vo
   const Configuration& root = found->second.configuration;
   if (adoption == Adoption::pending) {
     // A root's claim expires by itself.
-    if (root.generation == 0 || unix_ms < configuration.properties.created_unix_ms + kAbandonedShardAgeMs)
-      return std::nullopt;
+    const auto [earlier_ms, later_ms] = std::minmax(unix_ms, configuration.properties.created_unix_ms);
+    if (root.generation == 0 || later_ms - earlier_ms < kAbandonedShardAgeMs) return std::nullopt;
     return VerbRequest{.target = get_owner_target(root), .verb = Verb::update, .properties = root.properties};
   }
   VerbRequest request{.target = get_owner_target(configuration), .verb = Verb::erase};

@@ -18,7 +18,7 @@ std::unexpected<Error> deny_access(const Identity& identity) {
 
 Result<Volume*> find_accessible_volume(HandlerContext& context, const Target& target, const Identity& identity) {
   Result<Volume*> volume = context.volumes.find_target(target);
-  if (volume && !identity.may_access((*volume)->get_name())) return deny_access(identity);
+  if (volume && !identity.may_access((*volume)->get_root_name())) return deny_access(identity);
   return volume;
 }
 
@@ -84,7 +84,7 @@ Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest 
     if (detail.may_lack_records || !detail.banned_nodes.empty()) absence.error().detail = encode(detail);
     co_return absence;
   }
-  if (!identity.may_access(volume->get_name())) co_return deny_access(identity);
+  if (!identity.may_access(volume->get_root_name())) co_return deny_access(identity);
   store_observed_position(*volume, request.observed);
   const auto has_answer = [&] {
     if (volume->get_configuration().is_deleted) return true;
@@ -121,7 +121,7 @@ Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& l
     co_return make_error(ErrorCode::not_found, "node {} has no record of volume {:016x}", context.node.self.name,
                          request.volume.value);
   }
-  if (!identity.may_access(volume->get_name())) co_return deny_access(identity);
+  if (!identity.may_access(volume->get_root_name())) co_return deny_access(identity);
   leases.renew_lease(request, identity.name);
   co_return volume->get_status();
 }
@@ -141,7 +141,7 @@ Task<Result<typename Request::Reply>> relay_request(HandlerContext& context, Vol
     co_return make_error(ErrorCode::unreachable, "node {} does not know the owner of volume {:016x}",
                          context.node.self.name, id.value);
   }
-  if (!identity.may_access(volume->get_name())) co_return deny_access(identity);
+  if (!identity.may_access(volume->get_root_name())) co_return deny_access(identity);
   ++relay_count;
   co_return co_await context.node.transport.call(volume->get_configuration().owner.name, request, options);
 }

@@ -5,6 +5,7 @@
 #include "node/node_context.h"
 #include "node/volume_exchange.h"
 #include "ownership/acceptor.h"
+#include "ownership/shards.h"
 #include "protocol/admin_messages.h"
 
 namespace fhv {
@@ -34,7 +35,9 @@ class Volume {
   NodeContext& get_node() const { return node_; }
   const Record& get_record() const { return record_; }
   const Configuration& get_configuration() const { return record_.configuration; }
-  const std::string& get_name() const { return get_configuration().properties.name; }
+  // For messages. A shard is authorized and indexed under its root's name.
+  std::string get_name() const { return get_display_name(get_configuration().properties); }
+  const std::string& get_root_name() const { return get_configuration().properties.name; }
   const CopyState& get_copy() const { return node_.store.get_copy(get_configuration().volume); }
   // Role::none once the volume is deleted.
   Role get_role() const;

@@ -39,7 +39,7 @@ Volume& VolumeTable::install(const Configuration& configuration) {
 Volume& VolumeTable::add_volume(Record record) {
   const VolumeId id = record.configuration.volume;
   Volume& volume = *(volumes_[id] = std::make_unique<Volume>(node_, std::move(record)));
-  name_hashes_.emplace(hash_name(volume.get_name()), id);
+  name_hashes_.emplace(hash_name(volume.get_root_name()), id);
   return volume;
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/size_format.h"
+#include "ownership/shards.h"
 
 namespace fhv {
 namespace {
@@ -61,7 +62,7 @@ class DrainRehearsal {
  private:
   void add_blocked(const VolumeView& volume, Role role, Obstacle obstacle) {
     blocked_[obstacle].push_back(
-        {volume.configuration.properties.name, describe_obstacle(planner_, volume, role, obstacle)});
+        {get_display_name(volume.configuration.properties), describe_obstacle(planner_, volume, role, obstacle)});
     if (obstacle == Obstacle::no_space) missing_bytes_ += volume.allocated_bytes;
   }
 
@@ -81,6 +82,15 @@ class DrainRehearsal {
 };
 
 }  // namespace
+
+void add_blocked_volume(std::vector<BlockedVolume>& blocked, const VolumeView& shard, const std::string& cause) {
+  const VolumeProperties& properties = shard.configuration.properties;
+  if (!is_sharded(properties)) {
+    blocked.push_back({properties.name, cause});
+  } else if (std::ranges::find(blocked, properties.name, &BlockedVolume::name) == blocked.end()) {
+    blocked.push_back({properties.name, fmt::format("shard {}: {}", get_shard_index(properties), cause)});
+  }
+}
 
 Obstacle find_obstacle(Planner& planner, const VolumeView& volume, const MemberNames& members, Role role,
                        const PlacementLimits& limits) {

@@ -19,6 +19,9 @@ struct BlockedVolume {
   std::string cause;
 };
 
+// Lists a sharded volume once, with the cause of its first blocked shard.
+void add_blocked_volume(std::vector<BlockedVolume>& blocked, const VolumeView& shard, const std::string& cause);
+
 struct DrainAdmission {
   Status status;
   std::vector<BlockedVolume> blocked;

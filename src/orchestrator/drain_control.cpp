@@ -22,21 +22,22 @@ std::size_t add_pending_volumes(DrainStatus& status, const FleetView& view, cons
                                 const std::set<std::string>& names) {
   std::map<VolumeId, const PendingVolume*> pending_by_id;
   for (const PendingVolume& pending : plan.pending) pending_by_id[pending.volume] = &pending;
-  std::size_t permanent_count = 0;
+  std::map<VolumeId, bool> is_permanent_by_root;  // True while that holds for all of its pending shards.
   for (const auto& [id, volume] : view.volumes) {
     const Configuration& configuration = volume.configuration;
     const std::uint64_t copy_count = names.count(configuration.owner.name) + names.count(configuration.mirror.name);
     if (!is_live(volume) || (copy_count == 0 && !names.contains(configuration.witness.name))) continue;
-    ++status.pending_count;
     const bool is_leaving = volume.move && names.contains(volume.move->plan.source_name);
     const std::uint64_t byte_count = copy_count * volume.allocated_bytes;
     status.remaining_bytes += byte_count - std::min(byte_count, is_leaving ? volume.move->copied_bytes : 0);
     const auto pending = pending_by_id.find(id);
-    if (pending == pending_by_id.end() || pending->second->cause.empty()) continue;
-    status.blocked.push_back({configuration.properties.name, pending->second->cause});
-    permanent_count += pending->second->is_permanent ? 1 : 0;
+    const bool is_blocked = pending != pending_by_id.end() && !pending->second->cause.empty();
+    if (is_blocked) add_blocked_volume(status.blocked, volume, pending->second->cause);
+    is_permanent_by_root.try_emplace(get_root_id(configuration), true).first->second &=
+        is_blocked && pending->second->is_permanent;
   }
-  return permanent_count;
+  status.pending_count += is_permanent_by_root.size();
+  return std::ranges::count_if(is_permanent_by_root, [](const auto& entry) { return entry.second; });
 }
 
 }  // namespace

@@ -35,7 +35,8 @@ class ProgressTracker {
   explicit ProgressTracker(ProgressObserver observer) : observer_(std::move(observer)) {}
 
   Progress report_progress(const FleetView& view, const Plan& plan) {
-    Progress progress{.pending_count = plan.pending.size()};
+    Progress progress;
+    std::set<VolumeId> pending_roots;
     for (const PendingVolume& pending : plan.pending) {
       const VolumeView& volume = view.volumes.at(pending.volume);
       std::uint64_t& moved_bytes = moved_bytes_[pending.volume];
@@ -46,9 +47,12 @@ class ProgressTracker {
         moved_bytes = std::max(moved_bytes, backfill_bytes);
         progress.remaining_bytes += backfill_bytes;
       }
-      if (!pending.cause.empty()) progress.blocked.push_back({volume.configuration.properties.name, pending.cause});
+      pending_roots.insert(get_root_id(volume.configuration));
+      if (!pending.cause.empty()) add_blocked_volume(progress.blocked, volume, pending.cause);
     }
-    progress.volume_count = moved_bytes_.size();
+    roots_.insert(pending_roots.begin(), pending_roots.end());
+    progress.pending_count = pending_roots.size();
+    progress.volume_count = roots_.size();
     for (const auto& [id, byte_count] : moved_bytes_) progress.total_bytes += byte_count;
     if (plan.pending.empty()) progress.shared_rack_count = count_shared_racks(view);
     if (observer_) observer_(progress);
@@ -59,15 +63,20 @@ class ProgressTracker {
   std::size_t count_shared_racks(const FleetView& view) const {
     Topology topology;
     for (const NodeView& node : view.nodes) topology.add_node(node.entry);
-    return std::ranges::count_if(moved_bytes_, [&](const auto& entry) {
-      const auto volume = view.volumes.find(entry.first);
-      return volume != view.volumes.end() && is_live(volume->second) &&
-             topology.get_sharing_cost(MemberNames::from_configuration(volume->second.configuration)) > 0;
-    });
+    std::set<VolumeId> roots;
+    for (const auto& [id, byte_count] : moved_bytes_) {
+      const auto volume = view.volumes.find(id);
+      if (volume == view.volumes.end() || !is_live(volume->second)) continue;
+      const Configuration& configuration = volume->second.configuration;
+      if (topology.get_sharing_cost(MemberNames::from_configuration(configuration)) > 0)
+        roots.insert(get_root_id(configuration));
+    }
+    return roots.size();
   }
 
   ProgressObserver observer_;
-  std::map<VolumeId, std::uint64_t> moved_bytes_;
+  std::map<VolumeId, std::uint64_t> moved_bytes_;  // By shard.
+  std::set<VolumeId> roots_;
 };
 
 // Keeps a drain's intent on its nodes, and notices its cancellation.
@@ -216,7 +225,7 @@ Status check_hidden_volumes(const FleetView& view, const std::vector<NodeEntry>&
     if (volume->state != VolumeState::unknown) continue;
     return make_error(ErrorCode::unreachable,
                       "volume '{}' may have moved to an unreachable node of the drain: its state is unknown without {}",
-                      volume->configuration.properties.name, fmt::join(volume->needed_nodes, ", "));
+                      get_display_name(volume->configuration.properties), fmt::join(volume->needed_nodes, ", "));
   }
   if (!table.can_hide_all_members()) return {};
   return make_error(ErrorCode::unreachable,

@@ -327,7 +327,7 @@ void Reconciler::send_actions() {
 Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
   VolumeView& volume = view_.volumes.at(action.volume);  // Valid until the first suspension.
   const std::string description =
-      fmt::format("volume {}: {}", volume.configuration.properties.name, action.description);
+      fmt::format("volume {}: {}", get_display_name(volume.configuration.properties), action.description);
   Attempts& attempts = attempts_[action.volume];
   attempts.generation = volume.configuration.generation;
   attempts.retry_time = get_time();

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/try.h"
 #include "client/bucket_client.h"
+#include "simulation/sharding.h"
 #include "volume/block/commands.h"
 #include "volume/file/commands.h"
 
@@ -28,13 +29,25 @@ std::uint64_t decode_cell(const Bytes& bytes, std::size_t cell, std::size_t cell
   return bytes == encode_cell(value, cell, cell_size) ? value : kMalformedValue;
 }
 
+std::shared_ptr<VolumeClient> borrow_volume(VolumeClient& volume) { return {std::shared_ptr<void>(), &volume}; }
+
+Task<Result<Bytes>> read_range(VolumeClient& volume, block::DiskClient* disk, block::Read range) {
+  if (!may_have_shards(volume.get_configuration().properties)) {
+    FHV_TRY_VALUE(co_return, reply, co_await volume.execute({encode(block::Command(range))}));
+    co_return reply.data.at(0);
+  }
+  if (disk != nullptr) co_return co_await disk->read_range(range.offset, range.length);
+  FHV_TRY_VALUE(co_return, opened, co_await block::DiskClient::open_disk(borrow_volume(volume), ""));
+  co_return co_await opened->read_range(range.offset, range.length);
+}
+
 Task<CellResults> read_blocks(VolumeClient& volume, const CellRequest& request) {
   const std::size_t size = request.cell_size;
-  const block::Command command = block::Read{request.first_cell * size, request.cell_count * size};
-  FHV_TRY_VALUE(co_return, reply, co_await volume.execute({encode(command)}));
+  FHV_TRY_VALUE(co_return, data,
+                co_await read_range(volume, request.disk, {request.first_cell * size, request.cell_count * size}));
   std::vector<std::uint64_t> results(request.cell_count);
   for (std::size_t index = 0; index < results.size(); ++index) {
-    results[index] = decode_cell(reply.data.at(0).slice(index * size, size), request.first_cell + index, size);
+    results[index] = decode_cell(data.slice(index * size, size), request.first_cell + index, size);
   }
   co_return results;
 }
@@ -116,9 +129,8 @@ Task<CellResults> access_file(VolumeClient& volume, const CellRequest& request) 
 }  // namespace
 
 Task<Result<std::unique_ptr<block::DiskClient>>> open_shared_disk(VolumeClient& volume) {
-  const std::shared_ptr<VolumeClient> unowned(std::shared_ptr<void>(), &volume);
   while (true) {
-    FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(unowned, ""));
+    FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(borrow_volume(volume), ""));
     if (disk->is_writable()) co_return std::move(disk);
     FHV_TRY(co_return, co_await disk->take_volume());
   }

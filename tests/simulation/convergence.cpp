@@ -6,6 +6,7 @@
 #include "simulation/frozen_retirement.h"
 #include "simulation/operators.h"
 #include "simulation/reconciler.h"
+#include "simulation/sharding.h"
 #include "simulation/unnoticed_loss.h"
 
 namespace fhv::simulation {
@@ -74,6 +75,8 @@ std::string describe_pending_work(SimulatedCluster& cluster, Oracle& oracle, con
     }
   }
   for (const auto& [id, history] : oracle.get_volumes()) {
+    if (is_unadopted_shard(oracle.get_volumes(), history))
+      return "an orphan remains: " + format_configuration(history.get_latest());
     if (history.get_latest().is_deleted && oracle.count_deletion_records(id) < 3)
       return "a deletion lacks records: " + format_configuration(history.get_latest());
   }
@@ -166,8 +169,7 @@ void check_failover(SimulatedCluster& cluster, Workload& workload) {
 // After the operator accepts each reported loss, the volume must get two complete and equal copies.
 void check_accepted_loss(SimulatedCluster& cluster, Oracle& oracle, Report& report, SimulatedCaller& caller,
                          VolumeId id) {
-  VolumeHistory& history = oracle.get_volumes().at(id);
-  history.is_loss_accepted = true;
+  const VolumeHistory& history = oracle.get_volumes().at(id);
   const std::string name = history.get_latest().properties.name;
   for (const Instant deadline = cluster.simulator.get_time() + kQuietTimeout;
        cluster.simulator.get_time() < deadline;) {
@@ -210,6 +212,8 @@ void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& re
   }
   report.increment_counter(stopped_volumes.empty() ? "double_rollbacks.harmless" : "double_rollbacks.reported");
   workload.check_availability(kAvailabilityTimeout, stopped_volumes);
+  // One command accepts the losses of all shards of a volume.
+  for (const VolumeId id : stopped_volumes) oracle.get_volumes().at(id).is_loss_accepted = true;
   for (const VolumeId id : stopped_volumes) check_accepted_loss(cluster, oracle, report, *caller, id);
 }
 

@@ -1,6 +1,7 @@
 #include "simulation/frozen_retirement.h"
 
 #include "fleet/intent.h"
+#include "ownership/shards.h"
 
 namespace fhv::simulation {
 namespace {
@@ -63,7 +64,7 @@ void check_frozen_retirement(SimulatedCluster& cluster, const Scenario& scenario
   for (const AffectedVolume& volume : retirement->volumes) {
     if (!volume.surviving_copies.empty() && !volume.may_lose_backfill) continue;
     for (const auto& [id, history] : oracle.get_volumes()) {
-      if (history.get_latest().properties.name == volume.name) lost_volumes.insert(id);
+      if (get_display_name(history.get_latest().properties) == volume.name) lost_volumes.insert(id);
     }
   }
   report.increment_counter(lost_volumes.contains(latest.volume) ? "frozen_retirements.pair_had_served"

@@ -4,6 +4,7 @@
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "simulation/reconciler.h"
+#include "simulation/sharding.h"
 
 namespace fhv::simulation {
 namespace {
@@ -125,6 +126,10 @@ Task<> Operators::run_action(Transport& transport, OperatorAction action, Config
     case OperatorAction::erase:
       co_await delete_volume(transport, temporary.name, "operator");
       co_return;
+    case OperatorAction::update:
+      if (may_have_shards(configuration.properties) && random_.draw_chance(0.7))
+        co_return co_await grow_disk(transport, configuration.properties, report_);
+      break;
     default:
       break;
   }

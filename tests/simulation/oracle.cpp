@@ -1,6 +1,8 @@
 #include "simulation/oracle.h"
 
 #include "node/metadata.h"
+#include "ownership/shards.h"
+#include "simulation/sharding.h"
 
 namespace fhv::simulation {
 namespace {
@@ -149,6 +151,7 @@ void Oracle::observe_configuration(VolumeHistory& history, const Configuration& 
   }
   if (!is_new || configuration.generation == 0) return;
   report_.increment_counter(fmt::format("generation.{}", get_cause_name(configuration.history.back().cause)));
+  check_shard_map(volumes_, configuration, report_);
   if (configuration.is_deleted) return;
   check_machines(cluster_, history, configuration, report_);
   for (const auto& [generation, sequence] : history.acknowledged_sequences) {
@@ -162,7 +165,7 @@ void Oracle::observe_configuration(VolumeHistory& history, const Configuration& 
       report_.record_violation("acknowledged write discarded: {} omits sequence {}",
                                format_configuration(configuration), sequence);
   }
-  if (configuration.generation == 1) check_name(configuration);
+  if (configuration.generation == 1 && !has_parent(configuration.properties)) check_name(configuration);
   const auto previous = history.configurations.find(configuration.generation - 1);
   if (previous != history.configurations.end() &&
       std::ranges::count(previous->second.backfill_sources, configuration.owner.id, &Member::id) != 0 &&
@@ -192,7 +195,7 @@ void Oracle::check_detachment(VolumeHistory& history, const Configuration& confi
 
 void Oracle::check_name(const Configuration& configuration) {
   for (const auto& [id, other] : volumes_) {
-    if (id == configuration.volume || !other.is_live()) continue;
+    if (id == configuration.volume || !other.is_live() || has_parent(other.get_latest().properties)) continue;
     if (other.get_latest().properties.name != configuration.properties.name) continue;
     report_.record_violation("name owned twice: {} and {}", format_configuration(other.get_latest()),
                              format_configuration(configuration));
@@ -330,7 +333,7 @@ void Oracle::check_content(const SimulatedHost& host, VolumeId volume) {
 }
 
 std::string format_configuration(const Configuration& configuration) {
-  std::string text = fmt::format("{}/{:03x} g{} {} {} {} start {}", configuration.properties.name,
+  std::string text = fmt::format("{}/{:03x} g{} {} {} {} start {}", get_display_name(configuration.properties),
                                  configuration.volume.value >> 52, configuration.generation, configuration.owner.name,
                                  configuration.mirror.name, configuration.witness.name, configuration.start_sequence);
   if (!configuration.history.empty()) text += fmt::format(" ({})", get_cause_name(configuration.history.back().cause));

@@ -39,6 +39,8 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
                               "write.fenced",
                               "compared_copies",
                               "frozen_retirements.survivor_serves",
+                              "growths.ok",
+                              "requests_across_shards",
                               "upgrades"}) {
     EXPECT_TRUE(result.counters.contains(counter)) << counter;
   }

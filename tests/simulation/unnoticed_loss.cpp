@@ -2,6 +2,7 @@
 
 #include "fleet/volumes.h"
 #include "simulation/cell_access.h"
+#include "simulation/sharding.h"
 
 namespace fhv::simulation {
 namespace {
@@ -139,7 +140,7 @@ class UnnoticedLoss {
 void check_unnoticed_loss(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report) {
   const VolumeId id = cluster.simulator.draw_element(oracle.get_volumes()).first;
   VolumeHistory& history = oracle.get_volumes().at(id);
-  if (!history.is_live()) return;
+  if (!history.is_live() || may_have_shards(history.get_latest().properties)) return;
   log_message(LogLevel::info, "PHASE unnoticed loss in {}", format_configuration(history.get_latest()));
   cluster.network.set_call_observer({});
   UnnoticedLoss(cluster, scenario, history, report).run_check();

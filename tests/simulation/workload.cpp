@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "simulation/sharding.h"
 #include "support/manual_connection.h"
 
 namespace fhv::simulation {
@@ -98,6 +99,7 @@ Task<std::unique_ptr<Workload::Session>> Workload::open_session(VolumeClient& vo
     Result<std::unique_ptr<block::DiskClient>> disk = co_await open_shared_disk(volume);
     if (!disk) co_return nullptr;
     session->disk = std::move(*disk);
+    if (may_have_shards(volume.get_configuration().properties)) co_await session->disk->prepare_shards(10ms);
     session->disk->bind_connection(session->connection);
   }
   session->open_time = ++event_count_;
@@ -202,20 +204,27 @@ Task<bool> Workload::run_request(ClientProcess& process, VolumeClient& volume, C
               end_time, outcome, results ? fmt::to_string(fmt::join(*results, " ")) : results.error().message);
   report_.increment_counter(fmt::format("{}.{}", is_mutation ? "write" : "read", outcome));
 
+  const auto find_shard = [&](std::size_t cell) {
+    return find_shard_range(oracle_.get_volumes().at(id).get_latest().properties, cell * request.cell_size, 1).index;
+  };
+  // One shard's refusal says nothing about the other parts.
+  const bool spans_shards = find_shard(request.first_cell) != find_shard(request.first_cell + request.cell_count - 1);
+  if (spans_shards && results) report_.increment_counter("requests_across_shards");
   for (std::size_t index = 0; index < entries.size(); ++index) {
     RegisterOperation& operation = histories_[entries[index].first][entries[index].second];
     if (results) {
       operation.result = (*results)[index];
       operation.end_time = end_time;
-    } else if (is_mutation && is_outcome_unknown(results.error().code)) {
+    } else if (is_mutation && (is_outcome_unknown(results.error().code) || spans_shards)) {
       process.unknown_mutations[id].push_back(entries[index]);
     } else {
       operation.type = Type::read;  // A read without a result has no effect, as a refusal must not (R10).
     }
   }
   if (results && is_mutation) {
-    // An abandoned mutation cannot take effect after a later one of the same client (R11).
+    // An abandoned mutation cannot take effect after a later one of the same client in its shard (R11).
     for (const auto& entry : earlier_unknown_mutations) {
+      if (find_shard(entry.first.second) != find_shard(request.first_cell)) continue;
       if (std::erase(process.unknown_mutations[id], entry) != 0)
         histories_[entry.first][entry.second].end_time = ++event_count_;
     }
@@ -234,21 +243,32 @@ Task<> Workload::access_all_cells(ClientProcess& process, VolumeId id) {
     if (volume) co_await run_request(process, *volume, {.cell_size = scenario_.cell_size});
     co_await sleep_for(1s);
   }
-  for (std::size_t cell = 0; cell < scenario_.cell_count; ++cell) {
+  const VolumeProperties properties = oracle_.get_volumes().at(id).get_latest().properties;
+  const std::size_t disk_cell_count = properties.size_bytes / scenario_.cell_size;
+  const bool is_bounded =
+      properties.kind == VolumeKind::block && (is_sharded(properties) || disk_cell_count < scenario_.cell_count);
+  const std::size_t cell_count = is_bounded ? disk_cell_count : scenario_.cell_count;
+  for (std::size_t cell = 0; cell < cell_count; ++cell) {
     while (!co_await run_request(process, *volume, {.first_cell = cell, .cell_size = scenario_.cell_size}))
       co_await sleep_for(1s);
   }
   const Type type = volume->get_configuration().properties.kind == VolumeKind::file ? Type::increment : Type::write;
-  while (
-      !co_await run_request(process, *volume, {.operation = {type, ++event_count_}, .cell_size = scenario_.cell_size}))
-    co_await sleep_for(1s);
+  const std::size_t cell_step = may_have_shards(properties) ? properties.shard_size / scenario_.cell_size : cell_count;
+  for (std::size_t cell = 0; cell < cell_count; cell += cell_step) {
+    while (!co_await run_request(
+        process, *volume, {.operation = {type, ++event_count_}, .first_cell = cell, .cell_size = scenario_.cell_size}))
+      co_await sleep_for(1s);
+  }
   unavailable_volumes_.erase(id);
 }
 
 void Workload::check_availability(Duration timeout, const std::set<VolumeId>& stopped_volumes) {
   ClientProcess process(cluster_, "c9", 1s);
+  std::set<VolumeId> stopped_roots;
+  for (const VolumeId id : stopped_volumes)
+    stopped_roots.insert(get_root_id(oracle_.get_volumes().at(id).get_latest()));
   for (const auto& [id, history] : oracle_.get_volumes()) {
-    if (!history.is_live() || stopped_volumes.contains(id)) continue;
+    if (!history.is_live() || has_parent(history.get_latest().properties) || stopped_roots.contains(id)) continue;
     unavailable_volumes_.insert(id);
     process.caller->spawn(access_all_cells(process, id));
   }

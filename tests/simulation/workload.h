@@ -19,7 +19,8 @@ class Workload {
   void trigger_burst() { burst_signal_.notify_all(); }
   SimulatedCaller& get_caller(std::size_t index);
 
-  // Reads every cell of every live volume and then writes one, through a new client. Checks that this succeeds.
+  // Reads every cell of every live volume and then writes one in each shard, through a new client. Checks that this
+  // succeeds.
   void check_availability(Duration timeout, const std::set<VolumeId>& stopped_volumes = {});
   void check_histories();
 

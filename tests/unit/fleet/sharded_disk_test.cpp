@@ -1,0 +1,173 @@
+#include <nlohmann/json.hpp>
+
+#include "orchestrator/json.h"
+#include "shard_fixture.h"
+#include "support/manual_connection.h"
+
+namespace fhv {
+namespace {
+
+// The root's copies are on n0 and n1, and those of the two further shards on n2 to n5.
+class ShardedDisk : public ShardFixture {
+ protected:
+  void SetUp() override {
+    start_cluster(12, 12, 0);
+    VolumeSpec spec = make_sharded_spec(3 * kShardSize);
+    spec.shard_nodes = {{"n0", "n1"}, {"n2", "n3"}, {"n4", "n5"}};
+    ASSERT_TRUE(create_disk(spec));
+  }
+
+  void crash_nodes(const std::vector<std::string>& names) {
+    for (const std::string& name : names) cluster->get_host(name).crash(/*loses_power=*/false);
+  }
+  void crash_members(const Configuration& shard) {
+    crash_nodes({shard.owner.name, shard.mirror.name, shard.witness.name});
+  }
+  Json scan_volumes() { return Json::parse(dump_scan(scan()))["volumes"]; }
+};
+
+TEST_F(ShardedDisk, RefusesAWriteToAShardWithoutAnAttachment) {
+  const Configuration shard = get_shard(1);
+  const IoRequest request{.target = get_owner_target(shard),
+                          .request_id = RequestId{},
+                          .command = encode(block::Command(block::Write{})),
+                          .data = Bytes::copy_from("x")};
+  EXPECT_FALSE(caller->call_node(shard.owner.name, request).value().result.empty());
+  EXPECT_EQ(read_text(open_disk(), kShardSize, 1), std::string(1, '\0'));
+}
+
+TEST_F(ShardedDisk, RefusesOffsetsOfOtherShardsAtTheRoot) {
+  const IoRequest request{.target = get_owner_target(get_shard(0)),
+                          .command = encode(block::Command(block::Read{kShardSize, 1}))};
+  EXPECT_EQ(caller->call_node("n0", request).error().code, ErrorCode::invalid_argument);
+}
+
+TEST_F(ShardedDisk, KeepsAFrozenHolderWithAnOldMapFromEveryShard) {
+  block::DiskClient& frozen = open_disk("first");
+  ASSERT_TRUE(write_text(frozen, 0, "first"));
+  ASSERT_TRUE(update_disk({.size_bytes = 5 * kShardSize}));
+  block::DiskClient& unused = open_disk("first");
+  ASSERT_TRUE(write_text(unused, 0, "first"));
+  ASSERT_TRUE(caller->run_task(open_disk("second").take_volume()));
+
+  EXPECT_EQ(write_text(frozen, 4 * kShardSize, "first").error().code, ErrorCode::invalid_argument);
+  EXPECT_EQ(write_text(unused, 4 * kShardSize, "first").error().code, ErrorCode::fenced);
+  EXPECT_EQ(write_text(frozen, 2 * kShardSize, "first").error().code, ErrorCode::fenced);
+  EXPECT_TRUE(write_text(open_disk("second"), 4 * kShardSize - 3, "second"));
+}
+
+TEST_F(ShardedDisk, ServesOpenClientsFromTheShardsWhileTheRootIsDown) {
+  block::DiskClient& disk = open_disk();
+  ASSERT_TRUE(write_text(disk, 0, "root"));
+  const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
+  crash_nodes({"n0", "n1"});
+  cluster->simulator.run_for(10min);
+
+  EXPECT_TRUE(write_text(disk, 2 * kShardSize - 2, "both"));
+  EXPECT_FALSE(write_text(disk, 0, "lost"));
+  EXPECT_FALSE(try_open_disk());
+  EXPECT_EQ(scan_volumes().at(0)["state"], "unknown");
+
+  cluster->start_hosts();
+  block::DiskClient& later = open_disk();
+  EXPECT_EQ(read_text(later, 0, 4) + read_text(later, 2 * kShardSize - 2, 4), "rootboth");
+}
+
+TEST_F(ShardedDisk, ServesTheOtherShardsWhileOneIsDownButAllowsNoTakeover) {
+  crash_nodes({"n4", "n5"});
+  block::DiskClient& disk = open_disk();
+  EXPECT_TRUE(write_text(disk, kShardSize - 2, "both"));
+  EXPECT_NE(read_text(disk, 2 * kShardSize, 1), std::string(1, '\0'));
+  EXPECT_FALSE(caller->run_task(open_disk("second").take_volume()));
+  EXPECT_FALSE(write_text(open_disk("second"), 0, "early"));
+
+  cluster->start_hosts();
+  EXPECT_TRUE(write_text(open_disk("second"), 0, "taken"));
+  EXPECT_EQ(write_text(disk, 2 * kShardSize, "late").error().code, ErrorCode::fenced);
+}
+
+TEST_F(ShardedDisk, ShowsAShardThatNoNodeReported) {
+  crash_members(get_shard(2));
+  const Json volumes = scan_volumes();
+  ASSERT_EQ(volumes.size(), 1);
+  EXPECT_EQ(volumes[0]["state"], "unknown");
+  EXPECT_EQ(volumes[0]["shards"].at(2)["owner"], nullptr);
+  const Json status = format_status(scan());
+  EXPECT_EQ(status["volume_counts"]["unknown"], 1);
+  EXPECT_TRUE(status["at_risk"].back()["cause"].get<std::string>().starts_with("shard 2: no node reported it"));
+}
+
+TEST_F(ShardedDisk, KeepsAndShowsTheShardsOfARootThatNoNodeReported) {
+  crash_members(get_shard(0));
+  const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(10min);
+  EXPECT_FALSE(caller->run_task(delete_volume(get_transport(), "disk", "test")));
+  EXPECT_EQ(count_live_shards(), 2);
+  const Json volumes = scan_volumes();
+  ASSERT_EQ(volumes.size(), 1);
+  EXPECT_EQ(volumes[0]["name"], "disk");
+  EXPECT_EQ(volumes[0]["state"], "unknown");
+}
+
+TEST_F(ShardedDisk, DeletesTheShardsOfARootWhoseRecordsAreAllErased) {
+  const Configuration root = get_shard(0);
+  crash_members(root);
+  for (const Member& member : {root.owner, root.mirror, root.witness}) cluster->get_host(member.name).replace_disk({});
+  cluster->start_hosts();
+  EXPECT_TRUE(caller->run_task(delete_volume(get_transport(), "disk", "test")));
+  EXPECT_EQ(count_live_shards(), 0);
+}
+
+TEST_F(ShardedDisk, CollectsAShardThatMissedTheDeletionUntilTheRootWasArchived) {
+  const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
+  crash_nodes({"n4", "n5"});
+  ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "disk", "test")));
+  ASSERT_TRUE(create_disk(make_sharded_spec(4 * kShardSize)));
+  cluster->simulator.run_for(30min);
+  EXPECT_EQ(scan_volumes().size(), 1);
+  cluster->start_hosts();
+  cluster->simulator.run_for(2min);
+  EXPECT_EQ(count_live_shards(), 4);
+}
+
+TEST_F(ShardedDisk, DropsAWriteOfAClosedConnectionThatWouldOverwriteALaterOne) {
+  ManualConnection connection = [&] {
+    const ProcessContext context(caller->get_process());
+    return ManualConnection(/*is_pipelined=*/true);
+  }();
+  block::DiskClient& disk = open_disk();
+  caller->run_task([](block::DiskClient& opened, ManualConnection& bound) -> Task<Done> {
+    co_await opened.prepare_shards(1s);
+    opened.bind_connection(bound);
+    co_return Done{};
+  }(disk, connection));
+  connection.is_closed = true;
+  ASSERT_TRUE(write_text(open_disk(), kShardSize, "later"));
+
+  EXPECT_EQ(write_text(disk, kShardSize, "early").error().code, ErrorCode::conflict);
+  EXPECT_TRUE(write_text(disk, 2 * kShardSize, "last"));  // As before an orderly close.
+  EXPECT_EQ(read_text(disk, kShardSize, 5), "later");
+}
+
+TEST_F(ShardedDisk, FencesEveryShardAfterTheRootHasLostItsLatestAttachments) {
+  cluster->simulator.run_for(1s);
+  const StoreImage old_disks[] = {cluster->get_host("n0").get_durable_image(),
+                                  cluster->get_host("n1").get_durable_image()};
+  for (int count = 0; count < 5; ++count) ASSERT_TRUE(caller->run_task(open_disk("first").take_volume()));
+  block::DiskClient& first = open_disk("first");
+  ASSERT_TRUE(write_text(first, kShardSize, "first"));
+  cluster->simulator.run_for(1min);
+  crash_nodes({"n0", "n1"});
+  cluster->get_host("n0").replace_disk(old_disks[0]);
+  cluster->get_host("n1").replace_disk(old_disks[1]);
+  cluster->start_hosts();
+  cluster->simulator.run_for(1min);
+  ASSERT_TRUE(caller->run_task(accept_volume_loss(get_transport(), "disk", "test")));
+
+  ASSERT_TRUE(caller->run_task(open_disk("second").take_volume()));
+  EXPECT_EQ(write_text(first, kShardSize, "first").error().code, ErrorCode::fenced);
+  EXPECT_TRUE(write_text(open_disk("second"), kShardSize, "second"));
+}
+
+}  // namespace
+}  // namespace fhv
