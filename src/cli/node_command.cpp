@@ -1,13 +1,9 @@
 #include "cli/node_command.h"
 
-#include <unistd.h>
-
-#include <csignal>
-#include <cstdlib>
-
 #include "base/log.h"
 #include "cli/metrics_server.h"
 #include "cli/service_manager.h"
+#include "cli/step_observer.h"
 #include "cli/units.h"
 #include "io/disk_probe.h"
 #include "node/node.h"
@@ -32,18 +28,6 @@ auto open_with_retry(ErrorCode retried_code, Open open) -> Task<decltype(open())
     if (result || result.error().code != retried_code || get_time() >= deadline) co_return result;
     co_await sleep_for(20ms);
   }
-}
-
-// A hook for fault tests, off unless $FHV_BREAKPOINT_DIRECTORY is set. After each durable step of a move, the node
-// removes the file <node name>.<step> from that directory and, if the file existed, stops itself with SIGSTOP.
-std::function<void(std::string_view)> create_step_observer(const std::string& node_name) {
-  const char* directory = std::getenv("FHV_BREAKPOINT_DIRECTORY");
-  if (directory == nullptr) return nullptr;
-  return [prefix = fmt::format("{}/{}.", directory, node_name)](std::string_view step) {
-    const bool has_breakpoint = unlink((prefix + std::string(step)).c_str()) == 0;
-    log_message(LogLevel::info, "{} step {}", has_breakpoint ? "stopping at" : "passing", step);
-    if (has_breakpoint) std::raise(SIGSTOP);
-  };
 }
 
 NodeOptions get_node_options(const Arguments& arguments) {

@@ -5,6 +5,7 @@
 #include "cli/output.h"
 #include "cli/server_options.h"
 #include "cli/service_manager.h"
+#include "cli/step_observer.h"
 #include "gateway/s3/gateway.h"
 #include "gateway/s3/text.h"
 #include "io/stream.h"
@@ -67,7 +68,8 @@ Status run_s3_gateway(const Arguments& arguments) {
   plan.gateway = {std::move(*secret),
                   {},
                   arguments.get_number("--default-quota"),
-                  std::make_shared<s3::ObjectCache>(arguments.get_number("--cache-size"))};
+                  std::make_shared<s3::ObjectCache>(arguments.get_number("--cache-size")),
+                  {create_step_observer("s3")}};
   for (const std::string& domain : arguments.get_list("--domain")) {
     plan.gateway.domains.push_back(s3::convert_to_lower_case(domain));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "ownership/shards.h"
 #include "volume/bucket/commands.h"
 
 namespace fhv::bucket {
@@ -19,7 +20,7 @@ Task<Result<ClientResult<typename Operation::Reply>>> execute_operation(VolumeCl
                                                                         std::optional<KeyId> key = std::nullopt,
                                                                         CallerConnection* connection = nullptr) {
   using Reply = typename Operation::Reply;
-  Result<IoReply> reply = co_await volume.execute({.command = encode(Command{key, std::move(operation)}),
+  Result<IoReply> reply = co_await volume.execute({.command = encode(Command{key, std::move(operation), true}),
                                                    .data = std::move(data),
                                                    .is_mutation = Operation::kIsMutation,
                                                    .connection = connection});
@@ -31,6 +32,15 @@ Task<Result<ClientResult<typename Operation::Reply>>> execute_operation(VolumeCl
     if (result.data.empty()) result.data = std::move(result.reply.inline_data);
   }
   co_return result;
+}
+
+// Yields the handle of data shard `index`. A reply of `root` that names the shard has made its map current.
+inline Task<Result<std::shared_ptr<VolumeClient>>> open_data_shard(VolumeClient& root, std::uint32_t index) {
+  const Configuration& configuration = root.get_configuration();
+  if (index == 0 || index >= count_shards(configuration.properties)) {
+    co_return make_error(ErrorCode::corrupt, "bucket '{}' has no data shard {}", configuration.properties.name, index);
+  }
+  co_return co_await root.open_shard(get_shard_id(configuration.volume, configuration.properties, index));
 }
 
 }  // namespace fhv::bucket

@@ -54,6 +54,7 @@ class OwnerTransaction final : public Transaction {
   std::vector<KeyValue> scan_keys(std::string_view start, std::string_view end, std::size_t max_count) override;
   std::vector<ExtentRange> list_extents(ExtentRange range, std::size_t max_count) override;
   void attach_extent(ExtentRange range) override;
+  void charge_bandwidth(std::uint64_t byte_count) override { charged_bytes_ += byte_count; }
 
   void put_value(std::string key, Bytes value) override;
   void delete_key(std::string key) override;
@@ -64,6 +65,7 @@ class OwnerTransaction final : public Transaction {
   const std::optional<Error>& get_error() const { return error_; }
   const std::optional<DamagedRead>& get_damaged_read() const { return damaged_read_; }
   const std::vector<ExtentRange>& get_attached_extents() const { return attached_extents_; }
+  std::uint64_t get_charged_bytes() const { return charged_bytes_; }
   std::vector<Operation> take_operations() { return std::move(operations_); }
 
  private:
@@ -87,6 +89,7 @@ class OwnerTransaction final : public Transaction {
   std::size_t indexed_count_ = 0;
   std::vector<ExtentRange> attached_extents_;
   std::uint64_t attached_bytes_ = 0;
+  std::uint64_t charged_bytes_ = 0;
   std::optional<Error> error_;
   std::optional<DamagedRead> damaged_read_;
 };

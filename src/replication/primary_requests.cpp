@@ -155,7 +155,7 @@ Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
       break;
     }
     byte_count += result->size();
-    charge_limits(byte_count);
+    charge_limits(byte_count + transaction.get_charged_bytes());
     const ScopedAmount reading(reading_bytes_, byte_count, progress_), counted(reading_count_, 1, progress_);
     reply = IoReply{.result = std::move(*result)};
     for (const Future<Result<Bytes>>& read : reads) {

@@ -38,6 +38,8 @@ class Transaction {
   virtual std::vector<ExtentRange> list_extents(ExtentRange range, std::size_t max_count) = 0;
   // Read-only requests only. Appends the bytes of `range`, as of this transaction, to IoReply::data.
   virtual void attach_extent(ExtentRange range) = 0;
+  // Read-only requests only. Counts against the volume's bandwidth limit what the caller transfers with a shard.
+  virtual void charge_bandwidth(std::uint64_t /*byte_count*/) {}
 
   virtual void put_value(std::string key, Bytes value) = 0;
   virtual void delete_key(std::string key) = 0;

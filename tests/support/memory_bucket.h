@@ -34,6 +34,7 @@ class MemoryBucket final : public VolumeClient {
   }
   Task<Status> wait_until_attached(Duration) override { co_return Status(); }
   const Configuration& get_configuration() const override { return configuration_; }
+  Configuration& edit_configuration() { return configuration_; }
 
   std::uint64_t get_allocated_bytes() { return store_.get_copy(configuration_.volume).allocated_bytes; }
 

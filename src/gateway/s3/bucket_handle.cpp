@@ -7,6 +7,7 @@ using bucket::Outcome;
 
 constexpr Duration kContinuationTimeout = 15s;
 constexpr Duration kRetryDelay = 2ms;
+constexpr Duration kLocateDelay = 100ms;
 
 bool is_bucket(const VolumeClient& volume) { return volume.get_configuration().properties.kind == VolumeKind::bucket; }
 
@@ -84,13 +85,55 @@ Task<S3Status> BucketHandle::recover_from_error(const Error& error, Attempts& at
     volume_.reset();
     co_return S3Status();
   }
+  co_return co_await wait_before_resend(volume_.get(), error, attempts);
+}
+
+Task<S3Status> BucketHandle::recover_from_shard_error(VolumeClient* shard, const Error& error, Attempts& attempts) {
+  if (error.code != ErrorCode::not_found) co_return co_await wait_before_resend(shard, error, attempts);
+  // Only the root can say that the bucket does not exist.
+  FHV_TRY(co_return, co_await execute(bucket::GetBucket{}));
+  co_return make_s3_error(kInternalError, "A shard of the bucket '{}' is missing: {}", name_, error.message);
+}
+
+Task<S3Status> BucketHandle::wait_before_resend(VolumeClient* volume, const Error& error, Attempts& attempts) {
   if (attempts.step == Step::boundary) co_return translate_error(error, name_, attempts.is_mutation);
   if (!attempts.deadline) attempts.deadline = get_time() + kContinuationTimeout;
   // Continuations are idempotent and publish nothing, so their unknown outcomes are retried and never reported.
   if (!is_retryable(error) || get_time() >= *attempts.deadline) co_return translate_error(error, name_, false);
-  co_await sleep_for(draw_jitter(kRetryDelay));
-  static_cast<void>(co_await volume_->wait_until_attached(*attempts.deadline - get_time()));
+  co_await sleep_for(draw_jitter(volume != nullptr ? kRetryDelay : kLocateDelay));
+  if (volume != nullptr) static_cast<void>(co_await volume->wait_until_attached(*attempts.deadline - get_time()));
   co_return S3Status();
+}
+
+// The shard can take longer than the grace period of a replaced blob, and the caller has no reader yet.
+Task<S3Result<std::optional<Bytes>>> BucketHandle::follow_redirect(const bucket::ObjectReply& reply,
+                                                                   Attempts& attempts) {
+  TaskScope scope;
+  scope.spawn(renew_if_retired(reply.info.blob));
+  co_return co_await follow_redirect(bucket::ChunkReply{.redirect = reply.redirect}, attempts);
+}
+
+Task<S3Result<std::optional<Bytes>>> BucketHandle::follow_redirect(const bucket::ChunkReply& reply,
+                                                                   Attempts& attempts) {
+  const auto [blob, segment] = *reply.redirect;
+  gateway_.options.step_observer.report_step("redirected");
+  S3Result<Bytes> data =
+      co_await execute_on_shard(blob.shard, bucket::ReadShardChunk{blob.id, segment}, {}, attempts.step);
+  if (data) co_return std::move(*data);
+  // The root may have released the blob since its reply. If it names the blob again, the shard has lost it.
+  if (data.error().has_kind(kInternalError) && std::exchange(attempts.missing_blob, blob) != blob)
+    co_return std::nullopt;
+  co_return std::unexpected(std::move(data.error()));
+}
+
+// Polls with reads, so that a get writes nothing unless its object is replaced.
+Task<> BucketHandle::renew_if_retired(bucket::BlobId blob) {
+  while (true) {
+    co_await sleep_for(std::chrono::milliseconds(bucket::kRetirementGraceMs / 4));
+    const auto state = co_await execute(bucket::ReadChunk{blob}, {}, Step::continuation);
+    if (!state || !state->reply.is_retired) continue;
+    static_cast<void>(co_await execute(bucket::RenewBlob{blob}, {}, Step::continuation));
+  }
 }
 
 }  // namespace fhv::s3

@@ -36,15 +36,51 @@ class BucketHandle {
       }
       CallerConnection* const connection = kIsStaging<Operation> ? nullptr : connection_;
       auto result = co_await bucket::execute_operation(*volume_, operation, data, key_.id, connection);
+      if constexpr (std::is_same_v<Operation, bucket::StageBlob>) {
+        if (result && result->outcome == bucket::Outcome::shards_full && !operation.may_overfill) {
+          operation.may_overfill = !co_await gateway_.grower.wait_for_growth(volume_);
+          continue;
+        }
+      }
       if (result && result->outcome == bucket::Outcome::ok) {
         is_confirmed_ = true;
-        gateway_.reclaimer.schedule_check(volume_, result->reclaim_delay_ms);
+        gateway_.reclaimer.observe_result(volume_, *result);
+        if constexpr (std::is_same_v<Operation, bucket::PutObject>) {
+          if (result->reply.needs_shard) gateway_.grower.start_growth(volume_);
+        } else if constexpr (requires { result->reply.redirect; }) {
+          if (result->reply.redirect) {
+            FHV_TRY_VALUE(co_return, chunk, co_await follow_redirect(result->reply, attempts));
+            if (!chunk) continue;
+            result->data = std::move(*chunk);
+          }
+        }
         co_return std::move(*result);
       }
       FHV_TRY(co_return, co_await (result ? recover_from_outcome(result->outcome, attempts)
                                           : recover_from_error(result.error(), attempts)));
     }
   }
+
+  // The same for a command to data shard `index`. Precondition: a reply of the root has named that shard.
+  template <typename Operation>
+  Task<S3Result<Bytes>> execute_on_shard(std::uint32_t index, Operation operation, Bytes data, Step step) {
+    for (Attempts attempts{.step = step};;) {
+      const auto shard = co_await bucket::open_data_shard(*volume_, index);
+      Result<bucket::ClientResult<bucket::NoReply>> result;
+      if (shard) {
+        result = co_await bucket::execute_operation(**shard, operation, data);
+      } else {
+        result = std::unexpected(shard.error());
+      }
+      if (result && result->outcome == bucket::Outcome::ok) co_return std::move(result->data);
+      if (result)
+        co_return make_s3_error(kInternalError, "Shard {} of the bucket '{}' does not hold the data.", index, name_);
+      FHV_TRY(co_return, co_await recover_from_shard_error(shard ? shard->get() : nullptr, result.error(), attempts));
+    }
+  }
+
+  // Keeps `blob` readable after its object is replaced, until the task is cancelled.
+  Task<> renew_if_retired(bucket::BlobId blob);
 
   // Yields true if the owner confirms that the key may read `object_key`, and that `version` is its current version.
   // False calls for a GetObject, which finds the cause.
@@ -63,11 +99,19 @@ class BucketHandle {
     bool has_added_key = false;
     bool has_reopened = false;
     std::optional<Instant> deadline;
+    std::optional<bucket::ShardBlob> missing_blob;
   };
 
   // Each yields success if the command should be sent again.
   Task<S3Status> recover_from_outcome(bucket::Outcome outcome, Attempts& attempts);
   Task<S3Status> recover_from_error(const Error& error, Attempts& attempts);
+  // `shard` is null if it could not be located.
+  Task<S3Status> recover_from_shard_error(VolumeClient* shard, const Error& error, Attempts& attempts);
+  Task<S3Status> wait_before_resend(VolumeClient* volume, const Error& error, Attempts& attempts);
+
+  // Each yields the bytes of the redirect, or nullopt if the root's command should be sent again.
+  Task<S3Result<std::optional<Bytes>>> follow_redirect(const bucket::ObjectReply& reply, Attempts& attempts);
+  Task<S3Result<std::optional<Bytes>>> follow_redirect(const bucket::ChunkReply& reply, Attempts& attempts);
 
   Gateway& gateway_;
   const AccessKey& key_;

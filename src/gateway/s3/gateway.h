@@ -2,6 +2,7 @@
 
 #include "gateway/s3/object_cache.h"
 #include "gateway/s3/reclaimer.h"
+#include "gateway/s3/shard_grower.h"
 #include "gateway/s3/signature.h"
 #include "gateway/s3/version_checker.h"
 
@@ -12,6 +13,7 @@ struct GatewayOptions {
   std::vector<std::string> domains;    // In lower case. A Host of BUCKET.DOMAIN names a bucket.
   std::uint64_t default_quota = 0;     // For buckets that tenants create; 0 is unlimited.
   std::shared_ptr<ObjectCache> cache;  // Shared by the threads. Never null.
+  StepObserver step_observer;
 };
 
 // One thread's S3 gateway. It has no durable state. `transport` and `client` must outlive it, and it must outlive the
@@ -24,7 +26,8 @@ struct Gateway {
   Client& client;
   const GatewayOptions options;
   Authenticator authenticator{options.cluster_secret};
-  Reclaimer reclaimer;
+  Reclaimer reclaimer{options.step_observer};
+  ShardGrower grower{transport, options.step_observer};
   VersionChecker version_checker;
 };
 

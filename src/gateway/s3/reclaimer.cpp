@@ -5,17 +5,18 @@ namespace {
 
 constexpr std::uint64_t kRetryDelayMs = 2000;
 
-// Yields the delay until the next check, if one is needed. It reads first, since another gateway may have done the
-// work.
-Task<std::optional<std::uint64_t>> reclaim_space(VolumeClient& volume) {
-  const auto state = co_await bucket::execute_operation(volume, bucket::GetBucket{});
-  if (!state) co_return is_retryable(state.error()) ? std::optional(kRetryDelayMs) : std::nullopt;
-  if (state->reclaim_delay_ms != 0) co_return state->reclaim_delay_ms;
-  const auto result = co_await bucket::execute_operation(volume, bucket::ReclaimSpace{});
-  co_return result ? result->reclaim_delay_ms : kRetryDelayMs;
-}
-
 }  // namespace
+
+// Reads first, since another gateway may have done the work.
+Task<> Reclaimer::reclaim_space(const std::shared_ptr<VolumeClient>& volume) {
+  const auto state = co_await bucket::execute_operation(*volume, bucket::GetBucket{});
+  if (!state && is_retryable(state.error())) schedule_check(volume, kRetryDelayMs);
+  if (!state) co_return;
+  if (state->reclaim_delay_ms != 0) co_return observe_result(volume, *state);
+  const auto result = co_await bucket::execute_operation(*volume, bucket::ReclaimSpace{});
+  if (result) co_return observe_result(volume, *result);
+  schedule_check(volume, kRetryDelayMs);
+}
 
 void Reclaimer::schedule_check(const std::shared_ptr<VolumeClient>& volume, std::optional<std::uint64_t> delay_ms) {
   const auto [entry, is_new] = schedules_.try_emplace(volume->get_configuration().volume);
@@ -32,7 +33,7 @@ Task<> Reclaimer::run_checks(std::shared_ptr<VolumeClient> volume, Schedule& sch
   while (schedule.deadline != Instant::max()) {
     if (co_await schedule.changed.wait_until(schedule.deadline)) continue;
     schedule.deadline = Instant::max();
-    schedule_check(volume, co_await reclaim_space(*volume));
+    co_await reclaim_space(volume);
   }
   schedule.is_running = false;
 }
@@ -46,7 +47,7 @@ Task<> Reclaimer::send_discard(std::shared_ptr<VolumeClient> volume, bucket::Blo
   if (!result && co_await volume->wait_until_attached(10s)) {
     result = co_await bucket::execute_operation(*volume, bucket::DiscardBlob{blob});
   }
-  if (result) schedule_check(volume, result->reclaim_delay_ms);
+  if (result) observe_result(volume, *result);
 }
 
 }  // namespace fhv::s3

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "client/bucket_client.h"
+#include "gateway/s3/shard_reclaimer.h"
 
 namespace fhv::s3 {
 
@@ -10,8 +11,14 @@ namespace fhv::s3 {
 // durable state: what a stopped gateway leaves is found by the next one that opens the bucket.
 class Reclaimer {
  public:
-  // Checks `volume` after `delay_ms`. Without a delay, checks it only if it has never been seen.
-  void schedule_check(const std::shared_ptr<VolumeClient>& volume, std::optional<std::uint64_t> delay_ms);
+  explicit Reclaimer(const StepObserver& observer) : shard_reclaimer_(observer) {}
+
+  // Schedules the work that a result of `volume` reports.
+  template <typename Reply>
+  void observe_result(const std::shared_ptr<VolumeClient>& volume, const bucket::CommandResult<Reply>& result) {
+    schedule_check(volume, result.reclaim_delay_ms);
+    if (result.has_releases) shard_reclaimer_.start_reclamation(volume);
+  }
   // Frees a staged blob in the background. If that fails, the blob's lease ends it.
   void discard_blob(std::shared_ptr<VolumeClient> volume, bucket::BlobId blob);
 
@@ -22,10 +29,14 @@ class Reclaimer {
     Signal changed;
   };
 
+  // Checks `volume` after `delay_ms`. Without a delay, checks it only if it has never been seen.
+  void schedule_check(const std::shared_ptr<VolumeClient>& volume, std::optional<std::uint64_t> delay_ms);
+  Task<> reclaim_space(const std::shared_ptr<VolumeClient>& volume);
   Task<> run_checks(std::shared_ptr<VolumeClient> volume, Schedule& schedule);
   Task<> send_discard(std::shared_ptr<VolumeClient> volume, bucket::BlobId blob);
 
   std::unordered_map<VolumeId, Schedule> schedules_;
+  ShardReclaimer shard_reclaimer_;
   TaskScope scope_;
 };
 

@@ -9,6 +9,7 @@ constexpr std::size_t kMaxPipelineDepth = 5;
 // The process's slots. Only the first kMaxPipeliningSlotCount can be a transfer's second or later one.
 constexpr std::size_t kMaxSlotCount = 192;
 constexpr std::size_t kMaxPipeliningSlotCount = 128;
+constexpr int kMaxStageCount = 32;
 
 std::atomic<std::size_t> used_slot_count = 0;
 
@@ -51,7 +52,7 @@ ObjectReader::ObjectReader(BucketHandle& bucket, const std::string& key,
     unread_ = Bytes::copy_from(unread_.view().substr(0, kSmallChunkSize));
     remainder_.push_front({offset + kSmallChunkSize, length - kSmallChunkSize});
   }
-  if (!remainder_.empty() && bucket::has_blob_record(info_)) scope_.spawn(renew_if_retired());
+  if (!remainder_.empty() && bucket::has_blob_record(info_)) scope_.spawn(bucket_.renew_if_retired(info_.blob));
 }
 
 Task<S3Result<Bytes>> ObjectReader::read_chunk(std::size_t max_length) {
@@ -87,18 +88,36 @@ Task<S3Result<Bytes>> ObjectReader::fetch_range(bucket::Segment segment) {
   co_return std::move(object.data);
 }
 
-// Polls with reads, so that a get writes nothing unless its object is replaced.
-Task<> ObjectReader::renew_if_retired() {
-  while (true) {
-    co_await sleep_for(std::chrono::milliseconds(bucket::kRetirementGraceMs / 4));
-    const auto state = co_await bucket_.execute(bucket::ReadChunk{info_.blob}, {}, Step::continuation);
-    if (!state || !state->reply.is_retired) continue;
-    static_cast<void>(co_await bucket_.execute(bucket::RenewBlob{info_.blob}, {}, Step::continuation));
-  }
+void ContentWriter::mark_published() {
+  blob_ = 0;
+  if (shard_blob_) report_step("published");
 }
 
-ContentWriter::~ContentWriter() {
-  if (blob_ != 0) bucket_.get_gateway().reclaimer.discard_blob(bucket_.get_volume(), blob_);
+void ContentWriter::discard_blob() {
+  if (blob_ != 0) bucket_.get_gateway().reclaimer.discard_blob(bucket_.get_volume(), std::exchange(blob_, 0));
+}
+
+// No content has been consumed yet, so a data shard that is full or unavailable is replaced with another.
+Task<S3Status> ContentWriter::stage_blob(bucket::StageBlob stage) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    FHV_TRY_VALUE(co_return, staged, co_await bucket_.execute(stage));
+    blob_ = staged.reply.blob;
+    shard_blob_ = staged.reply.shard_blob;
+    if (!shard_blob_) co_return S3Status();
+    report_step("staged");
+    auto opened = co_await bucket_.execute_on_shard(
+        shard_blob_->shard, bucket::OpenShardBlob{shard_blob_->id, stage.size}, {}, Step::boundary);
+    if (opened) {
+      report_step("opened");
+      co_return S3Status();
+    }
+    discard_blob();
+    if (attempt_count == kMaxStageCount) co_return std::unexpected(std::move(opened.error()));
+    // A missing blob is no fault of the shard: it has freed a later one.
+    if (!opened.error().has_kind(kInternalError)) stage.avoided_shards.push_back(shard_blob_->shard);
+    // A shard that is moving or failing over will have room again, so it is no reason to add one.
+    stage.may_overfill |= opened.error().has_kind(kSlowDown);
+  }
 }
 
 Task<S3Result<ContentDigests>> ContentWriter::write_content(ContentSource& source, bucket::StageBlob stage,
@@ -108,9 +127,11 @@ Task<S3Result<ContentDigests>> ContentWriter::write_content(ContentSource& sourc
                             bucket::kMaxBlobSize);
   }
   ContentHasher hasher(algorithm);
-  if (stage.upload != 0 || stage.size > bucket::kChunkSize) {
-    FHV_TRY_VALUE(co_return, staged, co_await bucket_.execute(std::move(stage)));
-    blob_ = staged.reply.blob;
+  const bool has_data_shards = is_sharded(bucket_.get_volume()->get_configuration().properties);
+  if (stage.upload != 0 || stage.size > (has_data_shards ? bucket::kMaxRootOnlySize : bucket::kChunkSize)) {
+    FHV_TRY(co_return, co_await stage_blob(std::move(stage)));
+  }
+  if (blob_ != 0) {
     FHV_TRY(co_return, co_await write_blob(source, hasher));
     co_return hasher.finish();
   }
@@ -143,10 +164,22 @@ Task<S3Status> ContentWriter::write_blob(ContentSource& source, ContentHasher& h
   while (!pipeline.is_empty()) {
     FHV_TRY(co_return, co_await pipeline.take_result());
   }
+  if (shard_blob_) {
+    report_step("written");
+    FHV_TRY(co_return, co_await bucket_.execute_on_shard(shard_blob_->shard, bucket::SealShardBlob{shard_blob_->id}, {},
+                                                         Step::continuation));
+    report_step("sealed");
+  }
   co_return S3Status();
 }
 
 Task<S3Result<Bytes>> ContentWriter::send_chunk(std::uint64_t offset, Bytes data) {
+  if (shard_blob_) {
+    FHV_TRY(co_return, co_await bucket_.execute(bucket::AdmitChunk{blob_, data.size()}, {}, Step::continuation));
+    report_step("admitted");
+    co_return co_await bucket_.execute_on_shard(shard_blob_->shard, bucket::WriteShardChunk{shard_blob_->id, offset},
+                                                std::move(data), Step::continuation);
+  }
   FHV_TRY(co_return, co_await bucket_.execute(bucket::WriteChunk{blob_, offset}, std::move(data), Step::continuation));
   co_return Bytes();
 }

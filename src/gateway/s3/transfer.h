@@ -45,7 +45,6 @@ class ObjectReader final : public ContentSource {
  private:
   Task<S3Result<Bytes>> fetch_chunk(bucket::Segment segment);
   Task<S3Result<Bytes>> fetch_range(bucket::Segment segment);
-  Task<> renew_if_retired();
 
   BucketHandle& bucket_;
   const std::string& key_;
@@ -60,22 +59,29 @@ class ObjectReader final : public ContentSource {
 class ContentWriter {
  public:
   explicit ContentWriter(BucketHandle& bucket) : bucket_(bucket) {}
-  ~ContentWriter();
+  ~ContentWriter() { discard_blob(); }
 
-  // Consumes `source`, which has stage.size bytes. A small object stays in memory; anything else is staged.
+  // Precondition: the bucket is open.
+  // Consumes `source`, which has stage.size bytes. A small object for the root stays in memory; anything else is
+  // staged.
   Task<S3Result<ContentDigests>> write_content(ContentSource& source, bucket::StageBlob stage,
                                                ChecksumAlgorithm algorithm);
   bucket::BlobId get_blob() const { return blob_; }
   Bytes get_unstaged_data() const { return Bytes::concatenate(unstaged_); }
-  void mark_published() { blob_ = 0; }
+  void mark_published();
 
  private:
+  // Sets blob_, unless the root takes the content with its PutObject.
+  Task<S3Status> stage_blob(bucket::StageBlob stage);
+  void discard_blob();
+  void report_step(std::string_view step) const { bucket_.get_gateway().options.step_observer.report_step(step); }
   Task<S3Status> write_blob(ContentSource& source, ContentHasher& hasher);
   Task<S3Result<Bytes>> send_chunk(std::uint64_t offset, Bytes data);
   Task<> renew_lease();
 
   BucketHandle& bucket_;
   bucket::BlobId blob_ = 0;
+  std::optional<bucket::ShardBlob> shard_blob_;
   ByteChain unstaged_;
 };
 

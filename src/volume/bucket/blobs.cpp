@@ -8,33 +8,44 @@ using State = BlobRecord::State;
 // Parts start at multiples of this, so that no two share a disk block.
 constexpr std::uint64_t kPartAlignment = 4 * kKiB;
 
-bool contains_range(const ExtentRange& range, std::uint64_t offset, std::uint64_t length) {
-  return offset <= range.length && length <= range.length - offset;
-}
+constexpr int kBlobIdSequenceBits = 48;
 
 void erase_expiration(Bucket& bucket, BlobId id, const BlobRecord& blob) {
   if (blob.expiry_ms != 0) bucket.get_transaction().delete_key(make_key(Table::expirations, blob.expiry_ms, id));
 }
 
 // Takes the next free range of the upload's extents.
-Handled<ExtentRange> allocate_part_range(Bucket& bucket, const StageBlob& command) {
-  auto upload = load_upload(bucket, command.key, command.upload);
-  if (!upload) return std::unexpected(upload.error());
-  const ExtentRange range{command.upload, upload->range.length, command.size};
+Handled<ExtentRange> allocate_part_range(Bucket& bucket, const StageBlob& command, BlobRecord& upload) {
+  const ExtentRange range{command.upload, upload.range.length, command.size};
   if (range.offset > kMaxObjectSize / 2) return bucket.reject("upload {} has no free offsets", command.upload);
-  upload->range.length += (command.size / kPartAlignment + 1) * kPartAlignment;
-  store_blob(bucket, command.upload, *upload, upload->expiry_ms);
+  upload.range.length += (command.size / kPartAlignment + 1) * kPartAlignment;
+  store_blob(bucket, command.upload, upload, upload.expiry_ms);
   return range;
 }
 
-Handled<ExtentRange> allocate_object_range(Bucket& bucket, const StageBlob& command) {
-  if (command.size <= kChunkSize) return bucket.reject("an object of {} bytes is put without staging", command.size);
-  const auto replaced = find_replaced_object(bucket, command.key, command.condition);
-  if (!replaced) return std::unexpected(replaced.error());
-  return ExtentRange{bucket.get_transaction().get_sequence(), 0, command.size};
+}  // namespace
+
+// The sequence alone is unique within a history. The low bits of the generation keep a caller that staged a blob in a
+// lost history from writing or publishing the blob that got its sequence again (R19).
+BlobId make_blob_id(Bucket& bucket) {
+  return (bucket.get_transaction().get_generation() - 1) << kBlobIdSequenceBits |
+         bucket.get_transaction().get_sequence();
 }
 
-}  // namespace
+Handled<NoReply> write_chunk(Bucket& bucket, const ExtentRange& range, std::uint64_t offset) {
+  const Bytes& data = bucket.get_request_data();
+  if (data.empty() || !contains_range(range, offset, data.size())) {
+    return bucket.reject("cannot write {} bytes at offset {} of a blob of {} bytes", data.size(), offset, range.length);
+  }
+  bucket.get_transaction().write_extent(range.object, range.offset + offset, data);
+  return {};
+}
+
+Handled<void> check_chunk(Bucket& bucket, const ExtentRange& range, Segment segment) {
+  const auto [offset, length] = segment;
+  if (length <= kChunkSize && contains_range(range, offset, length)) return {};
+  return bucket.reject("cannot read {} bytes at offset {} of a blob of {} bytes", length, offset, range.length);
+}
 
 std::optional<BlobRecord> load_blob(Bucket& bucket, BlobId id, State expected_state) {
   auto blob = bucket.load<BlobRecord>(make_key(Table::blobs, id));
@@ -65,26 +76,42 @@ void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, State state, std:
 
 Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   if (command.size > kMaxBlobSize) return bucket.reject("blob size {} exceeds {}", command.size, kMaxBlobSize);
-  if (!bucket.fits_quota(get_charge(command.size))) return std::unexpected(Outcome::quota_exceeded);
+  const bool fits_one_put = command.upload == 0 && command.size <= kChunkSize;
+  if (!bucket.fits_quota(get_charge(command.size))) {
+    if (fits_one_put) return BlobReply{};  // PutObject can use the quota of the object that it replaces.
+    return std::unexpected(Outcome::quota_exceeded);
+  }
+  Handled<BlobRecord> upload;
+  if (command.upload != 0) {
+    upload = load_upload(bucket, command.key, command.upload);
+    if (!upload) return std::unexpected(upload.error());
+  } else if (const auto replaced = find_replaced_object(bucket, command.key, command.condition); !replaced) {
+    return std::unexpected(replaced.error());
+  }
+  const auto shard = choose_shard(bucket, command);
+  if (!shard) return std::unexpected(shard.error());
+  if (fits_one_put && *shard == 0) return BlobReply{};
+
+  const BlobId id = make_blob_id(bucket);
   const auto range =
-      command.upload != 0 ? allocate_part_range(bucket, command) : allocate_object_range(bucket, command);
+      command.upload != 0 ? allocate_part_range(bucket, command, *upload) : ExtentRange{id, 0, command.size};
   if (!range) return std::unexpected(range.error());
-  const BlobId id = bucket.get_transaction().get_sequence();
   BlobRecord blob{.range = *range, .charged_bytes = get_charge(command.size)};
   bucket.get_state().used_bytes += blob.charged_bytes;
   store_blob(bucket, id, blob, bucket.get_time_ms() + kLeaseMs);
-  return BlobReply{id};
+  return *shard == 0 ? BlobReply{id} : BlobReply{id, assign_range(bucket, *range, *shard)};
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, WriteChunk& command) {
   const auto blob = load_blob(bucket, command.blob, State::staged);
   if (!blob) return std::unexpected(Outcome::blob_expired);
-  const Bytes& data = bucket.get_request_data();
-  if (data.empty() || !contains_range(blob->range, command.offset, data.size())) {
-    return bucket.reject("cannot write {} bytes at offset {} of a blob of {} bytes", data.size(), command.offset,
-                         blob->range.length);
-  }
-  bucket.get_transaction().write_extent(blob->range.object, blob->range.offset + command.offset, data);
+  return write_chunk(bucket, blob->range, command.offset);
+}
+
+Handled<NoReply> handle_command(Bucket& bucket, AdmitChunk& command) {
+  if (command.length > kChunkSize) return bucket.reject("chunk length {} exceeds {}", command.length, kChunkSize);
+  if (!load_blob(bucket, command.blob, State::staged)) return std::unexpected(Outcome::blob_expired);
+  bucket.get_transaction().charge_bandwidth(command.length);
   return {};
 }
 
@@ -93,12 +120,10 @@ Handled<ChunkReply> handle_command(Bucket& bucket, ReadChunk& command) {
   if (!blob || (blob->state != State::published && blob->state != State::retired)) {
     return std::unexpected(Outcome::blob_expired);
   }
-  const auto [offset, length] = command.segment;
-  if (length > kChunkSize || !contains_range(blob->range, offset, length)) {
-    return bucket.reject("cannot read {} bytes at offset {} of a blob of {} bytes", length, offset, blob->range.length);
-  }
-  if (length != 0) bucket.get_transaction().attach_extent({command.blob, offset, length});
-  return ChunkReply{blob->state == State::retired};
+  if (auto valid = check_chunk(bucket, blob->range, command.segment); !valid) return std::unexpected(valid.error());
+  const auto redirect = attach_or_redirect(bucket, {command.blob, command.segment.offset, command.segment.length});
+  if (!redirect) return std::unexpected(redirect.error());
+  return ChunkReply{blob->state == State::retired, *redirect};
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, RenewBlob& command) {

@@ -17,10 +17,12 @@ using Handled = std::expected<T, Outcome>;
 // Typed access to a bucket's records during one command.
 class Bucket {
  public:
-  Bucket(Transaction& transaction, const Bytes& data) : transaction_(transaction), data_(data) {}
+  Bucket(Transaction& transaction, const Bytes& data, bool supports_shards)
+      : transaction_(transaction), data_(data), supports_shards_(supports_shards) {}
 
   Transaction& get_transaction() { return transaction_; }
   const Bytes& get_request_data() const { return data_; }
+  bool does_caller_support_shards() const { return supports_shards_; }
   std::uint64_t get_time_ms() const { return transaction_.get_unix_nanoseconds() / 1'000'000; }
 
   // Loaded on first use; save_state writes it if it changed.
@@ -63,7 +65,11 @@ class Bucket {
   // Fails the whole command with `invalid_argument`, which discards its writes. The returned outcome is never sent.
   template <typename... Arguments>
   std::unexpected<Outcome> reject(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    error_ = make_error(ErrorCode::invalid_argument, format, std::forward<Arguments>(arguments)...).error();
+    return fail(make_error(ErrorCode::invalid_argument, format, std::forward<Arguments>(arguments)...));
+  }
+  // The same for any error.
+  std::unexpected<Outcome> fail(std::unexpected<Error> error) {
+    error_ = std::move(error.error());
     return std::unexpected(Outcome::precondition_failed);
   }
   const std::optional<Error>& get_error() const { return error_; }
@@ -71,12 +77,17 @@ class Bucket {
  private:
   Transaction& transaction_;
   const Bytes& data_;
+  bool supports_shards_;
   std::optional<StateRecord> state_;
   StateRecord loaded_state_;
   std::optional<Error> error_;
 };
 
 inline std::uint64_t get_charge(std::uint64_t size) { return std::max(size, kMinimumCharge); }
+
+inline bool contains_range(const ExtentRange& range, std::uint64_t offset, std::uint64_t length) {
+  return offset <= range.length && length <= range.length - offset;
+}
 
 // objects.cpp
 Handled<void> check_object_key(Bucket& bucket, std::string_view key);
@@ -96,6 +107,11 @@ Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command);
 Handled<ListReply> handle_command(Bucket& bucket, ListEntries& command);
 
 // blobs.cpp
+// Returns this mutation's id for a blob or an upload that later commands name.
+BlobId make_blob_id(Bucket& bucket);
+// Writes the request's data at `offset` within `range`.
+Handled<NoReply> write_chunk(Bucket& bucket, const ExtentRange& range, std::uint64_t offset);
+Handled<void> check_chunk(Bucket& bucket, const ExtentRange& range, Segment segment);
 std::optional<BlobRecord> load_blob(Bucket& bucket, BlobId id, BlobRecord::State expected_state);
 // Stores `blob` and moves its entry in Table::expirations to `expiry_ms`; 0 removes the entry.
 void store_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t expiry_ms);
@@ -104,6 +120,7 @@ void erase_blob(Bucket& bucket, BlobId id, const BlobRecord& blob);
 void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, BlobRecord::State state, std::uint64_t expiry_ms);
 Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command);
 Handled<NoReply> handle_command(Bucket& bucket, WriteChunk& command);
+Handled<NoReply> handle_command(Bucket& bucket, AdmitChunk& command);
 Handled<ChunkReply> handle_command(Bucket& bucket, ReadChunk& command);
 Handled<NoReply> handle_command(Bucket& bucket, RenewBlob& command);
 Handled<NoReply> handle_command(Bucket& bucket, DiscardBlob& command);
@@ -116,6 +133,27 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutPart& command);
 Handled<PartsReply> handle_command(Bucket& bucket, ListParts& command);
 Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command);
 Handled<NoReply> handle_command(Bucket& bucket, AbortUpload& command);
+
+// shard_directory.cpp
+// True if new content of `size` bytes belongs in a data shard.
+bool needs_data_shard(Bucket& bucket, std::uint64_t size);
+// Returns the index of the shard for the bytes of `command`, which is 0 for the root. Writes nothing.
+Handled<std::uint32_t> choose_shard(Bucket& bucket, const StageBlob& command);
+// Records that the bytes of `range` are in data shard `shard`.
+ShardBlob assign_range(Bucket& bucket, const ExtentRange& range, std::uint32_t shard);
+// Attaches `range`, which is within one part, or else returns where a data shard holds it.
+Handled<std::optional<ShardSegment>> attach_or_redirect(Bucket& bucket, const ExtentRange& range);
+// Turns the first `max_count` locations that end within `range` into releases, and returns their number.
+std::size_t release_locations(Bucket& bucket, const ExtentRange& range, std::size_t max_count);
+Handled<Releases> handle_command(Bucket& bucket, ListReleases& command);
+Handled<NoReply> handle_command(Bucket& bucket, ConfirmReleases& command);
+
+// data_shard.cpp
+Handled<NoReply> handle_command(Bucket& bucket, OpenShardBlob& command);
+Handled<NoReply> handle_command(Bucket& bucket, WriteShardChunk& command);
+Handled<NoReply> handle_command(Bucket& bucket, SealShardBlob& command);
+Handled<NoReply> handle_command(Bucket& bucket, ReadShardChunk& command);
+Handled<NoReply> handle_command(Bucket& bucket, FreeShardBlobs& command);
 
 // reclamation.cpp
 void reclaim_expired_blobs(Bucket& bucket);

@@ -5,6 +5,11 @@
 // An object of at most kChunkSize bytes is written by one PutObject and read by one GetObject. A larger one is a blob:
 // StageBlob reserves a range that no reader can see, WriteChunk fills it, and PutObject or PutPart publishes it. The
 // bytes of a published blob never change, and blob ids are never reused, so a reader cannot mix two versions.
+//
+// Once the root holds a shard's size, StageBlob assigns the bytes to a data shard. The root keeps the blob's record and
+// alone decides its state, and it admits each chunk, so it enforces access keys and limits for all shards. The caller
+// runs OpenShardBlob, WriteShardChunk and SealShardBlob before it publishes. Bytes that the root gives up stay in its
+// list of releases until a caller has run FreeShardBlobs and ConfirmReleases (journal/bucket-shards.md).
 
 #include <optional>
 #include <string>
@@ -21,11 +26,13 @@ inline constexpr std::size_t kMaxObjectKeySize = 1024;
 inline constexpr std::size_t kMaxAttributesSize = 12 * kKiB;  // The names and values of an object's headers.
 inline constexpr std::size_t kMaxInlineSize = kKiB;           // Objects up to this size are stored in the index.
 inline constexpr std::size_t kChunkSize = kMiB;
-inline constexpr std::uint64_t kMaxBlobSize = 5 * kGiB;  // One put or one part.
+inline constexpr std::size_t kMaxRootOnlySize = 128 * kKiB;  // Objects and parts up to this size stay in the root.
+inline constexpr std::uint64_t kMaxBlobSize = 5 * kGiB;      // One put or one part.
 inline constexpr std::uint32_t kMaxPartCount = 10'000;
 inline constexpr std::uint32_t kMaxPageSize = 1000;
 inline constexpr std::size_t kMaxDeleteCount = 100;
 inline constexpr std::size_t kMaxCheckCount = 128;
+inline constexpr std::size_t kMaxReleaseCount = 128;
 inline constexpr std::uint64_t kMinimumCharge = kKiB;  // An object, part or upload uses at least this much quota.
 
 // The lifetimes of blobs that no object refers to.
@@ -36,7 +43,7 @@ inline constexpr std::uint64_t kMaxRetirementMs = 3'600'000;  // From the object
 inline constexpr std::uint64_t kUploadIdleMs = 7 * 86'400'000ULL;  // From a multipart upload's last part.
 
 using KeyId = StrongId<struct KeyIdTag>;
-using BlobId = std::uint64_t;  // The sequence of the mutation that created it; 0 is none. Also names an upload.
+using BlobId = std::uint64_t;  // Derived from the mutation that created it; 0 is none. Also names an upload.
 
 // A command with any outcome but `ok` had no effect.
 enum class Outcome : std::uint8_t {
@@ -52,6 +59,7 @@ enum class Outcome : std::uint8_t {
   quota_exceeded,
   blob_expired,
   upload_changed,  // A part was stored after the caller listed the parts.
+  shards_full,     // The caller adds a shard, or sets may_overfill.
 };
 
 struct Header {
@@ -83,12 +91,15 @@ struct ObjectInfo {
   std::uint64_t size = 0;
   std::uint64_t modified_unix_ms = 0;
   BlobId blob = 0;
-  std::uint32_t part_count = 0;  // 0 unless a multipart upload created the object.
+  std::uint32_t part_count = 0;      // 0 unless a multipart upload created the object.
+  bool is_small_shard_blob = false;  // The object has at most kChunkSize bytes, but was staged for a data shard.
   bool operator==(const ObjectInfo&) const = default;
 };
 
 // True if ReadChunk can read the object, also for a while after it is replaced.
-inline bool has_blob_record(const ObjectInfo& info) { return info.size > kChunkSize || info.part_count != 0; }
+inline bool has_blob_record(const ObjectInfo& info) {
+  return info.size > kChunkSize || info.part_count != 0 || info.is_small_shard_blob;
+}
 
 // A precondition on the current object. With if_match, a missing object is `no_such_object`; "*" matches any ETag.
 struct Condition {
@@ -101,6 +112,26 @@ struct Condition {
 struct Segment {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
+};
+
+// The root's position at the StageBlob. A root that has lost writes reuses sequences, but never a generation (R19).
+struct ShardBlobId {
+  Generation generation = 0;
+  std::uint64_t sequence = 0;
+  auto operator<=>(const ShardBlobId&) const = default;
+};
+
+// The bytes of one staged object or part in a data shard.
+struct ShardBlob {
+  std::uint32_t shard = 0;  // The index.
+  ShardBlobId id;
+  bool operator==(const ShardBlob&) const = default;
+};
+
+// Bytes that the caller reads with ReadShardChunk, in place of attached data.
+struct ShardSegment {
+  ShardBlob blob;
+  Segment segment;
 };
 
 struct NoReply {};
@@ -123,6 +154,7 @@ struct CloseBucket {
 
 struct StoredReply {
   std::uint64_t modified_unix_ms = 0;
+  bool needs_shard = false;  // The data would have been staged for a data shard, if the bucket had one.
 };
 
 // Stores the request's data, of at most kChunkSize bytes, or else publishes the staged `blob`.
@@ -158,9 +190,10 @@ struct ObjectReply {
   bool is_satisfiable = true;  // False if the range starts past the end of the object.
   Segment selection;           // The selected bytes, as offsets in the object.
   Bytes inline_data;
-  std::vector<Segment> remainder;  // The selected bytes after those returned, as offsets in info.blob.
-  bool is_cached = false;          // The object is the caller's cached_version, so no data is returned.
-  Segment attached;                // The attached data, as offsets in info.blob. Empty before release 0.3.
+  std::vector<Segment> remainder;        // The selected bytes after those returned, as offsets in info.blob.
+  bool is_cached = false;                // The object is the caller's cached_version, so no data is returned.
+  Segment attached;                      // The attached data, as offsets in info.blob. Empty before release 0.3.
+  std::optional<ShardSegment> redirect;  // Holds `attached`.
 };
 
 // Returns at most the first kChunkSize selected bytes, as inline_data or as attached data.
@@ -229,9 +262,11 @@ struct ListEntries {
 
 struct BlobReply {
   BlobId blob = 0;
+  std::optional<ShardBlob> shard_blob;
 };
 
 // Reserves `size` bytes of quota for an object, or for a part of `upload`. `condition` is checked early for `key`.
+// An object of at most kChunkSize bytes is staged only for a data shard. Otherwise the blob is 0, and nothing changes.
 struct StageBlob {
   static constexpr bool kIsMutation = true;
   using Reply = BlobReply;
@@ -239,6 +274,8 @@ struct StageBlob {
   std::uint64_t size = 0;
   BlobId upload = 0;
   Condition condition;
+  bool may_overfill = false;  // Instead of `shards_full`, a shard may exceed the shard size.
+  std::vector<std::uint32_t> avoided_shards;
 };
 
 // Writes the request's data, of at most kChunkSize bytes, to a staged blob.
@@ -251,6 +288,7 @@ struct WriteChunk {
 
 struct ChunkReply {
   bool is_retired = false;  // The object was replaced or deleted, so the reader must renew the blob.
+  std::optional<ShardSegment> redirect;
 };
 
 // Attaches at most kChunkSize bytes of a published blob. An empty `segment` only reports the blob's state.
@@ -374,13 +412,85 @@ struct ListKeys {
   KeyId after;
 };
 
+// Charges the bucket's limits for `length` bytes that the caller then writes to the data shard of a staged blob.
+struct AdmitChunk {
+  static constexpr bool kIsMutation = false;
+  using Reply = NoReply;
+  BlobId blob = 0;
+  std::uint64_t length = 0;
+};
+
+struct Releases {
+  std::uint32_t shard = 0;
+  std::vector<ShardBlobId> ids;  // At most kMaxReleaseCount.
+};
+
+// Lists blobs that the root has given up, from the first shard at or after `first_shard` that has any.
+struct ListReleases {
+  static constexpr bool kIsMutation = false;
+  using Reply = Releases;
+  std::uint32_t first_shard = 0;
+};
+
+// Forgets releases whose space the shard has freed. An unlisted one is no error.
+struct ConfirmReleases {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  Releases releases;
+};
+
+// The following commands go to a data shard, without an access key.
+
+// Makes a blob writable. Fails with `blob_expired` if this id or a higher one has been freed, so a delayed writer never
+// recreates a freed blob. The caller can then stage again.
+struct OpenShardBlob {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  ShardBlobId id;
+  std::uint64_t size = 0;
+};
+
+// Writes the request's data to a blob that is open.
+struct WriteShardChunk {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  ShardBlobId id;
+  std::uint64_t offset = 0;
+};
+
+// Makes a blob readable and immutable, after all of its chunks were acknowledged.
+struct SealShardBlob {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  ShardBlobId id;
+};
+
+// Attaches at most kChunkSize bytes of a sealed blob.
+struct ReadShardChunk {
+  static constexpr bool kIsMutation = false;
+  using Reply = NoReply;
+  ShardBlobId id;
+  Segment segment;
+};
+
+// Ends blobs from ListReleases, opened or not. Their space is free once a result has no reclaim_delay_ms.
+struct FreeShardBlobs {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  std::vector<ShardBlobId> ids;
+};
+
 struct Command {
   // The access key on whose behalf the command runs. Absent for an administrator, which PutKey and ListKeys require.
   std::optional<KeyId> key;
   std::variant<GetBucket, CloseBucket, PutObject, GetObject, DeleteObjects, ListEntries, StageBlob, WriteChunk,
                ReadChunk, RenewBlob, DiscardBlob, ReclaimSpace, CreateUpload, PutPart, ListParts, CompleteUpload,
-               AbortUpload, PutKey, ListKeys, CheckVersions>
+               AbortUpload, PutKey, ListKeys, CheckVersions, AdmitChunk, ListReleases, ConfirmReleases, OpenShardBlob,
+               WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs>
       operation;
+  // False before release 0.3. Such a caller's data stays in the root, and its reads of a data shard's bytes are
+  // refused.
+  bool supports_shards = false;
 };
 
 template <typename Reply>
@@ -389,6 +499,7 @@ struct CommandResult {
   Reply reply;
   // The time until ReclaimSpace may have work. Set by mutations and by GetBucket, if anything is due to expire.
   std::optional<std::uint64_t> reclaim_delay_ms;
+  bool has_releases = false;  // ListReleases has work. Set by the same commands.
 };
 
 }  // namespace fhv::bucket

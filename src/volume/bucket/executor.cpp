@@ -1,3 +1,4 @@
+#include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
 
 namespace fhv::bucket {
@@ -22,14 +23,23 @@ template <typename Operation>
 Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, std::optional<KeyId> key,
                                                         Operation& operation) {
   constexpr bool kManagesKeys = kIsOneOf<Operation, PutKey, ListKeys>;
+  constexpr bool kIsForDataShard =
+      kIsOneOf<Operation, OpenShardBlob, WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs>;
   if (Operation::kIsMutation && bucket.get_transaction().is_read_only()) {
     return bucket.reject("a mutating bucket command requires a request id");
   }
   if (!Operation::kIsMutation && !bucket.get_transaction().is_read_only()) {
     return bucket.reject("a read-only bucket command must not have a request id");
   }
+  const VolumeProperties& properties = bucket.get_transaction().get_properties();
+  if (has_parent(properties) != kIsForDataShard && !kIsOneOf<Operation, ReclaimSpace>) {
+    return bucket.reject("volume '{}' is {} a data shard, so it refuses the command", get_display_name(properties),
+                         kIsForDataShard ? "not" : "only");
+  }
   if (key) {
     if (kManagesKeys) return bucket.reject("access key {:016X} cannot manage keys", key->value);
+    if (kIsForDataShard || kIsOneOf<Operation, ListReleases, ConfirmReleases>)
+      return bucket.reject("access key {:016X} cannot address data shards", key->value);
     if (auto access = check_access_key(bucket, *key); !access) return std::unexpected(access.error());
   }
   // A closed bucket has no objects, so a GetObject that finds one need not read the state.
@@ -59,6 +69,7 @@ Result<Bytes> execute_operation(Bucket& bucket, std::optional<KeyId> key, Operat
   if (handled && (Operation::kIsMutation || kIsOneOf<Operation, GetBucket>)) {
     const std::uint64_t expiry_ms = bucket.get_state().next_expiry_ms;
     if (expiry_ms != 0) result.reclaim_delay_ms = expiry_ms - std::min(expiry_ms, bucket.get_time_ms());
+    result.has_releases = bucket.get_state().release_count != 0;
   }
   if (bucket.get_error()) return std::unexpected(*bucket.get_error());
   return encode(result);
@@ -76,7 +87,7 @@ Result<Bytes> execute_bucket_command(Transaction& transaction, const Bytes& comm
     return make_error(ErrorCode::invalid_argument, "bucket command has {} bytes of data; the limit is {}", data.size(),
                       bucket::kChunkSize);
   }
-  bucket::Bucket bucket(transaction, data);
+  bucket::Bucket bucket(transaction, data, decoded->supports_shards);
   return std::visit([&](auto& operation) { return bucket::execute_operation(bucket, decoded->key, operation); },
                     decoded->operation);
 }

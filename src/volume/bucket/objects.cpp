@@ -1,3 +1,4 @@
+#include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
 
 namespace fhv::bucket {
@@ -23,6 +24,7 @@ Handled<StoredReply> put_staged_object(Bucket& bucket, PutObject& command, const
   if (blob->range.object != command.blob) return bucket.reject("blob {} was staged as a part", command.blob);
   release_blob(bucket, command.blob, *blob, BlobRecord::State::published, 0);
   ObjectInfo info{.attributes = std::move(command.attributes), .size = blob->range.length, .blob = command.blob};
+  info.is_small_shard_blob = info.size <= kChunkSize;
   return publish_object(bucket, command.key, {.info = std::move(info)}, replaced);
 }
 
@@ -63,14 +65,17 @@ bool can_use_cache(const Transaction& transaction, const ContentVersion& cached_
   return is_current_version(transaction, cached_version, info) && transaction.get_properties().bandwidth_limit == 0;
 }
 
-void attach_first_chunk(Bucket& bucket, ObjectReply& reply) {
-  if (reply.remainder.empty()) return;
+Handled<void> attach_first_chunk(Bucket& bucket, ObjectReply& reply) {
+  if (reply.remainder.empty()) return {};
   Segment& first = reply.remainder.front();
   const std::uint64_t length = std::min<std::uint64_t>(first.length, kChunkSize);
-  bucket.get_transaction().attach_extent({reply.info.blob, first.offset, length});
+  const auto redirect = attach_or_redirect(bucket, {reply.info.blob, first.offset, length});
+  if (!redirect) return std::unexpected(redirect.error());
+  reply.redirect = *redirect;
   reply.attached = {first.offset, length};
   first = {first.offset + length, first.length - length};
   if (first.length == 0) reply.remainder.erase(reply.remainder.begin());
+  return {};
 }
 
 }  // namespace
@@ -137,7 +142,9 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
     record.info.blob = bucket.get_transaction().get_sequence();
     bucket.get_transaction().write_extent(record.info.blob, 0, data);
   }
-  return publish_object(bucket, command.key, std::move(record), *replaced);
+  const bool needs_shard =
+      !is_sharded(bucket.get_transaction().get_properties()) && needs_data_shard(bucket, data.size());
+  return StoredReply{publish_object(bucket, command.key, std::move(record), *replaced).modified_unix_ms, needs_shard};
 }
 
 Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
@@ -167,7 +174,7 @@ Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
     reply.is_cached = true;
   } else {
     reply.remainder = map_selection(layout, reply.selection);
-    attach_first_chunk(bucket, reply);
+    if (auto attached = attach_first_chunk(bucket, reply); !attached) return std::unexpected(attached.error());
   }
   return reply;
 }

@@ -14,12 +14,16 @@ constexpr std::int64_t kStepBudget = 256 * kMiB;
 constexpr std::int64_t kRecordCost = kMiB;
 constexpr std::size_t kMaxBlobsPerStep = 32;
 
-// Punches the end of `range`, as far as `budget` allows, and shortens it. Returns true if nothing is left.
+// Punches the end of `range`, as far as `budget` allows, releases what data shards hold of that, and shortens `range`.
+// Returns true if nothing is left.
 bool punch_tail(Bucket& bucket, ExtentRange& range, std::int64_t& budget) {
   const auto length = std::min<std::uint64_t>(range.length, std::max(budget, kRecordCost));
+  const ExtentRange tail{range.object, range.offset + range.length - length, length};
+  const std::size_t release_count = release_locations(bucket, tail, kMaxBlobsPerStep);
+  budget -= static_cast<std::int64_t>(length + release_count * kRecordCost);
+  if (release_count == kMaxBlobsPerStep) return false;  // `tail` may have further locations.
   range.length -= length;
-  budget -= static_cast<std::int64_t>(length);
-  if (length != 0) bucket.get_transaction().punch_extent({range.object, range.offset + range.length, length});
+  if (length != 0) bucket.get_transaction().punch_extent(tail);
   return range.length == 0;
 }
 

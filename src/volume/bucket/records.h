@@ -14,14 +14,19 @@ inline constexpr std::uint8_t kFormatVersion = 1;
 
 // The first byte of a key.
 enum class Table : char {
-  blobs = 'b',        // blob id -> BlobRecord
-  expirations = 'e',  // expiry time, blob id -> empty
-  keys = 'k',         // key id -> KeyRecord
-  manifests = 'm',    // blob id -> ManifestRecord
-  objects = 'o',      // object key -> ObjectRecord
-  parts = 'p',        // upload id, part number -> PartRecord
-  state = 's',        // -> StateRecord
-  uploads = 'u',      // object key, NUL, upload id -> UploadRecord
+  available_shards = 'a',  // shard index -> empty, for each data shard that holds less than the shard size
+  blobs = 'b',             // blob id -> BlobRecord
+  shard_blobs = 'd',       // In a data shard: generation, sequence -> ShardBlobRecord
+  expirations = 'e',       // expiry time, blob id -> empty
+  shard_usage = 'h',       // shard index -> ShardUsageRecord
+  keys = 'k',              // key id -> KeyRecord
+  locations = 'l',         // extent object, end offset -> LocationRecord
+  manifests = 'm',         // blob id -> ManifestRecord
+  objects = 'o',           // object key -> ObjectRecord
+  parts = 'p',             // upload id, part number -> PartRecord
+  releases = 'r',          // shard index, generation, sequence -> LocationRecord
+  state = 's',             // -> StateRecord
+  uploads = 'u',           // object key, NUL, upload id -> UploadRecord
 };
 
 inline std::string format_number(std::uint64_t number) {
@@ -61,6 +66,10 @@ struct StateRecord {
   std::uint64_t object_count = 0;
   std::uint64_t used_bytes = 0;
   std::uint64_t next_expiry_ms = 0;  // No entry of Table::expirations is earlier; 0 if there is none.
+  std::uint64_t shard_bytes = 0;     // The sum of Table::shard_usage.
+  std::uint64_t release_count = 0;
+  std::uint32_t known_data_shard_count = 0;  // Later shards have yet to enter Table::available_shards.
+  ShardBlobId highest_freed_id;              // Of a data shard.
   bool operator==(const StateRecord&) const = default;
 };
 
@@ -89,6 +98,25 @@ struct BlobRecord {
   std::uint64_t retired_ms = 0;
   std::string object_key;      // Of an upload.
   std::uint64_t revision = 0;  // Of an upload.
+};
+
+// A range of the root's extents that is a hole, because a data shard holds its bytes. Manifests and parts thus address
+// the root's extents wherever the bytes are.
+struct LocationRecord {
+  std::uint8_t version = kFormatVersion;
+  ShardBlob blob;
+  std::uint64_t length = 0;
+};
+
+struct ShardUsageRecord {
+  std::uint8_t version = kFormatVersion;
+  std::uint64_t assigned_bytes = 0;  // From StageBlob to ConfirmReleases.
+};
+
+struct ShardBlobRecord {
+  std::uint8_t version = kFormatVersion;
+  ExtentRange range;
+  bool is_sealed = false;
 };
 
 struct ManifestRecord {

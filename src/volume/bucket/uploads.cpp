@@ -28,7 +28,7 @@ Handled<BlobReply> handle_command(Bucket& bucket, CreateUpload& command) {
   if (auto valid = check_object_key(bucket, command.key); !valid) return std::unexpected(valid.error());
   if (auto valid = check_attributes(bucket, command.attributes); !valid) return std::unexpected(valid.error());
   if (!bucket.fits_quota(kMinimumCharge)) return std::unexpected(Outcome::quota_exceeded);
-  const BlobId id = bucket.get_transaction().get_sequence();
+  const BlobId id = make_blob_id(bucket);
   BlobRecord upload{.state = State::upload, .range = {id}, .charged_bytes = kMinimumCharge, .object_key = command.key};
   bucket.get_state().used_bytes += upload.charged_bytes;
   store_blob(bucket, id, upload, bucket.get_time_ms() + kUploadIdleMs);

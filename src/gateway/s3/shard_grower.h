@@ -1,0 +1,35 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "client/client.h"
+#include "gateway/s3/step_observer.h"
+
+namespace fhv::s3 {
+
+// Adds data shards to buckets whose shards are full. Any number of gateways may do that at once.
+class ShardGrower {
+ public:
+  ShardGrower(Transport& transport, const StepObserver& observer) : transport_(transport), observer_(observer) {}
+
+  // Adds shards beyond those that `root` now knows, unless that is in progress or has recently failed.
+  void start_growth(const std::shared_ptr<VolumeClient>& root);
+  // The same, and yields true once the shards exist. False means that the caller should not wait for them.
+  Task<bool> wait_for_growth(std::shared_ptr<VolumeClient> root);
+
+ private:
+  struct Growth {
+    Instant wait_deadline;
+    Future<bool> result;
+  };
+
+  Task<bool> add_shards(Configuration root);
+  Task<> remove_growth(VolumeId volume);
+
+  Transport& transport_;
+  const StepObserver& observer_;
+  std::unordered_map<VolumeId, Growth> growths_;
+  TaskScope scope_;
+};
+
+}  // namespace fhv::s3

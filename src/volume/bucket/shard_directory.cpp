@@ -1,0 +1,156 @@
+// The root's records of its data shards: which has room, which holds a range of a blob, and what each has yet to free.
+
+#include "ownership/shards.h"
+#include "volume/bucket/bucket.h"
+
+namespace fhv::bucket {
+namespace {
+
+// Consecutive blobs rotate over this many shards with room.
+constexpr std::size_t kMaxCandidateCount = 64;
+// Shards that have room by their size can lack it on their nodes. If this many do, a further one would lack it too.
+constexpr std::size_t kMaxUnusableCount = 8;
+
+std::string make_release_key(std::uint32_t shard, ShardBlobId id) {
+  return make_key(Table::releases, shard, id.generation) + format_number(id.sequence);
+}
+
+// Returns the end of the shards, from known_data_shard_count + 1 on, that one command treats as new and empty.
+std::uint32_t get_new_shards_end(Bucket& bucket) {
+  return std::min<std::uint32_t>(count_shards(bucket.get_transaction().get_properties()),
+                                 bucket.get_state().known_data_shard_count + 1 + kMaxCandidateCount);
+}
+
+void change_usage(Bucket& bucket, std::uint32_t shard, std::uint64_t added_bytes, std::uint64_t freed_bytes) {
+  Transaction& transaction = bucket.get_transaction();
+  const std::uint64_t shard_size = get_shard_size(transaction.get_properties());
+  auto usage = bucket.load<ShardUsageRecord>(make_key(Table::shard_usage, shard)).value_or(ShardUsageRecord{});
+  const bool had_room = usage.assigned_bytes < shard_size;
+  usage.assigned_bytes += added_bytes - freed_bytes;
+  bucket.get_state().shard_bytes += added_bytes - freed_bytes;
+  bucket.store(make_key(Table::shard_usage, shard), usage);
+  const bool has_room = usage.assigned_bytes < shard_size;
+  if (had_room && !has_room) transaction.delete_key(make_key(Table::available_shards, shard));
+  if (has_room && !had_room) transaction.put_value(make_key(Table::available_shards, shard), {});
+}
+
+}  // namespace
+
+bool needs_data_shard(Bucket& bucket, std::uint64_t size) {
+  const VolumeProperties& properties = bucket.get_transaction().get_properties();
+  if (size <= kMaxRootOnlySize || properties.is_kept_whole || !bucket.does_caller_support_shards()) return false;
+  // The allocated bytes omit reservations, and the difference is too low while releases are pending.
+  const StateRecord& state = bucket.get_state();
+  const std::uint64_t reserved_bytes = state.used_bytes - std::min(state.used_bytes, state.shard_bytes);
+  return std::max(reserved_bytes, bucket.get_transaction().get_allocated_bytes()) >= get_shard_size(properties);
+}
+
+Handled<std::uint32_t> choose_shard(Bucket& bucket, const StageBlob& command) {
+  if (!needs_data_shard(bucket, command.size)) return 0;
+  Transaction& transaction = bucket.get_transaction();
+  std::vector<std::uint32_t> candidates;
+  const std::string table = make_key(Table::available_shards);
+  const std::size_t max_count = kMaxCandidateCount + std::min(command.avoided_shards.size(), kMaxCandidateCount);
+  for (const KeyValue& entry : transaction.scan_keys(table, get_prefix_end(table), max_count)) {
+    candidates.push_back(static_cast<std::uint32_t>(parse_number(std::string_view(entry.key).substr(1))));
+  }
+  const std::uint32_t end = get_new_shards_end(bucket);
+  for (std::uint32_t shard = bucket.get_state().known_data_shard_count + 1; shard < end; ++shard) {
+    candidates.push_back(shard);
+  }
+  const auto is_avoided = [&](std::uint32_t shard) { return std::ranges::count(command.avoided_shards, shard) != 0; };
+  const std::size_t unusable_count = std::erase_if(candidates, is_avoided);
+  // Every put takes the same number of sequences, so the sequence itself could select one candidate forever.
+  const std::uint64_t draw = transaction.get_sequence() * 0x9e3779b97f4a7c15 >> 32;
+  if (!candidates.empty()) return candidates[draw % candidates.size()];
+  if (!command.may_overfill && unusable_count < kMaxUnusableCount) return std::unexpected(Outcome::shards_full);
+  const auto shard = static_cast<std::uint32_t>(draw % count_shards(transaction.get_properties()));
+  return is_avoided(shard) ? 0 : shard;
+}
+
+ShardBlob assign_range(Bucket& bucket, const ExtentRange& range, std::uint32_t shard) {
+  Transaction& transaction = bucket.get_transaction();
+  const std::uint32_t end = get_new_shards_end(bucket);
+  for (std::uint32_t& known_count = bucket.get_state().known_data_shard_count; known_count + 1 < end;) {
+    transaction.put_value(make_key(Table::available_shards, ++known_count), {});
+  }
+  change_usage(bucket, shard, range.length, 0);
+  const ShardBlob blob{shard, {transaction.get_generation(), transaction.get_sequence()}};
+  bucket.store(make_key(Table::locations, range.object, range.offset + range.length),
+               LocationRecord{.blob = blob, .length = range.length});
+  return blob;
+}
+
+Handled<std::optional<ShardSegment>> attach_or_redirect(Bucket& bucket, const ExtentRange& range) {
+  if (range.length == 0) return std::nullopt;
+  Transaction& transaction = bucket.get_transaction();
+  std::vector<KeyValue> entries;
+  if (is_sharded(transaction.get_properties())) {
+    entries = transaction.scan_keys(make_key(Table::locations, range.object, range.offset + 1),
+                                    get_prefix_end(make_key(Table::locations, range.object)), 1);
+  }
+  const auto location = entries.empty() ? std::nullopt : bucket.parse<LocationRecord>(entries.front().value);
+  const std::uint64_t end = location ? parse_number(std::string_view(entries.front().key).substr(9)) : 0;
+  if (!location || end - location->length >= range.offset + range.length) {
+    transaction.attach_extent(range);
+    return std::nullopt;
+  }
+  const std::uint64_t start = end - location->length;
+  if (range.offset < start || range.offset + range.length > end) {
+    return bucket.reject("{} bytes at offset {} are not within one part", range.length, range.offset);
+  }
+  if (!bucket.does_caller_support_shards()) {
+    return bucket.fail(make_error(ErrorCode::unsupported, "the data is in shard {} of bucket '{}'; upgrade the gateway",
+                                  location->blob.shard, transaction.get_properties().name));
+  }
+  transaction.charge_bandwidth(range.length);
+  return ShardSegment{location->blob, {range.offset - start, range.length}};
+}
+
+std::size_t release_locations(Bucket& bucket, const ExtentRange& range, std::size_t max_count) {
+  Transaction& transaction = bucket.get_transaction();
+  if (range.length == 0 || !is_sharded(transaction.get_properties())) return 0;
+  const std::vector<KeyValue> entries =
+      transaction.scan_keys(make_key(Table::locations, range.object, range.offset + 1),
+                            make_key(Table::locations, range.object, range.offset + range.length + 1), max_count);
+  for (const KeyValue& entry : entries) {
+    const auto location = bucket.parse<LocationRecord>(entry.value);
+    if (!location) continue;
+    transaction.delete_key(entry.key);
+    bucket.store(make_release_key(location->blob.shard, location->blob.id), *location);
+    bucket.get_state().release_count += 1;
+  }
+  return entries.size();
+}
+
+Handled<Releases> handle_command(Bucket& bucket, ListReleases& command) {
+  Releases releases;
+  for (const KeyValue& entry :
+       bucket.get_transaction().scan_keys(make_key(Table::releases, command.first_shard),
+                                          get_prefix_end(make_key(Table::releases)), kMaxReleaseCount)) {
+    const auto release = bucket.parse<LocationRecord>(entry.value);
+    if (!release || (!releases.ids.empty() && release->blob.shard != releases.shard)) break;
+    releases.shard = release->blob.shard;
+    releases.ids.push_back(release->blob.id);
+  }
+  return releases;
+}
+
+Handled<NoReply> handle_command(Bucket& bucket, ConfirmReleases& command) {
+  const auto& [shard, ids] = command.releases;
+  if (ids.size() > kMaxReleaseCount) {
+    return bucket.reject("cannot confirm {} releases at once; the limit is {}", ids.size(), kMaxReleaseCount);
+  }
+  std::uint64_t freed_bytes = 0;
+  for (const ShardBlobId id : ids) {
+    const auto release = bucket.load<LocationRecord>(make_release_key(shard, id));
+    if (!release) continue;
+    bucket.get_transaction().delete_key(make_release_key(shard, id));
+    bucket.get_state().release_count -= 1;
+    freed_bytes += release->length;
+  }
+  if (freed_bytes != 0) change_usage(bucket, shard, 0, freed_bytes);
+  return {};
+}
+
+}  // namespace fhv::bucket
