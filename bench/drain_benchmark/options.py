@@ -13,6 +13,7 @@ from drain_benchmark.free_space import get_free_bytes
 REPOSITORY = Path(__file__).resolve().parents[2]
 KINDS = ("block", "file", "bucket")
 FAULTS = ("kill-node", "replace-orchestrator", "duplicate-drain", "slow-host", "hot-volume")
+HUGE_VOLUME_KINDS = {"huge-disk": "block", "huge-bucket": "bucket"}  # By shape.
 SIZE_UNITS = {"": 1, "k": 1 << 10, "m": 1 << 20, "g": 1 << 30, "t": 1 << 40}
 RATE_UNITS = {"kbit": 1e3, "mbit": 1e6, "gbit": 1e9}
 DURATION_UNITS = {"ms": 1e-3, "s": 1.0, "m": 60.0}
@@ -47,6 +48,7 @@ class Options(ClusterOptions):
     copies: int
     data_size: int
     shape: str
+    shards: int
     aged: bool
     kinds: list[str]
     faults: list[str]
@@ -116,8 +118,9 @@ def create_parser() -> argparse.ArgumentParser:
     add("--data-size", type=parse_size, default=argparse.SUPPRESS,
         help=f"the data in the rack; without it, 1/{SPACE_FACTOR} of the free space, up to {MAX_DEFAULT_SECONDS} s "
              "of the destinations' links")
-    add("--shape", choices=("fleet-bound", "largest-volume-bound"), default="fleet-bound",
-        help="which term sets the roofline")
+    add("--shape", choices=("fleet-bound", "largest-volume-bound", *HUGE_VOLUME_KINDS), default="fleet-bound",
+        help="which term sets the roofline, or which kind of volume holds 60%% of the rack's data")
+    add("--shards", type=parse_count, default=80, help="of the huge volume, approximately; 1 keeps it whole")
     add("--aged", action=argparse.BooleanOptionalAction, default=True,
         help="overwrite nine tenths of each disk in random requests of 4 to 16 KiB, and use only entries of that size")
     add("--kinds", type=parse_kinds, default=",".join(KINDS), help="the kinds of volume")

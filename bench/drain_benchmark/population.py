@@ -11,6 +11,7 @@ from drain_benchmark.options import Options
 
 KIND_WEIGHTS = {"block": 6, "file": 1, "bucket": 1}
 DISK_SIZE = 40 << 30  # The median disk of the published traces.
+MAX_WHOLE_DISK_SIZE = 128 << 30
 # A tenant's requests never overlap, so a busy volume needs enough data for them not to wait for each other.
 MIN_DATA_BYTES = 256 << 10
 MIN_DATA_BYTES_PER_IOPS = 64 << 10
@@ -23,6 +24,7 @@ BURSTING_FRACTION = 0.2
 BURST_FACTOR = 100
 MAX_TENANT_LINK_FRACTION = 0.2  # Beyond this, a tenant would measure its own queue.
 HOT_VOLUME_LINK_FRACTION = 0.8  # Three quarters of this are writes.
+HUGE_VOLUME_FRACTION = 0.6  # Of the data in the rack.
 LARGEST_VOLUME_FACTORS = {"fleet-bound": 0.8, "largest-volume-bound": 2.0}  # Of the data per destination link.
 
 
@@ -33,6 +35,7 @@ class Volume:
     is_moved: bool  # It has a copy in the rack.
     data_bytes: int = 0
     is_aged: bool = False
+    has_large_objects: bool = False
     seed: int = 0
     mean_iops: float = 0
     burst_iops: float = 0
@@ -44,12 +47,32 @@ def count_copies(entry: Document, rack_nodes: list[str]) -> int:
     return sum(entry[role] in rack_nodes for role in ("owner", "mirror"))
 
 
+def index_shards(volumes: dict[str, Document]) -> dict[str, Document]:
+    """Maps NAME to each root, and NAME#INDEX to each further shard. Their "name" is that key, and "volume" is NAME.
+
+    Release 0.2 reports no shards, since each volume is whole.
+    """
+    shards = {}
+    for name, volume in volumes.items():
+        for index, shard in enumerate(volume.get("shards", [volume])):
+            key = f"{name}#{shard['index']}" if index else name
+            shards[key] = {**shard, "name": key, "volume": name}
+    return shards
+
+
+def create_access_keys(cluster: Cluster, volumes: list[Volume]) -> None:
+    buckets = [volume for volume in volumes if volume.kind == "bucket"]
+    keys = cluster.run_commands([["key", "create", "--volume", bucket.name] for bucket in buckets])
+    for bucket, key in zip(buckets, keys):
+        bucket.access_key, bucket.secret_key = key["access_key"], key["secret_key"]
+
+
 def create_volumes(cluster: Cluster, rack_nodes: list[str], node_count: int, generator: random.Random) -> list[Volume]:
     """Creates volumes wherever `volume create` places them, until the rack holds the requested number of copies."""
     options = cluster.options
     kinds = [kind for kind in options.kinds for _ in range(KIND_WEIGHTS[kind])]
-    # The size is fixed before the data is assigned, so every disk must be able to hold all of it.
-    sizes = {"block": max(DISK_SIZE, 4 * options.data_size >> 20 << 20)}
+    # The size is fixed before the data is assigned, so every disk must be able to hold the largest share.
+    sizes = {"block": max(DISK_SIZE, min(4 * options.data_size >> 20 << 20, MAX_WHOLE_DISK_SIZE))}
     entries: dict[str, Document] = {}
     while (missing_count := options.copies - sum(count_copies(entry, rack_nodes) for entry in entries.values())) > 0:
         batch_size = math.ceil(missing_count * node_count / len(rack_nodes) / 2)
@@ -65,10 +88,7 @@ def create_volumes(cluster: Cluster, rack_nodes: list[str], node_count: int, gen
     volumes = [Volume(name, entry["kind"], count_copies(entry, rack_nodes) > 0, is_aged=options.aged,
                       seed=generator.getrandbits(63))
                for name, entry in sorted(entries.items())]
-    buckets = [volume for volume in volumes if volume.kind == "bucket"]
-    keys = cluster.run_commands([["key", "create", "--volume", bucket.name] for bucket in buckets])
-    for bucket, key in zip(buckets, keys):
-        bucket.access_key, bucket.secret_key = key["access_key"], key["secret_key"]
+    create_access_keys(cluster, volumes)
     return volumes
 
 
@@ -90,15 +110,19 @@ def draw_shares(count: int, sigma: float, total: float, limit: float, generator:
     return shares
 
 
-def assign_sizes(volumes: list[Volume], options: Options, destination_count: int, generator: random.Random) -> None:
+def assign_sizes(volumes: list[Volume], options: Options, destination_count: int, generator: random.Random,
+                 huge_volume: Volume | None) -> None:
     """Volumes with no copy in the rack get the minimum. Precondition: the rates are assigned."""
     for volume in volumes:
         peak_iops = volume.mean_iops + volume.burst_iops / 4
         volume.data_bytes = MIN_DATA_BYTES + int(MIN_DATA_BYTES_PER_IOPS * peak_iops)
-    moved = [volume for volume in volumes if volume.is_moved]
+    if huge_volume:
+        huge_volume.data_bytes = int(HUGE_VOLUME_FRACTION * options.data_size)
+    total = max(0, options.data_size - sum(volume.data_bytes for volume in volumes if volume.is_moved))
+    moved = [volume for volume in volumes if volume.is_moved and volume is not huge_volume]
     generator.shuffle(moved)
-    total = max(0, options.data_size - sum(volume.data_bytes for volume in moved))
-    largest = min(total, LARGEST_VOLUME_FACTORS[options.shape] * total / destination_count)
+    factor = LARGEST_VOLUME_FACTORS["fleet-bound" if huge_volume else options.shape]
+    largest = min(total, factor * total / destination_count)
     shares = [largest, *draw_shares(len(moved) - 1, SIZE_SIGMA, total - largest, largest, generator)]
     for volume, share in zip(moved, shares):
         volume.data_bytes += int(share)

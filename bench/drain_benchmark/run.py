@@ -16,10 +16,11 @@ from drain_benchmark.cpu_meter import CpuMeter
 from drain_benchmark.existing_cluster import open_existing_cluster
 from drain_benchmark.footprint import measure_footprint
 from drain_benchmark.free_space import get_free_bytes, is_in_memory
+from drain_benchmark.huge_volume import create_huge_volume, pin_shards
 from drain_benchmark.limits import Transfer, compute_holder_limit
 from drain_benchmark.link_meter import LinkMeter
 from drain_benchmark.options import Options
-from drain_benchmark.population import assign_rates, assign_sizes, count_copies, create_volumes
+from drain_benchmark.population import assign_rates, assign_sizes, count_copies, create_volumes, index_shards
 from drain_benchmark.report import (Interval, compute_ratio, summarize_interruptions, summarize_latencies,
                                     summarize_values)
 from drain_benchmark.storage import measure_disk_copy, measure_new_page_cost
@@ -68,8 +69,10 @@ class DrainRun:
         if options.link_rate is not None:
             self.set_link_rates(BULK_LINK_RATE)
         self.volumes = create_volumes(cluster, self.rack_nodes, len(nodes), self.random)
+        self.huge_volume = create_huge_volume(cluster, self.random)
+        self.volumes += [self.huge_volume] if self.huge_volume else []
         self.tenant_iops = assign_rates(self.volumes, options, link_count, self.random)
-        assign_sizes(self.volumes, options, self.count_links(self.other_nodes), self.random)
+        assign_sizes(self.volumes, options, self.count_links(self.other_nodes), self.random, self.huge_volume)
         self.tenants = Tenants(cluster, load_generator, self.volumes)
         self.probes = ProbeRotation(self.tenants, self.volumes, link_count, self.random)
 
@@ -86,9 +89,9 @@ class DrainRun:
             log_progress(f"FAILED: {message}")
             self.violations.append(message)
 
-    def scan_volumes(self) -> dict[str, Document]:
+    def scan_shards(self) -> dict[str, Document]:
         start_time = time.monotonic()
-        entries = self.cluster.scan_volumes()
+        entries = index_shards(self.cluster.scan_volumes())
         self.scan_seconds.append(time.monotonic() - start_time)
         for name, entry in entries.items():
             if len(entry["authoritative"]) > 1:
@@ -97,14 +100,15 @@ class DrainRun:
 
     def list_remaining(self) -> set[str]:
         """A volume that the scan omits, or whose members it does not know, may still be in the rack."""
-        entries = self.scan_volumes()
-        departed = {name for name, entry in entries.items()
-                    if entry["state"] != "unknown" and count_copies(entry, self.rack_nodes) == 0}
-        return {volume.name for volume in self.volumes if volume.is_moved} - departed
+        entries = self.scan_shards()
+        remaining = {entry["volume"] for entry in entries.values()
+                     if entry["state"] == "unknown" or count_copies(entry, self.rack_nodes) > 0}
+        return {volume.name for volume in self.volumes
+                if volume.is_moved and (volume.name in remaining or volume.name not in entries)}
 
     def list_unhealthy(self) -> list[str]:
         """Lists the volumes that lack two complete copies and a witness on running nodes outside the rack."""
-        entries = self.scan_volumes()
+        entries = self.scan_shards()
         usable_nodes = set(self.other_nodes) - set(self.killed_nodes)
 
         def is_healthy(entry: Document) -> bool:
@@ -113,26 +117,32 @@ class DrainRun:
             return (entry["state"] == "attached" and entry["authoritative"] == [entry["owner"]]
                     and copies <= set(entry["complete_copies"]) and len(members & usable_nodes) == 3)
 
-        return [volume.name for volume in self.volumes
-                if volume.name not in entries or not is_healthy(entries[volume.name])]
+        unhealthy = {entry["volume"] for entry in entries.values() if not is_healthy(entry)}
+        return [volume.name for volume in self.volumes if volume.name not in entries or volume.name in unhealthy]
 
     def describe_population(self, entries: list[Document]) -> Document:
         sizes = [entry["allocated_bytes"] for entry in entries for _ in range(count_copies(entry, self.rack_nodes))]
-        return {"nodes": len(self.links), "links": self.count_links(list(self.links)), "volumes": len(entries),
+        huge_sizes = [entry["allocated_bytes"] for entry in entries for _ in range(count_copies(entry, self.rack_nodes))
+                      if self.huge_volume and entry["volume"] == self.huge_volume.name]
+        return {"nodes": len(self.links), "links": self.count_links(list(self.links)),
+                "volumes": len(self.volumes), "further_shards": len(entries) - len(self.volumes),
                 "nodes_in_rack": len(self.rack_nodes), "copies_in_rack": len(sizes),
                 "witnesses_in_rack": sum(entry["witness"] in self.rack_nodes for entry in entries),
-                "bytes_in_rack": sum(sizes), "largest_volume_bytes": max(sizes),
+                "bytes_in_rack": sum(sizes), "largest_shard_bytes": max(sizes),
+                "huge_volume_copies_in_rack": len(huge_sizes), "huge_volume_bytes_in_rack": sum(huge_sizes),
                 "tenant_iops": round(self.tenant_iops, 1)}
 
-    def compute_limits(self, population: Document) -> tuple[float | None, float | None]:
-        """Returns the roofline and the source limit in seconds."""
+    def compute_limits(self, population: Document) -> dict[str, float | None]:
+        """Returns the roofline, its two terms and the source limit."""
+        names = ("source_limit_seconds", "fleet_limit_seconds", "shard_limit_seconds", "roofline_seconds")
         if self.options.link_rate is None:
-            return None, None
+            return dict.fromkeys(names)
         link_seconds = population["bytes_in_rack"] * 8 / self.options.link_rate
         slow_link_loss = 1 - 1 / SLOW_HOST_FACTOR if "slow-host" in self.options.faults else 0
-        largest_volume_seconds = population["largest_volume_bytes"] * 8 / self.options.link_rate
-        roofline = max(link_seconds / self.count_links(self.other_nodes), largest_volume_seconds)
-        return round(roofline, 3), round(link_seconds / (self.count_links(self.rack_nodes) - slow_link_loss), 3)
+        source_limit = link_seconds / (self.count_links(self.rack_nodes) - slow_link_loss)
+        terms = (link_seconds / self.count_links(self.other_nodes),
+                 population["largest_shard_bytes"] * 8 / self.options.link_rate)
+        return {name: round(seconds, 3) for name, seconds in zip(names, (source_limit, *terms, max(terms)))}
 
     def find_holder_limit(self, entries: list[Document]) -> float | None:
         if self.options.link_rate is None:
@@ -164,21 +174,23 @@ class DrainRun:
 
     def wait_for_balance(self) -> Document:
         """Lets the orchestrator react to the growth, for which a real fleet has months. Returns what that changed."""
-        entries = self.scan_volumes()
+        entries = self.scan_shards()
         population = self.describe_population(list(entries.values()))
-        roofline, holder_limit = self.compute_limits(population)[0], self.find_holder_limit(list(entries.values()))
+        roofline = self.compute_limits(population)["roofline_seconds"]
+        holder_limit = self.find_holder_limit(list(entries.values()))
         start_time = change_time = time.monotonic()
         if roofline and holder_limit and holder_limit > BALANCED_HOLDER_FRACTION * roofline:
             log_progress("Waiting for the orchestrator's moves")
             while time.monotonic() < min(change_time + BALANCE_QUIET_SECONDS, start_time + self.options.timeout):
                 time.sleep(self.options.scan_interval)
-                previous, entries = entries, self.scan_volumes()
+                previous, entries = entries, self.scan_shards()
                 if any(entry["move"] or entry["generation"] != previous.get(name, entry)["generation"]
                        for name, entry in entries.items()):
                     change_time = time.monotonic()
         sent_bytes = sum(node.get("transfer_bytes_sent") or 0 for node in self.cluster.list_nodes().values())
+        moved_names = {entry["volume"] for entry in entries.values() if count_copies(entry, self.rack_nodes) > 0}
         for volume in self.volumes:
-            volume.is_moved = count_copies(entries[volume.name], self.rack_nodes) > 0
+            volume.is_moved = volume.name in moved_names
         return {"holder_limit_seconds_after_fill": holder_limit, "wait_seconds": round(change_time - start_time, 1),
                 "bytes_sent_per_allocated_byte": compute_ratio(sent_bytes, population["bytes_in_rack"])}
 
@@ -245,11 +257,13 @@ class DrainRun:
 
     def check_rack_empty(self, end_time: int) -> float | None:
         """After a node was killed, also waits for the repair, and returns how long after `end_time` that finished."""
-        entries = self.scan_volumes()
+        entries = self.scan_shards()
         for volume in self.volumes:
-            if volume.name not in entries or entries[volume.name]["state"] == "unknown":
+            if volume.name not in entries:
                 self.add_violation(f"the drain ended, but a scan does not know the members of {volume.name}")
         for name, entry in entries.items():
+            if entry["state"] == "unknown":
+                self.add_violation(f"the drain ended, but a scan does not know the members of {name}")
             if {entry["owner"], entry["mirror"], entry["witness"]} & set(self.rack_nodes):
                 self.add_violation(f"the drain ended while {name} had a member in the rack: {entry}")
         if self.killed_nodes:
@@ -290,11 +304,15 @@ class DrainRun:
     def run_phases(self) -> Document:
         log_progress(f"Writing {sum(volume.data_bytes for volume in self.volumes) >> 20} MiB to "
                      f"{len(self.volumes)} volumes ({', '.join(self.options.kinds)})")
+        # A move undoes the ageing of a disk, but the shards of a bucket exist only once it is filled.
+        pin_shards(self.cluster, self.huge_volume, self.rack_nodes)
         self.tenants.fill_volumes()
+        pin_shards(self.cluster, self.huge_volume, self.rack_nodes)
         balance = self.wait_for_balance()
-        entries = list(self.scan_volumes().values())
+        entries = list(self.scan_shards().values())
         population = self.describe_population(entries)
-        roofline, source_limit = self.compute_limits(population)
+        limits = self.compute_limits(population)
+        roofline = limits["roofline_seconds"]
         self.scan_seconds.clear()
         log_progress(f"Running the tenants for {self.options.before:g} s")
         before, gaps_before = self.measure_before()
@@ -307,7 +325,7 @@ class DrainRun:
         samples = self.tenants.stop_load()
         (self.cluster.log_directory / "samples.json").write_text(json.dumps({"drain": during, "samples": samples}))
         nodes_after = self.cluster.list_nodes()
-        entries_after = self.scan_volumes()
+        entries_after = self.scan_shards()
         destination_limit = self.measure_destination_limit(entries, entries_after)
         log_progress("Erasing the rack and reading every byte back")
         self.erase_and_verify()
@@ -345,10 +363,9 @@ class DrainRun:
             "link_utilization": self.link_use,
             "violations": self.violations,
             "uplink_limit_seconds": self.find_uplink_limit(population["bytes_in_rack"]),
-            "source_limit_seconds": source_limit,
             "holder_limit_seconds": self.find_holder_limit(entries),
             "destination_limit_seconds": destination_limit,
-            "roofline_seconds": roofline,
+            **limits,
             "drain_seconds": drain_seconds,
             "drain_ratio": compute_ratio(drain_seconds, roofline),
         }

@@ -21,6 +21,7 @@ struct VolumeSpecification {
   std::string secret_key;
   std::uint64_t data_bytes = 0;
   bool is_aged = false;
+  bool has_large_objects = false;  // All of them are large, except those that the tenant's requests use.
   std::uint64_t seed = 0;
   double mean_iops = 0;
   double burst_iops = 0;  // 0 for a tenant with a steady rate.

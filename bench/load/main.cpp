@@ -10,7 +10,7 @@
 namespace fhv::load {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeSpecification, name, kind, address, access_key, secret_key, data_bytes,
-                                   is_aged, seed, mean_iops, burst_iops)
+                                   is_aged, has_large_objects, seed, mean_iops, burst_iops)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Totals, error_count, wrong_block_count, verified_bytes, messages)
 
 namespace {

@@ -38,9 +38,10 @@ Tenant::Tenant(VolumeSpecification volume, Totals& totals)
   // Requests go to a bucket's small objects only, and must not wait for each other.
   const auto min_small_count = static_cast<std::size_t>(kRangeDrawCount + volume_.mean_iops + volume_.burst_iops);
   for (std::size_t first_block = 1; first_block < blocks_.size(); first_block += segments_.back().block_count) {
-    const bool may_be_large = !volume_.is_aged && segments_.size() > min_small_count;
+    const double large_fraction = volume_.has_large_objects ? 1 : kLargeSegmentFraction;
+    const bool may_be_large = (!volume_.is_aged || volume_.has_large_objects) && segments_.size() > min_small_count;
     const bool is_large =
-        volume_.kind == "block" || (may_be_large && std::bernoulli_distribution(kLargeSegmentFraction)(random_));
+        volume_.kind == "block" || (may_be_large && std::bernoulli_distribution(large_fraction)(random_));
     const std::size_t small_count = volume_.is_aged ? draw_aged_blocks() : draw_request_blocks();
     const std::size_t count = std::min(is_large ? large_size(random_) : small_count, blocks_.size() - first_block);
     if (volume_.kind != "bucket" || count <= kMaxRequestBlocks) request_segments_.push_back(segments_.size());
