@@ -128,7 +128,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--before", type=parse_duration, default="10s", help="how long to measure the tenants before the drain")
     add("--scan-interval", type=parse_duration, default="1s", help="between the scans before and during the drain")
     add("--tenant-iops", type=parse_count, help="of all tenants; without it, 2%% of the fleet's link rate")
-    add("--probe-count", type=parse_count, help="concurrent 4 KiB writers; without it, 2%% of the fleet's link rate")
+    add("--probe-count", type=parse_count, help="concurrent 4 KiB writers; without it, the tenants' request rate")
     add("--probe-interval", type=parse_duration, default="2ms", help="the least time between a probe's writes, or 0")
     add("--generators", type=parse_count, default=max(1, min(4, len(os.sched_getaffinity(0)) // 4)),
         help="load generator processes, each with its own gateways")

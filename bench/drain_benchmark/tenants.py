@@ -12,11 +12,10 @@ from pathlib import Path
 
 from drain_benchmark.cluster import BenchmarkError, Cluster, Document
 from drain_benchmark.options import REPOSITORY, Options
-from drain_benchmark.population import LOAD_FRACTION, Volume
+from drain_benchmark.population import LOAD_FRACTION, MEAN_REQUEST_BYTES, Volume
 
 PROTOCOLS = {"block": "nbd", "file": "nfs", "bucket": "s3"}
 MAX_VOLUMES_PER_GENERATOR = 2000
-PROBE_BYTES = 4096
 MIN_PROBE_COUNT = 4
 
 
@@ -140,7 +139,7 @@ class ProbeRotation:
         generator.shuffle(self.candidates)
         fleet_bytes_per_interval = link_count * (options.link_rate or 0) / 8 * options.probe_interval
         self.probe_count = options.probe_count or max(
-            MIN_PROBE_COUNT, int(LOAD_FRACTION * fleet_bytes_per_interval / PROBE_BYTES))
+            MIN_PROBE_COUNT, int(LOAD_FRACTION * fleet_bytes_per_interval / MEAN_REQUEST_BYTES))
         self.spans_handoff: dict[str, bool] = {}  # The running probes.
         self.gaps_ms: dict[str, float] = {}
 
