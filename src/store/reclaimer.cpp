@@ -25,9 +25,6 @@ constexpr std::uint64_t kMaxWritableTarget = 256 * kMiB;
 constexpr double kUrgentLiveFraction = 1 - 1.0 / SegmentUsage::kRankCount;
 constexpr int kCollectorCount = 2;
 constexpr std::uint64_t kRelocationBatchSize = kMiB;
-// An aligned region of this size is fragmented if reading it takes at least kFragmentedRunCount requests.
-constexpr std::uint64_t kRegionSize = 256 * kKiB;
-constexpr std::size_t kFragmentedRunCount = 16;
 // Bounds the time on the event loop between two polls.
 constexpr std::size_t kRelocationsPerStep = 32;
 // A segment with unreadable sectors is collected again after this many ticks.
@@ -114,9 +111,8 @@ Task<> Reclaimer::run_collector() {
 }
 
 Task<Status> Reclaimer::collect_segment(SegmentId segment) {
-  auto extents = co_await find_live_extents(components_, segment, kRelocationBatchSize);
+  const auto extents = co_await find_live_extents(components_, segment, kRelocationBatchSize);
   if (!extents) co_return std::unexpected(extents.error());
-  if (get_space_shortage() < 0) FHV_TRY(co_return, co_await relocate_regions(*extents));
   for (std::span<const LiveExtent> remaining = *extents; !remaining.empty();) {
     std::size_t count = 0;
     for (std::uint64_t size = 0; count < remaining.size() && size < kRelocationBatchSize; ++count) {
@@ -126,49 +122,6 @@ Task<Status> Reclaimer::collect_segment(SegmentId segment) {
     if (Status status = co_await relocate_extents(remaining.first(count)); !status) co_return status;
     remaining = remaining.subspan(count);
   }
-  co_return Status();
-}
-
-Task<Status> Reclaimer::relocate_regions(std::vector<LiveExtent>& extents) {
-  const auto get_region = [](const LiveExtent& live) {
-    return std::tuple(live.copy, live.extent.range.object, live.extent.range.offset / kRegionSize * kRegionSize);
-  };
-  std::map<std::tuple<CopyId, std::uint64_t, std::uint64_t>, bool> is_relocated;
-  for (const LiveExtent& live : extents) is_relocated[get_region(live)] = false;
-  std::vector<LiveExtent> batch;
-  std::vector<SegmentUsage::Pin> pins;
-  for (std::size_t count = 0; auto& entry : is_relocated) {
-    if (get_space_shortage() >= 0) break;
-    const auto [copy, object, offset] = entry.first;
-    const LiveExtent region{copy, {{object, offset, kRegionSize}}};
-    co_await load_pages({&region, 1});
-    if (!components_.catalog.is_live(copy)) continue;
-    std::vector<LiveExtent> parts;
-    std::size_t run_count = 0;
-    Position run_end = 0;
-    for (const Extent& whole : components_.index.get_extent_index().find_extents(copy, region.extent.range)) {
-      if (!whole.has_data()) continue;
-      const Extent& part = parts.emplace_back(copy, whole.clip(offset, offset + kRegionSize)).extent;
-      run_count += std::exchange(run_end, part.position + part.range.length) != part.position;
-    }
-    FHV_TRY(co_return, components_.index.take_status());
-    if (run_count < kFragmentedRunCount) continue;
-    entry.second = true;
-    for (const LiveExtent& part : parts) {
-      pins.emplace_back(components_.index.get_segment_usage(),
-                        StreamRange{part.extent.position, part.extent.range.length});
-      batch.push_back(part);
-    }
-    if (++count % (kRelocationBatchSize / kRegionSize) != 0) continue;
-    co_await checkpointer_.wait_for_capacity();
-    FHV_TRY(co_return, co_await relocate_extents(batch));
-    batch.clear();
-    pins.clear();
-  }
-  if (!batch.empty()) FHV_TRY(co_return, co_await relocate_extents(batch));
-  std::erase_if(extents, [&](const LiveExtent& live) {
-    return is_relocated[get_region(live)] && live.extent.get_end() <= std::get<2>(get_region(live)) + kRegionSize;
-  });
   co_return Status();
 }
 

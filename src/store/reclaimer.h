@@ -22,8 +22,6 @@ class Reclaimer {
   double get_max_live_fraction() const;
   Task<> run_collector();
   Task<Status> collect_segment(SegmentId segment);
-  // Rewrites each fragmented region that `extents` touch as a whole, and removes the extents that this covers.
-  Task<Status> relocate_regions(std::vector<LiveExtent>& extents);
   Task<Status> relocate_extents(std::span<const LiveExtent> batch);
   // Loads the index pages of `extents`.
   Task<> load_pages(std::span<const LiveExtent> extents);
