@@ -144,7 +144,8 @@ Task<Result<DigestReply>> handle_digest(HandlerContext& context, DigestRequest r
   const Result<Volume*> volume = find_mirror(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
   apply_committed(context.node.store, request.target.volume, request.range.through);
-  Result<DigestReply> reply = co_await compute_digest(context.node.store, request.target.volume, request.range);
+  Result<DigestReply> reply = co_await compute_digest(context.node.store, request.target.volume, request.range,
+                                                      request.is_scrub ? IoClass::scrub : IoClass::drain);
   if (!reply && reply.error().code == ErrorCode::corrupt) {
     const Address end = request.is_scrub ? request.range.end : Address{.space = Address::Space::end};
     context.scrubber.report_damage(request.target.volume, request.range.start, end);
