@@ -18,6 +18,7 @@ pytestmark = [pytest.mark.large, pytest.mark.root]
 PREVIOUS_RELEASE_COMMIT = "8336441"
 NODE_NAMES = ("n0", "n1", "n2", "n3")
 VOLUME_NAMES = ("disk", "tree", "bucket")
+SHARD_SIZE_COMMAND = ("volume", "resize", "bucket", "--size", "1G", "--shard-size", "2M")
 
 
 @pytest.fixture(scope="module")
@@ -50,6 +51,26 @@ class Tenant:
         for name, expected in self.contents.items():
             assert (self.tree / name).read_bytes() == expected, name
             assert self.s3_client.get_object(Bucket="bucket", Key=name)["Body"].read() == expected, name
+
+
+def test_bucket_of_the_previous_release_grows_shards_once_every_node_is_upgraded(create_cluster, previous_binary):
+    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
+    old_endpoint = S3Endpoint(cluster)
+    key = old_endpoint.create_bucket("bucket")
+    contents = {name: os.urandom(3 << 20) for name in ("old", "new")}
+    assert old_endpoint.send_signed(key, "PUT", "/bucket/old", body=contents["old"]).status == 200
+    cluster.binary = BINARY
+    for node_name in NODE_NAMES:
+        assert "upgraded" in cluster.run(*SHARD_SIZE_COMMAND, expected_status=None).stderr
+        cluster.restart(node_name)
+        cluster.wait_until_healthy("bucket")
+    cluster.run(*SHARD_SIZE_COMMAND)
+    endpoint = S3Endpoint(cluster, *RETRY_OPTIONS)
+    assert endpoint.send_signed(key, "PUT", "/bucket/new", body=contents["new"]).status == 200
+    assert [shard["allocated_bytes"] >> 20 for shard in cluster.get_volume("bucket")["shards"]] == [3, 3]
+    for name, data in contents.items():
+        assert endpoint.send_signed(key, "GET", f"/bucket/{name}").body == data
+        assert old_endpoint.send_signed(key, "GET", f"/bucket/{name}").status in (500, 503)
 
 
 def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_binary):

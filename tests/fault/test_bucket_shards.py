@@ -43,8 +43,16 @@ def stop_gateway_at(endpoint, step, function, *arguments):
 
 
 def restart_gateway(endpoint):
+    """The kernel closes a killed process's listener in the background, and until then it would pass for the new one."""
     endpoint.gateway.kill()
+    wait_until(lambda: not endpoint.gateway.is_ready(), "the closing of the gateway's port")
     endpoint.gateway.start()
+
+    def is_serving():
+        with contextlib.suppress(ConnectionError):
+            return endpoint.send_raw("GET", "/").status == 403
+
+    wait_until(is_serving, "an answer of the gateway")
 
 
 def kill_gateway_in_put(bucket, step):
@@ -84,7 +92,8 @@ def test_gateway_crash_in_a_deletion_leaks_nothing(endpoint, step):
     assert len(bucket.list_shards()) == 2
 
 
-def test_gateway_crash_in_a_growth_leaves_no_orphan(endpoint):
+@pytest.mark.parametrize("waits_for_orphans", [False, pytest.param(True, marks=pytest.mark.large)])
+def test_gateway_crash_in_a_growth(endpoint, waits_for_orphans):
     bucket = ShardedBucket(endpoint, "crashed", shard_size=OBJECT_SIZE)
     for step, delay in [("grown", 0), *(("growing", 0.002 * 2**index) for index in range(7))]:
         bucket.put_object(f"before-{step}-{delay}", OBJECT_SIZE)
@@ -106,9 +115,10 @@ def test_gateway_crash_in_a_growth_leaves_no_orphan(endpoint):
     for index in range(3):
         bucket.put_object(f"after-{index}", OBJECT_SIZE)
     bucket.verify_objects()
-    start_orchestrator(endpoint.cluster)
-    wait_until(lambda: sum(node["owner_count"] for node in endpoint.cluster.run_json("node", "list")["nodes"])
-               == len(bucket.list_shards()), "the deletion of the orphans", 60, interval=0.2)
+    if waits_for_orphans:  # A shard that was claimed but not activated expires after 60 s.
+        start_orchestrator(endpoint.cluster)
+        wait_until(lambda: sum(node["owner_count"] for node in endpoint.cluster.run_json("node", "list")["nodes"])
+                   == len(bucket.list_shards()), "the deletion of the orphans", 180, interval=0.5)
 
 
 @pytest.mark.parametrize("shard_index", [0, 1], ids=["root", "data_shard"])

@@ -52,6 +52,14 @@ def test_campaign_with_all_operations(run_scenario, arguments):
     assert report["events"]["revoked_key"] > 0
 
 
+@pytest.mark.parametrize("arguments", [
+    pytest.param("--rounds 1 --faults kill freeze power_loss", id="small"),
+    pytest.param("--rounds 3 --heavy --all-operations", id="large", marks=pytest.mark.large)])
+def test_campaign_with_sharded_buckets(run_scenario, arguments):
+    report = run_scenario(f"campaign --nodes 6 --volumes 3 --bucket-shard-size 4M {arguments}")
+    assert report["bucket_shards"] > 3
+
+
 @pytest.mark.large
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_long_campaign(run_scenario, seed):

@@ -55,6 +55,19 @@ def test_nodes_that_share_a_link_count_as_one_in_the_roofline():
 
 
 @pytest.mark.root
+@pytest.mark.parametrize("shape, shard_count", [("huge-disk", 5), ("huge-bucket", 5), ("huge-disk", 1)])
+def test_roofline_counts_the_largest_shard(shape, shard_count):
+    arguments = ("--link-rate=100mbit", f"--shape={shape}", f"--shards={shard_count}")
+    report = json.loads(run_script("drain", *arguments).stdout)
+    population = report["population"]
+    assert population["huge_volume_bytes_in_rack"] == pytest.approx(0.6 * (48 << 20), rel=0.05)
+    assert (population["largest_shard_bytes"] < 10 << 20) == (shard_count > 1)
+    assert report["shard_limit_seconds"] == pytest.approx(population["largest_shard_bytes"] / 12.5e6, rel=0.01)
+    assert report["roofline_seconds"] == max(report["shard_limit_seconds"], report["fleet_limit_seconds"])
+    assert report["verified_bytes"] >= 47 << 20 and report["violations"] == []
+
+
+@pytest.mark.root
 def test_rack_uplinks_limit_the_drain():
     report = json.loads(run_script("drain", "--link-rate=100mbit", "--oversubscription=3", "--no-aged").stdout)
     assert report["uplink_limit_seconds"] == pytest.approx(3 * report["roofline_seconds"], rel=0.01)

@@ -217,6 +217,7 @@ class FileClient(Client):
 
 class BucketClient(Client):
     kind = "bucket"
+    has_shards = False
     error_types = (botocore.exceptions.ClientError, botocore.exceptions.BotoCoreError)
     OUTCOMES = {"SlowDown": REFUSED, "InsufficientStorage": REFUSED, "InternalError": UNKNOWN,
                 "PreconditionFailed": CONFLICT}
@@ -242,8 +243,10 @@ class BucketClient(Client):
         return 3 * size if size == max(LARGE_KEY_SIZES) else size
 
     def may_be_held(self):
-        """A gateway retries the middle chunks of a large object."""
-        return get_size(self.last_operation.key) == max(LARGE_KEY_SIZES)
+        """A gateway retries the middle chunks of a large object, and the chunks of any put to a data shard."""
+        size = get_size(self.last_operation.key)
+        is_shard_put = self.has_shards and size in LARGE_KEY_SIZES and not self.last_operation.is_read()
+        return is_shard_put or size == max(LARGE_KEY_SIZES)
 
     def add_condition(self, request, **_):
         for name, value in (self.condition or {}).items():

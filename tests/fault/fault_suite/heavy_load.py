@@ -7,6 +7,7 @@ import time
 
 import nbd
 
+from fault_suite.bucket_space import check_bucket_space
 from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
 from fault_suite.extended_load import ExtendedLoad
 from fault_suite.history import FAILED, OK, REFUSED, UNKNOWN, Operation
@@ -26,6 +27,8 @@ def add_load_options(parser):
     parser.add_argument("--heavy", action="store_true",
                         help="add values of up to 3 MB, concurrent requests on one connection or mount, resizes, "
                         "offline moves, changes of limits, and `rebalance` after each drain")
+    parser.add_argument("--bucket-shard-size", help="give the buckets shards of this size, such as 2M, and values of "
+                        "up to 3 MB; at the end, wait until the shards hold no more than the objects")
     parser.add_argument("--offline-probability", type=float, default=0.1,
                         help="with --heavy: the probability that an operator's move is offline")
     parser.add_argument("--all-operations", action="store_true",
@@ -130,8 +133,12 @@ def drain_racks(workload, options):
 
 def create_workload(cluster, specs, options, history, key_count, interval):
     idle_specs = list_volume_specs(options.idle_volumes, ["block"], f"idle{options.seed}")
+    bucket_specs = [spec for spec in specs if spec["kind"] == "bucket" and options.bucket_shard_size]
+    for spec in bucket_specs:
+        spec["shard_size"] = options.bucket_shard_size
+    large_key_count = LARGE_KEY_COUNT if options.heavy or bucket_specs else 0
     return Workload(cluster, specs + idle_specs, options.seed, key_count, interval, history=history,
-                    tenant_count=len(specs), large_key_count=LARGE_KEY_COUNT if options.heavy else 0)
+                    tenant_count=len(specs), large_key_count=large_key_count)
 
 
 def start_load(workload, options, operator_count):
@@ -142,3 +149,5 @@ def start_load(workload, options, operator_count):
         workload.start_thread(drain_racks, workload, options)
     if options.heavy:
         start_concurrent_tenants(workload)
+    if options.bucket_shard_size:  # It deletes objects, so it follows the other tenants' final reads.
+        workload.final_steps.append(lambda: check_bucket_space(workload))

@@ -5,7 +5,7 @@ import json
 import random
 import time
 
-from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS
+from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, list_shards
 from harness import wait_until
 
 # Four times the 5 s for which a gateway without --retry-timeout waits for a failover.
@@ -36,9 +36,12 @@ class OperatorLoad:
                                          "--generation", generation, "--json", expected_status=None)
 
     def move_copy(self, volume):
-        source = volume[self.generator.choice(["owner", "mirror"])]
+        shards = list_shards(volume)
+        shard = self.generator.choice(shards) if len(shards) > 1 else volume
+        source = shard[self.generator.choice(["owner", "mirror"])]
         destination = self.generator.choice([name for name in self.node_names if name != source])
         arguments = ("move", volume["name"], "--from", source, "--to", destination)
+        arguments += ("--shard", shard["index"]) if len(shards) > 1 else ()
         if self.is_heavy and self.generator.random() < self.offline_probability:
             self.workload.record_command("offline_move", *arguments, "--offline")
         else:

@@ -84,10 +84,16 @@ def create_volumes(cluster, specs):
     cluster.run("volume", "create", "--from", path, timeout=900)
 
 
+def list_shards(volume):
+    """The root comes first. Release 0.2 reports no shards."""
+    return volume.get("shards", [volume])
+
+
 def is_redundant(volume):
-    return (volume and volume["state"] == "attached" and volume["witness_confirmed"]
-            and volume["authoritative"] == [volume["owner"]]
-            and {volume["owner"], volume["mirror"]} <= set(volume["complete_copies"]))
+    return volume and all(shard["state"] == "attached" and shard["witness_confirmed"]
+                          and shard["authoritative"] == [shard["owner"]]
+                          and {shard["owner"], shard["mirror"]} <= set(shard["complete_copies"])
+                          for shard in list_shards(volume))
 
 
 class Workload:
@@ -145,6 +151,7 @@ class Workload:
                 clients.append(BlockClient(*identity, self.get_endpoint(kind, retry_timeout)))
             elif kind == "bucket":
                 clients.append(BucketClient(*identity, self.get_endpoint(kind, retry_timeout).create_client(key)))
+                clients[-1].has_shards = "shard_size" in spec
             else:
                 self.servers.append(self.cluster.start_mount(name, "--retry-timeout", retry_timeout))
                 clients.append(FileClient(*identity, self.servers[-1]))
@@ -205,11 +212,14 @@ class Workload:
         start = time.monotonic()
         scan = self.cluster.scan()
         volumes = {volume["name"]: volume for volume in scan["volumes"]}
-        ownerships = {name: [volume["generation"], volume["owner"], volume["authoritative"]]
-                      for name, volume in volumes.items() if name in self.clients or len(volume["authoritative"]) > 1}
+        shards = {f"{name}#{shard['index']}" if index else name: shard
+                  for name, volume in volumes.items() for index, shard in enumerate(list_shards(volume))
+                  if name in self.clients or len(shard["authoritative"]) > 1}
+        ownerships = {name: [shard["generation"], shard["owner"], shard["authoritative"]]
+                      for name, shard in shards.items()}
         self.history.add_event("scan", start, time.monotonic(), unreachable=len(scan["unreachable"]),
                                volumes=ownerships,
-                               detached=[name for name in ownerships if volumes[name]["state"] == "detached"])
+                               detached=[name for name, shard in shards.items() if shard["state"] == "detached"])
         self.volumes = volumes
         return volumes
 

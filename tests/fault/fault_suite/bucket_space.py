@@ -1,0 +1,23 @@
+"""Checks that the faults of a run have leaked no space in the shards of a bucket."""
+
+from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS
+from harness import wait_until
+
+MAX_RECORD_BYTES = 64 << 10  # Of all data shards of a bucket. It is less than the smallest blob in one.
+
+
+def check_bucket_space(workload):
+    """Deletes every large object and every upload, so the data shards must become empty."""
+    names = [name for name, clients in workload.clients.items() if clients[-1].kind == "bucket"]
+    for name in names:
+        client = workload.clients[name][-1].s3_client
+        for upload in client.list_multipart_uploads(Bucket=name).get("Uploads", []):
+            client.abort_multipart_upload(Bucket=name, Key=upload["Key"], UploadId=upload["UploadId"])
+        for page in client.get_paginator("list_objects_v2").paginate(Bucket=name):
+            for entry in page.get("Contents", []):
+                if entry["Size"] > MAX_RECORD_BYTES:
+                    client.delete_object(Bucket=name, Key=entry["Key"])
+    for name in names:
+        wait_until(lambda: sum(shard["allocated_bytes"] for shard in workload.scan_volumes()[name]["shards"][1:])
+                   < MAX_RECORD_BYTES, f"the data shards of {name} to become empty", RECOVERY_TIMEOUT_SECONDS, 0.5)
+    return {"bucket_shards": sum(len(workload.volumes[name]["shards"]) for name in names)}
