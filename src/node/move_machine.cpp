@@ -8,6 +8,12 @@ namespace {
 // A competing move replaces one whose destination has been unresponsive for this long.
 constexpr Duration kAbandonedMoveAge = 60s;
 
+bool is_return(const MovePlan& plan, const Member& destination, const SubscriptionContext& context) {
+  return plan.is_repair && destination.id == context.displaced_node;
+}
+
+bool may_wait(const MovePlan& plan) { return plan.keeps_seed && !plan.is_repair && !plan.is_offline; }
+
 }  // namespace
 
 const OutgoingMove* MoveMachine::get_move() const {
@@ -46,8 +52,14 @@ SubscriptionEffects MoveMachine::handle_subscription(const SubscribeRequest& req
   if (current != nullptr && !is_current) {
     const bool is_abandoned =
         context.time - current->last_contact > kAbandonedMoveAge || context.stream == Stream::rejected;
-    if (!is_abandoned || context.is_operation_running) return conclude(Verdict::other_move);
-    effects.aborted_move = abort_move().status.plan.id;
+    const bool is_preempting = is_return(plan, request.destination, context) && may_wait(current->status.plan) &&
+                               std::holds_alternative<Seeding>(state_);
+    if (!(is_abandoned || is_preempting) || context.is_operation_running) {
+      const bool must_wait = may_wait(plan) && is_return(current->status.plan, current->destination, context);
+      return conclude(must_wait ? Verdict::wrong_state : Verdict::other_move);
+    }
+    const MoveId replaced_move = abort_move().status.plan.id;
+    if (is_abandoned) effects.aborted_move = replaced_move;
   }
   // Another move's detach ends first, since a generation has only one. The destination then subscribes again.
   if (context.detaching_move && *context.detaching_move != plan.id) {

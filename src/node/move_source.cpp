@@ -110,6 +110,7 @@ SubscriptionContext MoveSource::make_subscription_context(bool are_hosts_separat
                               .is_operation_running = changer_.is_operation_running(),
                               .is_detached = record.is_detached};
   if (record.detaching_move) context.detaching_move = record.detaching_move->id;
+  if (record.configuration.displacement) context.displaced_node = record.configuration.displacement->node;
   if (const SeedStream* stream = primary_.get_seed_stream()) {
     context.stream = stream->is_broken() ? Stream::broken : Stream::running;
     if (stream->is_rejected()) context.stream = Stream::rejected;

@@ -10,9 +10,8 @@ namespace fhv {
 namespace {
 
 // A restarted destination resumes from its cursor, so the wait for it grows with what an abort would discard.
-constexpr Duration kDestinationTimeout = 1500ms;
+constexpr Duration kUrgentDestinationTimeout = 1500ms;
 constexpr std::uint64_t kCopiedBytesPerTimeoutSecond = 256 * kMiB;
-constexpr std::uint64_t kNegligibleProgressDivisor = 16;
 constexpr Duration kRebootTimeout = 15min;
 constexpr std::uint64_t kReadyTimeoutMs = 10'000;
 
@@ -319,12 +318,11 @@ Duration Planner::get_destination_timeout(const VolumeView& volume) const {
   const MoveStatus& move = *volume.move;
   const MovePlan& plan = move.plan;
   const bool is_urgent = plan.is_offline || plan.is_repair;
-  const bool has_progress = move.copied_bytes > volume.allocated_bytes / kNegligibleProgressDivisor;
-  if (has_progress && !is_urgent && is_in_maintenance({.name = plan.destination_name})) return Duration::max();
+  if (move.copied_bytes > 0 && !is_urgent && is_in_maintenance({.name = plan.destination_name})) return Duration::max();
   // Nobody would start a user's move again, so it outlasts a reboot unless something else waits for its end.
   if (!is_planned_move(plan))
     return is_urgent || has_draining_member(volume) ? input_.grace : std::max(input_.grace, kRebootTimeout);
-  const Duration base = has_progress && !is_urgent ? kBriefOutageDuration : kDestinationTimeout;
+  const Duration base = is_urgent ? kUrgentDestinationTimeout : kBriefOutageDuration;
   const Duration copy_time = static_cast<std::int64_t>(move.copied_bytes / kCopiedBytesPerTimeoutSecond) * 1s;
   return std::min(std::min(base, input_.grace) + copy_time, kRebootTimeout);
 }

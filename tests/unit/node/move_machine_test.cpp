@@ -54,6 +54,24 @@ TEST(MoveMachine, ReplacesOnlyAnAbandonedMove) {
   }
 }
 
+TEST(MoveMachine, ReturnOfADisplacedNodeSuspendsOnlyAPlannersSeedingMove) {
+  const SubscriptionContext context{.stream = Stream::running, .displaced_node = NodeId{2}};
+  SubscribeRequest returning = make_request(2, MovePhase::seeding);
+  returning.move.plan.is_repair = true;
+  for (const bool is_planned : {false, true}) {
+    SubscribeRequest first = make_request(1, MovePhase::seeding);
+    first.move.plan.keeps_seed = is_planned;
+    MoveMachine machine;
+    std::ignore = machine.handle_subscription(first, {});
+    EXPECT_EQ(machine.handle_subscription(returning, {.stream = Stream::running}).verdict, Verdict::other_move);
+    const SubscriptionEffects effects = machine.handle_subscription(returning, context);
+    EXPECT_EQ(effects.verdict, is_planned ? Verdict::accepted : Verdict::other_move);
+    EXPECT_FALSE(effects.aborted_move);
+    EXPECT_EQ(machine.handle_subscription(first, context).verdict,
+              is_planned ? Verdict::wrong_state : Verdict::accepted);
+  }
+}
+
 TEST(MoveMachine, SubscriptionDoesNotChangeAHandoff) {
   MoveMachine machine = make_ready_machine();
   machine.begin_handoff();

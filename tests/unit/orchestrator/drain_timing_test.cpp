@@ -82,19 +82,22 @@ class DrainOutages : public DrainTiming, public testing::WithParamInterface<bool
   }
 };
 
-TEST_P(DrainOutages, CostTheirDurationAndATenthOfTheBytes) {
+TEST_P(DrainOutages, CostAtMostTheirDurationAndCopyNoVolumeAgain) {
   constexpr Duration kOutageDuration = 5500ms;
-  constexpr std::uint64_t kRateLimit = 512 * kKiB;
-  data_size = 2 * kMiB;
-  start_cluster(15, 5, 100);
-  start_drain(kRateLimit);
+  const auto start_slow_cluster = [&] {
+    data_size = 2 * kMiB;
+    start_cluster(15, 5, 100);
+    for (const SimulatedHost& host : cluster->hosts) cluster->network.set_link_rate(host.get_name(), 200 * kKiB);
+  };
+  start_slow_cluster();
+  start_drain(0);
   const Duration undisturbed_duration = wait_for_operation();
   command.reset();
 
-  start_cluster(15, 5, 100);
+  start_slow_cluster();
   const std::uint64_t rack_bytes = count_rack_bytes();
   auto orchestrator = start_orchestrator("orchestrator");
-  start_drain(kRateLimit);
+  start_drain(0);
   // n5 is in the rack.
   for (const char* name : {"n1", "n7", "n13", "n5"}) {
     cluster->simulator.run_for(4s);
@@ -106,11 +109,27 @@ TEST_P(DrainOutages, CostTheirDurationAndATenthOfTheBytes) {
   const double sent_ratio = static_cast<double>(count_sent_bytes()) / static_cast<double>(rack_bytes);
   fmt::print("{} ms instead of {} ms, {:.3f} bytes per byte\n", duration / 1ms, undisturbed_duration / 1ms, sent_ratio);
   EXPECT_LT(duration, undisturbed_duration + 4 * kOutageDuration);
-  EXPECT_LT(sent_ratio, 1.1);
+  // Each generation change also discards the chunks in flight, which are sixteenths of such a small volume.
+  EXPECT_LT(sent_ratio, GetParam() ? 1.15 : 1.1);
+  for (const SimulatedHost& host : cluster->hosts) cluster->network.set_link_rate(host.get_name(), kGiB);
   expect_drained("r0");
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutFailovers, DrainOutages, testing::Bool());
+
+TEST_F(DrainTiming, RebalanceKeepsItsRateLimit) {
+  constexpr std::uint64_t kRateLimit = 64 * kKiB;
+  data_size = kMiB;
+  start_cluster(4, 4, 24);
+  drain_and_uncordon_rack();
+  start_operation([&](Transport& transport) { return rebalance_fleet(transport, kRateLimit, {}); });
+  const Duration duration = wait_for_operation();
+  ASSERT_TRUE(result.get_value());
+  // Three nodes give up four copies each, over up to three rounds.
+  EXPECT_EQ(count_rack_bytes() / kMiB, 12);
+  EXPECT_GE(duration / 1s, 4 * kMiB / kRateLimit - 4);
+  EXPECT_LE(duration / 1s, 3 * 4 * kMiB / kRateLimit);
+}
 
 TEST_F(DrainTiming, CancelledRebalanceEndsAndStartsNoFurtherMove) {
   data_size = 4 * kMiB;
