@@ -60,6 +60,21 @@ def test_campaign_with_sharded_buckets(run_scenario, arguments):
     assert report["bucket_shards"] > 3
 
 
+@pytest.mark.parametrize("arguments", [
+    pytest.param("--all-operations --rounds 1 --faults kill freeze gateway_restart total_power_loss", id="small"),
+    pytest.param("--all-operations --heavy --rounds 2", id="large", marks=pytest.mark.large)])
+def test_campaign_with_sharded_disks(run_scenario, arguments):
+    report = run_scenario(f"campaign --nodes 5 --volumes 1 --sharded-disks 2 {arguments}")
+    assert report["events"]["attachment"] > 0 and report["events"]["move_done"] > 0
+
+
+@pytest.mark.parametrize("arguments", ["s1 --nodes 5 --volumes 3 --freeze-seconds 3",
+                                       "s2 --nodes 8 --racks 4 --moves 6 --tenants 3",
+                                       "s3 --nodes 8 --racks 4 --moves 6 --volumes 20 --tenants 3"])
+def test_scenario_with_sharded_disks(run_scenario, arguments):
+    assert run_scenario(f"{arguments} --sharded-disks 3")["generation_changes"] >= 6
+
+
 @pytest.mark.large
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_long_campaign(run_scenario, seed):

@@ -32,6 +32,8 @@ def parse_options(arguments):
         if name in ("record", "s1", "s2", "s3"):
             subparser.add_argument("--cluster", type=Path, required=name == "record",
                                    help="the directory of a running cluster to use")
+        if name != "recovery":
+            subparser.add_argument("--sharded-disks", type=int, default=0, help="add disks of a few shards each")
         if name in ("s1", "s2", "s3"):
             subparser.add_argument("--hook", help="with --cluster: a shell command that performs `freeze NODE`, "
                                    "`resume NODE` and `throttle RATE NODE...`, and returns when that is done")

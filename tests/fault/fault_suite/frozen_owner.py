@@ -3,6 +3,7 @@
 import time
 
 from fault_suite.machines import open_machines
+from fault_suite.sharded_disks import list_sharded_specs
 from fault_suite.workload import FLEET_KINDS, Workload, list_volume_specs, log_progress
 from harness import wait_until
 
@@ -47,7 +48,9 @@ def resolve_moves(workload, names):
 def run(cluster, options, history):
     machines = open_machines(cluster, options)
     specs = list_volume_specs(options.volumes, FLEET_KINDS, f"s1-{options.seed}", owner=options.node)
-    workload = Workload(cluster, specs, options.seed, key_count=8, interval=0.002 * options.volumes,
+    key_count = 32 if options.sharded_disks else 8
+    specs += list_sharded_specs(options, key_count, owner_names=[options.node, options.node, ""])
+    workload = Workload(cluster, specs, options.seed, key_count, interval=0.002 * options.volumes,
                         retry_timeouts=("120s", "121s"), history=history)
     moved_names = list(workload.clients)[:max(3, options.volumes // 10)]
     with workload:

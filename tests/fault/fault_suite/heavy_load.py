@@ -12,6 +12,7 @@ from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
 from fault_suite.extended_load import ExtendedLoad
 from fault_suite.history import FAILED, OK, REFUSED, UNKNOWN, Operation
 from fault_suite.operator_load import start_operators
+from fault_suite.sharded_disks import list_sharded_specs
 from fault_suite.workload import RETRY_TIMEOUTS, Workload, list_volume_specs, log_progress, repeat_until_success
 
 LARGE_KEY_COUNT = 16
@@ -137,6 +138,7 @@ def create_workload(cluster, specs, options, history, key_count, interval):
     for spec in bucket_specs:
         spec["shard_size"] = options.bucket_shard_size
     large_key_count = LARGE_KEY_COUNT if options.heavy or bucket_specs else 0
+    specs = specs + list_sharded_specs(options, key_count, large_key_count)
     return Workload(cluster, specs + idle_specs, options.seed, key_count, interval, history=history,
                     tenant_count=len(specs), large_key_count=large_key_count)
 

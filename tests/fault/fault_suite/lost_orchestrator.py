@@ -4,7 +4,8 @@ import time
 
 from fault_suite.machines import open_machines, start_orchestrator
 from fault_suite.rack_drain import Rack, add_rack_options
-from fault_suite.workload import FLEET_KINDS, create_volumes, list_volume_specs, log_progress, map_in_parallel
+from fault_suite.workload import (FLEET_KINDS, create_volumes, list_shards, list_volume_specs, log_progress,
+                                  map_in_parallel)
 from harness import wait_until
 
 
@@ -13,16 +14,17 @@ def add_options(parser):
     parser.add_argument("--volumes", type=int, default=50_000, help="the number of further, empty volumes")
 
 
-def start_slow_drain(cluster, rack, options):
+def start_slow_drain(cluster, rack, options, move_count):
     """Returns once only the volumes with data are left. The rate limit holds their moves in flight."""
     drain = cluster.spawn("drain", "--rack", rack.name, "--allow-shared-rack", "--rate-limit", "100")
-    wait_until(lambda: rack.count_roles() <= options.moves, "the moves of the empty volumes", options.timeout, 1)
+    wait_until(lambda: rack.count_roles() <= move_count, "the moves of the empty volumes", options.timeout, 1)
     return drain
 
 
 def list_repeated_moves(cluster, moves):
     def list_move_ids(move):
-        history = cluster.run_json("volume", "history", move["volume"])["history"]
+        shard_arguments = ["--shard", move["shard"]] if move["shard"] else []
+        history = cluster.run_json("volume", "history", move["volume"], *shard_arguments)["history"]
         return [entry["move_id"] for entry in history if entry["move_id"]]
 
     return [f"S3: {move} was completed as {move_ids}"
@@ -40,16 +42,18 @@ def run(cluster, options, history):
     with workload:
         rack_bytes = rack.sum_allocated_bytes(workload.scan_volumes())
         sent_bytes = rack.sum_field("transfer_bytes_sent")
-        for process in (start_slow_drain(cluster, rack, options), orchestrator):
+        move_count = sum(len(list_shards(workload.volumes[name])) for name in workload.clients)
+        for process in (start_slow_drain(cluster, rack, options, move_count), orchestrator):
             process.kill()
         start = time.monotonic()
         volumes = workload.scan_volumes()
         scan_seconds = time.monotonic() - start
-        moves = [{"volume": name, **volumes[name]["move"]} for name in workload.clients if volumes[name]["move"]]
+        moves = [{"volume": name, "shard": index, **shard["move"]} for name in workload.clients
+                 for index, shard in enumerate(list_shards(volumes[name])) if shard["move"]]
         log_progress(f"the orchestrator is lost with {len(moves)} moves in flight; scan: {scan_seconds:.1f} s")
         names = [*workload.clients, *(spec["name"] for spec in empty_specs)]
         violations = [f"S3: the scan names no owner of {volumes.get(name, name)}" for name in names
-                      if not volumes.get(name, {}).get("owner")]
+                      if name not in volumes or not all(shard["owner"] for shard in list_shards(volumes[name]))]
         start_orchestrator(cluster)
         cluster.run("drain", "--rack", rack.name, "--resume", "--rate-limit", "0")
         wait_until(lambda: rack.count_roles() == 0, "the end of the drain", options.timeout, 1)

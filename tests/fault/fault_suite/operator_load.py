@@ -5,6 +5,7 @@ import json
 import random
 import time
 
+from fault_suite.sharded_disks import MAX_SHARD_COUNT
 from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, list_shards
 from harness import wait_until
 
@@ -98,13 +99,23 @@ class OperatorLoad:
                                                   ("resize", "--size", f"{1024 + volume['generation']}M")])
         self.workload.record_command(verb, "volume", verb, volume["name"], *arguments)
 
+    def change_sharded_disk(self, volume):
+        """Detaching one shard would not make the whole disk refuse I/O, as the checker expects of a detachment."""
+        if self.generator.random() < 0.2 and len(volume["shards"]) < MAX_SHARD_COUNT:
+            self.workload.record_command("growth", "volume", "resize", volume["name"],
+                                         "--size", volume["size"] + volume["shards"][-1]["size"])
+        else:
+            self.move_copy(volume)
+
     def run_commands(self):
         while not self.workload.stop_requested.wait(self.generator.uniform(0, 0.4)):
             volume = self.workload.volumes.get(self.generator.choice(self.names))
             choice = self.generator.random()
             if not volume or volume["state"] != "attached" or volume["move"]:
                 continue
-            if choice < 0.1:
+            if volume["kind"] == "block" and len(list_shards(volume)) > 1:
+                self.change_sharded_disk(volume)
+            elif choice < 0.1:
                 self.detach_briefly(volume)
             elif choice < 0.25 and volume["generation"] > 1:
                 self.send_stale_verb(volume)

@@ -1,6 +1,7 @@
 """What S2 and S3 share: a rack whose volumes have data and tenants."""
 
-from fault_suite.workload import FLEET_KINDS, Workload, list_volume_specs
+from fault_suite.sharded_disks import list_sharded_specs
+from fault_suite.workload import FLEET_KINDS, Workload, list_shards, list_volume_specs
 
 
 def add_rack_options(parser, node_count, rack_count, move_count):
@@ -34,13 +35,14 @@ class Rack:
         return self.cluster.run_json("move", "list")["moves"]
 
     def sum_allocated_bytes(self, volumes):
-        return sum(volume["allocated_bytes"] for volume in volumes.values() for role in ("owner", "mirror")
-                   if volume[role] in self.node_names)
+        return sum(shard["allocated_bytes"] for volume in volumes.values() for shard in list_shards(volume)
+                   for role in ("owner", "mirror") if shard[role] in self.node_names)
 
     def create_workload(self, options, history):
         specs = list_volume_specs(options.moves, FLEET_KINDS, f"{options.name}-{options.seed}")
         for index, spec in enumerate(specs):
             spec["owner"] = self.node_names[index % len(self.node_names)]
+        specs = list_sharded_specs(options, options.keys, owner_names=self.node_names) + specs
         return Workload(self.cluster, specs, options.seed, options.keys, interval=0.5, retry_timeouts=("600s",),
                         history=history, tenant_count=options.tenants, scan_interval=2)
 

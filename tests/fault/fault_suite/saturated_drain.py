@@ -31,7 +31,8 @@ def group_nodes(nodes, group_size):
 def send_colliding_moves(cluster, moves, destinations, generator):
     """Repeats some moves in progress, and sends others to a second destination. Returns the processes."""
     return [cluster.spawn("move", move["volume"], "--from", move["from"], "--to",
-                          generator.choice([move["to"], generator.choice(destinations)]))
+                          generator.choice([move["to"], generator.choice(destinations)]),
+                          *(["--shard", move["shard"]] if "shard" in move else []))
             for move in generator.sample(moves, min(len(moves), 8))]
 
 

@@ -34,9 +34,10 @@ class VolumeLifecycle:
 
     def create_competing_volumes(self, name):
         kind = self.generator.choice(KINDS)
+        shard_arguments = ["--shard-size", "256K"] if kind == "block" and self.workload.has_sharded_disks else []
         self.workload.transient_names.add(name)
         map_in_parallel(lambda size: self.record_change(None, f"{name}/{size}", "create", name, "--kind", kind,
-                                                        "--size", size),
+                                                        "--size", size, *shard_arguments),
                         [(index + 1) << 20 for index in range(CREATOR_COUNT)])
 
     def list_volumes(self, action="read"):
