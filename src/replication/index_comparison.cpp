@@ -5,6 +5,7 @@
 #include "base/try.h"
 #include "replication/change_checksum.h"
 #include "replication/intact_changes.h"
+#include "store/cached_reads.h"
 
 namespace fhv {
 namespace {
@@ -57,10 +58,14 @@ struct Comparison {
 // Only a failure of the local copy is `corrupt` or `wrong_state`.
 Task<Result<Comparison>> compare_with_source(const RepairSource& source, AddressRange addresses) {
   const VolumeId volume = source.target.volume;
-  const CopyState& copy = source.store->get_copy(volume);
-  if (!copy.gaps.empty()) co_return make_error(ErrorCode::wrong_state, "the copy has {} gaps", copy.gaps.size());
-  CompareIndexRequest request{source.target, {0, copy.applied, addresses.start, addresses.end}};
-  FHV_TRY_VALUE(co_return, local, list_intact_changes(*source.store, volume, request.range, kChunkBytes));
+  CompareIndexRequest request{source.target, {.start = addresses.start, .end = addresses.end}};
+  const auto list_local_changes = [&]() -> Result<ChangeBatch> {
+    const CopyState& copy = source.store->get_copy(volume);
+    if (!copy.gaps.empty()) return make_error(ErrorCode::wrong_state, "the copy has {} gaps", copy.gaps.size());
+    request.range.through = copy.applied;
+    return list_intact_changes(*source.store, volume, request.range, kChunkBytes);
+  };
+  FHV_TRY_VALUE(co_return, local, co_await run_cached_read(*source.store, list_local_changes));
   request.range.end = local.next;
   Result<CompareIndexReply> remote = co_await source.transport->call(source.node_name, request, kCompareOptions);
   // Version 0.2 cannot compare, and a move between versions must still finish.

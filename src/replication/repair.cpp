@@ -5,6 +5,7 @@
 #include "base/try.h"
 #include "replication/change_checksum.h"
 #include "replication/intact_changes.h"
+#include "store/cached_reads.h"
 
 namespace fhv {
 namespace {
@@ -119,7 +120,8 @@ Task<ScrubResult> scrub_chunk(RepairSource source, AddressRange range) {
   Store& store = *source.store;
   const VolumeId volume = source.target.volume;
   const ChangeRange selection{.start = range.start, .end = range.end};
-  Result<ChangeBatch> batch = co_await store.read_changes(volume, selection, kChunkBytes);
+  const auto read = co_await run_cached_read(store, [&] { return store.read_changes(volume, selection, kChunkBytes); });
+  Result<ChangeBatch> batch = co_await read;
   if (batch) {
     ScrubResult result{.next = std::move(batch->next)};
     for (const Change& change : batch->changes) result.byte_count += get_payload_size(change.operation);

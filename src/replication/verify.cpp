@@ -5,6 +5,7 @@
 
 #include "base/try.h"
 #include "replication/intact_changes.h"
+#include "store/cached_reads.h"
 #include "store/packed_changes.h"
 
 namespace fhv {
@@ -43,10 +44,14 @@ void hash_changes(const std::vector<Change>& changes, DigestReply& reply) {
 }  // namespace
 
 Task<Result<DigestReply>> compute_digest(Store& store, VolumeId volume, ChangeRange range, IoClass io_class) {
-  if (const Sequence applied = store.get_copy(volume).applied; applied != range.through) {
-    co_return make_error(ErrorCode::busy, "the copy is at sequence {}, not {}", applied, range.through);
-  }
-  FHV_TRY_VALUE(co_return, packed, co_await store.read_packed_changes(volume, range, 4 * kChunkBytes, io_class));
+  const auto start_read = [&]() -> Result<Task<Result<PackedChanges>>> {
+    if (const Sequence applied = store.get_copy(volume).applied; applied != range.through) {
+      return make_error(ErrorCode::busy, "the copy is at sequence {}, not {}", applied, range.through);
+    }
+    return store.read_packed_changes(volume, range, 4 * kChunkBytes, io_class);
+  };
+  FHV_TRY_VALUE(co_return, read, co_await run_cached_read(store, start_read));
+  FHV_TRY_VALUE(co_return, packed, co_await std::move(read));
   const auto reply = std::make_shared<DigestReply>(DigestReply{.next = packed.batch.next});
   const Future<Done> hashed = store.run_background_job([reply, changes = std::move(packed)]() mutable {
     hash_changes(unpack_changes(std::move(changes)).changes, *reply);
@@ -65,7 +70,8 @@ Task<Result<ChunkComparison>> compare_chunk(Store& store, Transport& transport, 
   DigestRequest request{
       {volume, configuration.mirror.id, configuration.generation}, {.start = std::move(start)}, is_scrub};
   ChangeRange& range = request.range;
-  const auto chunks = store.split_changes(volume, range, is_scrub ? kScrubChunkBytes : kChunkBytes, 1);
+  const auto split = [&] { return store.split_changes(volume, range, is_scrub ? kScrubChunkBytes : kChunkBytes, 1); };
+  const auto chunks = co_await run_cached_read(store, split);
   if (!chunks) co_return describe_failure(configuration.owner, chunks.error());
   range.end = chunks->front().end;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {

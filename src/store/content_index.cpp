@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kTombstonesPerStep = 64;
 constexpr std::size_t kExaminedExtentsPerStep = 512;
+// Listing these takes about 2 ms.
+constexpr std::size_t kMaxListedExtents = 65536;
 // A seek costs about as much as the lookups of this many keys.
 constexpr std::size_t kMinJoinedKeys = 4;
 
@@ -258,7 +260,12 @@ Result<std::vector<ExtentRange>> ContentIndex::list_extents(CopyId copy, const D
     return true;
   };
   const DeferredPunches selected = punches.select_range(range);
+  std::size_t budget = range.length > kMaxMutationSize ? kMaxListedExtents : SIZE_MAX;
   visit_extents(extent_table_, &extents_.get_cache(), copy, range, [&](const Extent& extent) {
+    if (budget-- == 0) {
+      result.push_back({range.object, extent.range.offset, 0});
+      return false;
+    }
     return !extent.is_allocated() ||
            std::ranges::all_of(selected.find_visible_parts(extent.clip(range.offset, range.offset + range.length)),
                                add_part);

@@ -3,42 +3,65 @@
 namespace fhv::store {
 namespace {
 
-constexpr std::size_t kPageOverhead = 160;
+constexpr std::size_t kPageOverhead = sizeof(ExtentCache::Page);
 // Bounds the time of an eviction when every page has been referenced.
 constexpr int kMaxSecondChances = 32;
 // A page with fewer extents absorbs its successors when it is loaded. This packs the entries of format 1, and the pages
 // that overwrites and deletions have shrunk.
 constexpr std::size_t kMinPageExtents = kMaxPageExtents / 4;
+// A page of 4 KiB extents spans about six hints.
+constexpr std::uint64_t kHintSpan = 32 * kKiB;
+constexpr std::size_t kHintsPerPage = 8, kMaxHintCount = 1 << 19;
+constexpr std::uint64_t kHashFactor = 0x9e3779b97f4a7c15;
+constexpr int kMaxSlotSteps = 6;
 
 }  // namespace
 
-ExtentCache::Entry* ExtentCache::find_page(CopyId copy, ByteAddress address) {
-  const auto has_address = [&](PageMap::iterator page) {
-    return page != pages_.end() && page->first.copy == copy && page->second.start <= address &&
-           address < page->first.end;
-  };
-  if (has_address(last_page_)) return &*last_page_;
-  const auto found = pages_.upper_bound({copy, address});
-  if (!has_address(found)) return nullptr;
-  found->second.is_referenced = true;
-  last_page_ = found;
-  return &*found;
+// The estimate is exact if extents of one size fill the page, and saves the cache misses of a binary search.
+std::size_t ExtentCache::Page::find_slot(ByteAddress address) const {
+  if (start.object == key.end.object) {
+    const double fraction =
+        (static_cast<double>(address.offset - start.offset) + 0.5) / static_cast<double>(key.end.offset - start.offset);
+    auto slot = static_cast<std::size_t>(fraction * static_cast<double>(extents.size()));
+    for (int step = 0; step < kMaxSlotSteps && slot < extents.size(); ++step) {
+      if (extents[slot].get_end_address() <= address) {
+        ++slot;
+      } else if (slot > 0 && extents[slot - 1].get_end_address() > address) {
+        --slot;
+      } else {
+        return slot;
+      }
+    }
+  }
+  return find_extent_slot(extents, address);
 }
 
-ExtentCache::Entry* ExtentCache::load_page(CopyId copy, ByteAddress address) {
+ExtentCache::Page* ExtentCache::find_page(CopyId copy, ByteAddress address) {
+  const std::uint64_t object_hash = (copy * kHashFactor + address.object) * kHashFactor >> 32;
+  Page*& hint = hints_[(object_hash + address.offset / kHintSpan) & (hints_.size() - 1)];
+  if (hint == nullptr || !hint->has_address(copy, address)) {
+    const auto found = pages_.upper_bound({copy, address});
+    if (found == pages_.end() || !found->has_address(copy, address)) return nullptr;
+    hint = &*found;
+  }
+  hint->is_referenced = true;
+  return hint;
+}
+
+ExtentCache::Page* ExtentCache::load_page(CopyId copy, ByteAddress address) {
   evict_pages();
-  Entry* entry = find_page(copy, address);
-  return entry != nullptr ? entry : read_page(copy, address);
+  Page* page = find_page(copy, address);
+  return page != nullptr ? page : read_page(copy, address);
 }
 
-ExtentCache::Entry* ExtentCache::read_page(CopyId copy, ByteAddress address) {
+ExtentCache::Page* ExtentCache::read_page(CopyId copy, ByteAddress address) {
   const auto next = pages_.upper_bound({copy, address});
-  const bool has_next = next != pages_.end() && next->first.copy == copy;
+  const bool has_next = next != pages_.end() && next->key.copy == copy;
   Page page{.start = address};
   ByteAddress end = kAddressLimit;
   {
     Table::Cursor cursor(table_, make_page_bound(copy, address),
-                         make_page_bound(copy, has_next ? next->second.start : kAddressLimit));
+                         make_page_bound(copy, has_next ? next->start : kAddressLimit));
     for (; cursor.is_valid(); cursor.advance()) {
       const std::size_t old_count = page.extents.size();
       if (Status status = decode_page(cursor.get_key(), cursor.get_value(), page.extents); !status) {
@@ -57,34 +80,33 @@ ExtentCache::Entry* ExtentCache::read_page(CopyId copy, ByteAddress address) {
   }
   if (table_.has_error()) return nullptr;
   if (page.extents.empty() && has_next) {
-    next->second.start = address;
+    next->start = address;
     return &*next;
   }
   if (!page.extents.empty()) page.start = std::min(address, page.extents.front().get_start_address());
-  last_page_ = pages_.emplace_hint(next, PageKey{copy, end}, std::move(page));
-  update_charge(last_page_->second);
-  return &*last_page_;
+  page.key = {copy, end};
+  return &insert_page(next, std::move(page));
 }
 
-ExtentCache::Entry* ExtentCache::join_next_page(Entry& entry) {
-  const auto [copy, end] = entry.first;
-  Entry* next = find_page(copy, end);
+ExtentCache::Page* ExtentCache::join_next_page(Page& page) {
+  const auto [copy, end] = page.key;
+  Page* next = find_page(copy, end);
   if (next == nullptr) next = read_page(copy, end);
   if (next == nullptr) return nullptr;
-  std::vector<Extent>& extents = entry.second.extents;
-  extents.insert(extents.end(), next->second.extents.begin(), next->second.extents.end());
-  next->second.extents = std::move(extents);
-  next->second.start = entry.second.start;
+  std::vector<Extent>& extents = page.extents;
+  extents.insert(extents.end(), next->extents.begin(), next->extents.end());
+  next->extents = std::move(extents);
+  next->start = page.start;
   mark_dirty(*next);
-  for (const ByteAddress absorbed : entry.second.absorbed_ends) table_.delete_key(make_page_key(copy, absorbed));
+  for (const ByteAddress absorbed : page.absorbed_ends) table_.delete_key(make_page_key(copy, absorbed));
   table_.delete_key(make_page_key(copy, end));
-  erase_page(pages_.find(entry.first));
+  erase_page(page);
   return next;
 }
 
-void ExtentCache::replace_extents(Entry& entry, std::size_t slot, std::size_t count,
+void ExtentCache::replace_extents(Page& page, std::size_t slot, std::size_t count,
                                   std::span<const Extent> replacement) {
-  std::vector<Extent>& extents = entry.second.extents;
+  std::vector<Extent>& extents = page.extents;
   const bool is_append = slot == extents.size();
   if (replacement.size() > count) {
     // A full page then has no more unused capacity than one insertion needs.
@@ -95,48 +117,44 @@ void ExtentCache::replace_extents(Entry& entry, std::size_t slot, std::size_t co
     extents.erase(extents.begin() + slot, extents.begin() + slot + count - replacement.size());
   }
   std::ranges::copy(replacement, extents.begin() + slot);
-  mark_dirty(entry);
-  if (extents.size() > kMaxPageExtents) split_page(entry, is_append);
+  mark_dirty(page);
+  if (extents.size() > kMaxPageExtents) split_page(page, is_append);
   if (extents.capacity() > 2 * kMaxPageExtents) extents.shrink_to_fit();
-  update_charge(entry.second);
+  update_charge(page);
 }
 
-void ExtentCache::mark_dirty(Entry& entry) {
-  if (std::exchange(entry.second.is_dirty, true)) return;
-  dirty_keys_.push_back(entry.first);
-  for (const ByteAddress end : std::exchange(entry.second.absorbed_ends, {})) {
-    table_.delete_key(make_page_key(entry.first.copy, end));
+void ExtentCache::mark_dirty(Page& page) {
+  if (std::exchange(page.is_dirty, true)) return;
+  dirty_pages_.push_back(&page);
+  for (const ByteAddress end : std::exchange(page.absorbed_ends, {})) {
+    table_.delete_key(make_page_key(page.key.copy, end));
   }
 }
 
 // The last part keeps the key. An append leaves full pages behind, since more are likely to follow.
-void ExtentCache::split_page(Entry& entry, bool is_append) {
-  Page& page = entry.second;
+void ExtentCache::split_page(Page& page, bool is_append) {
   const std::size_t page_count = round_up(page.extents.size(), kMaxPageExtents) / kMaxPageExtents;
   const std::size_t part_size = is_append ? kMaxPageExtents : round_up(page.extents.size(), page_count) / page_count;
-  const auto successor = pages_.find(entry.first);
   auto first = page.extents.begin();
   for (; std::cmp_greater(page.extents.end() - first, part_size); first += part_size) {
     const ByteAddress end = first[part_size - 1].get_end_address();
-    Entry& part = *pages_.emplace_hint(successor, PageKey{entry.first.copy, end},
-                                       Page{std::exchange(page.start, end), {first, first + part_size}});
-    mark_dirty(part);
-    update_charge(part.second);
+    mark_dirty(insert_page(
+        pages_.iterator_to(page),
+        {.key = {page.key.copy, end}, .start = std::exchange(page.start, end), .extents = {first, first + part_size}}));
   }
   page.extents.erase(page.extents.begin(), first);
 }
 
 void ExtentCache::save_pages(std::size_t max_count) {
-  for (; max_count > 0 && !dirty_keys_.empty(); --max_count, dirty_keys_.pop_front()) {
-    if (const auto found = pages_.find(dirty_keys_.front()); found != pages_.end()) save_page(*found);
-  }
+  for (; max_count > 0 && !dirty_pages_.empty(); --max_count, dirty_pages_.pop_front())
+    save_page(*dirty_pages_.front());
 }
 
-void ExtentCache::save_page(Entry& entry) {
-  if (!std::exchange(entry.second.is_dirty, false)) return;
-  const IndexKey key = make_page_key(entry.first.copy, entry.first.end);
-  if (entry.second.extents.empty()) return table_.delete_key(key);
-  encode_page(entry.second.extents, encoded_page_);
+void ExtentCache::save_page(Page& page) {
+  if (!std::exchange(page.is_dirty, false)) return;
+  const IndexKey key = make_page_key(page.key.copy, page.key.end);
+  if (page.extents.empty()) return table_.delete_key(key);
+  encode_page(page.extents, encoded_page_);
   table_.put_value(key, encoded_page_);
 }
 
@@ -147,21 +165,33 @@ void ExtentCache::update_charge(Page& page) {
   byte_count_ += page.charged_bytes;
 }
 
-void ExtentCache::erase_page(PageMap::iterator page) {
-  byte_count_ -= page->second.charged_bytes;
-  if (last_page_ == page) last_page_ = pages_.end();
-  if (clock_hand_ == page) ++clock_hand_;
-  pages_.erase(page);
+ExtentCache::Page& ExtentCache::insert_page(PageMap::iterator successor, Page page) {
+  if (free_pages_.empty()) free_pages_.push_back(&storage_.emplace_back());
+  Page& stored = *free_pages_.back() = std::move(page);
+  free_pages_.pop_back();
+  pages_.insert_before(successor, stored);
+  update_charge(stored);
+  if (hints_.size() < std::min(kHintsPerPage * pages_.size(), kMaxHintCount))
+    hints_.assign(std::bit_ceil(kHintsPerPage * pages_.size()), nullptr);
+  return stored;
+}
+
+void ExtentCache::erase_page(Page& page) {
+  byte_count_ -= page.charged_bytes;
+  if (clock_hand_ == pages_.iterator_to(page)) ++clock_hand_;
+  pages_.erase(pages_.iterator_to(page));
+  page = {};
+  free_pages_.push_back(&page);
 }
 
 void ExtentCache::evict_pages() {
   for (int chance_count = 0; byte_count_ > max_byte_count_;) {
     if (clock_hand_ == pages_.end()) clock_hand_ = pages_.begin();
-    if (std::exchange(clock_hand_->second.is_referenced, false) && ++chance_count <= kMaxSecondChances) {
+    if (std::exchange(clock_hand_->is_referenced, false) && ++chance_count <= kMaxSecondChances) {
       ++clock_hand_;
     } else {
       save_page(*clock_hand_);
-      erase_page(clock_hand_);
+      erase_page(*clock_hand_);
     }
   }
 }

@@ -13,8 +13,8 @@ PageCursor::PageCursor(Table& table, const ExtentCache* cache, CopyId copy, Byte
 }
 
 void PageCursor::advance() {
-  const bool has_cached = next_cached_ != cached_end_ && next_cached_->first.copy == copy_;
-  const ByteAddress table_limit = has_cached ? next_cached_->second.start : kAddressLimit;
+  const bool has_cached = next_cached_ != cached_end_ && next_cached_->key.copy == copy_;
+  const ByteAddress table_limit = has_cached ? next_cached_->start : kAddressLimit;
   if (cursor_) {
     cursor_->advance();
   } else if (end_ < table_limit) {
@@ -34,8 +34,8 @@ void PageCursor::advance() {
   cursor_.reset();
   is_valid_ = has_cached && !table_.has_error();
   if (!is_valid_) return;
-  extents_ = next_cached_->second.extents;
-  end_ = next_cached_++->first.end;
+  extents_ = next_cached_->extents;
+  end_ = next_cached_++->key.end;
 }
 
 }  // namespace fhv::store

@@ -20,11 +20,11 @@ void append_nonempty(std::vector<Extent>& extents, const Extent& extent) {
 bool ExtentIndex::visit_pages(ExtentRange range, auto get_page, auto visit) {
   const ByteAddress end{range.object, range.offset + range.length};
   for (ByteAddress next{range.object, range.offset}; next < end;) {
-    const ExtentCache::Entry* entry = get_page(next);
-    if (entry == nullptr) return false;
-    const auto extents = std::span(entry->second.extents).subspan(find_extent_slot(entry->second.extents, next));
+    const ExtentCache::Page* page = get_page(next);
+    if (page == nullptr) return false;
+    const auto extents = std::span(page->extents).subspan(page->find_slot(next));
     if (!visit(extents.first(count_extents_below(extents, end)))) break;
-    next = entry->first.end;
+    next = page->key.end;
   }
   return true;
 }
@@ -62,14 +62,14 @@ void ExtentIndex::load_extents(CopyId copy, ExtentRange range, std::size_t max_c
 std::int64_t ExtentIndex::store_prefix(CopyId copy, Extent& remainder, std::size_t& budget) {
   Extent extent = std::exchange(remainder, remainder.clip(kMaxObjectSize, kMaxObjectSize));
   if (extent.range.length == 0) return 0;
-  ExtentCache::Entry* entry = cache_.load_page(copy, extent.get_start_address());
-  if (entry == nullptr) return 0;
-  const std::size_t slot = find_extent_slot(entry->second.extents, extent.get_start_address());
-  while (entry->first.end < extent.get_end_address() && entry->second.extents.size() - slot < budget) {
-    entry = cache_.join_next_page(*entry);
-    if (entry == nullptr) return 0;
+  ExtentCache::Page* page = cache_.load_page(copy, extent.get_start_address());
+  if (page == nullptr) return 0;
+  const std::size_t slot = page->find_slot(extent.get_start_address());
+  while (page->key.end < extent.get_end_address() && page->extents.size() - slot < budget) {
+    page = cache_.join_next_page(*page);
+    if (page == nullptr) return 0;
   }
-  std::span<const Extent> covered = std::span(entry->second.extents).subspan(slot);
+  std::span<const Extent> covered = std::span(page->extents).subspan(slot);
   covered = covered.first(count_extents_below(covered, extent.get_end_address()));
   if (covered.size() >= budget) {
     covered = covered.first(budget);
@@ -103,7 +103,7 @@ std::int64_t ExtentIndex::store_prefix(CopyId copy, Extent& remainder, std::size
   }
   store_up_to(extent.get_end());
   append_nonempty(replacement_, suffix);
-  cache_.replace_extents(*entry, slot, covered.size(), replacement_);
+  cache_.replace_extents(*page, slot, covered.size(), replacement_);
   return growth;
 }
 
@@ -130,13 +130,13 @@ ExtentRange ExtentIndex::remove_tombstones(CopyId copy, ExtentRange range, Seque
 }
 
 void ExtentIndex::replace_extent(CopyId copy, const Extent& existing, std::initializer_list<Extent> parts) {
-  ExtentCache::Entry* entry = cache_.load_page(copy, existing.get_start_address());
-  if (entry == nullptr) return;
-  const std::size_t slot = find_extent_slot(entry->second.extents, existing.get_start_address());
-  FHV_CHECK(slot < entry->second.extents.size() && entry->second.extents[slot].get_end() == existing.get_end());
+  ExtentCache::Page* page = cache_.load_page(copy, existing.get_start_address());
+  if (page == nullptr) return;
+  const std::size_t slot = page->find_slot(existing.get_start_address());
+  FHV_CHECK(slot < page->extents.size() && page->extents[slot].get_end() == existing.get_end());
   replacement_.clear();
   for (const Extent& part : parts) append_nonempty(replacement_, part);
-  cache_.replace_extents(*entry, slot, 1, replacement_);
+  cache_.replace_extents(*page, slot, 1, replacement_);
 }
 
 }  // namespace fhv::store

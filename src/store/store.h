@@ -204,7 +204,8 @@ class Store {
                                                   std::size_t max_count) = 0;
   // Yields range.length bytes. Holes read as zeros.
   virtual Future<Result<Bytes>> read_extent(VolumeId volume, ExtentRange range) = 0;
-  // Returns the first `max_count` maximal allocated ranges within `range`.
+  // Returns the first `max_count` maximal allocated ranges within `range`. If that is longer than kMaxMutationSize and
+  // has very many extents, the result can stop early. It then ends with a further, empty range where it stopped.
   virtual Result<std::vector<ExtentRange>> list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) = 0;
 
   // These bound the index entries that they examine, so they can stop early, even with no change, but always advance.

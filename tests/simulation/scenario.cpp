@@ -35,7 +35,8 @@ SimulatedCluster::Options draw_cluster(Simulator& random) {
                    .read_latency = random.draw_duration(20us, 10ms),
                    .merge_latency = random.draw_duration(50us, 100ms),
                    // A low limit splits a small volume into many chunks.
-                   .max_examined_entries = draw_choice(random, {2U, 8U, 32U, 4096U})};
+                   .max_examined_entries = draw_choice(random, {2U, 8U, 32U, 4096U}),
+                   .index_miss_interval = cluster.seed % 4 == 1 ? 3U : 0U};
   cluster.node.backfill_grace = random.draw_duration(100ms, 60s);
   if (random.draw_chance(0.5)) cluster.node.tombstone_retention = random.draw_duration(1ms, 2s);
   if (random.draw_chance(0.6)) cluster.node.archive_delay = random.draw_duration(300ms, 10s);

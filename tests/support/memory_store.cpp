@@ -191,6 +191,7 @@ void MemoryStore::drop(VolumeId volume) {
 }
 
 Result<std::optional<Bytes>> MemoryStore::get_value(VolumeId volume, std::string_view key) {
+  if (is_index_missing_) return make_error(ErrorCode::busy, "injected index miss in volume {:016x}", volume.value);
   const auto& entries = image_.get_copy(volume).content.get_entries();
   const auto position = entries.find(make_key_address(key));
   if (position == entries.end() || is_tombstone(position->second.change.operation)) return std::nullopt;
@@ -217,6 +218,18 @@ template <typename T>
 Future<T> MemoryStore::delay_read(T value) {
   if (options_.read_latency == Duration::zero()) return Future<T>::make_ready(std::move(value));
   return start_task(tasks_, yield_after(options_.read_latency, std::move(value)));
+}
+
+bool MemoryStore::draw_index_miss() const {
+  return options_.index_miss_interval != 0 && draw_random() % options_.index_miss_interval == 0;
+}
+
+Future<Done> MemoryStore::prefetch_tail(VolumeId) {
+  return draw_index_miss() ? delay_read(Done{}) : Future<Done>::make_ready({});
+}
+
+std::optional<Future<Done>> MemoryStore::end_cached_reads() {
+  return std::exchange(is_index_missing_, false) ? std::optional(delay_read(Done{})) : std::nullopt;
 }
 
 Future<Result<Bytes>> MemoryStore::read_extent(VolumeId volume, ExtentRange range) {

@@ -27,6 +27,7 @@ struct MemoryStoreOptions {
   Duration merge_latency{};
   std::uint64_t capacity_bytes = kTiB;
   std::size_t max_examined_entries = 4096;  // Per call of read_changes or split_changes.
+  std::uint64_t index_miss_interval = 0;  // One of this many cached reads and prefetches takes read_latency; 0 is none.
 };
 
 // Lets a checker follow a MemoryStore. The methods must not modify the store.
@@ -63,6 +64,10 @@ class MemoryStore final : public Store {
   Future<Done> merge(VolumeId volume, std::vector<Change> changes) override;
   void drop(VolumeId volume) override;
 
+  Future<Done> prefetch_tail(VolumeId volume) override;
+  void begin_cached_reads() override { is_index_missing_ = draw_index_miss(); }
+  std::optional<Future<Done>> end_cached_reads() override;
+
   Result<std::optional<Bytes>> get_value(VolumeId volume, std::string_view key) override;
   Result<std::vector<KeyValue>> scan_keys(VolumeId volume, std::string_view start, std::string_view end,
                                           std::size_t max_count) override;
@@ -98,6 +103,7 @@ class MemoryStore final : public Store {
 
   void modify(Modification modification);
   void modify_copy(VolumeId volume, std::function<void(MemoryCopy&)> modification);
+  bool draw_index_miss() const;
   void make_durable(std::uint64_t modification_count);
   Task<> complete_syncs();
   Task<Done> complete_merge(VolumeId volume, std::vector<Change> changes);
@@ -118,6 +124,7 @@ class MemoryStore final : public Store {
   StoreObserver* observer_ = nullptr;
   bool is_stalled_ = false;
   bool is_full_ = false;
+  bool is_index_missing_ = false;
   Signal stall_ended_;
   TaskScope tasks_;
 };

@@ -40,7 +40,7 @@ void convert_to_extents(Tree& tree, Inode& inode) {
 }
 
 // Counts the allocated bytes in [start, end). Unless `reads_index`, a file that seems to have no holes is taken as
-// such.
+// such. The count can be too low in a range of very many extents.
 std::uint64_t count_allocated_bytes(Tree& tree, const Inode& inode, std::uint64_t start, std::uint64_t end,
                                     bool reads_index = false) {
   const Attributes& file = inode.attributes;
@@ -178,6 +178,10 @@ FileResult<std::uint64_t> run_command(Tree& tree, const Seek& command) {
 
   const auto ranges = tree.transaction.list_extents({file.inode, command.offset, file.size - command.offset}, 1);
   if (command.finds_hole) {
+    // The listing stopped within the data. The end of the file is always a valid answer.
+    if (ranges.size() > 1 && ranges[0].offset == command.offset &&
+        ranges[1].offset == ranges[0].offset + ranges[0].length)
+      return file.size;
     return ranges.empty() || ranges[0].offset > command.offset ? command.offset : ranges[0].offset + ranges[0].length;
   }
   if (ranges.empty()) return std::unexpected(ENXIO);

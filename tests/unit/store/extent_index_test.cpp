@@ -162,6 +162,23 @@ INSTANTIATE_TEST_SUITE_P(CacheBytes, ExtentIndexTest, testing::Values(0, 32 * kK
 
 using IndexSizeTest = DiskStoreTest;
 
+TEST_F(IndexSizeTest, ListingOfALongRunStopsWithAMarker) {
+  constexpr std::uint64_t kExtentCount = 100'000;
+  open_store();
+  std::vector<Operation> operations;
+  operations.reserve(kExtentCount);
+  for (std::uint64_t offset = 0; offset < kExtentCount; ++offset)
+    operations.push_back(make_write(offset, make_random_bytes(1)));
+  commit(operations);
+  const std::vector<ExtentRange> prefix = store_->list_extents(kVolume, {0, 0, kTiB}, 1).value();
+  ASSERT_EQ(prefix.size(), 2U);
+  EXPECT_LT(prefix[0].length, kExtentCount);
+  EXPECT_EQ(std::pair(prefix[1].offset, prefix[1].length), std::pair(prefix[0].length, std::uint64_t{0}));
+  const std::vector<ExtentRange> whole = store_->list_extents(kVolume, {0, 0, kMaxMutationSize}, 1).value();
+  ASSERT_EQ(whole.size(), 1U);
+  EXPECT_EQ(whole[0].length, kExtentCount);
+}
+
 TEST_F(IndexSizeTest, AgedVolumeTakesHalfAPercentOfItsData) {
   constexpr std::uint64_t kBlockCount = 40'000;
   open_store();
