@@ -8,6 +8,7 @@
 #include "replication/copy.h"
 #include "replication/index_comparison.h"
 #include "replication/verify.h"
+#include "store/cached_reads.h"
 
 namespace fhv {
 namespace {
@@ -130,7 +131,11 @@ Task<Result<ReplicateReply>> handle_replicate(HandlerContext& context, Replicate
     reply->is_complete = false;
     co_return reply;
   }
-  if (reply) co_await context.node.store.sync();
+  if (!reply) co_return reply;
+  // The owner commits only after this reply, so the apply that follows finds its index entries in memory.
+  const Future<Done> synced = node.store.sync(), prefetched = node.store.prefetch_tail(write.volume);
+  co_await synced;
+  co_await prefetched;
   co_return reply;
 }
 
@@ -206,10 +211,11 @@ Status prepare_source(HandlerContext& context, const Target& target, Sequence th
 }
 
 Task<Result<SplitChangesReply>> handle_split(HandlerContext& context, SplitChangesRequest request) {
-  if (Status prepared = prepare_source(context, request.target, request.range.through); !prepared) {
-    co_return std::unexpected(std::move(prepared.error()));
-  }
-  Result<SplitChangesReply> reply = context.node.transfers.get_source().serve_split(request);
+  const auto serve = [&]() -> Result<SplitChangesReply> {
+    FHV_TRY(return, prepare_source(context, request.target, request.range.through));
+    return context.node.transfers.get_source().serve_split(request);
+  };
+  Result<SplitChangesReply> reply = co_await run_cached_read(context.node.store, serve);
   if (!reply && reply.error().code == ErrorCode::corrupt)
     context.scrubber.report_damage(request.target.volume, request.range.start);
   if (reply) reply->is_backfilling = context.node.transfers.is_backfilling(request.target.volume);
@@ -234,8 +240,11 @@ Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesR
 }
 
 Task<Result<CompareIndexReply>> handle_compare_index(HandlerContext& context, CompareIndexRequest request) {
-  FHV_TRY(co_return, prepare_source(context, request.target, request.range.through));
-  Result<CompareIndexReply> reply = serve_index_comparison(context.node.store, request);
+  const auto serve = [&]() -> Result<CompareIndexReply> {
+    FHV_TRY(return, prepare_source(context, request.target, request.range.through));
+    return serve_index_comparison(context.node.store, request);
+  };
+  Result<CompareIndexReply> reply = co_await run_cached_read(context.node.store, serve);
   if (!reply && reply.error().code == ErrorCode::corrupt)
     context.scrubber.report_damage(request.target.volume, request.range.start, request.range.end);
   co_return reply;

@@ -9,8 +9,8 @@ class CachedReads {
  public:
   explicit CachedReads(Store& store) : store_(store) {}
 
-  // Returns the result of `read`, which must not suspend or have effects. If has_missed() is true afterwards, the
-  // caller discards the result, awaits get_load(), and tries again.
+  // Returns the result of `read`, which must not suspend and must be safe to repeat. If has_missed() is true
+  // afterwards, the caller discards the result, awaits get_load(), and tries again.
   template <typename Read>
   auto try_read(Read&& read) {
     load_.reset();
