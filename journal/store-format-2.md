@@ -95,11 +95,9 @@ Each table is then copied with parity and renamed; one that cannot be copied sta
 
 Neither the duplicates nor the parity look inside a record or an entry, so the next two changes need no new container:
 
-- **A packed extent index** takes a new kind of key: copy, object and page number, with the page's runs in the value. `x`
-  entries stay valid and are folded into a page when a checkpoint rewrites it, so no migration has to read a whole index.
-  Segment summaries name addresses, not entries, and stay as they are.
-- **Snapshot layers** append the layer to the key, after the offset or page number. A key without one is layer 0, and sorts
-  first. `Operation` and the stored copy state take appended fields.
+- **The packed extent index** reuses the `x` keys; see [packed-extent-index.md](packed-extent-index.md).
+- **Snapshot layers** have a reserved flag in each packed extent, and can take new kinds of key. `Operation` and the stored
+  copy state take appended fields.
 
 The salvage lists every kind of key in one `switch`, so a new kind does not compile until its live bytes and its lost
 addresses are handled there. Either change can use version 2 until that has been released, and needs version 3 afterwards.
