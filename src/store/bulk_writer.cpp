@@ -29,7 +29,7 @@ class PayloadCopier {
     while (!output.empty() && checksums_.size() < payloads_.size()) {
       const ByteChain& parts = payloads_[checksums_.size()].parts;
       const std::string_view part = parts[part_index_].view().substr(offset_, output.size());
-      std::ranges::copy(part, output.begin());
+      std::copy_n(part.data(), part.size(), output.data());
       hasher_.add_bytes({output.data(), part.size()});
       output = output.subspan(part.size());
       offset_ += part.size();
