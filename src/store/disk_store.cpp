@@ -291,14 +291,7 @@ class DiskStore final : public Store {
         const std::uint64_t offset = extent.range.offset - range.offset;
         std::fill(output.mutable_data() + filled_size, output.mutable_data() + offset, 0);
         filled_size = offset + extent.range.length;
-        // The extents of a moved volume are adjacent, and read as one.
-        ReadPiece* last = pieces.empty() ? nullptr : &pieces.back();
-        if (last != nullptr && last->output_offset + last->range.length == offset &&
-            last->range.position + last->range.length == extent.position) {
-          last->range.length += extent.range.length;
-        } else {
-          pieces.push_back({{extent.position, extent.range.length}, offset});
-        }
+        pieces.push_back({{extent.position, extent.range.length}, offset});
       }
     }
     if (Status index_status = index_.take_status(); !index_status) status = std::move(index_status);
