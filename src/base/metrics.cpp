@@ -4,6 +4,9 @@
 
 #include <map>
 #include <mutex>
+#include <vector>
+
+#include "base/metric_collector.h"
 
 namespace fhv {
 namespace {
@@ -17,6 +20,7 @@ struct Family {
 struct Registry {
   std::mutex mutex;
   std::map<std::string, Family> families;
+  std::vector<const MetricCollector::AppendFunction*> collectors;
 };
 
 Registry& get_registry() {
@@ -34,6 +38,20 @@ Metric& get_metric(MetricType type, std::string_view name, std::string_view help
   return family.series[std::string(labels)];
 }
 
+MetricCollector::MetricCollector(AppendFunction append_families) : append_families_(std::move(append_families)) {
+  const std::scoped_lock lock(get_registry().mutex);
+  get_registry().collectors.push_back(&append_families_);
+}
+
+MetricCollector::~MetricCollector() {
+  const std::scoped_lock lock(get_registry().mutex);
+  std::erase(get_registry().collectors, &append_families_);
+}
+
+void append_family_header(std::string& text, std::string_view name, std::string_view type, std::string_view help) {
+  text += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help, type);
+}
+
 std::string format_metric_label(std::string_view name, std::string_view value) {
   std::string label = fmt::format("{}=\"", name);
   for (const char character : value) {
@@ -47,13 +65,13 @@ std::string format_metrics() {
   const std::scoped_lock lock(get_registry().mutex);
   std::string text;
   for (const auto& [name, family] : get_registry().families) {
-    text += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, family.help,
-                        family.type == MetricType::counter ? "counter" : "gauge");
+    append_family_header(text, name, family.type == MetricType::counter ? "counter" : "gauge", family.help);
     for (const auto& [labels, value] : family.series) {
       text += labels.empty() ? fmt::format("{} {}\n", name, value.load())
                              : fmt::format("{}{{{}}} {}\n", name, labels, value.load());
     }
   }
+  for (const MetricCollector::AppendFunction* append_families : get_registry().collectors) (*append_families)(text);
   return text;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "node/handlers.h"
+#include "node/io_monitor.h"
 #include "node/lost_tail.h"
 #include "node/open_leases.h"
 #include "node/owner_role.h"
@@ -22,7 +23,14 @@ Result<Volume*> find_accessible_volume(HandlerContext& context, const Target& ta
   return volume;
 }
 
-Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, const Identity& identity) {
+std::uint64_t count_data_bytes(const IoReply& reply) {
+  std::uint64_t byte_count = 0;
+  for (const Bytes& data : reply.data) byte_count += data.size();
+  return byte_count;
+}
+
+Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoRequest request,
+                                const Identity& identity) {
   static Metric& request_count = get_metric(MetricType::counter, "fhv_io_requests_total", "I/O requests received.");
   static Metric& failure_count =
       get_metric(MetricType::counter, "fhv_io_failures_total", "I/O requests refused or left with an unknown outcome.");
@@ -43,7 +51,10 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoRequest request, cons
   } else {
     const bool is_mutation = request.request_id.has_value();
     const std::shared_ptr<Primary> primary = volume.get_owner()->get_primary();
+    const std::uint64_t written_bytes = request.data.size();
+    IoMonitor::Measurement measurement = monitor.start_measurement(volume.get_configuration().properties);
     reply = co_await primary->execute(std::move(request));
+    measurement.record_completion(is_mutation, reply ? written_bytes + count_data_bytes(*reply) : 0);
     // Not at its arrival: a write can wait for a limit longer than the reports continue.
     if (is_mutation && volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
     if (reply) reply->committed = primary->get_committed_sequence();
@@ -169,7 +180,14 @@ void add_tenant_handler(Dispatcher& dispatcher, HandlerContext& context,
 }  // namespace
 
 void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
-  add_tenant_handler(dispatcher, context, handle_io);
+  const auto monitor = std::make_shared<IoMonitor>();
+  dispatcher.add_handler<IoRequest>(
+      Identity::Role::tenant, [&context, monitor](IoRequest request, const Identity& identity) {
+        return run_pinned(context.volumes.get_pin(), handle_io(context, *monitor, std::move(request), identity));
+      });
+  dispatcher.add_handler<SampleIoRequest>(
+      Identity::Role::administrator,
+      [monitor](SampleIoRequest request, const Identity&) { return monitor->take_sample(request); });
   add_tenant_handler(dispatcher, context, handle_locate);
   add_tenant_handler(dispatcher, context, handle_report);
   add_tenant_handler(dispatcher, context, handle_relay_io);

@@ -44,6 +44,8 @@ enum class Method : std::uint16_t {
   relay_io,
   relay_locate,
   get_window,
+  sample_io,
+  charge_limits,
 };
 
 // Names what a request is meant for. The receiver checks all three fields (F06).

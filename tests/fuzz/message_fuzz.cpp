@@ -7,6 +7,8 @@
 #include "ownership/record.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
+#include "protocol/io_sample_messages.h"
+#include "protocol/lease_messages.h"
 #include "protocol/peer_messages.h"
 #include "rpc/credential.h"
 
@@ -38,8 +40,8 @@ constexpr auto kChecks =
                 VerbRequest, VerifyRequest, InformRequest, GetMetricsRequest, GetFileDigestsRequest, ProbeRequest,
                 ExchangeRequest, StartGenerationRequest, ReplicateRequest, ConfirmRequest, SubscribeRequest,
                 ForwardRequest, SplitChangesRequest, PullChangesRequest, DigestRequest, FetchFragmentRequest,
-                GetWindowRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest,
-                ReleaseCopyRequest>();
+                GetWindowRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest, ReleaseCopyRequest,
+                RenewOpenLeaseRequest, CheckOpenLeasesRequest, SampleIoRequest>();
 
 }  // namespace
 }  // namespace fhv

@@ -2,7 +2,9 @@
 
 #include <array>
 
+#include "base/latency_histogram.h"
 #include "base/log.h"
+#include "base/metric_collector.h"
 #include "base/metrics.h"
 #include "gateway/nbd/session.h"
 #include "gateway/nbd/wire.h"
@@ -67,6 +69,20 @@ void count_request(const Request& request) {
   const auto [request_count, byte_count] = kCounters[get_command_index(request.type)];
   ++*request_count;
   *byte_count += request.length;
+}
+
+void record_duration(CommandType type, Duration duration) {
+  static std::array<SharedLatencyHistogram, kCommandTraits.size()> histograms;
+  static const MetricCollector kCollector([](std::string& text) {
+    constexpr std::string_view kName = "fhv_nbd_request_duration_seconds";
+    append_family_header(text, kName, "histogram", "Time from the receipt of a request to its reply, with retries.");
+    for (std::size_t index = 0; index < histograms.size(); ++index) {
+      const LatencyHistogram histogram = histograms[index].take_snapshot();
+      if (histogram.get_count() == 0) continue;
+      append_histogram_series(text, kName, format_metric_label("command", kCommandTraits[index].name), histogram);
+    }
+  });
+  histograms[get_command_index(type)].record_duration(duration);
 }
 
 // Counts a request in progress. The count covers all threads, since their connections share the nodes and disks.
@@ -216,8 +232,10 @@ class Transmission {
 
   Task<> serve_request(Request request, std::size_t buffer_size) {
     const RequestCounter counter(request_count_);
+    const Instant start_time = get_time();
     Status status = validate_request(request);
     if (status) status = co_await execute_request(request);
+    record_duration(request.type, get_time() - start_time);
     if (!status) handle_failure(request, status.error());
     if (writer_.get_backlog_size() > kGuaranteedBytes) co_await await_backlog(kGuaranteedBytes);
     --request_count_;
