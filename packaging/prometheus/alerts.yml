@@ -15,6 +15,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} volumes refuse I/O because both copies lost writes. See fhv status."
+      - alert: FhvVolumeDamaged
+        expr: max(fhv_fleet_volumes_damaged) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes have copies that differ, or sectors that both copies lost. See fhv status."
       - alert: FhvVolumeDegraded
         expr: max(fhv_fleet_volumes{state="degraded"}) > 0
         for: 30m

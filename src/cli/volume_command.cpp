@@ -5,10 +5,9 @@
 #include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
-#include "fleet/usage.h"
 #include "fleet/volumes.h"
-#include "gateway/s3/access_key.h"
 #include "orchestrator/json.h"
+#include "orchestrator/volume_requests.h"
 
 namespace fhv {
 namespace {
@@ -102,14 +101,7 @@ Task<Status> run_limit(const Arguments& arguments, Transport& transport) {
 
 Task<Status> run_delete(const Arguments& arguments, Transport& transport) {
   for (const std::string& name : arguments.get_list("NAME")) {
-    FHV_TRY(co_return, s3::check_unreserved_name(name));
-    VolumeId checked_id;
-    if (!arguments.has_value("--force")) {
-      FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, name));
-      FHV_TRY(co_return, co_await check_volume_unused(transport, located.get_volume()));
-      checked_id = located.id;
-    }
-    FHV_TRY(co_return, co_await delete_volume(transport, name, get_initiator(), checked_id));
+    FHV_TRY(co_return, co_await delete_user_volume(transport, name, arguments.has_value("--force"), get_initiator()));
     if (!arguments.is_json) print_line("Deleted " + name);
   }
   if (arguments.is_json) print_json({{"deleted", arguments.get_list("NAME")}});

@@ -1,97 +1,24 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/volumes.h"
-#include "gateway/s3/access_key.h"
+#include "orchestrator/volume_requests.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::size_t kMaxPrintedFailureCount = 20;
 
-Result<VolumeKind> parse_kind(std::string_view text) {
-  for (const VolumeKind kind : {VolumeKind::block, VolumeKind::file, VolumeKind::bucket}) {
-    if (get_kind_name(kind) == text) return kind;
-  }
-  if (text.empty()) return make_error(ErrorCode::invalid_argument, "the kind is required: block, file or bucket");
-  return make_error(ErrorCode::invalid_argument, "kind {:?} is not block, file or bucket", text);
-}
-
-// The keys of a line of --from, with the values of the options as defaults.
-using Fields = std::map<std::string, std::string>;
-
-Result<VolumeSpec> make_spec(const Fields& fields, std::vector<RequestedNodes> shard_nodes = {}) {
-  const Result<VolumeKind> kind = parse_kind(fields.at("kind"));
-  if (!kind) return std::unexpected(kind.error());
-  if (*kind == VolumeKind::block && fields.at("size").empty()) {
-    return make_error(ErrorCode::invalid_argument, "block volume {:?} needs a size", fields.at("name"));
-  }
-  const Result<std::uint64_t> size = fields.at("size").empty() ? 0 : parse_size(fields.at("size"));
-  if (!size) return std::unexpected(size.error());
-  VolumeSpec spec{{fields.at("name"), *kind, *size, fields.at("tenant")},
-                  fields.at("owner"),
-                  fields.at("mirror"),
-                  std::move(shard_nodes)};
-  if (!fields.at("shard_size").empty()) {
-    FHV_TRY_VALUE(return, shard_size, parse_size(fields.at("shard_size")));
-    spec.properties.shard_size = shard_size;
-    spec.properties.is_kept_whole = shard_size == 0;
-  }
-  if (const Status status = validate_spec(spec); !status) return std::unexpected(status.error());
-  if (const Status status = s3::check_unreserved_name(spec.properties.name); !status)
-    return std::unexpected(status.error());
-  return spec;
-}
-
-Result<std::vector<RequestedNodes>> parse_shard_nodes(const Json& list) {
-  const auto error = make_error(ErrorCode::invalid_argument,
-                                "shard_nodes {} is not an array of objects with the string keys owner and mirror",
-                                list.dump().substr(0, 80));
-  if (!list.is_array()) return error;
-  std::vector<RequestedNodes> shard_nodes;
-  for (const Json& element : list) {
-    if (!element.is_object()) return error;
-    for (const auto& [key, value] : element.items()) {
-      if ((key != "owner" && key != "mirror") || !value.is_string()) return error;
-    }
-    shard_nodes.push_back({element.value("owner", ""), element.value("mirror", "")});
-  }
-  return shard_nodes;
-}
-
-Result<VolumeSpec> parse_line(const std::string& line, Fields fields) {
-  const Json object = Json::parse(line, nullptr, false);
-  if (!object.is_object())
-    return make_error(ErrorCode::invalid_argument, "{:?} is not a JSON object", line.substr(0, 80));
-  for (const auto& [key, value] : object.items()) {
-    if (key == "shard_nodes") continue;
-    if (!fields.contains(key)) {
-      return make_error(ErrorCode::invalid_argument,
-                        "key {:?} is not name, kind, size, owner, mirror, tenant, shard_size or shard_nodes", key);
-    }
-    if (value.is_string()) {
-      fields[key] = value.get<std::string>();
-    } else if (key.ends_with("size") && value.is_number()) {
-      fields[key] = value.dump();
-    } else if (!value.is_null()) {
-      return make_error(ErrorCode::invalid_argument, "key '{}' has a value of type {}", key, value.type_name());
-    }
-  }
-  FHV_TRY_VALUE(return, shard_nodes, parse_shard_nodes(object.value("shard_nodes", Json::array())));
-  return make_spec(fields, std::move(shard_nodes));
-}
-
-Status read_specs(const std::string& path, const Fields& defaults, std::vector<VolumeSpec>& specs) {
+Status read_specs(const std::string& path, const SpecFields& defaults, std::vector<VolumeSpec>& specs) {
   std::ifstream file(path == "-" ? "/dev/stdin" : path);
   if (!file) return make_system_error(errno, fmt::format("open {}", path));
   std::string line;
   for (std::size_t line_number = 1; std::getline(file, line); ++line_number) {
     if (line.starts_with("\xef\xbb\xbf")) line.erase(0, 3);  // A byte order mark, which may precede a blank line.
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
-    Result<VolumeSpec> spec = parse_line(line, defaults);
+    Result<VolumeSpec> spec = parse_volume_spec(line, defaults);
     if (!spec) return make_error(spec.error().code, "{}, line {}: {}", path, line_number, spec.error().message);
     specs.push_back(std::move(*spec));
   }
@@ -104,7 +31,7 @@ Result<std::vector<VolumeSpec>> collect_specs(const Arguments& arguments) {
   if (!arguments.has_value("NAME") && !arguments.has_value("--from")) {
     return make_error(ErrorCode::invalid_argument, "give at least one NAME, or --from FILE");
   }
-  Fields fields = {{"name", ""}, {"shard_size", arguments.get_text("--shard-size")}};
+  SpecFields fields = {{"shard_size", arguments.get_text("--shard-size")}};
   for (const std::string key : {"kind", "size", "owner", "mirror", "tenant"})
     fields[key] = arguments.get_text("--" + key);
   std::vector<VolumeSpec> specs;
@@ -115,7 +42,7 @@ Result<std::vector<VolumeSpec>> collect_specs(const Arguments& arguments) {
   }
   for (const std::string& name : arguments.get_list("NAME")) {
     fields["name"] = name;
-    Result<VolumeSpec> spec = make_spec(fields);
+    Result<VolumeSpec> spec = make_volume_spec(fields);
     if (!spec) return std::unexpected(std::move(spec.error()));
     specs.push_back(std::move(*spec));
   }

@@ -1,22 +1,22 @@
 #include "orchestrator/api.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "base/metrics.h"
-#include "fleet/move.h"
+#include "base/try.h"
 #include "fleet/scan.h"
+#include "http/percent_encoding.h"
 #include "orchestrator/dashboard/assets.h"
-#include "orchestrator/json.h"
+#include "orchestrator/dashboard_data.h"
 #include "orchestrator/summary.h"
 
 namespace fhv {
 namespace {
 
-constexpr std::string_view kJsonType = "application/json";
 constexpr std::size_t kMaxBodySize = 4 * kKiB;
 constexpr std::size_t kMaxScanCount = 4;  // Each holds the records of the whole fleet in memory.
-constexpr std::size_t kMaxDashboardMoveCount = 100;
 
 int get_http_status(const Error& error) {
   if (is_outcome_unknown(error.code)) return 504;
@@ -54,105 +54,132 @@ std::optional<std::vector<std::string>> match_path(std::string_view pattern, std
   for (std::size_t star = pattern.find('*'); star != std::string_view::npos; star = pattern.find('*')) {
     if (!path.starts_with(pattern.substr(0, star))) return std::nullopt;
     const std::size_t end = std::min(path.find('/', star), path.size());
-    values.emplace_back(path.substr(star, end - star));
+    std::optional<std::string> value = decode_percent(path.substr(star, end - star), false);
+    if (!value || value->empty()) return std::nullopt;
+    values.push_back(std::move(*value));
     pattern.remove_prefix(star + 1);
     path.remove_prefix(end);
   }
   return pattern == path ? std::optional(values) : std::nullopt;
 }
 
-Result<RawVerb> parse_verb(std::string_view body, RawVerb verb) {
-  const Json object = Json::parse(body, nullptr, false);
-  if (!object.is_object()) return make_error(ErrorCode::invalid_argument, "the request body is not a JSON object");
-  const std::map<std::string, std::string*> text_fields = {{"node", &verb.node_name},
-                                                           {"to", &verb.destination_name},
-                                                           {"from", &verb.source_name},
-                                                           {"move_id", &verb.move_id}};
-  for (const auto& [key, value] : object.items()) {
-    if (key == "generation" && value.is_number_unsigned()) {
-      verb.generation = value.get<Generation>();
-    } else if (text_fields.contains(key) && value.is_string()) {
-      *text_fields.at(key) = value.get<std::string>();
-    } else {
-      return make_error(ErrorCode::invalid_argument,
-                        "unexpected key {:?} of type {}: expected the strings node, to, from and move_id, and the "
-                        "unsigned integer generation",
-                        key, value.type_name());
-    }
-  }
-  if (verb.node_name.empty() || !object.contains("generation")) {
-    return make_error(ErrorCode::invalid_argument, "the keys node and generation are required");
-  }
-  return verb;
-}
-
 }  // namespace
 
 struct ApiHandler::Route {
+  std::string_view method;  // GET includes HEAD.
   std::string_view pattern;
-  Access access;  // `write` routes take POST, and the others GET or HEAD.
-  Task<Result<Reply>> (ApiHandler::*handle)(HttpExchange&, Parameters);
+  Access access;
+  Response (ApiHandler::*handle)(ApiRequest&);
+  bool scans_fleet = false;
 };
 
-const ApiHandler::Route* ApiHandler::find_route(std::string_view path, std::vector<std::string>& parameters) {
+// A change needs a token in a header. A page of another site can neither know it nor make a browser add it, and no
+// response grants that page access through CORS.
+std::span<const ApiHandler::Route> ApiHandler::list_routes() {
   static constexpr Route kRoutes[] = {
-      {"/api/v1/scan", Access::read, &ApiHandler::get_scan},
-      {"/api/v1/status", Access::read, &ApiHandler::get_scan},
-      {"/api/v1/moves", Access::read, &ApiHandler::get_scan},
-      {"/api/v1/nodes", Access::read, &ApiHandler::get_nodes},
-      {"/api/v1/volumes/*", Access::read, &ApiHandler::get_volume},
-      {"/api/v1/volumes/*/history", Access::read, &ApiHandler::get_history},
-      {"/api/v1/volumes/*/verbs/*", Access::write, &ApiHandler::post_verb},
-      {"/metrics", Access::monitor, &ApiHandler::get_metrics},
-      {"/dashboard/fleet", Access::monitor, &ApiHandler::get_dashboard},
-      {"/dashboard/history/*", Access::monitor, &ApiHandler::get_history},
-      {"/", Access::anonymous, &ApiHandler::get_asset},
-      {"/index.css", Access::anonymous, &ApiHandler::get_asset},
-      {"/index.js", Access::anonymous, &ApiHandler::get_asset},
+      {"GET", "/api/v1/openapi.yaml", Access::anonymous, &ApiHandler::get_asset},
+      {"GET", "/api/v1/scan", Access::read, &ApiHandler::get_scan, true},
+      {"GET", "/api/v1/status", Access::read, &ApiHandler::get_scan, true},
+      {"GET", "/api/v1/moves", Access::read, &ApiHandler::get_scan, true},
+      {"GET", "/api/v1/nodes", Access::read, &ApiHandler::get_nodes},
+      {"POST", "/api/v1/volumes", Access::write, &ApiHandler::post_volume},
+      {"GET", "/api/v1/volumes/*", Access::read, &ApiHandler::get_volume},
+      {"PATCH", "/api/v1/volumes/*", Access::write, &ApiHandler::patch_volume},
+      {"DELETE", "/api/v1/volumes/*", Access::write, &ApiHandler::delete_volume},
+      {"GET", "/api/v1/volumes/*/history", Access::read, &ApiHandler::get_history},
+      {"POST", "/api/v1/volumes/*/verbs/*", Access::write, &ApiHandler::post_verb},
+      {"GET", "/api/v1/drains/*/*", Access::read, &ApiHandler::get_drain, true},
+      {"PUT", "/api/v1/drains/*/*", Access::write, &ApiHandler::put_drain},
+      {"PATCH", "/api/v1/drains/*/*", Access::write, &ApiHandler::patch_drain},
+      {"DELETE", "/api/v1/drains/*/*", Access::write, &ApiHandler::delete_drain},
+      {"GET", "/metrics", Access::monitor, &ApiHandler::get_metrics},
+      {"GET", "/dashboard/fleet", Access::monitor, &ApiHandler::get_dashboard},
+      {"GET", "/dashboard/history/*", Access::monitor, &ApiHandler::get_history},
+      {"GET", "/", Access::anonymous, &ApiHandler::get_asset},
+      {"GET", "/index.css", Access::anonymous, &ApiHandler::get_asset},
+      {"GET", "/index.js", Access::anonymous, &ApiHandler::get_asset},
   };
-  for (const Route& route : kRoutes) {
-    if (auto values = match_path(route.pattern, path)) {
-      parameters = std::move(*values);
-      return &route;
-    }
-  }
-  return nullptr;
+  return kRoutes;
 }
 
 Task<> ApiHandler::handle_request(HttpExchange& exchange) {
   const HttpRequest& request = exchange.get_request();
+  const Route* route = nullptr;
   std::vector<std::string> parameters;
-  const Route* route = find_route(request.get_path(), parameters);
+  std::vector<std::string_view> allowed_methods;
+  for (const Route& candidate : list_routes()) {
+    auto values = match_path(candidate.pattern, request.get_path());
+    if (!values) continue;
+    allowed_methods.push_back(candidate.method == "GET" ? "GET, HEAD" : candidate.method);
+    if (candidate.method != (request.method == "HEAD" ? "GET" : request.method)) continue;
+    route = &candidate;
+    parameters = std::move(*values);
+  }
   cluster_secret_.refresh_if_due();
   const Access access = authenticate_request(request, cluster_secret_.get_secret(), is_local_listener_);
-  const bool is_post = route != nullptr && route->access == Access::write;
-  if (route == nullptr) {
+  if (allowed_methods.empty()) {
     co_await send_error(exchange, {404},
                         {ErrorCode::not_found, fmt::format("no resource has the path {:?}", request.get_path())});
-  } else if (is_post ? request.method != "POST" : request.method != "GET" && request.method != "HEAD") {
-    co_await send_error(exchange, {405, {{"Allow", is_post ? "POST" : "GET, HEAD"}}},
+  } else if (route == nullptr) {
+    co_await send_error(exchange, {405, {{"Allow", fmt::format("{}", fmt::join(allowed_methods, ", "))}}},
                         {ErrorCode::unsupported, fmt::format("method {:?} is not allowed here", request.method)});
-  } else if (access == Access::read && is_post) {
+  } else if (access == Access::read && route->access == Access::write) {
     co_await send_error(exchange, {403}, {ErrorCode::permission_denied, "the token is read-only"});
   } else if (access < route->access) {
-    co_await send_error(exchange, {401, {{"WWW-Authenticate", "Bearer"}}},
-                        {ErrorCode::permission_denied, "a bearer token from 'fhv orchestrator token' is required"});
-  } else if (Result<Reply> reply = co_await (this->*route->handle)(exchange, parameters)) {
-    co_await send_reply(exchange, {}, reply->content_type, std::move(reply->body));
+    const char* message =
+        request.find_header("authorization")
+            ? "the bearer token is mistyped, revoked or of another cluster; 'fhv orchestrator token' prints a valid one"
+            : "a bearer token from 'fhv orchestrator token' is required";
+    co_await send_error(exchange, {401, {{"WWW-Authenticate", "Bearer"}}}, {ErrorCode::permission_denied, message});
+  } else if (Result<ApiReply> reply = co_await run_route(*route, exchange, std::move(parameters))) {
+    co_await send_reply(exchange, {reply->status}, reply->content_type, std::move(reply->body));
   } else {
     co_await send_error(exchange, {get_http_status(reply.error())}, reply.error());
   }
 }
 
-Task<Result<ApiHandler::Reply>> ApiHandler::get_asset(HttpExchange& exchange, Parameters) {
-  const std::string_view path = exchange.get_request().get_path();
-  if (path.ends_with(".css")) co_return Reply{"text/css; charset=utf-8", std::string(kDashboardCss)};
-  if (path.ends_with(".js")) co_return Reply{"text/javascript; charset=utf-8", std::string(kDashboardScript)};
-  co_return Reply{"text/html; charset=utf-8", std::string(kDashboardHtml)};
+ApiHandler::Response ApiHandler::run_route(const Route& route, HttpExchange& exchange,
+                                           std::vector<std::string> parameters) {
+  const HttpRequest& http = exchange.get_request();
+  ApiRequest request{.path = http.get_path(),
+                     .parameters = std::move(parameters),
+                     .query = FieldReader::from_query(http.get_query()),
+                     .initiator = "api@" + http.peer_host};
+  if (route.access == Access::write) {
+    const Result<Bytes> body = co_await exchange.read_whole_body(kMaxBodySize);
+    if (!body) {
+      co_return make_error(ErrorCode::invalid_argument, "cannot read a request body of at most {} bytes: {}",
+                           kMaxBodySize, body.error().message);
+    }
+    request.body = body->view();
+    // An ignored option, such as dry_run, would let a change do what its caller did not ask for.
+    if (route.method == "DELETE") {
+      FHV_TRY(co_return, FieldReader::from_body(request.body).finish());
+    } else {
+      FHV_TRY(co_return, request.query.finish());
+    }
+  }
+  if (!route.scans_fleet) co_return co_await (this->*route.handle)(request);
+  if (scan_count_ == kMaxScanCount)
+    co_return make_error(ErrorCode::busy, "{} scans are already in progress", scan_count_);
+  ++scan_count_;
+  Result<ApiReply> reply = co_await (this->*route.handle)(request);
+  --scan_count_;
+  co_return reply;
 }
 
-Task<Result<ApiHandler::Reply>> ApiHandler::get_metrics(HttpExchange&, Parameters) {
-  Reply reply{"text/plain; version=0.0.4; charset=utf-8"};
+ApiHandler::Response ApiHandler::get_asset(ApiRequest& request) {
+  const auto make_reply = [](std::string_view content, std::string_view type) {
+    return ApiReply{.body = std::string(content), .content_type = type};
+  };
+  if (request.path.ends_with(".yaml")) co_return make_reply(kOpenApiDescription, "application/yaml");
+  if (request.path.ends_with(".css")) co_return make_reply(kDashboardCss, "text/css; charset=utf-8");
+  if (request.path.ends_with(".js")) co_return make_reply(kDashboardScript, "text/javascript; charset=utf-8");
+  co_return make_reply(kDashboardHtml, "text/html; charset=utf-8");
+}
+
+ApiHandler::Response ApiHandler::get_metrics(ApiRequest&) {
+  ApiReply reply{.content_type = "text/plain; version=0.0.4; charset=utf-8"};
   if (const std::optional<Instant> scan_time = reconciler_.get_scan_time()) {
     get_metric(MetricType::gauge, "fhv_orchestrator_scan_age_seconds", "Time since the last full scan") =
         (get_time() - *scan_time) / 1s;
@@ -162,63 +189,32 @@ Task<Result<ApiHandler::Reply>> ApiHandler::get_metrics(HttpExchange&, Parameter
   co_return reply;
 }
 
-Task<Result<ApiHandler::Reply>> ApiHandler::get_dashboard(HttpExchange&, Parameters) {
+ApiHandler::Response ApiHandler::get_dashboard(ApiRequest& request) {
+  const DashboardQuery query{.search_text = request.query.read_text("search"),
+                             .selected_name = request.query.read_text("volume"),
+                             .volume_page = request.query.read_integer("volumes").value_or(0),
+                             .problem_page = request.query.read_integer("problems").value_or(0),
+                             .move_page = request.query.read_integer("moves").value_or(0)};
+  FHV_TRY(co_return, request.query.finish());
   const std::optional<Instant> scan_time = reconciler_.get_scan_time();
   if (!scan_time) co_return make_error(ErrorCode::unreachable, "the first scan is in progress");
-  const FleetView& view = reconciler_.get_view();
-  Json document = format_nodes(view.nodes);
-  document.update(format_moves(view, kMaxDashboardMoveCount));
-  document["status"] = format_status(view);
+  Json document = format_dashboard(reconciler_.get_view(), reconciler_.get_plan(), query);
   document["scan_age_seconds"] = (get_time() - *scan_time) / 1s;
-  co_return Reply{kJsonType, dump_json(document)};
+  co_return ApiReply{dump_json(document)};
 }
 
-Task<Result<ApiHandler::Reply>> ApiHandler::get_scan(HttpExchange& exchange, Parameters) {
-  if (scan_count_ == kMaxScanCount)
-    co_return make_error(ErrorCode::busy, "{} scans are already in progress", scan_count_);
-  const std::string_view path = exchange.get_request().get_path();
-  ++scan_count_;
+ApiHandler::Response ApiHandler::get_scan(ApiRequest& request) {
+  const std::string_view path = request.path;
   const FleetView view =
       co_await scan_fleet(transport_, {.confirms_authority = path.ends_with("scan"), .proves_absence = true});
-  --scan_count_;
   // An empty list would state an absence, whereas a status describes the unreachable nodes.
-  const Status status = path.ends_with("status") ? view.nodes.check_access() : view.nodes.require_any_answer();
-  if (!status) co_return std::unexpected(status.error());
-  if (path.ends_with("scan")) co_return Reply{kJsonType, dump_scan(view)};
-  co_return Reply{kJsonType, dump_json(path.ends_with("moves") ? format_moves(view) : format_status(view))};
+  FHV_TRY(co_return, path.ends_with("status") ? view.nodes.check_access() : view.nodes.require_any_answer());
+  if (path.ends_with("scan")) co_return ApiReply{dump_scan(view)};
+  co_return ApiReply{dump_json(path.ends_with("moves") ? format_moves(view) : format_status(view))};
 }
 
-Task<Result<ApiHandler::Reply>> ApiHandler::get_nodes(HttpExchange&, Parameters) {
-  co_return Reply{kJsonType, dump_json(format_nodes(co_await query_nodes(transport_, transport_.list_nodes())))};
-}
-
-Task<Result<ApiHandler::Reply>> ApiHandler::get_volume(HttpExchange&, Parameters parameters) {
-  const Result<LocatedVolume> volume = co_await inspect_volume(transport_, parameters[0]);
-  if (!volume) co_return std::unexpected(volume.error());
-  co_return Reply{kJsonType, dump_json(format_volume(volume->view, volume->get_volume()))};
-}
-
-Task<Result<ApiHandler::Reply>> ApiHandler::get_history(HttpExchange&, Parameters parameters) {
-  const Result<LocatedVolume> located = co_await find_volume(transport_, parameters[0]);
-  if (!located) co_return std::unexpected(located.error());
-  const Result<Configuration> configuration = co_await fetch_history(transport_, located->get_volume());
-  if (!configuration) co_return std::unexpected(configuration.error());
-  co_return Reply{kJsonType, dump_json(format_history(*configuration))};
-}
-
-Task<Result<ApiHandler::Reply>> ApiHandler::post_verb(HttpExchange& exchange, Parameters parameters) {
-  const Result<Bytes> body = co_await exchange.read_whole_body(kMaxBodySize);
-  if (!body) {
-    co_return make_error(ErrorCode::invalid_argument, "cannot read a request body of at most {} bytes: {}",
-                         kMaxBodySize, body.error().message);
-  }
-  const Result<RawVerb> verb = parse_verb(
-      body->view(),
-      {.verb = parameters[1], .volume_name = parameters[0], .initiator = "api@" + exchange.get_request().peer_host});
-  if (!verb) co_return std::unexpected(verb.error());
-  const Result<VolumeStatus> status = co_await send_raw_verb(transport_, *verb);
-  if (!status) co_return std::unexpected(status.error());
-  co_return Reply{kJsonType, dump_json(format_record(*status))};
+ApiHandler::Response ApiHandler::get_nodes(ApiRequest&) {
+  co_return ApiReply{dump_json(format_nodes(co_await query_nodes(transport_, transport_.list_nodes())))};
 }
 
 }  // namespace fhv

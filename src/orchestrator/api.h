@@ -1,11 +1,12 @@
 #pragma once
 
 #include "orchestrator/api_access.h"
+#include "orchestrator/api_request.h"
 #include "orchestrator/reconciler.h"
 
 namespace fhv {
 
-// Serves the JSON API, the metrics and the dashboard (docs/api.md). The API asks the nodes for each request; the
+// Serves the JSON API (openapi.yaml), the metrics and the dashboard. The API asks the nodes for each request; the
 // metrics and the dashboard show the reconciler's view. `transport` and `reconciler` must outlive it.
 class ApiHandler {
  public:
@@ -19,28 +20,47 @@ class ApiHandler {
   Task<> handle_request(HttpExchange& exchange);
 
  private:
-  struct Reply {
-    std::string_view content_type;
-    std::string body;
-  };
   struct Route;
+  using Response = Task<Result<ApiReply>>;
 
-  static const Route* find_route(std::string_view path, std::vector<std::string>& parameters);
-  using Parameters = const std::vector<std::string>&;
-  Task<Result<Reply>> get_asset(HttpExchange& exchange, Parameters parameters);
-  Task<Result<Reply>> get_metrics(HttpExchange& exchange, Parameters parameters);
-  Task<Result<Reply>> get_dashboard(HttpExchange& exchange, Parameters parameters);
-  Task<Result<Reply>> get_scan(HttpExchange& exchange, Parameters parameters);
-  Task<Result<Reply>> get_nodes(HttpExchange& exchange, Parameters parameters);
-  Task<Result<Reply>> get_volume(HttpExchange& exchange, Parameters parameters);
-  Task<Result<Reply>> get_history(HttpExchange& exchange, Parameters parameters);
-  Task<Result<Reply>> post_verb(HttpExchange& exchange, Parameters parameters);
+  static std::span<const Route> list_routes();
+  Response run_route(const Route& route, HttpExchange& exchange, std::vector<std::string> parameters);
+
+  Response get_asset(ApiRequest& request);
+  Response get_metrics(ApiRequest& request);
+  Response get_dashboard(ApiRequest& request);
+  Response get_scan(ApiRequest& request);
+  Response get_nodes(ApiRequest& request);
+
+  // In api_volumes.cpp.
+  Response post_volume(ApiRequest& request);
+  Response get_volume(ApiRequest& request);
+  Response patch_volume(ApiRequest& request);
+  Response delete_volume(ApiRequest& request);
+  Response get_history(ApiRequest& request);
+  Response post_verb(ApiRequest& request);
+
+  // In api_drains.cpp.
+  Response put_drain(ApiRequest& request);
+  Response get_drain(ApiRequest& request);
+  Response patch_drain(ApiRequest& request);
+  Response delete_drain(ApiRequest& request);
+  // Ends the task of the drain `label`, if there is one. Fails with `busy` until that has been admitted or refused.
+  Status remove_drain(const std::string& label);
 
   Transport& transport_;
   const Reconciler& reconciler_;
   ClusterSecretFile cluster_secret_;
   bool is_local_listener_;
   std::size_t scan_count_ = 0;
+  // By label, the drains that were requested here. Each runs as it would in `fhv drain`, so that it also covers the
+  // nodes that are unreachable and cannot store an intent.
+  struct RequestedDrain {
+    Future<Status> admitted;
+    bool is_running = true;
+    TaskScope scope;
+  };
+  std::map<std::string, RequestedDrain> drains_;
 };
 
 }  // namespace fhv

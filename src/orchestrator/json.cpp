@@ -4,10 +4,13 @@
 
 #include "fleet/move.h"
 #include "fleet/shards.h"
+#include "orchestrator/drain_control.h"
 #include "orchestrator/summary.h"
 
 namespace fhv {
 namespace {
+
+constexpr std::size_t kMaxListedCount = 100;
 
 Json format_configuration(const Configuration& configuration, std::string_view state) {
   const VolumeProperties& properties = configuration.properties;
@@ -46,6 +49,7 @@ Json format_node(const NodeView& node) {
                         {"capacity_bytes", status.capacity_bytes},
                         {"allocated_bytes", status.allocated_bytes},
                         {"free_bytes", status.free_bytes},
+                        {"used_fraction", get_used_fraction(status)},
                         {"provisioned_bytes", status.provisioned_bytes ? Json(*status.provisioned_bytes) : Json()},
                         {"transfer_bytes_sent", status.transfer_bytes_sent},
                         {"transfer_bytes_received", status.transfer_bytes_received},
@@ -60,7 +64,7 @@ Json format_node(const NodeView& node) {
 
 Json format_problems(const std::vector<VolumeProblem>& problems) {
   Json elements = Json::array();
-  for (const VolumeProblem& problem : std::span(problems).first(std::min<std::size_t>(problems.size(), 100))) {
+  for (const VolumeProblem& problem : std::span(problems).first(std::min(problems.size(), kMaxListedCount))) {
     elements.push_back({{"name", problem.get_name()}, {"cause", problem.cause}});
   }
   return elements;
@@ -117,8 +121,9 @@ Json format_error(const Error& error) {
           {"state", status ? Json(get_state_name(status->state)) : Json()}};
 }
 
-Json format_status(const FleetView& view) {
-  const FleetSummary summary = summarize_fleet(view);
+Json format_status(const FleetView& view) { return format_status(view, summarize_fleet(view)); }
+
+Json format_status(const FleetView& view, const FleetSummary& summary) {
   Json document = {{"node_count", view.nodes.size()},
                    {"node_counts", Json::object()},
                    {"volume_counts", Json::object()},
@@ -158,6 +163,19 @@ Json format_status(const FleetView& view) {
   return document;
 }
 
+Json format_drain(const DrainStatus& status) {
+  Json blocked = Json::array();
+  for (const auto& [name, cause] : std::span(status.blocked).first(std::min(status.blocked.size(), kMaxListedCount))) {
+    blocked.push_back({{"name", name}, {"cause", cause}});
+  }
+  return {{"state", get_state_name(status.state)},
+          {"pending_count", status.pending_count},
+          {"remaining_bytes", status.remaining_bytes},
+          {"blocked_count", status.blocked.size()},
+          {"blocked", std::move(blocked)},
+          {"obstacle", status.obstacle ? Json() : Json(status.obstacle.error().message)}};
+}
+
 Json format_move(const MoveStatus& move) {
   return {
       {"id", format_move_id(move.plan)},     {"from", move.plan.source_name},     {"to", move.plan.destination_name},
@@ -182,7 +200,7 @@ std::string dump_scan(const FleetView& view) {
 
 std::string dump_json(const Json& document) { return document.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
-Json format_moves(const FleetView& view, std::size_t max_count) {
+Json format_moves(const FleetView& view) {
   std::vector<const VolumeView*> volumes;
   for (const auto& [id, volume] : view.volumes) {
     if (is_live(volume) && volume.move) volumes.push_back(&volume);
@@ -190,7 +208,6 @@ Json format_moves(const FleetView& view, std::size_t max_count) {
   std::ranges::sort(volumes, std::greater(), [](const VolumeView* volume) {
     return std::pair(get_remaining_bytes(*volume->move), volume->move->plan.id);
   });
-  volumes.resize(std::min(volumes.size(), max_count));
   Json moves = Json::array();
   for (const VolumeView* volume : volumes) {
     const VolumeProperties& properties = volume->configuration.properties;

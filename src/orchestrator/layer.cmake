@@ -1,8 +1,10 @@
-# Embeds the dashboard's files, so that the binary needs none beside it.
+# Embeds the dashboard's files and the API's description, so that the binary needs none beside it.
 foreach(extension html css js)
   set(asset ${CMAKE_CURRENT_LIST_DIR}/dashboard/index.${extension})
   file(READ ${asset} dashboard_${extension})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${asset})
 endforeach()
+file(READ ${CMAKE_CURRENT_LIST_DIR}/openapi.yaml openapi_yaml)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${CMAKE_CURRENT_LIST_DIR}/openapi.yaml)
 configure_file(${CMAKE_CURRENT_LIST_DIR}/dashboard/assets.cpp.in dashboard_assets.cpp @ONLY)
 target_sources(${layer} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/dashboard_assets.cpp)

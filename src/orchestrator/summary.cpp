@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/metric_collector.h"
 #include "base/metrics.h"
 #include "orchestrator/json.h"
 #include "placement/placement.h"
@@ -171,7 +172,7 @@ class GaugeWriter {
  public:
   void start_family(std::string_view name, std::string_view help) {
     name_ = name;
-    text += fmt::format("# HELP {0} {1}\n# TYPE {0} gauge\n", name, help);
+    append_family_header(text, name, "gauge", help);
   }
   void add_series(const std::string& labels, std::uint64_t value) {
     text += labels.empty() ? fmt::format("{} {}\n", name_, value) : fmt::format("{}{{{}}} {}\n", name_, labels, value);
@@ -252,6 +253,11 @@ std::string format_fleet_metrics(const FleetView& view) {
   };
   writer.add_gauge("fhv_fleet_volumes_with_lost_writes", "Volumes that refuse I/O because both copies lost writes",
                    std::ranges::count_if(summary.volumes_at_risk, has_lost_writes));
+  const auto is_damaged = [](const ShardSet& set) {
+    return std::ranges::any_of(set.get_shards(), [](const VolumeView* shard) { return !shard->damage.empty(); });
+  };
+  writer.add_gauge("fhv_fleet_volumes_damaged", "Volumes whose copies differ, or have both lost a sector",
+                   std::ranges::count_if(summary.volumes, is_damaged));
   writer.add_gauge("fhv_fleet_moves", "Moves in progress", summary.move_count);
   writer.add_gauge("fhv_fleet_stalled_moves", "Moves that make no progress", summary.stalled_moves.size());
   writer.add_gauge("fhv_fleet_move_remaining_bytes", "Bytes that the moves in progress have yet to copy",

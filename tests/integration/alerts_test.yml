@@ -12,6 +12,7 @@ tests:
       - {series: 'fhv_fleet_node_capacity_bytes{node="n1"}', values: 100x60}
       - {series: 'fhv_fleet_volumes_with_lost_writes', values: 0x10 1x50}
       - {series: 'fhv_fleet_volumes{state="detached"}', values: 0x10 1x50}
+      - {series: 'fhv_fleet_volumes_damaged', values: 0x10 1x50}
       - {series: 'fhv_fleet_volumes_sharing_host', values: 0x10 1x50}
       - {series: 'fhv_fleet_view_incomplete', values: 0x10 1x50}
       - {series: 'fhv_fleet_stalled_moves', values: 0x10 1x50}
@@ -28,6 +29,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="FhvVolumeStateUnknown"}', value: 1}
           - {labels: '{alertname="FhvWritesLost"}', value: 1}
+          - {labels: '{alertname="FhvVolumeDamaged"}', value: 1}
           - {labels: '{alertname="FhvVolumeDegraded"}', value: 1}
           - {labels: '{alertname="FhvVolumeDetached"}', value: 1}
           - {labels: '{alertname="FhvNodeUnreachable", node="n0"}', value: 1}

@@ -41,16 +41,85 @@ def test_dashboard_shows_racks_moves_history_and_outage(create_cluster, browser)
     wait_for_text(browser, "history", rf"1 \S+ \S+ create {re.escape(MARKUP)}@\S+ n0 n1")
     assert browser.get_log("browser") == []
 
-    search_field = browser.find_element(By.ID, "volume-name")
-    search_field.clear()
-    search_field.send_keys(MARKUP + "\n")
+    browser.execute_script("location.hash = encodeURIComponent(arguments[0])", MARKUP)
     wait_for_text(browser, "history-note", re.escape(MARKUP) + ": no volume")
     assert count_elements(browser, "img") == 0
 
     cluster.kill("n1")
     wait_for_text(browser, "problems", r"disk \w+ n\d is (unreachable|incomplete)")
+    wait_for_text(browser, "notices", r"Down: n1 \(rack r1\).*systemctl status fhv-node@n1.*fhv drain --node n1")
+    assert count_elements(browser, ".stale") == 0
+    cluster.pause("orchestrator")
+    wait_for_text(browser, "connection", "Not current: the orchestrator does not answer. The figures below are from")
+    assert count_elements(browser, "main.stale") == 1
+    cluster.resume("orchestrator")
+    wait_until(lambda: count_elements(browser, ".stale") == 0, "current figures")
     cluster.kill("orchestrator")
     wait_for_text(browser, "connection", "Not current")
+
+
+def test_volumes_are_searched_paged_and_refreshed(create_cluster, browser):
+    cluster = create_cluster(4, orchestrator=True)
+    names = [f"web-{index:02}" for index in range(20)]
+    cluster.run("volume", "create", *names, "--kind", "block", "--size", "1M", "--owner", "n0", "--mirror", "n1")
+    cluster.run("volume", "create", "db-large", "--kind", "block", "--size", "4M", "--shard-size", "1M")
+    connect_nbd(cluster.start_gateway("nbd"), "db-large").pwrite(os.urandom(2 << 20), 1 << 20)
+    shard = cluster.get_volume("db-large")["shards"][3]
+    cluster.run("verb", "detach", "db-large", "--shard", "3", "--node", shard["owner"], "--generation", "1")
+    cluster.restart("orchestrator")  # It scans at once.
+    browser.get(cluster.get_process("orchestrator")["url"] + "#web-07")
+    wait_for_text(browser, "volumes", r"^db-large block, 4 shards detached n\d 50% 2.0 MiB of 4.0 MiB\nweb-00")
+    wait_for_text(browser, "totals", "20 attached, 1 detached")
+    browser.find_element(By.ID, "search").send_keys("EB-1")
+    wait_for_text(browser, "volumes-pager", "1 to 8 of 10")
+    browser.find_element(By.ID, "search").send_keys(MARKUP)
+    wait_for_text(browser, "volumes-pager", "No volume matches")
+
+    wait_for_text(browser, "detail", "attached; block; 0 B of 1.0 MiB; owner n0")
+    cluster.kill("n0")
+    wait_for_text(browser, "detail", "owner n1")
+    wait_for_text(browser, "history", "failover")
+    listed_names = set()
+    for first_row_number in (1, 9, 17):
+        wait_for_text(browser, "problems-pager", f"^{first_row_number} to")
+        listed_names |= set(re.findall(r"web-\d+", browser.find_element(By.ID, "problems").text))
+        browser.execute_script("document.querySelector('#problems-pager button:last-child').click()")
+    assert listed_names == set(names)
+
+
+def test_drain_states_and_phone_layout(create_cluster, browser):
+    cluster = create_cluster(8, racks=4, orchestrator=True)
+    long_name = "a-volume-" + "w" * 54
+    for name, owner in ((long_name, "n0"), ("other", "n4")):
+        cluster.create_volume(name, owner=owner, mirror="n1")
+        connect_nbd(cluster.start_gateway("nbd"), name).pwrite(os.urandom(16 << 20), 0)
+    drain = cluster.spawn("drain", "--rack", "r0", "--rate-limit", "128K")
+    browser.get(cluster.get_process("orchestrator")["url"] + "#" + long_name)
+    wait_for_text(browser, "racks", "r0 draining, 2 volumes left")
+    wait_for_text(browser, "moves", "(?s)seeding.*seeding")
+    cluster.run("drain", "--rack", "r0", "--pause")
+    wait_for_text(browser, "racks", "r0 drain paused, 2 volumes left")
+    wait_for_text(browser, "moves", r"other n4 n\d paused")
+
+    cluster.kill("n4")
+    wait_for_text(browser, "notices", "n4")
+    wait_for_text(browser, "history", "create")
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": False})
+    try:
+        assert browser.execute_script("""return [...document.querySelectorAll("html, section, .scroll, #totals > div")]
+            .filter((element) => element.scrollWidth > element.clientWidth).length""") == 0
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+    cluster.run("drain", "--rack", "r0", "--resume", "--rate-limit", "0", expected_status=1)  # n4 does not answer.
+    wait_for_text(browser, "racks", "r0 no role left")
+    members = {volume[role] for volume in cluster.scan()["volumes"] for role in ("owner", "mirror", "witness")}
+    assert not members & {"n0", "n4"}
+    assert drain.wait(timeout=60) == 0
+    assert cluster.run_json("move", "list")["moves"] == []
+    wait_for_text(browser, "moves-pager", "No move is in progress")
+    wait_for_text(browser, "totals", r"Stalled moves\n0")
 
 
 def test_dashboard_signs_in_and_stays_compact_at_1000_nodes(create_cluster, browser):
@@ -66,6 +135,8 @@ def test_dashboard_signs_in_and_stays_compact_at_1000_nodes(create_cluster, brow
     browser.get(f"http://127.0.0.1:{port}/")
     wait_for_text(browser, "login", "Sign in")
     assert count_elements(browser, ".node") == 0
+    browser.find_element(By.ID, "token").send_keys("wr\u00f6ng\u20ac\n")
+    wait_for_text(browser, "login", "Sign-in failed: the bearer token is mistyped, revoked or of another cluster")
     browser.find_element(By.ID, "token").send_keys(cluster.run("orchestrator", "token", "--read-only").stdout)
     wait_for_text(browser, "totals", "3 of 1,000")
     assert count_elements(browser, ".node") == 1000

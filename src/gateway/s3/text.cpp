@@ -88,22 +88,6 @@ std::string encode_percent(std::string_view text, bool keeps_slashes) {
   return result;
 }
 
-std::optional<std::string> decode_percent(std::string_view text, bool is_plus_a_space) {
-  std::string result;
-  result.reserve(text.size());
-  for (std::size_t index = 0; index < text.size(); ++index) {
-    if (text[index] != '%') {
-      result += is_plus_a_space && text[index] == '+' ? ' ' : text[index];
-      continue;
-    }
-    const auto byte = index + 2 < text.size() ? parse_unsigned(text.substr(index + 1, 2), 16) : std::nullopt;
-    if (!byte) return std::nullopt;
-    result += static_cast<char>(*byte);
-    index += 2;
-  }
-  return result;
-}
-
 std::string encode_hex(std::string_view bytes) {
   std::string result;
   result.reserve(bytes.size() * 2);

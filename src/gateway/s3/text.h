@@ -8,6 +8,8 @@
 #include <string_view>
 #include <utility>
 
+#include "http/percent_encoding.h"
+
 namespace fhv::s3 {
 
 std::string_view trim_spaces(std::string_view text);
@@ -21,7 +23,7 @@ std::optional<std::uint64_t> parse_unsigned(std::string_view text, int base = 10
 
 // Escapes every byte but the unreserved characters of RFC 3986 and, if `keeps_slashes`, '/'.
 std::string encode_percent(std::string_view text, bool keeps_slashes);
-std::optional<std::string> decode_percent(std::string_view text, bool is_plus_a_space);
+using fhv::decode_percent;
 std::string encode_hex(std::string_view bytes);  // Lower case.
 std::optional<std::string> decode_hex(std::string_view text);
 std::string encode_base64(std::string_view bytes);

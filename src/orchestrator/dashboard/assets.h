@@ -8,5 +8,7 @@ namespace fhv {
 extern const std::string_view kDashboardHtml;
 extern const std::string_view kDashboardCss;
 extern const std::string_view kDashboardScript;
+// The contents of ../openapi.yaml.
+extern const std::string_view kOpenApiDescription;
 
 }  // namespace fhv

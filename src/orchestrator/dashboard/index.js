@@ -2,12 +2,23 @@
 "use strict";
 
 const POLL_INTERVAL_MS = 1000;
+const POLL_TIMEOUT_MS = 5000;
+const HISTORY_INTERVAL_MS = 10000;
+const HISTORY_TIMEOUT_MS = 15000;
 const RATE_WINDOW_MS = 10000;
-const MAX_ROW_COUNT = 15;
+const MAX_SCAN_AGE_SECONDS = 120;
+const MAX_NAME_COUNT = 12;
+const FULL_FRACTION = 0.9;
 
 const getElement = (id) => document.getElementById(id);
-// Move id -> [{time, bytes}], oldest first.
+// By the id of each paged table.
+const pages = {volumes: 0, problems: 0, moves: 0};
+// Volume name -> [{time, bytesByMove}], oldest first.
 let progressSamples = new Map();
+let shownHistory = {};  // {name, generation, time}
+let lastUpdateDate = null;
+let pollNumber = 0;
+let pollTimer = null;
 
 function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -15,10 +26,12 @@ function createElement(tag, properties, ...children) {
   return element;
 }
 
-const createRow = (...cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
 // The entry for unlisted volumes has a name in parentheses, and no history.
 const createVolumeLink = (name) => name.startsWith("(") ? name : createElement("a", {href: "#" + encodeURIComponent(name)}, name);
-const formatCount = (count) => count.toLocaleString("en-US");
+const createCode = (text) => createElement("code", {}, text);
+const formatCount = (count, noun) => count.toLocaleString("en-US") + (noun ? ` ${noun}${count === 1 ? "" : "s"}` : "");
+const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
+const sumValues = (elements, getValue) => elements.reduce((sum, element) => sum + getValue(element), 0);
 
 function formatSize(byteCount) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
@@ -31,13 +44,27 @@ function formatDuration(seconds) {
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
-async function fetchDocument(path) {
+function formatNames(names) {
+  const omittedCount = names.length - MAX_NAME_COUNT;
+  return names.slice(0, MAX_NAME_COUNT).join(", ") + (omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : "");
+}
+
+function getSelectedName() {
+  try {
+    return decodeURIComponent(location.hash.slice(1));
+  } catch {
+    return location.hash.slice(1);
+  }
+}
+
+// An error that the orchestrator sent has its HTTP status.
+async function fetchDocument(path, timeoutMs) {
   const token = sessionStorage.getItem("token");
-  const headers = token ? {Authorization: `Bearer ${token}`} : {};
-  const response = await fetch(path, {headers, signal: AbortSignal.timeout(15000)});
-  getElement("login").hidden = response.status !== 401;
+  // Other characters are invalid in a header, and are in no token.
+  const headers = token ? {Authorization: `Bearer ${encodeURIComponent(token)}`} : {};
+  const response = await fetch(path, {headers, signal: AbortSignal.timeout(timeoutMs)});
   const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
+  if (!response.ok) throw Object.assign(new Error(body.message), {status: response.status});
   return body;
 }
 
@@ -51,124 +78,250 @@ function updateChildren(parent, children) {
   while (parent.children.length > children.length) parent.lastElementChild.remove();
 }
 
-function renderTotals(status) {
-  const createTotal = (label, value, isAlert) =>
-    createElement("div", {}, createElement("dt", {}, label), createElement("dd", {className: isAlert ? "alert" : ""}, value));
-  const volumeCount = Object.values(status.volume_counts).reduce((sum, count) => sum + count, 0);
-  const reachableCount = status.node_count - status.unreachable.length;
-  updateChildren(getElement("totals"), [
-    createTotal("Nodes reachable", `${formatCount(reachableCount)} of ${formatCount(status.node_count)}`, status.unreachable.length),
-    createTotal("Volumes", formatCount(volumeCount)),
-    createTotal("Volumes at risk", formatCount(status.at_risk_count), status.at_risk_count),
-    createTotal("Allocated", formatSize(status.allocated_bytes)),
-    createTotal("Moves", formatCount(status.move_count)),
-    createTotal("Left to copy", formatSize(status.remaining_move_bytes)),
-    createTotal("Stalled moves", formatCount(status.stalled_move_count), status.stalled_move_count),
+// `rows` has one array of cells per row. Each cell gets its column's name, which narrow screens show.
+function renderRows(id, rows) {
+  const labels = [...getElement(id).closest("table").querySelectorAll("th")].map((header) => header.textContent);
+  updateChildren(getElement(id), rows.map((cells) => createElement("tr", {}, ...cells.map((content, index) => {
+    const cell = createElement("td", {}, content);
+    if (labels[index] && (index > 0 || id === "history")) cell.dataset.label = labels[index];
+    return cell;
+  }))));
+}
+
+function renderPage(id, list, emptyText, createCells) {
+  pages[id] = list.page;
+  renderRows(id, list.rows.map(createCells));
+  const range = `${formatCount(list.offset + 1)} to ${formatCount(list.offset + list.rows.length)} of ${formatCount(list.count)}`;
+  updateChildren(getElement(`${id}-pager`), list.page_count === 1 ? (list.count ? [] : [createElement("span", {}, emptyText)]) : [
+    createElement("span", {}, range),
+    createElement("button", {value: -1, disabled: list.page === 0}, "Previous"),
+    createElement("button", {value: 1, disabled: list.page + 1 === list.page_count}, "Next"),
   ]);
 }
 
-function createNodeBar(node, scaleBytes) {
+function renderTotals({status, nodes}) {
+  const createTotal = (label, value, note, isAlert) => createElement("div", {}, createElement("dt", {}, label),
+    createElement("dd", {className: isAlert ? "alert" : ""}, value), createElement("dd", {className: "note"}, note));
+  const states = Object.entries(status.volume_counts).filter(([, count]) => count > 0);
+  const reachableNodes = nodes.filter((node) => node.reachable);
+  const usedFraction = sumValues(reachableNodes, (node) => node.used_fraction * node.capacity_bytes) / Math.max(status.capacity_bytes, 1);
+  const [fullestNode] = status.fullest_nodes;
+  updateChildren(getElement("totals"), [
+    createTotal("Nodes reachable", `${formatCount(reachableNodes.length)} of ${formatCount(status.node_count)}`,
+      `in ${formatCount(status.racks.length, "rack")}`, status.unreachable.length),
+    createTotal("Volumes", formatCount(sumValues(states, ([, count]) => count)),
+      states.map(([state, count]) => `${formatCount(count)} ${state}`).join(", ")),
+    createTotal("Volumes at risk", formatCount(status.at_risk_count), "", status.at_risk_count),
+    createTotal("Space used", formatPercent(usedFraction), `${formatSize(status.allocated_bytes)} allocated of ${formatSize(status.capacity_bytes)}`),
+    createTotal("Fullest node", fullestNode ? formatPercent(fullestNode.used_fraction) : "-", fullestNode?.name ?? "",
+      fullestNode?.used_fraction >= FULL_FRACTION),
+    createTotal("Moves", formatCount(status.move_count), `${formatSize(status.remaining_move_bytes)} left to copy`),
+    createTotal("Stalled moves", formatCount(status.stalled_move_count), "", status.stalled_move_count),
+  ]);
+}
+
+// Each notice names what is wrong, and the next step.
+function renderNotices({nodes, drains}) {
+  const notices = [];
+  const addNotice = (title, ...advice) => notices.push(createElement("li", {}, createElement("strong", {}, title), " ", ...advice));
+  const describeNodes = (selected) => formatNames(selected.map((node) => `${node.name} (rack ${node.rack})`));
+  const getArgument = (selected) => selected.length === 1 ? selected[0].name : "NODE";
+  const downNodes = nodes.filter((node) => !node.reachable || node.state === "disk_hung");
+  if (downNodes.length) {
+    const [first] = downNodes;
+    const name = getArgument(downNodes);
+    addNotice(`Down: ${describeNodes(downNodes)}.`, `${first.name}: ${first.error ?? "its disk hangs"}. Check `,
+      createCode(`systemctl status fhv-node@${name}`), " on its host. Its volumes are repaired elsewhere after the grace period, or at once with ",
+      createCode(`fhv drain --node ${name}`), ". Only if it will never return, run ", createCode(`fhv node retire ${name}`), ".");
+  }
+  const fullNodes = nodes.filter((node) => node.used_fraction >= FULL_FRACTION);
+  if (fullNodes.length) addNotice(`Almost full: ${describeNodes(fullNodes)}.`, "Run ", createCode("fhv rebalance"), ", or add nodes.");
+  for (const [rack, drain] of Object.entries(drains)) {
+    if (drain.state !== "blocked") continue;
+    addNotice(`The drain in rack ${rack} is blocked.`, drain.obstacle ?? `${drain.blocked[0].name}: ${drain.blocked[0].cause}`,
+      ". It continues by itself once the cause is gone; ", createCode("fhv drain --cancel"), " ends it.");
+  }
+  updateChildren(getElement("notices"), notices);
+  getElement("notice-section").hidden = notices.length === 0;
+}
+
+function createNodeBar(node) {
   const detail = node.reachable
-    ? `${formatSize(node.allocated_bytes)} allocated, ${formatSize(node.free_bytes)} free\n` +
+    ? `${formatPercent(node.used_fraction)} used, ${formatSize(node.allocated_bytes)} allocated, ${formatSize(node.free_bytes)} free\n` +
       `${node.owner_count} owners, ${node.mirror_count} mirrors, ${node.witness_count} witnesses`
     : node.error;
   const bar = createElement("span", {className: `node ${node.state}`, title: `${node.name}: ${node.state}\n${detail}`});
-  bar.style.setProperty("--fill", `${Math.round((100 * node.allocated_bytes) / scaleBytes)}%`);
+  bar.style.setProperty("--fill", formatPercent(node.used_fraction));
   return bar;
 }
 
-function renderRacks(racks, nodes) {
-  const scaleBytes = Math.max(1, ...nodes.map((node) => node.allocated_bytes));
-  getElement("scale").textContent = formatSize(scaleBytes);
-  racks.sort((first, second) => first.name.localeCompare(second.name, "en", {numeric: true}));
+function describeDrain(drain, rack) {
+  const scope = drain.node_count === rack.node_count ? "" : `${formatCount(drain.node_count, "node")}: `;
+  if (drain.state === "drained") return `${scope}no role left`;
+  const state = drain.state === "draining" ? drain.state : `drain ${drain.state}`;
+  return `${scope}${state}, ${formatCount(drain.pending_count, "volume")} left`;
+}
+
+function renderRacks({status, nodes, drains}) {
+  const racks = status.racks.sort((first, second) => first.name.localeCompare(second.name, "en", {numeric: true}));
   updateChildren(getElement("racks"), racks.map((rack) => {
-    const percent = (100 * rack.allocated_bytes) / Math.max(rack.capacity_bytes, 1);
-    const drain = rack.role_count ? `draining, ${rack.role_count} roles left` : "no role left";
-    const detail = rack.draining_count ? drain : `${percent.toFixed(0)}% of capacity`;
-    const bars = nodes.filter((node) => node.rack === rack.name).map((node) => createNodeBar(node, scaleBytes));
+    const rackNodes = nodes.filter((node) => node.rack === rack.name);
+    const usedFraction = sumValues(rackNodes, (node) => node.used_fraction * node.capacity_bytes) / Math.max(rack.capacity_bytes, 1);
+    const usage = rack.capacity_bytes ? `${formatSize(rack.allocated_bytes)}, ${formatPercent(usedFraction)} used` : "down";
+    const drain = Object.hasOwn(drains, rack.name) ? drains[rack.name] : null;
     return createElement("div", {className: "rack"},
-      createElement("strong", {}, rack.name),
-      createElement("small", {}, `${formatSize(rack.allocated_bytes)}, ${detail}`),
-      createElement("div", {className: "nodes"}, ...bars));
+      createElement("div", {}, createElement("strong", {}, rack.name), " ",
+        createElement("small", {className: drain?.state ?? ""}, drain ? describeDrain(drain, rack) : usage)),
+      createElement("div", {className: "nodes"}, ...rackNodes.map(createNodeBar)));
   }));
 }
 
-// Returns bytes per second, or 0 until the move has been seen twice.
-function getRate(move) {
-  const samples = progressSamples.get(move.id);
+// Returns bytes per second, or 0 until a move of the volume has been seen twice.
+function getRate(name) {
+  const samples = progressSamples.get(name);
   const [first, last] = [samples[0], samples.at(-1)];
-  return first === last ? 0 : Math.max(0, (1000 * (last.bytes - first.bytes)) / (last.time - first.time));
+  const byteCount = sumValues([...last.bytesByMove], ([id, bytes]) => Math.max(0, bytes - (first.bytesByMove.get(id) ?? bytes)));
+  return first === last ? 0 : (1000 * byteCount) / (last.time - first.time);
 }
 
-function renderMoves(moves, moveCount) {
+function renderMoves(list) {
   const time = performance.now();
-  progressSamples = new Map(moves.map((move) => {
-    const recent = (progressSamples.get(move.id) ?? []).filter((sample) => sample.time > time - RATE_WINDOW_MS);
-    return [move.id, [...recent, {time, bytes: move.copied_bytes}]];
+  progressSamples = new Map(list.rows.map(({name, moves}) => {
+    const recent = (progressSamples.get(name) ?? []).filter((sample) => sample.time > time - RATE_WINDOW_MS);
+    return [name, [...recent, {time, bytesByMove: new Map(moves.map((move) => [move.id, move.copied_bytes]))}]];
   }));
-  updateChildren(getElement("moves"), moves.slice(0, MAX_ROW_COUNT).map((move) => {
-    const rate = getRate(move);
-    const progress = createElement("progress", {max: Math.max(move.total_bytes, 1), value: move.copied_bytes});
-    const timeLeft = rate ? formatDuration(Math.max(0, move.total_bytes - move.copied_bytes) / rate) : "-";
-    return createRow(createVolumeLink(move.volume), move.from, move.to, move.phase, progress,
-      formatSize(move.total_bytes), rate ? `${formatSize(rate)}/s` : "-", timeLeft);
-  }));
-  const overflowNote = `The ${MAX_ROW_COUNT} with most bytes left, of ${formatCount(moveCount)}. fhv move list shows all.`;
-  getElement("moves-note").textContent = moveCount === 0 ? "No move is in progress." : moveCount > MAX_ROW_COUNT ? overflowNote : "";
+  renderPage("moves", list, "No move is in progress.", ({name, moves}) => {
+    const describeNodes = (key) => {
+      const names = new Set(moves.map((move) => move[key]));
+      return names.size === 1 ? moves[0][key] : formatCount(names.size, "node");
+    };
+    const [totalBytes, copiedBytes] = ["total_bytes", "copied_bytes"].map((key) => sumValues(moves, (move) => move[key]));
+    const phase = moves.some((move) => move.phase === "seeding") ? "seeding" : moves[0].phase;
+    const rate = phase === "paused" ? 0 : getRate(name);
+    return [createVolumeLink(name), describeNodes("from"), describeNodes("to"), phase,
+      createElement("progress", {max: Math.max(totalBytes, 1), value: copiedBytes}), formatSize(totalBytes),
+      rate ? `${formatSize(rate)}/s` : "-", rate ? formatDuration(Math.max(0, totalBytes - copiedBytes) / rate) : "-"];
+  });
 }
 
-function renderProblems(status) {
-  const problems = [...status.at_risk, ...status.stalled_moves].slice(0, MAX_ROW_COUNT);
-  const omittedCount = status.at_risk_count + status.stalled_move_count - problems.length;
-  updateChildren(getElement("problems"), problems.map((problem) => createRow(createVolumeLink(problem.name), problem.cause)));
-  getElement("problems-note").textContent = problems.length === 0 ? "None." : omittedCount > 0 ? `And ${formatCount(omittedCount)} more.` : "";
+const describeKind = (volume) => volume.kind + (volume.shard_count > 1 ? `, ${formatCount(volume.shard_count, "shard")}` : "");
+const describeAllocation = (volume) => formatSize(volume.allocated_bytes) + (volume.size ? ` of ${formatSize(volume.size)}` : "");
+const createState = (volume) => createElement("span", {className: volume.state}, volume.state);
+
+function renderVolumes(list) {
+  renderPage("volumes", list, getElement("search").value ? "No volume matches." : "No volume exists.", (volume) => [
+    createVolumeLink(volume.name), describeKind(volume), createState(volume), volume.owner ?? "-",
+    volume.size ? formatPercent(volume.allocated_bytes / volume.size) : "-", describeAllocation(volume)]);
 }
 
-async function showHistory() {
-  const fragment = location.hash.slice(1);
-  if (!fragment) return;
+// A query for a history reaches every node, so it is repeated only for a new generation, or after an interval.
+async function refreshHistory(name, generation) {
+  const isSameVolume = shownHistory.name === name;
+  if (isSameVolume && shownHistory.generation === generation && performance.now() < shownHistory.time + HISTORY_INTERVAL_MS) return;
+  const request = shownHistory = {name, generation, time: performance.now()};
+  if (!isSameVolume) getElement("history-table").hidden = true;
   let entries = [];
   let note = "";
   try {
-    getElement("volume-name").value = decodeURIComponent(fragment);
-    entries = (await fetchDocument(`dashboard/history/${fragment}`)).history.reverse();
+    entries = (await fetchDocument(`dashboard/history/${encodeURIComponent(name)}`, HISTORY_TIMEOUT_MS)).history.reverse();
   } catch (error) {
-    note = `${getElement("volume-name").value}: ${error.message}`;
+    note = `${name}: ${error.message}`;
   }
-  if (fragment !== location.hash.slice(1)) return;
+  if (shownHistory !== request) return;
   getElement("history-note").textContent = note;
   getElement("history-table").hidden = entries.length === 0;
-  updateChildren(getElement("history"), entries.map((entry) =>
-    createRow(entry.generation, new Date(entry.unix_ms).toISOString().slice(0, 19).replace("T", " "), entry.cause,
-      entry.initiator, entry.owner, entry.mirror, entry.witness)));
+  renderRows("history", entries.map((entry) => [entry.generation, new Date(entry.unix_ms).toISOString().slice(0, 19).replace("T", " "),
+    entry.cause, entry.initiator, entry.owner, entry.mirror, entry.witness]));
 }
 
-async function pollFleet() {
-  const connection = getElement("connection");
-  try {
-    const fleet = await fetchDocument("dashboard/fleet");
-    renderTotals(fleet.status);
-    renderRacks(fleet.status.racks, fleet.nodes);
-    renderMoves(fleet.moves, fleet.status.move_count);
-    renderProblems(fleet.status);
-    getElement("fleet").hidden = false;
-    Object.assign(connection, {className: "", textContent: `Last full scan ${formatDuration(fleet.scan_age_seconds)} ago`});
-  } catch (error) {
-    Object.assign(connection, {className: "alert", textContent: `Not current: ${error.message}`});
+function renderDetail(name, volume) {
+  const isNewlySelected = name && shownHistory.name !== name;
+  getElement("detail-section").hidden = !name;
+  if (!name) {
+    shownHistory = {};
+    return;
   }
-  setTimeout(pollFleet, POLL_INTERVAL_MS);
+  getElement("detail-name").textContent = name;
+  const members = volume?.owner ? `; owner ${volume.owner}, mirror ${volume.mirror}, witness ${volume.witness}` : "";
+  updateChildren(getElement("detail"), volume ? [createState(volume),
+    createElement("span", {}, `; ${describeKind(volume)}; ${describeAllocation(volume)}${members}`)] : []);
+  refreshHistory(name, volume?.generation);
+  if (isNewlySelected) getElement("detail-section").scrollIntoView({block: "nearest"});
+}
+
+// An empty `cause` means that the figures are current.
+function renderStaleness(cause) {
+  Object.assign(getElement("connection"), {hidden: !cause, textContent: `Not current: ${cause}`});
+  getElement("fleet").classList.toggle("stale", Boolean(cause));
+}
+
+function renderFleet(fleet, selectedName) {
+  lastUpdateDate = new Date();
+  getElement("login").hidden = true;
+  getElement("fleet").hidden = false;
+  renderTotals(fleet);
+  renderNotices(fleet);
+  renderRacks(fleet);
+  renderPage("problems", fleet.problems, "None.", (problem) => [createVolumeLink(problem.name), problem.cause]);
+  renderMoves(fleet.moves);
+  renderVolumes(fleet.volumes);
+  renderDetail(selectedName, fleet.selected);
+  const age = formatDuration(fleet.scan_age_seconds);
+  getElement("scan-age").textContent = `Last full scan ${age} ago`;
+  renderStaleness(fleet.scan_age_seconds > MAX_SCAN_AGE_SECONDS ? `the orchestrator has not completed a scan for ${age}.` : "");
+}
+
+function renderFailure(error) {
+  const needsToken = error.status === 401;
+  getElement("scan-age").textContent = "";
+  getElement("login").hidden = !needsToken;
+  if (needsToken) {
+    getElement("fleet").hidden = true;
+    getElement("login-error").textContent = sessionStorage.getItem("token") ? `Sign-in failed: ${error.message}.` : "";
+    return renderStaleness("");
+  }
+  const age = lastUpdateDate ? ` The figures below are from ${lastUpdateDate.toLocaleString()}.` : "";
+  renderStaleness(error.status ? `${error.message}.${age}` :
+    `the orchestrator does not answer.${age} I/O continues, but no repair starts. Check systemctl status fhv-orchestrator, or run fhv status.`);
+}
+
+// A call supersedes the poll that is in progress or scheduled.
+async function pollFleet() {
+  const ownNumber = ++pollNumber;
+  clearTimeout(pollTimer);
+  const selectedName = getSelectedName();
+  const query = new URLSearchParams({...pages, search: getElement("search").value.trim(), volume: selectedName});
+  let render;
+  try {
+    const fleet = await fetchDocument(`dashboard/fleet?${query}`, POLL_TIMEOUT_MS);
+    render = () => renderFleet(fleet, selectedName);
+  } catch (error) {
+    render = () => renderFailure(error);
+  }
+  if (ownNumber !== pollNumber) return;
+  pollTimer = setTimeout(pollFleet, POLL_INTERVAL_MS);
+  render();
 }
 
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement("token").value.trim());
-  showHistory();
+  getElement("token").value = "";
+  pollFleet();
 });
-getElement("search").addEventListener("submit", (event) => {
-  event.preventDefault();
-  history.replaceState(null, "", "#" + encodeURIComponent(getElement("volume-name").value.trim()));
-  showHistory();
+getElement("search").addEventListener("input", () => {
+  pages.volumes = 0;
+  // Each poll summarizes the whole fleet, so keystrokes in quick succession share one.
+  ++pollNumber;
+  clearTimeout(pollTimer);
+  pollTimer = setTimeout(pollFleet, 150);
 });
-window.addEventListener("hashchange", showHistory);
-showHistory();
+for (const id of Object.keys(pages)) {
+  getElement(`${id}-pager`).addEventListener("click", (event) => {
+    if (event.target.tagName !== "BUTTON") return;
+    pages[id] = Math.max(0, pages[id] + Number(event.target.value));
+    pollFleet();
+  });
+}
+window.addEventListener("hashchange", pollFleet);
 pollFleet();

@@ -1,0 +1,115 @@
+// The routes under /api/v1/drains.
+
+#include "base/log.h"
+#include "base/try.h"
+#include "fleet/intent.h"
+#include "orchestrator/api.h"
+#include "orchestrator/drain_control.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kMaxRunningDrainCount = 16;  // Each holds the records of the whole fleet in memory.
+
+struct DrainTarget {
+  std::string label;
+  std::vector<NodeEntry> nodes;
+};
+
+Result<DrainTarget> find_target(Transport& transport, const ApiRequest& request) {
+  const std::string& scope = request.parameters[0];
+  const std::string& name = request.parameters[1];
+  if (scope != "rack" && scope != "host" && scope != "node") {
+    return make_error(ErrorCode::not_found, "scope {:?} is not rack, host or node", scope);
+  }
+  FHV_TRY_VALUE(return, nodes,
+                      select_nodes(transport, scope == "rack" ? name : "",
+                                   scope == "node" ? std::vector{name} : std::vector<std::string>(),
+                                   scope == "host" ? name : ""));
+  return DrainTarget{fmt::format("{} {}", scope, name), std::move(nodes)};
+}
+
+Task<> confirm_admission(Future<Done> reported, Future<Status> admitted) {
+  co_await reported;
+  admitted.set_value({});
+}
+
+// Sets `admitted` once the intent is stored or the drain is refused.
+Task<> run_drain(Transport& transport, DrainTarget target, std::optional<std::uint64_t> rate_limit,
+                 bool allows_shared_rack, Future<Status> admitted, bool& is_running) {
+  const Future<Done> reported;
+  TaskScope scope;
+  scope.spawn(confirm_admission(reported, admitted));
+  const Status status = co_await drain_nodes(
+      transport, std::move(target.nodes), rate_limit, [&](const Progress&) { reported.set_value({}); },
+      allows_shared_rack);
+  // A refusal is reported as progress too, but arrives here before confirm_admission can resume.
+  admitted.set_value(status);
+  log_message(LogLevel::info, "drain of {}: {}", target.label, status ? "complete" : status.error().message);
+  is_running = false;
+}
+
+}  // namespace
+
+ApiHandler::Response ApiHandler::put_drain(ApiRequest& request) {
+  FHV_TRY_VALUE(co_return, target, find_target(transport_, request));
+  FieldReader body = FieldReader::from_body(request.body);
+  const std::optional<std::uint64_t> rate_limit = body.read_size("rate_limit");
+  const bool allows_shared_rack = body.read_flag("allow_shared_rack").value_or(false);
+  FHV_TRY(co_return, body.finish());
+  const auto is_other_running = [&](const auto& entry) {
+    return entry.second.is_running && entry.first != target.label;
+  };
+  if (std::cmp_greater_equal(std::ranges::count_if(drains_, is_other_running), kMaxRunningDrainCount)) {
+    co_return make_error(ErrorCode::busy, "{} drains are already in progress", kMaxRunningDrainCount);
+  }
+  // A new task adopts the moves of its predecessor, as a repeated command does.
+  FHV_TRY(co_return, remove_drain(target.label));
+  RequestedDrain& drain = drains_[target.label];
+  const Future<Status> admitted = drain.admitted;
+  drain.scope.spawn(run_drain(transport_, target, rate_limit, allows_shared_rack, admitted, drain.is_running));
+  FHV_TRY(co_return, co_await admitted);
+  std::vector<std::string> names;
+  for (const NodeEntry& node : target.nodes) names.push_back(node.name);
+  co_return ApiReply{dump_json({{"nodes", names}}), 202};
+}
+
+ApiHandler::Response ApiHandler::get_drain(ApiRequest& request) {
+  FHV_TRY_VALUE(co_return, target, find_target(transport_, request));
+  const auto drain = drains_.find(target.label);
+  const bool is_requested =
+      drain != drains_.end() && drain->second.admitted.is_ready() && drain->second.admitted.get_value();
+  FHV_TRY_VALUE(co_return, status, co_await inspect_drain(transport_, std::move(target.nodes), is_requested));
+  co_return ApiReply{dump_json(format_drain(status))};
+}
+
+ApiHandler::Response ApiHandler::patch_drain(ApiRequest& request) {
+  FHV_TRY_VALUE(co_return, target, find_target(transport_, request));
+  FieldReader body = FieldReader::from_body(request.body);
+  const std::optional<bool> is_paused = body.read_flag("paused");
+  const std::optional<std::uint64_t> rate_limit = body.read_size("rate_limit");
+  FHV_TRY(co_return, body.finish());
+  if (!is_paused && !rate_limit)
+    co_return make_error(ErrorCode::invalid_argument, "one of the keys paused and rate_limit is required");
+  FHV_TRY_VALUE(co_return, nodes,
+                co_await change_drain_settings(transport_, target.nodes, target.label, is_paused, rate_limit));
+  co_return ApiReply{dump_json(format_nodes(nodes))};
+}
+
+ApiHandler::Response ApiHandler::delete_drain(ApiRequest& request) {
+  FHV_TRY_VALUE(co_return, target, find_target(transport_, request));
+  FHV_TRY(co_return, request.query.finish());
+  FHV_TRY(co_return, remove_drain(target.label));
+  FHV_TRY_VALUE(co_return, move_count, co_await cancel_existing_drain(transport_, target.nodes, target.label));
+  co_return ApiReply{dump_json({{"aborted_move_count", move_count}})};
+}
+
+Status ApiHandler::remove_drain(const std::string& label) {
+  const auto drain = drains_.find(label);
+  if (drain == drains_.end()) return {};
+  if (!drain->second.admitted.is_ready()) return make_error(ErrorCode::busy, "the drain of {} is being started", label);
+  drains_.erase(drain);
+  return {};
+}
+
+}  // namespace fhv

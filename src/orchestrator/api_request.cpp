@@ -1,0 +1,86 @@
+#include "orchestrator/api_request.h"
+
+#include <fmt/ranges.h>
+
+#include "base/quantity.h"
+#include "http/percent_encoding.h"
+
+namespace fhv {
+
+FieldReader FieldReader::from_body(std::string_view body) {
+  FieldReader reader;
+  if (body.empty()) return reader;
+  if (Json object = Json::parse(body, nullptr, false); object.is_object()) {
+    reader.object_ = std::move(object);
+  } else {
+    reader.status_ = make_error(ErrorCode::invalid_argument, "the request body is not a JSON object");
+  }
+  return reader;
+}
+
+FieldReader FieldReader::from_query(std::string_view query) {
+  FieldReader reader;
+  reader.is_query_ = true;
+  while (!query.empty()) {
+    const std::string_view pair = query.substr(0, query.find('&'));
+    query.remove_prefix(std::min(pair.size() + 1, query.size()));
+    const std::size_t separator = pair.find('=');
+    const std::optional<std::string> value = decode_percent(pair.substr(separator + 1), true);
+    if (separator != std::string_view::npos && value) {
+      reader.object_[std::string(pair.substr(0, separator))] = *value;
+    } else if (!pair.empty()) {
+      reader.status_ = make_error(ErrorCode::invalid_argument, "query parameter {:?} is not KEY=VALUE", pair);
+    }
+  }
+  return reader;
+}
+
+Json FieldReader::take_value(const std::string& key, std::string_view expected_type, bool (*is_valid)(const Json&)) {
+  known_keys_.push_back(key);
+  const auto found = object_.find(key);
+  if (found == object_.end() || found->is_null()) return {};
+  if (is_valid(*found)) return *found;
+  // A query has only text, which stands for a number or a boolean as it would in JSON.
+  if (Json parsed = is_query_ ? Json::parse(found->get<std::string>(), nullptr, false) : Json(); is_valid(parsed))
+    return parsed;
+  status_ = make_error(ErrorCode::invalid_argument, "{} is {}, but must be {}", key,
+                       found->is_structured() ? found->type_name() : dump_json(*found), expected_type);
+  return {};
+}
+
+std::string FieldReader::read_text(const std::string& key) {
+  const Json value = take_value(key, "a string", [](const Json& json) { return json.is_string(); });
+  return value.is_null() ? std::string() : value.get<std::string>();
+}
+
+std::optional<std::uint64_t> FieldReader::read_integer(const std::string& key) {
+  const Json value = take_value(key, "an unsigned integer", [](const Json& json) { return json.is_number_unsigned(); });
+  return value.is_null() ? std::nullopt : std::optional(value.get<std::uint64_t>());
+}
+
+std::optional<std::uint64_t> FieldReader::read_size(const std::string& key) {
+  const Json value = take_value(key, R"(bytes, or a string such as "10G")",
+                                [](const Json& json) { return json.is_number_unsigned() || json.is_string(); });
+  if (!value.is_string()) return value.is_null() ? std::nullopt : std::optional(value.get<std::uint64_t>());
+  const Result<std::uint64_t> size = parse_size(value.get<std::string>());
+  if (size) return *size;
+  status_ = make_error(ErrorCode::invalid_argument, "{}: {}", key, size.error().message);
+  return std::nullopt;
+}
+
+std::optional<bool> FieldReader::read_flag(const std::string& key) {
+  const Json value = take_value(key, "true or false", [](const Json& json) { return json.is_boolean(); });
+  return value.is_null() ? std::nullopt : std::optional(value.get<bool>());
+}
+
+Status FieldReader::finish() const {
+  for (const auto& [key, value] : object_.items()) {
+    if (std::ranges::count(known_keys_, key) > 0) continue;
+    return make_error(ErrorCode::invalid_argument, "unexpected {} {:?}: expected {}",
+                      is_query_ ? "query parameter" : "key", key,
+                      known_keys_.empty() ? "none" : fmt::format("one of {}", fmt::join(known_keys_, ", ")));
+  }
+  return status_;
+}
+
+}  // namespace fhv

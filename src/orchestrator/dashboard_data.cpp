@@ -1,0 +1,156 @@
+#include "orchestrator/dashboard_data.h"
+
+#include <nlohmann/json.hpp>
+
+#include "fleet/move.h"
+#include "orchestrator/drain_control.h"
+#include "orchestrator/summary.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kPageSize = 8;
+
+template <typename Element, typename Function>
+Json format_page(const std::vector<Element>& elements, std::uint64_t requested_page, Function format_row) {
+  const std::size_t page_count = std::max<std::size_t>(1, (elements.size() + kPageSize - 1) / kPageSize);
+  const std::size_t page = std::min(requested_page, page_count - 1);
+  Json rows = Json::array();
+  for (std::size_t index = page * kPageSize; index < std::min(elements.size(), (page + 1) * kPageSize); ++index) {
+    rows.push_back(format_row(elements[index]));
+  }
+  return {{"page", page},
+          {"page_count", page_count},
+          {"offset", page * kPageSize},
+          {"count", elements.size()},
+          {"rows", std::move(rows)}};
+}
+
+bool contains_ignoring_case(std::string_view text, std::string_view part) {
+  const auto to_lower_case = [](unsigned char character) { return std::tolower(character); };
+  return part.empty() || !std::ranges::search(text, part, {}, to_lower_case, to_lower_case).empty();
+}
+
+bool matches_search(const ShardSet& set, const std::string& text) {
+  const VolumeProperties& properties = set.get_root().configuration.properties;
+  if (contains_ignoring_case(properties.name, text) || contains_ignoring_case(properties.tenant, text)) return true;
+  return std::ranges::any_of(set.get_shards(), [&](const VolumeView* shard) {
+    const Configuration& configuration = shard->configuration;
+    return configuration.owner.name == text || configuration.mirror.name == text || configuration.witness.name == text;
+  });
+}
+
+Json format_volume_row(const ShardSet& set) {
+  const VolumeView volume = set.merge_shards();
+  const VolumeProperties& properties = volume.configuration.properties;
+  const bool has_known_members = set.get_root().state != VolumeState::unknown;
+  const auto format_member = [&](const Member& member) { return has_known_members ? Json(member.name) : Json(); };
+  return {{"name", properties.name},
+          {"kind", get_kind_name(properties.kind)},
+          {"state", get_state_name(volume.state)},
+          {"generation", volume.configuration.generation},
+          {"size", properties.size_bytes},
+          {"allocated_bytes", volume.allocated_bytes},
+          {"shard_count", set.get_shards().size()},
+          {"owner", format_member(volume.configuration.owner)},
+          {"mirror", format_member(volume.configuration.mirror)},
+          {"witness", format_member(volume.configuration.witness)}};
+}
+
+struct MoveRow {
+  std::string_view volume_name;
+  std::vector<const MoveStatus*> moves;  // One per moving shard.
+  std::uint64_t remaining_bytes = 0;
+};
+
+// The volume with most bytes left is first.
+std::vector<MoveRow> list_move_rows(const FleetSummary& summary) {
+  std::vector<MoveRow> rows;
+  for (const ShardSet& set : summary.volumes) {
+    MoveRow row{set.get_root().configuration.properties.name};
+    for (const VolumeView* shard : set.get_shards()) {
+      if (!shard->move) continue;
+      row.moves.push_back(&*shard->move);
+      row.remaining_bytes += get_remaining_bytes(*shard->move);
+    }
+    if (!row.moves.empty()) rows.push_back(std::move(row));
+  }
+  std::ranges::sort(rows, {}, [](const MoveRow& row) { return std::pair(~row.remaining_bytes, row.volume_name); });
+  return rows;
+}
+
+Json format_move_row(const MoveRow& row, const NodeTable& nodes) {
+  Json moves = Json::array();
+  for (const MoveStatus* move : row.moves) {
+    const Result<NodeStatus> source = nodes.get_status(move->plan.source_name);
+    moves.push_back(format_move(*move));
+    if (source && source->intent.is_drain_paused) moves.back()["phase"] = "paused";
+  }
+  return {{"name", row.volume_name}, {"moves", std::move(moves)}};
+}
+
+// An unreachable node cannot report an intent. It is taken to be draining if every other node of its rack is, or
+// another node of its host.
+std::map<std::string, std::vector<NodeEntry>> list_draining_nodes_by_rack(const NodeTable& nodes) {
+  std::set<std::string> serving_racks;
+  std::set<std::string> draining_racks;
+  std::set<std::string> draining_hosts;
+  for (const NodeView& node : nodes) {
+    if (!node.status) continue;
+    (node.status->intent.is_draining ? draining_racks : serving_racks).insert(node.entry.rack);
+    if (node.status->intent.is_draining) draining_hosts.insert(get_host_name(node.entry));
+  }
+  std::map<std::string, std::vector<NodeEntry>> nodes_by_rack;
+  for (const NodeView& node : nodes) {
+    const std::string& rack = node.entry.rack;
+    if (!draining_racks.contains(rack)) continue;
+    const bool is_draining = node.status
+                                 ? node.status->intent.is_draining
+                                 : !serving_racks.contains(rack) || draining_hosts.contains(get_host_name(node.entry));
+    if (is_draining) nodes_by_rack[rack].push_back(node.entry);
+  }
+  return nodes_by_rack;
+}
+
+}  // namespace
+
+Json format_dashboard(const FleetView& view, const Plan& plan, const DashboardQuery& query) {
+  const FleetSummary summary = summarize_fleet(view);
+  Json document = format_nodes(view.nodes);
+  document["status"] = format_status(view, summary);
+
+  std::vector<BlockedVolume> problems;
+  for (const VolumeProblem& risk : summary.volumes_at_risk)
+    problems.push_back({std::string(risk.get_name()), risk.cause});
+  for (const VolumeProblem& stall : summary.stalled_moves) {
+    problems.push_back({std::string(stall.get_name()), "move stalled: " + stall.cause});
+  }
+  Json drains = Json::object();
+  for (const auto& [rack, nodes] : list_draining_nodes_by_rack(view.nodes)) {
+    const DrainStatus drain = describe_drain(view, plan, nodes, true);
+    drains[rack] = format_drain(drain);
+    drains[rack]["node_count"] = nodes.size();
+  }
+  document["drains"] = std::move(drains);
+  document["problems"] = format_page(problems, query.problem_page, [](const BlockedVolume& problem) {
+    return Json{{"name", problem.name}, {"cause", problem.cause}};
+  });
+  document["moves"] = format_page(list_move_rows(summary), query.move_page,
+                                  [&](const MoveRow& row) { return format_move_row(row, view.nodes); });
+
+  std::vector<const ShardSet*> matches;
+  std::vector<const ShardSet*> attached_matches;  // Listed last.
+  document["selected"] = nullptr;
+  for (const ShardSet& set : summary.volumes) {
+    if (matches_search(set, query.search_text))
+      (set.get_worst_state() == VolumeState::attached ? attached_matches : matches).push_back(&set);
+    if (set.get_root().configuration.properties.name == query.selected_name)
+      document["selected"] = format_volume_row(set);
+  }
+  matches.insert(matches.end(), attached_matches.begin(), attached_matches.end());
+  document["volumes"] =
+      format_page(matches, query.volume_page, [](const ShardSet* set) { return format_volume_row(*set); });
+  return document;
+}
+
+}  // namespace fhv

@@ -1,0 +1,22 @@
+#pragma once
+
+// The document that the dashboard polls. Its size grows with the nodes, and not with the volumes.
+
+#include "orchestrator/json.h"
+#include "orchestrator/plan.h"
+
+namespace fhv {
+
+// Pages count from 0. One beyond the end selects the last.
+struct DashboardQuery {
+  std::string search_text;    // Part of a volume's name or tenant in any letter case, or the name of a member.
+  std::string selected_name;  // The volume to describe in full.
+  std::uint64_t volume_page = 0;
+  std::uint64_t problem_page = 0;
+  std::uint64_t move_page = 0;
+};
+
+// `plan` is the latest one for `view`. A sharded volume is one row of each list.
+Json format_dashboard(const FleetView& view, const Plan& plan, const DashboardQuery& query);
+
+}  // namespace fhv

@@ -1,0 +1,415 @@
+openapi: 3.1.0
+info:
+  title: fhv
+  version: "1"
+  description: >-
+    Volumes, drains and raw verbs of an fhv cluster. Any orchestrator of the cluster serves it. Documents may gain keys.
+    A request body has at most 4 KiB. An unknown key in it, or an unknown query parameter of a change, is refused.
+servers: [{url: /api/v1}]
+security: [{token: []}]
+paths:
+  /openapi.yaml:
+    get:
+      operationId: getDescription
+      security: []
+      responses:
+        "200": {description: This document., content: {application/yaml: {}}}
+  /scan:
+    get:
+      operationId: scanVolumes
+      summary: Asks every node for its volumes.
+      responses:
+        "200":
+          description: Unless `complete`, the unreachable nodes may hold other volumes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [volumes, unreachable, complete]
+                properties:
+                  volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
+                  unreachable: {$ref: "#/components/schemas/Names"}
+                  complete: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /status:
+    get:
+      operationId: getStatus
+      responses:
+        "200":
+          description: The fleet's totals, with up to 100 elements in each list of volumes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /moves:
+    get:
+      operationId: listMoves
+      responses:
+        "200":
+          description: The moves in progress, most bytes left first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [moves]
+                properties:
+                  moves: {type: array, items: {$ref: "#/components/schemas/Move"}}
+        default: {$ref: "#/components/responses/Error"}
+  /nodes:
+    get:
+      operationId: listNodes
+      responses:
+        "200": {$ref: "#/components/responses/Nodes"}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes:
+    post:
+      operationId: createVolume
+      summary: Creates a volume, and answers once it serves. A name in use gets 409 `exists`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, kind]
+              additionalProperties: false
+              properties:
+                name: {type: string}
+                kind: {$ref: "#/components/schemas/Kind"}
+                size: {$ref: "#/components/schemas/Size", description: Required for a disk; otherwise a quota.}
+                shard_size: {$ref: "#/components/schemas/Size", description: 0 keeps the volume whole.}
+                tenant: {type: string}
+                owner: {type: string}
+                mirror: {type: string}
+                shard_nodes:
+                  description: Shard i takes element i modulo the length.
+                  type: array
+                  items: {type: object, properties: {owner: {type: string}, mirror: {type: string}}}
+      responses:
+        "201": {$ref: "#/components/responses/Volume"}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: getVolume
+      responses:
+        "200": {$ref: "#/components/responses/Volume"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateVolume
+      summary: Resizes a volume or changes its limits. A disk cannot shrink, and a limit of 0 is unlimited.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                size: {$ref: "#/components/schemas/Size"}
+                shard_size: {$ref: "#/components/schemas/Size", description: Only with `size`; for a whole volume.}
+                iops_limit: {type: integer, minimum: 0}
+                bandwidth_limit: {$ref: "#/components/schemas/Size"}
+      responses:
+        "200": {$ref: "#/components/responses/Record"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteVolume
+      summary: Deletes a volume and its data. While a client has it open, this gets 409 `busy` without `force`.
+      parameters: [{name: force, in: query, schema: {type: boolean}}]
+      responses:
+        "200":
+          description: The volume is deleted.
+          content:
+            application/json:
+              schema: {type: object, required: [deleted], properties: {deleted: {$ref: "#/components/schemas/Names"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/history:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: getHistory
+      parameters: [{name: shard, in: query, schema: {type: integer, minimum: 0}}]
+      responses:
+        "200":
+          description: The last 32 generations, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, history]
+                properties:
+                  name: {type: string}
+                  shard: {type: integer}
+                  history: {type: array, items: {$ref: "#/components/schemas/HistoryEntry"}}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/verbs/{verb}:
+    parameters:
+      - {$ref: "#/components/parameters/name"}
+      - {name: verb, in: path, required: true, schema: {enum: [seed, detach, attach, handoff, abort, failover]}}
+    post:
+      operationId: sendVerb
+      summary: Sends one verb to one node, once.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [node, generation]
+              additionalProperties: false
+              properties:
+                node: {type: string}
+                generation: {type: integer, minimum: 0}
+                to: {type: string}
+                from: {type: string}
+                move_id: {type: string}
+                shard: {type: integer, minimum: 0}
+      responses:
+        "200": {$ref: "#/components/responses/Record"}
+        default: {$ref: "#/components/responses/Error"}
+  /drains/{scope}/{name}:
+    parameters:
+      - {name: scope, in: path, required: true, schema: {enum: [rack, host, node]}}
+      - {$ref: "#/components/parameters/name"}
+    get:
+      operationId: getDrain
+      summary: Scans the fleet for the progress of the drain, or for what a new one would move.
+      responses:
+        "200":
+          description: The nodes can be switched off once `state` is `drained`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Drain"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: startDrain
+      summary: Cordons the nodes and starts to empty them, or joins the drain in progress.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                rate_limit: {$ref: "#/components/schemas/Size", description: Bytes per second off each node.}
+                allow_shared_rack: {type: boolean}
+      responses:
+        "202":
+          description: The drain has started.
+          content:
+            application/json:
+              schema: {type: object, required: [nodes], properties: {nodes: {$ref: "#/components/schemas/Names"}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateDrain
+      summary: Pauses or resumes the drain, or changes its rate limit.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                paused: {type: boolean}
+                rate_limit: {$ref: "#/components/schemas/Size"}
+      responses:
+        "200": {$ref: "#/components/responses/Nodes"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelDrain
+      summary: Aborts the drain's moves, and uncordons the nodes. It also ends a drain that is complete.
+      responses:
+        "200":
+          description: The drain has ended.
+          content:
+            application/json:
+              schema: {type: object, required: [aborted_move_count], properties: {aborted_move_count: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: From `fhv orchestrator token`. A read-only one allows only GET.}
+  parameters:
+    name: {name: name, in: path, required: true, schema: {type: string}}
+  responses:
+    Error:
+      description: After status 504 the request may have taken effect. After any other, it has not.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error, message, generation, state]
+            properties:
+              error: {type: string}
+              message: {type: string}
+              generation: {type: [integer, "null"], description: The refusing node's.}
+              state: {type: [string, "null"], description: The refusing node's.}
+    Volume:
+      description: The volume.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Volume"}}}
+    Record:
+      description: One node's record of the volume after the change.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+    Nodes:
+      description: The nodes.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [nodes]
+            properties:
+              nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+  schemas:
+    Names: {type: array, items: {type: string}}
+    Kind: {enum: [block, file, bucket]}
+    Size: {type: [integer, string], minimum: 0, description: 'Bytes, or a text such as "10G" (powers of 1024).'}
+    Problems:
+      type: array
+      items: {type: object, required: [name, cause], properties: {name: {type: string}, cause: {type: string}}}
+    Volume:
+      description: The members and the generation are those of shard 0. The state is the worst, and bytes are totals.
+      type: object
+      required: [name, id, kind, size, generation, state, owner, mirror, witness, allocated_bytes, move]
+      properties:
+        name: {type: string}
+        id: {type: string}
+        kind: {$ref: "#/components/schemas/Kind"}
+        size: {type: integer}
+        tenant: {type: string}
+        iops_limit: {type: integer}
+        bandwidth_limit: {type: integer}
+        generation: {type: integer}
+        state: {enum: [attached, detached, moving, degraded, unknown]}
+        owner: {type: [string, "null"]}
+        mirror: {type: [string, "null"]}
+        witness: {type: [string, "null"]}
+        allocated_bytes: {type: integer}
+        authoritative: {$ref: "#/components/schemas/Names"}
+        complete_copies: {$ref: "#/components/schemas/Names"}
+        witness_confirmed: {type: boolean}
+        needed_nodes: {$ref: "#/components/schemas/Names"}
+        lost_writes: {type: integer}
+        damage: {type: [string, "null"]}
+        interruptions:
+          type: array
+          items: {type: object, properties: {generation: {type: integer}, milliseconds: {type: number}}}
+        move: {oneOf: [{$ref: "#/components/schemas/Move"}, {type: "null"}]}
+        shards: {type: array, items: {$ref: "#/components/schemas/Volume"}, description: Absent in a shard.}
+        index: {type: integer, description: Only in a shard.}
+    Record:
+      type: object
+      required: [name, id, kind, size, generation, state, owner, mirror, witness, node, move]
+      properties:
+        name: {type: string}
+        id: {type: string}
+        kind: {$ref: "#/components/schemas/Kind"}
+        size: {type: integer}
+        tenant: {type: string}
+        iops_limit: {type: integer}
+        bandwidth_limit: {type: integer}
+        generation: {type: integer}
+        state: {enum: [claimed, attached, detached, moving, recovering, catching_up, superseded, deleted]}
+        owner: {type: string}
+        mirror: {type: string}
+        witness: {type: string}
+        node: {type: string}
+        shard: {type: integer}
+        move: {oneOf: [{$ref: "#/components/schemas/Move"}, {type: "null"}]}
+    Move:
+      type: object
+      required: [id, from, to, phase, copied_bytes, total_bytes]
+      properties:
+        volume: {type: string, description: Only in the list of moves.}
+        shard: {type: integer, description: Only in the list of moves.}
+        id: {type: string}
+        from: {type: string}
+        to: {type: string}
+        phase: {enum: [queued, seeding, ready, handing_off]}
+        copied_bytes: {type: integer}
+        total_bytes: {type: integer}
+        initiator: {type: string}
+        idle_ms: {type: integer}
+        last_error: {type: string}
+    HistoryEntry:
+      type: object
+      required: [generation, unix_ms, cause, initiator, owner, mirror, witness, move_id]
+      properties:
+        generation: {type: integer}
+        unix_ms: {type: integer}
+        cause: {type: string}
+        initiator: {type: string}
+        owner: {type: string}
+        mirror: {type: string}
+        witness: {type: string}
+        move_id: {type: [string, "null"]}
+    Drain:
+      type: object
+      required: [state, pending_count, remaining_bytes, blocked_count, blocked, obstacle]
+      properties:
+        state: {enum: [none, draining, paused, blocked, drained]}
+        pending_count: {type: integer, description: Of volumes and shards that still depend on the nodes.}
+        remaining_bytes: {type: integer}
+        blocked_count: {type: integer}
+        blocked: {$ref: "#/components/schemas/Problems"}
+        obstacle:
+          type: [string, "null"]
+          description: Why a new drain would be refused, or why the end of this one cannot be confirmed.
+    Node:
+      description: The figures of an unreachable node are null.
+      type: object
+      required: [name, host, rack, address, state, reachable, error]
+      properties:
+        name: {type: string}
+        host: {type: string}
+        rack: {type: string}
+        address: {type: string}
+        state: {enum: [active, cordoned, draining, drain_paused, drained, maintenance, disk_hung, unreachable]}
+        reachable: {type: boolean}
+        error: {type: [string, "null"]}
+        id: {type: [string, "null"]}
+        version: {type: [string, "null"]}
+        cordoned: {type: [boolean, "null"]}
+        draining: {type: [boolean, "null"]}
+        maintenance: {type: [boolean, "null"]}
+        used_fraction: {type: [number, "null"], description: Of the usable bytes that are allocated or reserved.}
+        drain_rate_limit: {type: [integer, "null"]}
+        capacity_bytes: {type: [integer, "null"]}
+        allocated_bytes: {type: [integer, "null"]}
+        free_bytes: {type: [integer, "null"]}
+        provisioned_bytes: {type: [integer, "null"]}
+        transfer_bytes_sent: {type: [integer, "null"]}
+        transfer_bytes_received: {type: [integer, "null"]}
+        owner_count: {type: [integer, "null"]}
+        mirror_count: {type: [integer, "null"]}
+        witness_count: {type: [integer, "null"]}
+        incoming_move_count: {type: [integer, "null"]}
+        failover_count: {type: [integer, "null"]}
+    Status:
+      type: object
+      required: [node_count, volume_counts, at_risk_count, at_risk, complete, unreachable]
+      properties:
+        node_counts: {type: object, additionalProperties: {type: integer}, description: By state.}
+        volume_counts: {type: object, additionalProperties: {type: integer}, description: By state.}
+        node_count: {type: integer}
+        capacity_bytes: {type: integer}
+        allocated_bytes: {type: integer}
+        move_count: {type: integer}
+        remaining_move_bytes: {type: integer}
+        at_risk_count: {type: integer}
+        shared_host_count: {type: integer}
+        shared_rack_count: {type: integer}
+        stalled_move_count: {type: integer}
+        at_risk: {$ref: "#/components/schemas/Problems"}
+        stalled_moves: {$ref: "#/components/schemas/Problems"}
+        complete: {type: boolean, description: False if unreachable nodes may hide volumes.}
+        unreachable: {$ref: "#/components/schemas/Names"}
+        unlisted: {$ref: "#/components/schemas/Names", description: Nodes that this cluster.toml lacks.}
+        fullest_nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        racks:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              node_count: {type: integer}
+              unreachable_count: {type: integer}
+              draining_count: {type: integer}
+              capacity_bytes: {type: integer}
+              allocated_bytes: {type: integer}
+              role_count: {type: integer}

@@ -1,0 +1,99 @@
+#include "orchestrator/volume_requests.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/quantity.h"
+#include "base/try.h"
+#include "fleet/reserved_names.h"
+#include "fleet/usage.h"
+#include "orchestrator/json.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::array kSpecKeys = {"name", "kind", "size", "owner", "mirror", "tenant", "shard_size"};
+
+Result<VolumeKind> parse_kind(std::string_view text) {
+  for (const VolumeKind kind : {VolumeKind::block, VolumeKind::file, VolumeKind::bucket}) {
+    if (get_kind_name(kind) == text) return kind;
+  }
+  if (text.empty()) return make_error(ErrorCode::invalid_argument, "the kind is required: block, file or bucket");
+  return make_error(ErrorCode::invalid_argument, "kind {:?} is not block, file or bucket", text);
+}
+
+Result<std::vector<RequestedNodes>> parse_shard_nodes(const Json& list) {
+  const auto error = make_error(ErrorCode::invalid_argument,
+                                "shard_nodes {} is not an array of objects with the string keys owner and mirror",
+                                list.dump().substr(0, 80));
+  if (!list.is_array()) return error;
+  std::vector<RequestedNodes> shard_nodes;
+  for (const Json& element : list) {
+    if (!element.is_object()) return error;
+    for (const auto& [key, value] : element.items()) {
+      if ((key != "owner" && key != "mirror") || !value.is_string()) return error;
+    }
+    shard_nodes.push_back({element.value("owner", ""), element.value("mirror", "")});
+  }
+  return shard_nodes;
+}
+
+}  // namespace
+
+Result<VolumeSpec> make_volume_spec(SpecFields fields, std::vector<RequestedNodes> shard_nodes) {
+  for (const char* key : kSpecKeys) fields.try_emplace(key);
+  const Result<VolumeKind> kind = parse_kind(fields.at("kind"));
+  if (!kind) return std::unexpected(kind.error());
+  if (*kind == VolumeKind::block && fields.at("size").empty()) {
+    return make_error(ErrorCode::invalid_argument, "block volume {:?} needs a size", fields.at("name"));
+  }
+  const Result<std::uint64_t> size = fields.at("size").empty() ? 0 : parse_size(fields.at("size"));
+  if (!size) return std::unexpected(size.error());
+  VolumeSpec spec{{fields.at("name"), *kind, *size, fields.at("tenant")},
+                  fields.at("owner"),
+                  fields.at("mirror"),
+                  std::move(shard_nodes)};
+  if (!fields.at("shard_size").empty()) {
+    FHV_TRY_VALUE(return, shard_size, parse_size(fields.at("shard_size")));
+    spec.properties.shard_size = shard_size;
+    spec.properties.is_kept_whole = shard_size == 0;
+  }
+  if (const Status status = validate_spec(spec); !status) return std::unexpected(status.error());
+  if (const Status status = check_unreserved_name(spec.properties.name); !status)
+    return std::unexpected(status.error());
+  return spec;
+}
+
+Result<VolumeSpec> parse_volume_spec(std::string_view text, SpecFields fields) {
+  const Json object = Json::parse(text, nullptr, false);
+  if (!object.is_object())
+    return make_error(ErrorCode::invalid_argument, "{:?} is not a JSON object", text.substr(0, 80));
+  for (const auto& [key, value] : object.items()) {
+    if (key == "shard_nodes") continue;
+    if (std::ranges::count(kSpecKeys, key) == 0) {
+      return make_error(ErrorCode::invalid_argument,
+                        "key {:?} is not name, kind, size, owner, mirror, tenant, shard_size or shard_nodes", key);
+    }
+    if (value.is_string()) {
+      fields[key] = value.get<std::string>();
+    } else if (key.ends_with("size") && value.is_number()) {
+      fields[key] = value.dump();
+    } else if (!value.is_null()) {
+      return make_error(ErrorCode::invalid_argument, "key '{}' has a value of type {}", key, value.type_name());
+    }
+  }
+  FHV_TRY_VALUE(return, shard_nodes, parse_shard_nodes(object.value("shard_nodes", Json::array())));
+  return make_volume_spec(std::move(fields), std::move(shard_nodes));
+}
+
+Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator) {
+  FHV_TRY(co_return, check_unreserved_name(name));
+  VolumeId checked_id;
+  if (!is_forced) {
+    FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, name));
+    FHV_TRY(co_return, co_await check_volume_unused(transport, located.get_volume()));
+    checked_id = located.id;
+  }
+  co_return co_await delete_volume(transport, std::move(name), std::move(initiator), checked_id);
+}
+
+}  // namespace fhv

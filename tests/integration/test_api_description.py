@@ -1,0 +1,194 @@
+"""A provisioning system's use of the HTTP API. Every exchange is checked against the served OpenAPI description."""
+
+import http.client
+import json
+import os
+import re
+
+import jsonschema
+import pytest
+import yaml
+
+from harness import REPOSITORY, wait_until
+from harness.block_writer import BlockWriter, connect_nbd
+
+METHODS = ("get", "post", "put", "patch", "delete")
+VOLUME = "/volumes/{name}"
+DRAIN = "/drains/{scope}/{name}"
+
+
+def forbid_unknown_keys(element):
+    """Clients must accept new keys, but the description must not lack one that the server sends."""
+    if isinstance(element, dict):
+        if element.get("type") == "object":
+            element.setdefault("additionalProperties", False)
+        for value in element.values():
+            forbid_unknown_keys(value)
+    elif isinstance(element, list):
+        for value in element:
+            forbid_unknown_keys(value)
+
+
+class DescribedApi:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.token = cluster.run("orchestrator", "token").stdout.strip()
+        self.description = yaml.safe_load(self.send_request("get", "/openapi.yaml")[1])
+        forbid_unknown_keys(self.description)
+        self.successful_operations = {("get", "/openapi.yaml")}
+
+    def send_request(self, method, path, body=None, headers=None):
+        address = self.cluster.get_process("orchestrator")["url"].removeprefix("http://")
+        connection = http.client.HTTPConnection(address)
+        connection.request(method.upper(), "/api/v1" + path, body and json.dumps(body), headers or {})
+        response = connection.getresponse()
+        return response, response.read()
+
+    def list_operations(self):
+        return {(method, path) for path, item in self.description["paths"].items() for method in METHODS
+                if method in item}
+
+    def check_document(self, document, element):
+        if "$ref" in element:
+            element = self.description["components"]["responses"][element["$ref"].split("/")[-1]]
+        schema = {**element["content"]["application/json"]["schema"], "components": self.description["components"]}
+        jsonschema.validate(document, schema, jsonschema.Draft202012Validator)
+
+    def call(self, method, template, body=None, *, query="", expected_status=200, **parameters):
+        operation = self.description["paths"][template][method]
+        response, text = self.send_request(method, template.format(**parameters) + query, body,
+                                           {"Authorization": f"Bearer {self.token}"})
+        assert response.status == expected_status, text
+        document = json.loads(text)
+        self.check_document(document, operation["responses"][str(response.status) if response.status < 400
+                                                             else "default"])
+        if response.status < 400:
+            self.successful_operations.add((method, template))
+            assert set(re.findall(r"(\w+)=", query)) <= {entry["name"] for entry in operation.get("parameters", [])}
+            if body:
+                self.check_document(body, operation["requestBody"])
+        return document
+
+    def wait_for_drain(self, state, **target):
+        wait_until(lambda: self.call("get", DRAIN, **target)["state"] == state, f"the drain to be {state}")
+
+
+@pytest.fixture(scope="module")
+def idle_api(create_module_cluster):
+    cluster = create_module_cluster(3, orchestrator=True)
+    cluster.create_volume("idle", size="1M")
+    return DescribedApi(cluster)
+
+
+def test_provisioning_uses_every_described_operation(create_cluster):
+    cluster = create_cluster(8, racks=4, orchestrator=True)
+    api = DescribedApi(cluster)
+    specification = {"name": "disk", "kind": "block", "size": "16M", "owner": "n0", "mirror": "n1"}
+    assert api.call("post", "/volumes", specification, expected_status=201)["owner"] == "n0"
+    assert api.call("post", "/volumes", specification, expected_status=409)["error"] == "exists"
+    sharded = api.call("post", "/volumes", {"name": "large", "kind": "block", "size": 3 << 20, "shard_size": "1M"},
+                       expected_status=201)
+    assert len(sharded["shards"]) == 3
+    shard = sharded["shards"][2]
+    for verb in ("detach", "attach"):
+        api.call("post", VOLUME + "/verbs/{verb}", {"node": shard["owner"], "generation": 1, "shard": 2},
+                 name="large", verb=verb)
+    assert api.call("get", VOLUME + "/history", query="?shard=2", name="large")["history"][-1]["cause"] == "attach"
+    api.call("patch", VOLUME, {"size": "32M", "iops_limit": 90000}, name="disk")
+    volume = api.call("get", VOLUME, name="disk")
+    assert (volume["size"], volume["iops_limit"]) == (32 << 20, 90000)
+
+    rack = {"scope": "rack", "name": "r0"}
+    gateway = cluster.start_gateway("nbd", "--retry-timeout", "60s")
+    with BlockWriter(gateway, "disk", 16 << 20) as writer:
+        preview = api.call("get", DRAIN, **rack)
+        assert (preview["state"], preview["remaining_bytes"] >> 20, preview["obstacle"]) == ("none", 16, None)
+        assert api.call("put", DRAIN, {"rate_limit": "128K"}, expected_status=202, **rack)["nodes"] == ["n0", "n4"]
+        wait_until(lambda: any(move["volume"] == "disk" for move in api.call("get", "/moves")["moves"]), "the move")
+        api.call("patch", DRAIN, {"paused": True}, **rack)
+        api.wait_for_drain("paused", **rack)
+        assert any(volume["move"] for volume in api.call("get", "/scan")["volumes"])
+        assert api.call("delete", DRAIN, **rack)["aborted_move_count"] >= 1
+        assert {node["state"] for node in api.call("get", "/nodes")["nodes"]} == {"active"}
+
+        api.call("put", DRAIN, {"rate_limit": "128K"}, expected_status=202, **rack)
+        cluster.restart("orchestrator")
+        assert api.call("get", DRAIN, **rack)["state"] == "draining"
+        api.call("patch", DRAIN, {"rate_limit": 0}, **rack)
+        api.wait_for_drain("drained", **rack)
+        for name in ("n0", "n4"):
+            cluster.kill(name)
+        assert api.call("get", "/status")["volume_counts"]["attached"] == 2
+        assert api.call("delete", VOLUME, name="disk", expected_status=409)["error"] == "busy"
+        writer.wait_for_progress()
+    api.call("delete", VOLUME, query="?force=true", name="disk")
+    api.call("delete", VOLUME, name="large")
+    assert api.call("get", "/scan")["volumes"] == []
+    assert api.successful_operations == api.list_operations()
+
+
+def test_drain_of_a_dead_node_does_not_wait_for_the_grace_period(create_cluster):
+    cluster = create_cluster(5, orchestrator=True)
+    api = DescribedApi(cluster)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    connect_nbd(cluster.start_gateway("nbd"), "disk").pwrite(os.urandom(1 << 20), 0)
+    cluster.kill("n1")
+    node = {"scope": "node", "name": "n1"}
+    assert api.call("get", DRAIN, **node)["state"] == "none"
+    api.call("put", DRAIN, expected_status=202, **node)
+    api.wait_for_drain("drained", **node)
+    volume = api.call("get", VOLUME, name="disk")
+    assert len(volume["complete_copies"]) == 2 and "n1" not in (volume["mirror"], volume["witness"])
+
+
+def test_description_has_every_route_and_method(idle_api):
+    source = (REPOSITORY / "src/orchestrator/api.cpp").read_text()
+    routes = {(method.lower(), path) for method, path in re.findall(r'\{"([A-Z]+)", "/api/v1(/[^"]*)"', source)}
+    assert routes == {(method, re.sub(r"\{\w+\}", "*", path)) for method, path in idle_api.list_operations()}
+    for path, item in idle_api.description["paths"].items():
+        response, _ = idle_api.send_request("options", path)
+        assert response.status == 405
+        assert set(response.headers["Allow"].lower().split(", ")) - {"head"} == set(item) & set(METHODS)
+
+
+def test_changes_need_the_write_token_even_on_loopback(idle_api):
+    read_token = idle_api.cluster.run("orchestrator", "token", "--read-only").stdout.strip()
+    form_headers = {"Origin": "http://other.example", "Content-Type": "text/plain", "Cookie": f"token={idle_api.token}"}
+    for method, template in idle_api.list_operations():
+        path = template.format(name="n0" if template == DRAIN else "idle", scope="node", verb="detach")
+        for headers, expected_status in [(form_headers, 401), ({"Authorization": f"Bearer {read_token}"}, 403)]:
+            if method != "get":
+                response, _ = idle_api.send_request(method, path, {"name": "new", "kind": "file"}, headers)
+                assert response.status == expected_status
+                assert "Access-Control-Allow-Origin" not in response.headers
+    assert [volume["name"] for volume in idle_api.cluster.scan()["volumes"]] == ["idle"]
+
+
+@pytest.mark.parametrize("method, template, body, parameters, expected_status, expected_text", [
+    ("post", "/volumes", {"name": "a", "kind": "block"}, {}, 400, "needs a size"),
+    ("post", "/volumes", {"name": "a", "kind": "file", "sise": 1}, {}, 400, "sise"),
+    ("post", "/volumes", {"name": "tenant_keys.a", "kind": "bucket"}, {}, 400, "reserved"),
+    ("patch", VOLUME, {"size": 512}, {}, 400, "shrink"),
+    ("patch", VOLUME, {"size": "2X"}, {}, 400, "2X"),
+    ("patch", VOLUME, {"size": -1}, {}, 400, "-1"),
+    ("patch", VOLUME, None, {}, 400, "required"),
+    ("delete", VOLUME, None, {"name": "tenant_keys.a", "query": "?force=true"}, 400, "reserved"),
+    ("delete", VOLUME, None, {"query": "?force=yes"}, 400, "yes"),
+    ("delete", VOLUME, None, {"query": "?dry_run=true"}, 400, "dry_run"),
+    ("delete", VOLUME, {"dry_run": True}, {}, 400, "dry_run"),
+    ("delete", VOLUME, None, {"name": "absent"}, 404, "absent"),
+    ("put", DRAIN, {"dry_run": True}, {"name": "n0"}, 400, "dry_run"),
+    ("put", DRAIN, None, {"name": "n0", "query": "?dry_run=true"}, 400, "dry_run"),
+    ("put", DRAIN, None, {"name": "n0"}, 503, "host"),
+    ("put", DRAIN, None, {"scope": "rack", "name": "r%209"}, 404, "r 9"),
+    ("put", DRAIN, None, {"scope": "row"}, 404, "row"),
+    ("patch", DRAIN, {"paused": True}, {"name": "n0"}, 409, "no drain"),
+    ("delete", DRAIN, None, {"name": "n0"}, 409, "no drain"),
+])
+def test_refused_request_names_its_cause_and_changes_nothing(idle_api, method, template, body, parameters,
+                                                             expected_status, expected_text):
+    error = idle_api.call(method, template, body, expected_status=expected_status,
+                          **{"scope": "node", "name": "idle", **parameters})
+    assert expected_text in error["message"]
+    assert [(volume["name"], volume["generation"]) for volume in idle_api.cluster.scan()["volumes"]] == [("idle", 1)]
+    assert {node["state"] for node in idle_api.call("get", "/nodes")["nodes"]} == {"active"}
