@@ -119,8 +119,8 @@ std::optional<VerbRequest> find_shard_correction(const FleetView& view, const Vo
   }
   VerbRequest request{.target = get_owner_target(configuration), .verb = Verb::erase};
   if (adoption == Adoption::orphaned) return request;
-  const RateLimits limits = get_local_limits(root.properties);
-  if (limits == get_local_limits(configuration.properties)) return std::nullopt;
+  const RateLimits limits = get_limit_share(root.properties);
+  if (limits == get_limits(configuration.properties)) return std::nullopt;
   request.verb = Verb::update;
   request.properties = configuration.properties;
   request.properties.iops_limit = limits.iops;

@@ -6,6 +6,7 @@
 #include "node/metadata.h"
 #include "node/proposer.h"
 #include "node/scrubber.h"
+#include "node/shared_limits.h"
 
 namespace fhv {
 namespace {
@@ -27,6 +28,7 @@ class StorageNode final : public Node {
     context_.transfers.add_handlers(dispatcher_);
     add_admin_handlers(dispatcher_, handlers_);
     add_verb_handlers(dispatcher_, handlers_);
+    add_limit_handler(dispatcher_, handlers_);
     for (Record& record : metadata.records) volumes_.start_record(std::move(record));
     context_.ban_fetcher.start(context_.self.name);
   }

@@ -33,7 +33,8 @@ PrimaryEvents OwnerRole::make_primary_events() {
               [this] { node_.monitor.suspect_peer(volume_.get_other_copy(), is_active() || has_waiting_client_); },
           .on_failure = [this](const Error& error) { handle_primary_failure(error); },
           .on_unrepairable_corruption =
-              [this] { evacuation_.spawn_unless_running(volume_, [this] { return evacuate_copy(volume_, false); }); }};
+              [this] { evacuation_.spawn_unless_running(volume_, [this] { return evacuate_copy(volume_, false); }); },
+          .on_charge = [this](std::size_t byte_count) { limit_reporter_.record_request(byte_count); }};
 }
 
 void OwnerRole::start() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/owner_verbs.h"
+#include "node/shared_limits.h"
 
 namespace fhv {
 
@@ -64,6 +65,7 @@ class OwnerRole {
   GenerationChanger changer_;
   MoveSource moves_;
   OwnerVerbs verbs_;
+  LimitReporter limit_reporter_{volume_, *primary_};
   SingletonTask evacuation_;
   SingletonTask commit_reports_;
   SingletonTask successor_check_;

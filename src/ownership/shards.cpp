@@ -42,7 +42,7 @@ VolumeId get_shard_id(VolumeId root_id, const VolumeProperties& root, std::uint3
 }
 
 VolumeProperties make_shard_properties(VolumeId root_id, const VolumeProperties& root, std::uint32_t index) {
-  const RateLimits limits = get_local_limits(root);
+  const RateLimits limits = get_limit_share(root);
   return {.name = root.name,
           .kind = root.kind,
           .size_bytes = root.kind == VolumeKind::block ? get_shard_size(root) : 0,
@@ -58,12 +58,12 @@ std::uint64_t get_local_size(const VolumeProperties& properties) {
                                               : std::min(properties.size_bytes, get_shard_size(properties));
 }
 
-RateLimits get_local_limits(const VolumeProperties& properties) {
-  const std::uint32_t share_count = properties.kind == VolumeKind::block ? count_shards(properties) : 1;
+RateLimits get_limit_share(const VolumeProperties& root) {
+  const std::uint32_t share_count = root.kind == VolumeKind::block ? count_shards(root) : 1;
   const auto get_share = [&](std::uint64_t limit) {
     return limit == 0 ? 0 : std::max<std::uint64_t>(limit / share_count, 1);
   };
-  return {get_share(properties.iops_limit), get_share(properties.bandwidth_limit)};
+  return {get_share(root.iops_limit), get_share(root.bandwidth_limit)};
 }
 
 ShardRange find_shard_range(const VolumeProperties& root, std::uint64_t offset, std::uint64_t length) {

@@ -46,8 +46,11 @@ struct RateLimits {
   std::uint64_t bandwidth = 0;
   bool operator==(const RateLimits&) const = default;
 };
-// What the volume's own owner enforces. The shards of a disk, its root included, have equal shares.
-RateLimits get_local_limits(const VolumeProperties& properties);
+inline RateLimits get_limits(const VolumeProperties& properties) {
+  return {properties.iops_limit, properties.bandwidth_limit};
+}
+// The limits of each further shard, which apply while it cannot reach the root. The shards of a disk have equal shares.
+RateLimits get_limit_share(const VolumeProperties& root);
 
 // The part of a disk's range that lies in one shard.
 struct ShardRange {

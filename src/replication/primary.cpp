@@ -2,8 +2,6 @@
 
 #include "replication/primary.h"
 
-#include "ownership/shards.h"
-
 namespace fhv {
 namespace {
 
@@ -33,8 +31,7 @@ Primary::Primary(Store& store, Transport& transport, NeighbourTracker& neighbour
       tombstone_schedule_(tombstone_retention) {}
 
 void Primary::start() {
-  iops_limiter_.set_rate(get_local_limits(configuration_.properties).iops);
-  bandwidth_limiter_.set_rate(get_local_limits(configuration_.properties).bandwidth);
+  set_limits(get_limits(configuration_.properties), Instant::min());
   committed_ = sent_ = announced_commit_ = get_copy().applied;
   recent_writes_ = RecentWrites({configuration_.generation, get_copy().get_last_sequence()});
   tombstone_schedule_.start_generation(configuration_, committed_, get_copy().tombstone_horizon, get_time(),

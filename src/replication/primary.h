@@ -5,6 +5,7 @@
 #include <list>
 #include <unordered_map>
 
+#include "ownership/shards.h"
 #include "protocol/client_messages.h"
 #include "replication/fair_share.h"
 #include "replication/owner_transaction.h"
@@ -24,6 +25,7 @@ struct PrimaryEvents {
   std::function<void()> on_mirror_slow;
   std::function<void(const Error&)> on_failure;  // The mirror refused or is unreachable, so the generation must end.
   std::function<void()> on_unrepairable_corruption;
+  std::function<void(std::size_t byte_count)> on_charge;  // For each request that counts towards the limits.
 };
 
 // The owner's read and write path for one generation (R7 to R11). Precondition: the local copy has no gaps.
@@ -48,6 +50,11 @@ class Primary {
   void mark_mirror_complete() { is_mirror_complete_ = true; }
   Sequence get_committed_sequence() const { return committed_; }
   std::uint64_t get_written_bytes() const { return written_bytes_; }
+
+  // For a root: counts what another shard has served towards the limits. Returns when the next request may start.
+  Instant charge_shard(std::uint64_t request_count, std::uint64_t byte_count);
+  // For a further shard: replaces the limits of the configuration, and starts no request before `next_start`.
+  void set_limits(RateLimits limits, Instant next_start);
 
   // The caller keeps the primary alive until the task finishes.
   Task<Result<IoReply>> execute(IoRequest request);
@@ -79,6 +86,7 @@ class Primary {
   Task<> give_up_copy();
   // The space that both copies have for this volume's next mutation.
   StoreUsage get_usage();
+  Instant get_next_start() const;
   void charge_limits(std::size_t byte_count);
 
   Future<bool> wait_for_commit(Sequence sequence);
@@ -134,6 +142,7 @@ class Primary {
   bool has_mirror_neighbour_ = false;
   RateLimiter iops_limiter_;
   RateLimiter bandwidth_limiter_;
+  Instant shared_next_start_ = Instant::min();
   TombstoneSchedule tombstone_schedule_;
 
   Signal progress_;

@@ -32,7 +32,7 @@ Task<Result<IoReply>> Primary::execute(IoRequest request) {
   const WriteQueue::Write write{configuration_.volume, request.command.size() + request.data.size()};
   CachedReads index_reads(store_);
   for (bool needs_space = is_mutation;;) {
-    const Instant start = std::max(iops_limiter_.get_next_start(), bandwidth_limiter_.get_next_start());
+    const Instant start = get_next_start();
     if (is_serving() && start != Instant::min() && start > get_time()) {
       co_await progress_.wait_until(start);
     } else if (is_serving() && (must_wait(is_mutation) || exceeds_fair_share(is_mutation))) {
@@ -186,9 +186,28 @@ StoreUsage Primary::get_usage() {
   return usage;
 }
 
+Instant Primary::get_next_start() const {
+  return std::max({iops_limiter_.get_next_start(), bandwidth_limiter_.get_next_start(), shared_next_start_});
+}
+
 void Primary::charge_limits(std::size_t byte_count) {
   iops_limiter_.charge(1);
   bandwidth_limiter_.charge(byte_count);
+  if (events_.on_charge && !is_stopped_) events_.on_charge(byte_count);
+}
+
+Instant Primary::charge_shard(std::uint64_t request_count, std::uint64_t byte_count) {
+  iops_limiter_.charge(request_count);
+  bandwidth_limiter_.charge(byte_count);
+  return get_next_start();
+}
+
+void Primary::set_limits(RateLimits limits, Instant next_start) {
+  const Instant previous_start = get_next_start();
+  iops_limiter_.set_rate(limits.iops);
+  bandwidth_limiter_.set_rate(limits.bandwidth);
+  shared_next_start_ = next_start;
+  if (get_next_start() < previous_start) progress_.notify_all();
 }
 
 }  // namespace fhv

@@ -7,10 +7,11 @@ import subprocess
 import sys
 from pathlib import Path
 
+import nbd
 import pytest
 
 from harness import BINARY, REPOSITORY
-from harness.block_writer import BlockWriter
+from harness.block_writer import BlockWriter, connect_nbd
 from harness.files import RETRY_OPTIONS
 from harness.s3 import S3Endpoint
 
@@ -110,3 +111,35 @@ def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_bi
         cluster.restart("orchestrator")
         for tenant in tenants:
             tenant.write_and_check()
+
+
+def test_disk_of_the_previous_release_gains_shards_once_every_node_is_upgraded(create_cluster, previous_binary):
+    def count_shards(name):
+        return len(cluster.get_volume(name)["shards"])
+
+    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
+    cluster.create_volume("disk", size="100G")
+    previous_gateway = cluster.start_gateway("nbd")
+    connect_nbd(previous_gateway, "disk").pwrite(b"old", 99 << 30)
+    cluster.binary = BINARY
+    for node_name in NODE_NAMES:
+        assert "upgraded" in cluster.run("volume", "create", "refused", "--kind", "block", "--size", "8M",
+                                         "--shard-size", "1M", expected_status=None).stderr
+        cluster.create_volume(f"before-{node_name}", size="1T")
+        assert count_shards(f"before-{node_name}") == 1
+        cluster.restart(node_name)
+        cluster.wait_until_healthy("disk")
+    cluster.create_volume("kept-whole", size="1T", owner="n0")
+    connect_nbd(previous_gateway, "kept-whole").pwrite(b"old", 999 << 30)
+    previous_handle = connect_nbd(previous_gateway, "disk")
+    assert previous_handle.pread(3, 99 << 30) == b"old"
+
+    cluster.run("volume", "resize", "disk", "--size", "300G")
+    assert count_shards("disk") == 4
+    with pytest.raises(nbd.Error):
+        previous_handle.pwrite(b"bad", 99 << 30)
+    with pytest.raises(nbd.Error):
+        connect_nbd(previous_gateway, "disk")
+    handle = connect_nbd(cluster.start_gateway("nbd", *RETRY_OPTIONS), "disk")
+    handle.pwrite(b"across", (128 << 30) - 3)
+    assert handle.pread(3, 99 << 30) + handle.pread(6, (128 << 30) - 3) == b"oldacross"

@@ -9,6 +9,7 @@
 #include "protocol/client_messages.h"
 #include "protocol/io_sample_messages.h"
 #include "protocol/lease_messages.h"
+#include "protocol/limit_messages.h"
 #include "protocol/peer_messages.h"
 #include "rpc/credential.h"
 
@@ -41,7 +42,7 @@ constexpr auto kChecks =
                 ExchangeRequest, StartGenerationRequest, ReplicateRequest, ConfirmRequest, SubscribeRequest,
                 ForwardRequest, SplitChangesRequest, PullChangesRequest, DigestRequest, FetchFragmentRequest,
                 GetWindowRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest, ReleaseCopyRequest,
-                RenewOpenLeaseRequest, CheckOpenLeasesRequest, SampleIoRequest>();
+                RenewOpenLeaseRequest, CheckOpenLeasesRequest, SampleIoRequest, ChargeLimitsRequest>();
 
 }  // namespace
 }  // namespace fhv

@@ -58,7 +58,7 @@ TEST_F(ShardLifecycle, CreatesGrowsAndDeletesEveryShard) {
 
   ASSERT_TRUE(update_disk({.size_bytes = 7 * kShardSize + 512, .iops_limit = 800}));
   EXPECT_EQ(count_live_shards(), 8);
-  for (std::uint32_t index = 0; index < 8; ++index) EXPECT_EQ(get_local_limits(get_shard(index).properties).iops, 100);
+  for (std::uint32_t index = 1; index < 8; ++index) EXPECT_EQ(get_shard(index).properties.iops_limit, 100);
 
   ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "disk", "test")));
   EXPECT_EQ(count_live_shards(), 0);

@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "fleet/move.h"
 #include "orchestrator/json.h"
 #include "shard_fixture.h"
 #include "support/manual_connection.h"
@@ -84,6 +85,55 @@ TEST_F(ShardedDisk, ServesTheOtherShardsWhileOneIsDownButAllowsNoTakeover) {
   cluster->start_hosts();
   EXPECT_TRUE(write_text(open_disk("second"), 0, "taken"));
   EXPECT_EQ(write_text(disk, 2 * kShardSize, "late").error().code, ErrorCode::fenced);
+}
+
+class LimitedDisk : public ShardFixture {
+ protected:
+  static constexpr std::uint32_t kShardCount = 40;
+  static constexpr std::uint64_t kIopsLimit = 400;
+
+  void SetUp() override {
+    ShardFixture::SetUp();
+    VolumeSpec spec = make_sharded_spec(kShardCount * kShardSize);
+    spec.properties.iops_limit = kIopsLimit;
+    spec.shard_nodes.assign(kShardCount, {"n2", "n3"});
+    spec.shard_nodes.front() = {"n0", "n1"};
+    ASSERT_TRUE(create_disk(spec));
+    disk = &open_disk();
+  }
+
+  // Reads random shards of [first_index, end_index) for 20 s.
+  double measure_iops(std::uint32_t first_index, std::uint32_t end_index, int depth) {
+    std::uint64_t read_count = 0;
+    const auto run_reads = [&]() -> Task<> {
+      while (co_await disk->read_range((first_index + draw_random() % (end_index - first_index)) * kShardSize, 512))
+        ++read_count;
+    };
+    for (int count = 0; count < depth; ++count) caller->spawn(run_reads());
+    cluster->simulator.run_for(20s);
+    caller->cancel_tasks();
+    return static_cast<double>(read_count) / 20;
+  }
+
+  block::DiskClient* disk = nullptr;
+};
+
+TEST_F(LimitedDisk, GetsItsLimitHoweverTheRequestsAreSpread) {
+  for (const int depth : {1, 64}) {
+    for (const auto& [first_index, end_index] : {std::pair(0U, kShardCount), {0, 1}, {7, 8}, {5, 8}}) {
+      EXPECT_NEAR(measure_iops(first_index, end_index, depth), kIopsLimit, 0.05 * kIopsLimit)
+          << "shards " << first_index << " to " << end_index << " at depth " << depth;
+    }
+  }
+}
+
+TEST_F(LimitedDisk, FollowsTheRootAndFallsBackToSharesWithoutIt) {
+  ASSERT_GT(measure_iops(7, 8, 4), 0.9 * kIopsLimit);
+  const MoveRequest move{.volume_name = "disk", .destination_name = "n5", .shard_index = 0};
+  ASSERT_TRUE(caller->run_task(move_volume(get_transport(), move)));
+  EXPECT_NEAR(measure_iops(7, 8, 4), kIopsLimit, 0.05 * kIopsLimit);
+  for (const char* name : {"n5", "n1"}) cluster->get_host(name).crash(/*loses_power=*/false);
+  EXPECT_NEAR(measure_iops(1, kShardCount, 256), kIopsLimit, 0.15 * kIopsLimit);
 }
 
 TEST_F(ShardedDisk, ShowsAShardThatNoNodeReported) {

@@ -1,0 +1,38 @@
+#pragma once
+
+// The limits of a sharded volume are one token bucket, on the owner of its root (journal/shards.md).
+
+#include "protocol/limit_messages.h"
+#include "replication/primary.h"
+
+namespace fhv {
+
+class Volume;
+struct HandlerContext;
+
+// Reports what the owner of a further shard has served to the root, and delays its next requests as the root answers.
+// No request waits for a report. While the root does not answer, the shard's own limits apply, which are its share.
+class LimitReporter {
+ public:
+  LimitReporter(Volume& volume, Primary& primary) : volume_(volume), primary_(primary) {}
+
+  // No effect unless the volume is a further shard with a limit.
+  void record_request(std::size_t byte_count);
+
+ private:
+  Task<> run_reports();
+  Task<Result<ChargeLimitsReply>> send_report();
+  Task<> locate_root();
+  // Yields true if one of the nodes has a record of the root.
+  Task<bool> ask_for_root(std::vector<std::string> node_names);
+
+  Volume& volume_;
+  Primary& primary_;
+  ChargeLimitsRequest unreported_;
+  std::optional<Configuration> root_;  // The latest known.
+  bool is_running_ = false;
+};
+
+void add_limit_handler(Dispatcher& dispatcher, HandlerContext& context);
+
+}  // namespace fhv

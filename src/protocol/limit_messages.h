@@ -1,0 +1,22 @@
+#pragma once
+
+#include "protocol/methods.h"
+
+namespace fhv {
+
+struct ChargeLimitsReply {
+  std::uint64_t iops_limit = 0;  // Of the whole volume.
+  std::uint64_t bandwidth_limit = 0;
+  std::uint64_t delay_us = 0;  // Until the volume may start its next request.
+};
+
+// From the owner of a further shard to that of its root, which accounts for the limits of the whole volume.
+struct ChargeLimitsRequest {
+  static constexpr Method kMethod = Method::charge_limits;
+  using Reply = ChargeLimitsReply;
+  VolumeId root;
+  std::uint64_t request_count = 0;
+  std::uint64_t byte_count = 0;
+};
+
+}  // namespace fhv
