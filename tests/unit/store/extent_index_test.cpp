@@ -158,6 +158,21 @@ TEST_P(ExtentIndexTest, AgreesWithReferenceThroughEvictionsAndCheckpoints) {
   EXPECT_TRUE(table_.take_status());
 }
 
+TEST_P(ExtentIndexTest, SummaryListsTheEntriesOfBothFormats) {
+  std::multiset<std::tuple<CopyId, std::uint64_t, std::uint64_t, std::uint64_t>> expected{{1, 2, 3, 4}}, actual;
+  table_.put_value(IndexKey(KeyKind::segment_summary, {0, 0}), "\1\2\3\4");
+  for (int count = 0; count < 5000; ++count) {
+    const SummaryEntry entry{1 + random_() % 3,
+                             {random_() % 3 - 1, random_() >> (1 + random_() % 2 * 30), 1 + random_() % 2 * 4095}};
+    usage_.add_live_data(std::exchange(next_position_, next_position_ + entry.range.length), entry);
+    expected.emplace(entry.copy, entry.range.object, entry.range.offset, entry.range.length);
+  }
+  usage_.save(1);
+  const std::vector<SummaryEntry> summary = SegmentUsage::read_summary(table_, 0).value();
+  for (const auto& [copy, range] : summary) actual.emplace(copy, range.object, range.offset, range.length);
+  EXPECT_TRUE(actual == expected);
+}
+
 INSTANTIATE_TEST_SUITE_P(CacheBytes, ExtentIndexTest, testing::Values(0, 32 * kKiB, kMiB));
 
 using IndexSizeTest = DiskStoreTest;
