@@ -82,7 +82,14 @@ TEST_F(SpaceTest, NoReadCheckpointOrRestartCompletesALargePunch) {
   sync_store();
   open_store();
   open_store();
-  EXPECT_EQ(store_->list_extents(kVolume, {0, 0, kMaxObjectSize}, kExtentCount).value().size(), 1000U);
+  std::vector<ExtentRange> listed{{}};
+  while (!listed.empty() && listed.back().length == 0) {  // An empty range is where the last listing stopped.
+    const std::uint64_t offset = listed.back().offset;
+    listed.pop_back();
+    std::ranges::copy(store_->list_extents(kVolume, {0, offset, kMaxObjectSize}, kExtentCount).value(),
+                      std::back_inserter(listed));
+  }
+  EXPECT_EQ(listed.size(), 1000U);
   EXPECT_TRUE(store_->get_copy(kVolume).is_punching);
   EXPECT_TRUE(read_extent({0, (kExtentCount - 7) * kStride, 8}).value() == data);
   ASSERT_TRUE(wait_until([&] { return !store_->get_copy(kVolume).is_punching; }));
