@@ -67,9 +67,13 @@ class Benchmark {
                read_process_figure("status", "VmRSS:") / kKiB, read_process_figure("status", "Threads:"));
   }
 
-  // Takes a checkpoint, and removes the index from the kernel's page cache.
-  Task<std::uint64_t> evict_index() {
+  Task<std::uint64_t> evict_committed_index() {
     co_await store_->take_checkpoint();
+    co_return co_await evict_index();
+  }
+
+  // Removes the index from the kernel's page cache. A `reopen` then replays the log as after a power loss.
+  Task<std::uint64_t> evict_index() {
     std::uint64_t size = 0;
     for (const auto& entry : std::filesystem::directory_iterator(options_.directory / "index")) {
       const int descriptor = ::open(entry.path().c_str(), O_RDONLY);
@@ -399,7 +403,9 @@ constexpr Job kJobs[] = {
     {"write_aged_d128", &Benchmark::write_aged_extent, 128},
     {"merge_keys_5m", &Benchmark::merge_keys, 4, 5000},
     {"read_key_changes", &Benchmark::read_key_changes},
-    {"evict_index", &Benchmark::evict_index, 1, 1},
+    {"write_aged_30k", &Benchmark::write_aged_extent, 128, 30'000},
+    {"evict_index", &Benchmark::evict_committed_index, 1, 1},
+    {"evict_before_replay", &Benchmark::evict_index, 1, 1},
     {"reopen", nullptr},
 };
 
