@@ -24,8 +24,10 @@ class Mailbox {
     Entry* previous = newest_.load();
     auto* entry = new Entry{std::move(value), previous};
     while (!newest_.compare_exchange_weak(previous, entry)) entry->next = previous;
-    if (previous == nullptr) ::eventfd_write(wakeup_.get(), 1);  // Each write is an edge, so the counter is never read.
+    if (previous == nullptr) wake_reader();
   }
+  // Ends the reader's wait_for_wakeup. Each write is an edge, so the counter is never read.
+  void wake_reader() { ::eventfd_write(wakeup_.get(), 1); }
 
  private:
   friend class MailboxReader<T>;
@@ -56,10 +58,12 @@ class MailboxReader {
 
   // Yields the values of each sender in the order in which they were pushed.
   Task<T> receive() {
-    while (!take_entries()) co_await readiness_.readable.wait();
+    while (!take_entries()) co_await wait_for_wakeup();
     const std::unique_ptr<Entry> entry(std::exchange(oldest_, oldest_->next));
     co_return std::move(entry->value);
   }
+  // Resumes at the next wake_reader, or earlier. The caller rechecks its condition.
+  WaitOperation wait_for_wakeup() { return readiness_.readable.wait(); }
 
  private:
   using Entry = Mailbox<T>::Entry;

@@ -6,7 +6,6 @@
 #include <sys/un.h>
 
 #include <array>
-#include <atomic>
 #include <climits>
 #include <filesystem>
 
@@ -87,17 +86,6 @@ ssize_t send_chain(int descriptor, std::span<const Bytes> chain) {
   return ::sendmsg(descriptor, &message, MSG_NOSIGNAL);
 }
 
-// For a socket that another thread reads. Watching it for longer would wake this thread at each arrival too.
-Task<> wait_until_writable(int descriptor) {
-  struct Registration {
-    ~Registration() { loop.forget_descriptor(descriptor); }
-    EventLoop& loop;
-    int descriptor;
-  };
-  const Registration registration{EventLoop::get_current(), descriptor};
-  co_await registration.loop.watch_descriptor(descriptor).writable.wait();
-}
-
 class SocketStream final : public Stream {
  public:
   SocketStream(UniqueDescriptor socket, const SocketAddress& peer)
@@ -110,12 +98,12 @@ class SocketStream final : public Stream {
 
   void attach_to_loop() override {
     loop_ = &EventLoop::get_current();
-    readiness_ = &loop_.load()->watch_descriptor(socket_.get());
+    readiness_ = &loop_->watch_descriptor(socket_.get());
   }
 
   void detach_from_loop() override {
     watch_.reset();
-    if (EventLoop* loop = loop_.exchange(nullptr)) loop->forget_descriptor(socket_.get());
+    if (loop_ != nullptr) std::exchange(loop_, nullptr)->forget_descriptor(socket_.get());
   }
 
   void expect_input(std::size_t byte_count) override { expected_size_ = byte_count; }
@@ -151,12 +139,10 @@ class SocketStream final : public Stream {
       if (const ssize_t count = send_chain(socket_.get(), remaining); count >= 0) {
         consume_bytes(remaining, count);
         written_size_ += count;
-      } else if (errno != EAGAIN) {
-        co_return make_system_error(errno, "sendmsg");
-      } else if (loop_ == &EventLoop::get_current()) {
+      } else if (errno == EAGAIN) {
         co_await get_readiness().writable.wait();
       } else {
-        co_await wait_until_writable(socket_.get());
+        co_return make_system_error(errno, "sendmsg");
       }
     }
     co_return Status{};
@@ -179,7 +165,7 @@ class SocketStream final : public Stream {
   }
 
   UniqueDescriptor socket_;
-  std::atomic<EventLoop*> loop_ = nullptr;  // That of the reads.
+  EventLoop* loop_ = nullptr;
   Readiness* readiness_ = nullptr;
   std::size_t expected_size_ = 0;
   int low_watermark_ = 1;

@@ -35,9 +35,8 @@ class Stream {
   // Promises that at least `byte_count` more bytes arrive, so that the next read_some may sleep until many have.
   virtual void expect_input(std::size_t /*byte_count*/) {}
 
-  // Moves a socket's reads to another thread: the old thread detaches it, and the new one attaches it to its EventLoop.
-  // Any one thread with an EventLoop may write meanwhile. Only that of the reads may destroy an attached socket.
-  // Precondition: no operation of this thread is in progress, and watch_peer was not called.
+  // Moves a socket to another thread: the old thread detaches it, and the new one attaches it to its own EventLoop.
+  // Precondition: no operation is in progress, and watch_peer was not called.
   virtual void detach_from_loop() {}
   virtual void attach_to_loop() {}
 };
@@ -78,6 +77,7 @@ class BufferedReader {
 
   // Returns the next `length` bytes if they have already been read ahead.
   std::optional<Bytes> take_buffered(std::size_t length);
+  Bytes take_all_buffered() { return std::exchange(buffered_, {}); }
   // Puts the unused end of the last result back.
   void unread(Bytes bytes);
 

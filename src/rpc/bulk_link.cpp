@@ -1,85 +1,148 @@
-#include "rpc/bulk_link.h"
+// The FrameLink of Channel::bulk. Credentials, timeouts and handlers stay with its owner's event loop.
 
-#include <netinet/in.h>
+#include <sys/socket.h>
 
 #include "io/background.h"
+#include "io/mailbox.h"
+#include "rpc/frame_link.h"
 
 namespace fhv {
 namespace {
 
-// Only a peer that has stopped reading causes such a wait.
-constexpr Duration kBacklogPollInterval = 2ms;
+// The socket is not read while the owner has this much to receive.
+constexpr std::size_t kMaxUnreceivedBytes = 8 * kMiB;
+// What a queued frame occupies besides its body.
+constexpr std::size_t kFrameMemoryOverhead = 128;
 
-// Lets priority queues in the host and in switches send tenants' packets first. Only the end that sends the data is
-// marked: the requests and acknowledgements of the other must not queue behind its own host's transfers.
-void mark_as_bulk_traffic(const Stream& socket) {
-  constexpr int kTrafficClass = 0x20;  // DSCP CS1.
-  constexpr int kPriority = 2;         // TC_PRIO_BULK. Setting IP_TOS resets it, so it comes last.
-  ::setsockopt(socket.get_descriptor(), IPPROTO_IPV6, IPV6_TCLASS, &kTrafficClass, sizeof kTrafficClass);
-  ::setsockopt(socket.get_descriptor(), IPPROTO_IP, IP_TOS, &kTrafficClass, sizeof kTrafficClass);
-  ::setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_PRIORITY, &kPriority, sizeof kPriority);
-}
+std::size_t get_memory_size(const Frame& frame) { return frame.body.size() + kFrameMemoryOverhead; }
 
-Task<> read_frames(Stream& socket, Stream& stream, Mailbox<Result<Frame>>& frames) {
-  socket.attach_to_loop();
-  // The socket may be destroyed on the other thread.
-  const std::unique_ptr<Stream, decltype([](Stream* attached) { attached->detach_from_loop(); })> attachment(&socket);
-  BufferedReader reader(stream, ReadPattern::large_messages);
-  for (bool is_open = true; is_open;) {
-    Result<Frame> frame = co_await read_frame(reader, kMaxFrameBodySize);
-    is_open = frame.has_value();
-    frames.push(std::move(frame));
+struct SharedState {
+  Mailbox<Result<Frame>> incoming;
+  Mailbox<ByteChain> outgoing;  // An empty chain is the last, and releases the socket.
+  std::atomic<std::size_t> unreceived_bytes = 0;
+  std::atomic<std::size_t> unsent_bytes = 0;
+  std::atomic<bool> is_backlog_awaited = false;
+};
+
+// The part of a link on the background thread.
+class FramePump {
+ public:
+  FramePump(Stream& stream, SharedState& shared) : stream_(stream), shared_(shared) {}
+
+  Task<> run_until_released(Bytes read_ahead) {
+    TaskScope scope;
+    scope.spawn(read_frames(std::move(read_ahead)));
+    scope.spawn(write_frames());
+    while (true) {
+      ByteChain frame = co_await outgoing_.receive();
+      if (frame.empty()) co_return;
+      unwritten_.insert(unwritten_.end(), std::move_iterator(frame.begin()), std::move_iterator(frame.end()));
+      enqueued_.notify_one();
+    }
   }
+
+ private:
+  Task<> read_frames(Bytes read_ahead) {
+    BufferedReader reader(stream_, ReadPattern::large_messages);
+    reader.unread(std::move(read_ahead));
+    DeadlineTimer stall_timer([this] { stream_.shut_down(); });
+    for (bool is_open = true; is_open;) {
+      while (shared_.unreceived_bytes > kMaxUnreceivedBytes) co_await outgoing_.wait_for_wakeup();
+      Result<Frame> frame = co_await read_frame(reader, kMaxFrameBodySize, &stall_timer);
+      is_open = frame.has_value();
+      if (frame) shared_.unreceived_bytes += get_memory_size(*frame);
+      shared_.incoming.push(std::move(frame));
+    }
+  }
+
+  // After an error it discards the frames, so that the backlog still ends.
+  Task<> write_frames() {
+    for (bool is_open = true;;) {
+      while (unwritten_.empty()) co_await enqueued_.wait();
+      ByteChain batch = std::exchange(unwritten_, {});
+      const std::size_t batch_size = get_total_size(batch);
+      if (is_open && !co_await stream_.write_all(std::move(batch))) {
+        is_open = false;
+        stream_.shut_down();
+      }
+      shared_.unsent_bytes -= batch_size;
+      if (shared_.is_backlog_awaited) shared_.incoming.wake_reader();
+    }
+  }
+
+  Stream& stream_;
+  SharedState& shared_;
+  MailboxReader<ByteChain> outgoing_{shared_.outgoing};
+  ByteChain unwritten_;
+  Signal enqueued_;
+};
+
+// The members are in the order of their dependencies.
+struct MovedConnection {
+  std::shared_ptr<SharedState> shared;
+  std::unique_ptr<Stream> socket;
+  Session session;
+  Bytes read_ahead;
+};
+
+Task<> run_pump(MovedConnection connection) {
+  connection.socket->attach_to_loop();
+  FramePump pump(connection.session.get_stream(), *connection.shared);
+  co_await pump.run_until_released(std::move(connection.read_ahead));
 }
+
+class BulkLink final : public FrameLink {
+ public:
+  BulkLink(std::unique_ptr<Stream> socket, Session& session, Bytes read_ahead) : descriptor_(socket->get_descriptor()) {
+    socket->detach_from_loop();
+    MovedConnection connection{shared_,
+                               std::move(socket),
+                               {std::exchange(session.socket, nullptr), std::move(session.tls_stream)},
+                               std::move(read_ahead)};
+    start_background_task([connection = std::move(connection)]() mutable { return run_pump(std::move(connection)); });
+  }
+  ~BulkLink() override {
+    shut_down();
+    shared_->outgoing.push({});
+  }
+
+  Task<Result<Frame>> receive_frame() override {
+    Result<Frame> frame = co_await incoming_.receive();
+    if (!frame) co_return frame;
+    count_received_frame(frame->header);
+    if (shared_->unreceived_bytes.fetch_sub(get_memory_size(*frame)) > kMaxUnreceivedBytes) {
+      shared_->outgoing.wake_reader();
+    }
+    co_return frame;
+  }
+
+  void send_frame(ByteChain frame) override {
+    if (frame.empty()) return;
+    shared_->unsent_bytes += get_total_size(frame);
+    shared_->outgoing.push(std::move(frame));
+  }
+
+  std::size_t get_backlog_size() const override { return shared_->unsent_bytes; }
+
+  Task<> wait_for_backlog(std::size_t byte_count) override {
+    shared_->is_backlog_awaited = true;
+    while (shared_->unsent_bytes > byte_count) co_await incoming_.wait_for_wakeup();
+    shared_->is_backlog_awaited = false;
+  }
+
+  // Takes effect before it returns, however long the background thread waits for a CPU.
+  void shut_down() override { ::shutdown(descriptor_, SHUT_RDWR); }
+
+ private:
+  int descriptor_;  // The background thread keeps it open until the destructor releases it.
+  std::shared_ptr<SharedState> shared_ = std::make_shared<SharedState>();
+  MailboxReader<Result<Frame>> incoming_{shared_->incoming};
+};
 
 }  // namespace
 
-BulkReceiver::BulkReceiver(std::shared_ptr<Stream> socket, const Session& session) : socket_(std::move(socket)) {
-  socket_->detach_from_loop();
-  start_background_task(
-      [socket = socket_, session, frames = frames_] { return read_frames(*socket, session.get_stream(), *frames); });
-}
-
-Task<Result<Frame>> BulkReceiver::receive_frame() {
-  Result<Frame> frame = co_await reader_.receive();
-  if (frame) count_received_frame(frame->header);
-  co_return frame;
-}
-
-BulkSender::BulkSender(std::shared_ptr<Stream> socket, const Session& session) : socket_(std::move(socket)) {
-  mark_as_bulk_traffic(*socket_);
-  start_background_task(
-      [socket = socket_, session, queue = queue_] { return write_frames(session.get_stream(), *queue); });
-}
-
-BulkSender::~BulkSender() {
-  socket_->shut_down();
-  socket_->detach_from_loop();  // The socket may be destroyed on the other thread.
-  queue_->frames.push({});
-}
-
-void BulkSender::enqueue(ByteChain frame) {
-  queue_->byte_count += get_total_size(frame);
-  queue_->frames.push(std::move(frame));
-}
-
-Task<> BulkSender::wait_for_backlog(std::size_t byte_count) const {
-  while (get_backlog_size() > byte_count) co_await sleep_for(kBacklogPollInterval);
-}
-
-// After an error it discards the frames, so that the backlog still ends.
-Task<> BulkSender::write_frames(Stream& stream, Queue& queue) {
-  MailboxReader reader(queue.frames);
-  for (bool is_open = true;;) {
-    ByteChain frame = co_await reader.receive();
-    if (frame.empty()) co_return;
-    const std::size_t size = get_total_size(frame);
-    if (is_open) is_open = (co_await stream.write_all(std::move(frame))).has_value();
-    if (!is_open) stream.shut_down();
-    queue.byte_count -= size;
-    // The thread's other connections must not wait for this one's backlog.
-    if (queue.byte_count > 0) co_await sleep_for(0s);
-  }
+std::unique_ptr<FrameLink> create_bulk_link(std::unique_ptr<Stream> socket, Session& session, Bytes read_ahead) {
+  return std::make_unique<BulkLink>(std::move(socket), session, std::move(read_ahead));
 }
 
 }  // namespace fhv

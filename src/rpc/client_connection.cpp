@@ -1,7 +1,6 @@
 #include "rpc/client_connection.h"
 
 #include "base/log.h"
-#include "rpc/bulk_link.h"
 
 namespace fhv {
 namespace {
@@ -67,7 +66,7 @@ Future<Result<Bytes>> ClientConnection::start_call(std::uint16_t method, ByteCha
                                                    CallOptions options) {
   const Duration timeout = options.timeout;
   Future<Result<Bytes>> result;
-  if (writer_ != nullptr && writer_->get_backlog_size() > kMaxBacklogSize) {
+  if (link_ != nullptr && link_->get_backlog_size() > kMaxBacklogSize) {
     result.set_value(
         make_error(ErrorCode::busy, "more than {} bytes wait to be sent to node {}", kMaxBacklogSize, node_.name));
     return result;
@@ -79,7 +78,7 @@ Future<Result<Bytes>> ClientConnection::start_call(std::uint16_t method, ByteCha
   report_frame(options.channel);
   ByteChain frame = make_frame(
       {.kind = FrameKind::request, .channel = options.channel, .method = method, .call_id = call_id}, std::move(body));
-  if (writer_ != nullptr) {
+  if (link_ != nullptr) {
     send_frame(std::move(frame));
   } else {
     unsent_.push_back({call_id, std::move(frame)});
@@ -102,29 +101,27 @@ Task<Error> ClientConnection::exchange_frames() {
   if (!lookup_.get_value())
     co_return Error{ErrorCode::unreachable, fmt::format("'{}' is not listed in {}", node_.name, kInventoryFileName)};
   node_ = *lookup_.get_value();
-  const Result<std::shared_ptr<Stream>> socket = co_await connect_with_retries(node_.address);
+  Result<std::unique_ptr<Stream>> socket = co_await connect_with_retries(node_.address);
   if (!socket) co_return socket.error();
   set_tcp_timeouts(**socket);
 
   setup_deadline_ = get_time() + kHandshakeTimeout;
   const std::shared_ptr<const Credential> credential = files_.get_credential();
-  const Result<Session> session =
+  Result<Session> session =
       co_await start_client_session(**socket, *credential, files_.requires_encryption(is_peer_local(**socket)));
   if (!session) co_return session.error();
   setup_deadline_ = Instant::max();
 
-  BufferedReader reader(session->get_stream());
-  std::optional<BulkReceiver> bulk_receiver;
-  if (channel_ == Channel::bulk) bulk_receiver.emplace(*socket, *session);
-  BatchWriter writer(session->get_stream());
+  const std::unique_ptr<FrameLink> link = channel_ == Channel::bulk
+                                              ? create_bulk_link(std::move(*socket), *session)
+                                              : std::make_unique<DirectLink>(session->get_stream());
   session_ = &*session;
-  writer_ = &writer;
+  link_ = link.get();
   setup_ended_.set_value({});
   send_frame({});  // Authenticates even if every call has expired.
   for (UnsentCall& call : std::exchange(unsent_, {})) send_frame(std::move(call.frame));
   while (true) {
-    const Result<Frame> response =
-        co_await (bulk_receiver ? bulk_receiver->receive_frame() : read_frame(reader, kMaxFrameBodySize));
+    const Result<Frame> response = co_await link->receive_frame();
     if (!response) co_return response.error();
     complete_call(*response);
   }
@@ -133,9 +130,9 @@ Task<Error> ClientConnection::exchange_frames() {
 void ClientConnection::send_frame(ByteChain frame) {
   if (presented_credential_ != files_.get_credential()) {
     presented_credential_ = files_.get_credential();
-    writer_->enqueue(make_authentication_frame(*session_, *presented_credential_));
+    link_->send_frame(make_authentication_frame(*session_, *presented_credential_));
   }
-  writer_->enqueue(std::move(frame));
+  link_->send_frame(std::move(frame));
 }
 
 void ClientConnection::complete_call(const Frame& response) {
@@ -183,7 +180,7 @@ void ClientConnection::handle_deadline() {
 
 void ClientConnection::fail_calls(const Error& cause) {
   Error error{ErrorCode::unknown, fmt::format("lost the connection to node {}: {}", node_.name, cause.message)};
-  if (writer_ == nullptr) {
+  if (link_ == nullptr) {
     const bool is_denied = cause.code == ErrorCode::permission_denied;
     error = {is_denied ? cause.code : ErrorCode::unreachable, fmt::format("node {}: {}", node_.name, cause.message)};
     if (is_denied || cause.code == ErrorCode::unsupported) log_handshake_refusal(error);
@@ -192,7 +189,7 @@ void ClientConnection::fail_calls(const Error& cause) {
   is_closed_ = true;
   setup_ended_.set_value({});
   session_ = nullptr;
-  writer_ = nullptr;
+  link_ = nullptr;
   unsent_.clear();
   timer_.clear_deadline();
 }

@@ -2,8 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "rpc/frame.h"
-#include "rpc/handshake.h"
+#include "rpc/frame_link.h"
 #include "rpc/node_directory.h"
 
 namespace fhv {
@@ -63,7 +62,7 @@ class ClientConnection {
 
   // Set while the connection is established. The objects live in exchange_frames.
   const Session* session_ = nullptr;
-  BatchWriter* writer_ = nullptr;
+  FrameLink* link_ = nullptr;
   std::shared_ptr<const Credential> presented_credential_;
 
   // One timer serves every call's timeout, the set-up timeout and the idle timeout.

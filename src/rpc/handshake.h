@@ -37,7 +37,7 @@ struct Session {
   Stream& get_stream() const { return tls_stream ? *tls_stream : *socket; }
 
   Stream* socket = nullptr;
-  std::shared_ptr<TlsStream> tls_stream;
+  std::unique_ptr<TlsStream> tls_stream;
   Block256 transcript{};  // The digest of both hellos, which ties each proof to this connection.
 };
 

@@ -1,9 +1,11 @@
 // Accepts connections, authenticates them and dispatches their requests.
 
+#include <netinet/in.h>
+
 #include "base/log.h"
 #include "base/metrics.h"
-#include "rpc/bulk_link.h"
 #include "rpc/echo.h"
+#include "rpc/frame_link.h"
 
 namespace fhv {
 namespace {
@@ -20,30 +22,43 @@ constexpr std::size_t kMaxUnsentReplyBytes = 64 * kMiB;
 // After a request of this size, the pass ends, so that its next hop starts before the following request is read.
 constexpr std::size_t kLargeRequestSize = 256 * kKiB;
 
+// Lets priority queues in the host and in switches send tenants' packets first. Only the end that sends the data is
+// marked: the requests and acknowledgements of the other must not queue behind its own host's transfers.
+void mark_as_bulk_traffic(const Stream& socket) {
+  constexpr int kTrafficClass = 0x20;  // DSCP CS1.
+  constexpr int kPriority = 2;         // TC_PRIO_BULK. Setting IP_TOS resets it, so it comes last.
+  ::setsockopt(socket.get_descriptor(), IPPROTO_IPV6, IPV6_TCLASS, &kTrafficClass, sizeof kTrafficClass);
+  ::setsockopt(socket.get_descriptor(), IPPROTO_IP, IP_TOS, &kTrafficClass, sizeof kTrafficClass);
+  ::setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_PRIORITY, &kPriority, sizeof kPriority);
+}
+
 class ServerConnection {
  public:
-  // `socket` is that of `session`.
-  ServerConnection(std::shared_ptr<Stream> socket, const Session& session, ClusterFiles& files,
-                   const Dispatcher& dispatcher)
-      : socket_(std::move(socket)), session_(session), files_(files), dispatcher_(dispatcher) {}
+  ServerConnection(Session& session, DeadlineTimer& stall_timer, ClusterFiles& files, const Dispatcher& dispatcher)
+      : session_(session),
+        files_(files),
+        dispatcher_(dispatcher),
+        direct_link_(std::in_place, session.get_stream(), &stall_timer) {}
 
   Task<Status> read_authentication() {
-    const Result<Frame> frame = co_await read_frame(reader_, kMaxAuthenticationSize);
+    const Result<Frame> frame = co_await read_frame(direct_link_->get_reader(), kMaxAuthenticationSize);
     if (!frame) co_return std::unexpected(frame.error());
     co_return authenticate_peer(*frame);
   }
 
-  // Yields when the connection has ended and its handlers have finished.
-  Task<> serve_requests(DeadlineTimer& stall_timer) {
-    while (true) {
+  // Yields when the connection has ended and its handlers have finished. If the first request is on Channel::bulk, it
+  // takes `socket`, which is that of the session.
+  Task<> serve_requests(std::unique_ptr<Stream>& socket) {
+    for (bool has_request = false;;) {
       while (running_count_ >= kMaxRunningRequestCount || running_bytes_ > kMaxRunningRequestBytes) {
         co_await request_finished_.wait();
       }
-      if (writer_.get_backlog_size() > kMaxUnsentReplyBytes) co_await writer_.wait_for_backlog(kMaxUnsentReplyBytes);
-      if (bulk_sender_) co_await bulk_sender_->wait_for_backlog(kMaxUnsentReplyBytes);
-      Result<Frame> frame = co_await read_frame(reader_, kMaxFrameBodySize, &stall_timer);
+      if (link_->get_backlog_size() > kMaxUnsentReplyBytes) co_await link_->wait_for_backlog(kMaxUnsentReplyBytes);
+      Result<Frame> frame = co_await link_->receive_frame();
       if (!frame) break;
       if (frame->header.kind == FrameKind::request) {
+        if (!std::exchange(has_request, true) && frame->header.channel == Channel::bulk)
+          switch_to_bulk_link(std::move(socket));
         const bool is_large = frame->body.size() >= kLargeRequestSize;
         start_request(std::move(*frame));
         if (is_large) co_await sleep_for(0s);
@@ -53,11 +68,20 @@ class ServerConnection {
         break;
       }
     }
-    session_.get_stream().shut_down();
+    link_->shut_down();
     co_await handlers_.join();
   }
 
  private:
+  // Precondition: nothing has been sent.
+  void switch_to_bulk_link(std::unique_ptr<Stream> socket) {
+    mark_as_bulk_traffic(*socket);
+    Bytes read_ahead = direct_link_->get_reader().take_all_buffered();
+    direct_link_.reset();
+    bulk_link_ = create_bulk_link(std::move(socket), session_, std::move(read_ahead));
+    link_ = bulk_link_.get();
+  }
+
   Status authenticate_peer(const Frame& frame) {
     if (frame.header.kind != FrameKind::authenticate) {
       return make_error(ErrorCode::permission_denied, "the first frame is not an authentication");
@@ -71,8 +95,6 @@ class ServerConnection {
   }
 
   void start_request(Frame request) {
-    if (!std::exchange(has_request_, true) && request.header.channel == Channel::bulk)
-      bulk_sender_.emplace(socket_, session_);
     report_frame(request.header.channel);
     files_.refresh_files_if_due(get_time());
     if (checked_credential_ != files_.get_credential()) {
@@ -104,20 +126,17 @@ class ServerConnection {
 
   void send_response(const FrameHeader& request, FrameKind kind, ByteChain body) {
     report_frame(request.channel);
-    ByteChain frame =
+    link_->send_frame(
         make_frame({.kind = kind, .channel = request.channel, .method = request.method, .call_id = request.call_id},
-                   std::move(body));
-    bulk_sender_ ? bulk_sender_->enqueue(std::move(frame)) : writer_.enqueue(std::move(frame));
+                   std::move(body)));
   }
 
-  std::shared_ptr<Stream> socket_;
-  const Session& session_;
+  Session& session_;
   ClusterFiles& files_;
   const Dispatcher& dispatcher_;
-  BufferedReader reader_{session_.get_stream()};
-  BatchWriter writer_{session_.get_stream()};
-  std::optional<BulkSender> bulk_sender_;  // Replaces writer_ if the first request is on Channel::bulk.
-  bool has_request_ = false;
+  std::optional<DirectLink> direct_link_;
+  std::unique_ptr<FrameLink> bulk_link_;
+  FrameLink* link_ = &*direct_link_;  // Whichever of the two exists.
   std::shared_ptr<const Authentication> authentication_;
   std::shared_ptr<const Credential> checked_credential_;  // The server's, when authentication_ was last found valid.
   std::size_t running_count_ = 0;
@@ -145,22 +164,22 @@ class SocketServer final : public RpcServer {
     while (true) scope_.spawn(serve_connection(co_await listener_->accept_stream()));
   }
 
-  Task<> serve_connection(std::shared_ptr<Stream> socket) {
+  Task<> serve_connection(std::unique_ptr<Stream> socket) {
     set_tcp_timeouts(*socket);
     DeadlineTimer timer([&socket] { socket->shut_down(); });
     timer.set_timeout(kAuthenticationTimeout);
     UnauthenticatedPeer peer{.socket = socket.get()};
     add_unauthenticated(peer);
-    const Result<Session> session = co_await start_server_session(*socket, files_);
+    Result<Session> session = co_await start_server_session(*socket, files_);
     std::optional<ServerConnection> connection;
     const Status status = session
-                              ? co_await connection.emplace(socket, *session, files_, dispatcher_).read_authentication()
+                              ? co_await connection.emplace(*session, timer, files_, dispatcher_).read_authentication()
                               : std::unexpected(session.error());
     remove_unauthenticated(peer);
     if (!status) co_return report_rejection(*socket, status.error());
     timer.clear_deadline();
     ++connection_count_;
-    co_await connection->serve_requests(timer);
+    co_await connection->serve_requests(socket);
     --connection_count_;
   }
 

@@ -174,7 +174,7 @@ void TlsRecordLayer::handle_handshake_bytes(std::string_view bytes) {
     return fail_reads(fmt::format("unexpected handshake message of type {}", static_cast<std::uint8_t>(message[0])));
   }
   receive_key_.update_key();
-  if (message == kRequestingKeyUpdate) is_key_update_requested_ = true;
+  is_key_update_requested_ |= message == kRequestingKeyUpdate;
 }
 
 void TlsRecordLayer::fail_reads(std::string_view cause) {
@@ -197,7 +197,8 @@ Bytes TlsRecordLayer::seal_records(std::span<Bytes>& chain, std::size_t content_
   const std::size_t record_count = (content_size + kMaxContentSize - 1) / kMaxContentSize;
   const Bytes batch = Bytes::allocate(content_size + kKeyUpdate.size() + (record_count + 1) * kRecordOverhead);
   char* record = batch.mutable_data();
-  if (is_key_update_requested_.exchange(false) || send_key_.get_record_count() + record_count >= records_per_key_) {
+  if (std::exchange(is_key_update_requested_, false) ||
+      send_key_.get_record_count() + record_count >= records_per_key_) {
     std::ranges::copy(kKeyUpdate, record + kHeaderSize);
     record += send_key_.seal_record(record, kKeyUpdate.size(), kHandshakeType);
     send_key_.update_key();

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "io/stream.h"
 #include "rpc/aes_gcm.h"
 #include "rpc/crypto.h"
@@ -67,9 +65,9 @@ class TlsRecordLayer {
   TlsTrafficKey send_key_;
   TlsTrafficKey receive_key_;
   std::uint64_t records_per_key_;
-  std::atomic<bool> is_key_update_requested_ = false;  // The only state that reads and writes share.
-  Bytes ciphertext_;                                   // Received, and not yet decrypted.
-  Bytes plaintext_;                                    // Decrypted, and not yet read.
+  bool is_key_update_requested_ = false;
+  Bytes ciphertext_;  // Received, and not yet decrypted.
+  Bytes plaintext_;   // Decrypted, and not yet read.
   std::string partial_key_update_;
   std::size_t expected_size_ = 0;
   std::optional<Status> read_end_;  // Set by close_notify or an error.

@@ -1,7 +1,7 @@
 #include <netinet/in.h>
 #include <sys/resource.h>
 
-#include "rpc/cluster_files.h"
+#include "rpc/frame_link.h"
 #include "unit/rpc/rpc_fixture.h"
 
 namespace fhv {
@@ -48,7 +48,7 @@ class BulkLinkTest : public RpcTest, public testing::WithParamInterface<bool> {
   }
 };
 
-// Both directions fill their socket buffers, so each end writes on one thread while it reads on another.
+// The calls are queued before the handshake, so the server has read ahead when it moves the connection.
 TEST_P(BulkLinkTest, DeliversCallsInOrderAndMatchesReplies) {
   ByteChain sent;
   std::vector<Task<Result<EchoReply>>> calls;
