@@ -100,7 +100,7 @@ Task<Result<std::size_t>> TlsRecordLayer::read_some(std::span<char> buffer) {
       const Result<std::size_t> count = co_await stream_.read_some(
           received.subspan(input.size(), std::min(buffer.size(), kBatchSize) + kMaxRecordSize));
       if (!count || *count == 0) co_return count;
-      std::ranges::copy(input, received.data());
+      std::copy_n(input.data(), input.size(), received.data());
       input = {received.data(), input.size() + *count};
     }
     total = open_records(input, buffer);
@@ -208,7 +208,8 @@ Bytes TlsRecordLayer::seal_records(std::span<Bytes>& chain, std::size_t content_
     const std::size_t size = std::min(content_size, kMaxContentSize);
     for (std::size_t filled_size = 0; filled_size < size;) {
       const std::string_view part = chain.front().view().substr(consumed_size, size - filled_size);
-      std::ranges::copy(part, record + kHeaderSize + filled_size);
+      // With libstdc++ 12, ranges::copy of constant characters is a loop instead of memmove.
+      std::copy_n(part.data(), part.size(), record + kHeaderSize + filled_size);
       filled_size += part.size();
       consumed_size += part.size();
       if (consumed_size < chain.front().size()) continue;
