@@ -140,8 +140,10 @@ ReplyObserver CallChecker::observe_verb(const SimulatedHost& host, const VerbReq
     const std::string& name = arrival.host->get_name();
     const Generation generation = request.target.generation;
     const bool names_no_move = request.verb == Verb::abort && !request.move;  // It applies to whichever is current.
+    // One action can send a verb to several shards.
+    const std::string sender_and_target = fmt::format("{} {} {}", request.initiator, name, request.target.volume.value);
     const bool is_repeat = !names_no_move && request.initiator.starts_with(kUniqueInitiatorPrefix) &&
-                           !successful_verbs_.emplace(request.initiator + name, request.verb).second;
+                           !successful_verbs_.emplace(sender_and_target, request.verb).second;
     if (!arrival.is_current || is_repeat) {
       report_.record_violation("stale request absorbed: {} accepts verb {} of {} for generation {}", name,
                                std::to_underlying(request.verb), request.initiator, generation);

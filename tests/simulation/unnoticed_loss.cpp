@@ -143,7 +143,11 @@ void check_unnoticed_loss(SimulatedCluster& cluster, const Scenario& scenario, O
   if (!history.is_live() || may_have_shards(history.get_latest().properties)) return;
   log_message(LogLevel::info, "PHASE unnoticed loss in {}", format_configuration(history.get_latest()));
   cluster.network.set_call_observer({});
-  UnnoticedLoss(cluster, scenario, history, report).run_check();
+  // A disk of a sharded scenario is whole if its creator named an owner, and can then be smaller than all cells.
+  Scenario bounded = scenario;
+  if (const VolumeProperties& properties = history.get_latest().properties; properties.kind == VolumeKind::block)
+    bounded.cell_count = std::min(scenario.cell_count, properties.size_bytes / scenario.cell_size);
+  UnnoticedLoss(cluster, bounded, history, report).run_check();
 }
 
 }  // namespace fhv::simulation
