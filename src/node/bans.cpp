@@ -23,6 +23,19 @@ void add_bans(NodeContext& node, VolumeTable& volumes, const std::vector<NodeId>
   static_cast<void>(node.store.sync());
 }
 
+Task<> run_vacancy_probes(NodeContext& node) {
+  constexpr Duration kProbeInterval = 5s;
+  for (std::size_t index = 0;; ++index) {
+    co_await sleep_for(kProbeInterval);
+    const std::vector<std::string>& names = node.intent.vacant_names;
+    if (names.empty()) continue;
+    const std::string name = names[index % names.size()];
+    if (std::ranges::count(node.transport.list_nodes(), name, &NodeEntry::name) == 0) continue;
+    const Result<ProbeReply> reply = co_await node.transport.call(name, ProbeRequest{}, {.timeout = kProbeInterval});
+    if (reply && reply->node.name == name) observe_live_peer(node, reply->node);
+  }
+}
+
 void observe_live_peer(NodeContext& node, const Member& peer) {
   if (node.is_banned(peer.id) || std::erase(node.intent.vacant_names, peer.name) == 0) return;
   save_node_metadata(node.store, {.id = node.self.id, .name = node.self.name, .intent = node.intent});

@@ -31,6 +31,7 @@ class StorageNode final : public Node {
     add_limit_handler(dispatcher_, handlers_);
     for (Record& record : metadata.records) volumes_.start_record(std::move(record));
     context_.ban_fetcher.start(context_.self.name);
+    scope_.spawn(run_vacancy_probes(context_));
   }
 
   const Dispatcher& get_dispatcher() const override { return dispatcher_; }
@@ -58,6 +59,7 @@ class StorageNode final : public Node {
   Scrubber scrubber_{context_, volumes_};
   HandlerContext handlers_{context_, volumes_, scrubber_};
   Dispatcher dispatcher_;
+  TaskScope scope_;
 };
 
 }  // namespace

@@ -242,8 +242,8 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
   if (!report.violation.empty()) return;
   if (cluster.simulator.draw_chance(0.25)) return check_double_rollback(cluster, oracle, report, workload, disk_loss);
   if (cluster.simulator.draw_chance(0.2)) return check_unnoticed_loss(cluster, scenario, oracle, report);
-  // With three machines, no recorder is left outside the members' (R21).
-  if (cluster.hosts.size() >= 5 && scenario.cluster.machine_count != 3 && cluster.simulator.draw_chance(0.4))
+  if (cluster.hosts.size() >= 5 && has_recorder_for_any_volume(cluster.network.get_inventory()) &&
+      cluster.simulator.draw_chance(0.4))
     return check_frozen_retirement(cluster, scenario, oracle, report, workload);
   const std::vector<std::string> pair = draw_dispensable_pair(cluster, oracle);
   pair.empty() ? check_failover(cluster, workload) : check_retirement(cluster, report, workload, pair);

@@ -34,6 +34,18 @@ std::vector<Link> block_links_gradually(SimulatedCluster& cluster, const std::ve
 
 }  // namespace
 
+bool has_recorder_for_any_volume(const std::vector<NodeEntry>& inventory) {
+  std::map<std::string, std::set<std::string>> hosts_by_rack;
+  std::set<std::string> hosts;
+  for (const NodeEntry& entry : inventory) {
+    hosts_by_rack[entry.rack].insert(get_host_name(entry));
+    hosts.insert(get_host_name(entry));
+  }
+  return std::ranges::all_of(hosts_by_rack, [&](const auto& rack) {
+    return hosts.size() >= 3 + (hosts_by_rack.size() >= 3 ? rack.second.size() : 1);
+  });
+}
+
 void check_frozen_retirement(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
                              Workload& workload) {
   Simulator& random = cluster.simulator;

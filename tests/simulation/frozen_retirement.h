@@ -4,6 +4,10 @@
 
 namespace fhv::simulation {
 
+// True if, whichever hosts a volume has, a fourth one survives the failure domain of any member. In other fleets R21
+// does not apply (docs/guarantees.md).
+bool has_recorder_for_any_volume(const std::vector<NodeEntry>& inventory);
+
 // Cuts two members of a volume off from the other nodes, link by link and under load, retires them, and lets them
 // return. Clients reach both sides throughout, and their histories must stay linearizable (R21). Precondition: the
 // cluster is healthy and has at least five hosts. No check of the oracle may follow.

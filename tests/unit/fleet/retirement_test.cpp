@@ -230,6 +230,26 @@ TEST_F(SmallFleetFailover, DoesNotWaitForARetiredRecorder) {
   EXPECT_TRUE(caller->run_task(write_volume(get_transport(), "v0")));
 }
 
+TEST_F(SmallFleetFailover, WaitsForARecorderThatReplacedARetiredOne) {
+  start_cluster(4, 4, 1);
+  const Configuration configuration = scan().volumes.begin()->second.configuration;
+  const auto outsider = std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
+    return find_role(configuration, host.get_member()->id) == Role::none;
+  });
+  outsider->crash(true);
+  const Retirement retirement =
+      caller->run_task(prepare_retirement(get_transport(), {outsider->get_name()}, false)).value();
+  ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
+  outsider->replace_disk({});
+  outsider->start();
+  cluster->simulator.run_for(15s);
+  outsider->get_process().freeze(false);
+  cluster->get_host(configuration.mirror.name).crash(true);
+  EXPECT_FALSE(caller->run_task(write_volume(get_transport(), "v0")));
+  outsider->get_process().resume();
+  EXPECT_TRUE(caller->run_task(write_volume(get_transport(), "v0")));
+}
+
 TEST_F(SmallFleetFailover, SurvivesAnyRackWithoutARecorder) {
   for (const std::size_t node_count : {3, 4}) {
     for (const char* rack : {"r0", "r1", "r2"}) {
