@@ -14,7 +14,7 @@ from harness.environment import reserve_port, wait_until
 from harness.guest import CACHE_DIRECTORY, KERNEL_PACKAGE
 
 PACKAGES = (f"{KERNEL_PACKAGE},systemd-sysv,udev,dbus,kmod,iproute2,sudo,openssh-server,rsync,rclone,e2fsprogs,"
-            "apparmor,libvirt-daemon-system,libvirt-clients,qemu-system-x86,qemu-utils,nfs-common,jq,man-db")
+            "apparmor,libvirt-daemon-system,libvirt-clients,qemu-system-x86,qemu-utils,nfs-common,jq,man-db,python3")
 SSH_OPTIONS = "StrictHostKeyChecking no\nUserKnownHostsFile /dev/null\nLogLevel error\nBatchMode yes\n"
 CONFIGURE_SCRIPT = """
 ssh-keygen -q -t ed25519 -N '' -f key

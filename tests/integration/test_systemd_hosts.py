@@ -51,6 +51,7 @@ qemu-img convert -n -f raw -O raw boot-sector {EXPORT}
 usermod --append --groups fhv libvirt-qemu
 virsh define domain.xml
 virsh start vm1
+fhv-refresh-disks vm1
 """
 
 CHECK_PROGRESS = f"""
@@ -114,9 +115,10 @@ IS_HEALTHY = """fhv scan --cluster /etc/fhv --json |
 
 
 def read_domain_definition():
-    """Returns the libvirt domain of docs/block.md, for software emulation."""
-    text = re.search(r"<domain .*</domain>", (REPOSITORY / "docs/block.md").read_text(), re.DOTALL)[0]
-    return text.replace("type='kvm'", "type='qemu'")
+    """Returns a libvirt domain for software emulation, with the disk of docs/block.md."""
+    disk = re.search(r"<disk .*?</disk>", (REPOSITORY / "docs/block.md").read_text(), re.DOTALL)[0]
+    return ("<domain type='qemu'><name>vm1</name><memory unit='MiB'>512</memory><os><type>hvm</type></os>"
+            f"<devices>{disk}</devices></domain>")
 
 
 def test_package_serves_every_recipe_through_an_upgrade_a_drain_and_a_reboot(package_file, tmp_path):
