@@ -1,5 +1,8 @@
 # Balancing a drain's senders and receivers
 
+Of what follows, the plan of the destinations and the redirects remain. [sender-bound.md](sender-bound.md) replaced the spread, and sources that
+take the next chunk replaced the split between the two sources and the marks for slow ones.
+
 Unless a figure says otherwise, it is from `bench/drain --nodes 40 --copies 320 --link-rate 20mbit --probe-count 3
 --probe-interval 5ms` on tmpfs, on 8-core VMs, with a roofline of 20 s and 10 racks. Placement is random, so equal runs
 differ by about 0.1, and by much more when a node is killed. The transfer code changed between the sections, so only

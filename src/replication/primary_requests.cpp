@@ -51,8 +51,9 @@ Task<Result<IoReply>> Primary::execute(IoRequest request) {
 
 bool Primary::must_wait(bool is_mutation) const {
   if (!is_mutation) return reading_bytes_ >= kMaxReadingBytes;
+  // Uncommitted mutations count as forwarded. Otherwise all waiting writes would be admitted at once, and then none.
   return uncommitted_bytes_ >= kMaxUncommittedBytes || get_copy().tail.size() >= kMaxUncommittedCount ||
-         is_converging_ || (seed_stream_ && seed_stream_->is_congested());
+         is_converging_ || (seed_stream_ && seed_stream_->is_congested(uncommitted_bytes_));
 }
 
 bool Primary::exceeds_fair_share(bool is_mutation) const {
