@@ -29,6 +29,7 @@ const char* get_scope_name(const AccessKey& key) { return key.scope == AccessKey
 Task<Status> create_key(const Arguments& arguments, Transport& transport) {
   FHV_TRY_VALUE(co_return, scope, parse_scope(arguments));
   if (scope.name.empty()) co_return make_error(ErrorCode::invalid_argument, "--volume or --tenant is required");
+  scope.is_read_only = arguments.has_value("--read-only");
   const Result<ClusterSecret> cluster_secret = load_cluster_secret(arguments.cluster_directory);
   if (!cluster_secret) co_return make_failure(cluster_secret.error());
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
@@ -56,10 +57,13 @@ Task<Status> list_keys(const Arguments& arguments, Transport& transport) {
     keys.push_back({{"access_key", entry.access_key},
                     {"volume", nullptr},
                     {"tenant", nullptr},
+                    {"read_only", key.is_read_only},
                     {"state", state},
                     {"created", created}});
     keys.back()[get_scope_name(key)] = key.name;
-    rows.push_back({entry.access_key, fmt::format("{} {}", get_scope_name(key), key.name), state, created});
+    rows.push_back({entry.access_key,
+                    fmt::format("{} {}{}", get_scope_name(key), key.name, key.is_read_only ? ", read-only" : ""), state,
+                    created});
   }
   if (arguments.is_json) {
     print_json({{"keys", keys}});
@@ -84,7 +88,8 @@ const CommandRegistration kKeyCreate({
     .name = "key create",
     .summary = "Create an S3 access key",
     .parameters = {{.name = "--volume", .help = "The one bucket that the key opens"},
-                   {.name = "--tenant", .help = "The tenant whose buckets the key opens and may create"}},
+                   {.name = "--tenant", .help = "The tenant whose buckets the key opens and may create"},
+                   {.name = "--read-only", .help = "Permit only gets and listings", .type = ValueType::flag}},
     .run = run_with_transport<create_key>,
 });
 

@@ -9,15 +9,18 @@
 namespace fhv::s3 {
 
 std::string format_access_key(const AccessKey& key) {
-  return fmt::format("FHV{}{:016X}-{}", std::to_underlying(key.scope), key.id.value, key.name);
+  const std::string letter(1, std::to_underlying(key.scope));
+  return fmt::format("FHV{}{:016X}-{}", key.is_read_only ? convert_to_lower_case(letter) : letter, key.id.value,
+                     key.name);
 }
 
 std::optional<AccessKey> parse_access_key(std::string_view text) {
   constexpr std::size_t kNameOffset = 21;
-  if (text.size() <= kNameOffset || (text[3] != 'B' && text[3] != 'T')) return std::nullopt;
-  AccessKey key{static_cast<AccessKey::Scope>(text[3]),
+  if (text.size() <= kNameOffset || !std::string_view("BTbt").contains(text[3])) return std::nullopt;
+  AccessKey key{text[3] == 'B' || text[3] == 'b' ? AccessKey::Scope::bucket : AccessKey::Scope::tenant,
                 {parse_unsigned(text.substr(4, 16), 16).value_or(0)},
-                std::string(text.substr(kNameOffset))};
+                std::string(text.substr(kNameOffset)),
+                text[3] == 'b' || text[3] == 't'};
   const bool is_valid = key.id && format_access_key(key) == text &&
                         validate_properties({.name = get_home_volume(key), .kind = VolumeKind::bucket});
   return is_valid ? std::optional(std::move(key)) : std::nullopt;

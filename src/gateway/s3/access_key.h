@@ -13,10 +13,11 @@ struct AccessKey {
   enum class Scope : char { bucket = 'B', tenant = 'T' };
   Scope scope = Scope::bucket;
   bucket::KeyId id;
-  std::string name;  // Of the bucket or the tenant.
+  std::string name;           // Of the bucket or the tenant.
+  bool is_read_only = false;  // The secret is derived from this too, and gateways enforce it.
 };
 
-// "FHV", the scope's letter, 16 hexadecimal digits of the id, "-" and the name.
+// "FHV", the scope's letter (in lower case if read-only), 16 hexadecimal digits of the id, "-" and the name.
 std::string format_access_key(const AccessKey& key);
 std::optional<AccessKey> parse_access_key(std::string_view text);
 std::string derive_secret_key(std::string_view cluster_secret, std::string_view access_key);

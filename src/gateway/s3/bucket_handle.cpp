@@ -1,5 +1,7 @@
 #include "gateway/s3/bucket_handle.h"
 
+#include "gateway/s3/tenant_quota.h"
+
 namespace fhv::s3 {
 namespace {
 
@@ -8,6 +10,7 @@ using bucket::Outcome;
 constexpr Duration kContinuationTimeout = 15s;
 constexpr Duration kRetryDelay = 2ms;
 constexpr Duration kLocateDelay = 100ms;
+constexpr int kMaxExtensionCount = 16;
 
 bool is_bucket(const VolumeClient& volume) { return volume.get_configuration().properties.kind == VolumeKind::bucket; }
 
@@ -75,8 +78,22 @@ Task<S3Status> BucketHandle::recover_from_outcome(Outcome outcome, Attempts& att
   // whether it arrives before or after the PutKey below.
   FHV_TRY(co_return, co_await check_tenant_key(gateway_, key_));
   if (volume_->get_configuration().properties.tenant != key_.name) co_return translate_outcome(outcome, name_);
+  if (const Status applied = co_await apply_tenant_quota(gateway_.client, *volume_); !applied) {
+    co_return translate_error(applied.error(), name_, false);
+  }
   const auto added = co_await bucket::execute_operation(*volume_, bucket::PutKey{key_.id, format_access_key(key_)});
   if (!added) co_return translate_error(added.error(), name_, false);
+  co_return S3Status();
+}
+
+// A concurrent request can use up an extension, or return it for another bucket.
+Task<S3Status> BucketHandle::recover_allowance(std::uint64_t missing_bytes, Attempts& attempts) {
+  if (++attempts.extension_count > kMaxExtensionCount) {
+    co_return make_s3_error(kSlowDown, "Other requests compete for the rest of the tenant's quota.");
+  }
+  const Result<bool> is_extended = co_await extend_allowance(gateway_.client, *volume_, missing_bytes);
+  if (!is_extended) co_return translate_error(is_extended.error(), name_, false);
+  if (!*is_extended) co_return translate_outcome(Outcome::allowance_exhausted, name_);
   co_return S3Status();
 }
 

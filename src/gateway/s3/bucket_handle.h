@@ -42,6 +42,10 @@ class BucketHandle {
           continue;
         }
       }
+      if (result && result->outcome == bucket::Outcome::allowance_exhausted) {
+        FHV_TRY(co_return, co_await recover_allowance(result->missing_bytes, attempts));
+        continue;
+      }
       if (result && result->outcome == bucket::Outcome::ok) {
         is_confirmed_ = true;
         gateway_.reclaimer.observe_result(volume_, *result);
@@ -98,12 +102,14 @@ class BucketHandle {
     bool is_mutation = false;
     bool has_added_key = false;
     bool has_reopened = false;
+    int extension_count = 0;
     std::optional<Instant> deadline;
     std::optional<bucket::ShardBlob> missing_blob;
   };
 
   // Each yields success if the command should be sent again.
   Task<S3Status> recover_from_outcome(bucket::Outcome outcome, Attempts& attempts);
+  Task<S3Status> recover_allowance(std::uint64_t missing_bytes, Attempts& attempts);
   Task<S3Status> recover_from_error(const Error& error, Attempts& attempts);
   // `shard` is null if it could not be located.
   Task<S3Status> recover_from_shard_error(VolumeClient* shard, const Error& error, Attempts& attempts);

@@ -1,8 +1,11 @@
 #include "gateway/s3/key_management.h"
 
 #include "client/bucket_client.h"
+#include "fleet/feature_level.h"
+#include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "gateway/s3/s3_error.h"
+#include "gateway/s3/tenant_quota.h"
 
 namespace fhv::s3 {
 namespace {
@@ -12,13 +15,18 @@ using bucket::KeyState;
 
 constexpr std::size_t kConcurrentBucketCount = 64;
 
-template <typename Operation>
-Task<Result<typename Operation::Reply>> execute_on_bucket(Client& client, std::string name, Operation operation) {
+Task<Result<std::shared_ptr<VolumeClient>>> open_bucket(Client& client, std::string name) {
   FHV_TRY_VALUE(co_return, volume, co_await client.open_volume(name));
   if (const VolumeKind kind = volume->get_configuration().properties.kind; kind != VolumeKind::bucket) {
     co_return make_error(ErrorCode::invalid_argument, "volume '{}' has kind {}, but access keys are for buckets", name,
                          get_kind_name(kind));
   }
+  co_return volume;
+}
+
+template <typename Operation>
+Task<Result<typename Operation::Reply>> execute_on_bucket(Client& client, std::string name, Operation operation) {
+  FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, std::move(name)));
   FHV_TRY_VALUE(co_return, result, co_await bucket::execute_operation(*volume, std::move(operation)));
   co_return std::move(result.reply);
 }
@@ -89,6 +97,19 @@ Task<Status> revoke_in_tenant_buckets(Transport& transport, Client& client, cons
                        format_access_key(key), revoked.error().message);
 }
 
+Task<Result<std::shared_ptr<VolumeClient>>> open_tenant(Client& client, std::string tenant) {
+  auto key_volume = co_await open_bucket(client, std::string(kKeyVolumePrefix) + tenant);
+  if (key_volume || key_volume.error().code != ErrorCode::not_found) co_return key_volume;
+  co_return make_error(ErrorCode::not_found, "tenant '{}' does not exist; `fhv key create --tenant` creates it",
+                       tenant);
+}
+
+Task<Result<bucket::NoReply>> return_named_allowance(Client& client, VolumeClient& key_volume, std::string name) {
+  FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, std::move(name)));
+  FHV_TRY(co_return, co_await return_allowance(key_volume, *volume));
+  co_return bucket::NoReply{};
+}
+
 }  // namespace
 
 Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, AccessKey key) {
@@ -96,6 +117,10 @@ Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, 
   FHV_TRY(co_return, validate_properties({.name = key.name, .kind = VolumeKind::bucket}));
   FHV_TRY(co_return, check_unreserved_name(key.name));
   key.id = draw_id<bucket::KeyId>();
+  if (key.scope == AccessKey::Scope::bucket) {
+    FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, key.name));
+    FHV_TRY(co_return, co_await apply_tenant_quota(client, *volume));
+  }
   auto added = co_await set_key_state(client, home.properties.name, key, KeyState::active);
   if (!added && added.error().code == ErrorCode::not_found && key.scope == AccessKey::Scope::tenant) {
     const Status created = co_await create_volume(transport, home, "key create");
@@ -146,6 +171,34 @@ Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey k
   // A refusal would claim that the command had no effect.
   co_return make_error(ErrorCode::unknown, "key {} opens no bucket, but is still listed, so repeat the command: {}",
                        format_access_key(key), recorded.error().message);
+}
+
+Task<Status> set_tenant_quota(Transport& transport, Client& client, std::string tenant, std::uint64_t quota) {
+  FHV_TRY_VALUE(co_return, key_volume, co_await open_tenant(client, tenant));
+  // An owner of release 0.2 would drop a bucket's allowance.
+  FHV_TRY(co_return, require_feature_level(co_await query_nodes(transport, transport.list_nodes()),
+                                           FeatureLevel::shards, "a tenant's quota"));
+  // From here on, a bucket is subjected to the quota before it learns its first key.
+  FHV_TRY(co_return, co_await bucket::execute_operation(*key_volume, bucket::SetTenantQuota{quota}));
+  if (quota == 0) co_return Status();
+  const auto visited = co_await visit_buckets<bucket::NoReply>(
+      transport, tenant, [&](const std::string& name) { return return_named_allowance(client, *key_volume, name); });
+  if (visited) co_return Status();
+  co_return make_error(ErrorCode::unknown,
+                       "the quota may not yet limit every bucket of tenant '{}', so repeat the command: {}", tenant,
+                       visited.error().message);
+}
+
+Task<Result<TenantUsage>> fetch_tenant_usage(Transport& transport, Client& client, std::string tenant) {
+  FHV_TRY_VALUE(co_return, key_volume, co_await open_tenant(client, tenant));
+  FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(*key_volume, bucket::GetBucket{}));
+  const auto read_bucket = [&](const std::string& name) {
+    return execute_on_bucket(client, name, bucket::GetBucket{});
+  };
+  FHV_TRY_VALUE(co_return, buckets, co_await visit_buckets<bucket::BucketInfo>(transport, tenant, read_bucket));
+  TenantUsage usage{state.reply.tenant_quota};
+  for (const bucket::BucketInfo& info : buckets) usage.used_bytes += info.used_bytes;
+  co_return usage;
 }
 
 }  // namespace fhv::s3

@@ -1,6 +1,6 @@
 #pragma once
 
-// Creates, lists and revokes access keys, with an administrator's credential.
+// Manages access keys and tenants' quotas, with an administrator's credential.
 
 #include "client/client.h"
 #include "gateway/s3/access_key.h"
@@ -17,5 +17,14 @@ Task<Result<std::vector<bucket::KeyEntry>>> list_access_keys(Transport& transpor
 
 // After success, no request with `key` succeeds on any gateway. After a failure, call it again.
 Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey key);
+
+struct TenantUsage {
+  std::uint64_t quota = 0;  // 0 is unlimited.
+  std::uint64_t used_bytes = 0;
+};
+
+// Sets the quota of all buckets of `tenant`, which must have had a key. After a failure, call it again.
+Task<Status> set_tenant_quota(Transport& transport, Client& client, std::string tenant, std::uint64_t quota);
+Task<Result<TenantUsage>> fetch_tenant_usage(Transport& transport, Client& client, std::string tenant);
 
 }  // namespace fhv::s3

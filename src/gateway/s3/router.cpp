@@ -111,6 +111,9 @@ Task<S3Status> run_operation(Gateway& gateway, HttpExchange& exchange, std::stri
   FHV_TRY_VALUE(co_return, authentication,
                 gateway.authenticator.authenticate_request(request, get_unix_milliseconds() / 1000));
   FHV_TRY_VALUE(co_return, route, find_route(request));
+  if (authentication.key.is_read_only && route->method != "GET" && route->method != "HEAD") {
+    co_return make_s3_error(kAccessDenied, "The access key is read-only, so it does not permit {}.", route->name);
+  }
   FHV_TRY(co_return, check_supported_headers(request));
   count_request(*route);
   Context context{gateway, exchange, request, authentication, request_id};

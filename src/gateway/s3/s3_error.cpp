@@ -41,6 +41,9 @@ std::unexpected<S3Error> translate_outcome(bucket::Outcome outcome, std::string_
       return make_s3_error(kSlowDown, "The transfer was interrupted for longer than its lease.");
     case upload_changed:
       return make_s3_error(kSlowDown, "A part was uploaded while the upload was being completed.");
+    case allowance_exhausted:
+      return make_s3_error(kQuotaExceeded, "The request would exceed the quota of the tenant of the bucket '{}'.",
+                           bucket_name);
     case shards_full:
       return make_s3_error(kInsufficientStorage, "Every shard of the bucket '{}' is full.", bucket_name);
     case ok:

@@ -77,9 +77,9 @@ void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, State state, std:
 Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   if (command.size > kMaxBlobSize) return bucket.reject("blob size {} exceeds {}", command.size, kMaxBlobSize);
   const bool fits_one_put = command.upload == 0 && command.size <= kChunkSize;
-  if (!bucket.fits_quota(get_charge(command.size))) {
+  if (auto fits = bucket.check_quota(get_charge(command.size)); !fits) {
     if (fits_one_put) return BlobReply{};  // PutObject can use the quota of the object that it replaces.
-    return std::unexpected(Outcome::quota_exceeded);
+    return std::unexpected(fits.error());
   }
   Handled<BlobRecord> upload;
   if (command.upload != 0) {

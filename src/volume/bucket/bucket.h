@@ -36,11 +36,18 @@ class Bucket {
 
   bool has_grown() const { return state_ && state_->used_bytes > loaded_state_.used_bytes; }
 
-  // True if the quota allows `added_bytes` to replace `freed_bytes`. Shrinking is allowed above the quota too.
-  bool fits_quota(std::uint64_t added_bytes, std::uint64_t freed_bytes = 0) {
+  // Succeeds if the bucket's quota and its allowance let `added_bytes` replace `freed_bytes`. Shrinking always does.
+  Handled<void> check_quota(std::uint64_t added_bytes, std::uint64_t freed_bytes = 0) {
+    if (added_bytes <= freed_bytes) return {};
     const std::uint64_t quota = transaction_.get_properties().size_bytes;
-    return quota == 0 || added_bytes <= freed_bytes || get_state().used_bytes + added_bytes - freed_bytes <= quota;
+    const std::uint64_t needed_bytes = get_state().used_bytes + added_bytes - freed_bytes;
+    if (quota != 0 && needed_bytes > quota) return std::unexpected(Outcome::quota_exceeded);
+    if (!state_->allowance || (!state_->is_allowance_suspended && needed_bytes <= state_->allowance->get_size()))
+      return {};
+    missing_bytes_ = added_bytes - freed_bytes;
+    return std::unexpected(Outcome::allowance_exhausted);
   }
+  std::uint64_t get_missing_bytes() const { return missing_bytes_; }
 
   template <typename Record>
   std::optional<Record> parse(const Bytes& value) {
@@ -80,6 +87,7 @@ class Bucket {
   bool supports_shards_;
   std::optional<StateRecord> state_;
   StateRecord loaded_state_;
+  std::uint64_t missing_bytes_ = 0;
   std::optional<Error> error_;
 };
 
@@ -157,6 +165,12 @@ Handled<NoReply> handle_command(Bucket& bucket, FreeShardBlobs& command);
 
 // reclamation.cpp
 void reclaim_expired_blobs(Bucket& bucket);
+
+// allowances.cpp
+Handled<SettleAllowance::Reply> handle_command(Bucket& bucket, SettleAllowance& command);
+Handled<NoReply> handle_command(Bucket& bucket, SetTenantQuota& command);
+Handled<RequestAllowance::Reply> handle_command(Bucket& bucket, RequestAllowance& command);
+Handled<ListAllowances::Reply> handle_command(Bucket& bucket, ListAllowances& command);
 
 // access_keys.cpp
 Handled<void> check_access_key(Bucket& bucket, KeyId id);

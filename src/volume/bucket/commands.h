@@ -11,6 +11,7 @@
 // runs OpenShardBlob, WriteShardChunk and SealShardBlob before it publishes. Bytes that the root gives up stay in its
 // list of releases until a caller has run FreeShardBlobs and ConfirmReleases (journal/bucket-shards.md).
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <variant>
@@ -58,8 +59,9 @@ enum class Outcome : std::uint8_t {
   precondition_failed,
   quota_exceeded,
   blob_expired,
-  upload_changed,  // A part was stored after the caller listed the parts.
-  shards_full,     // The caller adds a shard, or sets may_overfill.
+  upload_changed,       // A part was stored after the caller listed the parts.
+  shards_full,          // The caller adds a shard, or sets may_overfill.
+  allowance_exhausted,  // The caller gets more of the tenant's quota.
 };
 
 struct Header {
@@ -138,7 +140,8 @@ struct NoReply {};
 
 struct BucketInfo {
   std::uint64_t object_count = 0;
-  std::uint64_t used_bytes = 0;  // What counts against the quota.
+  std::uint64_t used_bytes = 0;    // What counts against the quota.
+  std::uint64_t tenant_quota = 0;  // Of a key volume; 0 is unlimited.
 };
 
 struct GetBucket {
@@ -439,6 +442,59 @@ struct ConfirmReleases {
   Releases releases;
 };
 
+// A bucket's part of its tenant's quota. The tenant's key volume raises granted_bytes, the bucket raises
+// returned_bytes, and each keeps the highest value that it has seen of the other. So the bucket never has more than the
+// key volume has set aside, whichever messages are lost or repeated.
+struct Allowance {
+  std::uint64_t granted_bytes = 0;
+  std::uint64_t returned_bytes = 0;
+  std::uint64_t get_size() const { return granted_bytes - std::min(granted_bytes, returned_bytes); }
+  bool operator==(const Allowance&) const = default;
+};
+
+// Subjects the bucket to its allowance from now on.
+struct SettleAllowance {
+  static constexpr bool kIsMutation = true;
+  struct Reply {
+    std::uint64_t granted_bytes = 0;
+    std::uint64_t returned_bytes = 0;
+    std::uint64_t used_bytes = 0;
+  };
+  std::uint64_t granted_bytes = 0;
+  // While suspended, the bucket cannot grow, and each settlement returns what it does not use. So deletions in a tenant
+  // that is above its quota make no room. Absent means unchanged.
+  std::optional<bool> is_suspended;
+};
+
+// The following three commands go to a key volume.
+
+struct SetTenantQuota {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  std::uint64_t quota = 0;  // 0 is unlimited.
+};
+
+// Grants at least what `report` shows to be in use. Grants `missing_bytes` more, and a reserve, if the quota allows it.
+struct RequestAllowance {
+  static constexpr bool kIsMutation = true;
+  struct Reply {
+    std::uint64_t granted_bytes = 0;
+    bool is_sufficient = false;
+  };
+  VolumeId volume;
+  std::optional<SettleAllowance::Reply> report;  // Absent if the bucket is deleted, which ends its allowance.
+  std::uint64_t missing_bytes = 0;
+};
+
+// Lists the buckets that have an allowance.
+struct ListAllowances {
+  static constexpr bool kIsMutation = false;
+  struct Reply {
+    std::vector<VolumeId> volumes;  // At most kMaxPageSize, in id order; empty at the end.
+  };
+  VolumeId after;
+};
+
 // The following commands go to a data shard, without an access key.
 
 // Makes a blob writable. Fails with `blob_expired` if this id or a higher one has been freed, so a delayed writer never
@@ -486,7 +542,8 @@ struct Command {
   std::variant<GetBucket, CloseBucket, PutObject, GetObject, DeleteObjects, ListEntries, StageBlob, WriteChunk,
                ReadChunk, RenewBlob, DiscardBlob, ReclaimSpace, CreateUpload, PutPart, ListParts, CompleteUpload,
                AbortUpload, PutKey, ListKeys, CheckVersions, AdmitChunk, ListReleases, ConfirmReleases, OpenShardBlob,
-               WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs>
+               WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs, SettleAllowance, SetTenantQuota,
+               RequestAllowance, ListAllowances>
       operation;
   // False before release 0.3. Such a caller's data stays in the root, and its reads of a data shard's bytes are
   // refused.
@@ -499,7 +556,8 @@ struct CommandResult {
   Reply reply;
   // The time until ReclaimSpace may have work. Set by mutations and by GetBucket, if anything is due to expire.
   std::optional<std::uint64_t> reclaim_delay_ms;
-  bool has_releases = false;  // ListReleases has work. Set by the same commands.
+  bool has_releases = false;        // ListReleases has work. Set by the same commands.
+  std::uint64_t missing_bytes = 0;  // With `allowance_exhausted`: what the command would add to the used bytes.
 };
 
 }  // namespace fhv::bucket

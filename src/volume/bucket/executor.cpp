@@ -8,7 +8,7 @@ template <typename Operation, typename... Candidates>
 constexpr bool kIsOneOf = (std::is_same_v<Operation, Candidates> || ...);
 
 Handled<BucketInfo> handle_command(Bucket& bucket, GetBucket&) {
-  return BucketInfo{bucket.get_state().object_count, bucket.get_state().used_bytes};
+  return BucketInfo{bucket.get_state().object_count, bucket.get_state().used_bytes, bucket.get_state().tenant_quota};
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, CloseBucket&) {
@@ -38,6 +38,9 @@ Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, std::opt
   }
   if (key) {
     if (kManagesKeys) return bucket.reject("access key {:016X} cannot manage keys", key->value);
+    if (kIsOneOf<Operation, SettleAllowance, SetTenantQuota, RequestAllowance, ListAllowances>) {
+      return bucket.reject("access key {:016X} cannot manage quotas", key->value);
+    }
     if (kIsForDataShard || kIsOneOf<Operation, ListReleases, ConfirmReleases>)
       return bucket.reject("access key {:016X} cannot address data shards", key->value);
     if (auto access = check_access_key(bucket, *key); !access) return std::unexpected(access.error());
@@ -57,6 +60,7 @@ Result<Bytes> execute_operation(Bucket& bucket, std::optional<KeyId> key, Operat
     result.reply = std::move(*handled);
   } else {
     result.outcome = handled.error();
+    result.missing_bytes = bucket.get_missing_bytes();
   }
   if (handled && Operation::kIsMutation) {
     if (bucket.has_grown() && bucket.get_transaction().get_free_bytes() == 0) {

@@ -132,8 +132,8 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
   if (command.blob != 0) return put_staged_object(bucket, command, *replaced);
 
   const Bytes& data = bucket.get_request_data();
-  if (!bucket.fits_quota(get_charge(data.size()), *replaced ? get_charge((*replaced)->size) : 0)) {
-    return std::unexpected(Outcome::quota_exceeded);
+  if (auto fits = bucket.check_quota(get_charge(data.size()), *replaced ? get_charge((*replaced)->size) : 0); !fits) {
+    return std::unexpected(fits.error());
   }
   ObjectRecord record{.info = {.attributes = std::move(command.attributes), .size = data.size()}};
   if (data.size() <= kMaxInlineSize) {

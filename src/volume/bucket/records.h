@@ -24,6 +24,7 @@ enum class Table : char {
   manifests = 'm',         // blob id -> ManifestRecord
   objects = 'o',           // object key -> ObjectRecord
   parts = 'p',             // upload id, part number -> PartRecord
+  allowances = 'q',        // In a key volume: volume id -> AllowanceRecord
   releases = 'r',          // shard index, generation, sequence -> LocationRecord
   state = 's',             // -> StateRecord
   uploads = 'u',           // object key, NUL, upload id -> UploadRecord
@@ -70,6 +71,10 @@ struct StateRecord {
   std::uint64_t release_count = 0;
   std::uint32_t known_data_shard_count = 0;  // Later shards have yet to enter Table::available_shards.
   ShardBlobId highest_freed_id;              // Of a data shard.
+  std::optional<Allowance> allowance;        // Absent until the bucket's tenant has a quota.
+  bool is_allowance_suspended = false;
+  std::uint64_t tenant_quota = 0;    // Of a key volume.
+  std::uint64_t reserved_bytes = 0;  // The sum of Table::allowances.
   bool operator==(const StateRecord&) const = default;
 };
 
@@ -133,6 +138,11 @@ struct UploadRecord {
 struct PartRecord {
   std::uint8_t version = kFormatVersion;
   Part part;
+};
+
+struct AllowanceRecord {
+  std::uint8_t version = kFormatVersion;
+  Allowance allowance;
 };
 
 struct KeyRecord {

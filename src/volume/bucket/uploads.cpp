@@ -27,7 +27,7 @@ void abort_upload(Bucket& bucket, BlobId id, BlobRecord& upload) {
 Handled<BlobReply> handle_command(Bucket& bucket, CreateUpload& command) {
   if (auto valid = check_object_key(bucket, command.key); !valid) return std::unexpected(valid.error());
   if (auto valid = check_attributes(bucket, command.attributes); !valid) return std::unexpected(valid.error());
-  if (!bucket.fits_quota(kMinimumCharge)) return std::unexpected(Outcome::quota_exceeded);
+  if (auto fits = bucket.check_quota(kMinimumCharge); !fits) return std::unexpected(fits.error());
   const BlobId id = make_blob_id(bucket);
   BlobRecord upload{.state = State::upload, .range = {id}, .charged_bytes = kMinimumCharge, .object_key = command.key};
   bucket.get_state().used_bytes += upload.charged_bytes;

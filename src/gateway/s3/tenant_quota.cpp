@@ -1,0 +1,96 @@
+#include "gateway/s3/tenant_quota.h"
+
+#include "base/try.h"
+#include "client/bucket_client.h"
+#include "gateway/s3/access_key.h"
+#include "io/task_pool.h"
+
+namespace fhv::s3 {
+namespace {
+
+using bucket::execute_operation;
+
+constexpr std::size_t kConcurrentBucketCount = 64;
+
+Task<Result<std::shared_ptr<VolumeClient>>> open_key_volume(Client& client, const VolumeClient& bucket) {
+  return client.open_volume(std::string(kKeyVolumePrefix) + bucket.get_configuration().properties.tenant);
+}
+
+// A deleted volume and a closed bucket both fail with `not_found`.
+Task<Result<bucket::SettleAllowance::Reply>> settle_allowance(VolumeClient& volume, bucket::SettleAllowance command) {
+  FHV_TRY_VALUE(co_return, result, co_await execute_operation(volume, command));
+  if (result.outcome == bucket::Outcome::ok) co_return result.reply;
+  co_return make_error(ErrorCode::not_found, "bucket '{}' is closed", volume.get_configuration().properties.name);
+}
+
+Task<Status> return_allowance_by_id(Client& client, VolumeClient& key_volume, VolumeId id) {
+  const auto volume = co_await client.open_volume_by_id(id);
+  if (volume) co_return co_await return_allowance(key_volume, **volume);
+  if (volume.error().code != ErrorCode::not_found) co_return std::unexpected(volume.error());
+  FHV_TRY(co_return, co_await execute_operation(key_volume, bucket::RequestAllowance{id}));
+  co_return Status();
+}
+
+// Visits every bucket but `excluded`, also after a failure.
+Task<Status> return_allowances(Client& client, VolumeClient& key_volume, VolumeId excluded) {
+  std::vector<Task<Status>> tasks;
+  for (bucket::ListAllowances command;;) {
+    FHV_TRY_VALUE(co_return, page, co_await execute_operation(key_volume, command));
+    for (const VolumeId id : page.reply.volumes) {
+      if (id != excluded) tasks.push_back(return_allowance_by_id(client, key_volume, id));
+    }
+    if (page.reply.volumes.size() < bucket::kMaxPageSize) break;
+    command.after = page.reply.volumes.back();
+  }
+  co_return co_await await_first_failure(std::move(tasks), kConcurrentBucketCount);
+}
+
+Task<Result<bool>> request_allowance(VolumeClient& key_volume, VolumeClient& volume, std::uint64_t missing_bytes) {
+  FHV_TRY_VALUE(co_return, report, co_await settle_allowance(volume, {}));
+  FHV_TRY_VALUE(co_return, grant,
+                co_await execute_operation(
+                    key_volume, bucket::RequestAllowance{volume.get_configuration().volume, report, missing_bytes}));
+  if (!grant.reply.is_sufficient) co_return false;
+  FHV_TRY(co_return, co_await settle_allowance(volume, {grant.reply.granted_bytes, false}));
+  co_return true;
+}
+
+}  // namespace
+
+// A further round returns a grant that had not reached the bucket.
+Task<Status> return_allowance(VolumeClient& key_volume, VolumeClient& bucket) {
+  bucket::SettleAllowance settlement{.is_suspended = true};
+  for (int round = 0; round < 2; ++round) {
+    const auto report = co_await settle_allowance(bucket, settlement);
+    if (!report && report.error().code != ErrorCode::not_found) co_return std::unexpected(report.error());
+    bucket::RequestAllowance request{bucket.get_configuration().volume};
+    if (report) request.report = *report;
+    FHV_TRY_VALUE(co_return, grant, co_await execute_operation(key_volume, request));
+    if (!report || grant.reply.granted_bytes == report->granted_bytes) break;
+    settlement.granted_bytes = grant.reply.granted_bytes;
+  }
+  co_return Status();
+}
+
+Task<Result<bool>> extend_allowance(Client& client, VolumeClient& bucket, std::uint64_t missing_bytes) {
+  FHV_TRY_VALUE(co_return, key_volume, co_await open_key_volume(client, bucket));
+  Result<bool> is_extended = co_await request_allowance(*key_volume, bucket, missing_bytes);
+  if (!is_extended || *is_extended) co_return is_extended;
+  const Status returned = co_await return_allowances(client, *key_volume, bucket.get_configuration().volume);
+  is_extended = co_await request_allowance(*key_volume, bucket, missing_bytes);
+  // An unavailable bucket may have held enough.
+  if (is_extended && !*is_extended && !returned) co_return std::unexpected(returned.error());
+  co_return is_extended;
+}
+
+Task<Status> apply_tenant_quota(Client& client, VolumeClient& bucket) {
+  if (bucket.get_configuration().properties.tenant.empty()) co_return Status();
+  const auto key_volume = co_await open_key_volume(client, bucket);
+  if (!key_volume)
+    co_return key_volume.error().code == ErrorCode::not_found ? Status() : std::unexpected(key_volume.error());
+  FHV_TRY_VALUE(co_return, tenant, co_await execute_operation(**key_volume, bucket::GetBucket{}));
+  if (tenant.reply.tenant_quota == 0) co_return Status();
+  co_return co_await return_allowance(**key_volume, bucket);
+}
+
+}  // namespace fhv::s3
