@@ -25,7 +25,9 @@ def list_repeated_moves(cluster, moves):
     def list_move_ids(move):
         shard_arguments = ["--shard", move["shard"]] if move["shard"] else []
         history = cluster.run_json("volume", "history", move["volume"], *shard_arguments)["history"]
-        return [entry["move_id"] for entry in history if entry["move_id"]]
+        # Before the drain, the orchestrator may have evened out the senders of the rack.
+        return [entry["move_id"] for entry in history if entry["move_id"]
+                and not (entry["initiator"] == "sender balance" and entry["generation"] <= move["generation"])]
 
     return [f"S3: {move} was completed as {move_ids}"
             for move, move_ids in zip(moves, map_in_parallel(list_move_ids, moves, 4)) if move_ids != [move["id"]]]
@@ -48,8 +50,9 @@ def run(cluster, options, history):
         start = time.monotonic()
         volumes = workload.scan_volumes()
         scan_seconds = time.monotonic() - start
-        moves = [{"volume": name, "shard": index, **shard["move"]} for name in workload.clients
-                 for index, shard in enumerate(list_shards(volumes[name])) if shard["move"]]
+        moves = [{"volume": name, "shard": index, "generation": shard["generation"], **shard["move"]}
+                 for name in workload.clients for index, shard in enumerate(list_shards(volumes[name]))
+                 if shard["move"]]
         log_progress(f"the orchestrator is lost with {len(moves)} moves in flight; scan: {scan_seconds:.1f} s")
         names = [*workload.clients, *(spec["name"] for spec in empty_specs)]
         violations = [f"S3: the scan names no owner of {volumes.get(name, name)}" for name in names
