@@ -144,10 +144,18 @@ Task<Done> Locator::query_node(NodeEntry node, Searches searches) {
   }
   const bool have_names = std::ranges::none_of(searches, [](const auto& search) { return search->name.empty(); });
   if (may_batch_ && have_names && searches.size() > 1) {
-    std::set<std::string> names;  // The shards of a volume share one.
-    for (const auto& search : searches) names.insert(search->name);
-    const FindNamesRequest request{{names.begin(), names.end()}};
-    Result<ScanReply> reply = co_await transport_.call(node.name, request);
+    std::set<std::string> names;
+    std::vector<VolumeId> ids;
+    for (const auto& search : searches) {
+      names.insert(search->name);
+      if (search->volume) ids.push_back(search->volume);
+    }
+    // The name of a shard selects all shards of its volume, which can be thousands.
+    const bool selects_shards = ids.size() == searches.size() && names.size() < searches.size();
+    Task<Result<ScanReply>> call =
+        selects_shards ? transport_.call(node.name, ScanRequest{.volumes = std::move(ids), .confirms_authority = false})
+                       : transport_.call(node.name, FindNamesRequest{{names.begin(), names.end()}});
+    Result<ScanReply> reply = co_await call;
     if (reply && !admit_report(reply->node.node, reply->node.intent.banned_nodes))
       reply = make_retired_error(node.name);
     if (reply || reply.error().code != ErrorCode::permission_denied) {
