@@ -1,9 +1,14 @@
 """The procedures of docs/operations.md and docs/security.md, on volumes of each kind with recorded tenants."""
 
+import json
 import random
+import re
+import shlex
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import nbd
 import pytest
 
 from fault_suite.heavy_load import start_concurrent_tenants
@@ -12,11 +17,94 @@ from fault_suite.machines import Machines, start_orchestrator
 from fault_suite.rack_drain import Rack
 from fault_suite.workload import (Workload, is_redundant, list_volume_specs, repeat_until_acknowledged,
                                   repeat_until_success)
-from harness import wait_until
+from harness import REPOSITORY, wait_until
+from harness.block_writer import BlockWriter, connect_nbd
+from harness.s3 import S3Endpoint
 
 pytestmark = pytest.mark.root
 # Longer than the interval of an owner's reports to its witness.
 COMMIT_REPORT_SECONDS = 6
+
+
+def run_runbook(cluster, heading, substitutes):
+    """Runs the lines of that section of docs/operations.md, and returns the output of each by its first three words.
+
+    `substitutes` has a function for each other program than fhv, by the start of its line.
+    """
+    section = (REPOSITORY / "docs/operations.md").read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    outputs = {}
+    for line in "".join(re.findall(r"(?s)```sh\n(.*?)```", section)).splitlines():
+        words = shlex.split(line, comments=True)
+        if words[0] == "fhv":
+            outputs[" ".join(words[:3])] = cluster.run(*words[1:], cwd=cluster.root).stdout
+        else:
+            [substitute] = [function for start, function in substitutes.items() if line.startswith(start)]
+            substitute()
+    return outputs
+
+
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_disk_is_replaced_under_load(create_cluster, is_dead):
+    cluster = create_cluster(None)
+    machines = Machines(cluster, 5)
+    start_orchestrator(cluster)
+    workload = Workload(cluster, list_volume_specs(9), retry_timeouts=("120s",))
+
+    def get_node():
+        return next(node for node in cluster.run_json("node", "list")["nodes"] if node["name"] == "n3")
+
+    with workload:
+        old_node = get_node()
+        assert old_node["owner_count"] + old_node["mirror_count"] > 0
+        if is_dead:
+            machines.kill("n3")
+        run_runbook(cluster, "Replace a disk", {
+            "systemctl stop": lambda: is_dead or machines.kill("n3"), "umount": workload.wait_for_progress,
+            "mkfs.ext4": lambda: cluster.erase("n3"), "systemctl start": lambda: machines.start("n3")})
+        new_node = get_node()
+        assert new_node["state"] == "active" and new_node["id"] != old_node["id"]
+        assert new_node["owner_count"] + new_node["mirror_count"] > 0
+        wait_until(lambda: cluster.run_json("status")["at_risk_count"] == 0, "no volume to be at risk")
+        workload.wait_for_progress()
+    assert not workload.check(allows_errors=False)["violations"]
+
+
+def test_migration_fences_the_old_hypervisor(cluster):
+    """tests/integration/test_qemu_guest.py takes the same steps with two QEMUs."""
+    cluster.create_volume("vm1-root")
+    gateways = [cluster.start_gateway("nbd", "--exclusive", holder) for holder in ("host17", "host18")]
+    guest = BlockWriter(gateways[0], "vm1-root")
+    old_handle = guest.handle
+
+    def migrate_guest():
+        new_handle = connect_nbd(gateways[1], "vm1-root")
+        guest.wait_for_progress()
+        guest.handle = new_handle
+        guest.wait_for_progress()
+
+    with guest:
+        run_runbook(cluster, "Migrate a running VM", {"virsh migrate": migrate_guest})
+        with pytest.raises(nbd.Error, match="not permitted"):
+            old_handle.pwrite(b"x" * 4096, 0)
+
+
+def test_new_tenant_reaches_only_its_own_volumes(cluster):
+    cluster.create_volume("other-disk")
+    endpoint = S3Endpoint(cluster)
+    endpoint.create_bucket("other-bucket")
+    host_directory = cluster.root / "etc-fhv"
+    outputs = run_runbook(cluster, "Onboard a tenant",
+                          {"rsync": lambda: shutil.copytree(cluster.root / "acme-hv1", host_directory)})
+    gateway = cluster.start_gateway("nbd", "--cluster", host_directory)
+    client = endpoint.create_client(json.loads(outputs["fhv key create"]))
+    client.create_bucket(Bucket="acme-logs")
+    client.put_object(Bucket="acme-logs", Key="a", Body=b"a")
+    assert [bucket["Name"] for bucket in client.list_buckets()["Buckets"]] == ["acme-logs"]
+    with pytest.raises(nbd.Error):
+        connect_nbd(gateway, "other-disk")
+    with BlockWriter(gateway, "acme-data"), BlockWriter(cluster.start_gateway("nbd"), "other-disk"):
+        names = {volume["name"] for volume in cluster.run_json("top", "--tenant", "acme")["volumes"]}
+        assert "acme-data" in names and "other-disk" not in names
 
 
 def save_disks(machines, workload):

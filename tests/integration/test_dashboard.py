@@ -122,6 +122,19 @@ def test_drain_states_and_phone_layout(create_cluster, browser):
     wait_for_text(browser, "totals", r"Stalled moves\n0")
 
 
+def test_blocked_drain_shows_its_cause(create_cluster, browser):
+    cluster = create_cluster(4, orchestrator=True)
+    volume = cluster.create_volume("disk", owner="n0", mirror="n1")
+    connect_nbd(cluster.start_gateway("nbd"), "disk").pwrite(os.urandom(16 << 20), 0)
+    cluster.spawn("drain", "--node", "n0", "--rate-limit", "128K")
+    wait_until(lambda: cluster.get_volume("disk")["move"], "the move")
+    cluster.kill("n2" if volume["witness"] == "n3" else "n3")
+    cluster.run("drain", "--node", "n0", "--resume", "--rate-limit", "0")
+    browser.get(cluster.get_process("orchestrator")["url"])
+    wait_for_text(browser, "racks", "r0 drain blocked, 1 volume left")
+    wait_for_text(browser, "notices", r"The drain in rack r0 is blocked\. disk: \w+")
+
+
 def test_dashboard_signs_in_and_stays_compact_at_1000_nodes(create_cluster, browser):
     cluster = create_cluster(3)
     inventory = cluster.directory / "cluster.toml"

@@ -130,7 +130,7 @@ function renderNotices({nodes, drains}) {
   if (downNodes.length) {
     const [first] = downNodes;
     const name = getArgument(downNodes);
-    addNotice(`Down: ${describeNodes(downNodes)}.`, `${first.name}: ${first.error ?? "its disk hangs"}. Check `,
+    addNotice(`Down: ${describeNodes(downNodes)}.`, `${first.error ?? `The disk of ${first.name} hangs`}. Check `,
       createCode(`systemctl status fhv-node@${name}`), " on its host. Its volumes are repaired elsewhere after the grace period, or at once with ",
       createCode(`fhv drain --node ${name}`), ". Only if it will never return, run ", createCode(`fhv node retire ${name}`), ".");
   }
