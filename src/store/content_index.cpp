@@ -56,7 +56,6 @@ void ContentIndex::prefetch_operation(const ContentSummary& copy, const Operatio
     return;
   }
   const std::uint64_t length = std::max(operation.length, get_extent_size(operation));
-  if (operation.offset > kMaxObjectSize || length > kMaxObjectSize - operation.offset) return;
   extents_.load_extents(
       copy.id, {operation.object, operation.offset, length},
       operation.type == Operation::Type::punch_extent ? DeferredPunches::kFirstStepExtents : SIZE_MAX);

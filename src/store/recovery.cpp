@@ -1,8 +1,5 @@
 #include "store/recovery.h"
 
-#include <atomic>
-#include <thread>
-
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/try.h"
@@ -11,11 +8,6 @@
 
 namespace fhv::store {
 namespace {
-
-// The replay reads this much of the log ahead, and loads the index entries that it will need on this many threads.
-constexpr std::uint64_t kLookaheadBytes = 4 * kMiB;
-constexpr std::size_t kLookaheadRecords = 512;
-constexpr std::size_t kLoadThreadCount = 16;
 
 std::string describe_frame(const Directory& directory, FrameIndex frame) {
   const Layout& layout = directory.get_layout();
@@ -36,67 +28,13 @@ void list_written_ranges(const AppendRecord& record, std::vector<DamagedRange>& 
   }
 }
 
-void prefetch_record(ContentIndex& index, const Catalog& catalog, const LogRecord& record) {
-  if (const auto* merge = std::get_if<MergeRecord>(&record)) {
-    index.prefetch_changes(catalog.get_copy(merge->volume).content, merge->changes);
-  } else if (const auto* append = std::get_if<AppendRecord>(&record)) {
-    for (const Operation& operation : append->mutation.operations)
-      index.prefetch_operation(catalog.get_copy(append->volume).content, operation);
-  }
-}
-
-// Yields the log's records with their index entries in memory. After a power loss each would take several disk reads.
-class PrefetchingReader {
- public:
-  PrefetchingReader(LogReader& reader, const Database& database, ContentIndex& index, const Catalog& catalog)
-      : reader_(reader), database_(database), index_(index), catalog_(catalog) {}
-
-  Result<std::optional<LogReader::Entry>> read_record() {
-    if (entries_.empty() && !is_at_end_) FHV_TRY(return, read_batch());
-    if (entries_.empty()) return std::nullopt;
-    LogReader::Entry entry = std::move(entries_.front());
-    entries_.pop_front();
-    return entry;
-  }
-
- private:
-  Status read_batch() {
-    for (const Position start = reader_.get_position();
-         !is_at_end_ && entries_.size() < kLookaheadRecords && reader_.get_position() - start < kLookaheadBytes;) {
-      FHV_TRY_VALUE(return, entry, reader_.read_record());
-      is_at_end_ = !entry;
-      if (entry) entries_.push_back(std::move(*entry));
-    }
-    index_.set_read_mode(ReadMode::cached);
-    for (const LogReader::Entry& entry : entries_) prefetch_record(index_, catalog_, entry.record);
-    index_.set_read_mode(ReadMode::blocking);
-    const std::vector<Table::Miss> misses = index_.take_misses();
-    std::atomic<std::size_t> next = 0;
-    std::vector<std::jthread> threads;
-    while (threads.size() < std::min(misses.size(), kLoadThreadCount)) {
-      threads.emplace_back([&] {
-        for (std::size_t own = next++; own < misses.size(); own = next++) Table::load_miss(database_, misses[own]);
-      });
-    }
-    return {};
-  }
-
-  LogReader& reader_;
-  const Database& database_;
-  ContentIndex& index_;
-  const Catalog& catalog_;
-  std::deque<LogReader::Entry> entries_;
-  bool is_at_end_ = false;
-};
-
 // Returns the ranges whose data may be damaged.
-Result<std::vector<DamagedRange>> replay_log(const Directory& directory, const Database& database, ContentIndex& index,
-                                             Catalog& catalog, Position start, Position limit) {
+Result<std::vector<DamagedRange>> replay_log(const Directory& directory, Catalog& catalog, Position start,
+                                             Position limit) {
   LogReader reader(directory, start, limit);
-  PrefetchingReader records(reader, database, index, catalog);
   std::vector<DamagedRange> damaged_ranges;
   for (;;) {
-    FHV_TRY_VALUE(return, entry, records.read_record());
+    FHV_TRY_VALUE(return, entry, reader.read_record());
     if (!entry) break;
     ++get_metric(MetricType::counter, "fhv_store_replayed_records_total", "Log records replayed at start.");
     if (entry->has_damaged_data) list_written_ranges(std::get<AppendRecord>(entry->record), damaged_ranges);
@@ -192,8 +130,7 @@ Result<RecoveryResult> recover_store(const Directory& directory, Database& datab
                         directory.is_new() ? 0 : usage.find_unused_id(start_segment + 1, kFirstBulkSegment)};
   const Position log_start = layout.get_segment_start(result.log_segment);
   if (!directory.is_new()) {
-    FHV_TRY_VALUE(return, damaged_ranges,
-                        replay_log(directory, database, index, catalog, checkpoint->replay_start, log_start));
+    FHV_TRY_VALUE(return, damaged_ranges, replay_log(directory, catalog, checkpoint->replay_start, log_start));
     result.damaged_ranges = std::move(damaged_ranges);
   }
   FHV_TRY(return, add_salvage_gaps(lost_addresses, catalog));
