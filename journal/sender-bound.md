@@ -4,7 +4,7 @@
 
 Each byte of a drain leaves one of its two holders. A host's **share** of a rack is the bytes of its copies whose other copies
 are in that rack, and the largest shares set the holder limit. Placement evens out what it can see, but thin volumes grow
-afterwards. The limit was then 1.17 to 1.27 times the roofline on 100 hosts, and 1.8 in a simulated fleet with small racks.
+afterwards. The limit was then 1.09 to 1.27 times the roofline on 100 hosts, and 1.8 in a simulated fleet with small racks.
 `rebalance --spread` corrected part of that, if an operator ran it.
 
 ## Options
@@ -34,7 +34,7 @@ the links allow for a rack's drain, over the roofline.
 | 120 hosts, 40 racks, 3,200 volumes | 1.80; 1.00 | 19% |
 | 4 hosts, 4 racks, 1,600 volumes | no move | 0 |
 
-In `bench/drain` on 100 hosts the holder limit fell from 1.17 to 1.27 times the roofline to 0.95 or 0.96 in three runs, for 19 to 25% of the
+In `bench/drain` on 100 hosts the holder limit fell from 1.09 to 1.27 times the roofline to 0.95 or 0.96 in five runs, for 19 to 28% of the
 rack's bytes. The benchmark grows every volume at once and then waits for these moves, which a real fleet spreads over months.
 
 A fifth of the stored bytes is the cost that made me reject an automatic spread before ([drain-balance.md](drain-balance.md)). It is
@@ -50,6 +50,23 @@ configuration would say so, but nodes of 0.2.0 refuse a configuration with a fie
 `destination_limit_seconds` was 1.075 times the roofline on four hosts. The plan counted a host's largest move a tenth extra, and rounded every
 size up to 256 KiB, which overrates a host with many small moves. Sizes are now rounded to the middle of an interval of 32 KiB or 1/128, and the
 tenth is gone. The first plan is within 0.5% for each host, and 2% for each disk (`drain_plan_test.cpp`).
+
+## Redirects
+
+I expected to delete them. `bench/drain --nodes 100 --racks 10 --nodes-per-link 1 --link-rate 35mbit --no-aged --kinds block`, one run each on a loaded machine:
+
+| transfers | redirects | drain ratio | destination limit / roofline | links' median use |
+|---|---|---|---|---|
+| The pacer, 3 GiB | on | 1.50 | 1.16 | 0.87 |
+| | off | 1.60 | 1.005 | 0.86 |
+| The first pull window, 4 GiB | on | 1.70 | 1.12 | 0.78 |
+| | off | 1.67 | 1.004 | 0.78 |
+
+These runs do not decide it. Redirects stay because nothing else relieves a destination with a slow link or a large backfill. The first plan and the holders
+are at the roofline, so the rest is the links' use, the first half second, and a tail of about 2 s.
+
+With the settings of `bench/scaling` at 100 nodes and the pacer, the ratio was 2.1. The links were busy for 1.4 times the roofline, so headers and control
+traffic are large at 500 kbit/s. 1,000 nodes were not run.
 
 ## Shards
 
