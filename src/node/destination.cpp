@@ -9,6 +9,7 @@
 #include "replication/change_checksum.h"
 #include "replication/copy.h"
 #include "replication/index_comparison.h"
+#include "replication/space_check.h"
 
 namespace fhv {
 namespace {
@@ -171,7 +172,10 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
     return std::unexpected(std::move(verified.error()));
   }
   for (const Mutation& mutation : request.mutations) count_forwarded_bytes(get_payload_size(mutation.operations));
-  if (unsynced_bytes_ > node_.store.get_usage().free_bytes && !request.mutations.empty()) {
+  const auto lacks_space = [&](const Mutation& mutation) {
+    return !check_space(node_.store, volume_.get_configuration(), mutation.operations, node_.store.get_usage());
+  };
+  if (unsynced_bytes_ > node_.store.get_usage().free_bytes && std::ranges::any_of(request.mutations, lacks_space)) {
     unsynced_bytes_ = 0;
     return volume_.refuse(ErrorCode::no_space, "destination {} is full", node_.self.name);
   }

@@ -138,9 +138,11 @@ void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Dur
   if (get_time() - typical_arrival_ > kBaseLifetime) {
     for (auto& [source_name, other] : paths_) other.base_latency = {};
     typical_delay_ = {};
+    least_latency_ = latency;
   }
+  least_latency_ = std::min(least_latency_, latency);
   // A new source's first reply has waited in the same queue as the others.
-  if (path.base_latency == Duration()) path.base_latency = std::max<Duration>(latency - typical_delay_, 1ns);
+  if (path.base_latency == Duration()) path.base_latency = std::max(latency - typical_delay_, least_latency_);
   path.base_latency = std::min(path.base_latency, latency);
   path.latency = latency;
   if (!window_.record_reply(request, latency, latency - path.base_latency)) return;

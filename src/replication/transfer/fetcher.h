@@ -44,6 +44,7 @@ class Fetcher {
   PullWindow& window_;
   std::map<std::string, Path> paths_;
   std::list<std::shared_ptr<Fetch>> fetches_;  // With bytes left to request, oldest first.
+  Duration least_latency_ = Duration::max();   // Of all sources.
   // Of the last reply that was on time.
   Instant typical_arrival_;
   Duration typical_latency_{};

@@ -8,6 +8,7 @@
 #include "replication/change_checksum.h"
 #include "replication/intact_changes.h"
 #include "replication/repair.h"
+#include "replication/space_check.h"
 #include "replication/transfer/change_codec.h"
 #include "store/packed_changes.h"
 
@@ -225,9 +226,7 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
                                 : pack_changes(std::move(reply->batch));
     std::size_t byte_count = get_total_size(changes.payload);
     for (const Change& change : changes.batch.changes) byte_count += get_payload_size(change.operation);
-    if (byte_count + engine_.merging_bytes_ > store_.get_usage().free_bytes) {
-      co_return make_error(ErrorCode::no_space, "the destination has no space for {} more bytes", byte_count);
-    }
+    FHV_TRY(co_return, check_merge_space(changes, byte_count));
     if (const Sequence horizon = std::min(reply->tombstone_horizon, gap_.through);
         horizon > store_.get_copy(job_.volume).tombstone_horizon) {
       store_.raise_tombstone_horizon(job_.volume, horizon);
@@ -236,6 +235,19 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
     scope_.spawn(merge_changes(worker.source, chunk, std::move(changes), byte_count));
   }
   co_return Status{};
+}
+
+// A node that may not grow still takes what only overwrites.
+Status GapFill::check_merge_space(const PackedChanges& changes, std::size_t byte_count) const {
+  StoreUsage usage = store_.get_usage();
+  usage.free_bytes -= std::min<std::uint64_t>(usage.free_bytes, engine_.merging_bytes_);
+  if (byte_count <= usage.free_bytes) return {};
+  FHV_TRY(return, check_payload_size(changes));
+  std::vector<Operation> operations;
+  for (Change& change : unpack_changes(changes).changes) operations.push_back(std::move(change.operation));
+  const Status checked = check_space(store_, {.volume = job_.volume}, operations, usage);
+  if (checked || checked.error().code != ErrorCode::no_space) return checked;
+  return make_error(ErrorCode::no_space, "the destination has no space for {} more bytes", byte_count);
 }
 
 // Yields the extent bytes of packed changes. Anything else that is staged goes into `reply`.

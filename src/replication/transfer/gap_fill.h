@@ -39,6 +39,7 @@ class GapFill {
   void record_progress(const JobSource& source);
   std::shared_ptr<Chunk> claim_chunk(const Worker& worker);
   Task<Status> pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk);
+  Status check_merge_space(const PackedChanges& changes, std::size_t byte_count) const;
   Task<Result<ByteChain>> fetch_payload(Worker& worker, const Chunk& chunk, PullChangesReply& reply);
   Task<Result<std::vector<Change>>> fetch_lost_extents(const JobSource& damaged, const std::vector<Change>& changes);
   Task<> merge_changes(JobSource& source, std::shared_ptr<Chunk> chunk, PackedChanges changes, std::size_t byte_count);

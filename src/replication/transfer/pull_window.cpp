@@ -14,7 +14,9 @@ const double kTargetFragmentCount = tune("W_FRAGS", 2);
 // Per byte received. The window is stable when a third of the replies are on time, so that busy sources and late
 // threads, which delay only some of them, do not close it.
 const double kIncrease = tune("W_INC", 1.0 / 6);
-const double kDecrease = tune("W_DEC", 1.0 / 12);
+const double kDecrease = tune("W_DEC", 1.0 / 64);
+const double kFastDecrease = tune("W_FAST", 1.0 / 8);
+const double kMaxLateCount = tune("W_RUN", 16);
 // Tenants wait behind long fragments, and short ones cost CPU. The rate to this power gives 10 kB (2 ms) at 35 Mbit/s,
 // and 290 kB (0.2 ms) at 10 Gbit/s.
 const double kFragmentExponent = tune("W_EXP", 0.6);
@@ -52,8 +54,9 @@ bool PullWindow::record_reply(const Request& request, Duration latency, Duration
   // Between two divisions, this keeps a node from drifting away from its share.
   const double scale = share_ < 1 ? std::clamp(assigned_bytes_ / window_bytes_, 1 / kMaximumScale, kMaximumScale) : 1;
   const bool is_on_time = Seconds(delay).count() <= target * scale;
+  late_count_ = is_on_time ? 0 : late_count_ + 1;
   if (!is_on_time) {
-    window_bytes_ -= kDecrease * byte_count;
+    window_bytes_ -= (late_count_ > kMaxLateCount ? kFastDecrease : kDecrease) * byte_count;
   } else if (get_request_size() == 0) {
     window_bytes_ += kIncrease * byte_count;
   }

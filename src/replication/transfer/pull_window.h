@@ -46,6 +46,7 @@ class PullWindow {
   double sibling_rate_ = 0;
   std::size_t outstanding_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
+  std::uint64_t late_count_ = 0;  // Consecutive replies.
 };
 
 }  // namespace fhv

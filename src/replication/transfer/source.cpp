@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
-#include "base/log.h"
+#include "base/try.h"
 #include "replication/change_checksum.h"
 #include "replication/copy.h"
 #include "replication/intact_changes.h"
 #include "replication/transfer/change_codec.h"
+#include "store/cached_reads.h"
 #include "store/packed_changes.h"
 
 namespace fhv {
@@ -48,18 +49,28 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
                                                           std::function<void(const AddressRange&)> report_damage) {
   const ChangeRange& range = request.range;
   const VolumeId volume = request.target.volume;
-  const CopyState& copy = store_.get_copy(volume);
-  if (get_covered_sequence(copy, range) < range.through) {
-    co_return make_error(ErrorCode::wrong_state, "the source lacks changes in ({}, {}]", range.after, range.through);
-  }
   if (request.may_stage && staged_bytes_ > kMaxStagedBytes) {
     co_return make_error(ErrorCode::no_space, "the source has {} bytes waiting to be sent", staged_bytes_);
   }
-  PullChangesReply reply{.tombstone_horizon = copy.tombstone_horizon};
   const std::size_t max_bytes = std::clamp<std::size_t>(request.max_bytes, 1, kMaxPullBytes);
-  const Sequence applied = copy.applied;
   const IoClass io_class = request.is_repair || !request.may_stage ? IoClass::repair : IoClass::drain;
-  Result<PackedChanges> packed = co_await store_.read_packed_changes(volume, range, max_bytes, io_class);
+  PullChangesReply reply;
+  const Sequence applied = store_.get_copy(volume).applied;
+  // Neither the wait for the index nor several reads are a snapshot, and a dropped copy would read as empty.
+  const auto check_copy = [&]() -> Status {
+    const CopyState& copy = store_.get_copy(volume);
+    if (copy.applied >= applied && get_covered_sequence(copy, range) >= range.through) return {};
+    return make_error(ErrorCode::wrong_state, "the source lacks changes in ({}, {}]", range.after, range.through);
+  };
+  Result<PackedChanges> packed;
+  for (CachedReads reads(store_);; co_await reads.get_load()) {
+    FHV_TRY(co_return, check_copy());
+    reply.tombstone_horizon = store_.get_copy(volume).tombstone_horizon;
+    auto read = reads.try_read([&] { return store_.read_packed_changes(volume, range, max_bytes, io_class); });
+    if (reads.has_missed()) continue;
+    packed = co_await read;
+    break;
+  }
   if (const std::size_t size = packed ? get_total_size(packed->payload) : 0;
       request.accepts_packed_changes && size > kMaxInlineBytes &&
       estimate_plain_size(packed->batch.changes) <= kMaxInlineBytes + size / kPayloadBytesPerInlineByte) {
@@ -75,11 +86,7 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
   if (!batch && batch.error().code == ErrorCode::corrupt) {
     if (request.accepts_lost_extents) batch = co_await read_intact_changes(store_, volume, range, max_bytes);
     for (const AddressRange& damaged : list_damaged_ranges(range, batch)) report_damage(damaged);
-    // Several reads are no snapshot, and a dropped copy would read as empty.
-    const CopyState& current = store_.get_copy(volume);
-    if (current.applied < applied || get_covered_sequence(current, range) < range.through) {
-      co_return make_error(ErrorCode::wrong_state, "the source lost changes in ({}, {}]", range.after, range.through);
-    }
+    FHV_TRY(co_return, check_copy());
   }
   if (!batch) co_return std::unexpected(std::move(batch.error()));
   reply.checksum = compute_checksum(range, *batch);
