@@ -19,6 +19,8 @@ constexpr Duration kSubscribeTimeout = 3s;
 constexpr Duration kHandoffTimeout = 30s;
 constexpr Duration kLimitUpdateInterval = 2s;
 constexpr Duration kLimitTimeout = 300ms;
+constexpr Duration kComparisonInterval = 50ms;
+constexpr std::uint64_t kComparisonStepBytes = 16 * kMiB;
 
 // Forwarded mutations are synced at this interval, which bounds both their memory and the work of the prepare step.
 constexpr std::size_t kForwardSyncBytes = 256 * kKiB;
@@ -271,6 +273,7 @@ Task<> Destination::run_transfer() {
   job_.is_catching_up = true;
   if (stream_state_ == StreamState::live) co_await compare_with_sources();
   if (stream_state_ != StreamState::live) {
+    compared_end_ = {};  // It does not cover the changes that follow.
     stream_state_ = StreamState::restarting;
     changed_.notify_all();
     co_return;
@@ -284,15 +287,35 @@ Task<> Destination::run_transfer() {
 
 Task<> Destination::fill_gaps(const MovePlan& plan) {
   if (volume_.get_copy().gaps.empty()) co_return;
-  TaskScope limit_updates;
+  TaskScope background;
+  background.spawn(compare_behind_cursor());
   if (!plan.is_repair) {
     if (!job_.is_catching_up) co_await fetch_limits();
-    limit_updates.spawn(run_limit_updates());
+    background.spawn(run_limit_updates());
   }
   for (Backoff backoff(20ms, 2s);; co_await sleep_for(backoff.draw_delay())) {
     const Status filled = co_await node_.transfers.fill_gaps(job_);
     if (filled) break;
     record_transfer_failure(filled.error());
+  }
+}
+
+// Overlaps most of the comparison with the transfer. Whatever fails here is left to compare_with_sources.
+Task<> Destination::compare_behind_cursor() {
+  const RepairSource source =
+      make_repair_source(node_.store, node_.transport, volume_.get_configuration(), job_.sources.back().member);
+  for (std::uint64_t compared_bytes = 0;;) {
+    co_await sleep_for(kComparisonInterval);
+    const CopyState& copy = volume_.get_copy();
+    if (stream_state_ != StreamState::live || copy.gaps.size() != 1) continue;
+    if (copy.allocated_bytes < compared_bytes + std::min(job_.total_bytes / 4, kComparisonStepBytes)) continue;
+    compared_bytes = copy.allocated_bytes;
+    for (const Address end = copy.gaps.front().cursor; compared_end_ < end;) {
+      const AddressRange range{compared_end_, end};
+      std::optional<Address> next = co_await match_index_prefix(source, range);
+      if (!next || compared_end_ != range.start) co_return;
+      compared_end_ = std::move(*next);
+    }
   }
 }
 

@@ -47,6 +47,7 @@ class Destination {
   Task<> run_move();
   Task<> run_transfer();
   Task<> fill_gaps(const MovePlan& plan);
+  Task<> compare_behind_cursor();
   Task<> compare_with_sources();
   void record_transfer_failure(const Error& error);
   bool is_failure_current() const;

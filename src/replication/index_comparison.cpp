@@ -61,7 +61,8 @@ Task<Result<Comparison>> compare_with_source(const RepairSource& source, Address
   CompareIndexRequest request{source.target, {.start = addresses.start, .end = addresses.end}};
   const auto list_local_changes = [&]() -> Result<ChangeBatch> {
     const CopyState& copy = source.store->get_copy(volume);
-    if (!copy.gaps.empty()) return make_error(ErrorCode::wrong_state, "the copy has {} gaps", copy.gaps.size());
+    if (std::ranges::any_of(copy.gaps, [&](const Gap& gap) { return gap.cursor < addresses.end; }))
+      return make_error(ErrorCode::wrong_state, "the copy has {} gaps", copy.gaps.size());
     request.range.through = copy.applied;
     return list_intact_changes(*source.store, volume, request.range, kChunkBytes);
   };
@@ -122,6 +123,12 @@ Result<CompareIndexReply> serve_index_comparison(Store& store, const CompareInde
   std::ranges::sort(reply.changed, {}, &AddressRange::start);
   reply.digest = compute_index_digest(batch.changes, reply.changed);
   return reply;
+}
+
+Task<std::optional<Address>> match_index_prefix(RepairSource source, AddressRange range) {
+  Result<Comparison> comparison = co_await compare_with_source(source, std::move(range));
+  if (!comparison || !comparison->is_equal) co_return std::nullopt;
+  co_return std::move(comparison->next);
 }
 
 Task<Result<Address>> compare_index_chunk(std::vector<RepairSource>& sources, Address start) {

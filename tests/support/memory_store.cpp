@@ -97,7 +97,8 @@ StoreUsage MemoryStore::get_usage() {
   for (const auto& [volume, copy] : image_.copies) used_bytes += copy.state.allocated_bytes;
   return {.capacity_bytes = options_.capacity_bytes,
           .free_bytes = is_full_ ? 0 : options_.capacity_bytes - std::min(used_bytes, options_.capacity_bytes),
-          .sync_stall = pending_syncs_.empty() ? Duration::zero() : get_time() - pending_syncs_.front().start_time};
+          .sync_stall = pending_syncs_.empty() ? Duration::zero() : get_time() - pending_syncs_.front().start_time,
+          .overwrite_bytes = options_.overwrite_bytes};
 }
 
 std::optional<Bytes> MemoryStore::find_metadata(const std::string& key) {

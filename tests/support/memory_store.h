@@ -28,6 +28,7 @@ struct MemoryStoreOptions {
   std::uint64_t capacity_bytes = kTiB;
   std::size_t max_examined_entries = 4096;  // Per call of read_changes or split_changes.
   std::uint64_t index_miss_interval = 0;  // One of this many cached reads and prefetches takes read_latency; 0 is none.
+  std::uint64_t overwrite_bytes = 0;      // As in StoreUsage.
 };
 
 // Lets a checker follow a MemoryStore. The methods must not modify the store.

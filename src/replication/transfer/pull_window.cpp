@@ -24,6 +24,7 @@ const double kFixedWindow = tune("W_FIXED", 0);
 constexpr double kMinimumFragmentBytes = 1300;
 constexpr double kMaximumWindowBytes = 64 * kMiB;
 const double kMaximumScale = tune("W_SCALE", 2);
+const double kRetainedPart = tune("W_KEEP", 0.85);
 constexpr double kRateGain = 0.125;
 constexpr double kStarvationFactor = 1.25;
 
@@ -60,7 +61,10 @@ bool PullWindow::record_reply(const Request& request, Duration latency, Duration
   } else if (get_request_size() == 0) {
     window_bytes_ += kIncrease * byte_count;
   }
-  const double minimum = std::max({kMinimumFragmentBytes, 2 * fragment_size * share_, starvation_floor_bytes_});
+  // If only this node's sources are busy, the others' growth makes up for its loss, and it keeps its share.
+  const double retained_bytes = share_ < 1 ? kRetainedPart * assigned_bytes_ : 0;
+  const double minimum =
+      std::max({kMinimumFragmentBytes, 2 * fragment_size * share_, starvation_floor_bytes_, retained_bytes});
   window_bytes_ = std::min(std::max(window_bytes_, minimum), kMaximumWindowBytes);
   return is_on_time;
 }
@@ -77,7 +81,7 @@ void PullWindow::set_share(double share, const WindowState& siblings, bool is_st
 void PullWindow::restart() {
   window_bytes_ = kMinimumWindowBytes;
   rate_ = kInitialRate;
-  starvation_floor_bytes_ = sibling_rate_ = 0;
+  starvation_floor_bytes_ = assigned_bytes_ = sibling_rate_ = 0;
 }
 
 }  // namespace fhv

@@ -2,6 +2,7 @@
 
 #include "damage_fixture.h"
 #include "fleet/move.h"
+#include "protocol/peer_messages.h"
 
 namespace fhv {
 namespace {
@@ -80,6 +81,46 @@ TEST_F(MovedData, BitThatFlipsInAForwardedWriteIsNotStored) {
   cluster->simulator.run_for(10s);
   send_verb("handoff", configuration.owner);
   EXPECT_TRUE(has_flipped_bit);
+  expect_original_content();
+}
+
+TEST_F(MovedData, SeedOnANodeThatMayNotGrowTakesOverwrites) {
+  SimulatedHost& host = cluster->get_host(find_unused_node().name);
+  host.store_options.overwrite_bytes = kMiB;
+  stop_node(find_unused_node());
+  cluster->start_hosts();
+  const Member destination = find_unused_node();
+  send_verb("seed", destination);
+  cluster->simulator.run_for(5s);
+  host.get_store().set_full(true);
+  // The first writes are pulled as a gap, and the last one is forwarded.
+  cluster->network.block_link(configuration.owner.name, destination.name);
+  write_block(0);
+  cluster->simulator.run_for(10s);
+  for (std::uint64_t index = 0; index < kBlockCount; ++index) write_block(index);
+  cluster->network.unblock_link(configuration.owner.name, destination.name);
+  cluster->simulator.run_for(20s);
+  write_block(7);
+  cluster->simulator.run_for(1s);
+  send_verb("handoff", configuration.owner);
+  EXPECT_EQ(get_view().configuration.owner.id, destination.id);
+  expect_original_content();
+}
+
+TEST_F(MovedData, SeedIsComparedWhileItIsCopied) {
+  const Member destination = find_unused_node();
+  cluster->network.set_link_rate(destination.name, 200 * kKiB);
+  const SimulatedHost& host = cluster->get_host(destination.name);
+  Address last_start;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) -> ReplyObserver {
+    if (call.method == std::to_underlying(Method::compare_index) &&
+        host.get_image().get_copy(configuration.volume).state.gaps.empty())
+      last_start = decode<CompareIndexRequest>(call.body)->range.start;
+    return {};
+  });
+  ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {"v0", destination.name})));
+  cluster->network.set_call_observer({});
+  EXPECT_GE(last_start.offset, kBlockCount * kBlockSize / 2);
   expect_original_content();
 }
 
