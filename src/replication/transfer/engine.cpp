@@ -9,7 +9,7 @@ namespace fhv {
 namespace {
 
 // Enough sources to fill the incoming link while each of them also serves others.
-const std::size_t kMaxRunningJobs = getenv("W_JOBS") ? atoi(getenv("W_JOBS")) : 8;
+const std::size_t kMaxRunningJobs = getenv("W_JOBS") ? atoi(getenv("W_JOBS")) : 16;
 // Of the weight of all jobs. It lets a small transfer finish early beside a huge one.
 const double kMinimumWeightShare = getenv("W_FLOOR") ? atof(getenv("W_FLOOR")) : 1.0 / 64;
 constexpr Duration kRestartIdleTime = 1s;
@@ -77,20 +77,23 @@ WindowState TransferEngine::get_window_state() const {
   return state;
 }
 
-// Jobs start by priority and then in order of arrival. None waits for running jobs of a lower priority.
+// Jobs start by priority and then in order of arrival. None waits for running jobs of a lower priority, and one
+// that is a large part of the node's work does not wait at all, since it would end last.
 bool TransferEngine::may_run(const TransferJob& job) const {
   std::size_t preceding_count = 0;
+  std::uint64_t total_bytes = 0;
   bool is_earlier = true;
   for (const TransferJob* other : jobs_) {
     is_earlier &= other != &job;
     if (other == &job || other->is_paused) continue;
+    total_bytes += other->total_bytes;
     if (get_priority(*other) == get_priority(job)) {
       preceding_count += other->is_running || (is_earlier && !job.is_running);
     } else {
       preceding_count += get_priority(*other) > get_priority(job) && !job.is_running;
     }
   }
-  return !job.is_paused && preceding_count < kMaxRunningJobs;
+  return !job.is_paused && (preceding_count < kMaxRunningJobs || job.total_bytes > total_bytes / kMaxRunningJobs);
 }
 
 std::uint64_t TransferEngine::get_remaining_bytes(const TransferJob& job) const {
