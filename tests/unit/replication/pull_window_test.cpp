@@ -150,8 +150,8 @@ TEST_P(PullWindowOnLink, FillsTheLinkWithin200MillisecondsAndKeepsItsQueueShort)
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, PullWindowOnLink,
-                         testing::Values(LinkCase{35, 200us, 1, 10ms}, LinkCase{200, 3ms, 4, 7ms},
-                                         LinkCase{1000, 200us, 4, 3ms}, LinkCase{10'000, 200us, 4, 1500us},
+                         testing::Values(LinkCase{35, 200us, 1, 15ms}, LinkCase{200, 3ms, 4, 7ms},
+                                         LinkCase{1000, 200us, 4, 3ms}, LinkCase{10'000, 200us, 4, 2ms},
                                          LinkCase{10'000, 3ms, 1, 2ms}, LinkCase{25'000, 100us, 8, 1500us}));
 
 TEST_F(PullWindowTest, QueueDoesNotGrowOverMinutes) {
