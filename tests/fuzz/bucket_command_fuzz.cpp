@@ -9,6 +9,8 @@
 namespace fhv::bucket {
 namespace {
 
+constexpr std::uint64_t kMaxStateBytes = 128;  // With an allowance and a tenant's quota of ten bytes per number.
+
 std::string wrap_fields(std::string_view fields) {
   const auto length = static_cast<std::uint32_t>(fields.size());
   return std::string(reinterpret_cast<const char*>(&length), sizeof length).append(fields);
@@ -36,7 +38,8 @@ void check_reclamation(ManualScheduler& scheduler, MemoryBucket& bucket) {
   const auto state = execute(GetBucket{});
   if (state.outcome == Outcome::bucket_closed) return;
   FHV_CHECK(state.reply.object_count == 0 && state.reply.used_bytes == 0 && !state.reclaim_delay_ms);
-  FHV_CHECK(bucket.get_allocated_bytes() <= 64 || !execute(ListKeys{}).reply.keys.empty());
+  const bool has_records = !execute(ListKeys{}).reply.keys.empty() || !execute(ListAllowances{}).reply.volumes.empty();
+  FHV_CHECK(bucket.get_allocated_bytes() <= kMaxStateBytes || has_records);
 }
 
 }  // namespace
