@@ -199,24 +199,38 @@ TEST_F(ShardedDisk, DropsAWriteOfAClosedConnectionThatWouldOverwriteALaterOne) {
   EXPECT_EQ(read_text(disk, kShardSize, 5), "later");
 }
 
-TEST_F(ShardedDisk, FencesEveryShardAfterTheRootHasLostItsLatestAttachments) {
-  cluster->simulator.run_for(1s);
-  const StoreImage old_disks[] = {cluster->get_host("n0").get_durable_image(),
+class RewoundRoot : public ShardedDisk {
+ protected:
+  // Returns a writer that attached before both copies of the root lost their attachments.
+  block::DiskClient& lose_attachments() {
+    cluster->simulator.run_for(1s);
+    const std::array old_disks = {cluster->get_host("n0").get_durable_image(),
                                   cluster->get_host("n1").get_durable_image()};
-  for (int count = 0; count < 5; ++count) ASSERT_TRUE(caller->run_task(open_disk("first").take_volume()));
-  block::DiskClient& first = open_disk("first");
-  ASSERT_TRUE(write_text(first, kShardSize, "first"));
-  cluster->simulator.run_for(1min);
-  crash_nodes({"n0", "n1"});
-  cluster->get_host("n0").replace_disk(old_disks[0]);
-  cluster->get_host("n1").replace_disk(old_disks[1]);
-  cluster->start_hosts();
-  cluster->simulator.run_for(1min);
-  ASSERT_TRUE(caller->run_task(accept_volume_loss(get_transport(), "disk", "test")));
+    for (int count = 0; count < 5; ++count) EXPECT_TRUE(caller->run_task(open_disk("first").take_volume()));
+    block::DiskClient& first = open_disk("first");
+    EXPECT_TRUE(write_text(first, kShardSize, "first"));
+    cluster->simulator.run_for(1min);
+    crash_nodes({"n0", "n1"});
+    cluster->get_host("n0").replace_disk(old_disks[0]);
+    cluster->get_host("n1").replace_disk(old_disks[1]);
+    cluster->start_hosts();
+    cluster->simulator.run_for(1min);
+    EXPECT_TRUE(caller->run_task(accept_volume_loss(get_transport(), "disk", "test")));
+    return first;
+  }
+};
 
+TEST_F(RewoundRoot, StillFencesEveryShard) {
+  block::DiskClient& first = lose_attachments();
   ASSERT_TRUE(caller->run_task(open_disk("second").take_volume()));
   EXPECT_EQ(write_text(first, kShardSize, "first").error().code, ErrorCode::fenced);
   EXPECT_TRUE(write_text(open_disk("second"), kShardSize, "second"));
+}
+
+TEST_F(RewoundRoot, LetsAnOpenWriterAttachAgain) {
+  Task<Status> write = lose_attachments().write_range(0, Bytes::copy_from("again"));
+  const std::optional<Status> status = caller->run_task(await_with_timeout(std::move(write), 20s));
+  EXPECT_TRUE(status && *status);
 }
 
 }  // namespace
