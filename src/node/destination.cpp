@@ -360,12 +360,18 @@ Duration Destination::get_idle_time() const {
   return get_time() - (is_failure_current() ? failure_->last_progress : job_.last_progress);
 }
 
-// The operator's pause and rate limit are stored on the source. If it is silent, the last known ones apply.
+// The operator's pause and rate limit are stored on the source. While it is unresponsive the last known ones
+// apply, but only until a failover replaces it: the move then restores redundancy, and nobody could lift them.
 Task<> Destination::fetch_limits() {
   const MovePlan& plan = *volume_.get_record().incoming_move;
+  const NodeId source = plan.source;
   const Result<ProbeReply> reply = co_await node_.transport.call(
       plan.source_name, ProbeRequest{job_.is_running ? plan.id : MoveId{}}, {.timeout = kLimitTimeout});
-  if (reply) apply_limits(*reply);
+  if (reply) {
+    apply_limits(*reply);
+  } else if (!is_copy(find_role(volume_.get_configuration(), source))) {
+    apply_limits({});
+  }
 }
 
 void Destination::apply_limits(const ProbeReply& source) {

@@ -20,7 +20,8 @@ bool holds_role(const Planner& planner, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
   return planner.is_draining(configuration.owner.name) || planner.is_draining(configuration.mirror.name) ||
          planner.is_draining(configuration.witness.name) ||
-         (volume.move && planner.is_draining(volume.move->plan.destination_name));
+         (volume.move && (planner.is_draining(volume.move->plan.destination_name) ||
+                          planner.is_draining(volume.move->plan.source_name)));
 }
 
 // True if a draining node may hold something that the volume needs until it is redundant.
