@@ -65,10 +65,14 @@ where the kernel delivers the packet inside the sender's call, as on emulated li
 
 Of the 1.57 s, `sendmsg` and `recv` are 0.70, with 0.32 of the emulated network's packet processing inside them. The cipher
 is 0.23, sleeping and waking 0.24, and gathering a record's content 0.12. That last copy was a loop, since libstdc++ 12 does
-not turn `ranges::copy` of constant characters into `memmove`.
+not turn `ranges::copy` of constant characters into `memmove`. Replacing it made no difference beyond the noise in `rpc_benchmark`.
+
+With all of this, `bench/move --directory /dev/shm --only contiguous` at a load average of 44 moved 1,363, 1,704 and
+1,594 MiB/s, for 2.7, 2.6 and 2.8 CPU s per GiB. Each source used 0.5 of them, and the destination the rest.
 
 ## Priority
 
 `SCHED_IDLE` and nice 19 leave a thread 0.3% and 1.5% of a CPU that it shares with a busy one, so a drain would stop on a busy
-host. Nice 5 leaves it 25%. These are the scheduler's weights, not measurements. The queues between the loop and the threads
+host. Those two are the scheduler's weights, not measurements. At nice 5, on two CPUs beside two spinning processes, pulls
+of 1 MiB kept 327 of 1,371 MiB/s (one run), which is the expected quarter. The queues between the loop and the threads
 have no lock, which a preempted thread of low priority could hold while tenants wait.
