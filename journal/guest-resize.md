@@ -16,4 +16,3 @@ libvirt addresses nodes by name, so the replacement is done twice, the second ti
 restart of the gateway. QEMU does not report a node's `discard` option, so the script always sets `unmap`.
 
 With `error_policy='stop'`, a guest on which the script was not run is paused by a gateway's restart and sees no error.
-That case has no test.

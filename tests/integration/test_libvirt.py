@@ -114,8 +114,21 @@ def test_libvirt_resizes_throttles_and_backs_up_the_disk(cluster, session):
         </domain>""")
     session.run("virsh", "create", "vm1.xml")
     read_output = (directory / "console").read_text
-    session.run("./fhv-refresh-disks", "vm1")
     wait_for_write(read_output, 16 << 20)
+    if "<reconnect" not in session.run("virsh", "dumpxml", "vm1").stdout:
+        gateway.kill()
+        wait_until(lambda: "paused" in session.run("virsh", "domstate", "vm1").stdout, "the guest to pause")
+        gateway.start()
+        output_length = len(read_output())
+
+        def resume_guest():
+            """The request that makes QEMU reconnect can itself fail, and pause the guest again."""
+            session.run("virsh", "resume", "vm1", check=False)
+            return len(read_output()) > output_length + 100
+
+        wait_until(resume_guest, "the guest to resume")
+        wait_for_write(read_output, 16 << 20)
+        session.run("./fhv-refresh-disks", "vm1")
 
     gateway.kill()
     gateway.start()

@@ -1,6 +1,7 @@
 // Both copies of a volume are damaged within one chunk of a transfer (R14).
 
 #include "damage_fixture.h"
+#include "orchestrator/summary.h"
 
 namespace fhv {
 namespace {
@@ -120,9 +121,11 @@ TEST_F(DoubleDamage, DrainCarriesABlockThatBothCopiesLost) {
     cluster->simulator.run_for(1min);
   }
   EXPECT_EQ(get_view().damage, "LOST on both copies until overwritten: 4096 bytes at offset 12288 of object 0");
+  EXPECT_TRUE(format_fleet_metrics(scan()).contains("\nfhv_fleet_volumes_damaged 1\n"));
   EXPECT_EQ(read_blocks(3, 1).error().code, ErrorCode::corrupt);
   write_block(3);
   expect_original_content();
+  EXPECT_TRUE(format_fleet_metrics(scan()).contains("\nfhv_fleet_volumes_damaged 0\n"));
   EXPECT_EQ(get_view().damage, "");
 }
 

@@ -2,6 +2,7 @@
 
 #include "damage_fixture.h"
 #include "fleet/move.h"
+#include "orchestrator/summary.h"
 #include "protocol/peer_messages.h"
 
 namespace fhv {
@@ -154,12 +155,14 @@ TEST_F(MovedData, SupersededCopyIsKeptWhileTheNewMirrorDiffersFromTheOwner) {
   cluster->simulator.run_for(5min);
   EXPECT_TRUE(has_data(configuration.mirror));
   EXPECT_TRUE(get_view().damage.starts_with("the copies differ")) << get_view().damage;
+  EXPECT_TRUE(format_fleet_metrics(scan()).contains("\nfhv_fleet_volumes_damaged 1\n"));
 }
 
 TEST_F(MovedData, ScrubReportsCopiesThatDifferUntilTheBlockIsOverwritten) {
   restart_with_scrub_period(configuration.owner, 1min);
   cluster->simulator.run_for(3min);
   ASSERT_EQ(get_view().configuration.owner.id, configuration.owner.id);
+  EXPECT_TRUE(format_fleet_metrics(scan()).contains("\nfhv_fleet_volumes_damaged 0\n"));
   EXPECT_EQ(get_view().damage, "");
   alter_block(get_view().configuration.mirror, 70, Operation::Type::write_extent);
   cluster->simulator.run_for(3min);
