@@ -186,6 +186,7 @@ class Benchmark {
   // Adds kAgedBatchCount extents, whose stamps and order of positions are random.
   Task<std::uint64_t> merge_aged_extents() {
     std::vector<Change> changes;
+    changes.reserve(kAgedBatchCount);
     for (std::uint64_t index = 0; index < kAgedBatchCount; ++index) {
       changes.push_back({1 + random_() % (1U << 30), make_write(aged_count_++ * kBlockSize, kAgedExtentSize)});
     }

@@ -77,7 +77,7 @@ Task<Status> run_top(const Arguments& arguments, Transport& transport) {
   const bool repeats = !arguments.is_json && !arguments.has_value("--once") && isatty(STDOUT_FILENO) != 0;
   const std::vector<std::string>& names = arguments.get_list("NAME");
   const std::string order = arguments.get_text("--sort");
-  do {
+  while (true) {
     FHV_TRY_VALUE(co_return, fleet, co_await sample_fleet_io(transport, arguments.get_duration("--interval")));
     std::erase_if(fleet.volumes, [&](const VolumeActivity& volume) {
       return (!names.empty() && std::ranges::count(names, volume.name) == 0) ||
@@ -94,8 +94,8 @@ Task<Status> run_top(const Arguments& arguments, Transport& transport) {
       print_activity(fleet);
     }
     std::fflush(stdout);
-  } while (repeats);
-  co_return Status();
+    if (!repeats) co_return Status();
+  }
 }
 
 const CommandRegistration kTop({

@@ -190,6 +190,7 @@ Task<Result<Bytes>> DiskClient::read_range(std::uint64_t offset, std::uint64_t l
   } while (length > 0);
   std::vector<ByteChain> parts(ranges.size());
   std::vector<Task<Status>> reads;
+  reads.reserve(ranges.size());
   for (std::size_t index = 0; index < ranges.size(); ++index) reads.push_back(read_part(ranges[index], parts[index]));
   FHV_TRY(co_return, co_await await_parts(std::move(reads)));
   for (std::size_t index = 1; index < parts.size(); ++index)

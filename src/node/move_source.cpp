@@ -90,8 +90,8 @@ Result<SubscribeReply> MoveSource::handle_subscribe(const SubscribeRequest& requ
       Topology(node_.transport.list_nodes(), configuration, {plan.destination_name}).check_move(plan, configuration);
   const SubscriptionEffects effects =
       machine_.handle_subscription(request, make_subscription_context(separated.has_value()));
-  const SubscribeReply reply{.allocated_bytes = volume_.get_copy().allocated_bytes,
-                             .has_new_stream = effects.stream_action == StreamAction::restart};
+  SubscribeReply reply{.allocated_bytes = volume_.get_copy().allocated_bytes,
+                       .has_new_stream = effects.stream_action == StreamAction::restart};
   apply_effects(effects, request);
   using Verdict = SubscriptionEffects::Verdict;
   if (effects.verdict == Verdict::shared_host)

@@ -70,6 +70,7 @@ ApiHandler::Response ApiHandler::put_drain(ApiRequest& request) {
   drain.scope.spawn(run_drain(transport_, target, rate_limit, allows_shared_rack, admitted, drain.is_running));
   FHV_TRY(co_return, co_await admitted);
   std::vector<std::string> names;
+  names.reserve(target.nodes.size());
   for (const NodeEntry& node : target.nodes) names.push_back(node.name);
   co_return ApiReply{dump_json({{"nodes", names}}), 202};
 }

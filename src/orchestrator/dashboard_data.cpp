@@ -120,6 +120,7 @@ Json format_dashboard(const FleetView& view, const Plan& plan, const DashboardQu
   document["status"] = format_status(view, summary);
 
   std::vector<BlockedVolume> problems;
+  problems.reserve(summary.volumes_at_risk.size() + summary.stalled_moves.size());
   for (const VolumeProblem& risk : summary.volumes_at_risk)
     problems.push_back({std::string(risk.get_name()), risk.cause});
   for (const VolumeProblem& stall : summary.stalled_moves) {

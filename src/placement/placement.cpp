@@ -203,11 +203,12 @@ Placement::Score Placement::compute_score(const PlacementRequest& request, const
   const double fill_on_typical_node = typical_fill_ + static_cast<double>(request.copy.allocated_bytes) *
                                                           static_cast<double>(candidates_.size()) / total_usable_bytes_;
   const double overlap_seconds = static_cast<double>(std::min(byte_count, host.get_largest_move())) / host.receive_rate;
+  const std::uint64_t shared_move_count = std::max(own_share.allocated_bytes, other_share.allocated_bytes) / byte_count;
   return {std::floor(std::max(0.0, fill - fill_on_typical_node) / kFillTolerance),
           std::min(shard_count, 1.0),
           host.get_receive_seconds(byte_count) + overlap_seconds,
           host.foreground_rate > busy_foreground_rate_ ? 1.0 : 0.0,
-          static_cast<double>(std::max(own_share.allocated_bytes, other_share.allocated_bytes) / byte_count),
+          static_cast<double>(shared_move_count),
           static_cast<double>(candidate.incoming_bytes),
           std::floor(expected_fill / kFillTolerance),
           static_cast<double>(candidate.load.copy_count),

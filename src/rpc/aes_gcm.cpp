@@ -21,7 +21,7 @@ void aes_keyexp_128_enc_avx512(const void* key, void* expanded_keys);
 namespace fhv {
 namespace {
 
-const std::uint8_t* as_octets(const char* data) { return reinterpret_cast<const std::uint8_t*>(data); }
+const std::uint8_t* as_octets(std::string_view bytes) { return reinterpret_cast<const std::uint8_t*>(bytes.begin()); }
 std::uint8_t* as_octets(char* data) { return reinterpret_cast<std::uint8_t*>(data); }
 
 class OpenSslAesGcm final : public AesGcm {
@@ -48,7 +48,7 @@ class OpenSslAesGcm final : public AesGcm {
                        char* output) {
     const auto add_input = [this](std::string_view bytes, char* destination) {
       int count = 0;
-      return EVP_CipherUpdate(context_.get(), as_octets(destination), &count, as_octets(bytes.data()),
+      return EVP_CipherUpdate(context_.get(), as_octets(destination), &count, as_octets(bytes),
                               static_cast<int>(bytes.size())) == 1;
     };
     FHV_CHECK(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, nonce.data(), is_encryption) == 1);
@@ -84,18 +84,16 @@ class VectorAesGcm final : public AesGcm {
   void encrypt(const Nonce& nonce, std::string_view associated_data, std::string_view input, char* output,
                char* tag) override {
     gcm_context_data context;
-    aes_gcm_enc_128_vaes_avx512(&keys_, &context, as_octets(output), as_octets(input.data()), input.size(),
-                                nonce.data(), as_octets(associated_data.data()), associated_data.size(), as_octets(tag),
-                                kTagSize);
+    aes_gcm_enc_128_vaes_avx512(&keys_, &context, as_octets(output), as_octets(input), input.size(), nonce.data(),
+                                as_octets(associated_data), associated_data.size(), as_octets(tag), kTagSize);
   }
 
   bool decrypt(const Nonce& nonce, std::string_view associated_data, std::string_view input, char* output,
                const char* tag) override {
     gcm_context_data context;
     std::array<std::uint8_t, kTagSize> computed_tag{};
-    aes_gcm_dec_128_vaes_avx512(&keys_, &context, as_octets(output), as_octets(input.data()), input.size(),
-                                nonce.data(), as_octets(associated_data.data()), associated_data.size(),
-                                computed_tag.data(), kTagSize);
+    aes_gcm_dec_128_vaes_avx512(&keys_, &context, as_octets(output), as_octets(input), input.size(), nonce.data(),
+                                as_octets(associated_data), associated_data.size(), computed_tag.data(), kTagSize);
     return CRYPTO_memcmp(computed_tag.data(), tag, kTagSize) == 0;
   }
 

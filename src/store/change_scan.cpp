@@ -85,8 +85,8 @@ class ChangeScan {
   }
 
   std::optional<Address> scan_extents() {
-    const Address first = std::max(range_.start, make_address({})),
-                  last = std::min(range_.end, make_address(kAddressLimit));
+    Address first = std::max(range_.start, make_address({}));
+    const Address last = std::min(range_.end, make_address(kAddressLimit));
     if (first >= last) return std::nullopt;
     const ByteAddress start{first.object, first.offset}, end{last.object, last.offset};
     ByteAddress next = start;

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <fstream>
+
 #include "store/change_scan.h"
 #include "store/log_reader.h"
 #include "store/recovery.h"
@@ -9,16 +11,17 @@
 namespace fhv::store {
 namespace {
 
-// An empty index that no input changes, since nothing is committed.
-const Database& get_database() {
-  static const std::unique_ptr<Database> database = [] {
-    const auto path = std::filesystem::temp_directory_path() / fmt::format("fhv-store-fuzz-{}", ::getpid());
-    auto opened = Database::open(path, /*should_create=*/true).value();
-    std::filesystem::remove_all(path);
-    return opened;
-  }();
-  return *database;
-}
+// A data directory with an empty index that no input changes, since nothing is committed. It is removed at exit.
+struct ScratchStore {
+  std::filesystem::path path = std::filesystem::temp_directory_path() / fmt::format("fhv-store-fuzz-{}", ::getpid());
+  Directory directory = Directory::open({.directory = path}, [](const std::filesystem::path& index_path) -> Status {
+                          std::filesystem::create_directories(index_path);
+                          return {};
+                        }).value();
+  std::unique_ptr<Database> database = Database::open(path / "empty-index", /*should_create=*/true).value();
+
+  ~ScratchStore() { std::filesystem::remove_all(path); }
+};
 
 Bytes seal_frames(const Layout& layout, std::string_view payload) {
   const std::uint64_t frame_count = round_up(payload.size(), kFramePayloadSize) / kFramePayloadSize;
@@ -32,16 +35,16 @@ Bytes seal_frames(const Layout& layout, std::string_view payload) {
 }
 
 void replay_input(std::string_view input) {
-  const Layout layout;
+  static const ScratchStore store;
+  const Layout& layout = store.directory.get_layout();
   const Bytes frames = seal_frames(layout, input);
-  LogReader reader(
-      layout, [&](FrameIndex first) { return frames.slice(std::min(first * kFrameSize, frames.size())); }, 0);
-  ContentIndex index(get_database(), layout);
+  std::ofstream(store.directory.get_segment_path(0), std::ios::binary) << frames.view();
+  LogReader reader(store.directory, 0, layout.get_segment_start(1));
+  ContentIndex index(*store.database, layout);
   Catalog catalog(index);
   for (auto entry = reader.read_record(); entry && *entry; entry = reader.read_record()) {
     if (!catalog.execute_record(std::move((*entry)->record), (*entry)->data_position)) return;
   }
-  std::ignore = reader.is_damaged(input.size());
   for (const auto& [volume, copy] : catalog.get_copies()) {
     std::ignore = catalog.remove_tombstones(volume);
     std::ignore = plan_changes(index, copy.content, {}, kMiB);

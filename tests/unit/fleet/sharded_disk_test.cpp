@@ -102,14 +102,15 @@ class LimitedDisk : public ShardFixture {
     disk = &open_disk();
   }
 
+  Task<> run_reads(std::uint32_t first_index, std::uint32_t end_index, std::uint64_t& read_count) {
+    while (co_await disk->read_range((first_index + draw_random() % (end_index - first_index)) * kShardSize, 512))
+      ++read_count;
+  }
+
   // Reads random shards of [first_index, end_index) for 20 s.
   double measure_iops(std::uint32_t first_index, std::uint32_t end_index, int depth) {
     std::uint64_t read_count = 0;
-    const auto run_reads = [&]() -> Task<> {
-      while (co_await disk->read_range((first_index + draw_random() % (end_index - first_index)) * kShardSize, 512))
-        ++read_count;
-    };
-    for (int count = 0; count < depth; ++count) caller->spawn(run_reads());
+    for (int count = 0; count < depth; ++count) caller->spawn(run_reads(first_index, end_index, read_count));
     cluster->simulator.run_for(20s);
     caller->cancel_tasks();
     return static_cast<double>(read_count) / 20;

@@ -75,6 +75,7 @@ TEST_P(BulkLinkTest, CompletesSingleCallsOfEverySize) {
 TEST_P(BulkLinkTest, ServerResumesReadingAfterABacklogOfReplies) {
   const EchoRequest request{Bytes::allocate_zeroed(kMiB), 0, 40};
   std::vector<Task<Result<EchoReply>>> calls;
+  calls.reserve(6);
   for (int index = 0; index < 6; ++index) calls.push_back(transport_->call("n0", request, kBulkCall));
   for (const auto& reply : loop_.run(await_all(std::move(calls)))) EXPECT_EQ(reply.value().data.size(), 40 * kMiB);
 }

@@ -200,6 +200,7 @@ TEST_F(IndexSizeTest, AgedVolumeTakesHalfAPercentOfItsData) {
   const std::uint64_t empty_bytes = get_disk_bytes(options_.directory / "index");
   std::vector<Change> changes;
   const Bytes block = make_random_bytes(kBlockSize);
+  changes.reserve(kBlockCount);
   for (std::uint64_t index = 0; index < kBlockCount; ++index)
     changes.push_back({1 + random_() % (1U << 30), make_write(index * kBlockSize, block)});
   std::ranges::shuffle(changes, random_);

@@ -87,6 +87,7 @@ TEST_F(PackedChangesTest, ReadsTheStateAtTheCallWhileTheSourceIsDropped) {
   const Bytes content = write_aged_volume(4 * options_.segment_bytes);
   // Most of them wait for the scheduler.
   std::vector<Task<Result<PackedChanges>>> reads;
+  reads.reserve(200);
   for (int count = 0; count < 200; ++count) {
     reads.push_back(store_->read_packed_changes(kVolume, {}, kMaxMutationSize, IoClass::scrub));
   }
