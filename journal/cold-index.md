@@ -43,7 +43,10 @@ from the calling thread, and one pass of the loop handles all 128 requests.
 
 After a power loss the replay finds a cold index too. Commit 6c9a9df read 512 records ahead and loaded their entries on 16
 threads. Replaying 30,000 random writes over ten million extents took 2.25 s with it and 2.24 s without, probably because a
-miss costs about as much CPU as this disk takes to answer. It was removed. At that rate a full 256 MiB of log takes 5 s.
+miss costs about as much CPU as this disk takes to answer. It was removed.
+
+Over 100 million extents the same replay took 5.0 s with the lookahead, and was not timed without it. A checkpoint starts after
+about 44,000 changed pages, so a start after a power loss can take 7 s there, and more if a checkpoint was in progress.
 
 ## What still waits for the disk
 
