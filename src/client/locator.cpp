@@ -35,6 +35,8 @@ struct Locator::Search {
   std::map<VolumeId, VolumeStatus> latest;        // The highest generation of each volume that has had the name.
   std::optional<Result<VolumeStatus>> result;
   bool may_lack_records = false;  // Some node that answered may have lost the record with its disk.
+  // A retired node's report was discarded. It may have replaced those of other nodes, which count as answers.
+  bool has_discarded_report = false;
   Signal changed;
 
   const VolumeStatus* find_live_status() const {
@@ -94,8 +96,10 @@ bool Locator::admit_report(const Member& reporter, const std::vector<NodeId>& ba
 void Locator::discard_banned_reports(Search& search) const {
   std::erase_if(search.latest, [&](const auto& entry) {
     const Member& reporter = entry.second.node;
-    if (is_banned(reporter.id)) search.unanswered.try_emplace(reporter.name);
-    return is_banned(reporter.id);
+    if (!is_banned(reporter.id)) return false;
+    search.unanswered.try_emplace(reporter.name);
+    search.has_discarded_report = true;
+    return true;
   });
 }
 
@@ -212,6 +216,7 @@ void Locator::record_status(const std::shared_ptr<Search>& search, const VolumeS
 }
 
 bool Locator::can_hide_volume(const Search& search) const {
+  if (search.has_discarded_report) return true;
   // The caller has seen this volume, and a member that has lost its disk no longer knows it.
   if (search.volume) return !search.unanswered.empty();
   for (const auto& [id, status] : search.latest) {

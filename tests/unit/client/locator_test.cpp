@@ -48,6 +48,7 @@ class ScriptedFleet final : public Transport {
   }
 
   std::set<std::string> silent_nodes;
+  std::map<std::string, std::vector<NodeId>> bans;  // What each node reports in its refusal.
   bool is_tenant = false;
   std::size_t request_count = 0;
   std::size_t peak_pending_count = 0;
@@ -61,8 +62,9 @@ class ScriptedFleet final : public Transport {
     const auto& records = records_[node_name];
     if (method == std::to_underlying(Method::locate)) {
       const auto record = records.find(decode<LocateRequest>(body)->name);
-      if (record == records.end()) co_return make_error(ErrorCode::not_found, "no record");
-      co_return encode(record->second);
+      if (record != records.end()) co_return encode(record->second);
+      const VolumeStatus refusal{.banned_nodes = bans[node_name]};
+      co_return std::unexpected(Error{ErrorCode::not_found, "no record", encode(refusal)});
     }
     if (is_tenant) co_return make_error(ErrorCode::permission_denied, "not an administrator");
     ScanReply reply;
@@ -112,6 +114,17 @@ TEST_F(LocatorTest, ThousandsOfSearchesShareOneBoundedSweep) {
 TEST_F(LocatorTest, TenantCredentialFallsBackToSingleRequests) {
   fleet_.is_tenant = true;
   expect_concurrent_searches_to_succeed(20);
+}
+
+TEST_F(LocatorTest, ReportsOfNodesThatProveToBeRetiredLeaveTheNameUndecided) {
+  fleet_.add_records("v", VolumeId{1}, 5, 1, {0}, LocalState::recovering);
+  fleet_.add_records("v", VolumeId{1}, 6, 1, {1, 2}, LocalState::recovering);
+  fleet_.bans["n500"] = {make_member(1).id, make_member(2).id};
+  const Result<VolumeStatus> status = locate_volume("v");
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::unreachable) << status.error().message;
+  // The next search knows the bans from its start.
+  EXPECT_EQ(locate_volume("v").value().configuration.generation, 5);
 }
 
 TEST_F(LocatorTest, FollowsATombstoneWithoutFinishingTheSweep) {
