@@ -227,6 +227,10 @@ Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesR
     co_return std::unexpected(std::move(prepared.error()));
   }
   const VolumeId id = request.target.volume;
+  // The writes of a later generation hide data that the copies of the requested one hold, and a transfer is compared
+  // with one of those. Its receiver resumes once it knows the later generation.
+  if (request.may_stage && context.node.store.get_copy(id).applied > request.range.through)
+    FHV_TRY(co_return, context.volumes.find_volume(id)->check_generation(request.target.generation));
   const auto report_damage = [&](const AddressRange& range) {
     context.scrubber.report_damage(id, range.start, range.end);
   };

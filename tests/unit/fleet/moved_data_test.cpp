@@ -125,6 +125,26 @@ TEST_F(MovedData, SeedIsComparedWhileItIsCopied) {
   expect_original_content();
 }
 
+// The seed would lack the overwritten block, and so differ from an owner that does not know of the failover.
+TEST_F(MovedData, SourceThatWroteInALaterGenerationRefusesATransferOfAnEarlierOne) {
+  const Sequence through =
+      cluster->get_host(configuration.owner.name).get_store().get_copy(configuration.volume).applied;
+  PullChangesRequest request{.target = {configuration.volume, configuration.mirror.id, configuration.generation},
+                             .range = {.through = through},
+                             .max_bytes = kMiB,
+                             .may_stage = true};
+  write_block(7);
+  cluster->simulator.run_for(1s);
+  EXPECT_TRUE(caller->call_node(configuration.mirror.name, request));
+  stop_node(configuration.owner);
+  write_block(8);
+  const Result<PullChangesReply> reply = caller->call_node(configuration.mirror.name, request);
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::stale_generation);
+  request.target.generation = get_view().configuration.generation;
+  EXPECT_TRUE(caller->call_node(configuration.mirror.name, request));
+}
+
 TEST_F(MovedData, SeedThatLacksABlockIsCompletedBeforeTheHandoff) {
   const Member destination = find_unused_node();
   send_verb("seed", destination);
