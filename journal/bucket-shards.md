@@ -57,6 +57,7 @@ full makes the put ask for another. Unbounded, a full cluster would gain a shard
 - A test of the bandwidth limit took 2.4 s instead of 4. Each growth is a generation, and a generation starts with an empty debt. The test had a
   growth per object; a real bucket has one per 64 GiB.
 - A gateway that is killed during a growth can leave a claim, which expires only after 60 s.
+- The simulated crashes seemed to leak a blob after a failover. The simulated clocks differ by minutes, and the lease had not ended on the new owner's.
 
 ## What remains
 

@@ -1,0 +1,39 @@
+# Draining a rack in which one volume holds most of the data
+
+## Problem
+
+A whole volume lands on one link. The benchmark capped its largest volume, so it could not show that, nor what shards gain.
+
+## Method
+
+```sh
+bench/drain --nodes 20 --racks 4 --nodes-per-link 1 --link-rate 200mbit --copies 100 --before 3s --probe-count 8 \
+  --data-size 2G --shape huge-disk --shards 80
+```
+
+Fifteen hosts are outside the rack. The rows with 8 shards use `--data-size 1G`. The first run of each sharded disk row and of the bucket's 80 shards is
+of commit `c9ab68d`, with `--before 4s` and five probes; the others are of `fa4714b`, sharded and whole in turn. Other work kept 24 to 31 of the
+machine's 32 cores busy throughout. No run had a tenant error, a wrong block or a failover.
+
+| huge volume | shards | seconds | divided by | ratio | target |
+|---|---|---|---|---|---|
+| disk | 80 | 7.70, 8.19, 7.70 | the rack's bytes on all other links, 5.6 to 5.7 s | 1.37, 1.46, 1.34 | 1.3 |
+| bucket | 81 | 7.44, 7.78, 7.90 | the same, 5.5 to 5.7 s | 1.35, 1.37, 1.38 | 1.3 |
+| disk; bucket | 1 | 59.0; 59.3 | the same, 5.7 s | 10.3; 10.3 | |
+| disk | 8 | 4.59, 4.55 | the largest shard on one link, 3.5 and 3.6 s | 1.32, 1.28 | 1.5 |
+| bucket | 8 | 4.90 | the same, 3.4 s | 1.46 | 1.5 |
+
+Shards make this drain 7.2 to 8 times faster. The ratio of 1.3 is missed. The receiving links ran at a median of 0.84 to 0.86 of their rate, headers and
+tenants included, which alone is a ratio of 1.18 or more. The whole volume, with one transfer and nothing else to do, took 1.15 times its link's time, so
+that part is the transfer's and not the shards'. Most of the rest is the last second or so, in which links fall idle one by one.
+
+## Tenants
+
+| with about 80 shards | before, ms | during, ms | ratio | limit |
+|---|---|---|---|---|
+| p99, moved volumes | 21 to 38 | 32 to 45 | 1.0 to 2.0 | 1.5 |
+| p99, unmoved volumes | 10 to 23 | 36 to 45 | 1.8 to 3.7 | 1.5 |
+| Detach to attach, p99; maximum | | 17 to 26; 40 | | 10; 1,000 |
+
+The p99 limits are missed. A request of 256 KiB takes 10 ms on each link that it crosses, and there were only some hundreds of requests before each
+drain, so these figures are coarse. They need repeating on an idle machine and at 1 Gbit/s.
