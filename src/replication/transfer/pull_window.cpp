@@ -10,6 +10,7 @@ double tune(const char* name, double value) { return getenv(name) ? atof(getenv(
 
 // A reply is on time if it is delayed by less than this plus the time for which so many fragments occupy the link.
 const double kTargetDelaySeconds = tune("W_DELAY", 300e-6);
+const double kSecondsPerByte = tune("W_BYTE", 3e-9);
 const double kTargetFragmentCount = tune("W_FRAGS", 2);
 // Per byte received. The window is stable when a third of the replies are on time, so that busy sources and late
 // threads, which delay only some of them, do not close it.
@@ -19,7 +20,7 @@ const double kFastDecrease = tune("W_FAST", 1.0 / 8);
 const double kMaxLateCount = tune("W_RUN", 16);
 // Tenants wait behind long fragments, and short ones cost CPU. The rate to this power gives 10 kB (2 ms) at 35 Mbit/s,
 // and 290 kB (0.2 ms) at 10 Gbit/s.
-const double kFragmentExponent = tune("W_EXP", 0.6);
+const double kFragmentExponent = tune("W_EXP", 0.61);
 const double kFixedWindow = tune("W_FIXED", 0);
 constexpr double kMinimumFragmentBytes = 1300;
 constexpr double kMaximumWindowBytes = 64 * kMiB;
@@ -51,7 +52,8 @@ bool PullWindow::record_reply(const Request& request, Duration latency, Duration
   rate_ += kRateGain * (delivered_bytes / Seconds(std::max<Duration>(latency, 1us)).count() - rate_);
   const double fragment_size = get_fragment_size();
   const auto byte_count = static_cast<double>(request.byte_count);
-  const double target = kTargetDelaySeconds + kTargetFragmentCount * fragment_size / (rate_ + sibling_rate_);
+  const double target =
+      kTargetDelaySeconds + fragment_size * (kSecondsPerByte + kTargetFragmentCount / (rate_ + sibling_rate_));
   // Between two divisions, this keeps a node from drifting away from its share.
   const double scale = share_ < 1 ? std::clamp(assigned_bytes_ / window_bytes_, 1 / kMaximumScale, kMaximumScale) : 1;
   const bool is_on_time = Seconds(delay).count() <= target * scale;
