@@ -9,9 +9,9 @@ namespace fhv {
 namespace {
 
 // Enough sources to fill the incoming link while each of them also serves others.
-const std::size_t kMaxRunningJobs = getenv("W_JOBS") ? atoi(getenv("W_JOBS")) : 16;
+constexpr std::size_t kMaxRunningJobs = 16;
 // Of the weight of all jobs. It lets a small transfer finish early beside a huge one.
-const double kMinimumWeightShare = getenv("W_FLOOR") ? atof(getenv("W_FLOOR")) : 1.0 / 64;
+constexpr double kMinimumWeightShare = 1.0 / 64;
 constexpr Duration kRestartIdleTime = 1s;
 constexpr Duration kMaxBackfillPause = 2s;
 constexpr Duration kPausePollInterval = 200ms;
@@ -60,10 +60,11 @@ void TransferEngine::add_handlers(Dispatcher& dispatcher) {
   dispatcher.add_handler<FetchFragmentRequest>(
       Identity::Role::administrator,
       [this](FetchFragmentRequest request, const Identity&) { return source_.serve_fragment(request); });
-  dispatcher.add_handler<GetWindowRequest>(
-      Identity::Role::administrator,
-      [this](GetWindowRequest, const Identity&) -> Task<Result<WindowState>> { co_return get_window_state(); });
+  dispatcher.add_handler<GetWindowRequest>(Identity::Role::administrator,
+                                           [this](GetWindowRequest, const Identity&) { return serve_window_state(); });
 }
+
+Task<Result<WindowState>> TransferEngine::serve_window_state() const { co_return get_window_state(); }
 
 WindowState TransferEngine::get_window_state() const {
   WindowState state{.foreground_bytes = transport_.get_foreground_traffic().received_bytes};

@@ -65,6 +65,7 @@ class TransferEngine {
 
  private:
   friend class GapFill;
+  Task<Result<WindowState>> serve_window_state() const;
   WindowState get_window_state() const;
   bool may_run(const TransferJob& job) const;
   std::uint64_t get_remaining_bytes(const TransferJob& job) const;

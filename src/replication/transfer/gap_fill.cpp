@@ -17,17 +17,17 @@ namespace {
 
 // A chunk is one read at the source: about 20 ms of the link, within these bounds.
 constexpr std::size_t kMinChunkBytes = 256 * kKiB;
-const std::size_t kMaxChunkBytes = getenv("W_CHUNK") ? atoi(getenv("W_CHUNK")) : kMiB;
-const std::size_t kMaxPullBytes = 2 * kMaxChunkBytes;
+constexpr std::size_t kMaxChunkBytes = kMiB;
+constexpr std::size_t kMaxPullBytes = 2 * kMaxChunkBytes;
 constexpr std::size_t kMaxMergingBytes = 64 * kMiB;  // Per node. It bounds the memory behind a slow disk.
 // A takeover discards part of a chunk, so a small volume has small ones.
 constexpr std::uint64_t kMinChunkCount = 16;
 constexpr std::uint64_t kMinSmallChunkBytes = 32 * kKiB;
 constexpr double kChunkSeconds = 0.02;
-constexpr std::size_t kPlannedChunkCount = 16;
+constexpr std::size_t kPlannedChunkCount = 48;
 // Further workers overlap the source's disk reads. They run only for a fast source, so that a slow one holds one chunk,
-// and only while few chunks wait for the window.
-constexpr int kWorkersPerSource = 4;
+// and only while few chunks wait for the window. A flow gets a part of them that follows its weight.
+constexpr int kWorkersPerSource = 24;
 constexpr Duration kFastChunkTime = 150ms;
 constexpr int kReadAheadChunkCount = 2;
 // A worker with nothing to do takes over a chunk that another source has held for this long.
@@ -156,7 +156,8 @@ Task<> GapFill::run_worker(JobSource& source, Flow& flow, int index) {
       last_staying_time_ = get_time();
       continue;
     }
-    const bool may_read_ahead = source.chunk_time < kFastChunkTime && flow.fetch_count < kReadAheadChunkCount;
+    const bool may_read_ahead = index < 1 + flow.weight * kWorkersPerSource && source.chunk_time < kFastChunkTime &&
+                                flow.fetch_count < kReadAheadChunkCount;
     const bool may_pull = is_usable(source) && is_preferred(source) && (index == 0 || may_read_ahead);
     const std::shared_ptr<Chunk> chunk = may_pull ? claim_chunk(worker) : nullptr;
     if (!chunk) {

@@ -6,26 +6,22 @@
 namespace fhv {
 namespace {
 
-double tune(const char* name, double value) { return getenv(name) ? atof(getenv(name)) : value; }
-
 // A reply is on time if it is delayed by less than this plus the time for which so many fragments occupy the link.
-const double kTargetDelaySeconds = tune("W_DELAY", 300e-6);
-const double kSecondsPerByte = tune("W_BYTE", 3e-9);
-const double kTargetFragmentCount = tune("W_FRAGS", 2);
-// Per byte received. The window is stable when a third of the replies are on time, so that busy sources and late
-// threads, which delay only some of them, do not close it.
-const double kIncrease = tune("W_INC", 1.0 / 6);
-const double kDecrease = tune("W_DEC", 1.0 / 64);
-const double kFastDecrease = tune("W_FAST", 1.0 / 8);
-const double kMaxLateCount = tune("W_RUN", 16);
-// Tenants wait behind long fragments, and short ones cost CPU. The rate to this power gives 10 kB (2 ms) at 35 Mbit/s,
-// and 290 kB (0.2 ms) at 10 Gbit/s.
-const double kFragmentExponent = tune("W_EXP", 0.61);
-const double kFixedWindow = tune("W_FIXED", 0);
+constexpr double kTargetDelaySeconds = 300e-6;
+constexpr double kTargetFragmentCount = 2;
+// Per byte received. Busy sources and late threads delay only some replies, and a queue at this link delays all. So the
+// window is stable when one in twelve is on time, and closes quickly only after a run of late ones.
+constexpr double kIncrease = 1.0 / 6;
+constexpr double kDecrease = 1.0 / 64;
+constexpr double kFastDecrease = 1.0 / 8;
+constexpr std::uint64_t kMaxLateCount = 16;
+// Tenants wait behind long fragments, and short ones cost CPU. The rate to this power gives 10 kB (2 ms) at
+// 35 Mbit/s, and 290 kB (0.2 ms) at 10 Gbit/s.
+constexpr double kFragmentExponent = 0.6;
 constexpr double kMinimumFragmentBytes = 1300;
 constexpr double kMaximumWindowBytes = 64 * kMiB;
-const double kMaximumScale = tune("W_SCALE", 2);
-const double kRetainedPart = tune("W_KEEP", 0.85);
+constexpr double kMaximumScale = 2;
+constexpr double kRetainedPart = 0.85;
 constexpr double kRateGain = 0.125;
 constexpr double kStarvationFactor = 1.25;
 
@@ -34,7 +30,6 @@ constexpr double kStarvationFactor = 1.25;
 double PullWindow::get_fragment_size() const { return std::pow(rate_ + sibling_rate_, kFragmentExponent); }
 
 std::size_t PullWindow::get_request_size() const {
-  if (kFixedWindow > 0) return outstanding_bytes_ < kFixedWindow ? kMiB : 0;
   const double size = std::max(kMinimumFragmentBytes, std::min(get_fragment_size(), window_bytes_));
   const bool has_space = outstanding_bytes_ == 0 || static_cast<double>(outstanding_bytes_) + size / 2 <= window_bytes_;
   return has_space ? static_cast<std::size_t>(size) : 0;
@@ -52,8 +47,7 @@ bool PullWindow::record_reply(const Request& request, Duration latency, Duration
   rate_ += kRateGain * (delivered_bytes / Seconds(std::max<Duration>(latency, 1us)).count() - rate_);
   const double fragment_size = get_fragment_size();
   const auto byte_count = static_cast<double>(request.byte_count);
-  const double target =
-      kTargetDelaySeconds + fragment_size * (kSecondsPerByte + kTargetFragmentCount / (rate_ + sibling_rate_));
+  const double target = kTargetDelaySeconds + kTargetFragmentCount * fragment_size / (rate_ + sibling_rate_);
   // Between two divisions, this keeps a node from drifting away from its share.
   const double scale = share_ < 1 ? std::clamp(assigned_bytes_ / window_bytes_, 1 / kMaximumScale, kMaximumScale) : 1;
   const bool is_on_time = Seconds(delay).count() <= target * scale;
