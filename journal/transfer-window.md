@@ -1,0 +1,63 @@
+# One pull window per host
+
+## The problem
+
+The [pacer](transfer-pacing.md) estimated each node's link rate and paced both ends, with about 80 constants tuned at 35 Mbit/s.
+The nodes of a host paced separately, and at 10 Gbit/s it held the links at 0.62 and needed 0.5 s to get there.
+
+## The design
+
+The receiver requests fragments under a byte window, which follows the delay of the replies. The transfer code shrank from 1,728
+lines to about 1,300.
+
+| choice | alternative | why |
+|---|---|---|
+| A chunk is staged without a copy, and fetched in slices | One call per chunk | Not measured. A fetch includes no disk time, and a slow link needs replies of 10 kB, which as reads and merges would fragment the new copy. Version 0.2 uses the same calls |
+| The nodes of a host poll each other every 100 ms | Shared memory | It needs no common path, and runs in the simulator |
+| Flows share the window's time, by a lottery | Shares that the planner or a balancer sets | A busy source supplies less by itself |
+| Only the sending end of a connection has a low priority | Both ends | Requests would wait behind their own host's outgoing data |
+
+## Measurements
+
+All are single runs with fresh block volumes, so differences below about 0.15 mean nothing. "TCP" is no window, with the hosts'
+priority queues. Commits 3a119cd to 2179d49 select it with `W_FIXED=1e9`, and have a `W_*` variable for each constant.
+
+| 15 VMs of 4 nodes, 200 Mbit/s, 3 ms round trips | ratio | p99 of moved volumes, before and during |
+|---|---|---|
+| The pacer (8336441) | 1.38 | 29, 85 ms |
+| TCP | 1.57 | 30, 224 ms |
+| The window | 1.62 | 27, 56 ms |
+| The window, where a node retains 0.85 of its share (kept) | 1.24 | 25, 56 ms |
+| The same with a target of one fragment, and twice the decrease | 1.77 | 35, 48 ms |
+
+| 32 quiet cores, 10 GiB, before the deeper read-ahead | ratio | p99 of moved volumes |
+|---|---|---|
+| 10 Gbit/s: TCP | 1.79 | 3.5, 83 ms |
+| The window (kept, with slightly smaller fragments) | 1.69 | 4.3, 12 ms |
+| A target higher by 3 ns per byte of a fragment; by 8 ns | 3.40, the machine's first run, and 1.83 without the scale; 1.82 | 4.1, 17 ms; 5.1, 22 ms |
+| 3 ns, and fragments of rate^0.63 | 1.85 | 5.3, 25 ms |
+| 3 ns, 25 Gbit/s | 5.15 | 5.0, 114 ms |
+| 3 ns, 1 Gbit/s, 10 hosts, 6 GiB | 1.45 | 4.5, 27 ms |
+
+| a machine shared with other work | result |
+|---|---|
+| Uplinks at a third, 12 hosts of 1 Gbit/s: the window; TCP | 1.40; 1.27 times the uplinks' limit. p99 from 8 to 161 ms; from 61 to 1,684 ms |
+| 100 nodes at 35 Mbit/s, a roofline of 10 s: the window | Ratio 1.61, links at 0.81, p99 from 151 to 232 ms, no failover. In another run the pacer had 1.50 and 0.87 |
+
+## What went wrong
+
+- **A window that was stable with a third of its replies on time** left 10 Gbit/s links at 0.4. A round trip has six wake-ups, and on
+  a busy machine two thirds of them took over 1 ms with an empty queue. One in twelve is now enough, which costs a longer queue.
+- **A new source's first reply set its base latency** while the queue stood. In the simulator that made a queue of 6 ms at 1 Gbit/s
+  instead of 3. The base now excludes the delay of the other sources, and does not expire while replies are on time.
+- **Nodes drifted from their shares** between two divisions: 0.54 to 0.61 instead of 0.75. The target now scales with the drift.
+- **The largest volume ended alone.** Its two sources were busy, so its node alone closed its window: the third row above. At
+  10 Gbit/s one host still received a quarter of its rate until the others had finished, with TCP too. We blame four reads at a
+  time from busy sources, and heavy flows now have up to 24. That is not confirmed on a quiet machine.
+
+## Open
+
+- The latency includes the threads' scheduling and the source's own queue, so the window trades the link's use against tenants' p99
+  worse than it need. Kernel timestamps on probes of normal priority would measure the receiver's queue alone.
+- Every host keeps at least two fragments in flight, and accepts a standing queue after 2 s, so a rack's uplink keeps a long queue.
+- In a profile at 10 Gbit/s, 40% of the nodes' samples were the first touch of new tmpfs pages, and the rest was flat.
