@@ -57,15 +57,16 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
   PullChangesReply reply;
   const Sequence applied = store_.get_copy(volume).applied;
   // Neither the wait for the index nor several reads are a snapshot, and a dropped copy would read as empty.
+  // Tombstones can be removed meanwhile, so each check also records the horizon.
   const auto check_copy = [&]() -> Status {
     const CopyState& copy = store_.get_copy(volume);
+    reply.tombstone_horizon = copy.tombstone_horizon;
     if (copy.applied >= applied && get_covered_sequence(copy, range) >= range.through) return {};
     return make_error(ErrorCode::wrong_state, "the source lacks changes in ({}, {}]", range.after, range.through);
   };
   Result<PackedChanges> packed;
   for (CachedReads reads(store_);; co_await reads.get_load()) {
     FHV_TRY(co_return, check_copy());
-    reply.tombstone_horizon = store_.get_copy(volume).tombstone_horizon;
     auto read = reads.try_read([&] { return store_.read_packed_changes(volume, range, max_bytes, io_class); });
     if (reads.has_missed()) continue;
     packed = co_await read;

@@ -1,0 +1,34 @@
+#include <gtest/gtest.h>
+
+#include "replication/transfer/source.h"
+#include "support/manual_scheduler.h"
+#include "support/memory_store.h"
+
+namespace fhv {
+namespace {
+
+constexpr VolumeId kVolume{1};
+
+// A damaged range is read several times. The receiver must learn of each tombstone that is removed before the last.
+TEST(TransferSource, ReportsATombstoneHorizonThatRisesDuringThePullOfADamagedRange) {
+  ManualScheduler scheduler;
+  MemoryStore store({.read_latency = 10ms});
+  store.append(kVolume, {1, {{.type = Operation::Type::write_extent, .data = Bytes::allocate_zeroed(kSectorSize)}}});
+  store.append(kVolume, {2, {{.type = Operation::Type::delete_key, .key = "deleted"}}});
+  store.apply(kVolume, 2);
+  store.inject_corruption(kVolume, {.space = Address::Space::extents});
+  TransferSource source(store);
+  const PullChangesRequest request{
+      .target = {kVolume}, .range = {.through = 2}, .max_bytes = kMiB, .accepts_lost_extents = true};
+  TaskScope scope;
+  const auto pull = start_task(scope, source.serve_pull(request, [](const AddressRange&) {}));
+  store.raise_tombstone_horizon(kVolume, 2);
+  const auto await_pull = [&]() -> Task<Result<PullChangesReply>> { co_return co_await pull; };
+  const PullChangesReply reply = scheduler.run_task(await_pull()).value();
+  ASSERT_EQ(reply.batch.changes.size(), 1);
+  EXPECT_EQ(reply.batch.changes.front().operation.type, Operation::Type::lose_extent);
+  EXPECT_EQ(reply.tombstone_horizon, 2);
+}
+
+}  // namespace
+}  // namespace fhv
