@@ -52,8 +52,18 @@ priority queues. Commits 3a119cd to 2179d49 select it with `W_FIXED=1e9`, and ha
   instead of 3. The base now excludes the delay of the other sources, and does not expire while replies are on time.
 - **Nodes drifted from their shares** between two divisions: 0.54 to 0.61 instead of 0.75. The target now scales with the drift.
 - **The largest volume ended alone.** Its two sources were busy, so its node alone closed its window: the third row above. At
-  10 Gbit/s one host still received a quarter of its rate until the others had finished, with TCP too. We blame four reads at a
-  time from busy sources, and heavy flows now have up to 24. That is not confirmed on a quiet machine.
+  10 Gbit/s one host still received a quarter of its rate until the others had finished, with TCP too. We blamed four reads at a
+  time from busy sources, and heavy flows now have up to 24. That did not remove the tail, whose cause is unknown.
+
+## The final design
+
+Single runs of b69b325 on 32 quiet cores, in tmpfs.
+
+| case | result |
+|---|---|
+| 10 Gbit/s, 10 GiB | Ratio 1.63, p99 from 3.7 to 9.5 ms, 5.6 CPU s/GiB. The links' mean was 0.80 after 0.2 s, and 0.35, or one full link, for the last quarter. The machine's first run had 3.32 |
+| 25 Gbit/s | Ratio 5.98. The mean was 0.39 for 2.5 s, and then mostly below 0.1 for 4 s |
+| One move of 2 GiB, three times | 3,535, 2,891 and 3,398 MiB/s |
 
 ## Open
 
