@@ -12,12 +12,12 @@
 namespace fhv {
 namespace {
 
-// Returns the silent members of live volumes that have one of `names`.
+// Returns the silent members with one of `names`. A claim counts, since its survivor can cancel it only without them.
 std::set<NodeId> find_silent_ids(const FleetView& view, const std::set<std::string>& names) {
   std::set<NodeId> ids;
   for (const auto& [id, volume] : view.volumes) {
     const Configuration& configuration = volume.configuration;
-    if (!is_live(volume)) continue;
+    if (configuration.is_deleted) continue;
     std::vector<Member> members = configuration.backfill_sources;
     members.insert(members.end(), {configuration.owner, configuration.mirror, configuration.witness});
     for (const Member& member : members) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fleet/intent.h"
+#include "fleet/shards.h"
 #include "orchestrator/drain_admission.h"
 #include "orchestrator/planners.h"
 
@@ -34,6 +35,16 @@ bool has_recent_role(const Planner& planner, const VolumeView& volume) {
   return std::ranges::any_of(volume.records, is_recent) ||
          std::ranges::any_of(volume.configuration.backfill_sources,
                              [&](const Member& member) { return planner.is_draining(member.name); });
+}
+
+// No verb can move or delete such a shard, and no volume needs its data.
+bool is_stranded_orphan(const Planner& planner, const VolumeView& volume) {
+  return volume.state == VolumeState::unknown && has_parent(volume.configuration.properties) &&
+         find_adoption(planner.get_input().view, volume.configuration) == Adoption::orphaned;
+}
+
+std::string describe_unknown_state(const VolumeView& volume) {
+  return fmt::format("its state is unknown without {}", fmt::join(volume.needed_nodes, ", "));
 }
 
 bool has_uninformed_copy(const Planner& planner, const VolumeView& volume) {
@@ -158,10 +169,7 @@ void plan_volume(Planner& planner, const VolumeView& volume) {
     return planner.add_pending(volume, attempts.count > 2 ? attempts.last_error : "");
   }
   if (has_uninformed_copy(planner, volume) && planner.add_informs(volume)) return planner.add_pending(volume);
-  if (volume.state == VolumeState::unknown) {
-    return planner.add_pending(volume,
-                               fmt::format("its state is unknown without {}", fmt::join(volume.needed_nodes, ", ")));
-  }
+  if (volume.state == VolumeState::unknown) return planner.add_pending(volume, describe_unknown_state(volume));
   if (volume.state == VolumeState::moving || (is_failover_due(planner, volume) && planner.add_silence_report(volume)))
     return planner.add_pending(volume);
   if (is_witness_overdue(planner, volume)) return plan_witness(planner, volume);
@@ -190,11 +198,13 @@ void plan_drain(Planner& planner, std::set<VolumeId>& tracked) {
     const bool is_pending = !volume.configuration.is_deleted &&
                             (holds_role(planner, volume) ||
                              (!is_redundant(volume) && (previous.contains(id) || has_recent_role(planner, volume))));
-    if (!is_pending) continue;
+    if (!is_pending || is_stranded_orphan(planner, volume)) continue;
     tracked.insert(id);
     if (volume.configuration.generation > 0) {
       volumes.push_back(&volume);
       count_backfill(planner, volume);
+    } else if (volume.state == VolumeState::unknown) {
+      planner.add_pending(volume, describe_unknown_state(volume));
     } else {
       planner.add_pending(volume, "it is being created");
     }

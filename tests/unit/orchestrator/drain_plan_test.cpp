@@ -1,4 +1,5 @@
 #include "orchestrator/drain_estimate.h"
+#include "ownership/shards.h"
 #include "planner_fixture.h"
 
 namespace fhv {
@@ -200,6 +201,29 @@ TEST_F(PlannerTest, DrainKeepsACopiedPartThroughABriefOrAnnouncedOutageOfItsDest
   input.maintenance_nodes = {"n3"};
   EXPECT_FALSE(is_aborted_after(14min));
   EXPECT_TRUE(is_aborted_after(16min));
+}
+
+TEST_F(PlannerTest, DrainWaitsForAStrandedShardClaimOnlyWhileItsRootCanAdoptIt) {
+  FakeFleet fleet(6, 6);
+  const Configuration root = fleet.add_volume(3, 4, 5);
+  Configuration claim = fleet.add_volume(0, 1, 2);
+  claim.generation = 0;
+  claim.properties = root.properties;
+  claim.properties.parent = ShardParent{root.volume, root.generation, 1};
+  fleet.store_records(claim);
+  fleet.get_record(1, claim).state = LocalState::catching_up;
+  for (const std::size_t index : {0UL, 2UL}) {
+    fleet.nodes[index].records.clear();
+    fleet.nodes[index].status.node.id.value += 100;  // The disk was erased.
+  }
+  input.draining_nodes = {"n0"};
+  const Plan plan = make_drain_plan(fleet);
+  ASSERT_EQ(plan.pending.size(), 1);
+  EXPECT_TRUE(plan.pending[0].cause.ends_with("its state is unknown without n0, n2")) << plan.pending[0].cause;
+
+  fleet.store_records(fleet.make_successor(root, 3, 4, 5));
+  EXPECT_TRUE(make_drain_plan(fleet).pending.empty());
+  EXPECT_TRUE(tracked.empty());
 }
 
 TEST_F(PlannerTest, EstimateNamesTheBusiestReceiverSenderOrRateLimit) {

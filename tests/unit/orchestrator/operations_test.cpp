@@ -83,6 +83,19 @@ TEST_F(SimulatedFleet, CreatesNameWhoseClaimWasAbandonedOrWhoseVolumeWasDeleted)
   EXPECT_EQ(list_live_volumes(scan()).size(), 2);
 }
 
+TEST_F(SimulatedFleet, RetiresNodeWhoseOnlyRoleIsInAnAbandonedClaim) {
+  start_cluster(3, 1, 1);
+  Configuration claim = scan().volumes.begin()->second.configuration;
+  ASSERT_OK(caller->run_task(delete_volume(get_transport(), "v0", "test")));
+  claim.volume = VolumeId{7};
+  claim.generation = 0;
+  ASSERT_OK(caller->call_node(claim.mirror.name, ClaimRequest{{claim}}));
+  cluster->get_host(claim.owner.name).crash(false);
+  const Result<Retirement> retirement = caller->run_task(prepare_retirement(get_transport(), {claim.owner.name}, true));
+  ASSERT_OK(retirement);
+  EXPECT_EQ(retirement->node_ids, std::vector{claim.owner.id});
+}
+
 TEST_F(SimulatedFleet, SeparateCreationsEvenTheCopiesThatEachNodeSharesWithEachRack) {
   start_cluster(8, 4, 0);
   for (int index = 0; index < 240; ++index) {
