@@ -300,8 +300,7 @@ void Workload::check_abandoned_writes(const CellKey& key, const std::vector<Regi
 
 void Workload::check_histories() {
   for (const auto& [key, history] : histories_) {
-    // An owner of version 0.2.0 ignores the base of a write.
-    if (scenario_.released_node_probability == 0) check_abandoned_writes(key, history);
+    check_abandoned_writes(key, history);
     if (const std::optional<std::size_t> index = find_nonlinearizable_operation(history)) {
       report_.record_violation("not linearizable: cell {} of {}: {}", key.second,
                                oracle_.get_volumes().at(key.first).get_latest().properties.name,
