@@ -113,6 +113,12 @@ def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_bi
             tenant.write_and_check()
 
 
+def test_recorded_history_keeps_every_promise_during_an_upgrade_and_drains(previous_binary, tmp_path):
+    subprocess.run([REPOSITORY / "bench/scenario", "upgrade", "--fhv", BINARY, "--previous-fhv", previous_binary,
+                    "--volumes", "3", "--heavy", "--drain-rack", "r0", "--drain-rack", "r1", "--link-rate", "300mbit",
+                    "--output-directory", tmp_path], check=True)
+
+
 def test_disk_of_the_previous_release_gains_shards_once_every_node_is_upgraded(create_cluster, previous_binary):
     def count_shards(name):
         return len(cluster.get_volume(name)["shards"])

@@ -1,8 +1,5 @@
 """Nodes that answer while their file system is frozen."""
 
-import contextlib
-import subprocess
-
 import pytest
 
 from fault_suite.machines import Machines, start_orchestrator
@@ -14,21 +11,11 @@ pytestmark = pytest.mark.root
 MAX_GENERATION = 10
 
 
-@contextlib.contextmanager
-def freeze_disk(disk):
-    """The file system thaws at the end of the shell's input, which also comes if the test process is killed."""
-    script = 'mountpoint -q "$0" && fsfreeze --freeze "$0" && { echo frozen; read -r _; fsfreeze --unfreeze "$0"; }'
-    with subprocess.Popen(["sh", "-c", script, disk.path], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                          start_new_session=True) as shell:
-        assert shell.stdout.readline() == b"frozen\n"
-        yield
-
-
 @pytest.mark.parametrize("hung_name", ["n0", "n1", "n2", "n3"], ids=["owner", "mirror", "witness", "destination"])
 def test_drain_ends_while_a_disk_hangs(create_cluster, hung_name):
     cluster = create_cluster(None)
     machines = Machines(cluster, 5, link_rate=None, disk_names=[hung_name])
-    with run_pinned_volumes(cluster) as writers, freeze_disk(machines.disks[hung_name]):
+    with run_pinned_volumes(cluster) as writers, machines.disks[hung_name].freeze():
         cluster.run("drain", "--node", "n0", timeout=60)
         for writer in writers:
             writer.wait_for_progress()
@@ -40,7 +27,7 @@ def test_drain_ends_while_a_disk_hangs(create_cluster, hung_name):
 def test_orchestrator_takes_every_role_from_a_hung_disk(create_cluster, hung_name):
     cluster = create_cluster(None)
     machines = Machines(cluster, 4, link_rate=None, disk_names=[hung_name])
-    with run_pinned_volumes(cluster), freeze_disk(machines.disks[hung_name]):
+    with run_pinned_volumes(cluster), machines.disks[hung_name].freeze():
         start_orchestrator(cluster, "--grace", "5s")
         wait_until(lambda: list_members(cluster) == set(machines.names) - {hung_name}, "the repair", interval=0.5)
         assert get_highest_generation(cluster) <= MAX_GENERATION
@@ -52,7 +39,7 @@ def test_hung_disk_of_an_unused_witness_is_replaced(create_cluster):
     cluster.run("node", "cordon", "n3")
     cluster.create_volume("disk", owner="n0", mirror="n1")
     cluster.run("node", "uncordon", "n3")
-    with freeze_disk(machines.disks["n2"]):
+    with machines.disks["n2"].freeze():
         start_orchestrator(cluster, "--grace", "1s")
         wait_until(lambda: cluster.get_volume("disk")["witness"] == "n3", "a new witness", interval=0.5)
 
@@ -61,7 +48,7 @@ def test_status_reports_the_hung_disk_of_a_witness(create_cluster):
     cluster = create_cluster(None)
     machines = Machines(cluster, 3, link_rate=None, disk_names=["n2"])
     cluster.create_volume("disk", owner="n0", mirror="n1")
-    with freeze_disk(machines.disks["n2"]):
+    with machines.disks["n2"].freeze():
         wait_until(lambda: "disk: witness n2 is on a disk that has hung" in cluster.run("status").stdout, "the report",
                    interval=0.5)
         assert cluster.run_json("status")["node_counts"] == {"active": 2, "disk_hung": 1}

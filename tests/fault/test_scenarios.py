@@ -71,8 +71,15 @@ def test_campaign_with_sharded_disks(run_scenario, arguments):
 @pytest.mark.parametrize("arguments", ["s1 --nodes 5 --volumes 3 --freeze-seconds 3",
                                        "s2 --nodes 8 --racks 4 --moves 6 --tenants 3",
                                        "s3 --nodes 8 --racks 4 --moves 6 --volumes 20 --tenants 3"])
-def test_scenario_with_sharded_disks(run_scenario, arguments):
-    assert run_scenario(f"{arguments} --sharded-disks 3")["generation_changes"] >= 6
+def test_scenario_with_sharded_volumes(run_scenario, arguments):
+    report = run_scenario(f"{arguments} --sharded-disks 3 --sharded-buckets 1")
+    assert report["generation_changes"] >= 6 and report["shard_counts"]["bucket"] > 2
+
+
+def test_compound_faults_with_abandoned_writes(run_scenario):
+    report = run_scenario("campaign --nodes 5 --volumes 1 --sharded-disks 1 --rounds 2 --compound --abandoned-writes "
+                          "--faults gateway_freeze power_loss")
+    assert report["operations"]["block"]["unknown"] > 0
 
 
 @pytest.mark.large

@@ -14,7 +14,7 @@ from fault_suite.workload import open_existing_cluster
 from harness import BINARY, Cluster
 
 RUN_MODULES = {"campaign": "campaign", "s1": "frozen_owner", "s2": "saturated_drain", "s3": "lost_orchestrator",
-               "recovery": "recovery", "record": "record"}
+               "recovery": "recovery", "record": "record", "upgrade": "upgrade"}
 REPORTED_VIOLATION_COUNT = 20
 
 
@@ -32,12 +32,13 @@ def parse_options(arguments):
         if name in ("record", "s1", "s2", "s3"):
             subparser.add_argument("--cluster", type=Path, required=name == "record",
                                    help="the directory of a running cluster to use")
-        if name != "recovery":
+        if name not in ("recovery", "upgrade"):
             subparser.add_argument("--sharded-disks", type=int, default=0, help="add disks of a few shards each")
         if name in ("s1", "s2", "s3"):
+            subparser.add_argument("--sharded-buckets", type=int, default=0, help="add buckets with a few data shards")
             subparser.add_argument("--hook", help="with --cluster: a shell command that performs `freeze NODE`, "
                                    "`resume NODE` and `throttle RATE NODE...`, and returns when that is done")
-        subparser.set_defaults(cluster=None, hook=None)
+        subparser.set_defaults(cluster=None, hook=None, sharded_disks=0, sharded_buckets=0)
         module.add_options(subparser)
     subparsers.add_parser("check", help="Checks a saved history again.").add_argument("history", type=Path)
     return parser.parse_args(arguments)

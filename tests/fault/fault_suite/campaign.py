@@ -2,26 +2,31 @@
 
 import contextlib
 import random
+import signal
 import time
 
 from fault_suite.heavy_load import add_load_options, create_workload, start_load
-from fault_suite.machines import FULL_LINK_RATE, Machines, start_orchestrator
-from fault_suite.workload import list_volume_specs, log_progress, restart_server
+from fault_suite.machines import CLIENTS, FULL_LINK_RATE, Machines, start_orchestrator
+from fault_suite.workload import RETRY_TIMEOUTS, list_volume_specs, log_progress, repeat_until_success, restart_server
 
 GRACE = "3s"
 # The other members must restore I/O while one of these persists.
-MASKED_FAULTS = ("kill", "freeze", "isolate", "drop_inbound", "drop_outbound", "cut_link", "power_loss", "failed_fsync")
+MASKED_FAULTS = ("kill", "freeze", "isolate", "drop_inbound", "drop_outbound", "cut_link", "power_loss", "failed_fsync",
+                 "hung_disk", "cut_clients")
 # These destroy a copy, so every volume must have two before and after.
-DESTRUCTIVE_FAULTS = ("old_disk", "empty_disk", "retire")
+DESTRUCTIVE_FAULTS = ("old_disk", "empty_disk", "retire", "retire_frozen")
 FAULTS = (*MASKED_FAULTS, *DESTRUCTIVE_FAULTS, "full_disk", "split", "double_power_loss", "total_power_loss",
-          "gateway_restart", "orchestrator_restart")
+          "gateway_restart", "gateway_freeze", "orchestrator_restart")
+# With --compound, one of these begins and ends during another. The outer fault has the first two nodes.
+COMPOUND_FAULTS = (*MASKED_FAULTS, "full_disk", "double_power_loss", "gateway_freeze", "orchestrator_restart")
+FAULT_SECONDS = (0, 0.3, 1, 2.5, 4)
 
 
 class Campaign:
     """Each inject_ method is a generator that yields once, while its fault persists."""
 
-    def __init__(self, machines, workload):
-        self.machines, self.workload = machines, workload
+    def __init__(self, machines, workload, is_compound=False):
+        self.machines, self.workload, self.is_compound = machines, workload, is_compound
         self.generator = random.Random(workload.seed)
         self.orchestrator = start_orchestrator(machines.cluster, "--grace", GRACE)
 
@@ -52,6 +57,9 @@ class Campaign:
     def inject_cut_link(self, names):
         return self.hold_partition(names[:1], names[1:2])
 
+    def inject_cut_clients(self, names):
+        return self.hold_partition(names[:1], [CLIENTS])
+
     def inject_split(self, names):
         return self.hold_partition(names[:len(names) // 2], names[len(names) // 2:])
 
@@ -74,6 +82,10 @@ class Campaign:
         yield
         self.machines.cluster.run("cluster", "stop", names[0])  # A node that has not written since still runs.
         self.machines.restore_power(names[0])
+
+    def inject_hung_disk(self, names):
+        with self.machines.disks[names[0]].freeze():
+            yield
 
     def inject_full_disk(self, names):
         self.machines.disks[names[0]].fill()
@@ -103,6 +115,23 @@ class Campaign:
         self.machines.disks[names[0]].erase()
         self.machines.start(names[0])
 
+    def inject_retire_frozen(self, names):
+        """The retired node resumes with its memory, its sockets and its disk."""
+        self.machines.freeze(names[0])
+        repeat_until_success(self.machines.cluster, "node", "retire", names[0])
+        self.machines.resume(names[0])
+        yield
+        self.machines.cluster.run("cluster", "stop", names[0])
+        self.machines.disks[names[0]].erase()
+        self.machines.start(names[0])
+
+    def inject_gateway_freeze(self, _names):
+        """Freezes the NBD gateway that retries, in whose sockets AbandoningBlockTenant then leaves writes."""
+        process = self.workload.get_endpoint("block", RETRY_TIMEOUTS[-1]).process
+        process.send_signal(signal.SIGSTOP)
+        yield
+        process.send_signal(signal.SIGCONT)
+
     def inject_gateway_restart(self, _names):
         servers = self.generator.sample(self.workload.servers, len(self.workload.servers) // 2)
         for server in servers:
@@ -116,20 +145,34 @@ class Campaign:
         yield
         self.orchestrator = start_orchestrator(self.machines.cluster, "--grace", GRACE)
 
+    @contextlib.contextmanager
+    def hold_fault(self, fault, names):
+        start = time.monotonic()
+        with contextlib.contextmanager(getattr(self, f"inject_{fault}"))(names):
+            yield
+        self.workload.history.add_event("fault", start, time.monotonic(), name=fault, nodes=names)
+
+    def run_inner_fault(self, outer_fault, names):
+        fault = self.generator.choice([other for other in COMPOUND_FAULTS if other != outer_fault])
+        seconds = self.generator.choice(FAULT_SECONDS)
+        log_progress(f"meanwhile {fault} of {names[0]} for {seconds} s")
+        with self.hold_fault(fault, names):
+            time.sleep(seconds)
+
     def run_fault(self, fault):
         """Half of the faults occur while the cluster still recovers from the previous one."""
         names = self.generator.sample(self.machines.names, len(self.machines.names))
-        seconds = self.generator.choice([0, 0.3, 1, 2.5, 4])
+        seconds = self.generator.choice(FAULT_SECONDS)
         starts_redundant = self.generator.random() < 0.5 or fault in DESTRUCTIVE_FAULTS
         if starts_redundant:
             self.workload.wait_until_redundant()
         log_progress(f"{fault} of {names[0]} for {seconds} s; {starts_redundant=}")
-        start = time.monotonic()
-        with contextlib.contextmanager(getattr(self, f"inject_{fault}"))(names):
+        with self.hold_fault(fault, names):
             time.sleep(seconds)
             if starts_redundant and fault in MASKED_FAULTS:
                 self.workload.wait_for_progress()
-        self.workload.history.add_event("fault", start, time.monotonic(), name=fault, nodes=names)
+            if self.is_compound and fault in COMPOUND_FAULTS:
+                self.run_inner_fault(fault, names[2:])
         if fault in DESTRUCTIVE_FAULTS:
             self.workload.wait_until_redundant()
         time.sleep(self.generator.uniform(0, 1))
@@ -140,6 +183,8 @@ def add_options(parser):
     parser.add_argument("--volumes", type=int, default=12, help="the number of volumes, of all three kinds")
     parser.add_argument("--rounds", type=int, default=5, help="how often each fault is injected")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, help="the faults to inject")
+    parser.add_argument("--compound", action="store_true",
+                        help="inject a second fault, on other nodes, during each fault that destroys no disk")
     parser.add_argument("--racks", type=int, help="the number of racks")
     parser.add_argument("--link-rate", default=FULL_LINK_RATE, help="the rate of each node's link")
     add_load_options(parser)
@@ -151,7 +196,7 @@ def run(cluster, options, history):
                         arguments=["--backfill-grace", GRACE])
     workload = create_workload(cluster, list_volume_specs(options.volumes), options, history, key_count=64,
                                interval=0.004 * options.volumes)
-    campaign = Campaign(machines, workload)
+    campaign = Campaign(machines, workload, options.compound)
     with workload:
         start_load(workload, options, operator_count=3)
         for _ in range(options.rounds):

@@ -218,6 +218,7 @@ class FileClient(Client):
 class BucketClient(Client):
     kind = "bucket"
     has_shards = False
+    value_padding = 0  # Added to the size of each object that has a numeric key.
     error_types = (botocore.exceptions.ClientError, botocore.exceptions.BotoCoreError)
     OUTCOMES = {"SlowDown": REFUSED, "InsufficientStorage": REFUSED, "InternalError": UNKNOWN,
                 "PreconditionFailed": CONFLICT}
@@ -240,7 +241,7 @@ class BucketClient(Client):
     def get_value_size(self, key, _value):
         """The largest objects exceed 1 MiB, and so are stored and read in chunks."""
         size = get_size(key)
-        return 3 * size if size == max(LARGE_KEY_SIZES) else size
+        return 3 * size if size == max(LARGE_KEY_SIZES) else size + self.value_padding * key.isdigit()
 
     def may_be_held(self):
         """A gateway retries the middle chunks of a large object, and the chunks of any put to a data shard."""

@@ -1,5 +1,6 @@
-"""A node's data directory on its own loop-mounted ext4 file system, which can lose power and fill up."""
+"""A node's data directory on its own loop-mounted ext4 file system, which can lose power, hang and fill up."""
 
+import contextlib
 import fcntl
 import os
 import shutil
@@ -46,6 +47,15 @@ class LoopDisk:
             fcntl.ioctl(descriptor, FS_IOC_SHUTDOWN, struct.pack("I", FS_SHUTDOWN_NO_LOG_FLUSH))
         finally:
             os.close(descriptor)
+
+    @contextlib.contextmanager
+    def freeze(self):
+        """The file system thaws at the end of the shell's input, which also comes if this process is killed."""
+        script = 'mountpoint -q "$0" && fsfreeze --freeze "$0" && { echo frozen; read -r _; fsfreeze --unfreeze "$0"; }'
+        with subprocess.Popen(["sh", "-c", script, self.path], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                              start_new_session=True) as shell:
+            assert shell.stdout.readline() == b"frozen\n"
+            yield
 
     def remount(self):
         self.unmount()

@@ -48,7 +48,7 @@ def resolve_moves(workload, names):
 def run(cluster, options, history):
     machines = open_machines(cluster, options)
     specs = list_volume_specs(options.volumes, FLEET_KINDS, f"s1-{options.seed}", owner=options.node)
-    key_count = 32 if options.sharded_disks else 8
+    key_count = 32 if options.sharded_disks or options.sharded_buckets else 8
     specs += list_sharded_specs(options, key_count, owner_names=[options.node, options.node, ""])
     workload = Workload(cluster, specs, options.seed, key_count, interval=0.002 * options.volumes,
                         retry_timeouts=("120s", "121s"), history=history)

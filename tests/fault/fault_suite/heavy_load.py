@@ -7,6 +7,7 @@ import time
 
 import nbd
 
+from fault_suite.abandoning_tenant import AbandoningBlockTenant
 from fault_suite.bucket_space import check_bucket_space
 from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
 from fault_suite.extended_load import ExtendedLoad
@@ -28,6 +29,9 @@ def add_load_options(parser):
     parser.add_argument("--heavy", action="store_true",
                         help="add values of up to 3 MB, concurrent requests on one connection or mount, resizes, "
                         "offline moves, changes of limits, and `rebalance` after each drain")
+    parser.add_argument("--abandoned-writes", action="store_true",
+                        help="add NBD clients that close their connection with a write in progress, and then overwrite "
+                        "its range through another gateway")
     parser.add_argument("--bucket-shard-size", help="give the buckets shards of this size, such as 2M, and values of "
                         "up to 3 MB; at the end, wait until the shards hold no more than the objects")
     parser.add_argument("--offline-probability", type=float, default=0.1,
@@ -151,5 +155,9 @@ def start_load(workload, options, operator_count):
         workload.start_thread(drain_racks, workload, options)
     if options.heavy:
         start_concurrent_tenants(workload)
+    if options.abandoned_writes:
+        for name in workload.active_names:
+            if workload.clients[name][-1].kind == "block":
+                workload.start_thread(AbandoningBlockTenant(workload, name).run_writes)
     if options.bucket_shard_size:  # It deletes objects, so it follows the other tenants' final reads.
         workload.final_steps.append(lambda: check_bucket_space(workload))

@@ -33,8 +33,9 @@ class OperatorLoad:
         self.generator = random.Random(f"{workload.seed}/{names[0]}")
 
     def send_verb(self, verb, volume, generation, node_name=None):
+        shard_arguments = ("--shard", volume["index"]) if volume.get("index") else ()
         return self.workload.cluster.run("verb", verb, volume["name"], "--node", node_name or volume["owner"],
-                                         "--generation", generation, "--json", expected_status=None)
+                                         "--generation", generation, *shard_arguments, "--json", expected_status=None)
 
     def move_copy(self, volume):
         shards = list_shards(volume)
@@ -101,7 +102,11 @@ class OperatorLoad:
 
     def change_sharded_disk(self, volume):
         """Detaching one shard would not make the whole disk refuse I/O, as the checker expects of a detachment."""
-        if self.generator.random() < 0.2 and len(volume["shards"]) < MAX_SHARD_COUNT:
+        shard = self.generator.choice(volume["shards"])
+        choice = self.generator.random()
+        if choice > 0.85 and shard["state"] == "attached" and shard["generation"] > 1:
+            self.send_stale_verb({**shard, "name": volume["name"]})
+        elif choice < 0.2 and len(volume["shards"]) < MAX_SHARD_COUNT:
             self.workload.record_command("growth", "volume", "resize", volume["name"],
                                          "--size", volume["size"] + volume["shards"][-1]["size"])
         else:

@@ -22,6 +22,7 @@ from harness.s3 import S3Endpoint
 KINDS = ("block", "file", "bucket")
 FLEET_KINDS = KINDS + ("block",) * 9
 HOT_KEY_COUNT = 4
+MAX_ROOT_OBJECT_SIZE = 128 << 10  # Only larger objects go to the data shards of a bucket.
 RECOVERY_TIMEOUT_SECONDS = 240
 COMMAND_TIMEOUT_SECONDS = 900
 # One gateway of each kind passes refusals on, and the other retries.
@@ -109,6 +110,7 @@ class Workload:
         self.history = history or History()
         self.keys = [str(index) for index in range(key_count)]
         self.keys += [str(FIRST_LARGE_KEY + index) for index in range(large_key_count)]
+        self.has_large_keys = large_key_count > 0
         self.volumes = {}
         self.servers = []
         self.stop_requested = threading.Event()
@@ -153,6 +155,8 @@ class Workload:
             elif kind == "bucket":
                 clients.append(BucketClient(*identity, self.get_endpoint(kind, retry_timeout).create_client(key)))
                 clients[-1].has_shards = "shard_size" in spec
+                if clients[-1].has_shards and not self.has_large_keys:
+                    clients[-1].value_padding = MAX_ROOT_OBJECT_SIZE
             else:
                 self.servers.append(self.cluster.start_mount(name, "--retry-timeout", retry_timeout))
                 clients.append(FileClient(*identity, self.servers[-1]))
@@ -344,6 +348,8 @@ class Workload:
             "operations": {kind: collections.Counter(entry.outcome for entry in operations if entry.kind == kind)
                            for kind in sorted({entry.kind for entry in operations})},
             "events": collections.Counter(event.get("name", event["type"]) for event in self.history.events),
+            "shard_counts": collections.Counter(self.volumes[name]["kind"] for name in self.clients
+                                                for _ in list_shards(self.volumes[name])),
             "generation_changes": sum(self.volumes[name]["generation"] - 1 for name in self.clients),
         }
 
