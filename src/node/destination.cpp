@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "base/try.h"
 #include "node/lost_tail.h"
 #include "replication/change_checksum.h"
 #include "replication/copy.h"
@@ -84,8 +85,7 @@ Task<Status> Destination::admit_move(MovePlan plan, std::uint64_t total_bytes) {
   stop();
   begin_move(plan, total_bytes);
   const Generation generation = volume_.get_configuration().generation;
-  const Result<SubscribeReply> reply = co_await node_.transport.call(
-      volume_.get_configuration().owner.name, make_subscription(), {.timeout = kSubscribeTimeout});
+  const Result<SubscribeReply> reply = co_await send_subscription(make_subscription());
   const std::optional<MovePlan>& current = volume_.get_record().incoming_move;
   // A generation change has already restarted the tasks, which may have subscribed.
   const bool is_unchanged = volume_.get_configuration().generation == generation && current && current->id == plan.id;
@@ -111,6 +111,13 @@ SubscribeRequest Destination::make_subscription() const {
       {configuration.volume, configuration.owner.id, configuration.generation}, node_.self, *get_move_status()};
   request.stream_action = get_stream_action();
   return request;
+}
+
+// The start of a stream drops a copy that has missed removed tombstones, so that first supplies lost sectors (R6).
+Task<Result<SubscribeReply>> Destination::send_subscription(SubscribeRequest request) {
+  const std::string owner_name = volume_.get_configuration().owner.name;
+  if (stream_state_ == StreamState::absent) FHV_TRY(co_return, co_await supply_lost_sectors());
+  co_return co_await node_.transport.call(owner_name, request, {.timeout = kSubscribeTimeout});
 }
 
 bool Destination::is_ready() const {
@@ -199,11 +206,9 @@ Task<> Destination::run_move() {
   if (job_.last_progress == Instant()) job_.last_progress = get_time();
   // Each rollback logs a record, so a hung disk causes at most one.
   co_await node_.store.sync();
-  const Member& owner = volume_.get_configuration().owner;
   for (Backoff backoff(5ms, kSubscribeInterval);;) {
     const SubscribeRequest request = make_subscription();
-    const Result<SubscribeReply> reply =
-        co_await node_.transport.call(owner.name, request, {.timeout = kSubscribeTimeout});
+    const Result<SubscribeReply> reply = co_await send_subscription(request);
     if (!reply && is_final_refusal(reply.error())) co_return clear_move();
     const bool is_connected =
         reply ? !reply->has_new_stream && stream_state_ != StreamState::absent : !reply.error().detail.empty();

@@ -45,6 +45,7 @@ class Destination {
 
   Task<> run_tasks();
   Task<> run_move();
+  Task<Result<SubscribeReply>> send_subscription(SubscribeRequest request);
   Task<> run_transfer();
   Task<> fill_gaps(const MovePlan& plan);
   Task<> compare_behind_cursor();
@@ -58,6 +59,7 @@ class Destination {
   Task<> find_later_generation();
   Task<> reclaim_role();
   Task<> retain_partial_seed();
+  Task<Status> supply_lost_sectors();
   Task<bool> request_release();
   Task<> delete_superseded_copy();
 

@@ -13,6 +13,7 @@ constexpr int kMaxHoldDownDoublings = 9;
 constexpr std::uint64_t kFailoverMemoryMs = 3600 * 1000;
 constexpr Duration kSeedRetention = 10min;
 constexpr Duration kReleaseTimeout = 30s;
+constexpr Duration kSupplyTimeout = 3s;  // The owner continues after it, so a further request has less to do.
 
 }  // namespace
 
@@ -71,6 +72,20 @@ Task<> Destination::retain_partial_seed() {
     co_await find_later_generation();
   }
   last_plan_.reset();
+}
+
+// Lets the owner take the sectors that it has lost; the mirror then repairs its own from the owner. Fails only if the
+// owner does not answer, since a refusal must not keep a move from restoring redundancy.
+Task<Status> Destination::supply_lost_sectors() {
+  if (volume_.get_copy().allocated_bytes == 0 || volume_.get_record().needs_rebuild) co_return Status{};
+  const Configuration& configuration = volume_.get_configuration();
+  const ReleaseCopyRequest request{{configuration.volume, configuration.owner.id, configuration.generation},
+                                   node_.self};
+  Result<EmptyReply> reply =
+      co_await node_.transport.call(configuration.owner.name, request, {.timeout = kSupplyTimeout});
+  if (reply || (!is_outcome_unknown(reply.error().code) && reply.error().code != ErrorCode::unreachable))
+    co_return Status{};
+  co_return std::unexpected(std::move(reply.error()));
 }
 
 // Yields true if neither current copy needs anything from this one. Those of version 0.2 store no lost extents.

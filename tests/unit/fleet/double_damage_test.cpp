@@ -143,5 +143,20 @@ TEST_F(DoubleDamage, NewMirrorIsCompletedFromADamagedOwnerAndTheReturningCopySup
   EXPECT_FALSE(has_data(configuration.mirror));
 }
 
+// It has missed removed tombstones, so its seed starts from nothing.
+TEST_F(DoubleDamage, CopyThatTakesItsRoleBackAfterAnHourSuppliesTheLostBlockBeforeItIsRebuilt) {
+  damage_block(configuration.owner, 3);
+  stop_node(configuration.mirror);
+  for (int round = 0; round < 4; ++round) {
+    write_block(7);
+    cluster->simulator.run_for(15min);
+  }
+  ASSERT_NE(get_view().damage, "");
+  start_node(configuration.mirror);
+  expect_original_content();
+  EXPECT_EQ(get_view().configuration.mirror.id, configuration.mirror.id);
+  EXPECT_EQ(get_view().damage, "");
+}
+
 }  // namespace
 }  // namespace fhv
