@@ -102,7 +102,10 @@ def test_failed_start_quotes_the_log_and_leaves_the_others_running(cluster):
     host, port = cluster.get_process("n1")["address"].split(":")
     with socket.socket() as conflicting_socket:
         wait_until(lambda: not accepts_connections(host, int(port)))
+        # The killed node's connections may be in TIME_WAIT. With SO_REUSEADDR, only a listener excludes another bind.
+        conflicting_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         conflicting_socket.bind((host, int(port)))
+        conflicting_socket.listen()
         assert "Address already in use" in cluster.run("cluster", "start", "n1", expected_status=1).stderr
     assert [pid is None for pid in list_pids(cluster)] == [False, True, False, False, True]
 
