@@ -54,6 +54,7 @@ struct History {
   std::atomic<std::uint64_t> protected_write_count;
   std::atomic<bool> is_committing;
   std::atomic<std::uint64_t> commit_count, round_count;
+  std::atomic<std::uint64_t> min_commit_count;  // A test can raise it while its worker runs.
   std::array<Round, kCrashCount + 1> rounds;
 };
 

@@ -18,7 +18,7 @@ TEST_F(CrashWorker, DISABLED_CommitsIndex) {
     std::_Exit(stored == history_->commit_count || stored == history_->commit_count + 1 ? EXIT_SUCCESS : kWrongState);
   }
 
-  for (; history_->commit_count < 8; ++history_->commit_count) {
+  for (; history_->commit_count < std::max<std::uint64_t>(8, history_->min_commit_count); ++history_->commit_count) {
     run_for(100ms);  // Lets a compaction start.
     history_->is_committing = true;
     extents.put_value(key, std::to_string(history_->commit_count + 1));
@@ -49,6 +49,8 @@ TEST_F(CrashTest, CommitEndsAfterACompactionMeetsAFullDisk) {
   bool has_failed = false, has_delayed = false;
   const auto fail_compaction = [&](const Request& request) -> Response {
     if (!request.name.ends_with(".sst") || request.kind != Request::Kind::write) return {};
+    // A compaction's write can coincide with a commit, so the worker continues until one falls between two commits.
+    if (!has_failed) history_.min_commit_count = history_.commit_count + 3;
     if (!history_.is_committing && !std::exchange(has_failed, true)) return {ENOSPC, 300ms};
     return {.delay = has_failed && !std::exchange(has_delayed, true) ? 600ms : 0ms};
   };
