@@ -19,6 +19,7 @@ class PassSchedule {
   Instant end_time_;                   // As expected from that change.
   std::size_t pending_count_ = 0;
   std::uint64_t remaining_bytes_ = 0;
+  std::uint64_t copied_bytes_ = 0;  // Since start_time_.
 };
 
 }  // namespace fhv

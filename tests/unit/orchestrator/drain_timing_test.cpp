@@ -161,5 +161,13 @@ TEST(PassSchedule, PollsSeldomUntilTheEndIsNearAndBacksOffAfterIt) {
   EXPECT_LT(pass_count, 60);
 }
 
+TEST(PassSchedule, PassWithLittleProgressDoesNotPostponeTheExpectedEnd) {
+  PassSchedule schedule;
+  const Instant start_time;
+  schedule.choose_interval(start_time, 10, 1000 * kMiB);
+  const Duration interval = schedule.choose_interval(start_time + 9900ms, 10, 10 * kMiB);
+  EXPECT_LT(schedule.choose_interval(start_time + 9900ms + interval, 9, 10 * kMiB - 24), 30ms);
+}
+
 }  // namespace
 }  // namespace fhv
