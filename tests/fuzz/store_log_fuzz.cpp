@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "io/event_loop.h"
 #include "store/change_scan.h"
 #include "store/log_reader.h"
 #include "store/recovery.h"
@@ -13,6 +14,7 @@ namespace {
 
 // A data directory with an empty index that no input changes, since nothing is committed. It is removed at exit.
 struct ScratchStore {
+  EventLoop loop;  // Formatting draws the salt from the current scheduler.
   std::filesystem::path path = std::filesystem::temp_directory_path() / fmt::format("fhv-store-fuzz-{}", ::getpid());
   Directory directory = Directory::open({.directory = path}, [](const std::filesystem::path& index_path) -> Status {
                           std::filesystem::create_directories(index_path);
