@@ -65,7 +65,9 @@ void Workload::restart_client(std::size_t index) {
   }
 }
 
-void Workload::stop_clients() { clients_.clear(); }
+void Workload::stop_clients() {
+  for (std::unique_ptr<ClientProcess>& client : clients_) client.reset();
+}
 
 SimulatedCaller& Workload::get_caller(std::size_t index) { return *clients_[index]->caller; }
 
