@@ -12,6 +12,7 @@
 #include "gateway/fuse/lookup_predictor.h"
 #include "gateway/fuse/mount.h"
 #include "gateway/fuse/page_snapshots.h"
+#include "gateway/fuse/reply_writer.h"
 
 namespace fhv::file {
 
@@ -41,6 +42,8 @@ struct MountState {
   bool is_message_shared = false;
   bool is_initializing = true;         // The first message is FUSE_INIT.
   bool is_next_reply_an_open = false;  // It then ends with a fuse_open_out.
+  std::optional<ReplyWriter> reply_writer;
+  int contended_message_count = 0;  // Positive while several threads have recently waited for this mount's loop.
   TaskScope handlers;
 };
 
