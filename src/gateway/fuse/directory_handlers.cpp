@@ -28,6 +28,8 @@ Task<FileResult<Attributes>> fetch_entry(const FuseRequest& request, EntryName e
   }
   // As root, because Linux 6.1 drops an entry whose lookup is denied, with its submounts, for all users.
   const auto reply = co_await request.mount.session.execute({}, Lookup{entry});
+  // After the reply, so that the owner works on the page while the kernel completes this call.
+  if (reply) request.mount.directory_prefetcher.record_miss(entry.directory, version);
   if (!reply && reply.error() == ENOENT) cache.store_entry(entry, std::nullopt, version);
   if (!reply) co_return std::unexpected(reply.error());
   cache.store_entry(entry, reply->attributes, version);
@@ -90,6 +92,7 @@ void forget_inode(fuse_req_t request, InodeNumber inode, std::uint64_t lookup_co
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
   mount.removed_special_files.erase(inode);
   mount.kernel_inodes.remove_lookups(inode, lookup_count);
+  mount.kernel_sizes.remove_lookups(inode, lookup_count);
   fuse_reply_none(request);
 }
 

@@ -52,7 +52,7 @@ struct stat convert_attributes(const Attributes& attributes) {
 
 fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attributes, bool is_lookup) {
   MountState& mount = request.mount;
-  mount.kernel_sizes.record_size(attributes.inode, attributes.size);
+  if (S_ISREG(attributes.mode)) mount.kernel_sizes.add_lookup(attributes.inode, attributes.size);
   std::uint64_t generation = 0;
   if (mount.options.cache_timeout == 0s && !S_ISDIR(attributes.mode)) {
     const SystemCall call = is_lookup && !mount.kernel_inodes.may_be_referenced(attributes.inode)

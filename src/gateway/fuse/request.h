@@ -5,6 +5,7 @@
 #include <fuse3/fuse_lowlevel.h>
 
 #include "gateway/fuse/call_inspector.h"
+#include "gateway/fuse/directory_prefetcher.h"
 #include "gateway/fuse/entry_cache.h"
 #include "gateway/fuse/kernel_inodes.h"
 #include "gateway/fuse/kernel_sizes.h"
@@ -32,6 +33,7 @@ struct MountState {
   KernelSizes kernel_sizes;
   LookupPredictor lookup_predictor;
   EntryCache entry_cache;
+  DirectoryPrefetcher directory_prefetcher{session, entry_cache};
   PageSnapshots page_snapshots;
   std::uint64_t last_handle = 0;
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.
