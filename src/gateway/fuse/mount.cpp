@@ -114,8 +114,8 @@ class KernelMount final : public FuseMount {
     }
     const int descriptor = fuse_session_fd(session_);
     state_.call_inspector.set_device(descriptor);
-    state_.reply_writer.emplace(descriptor,
-                                std::min(count_available_cpus() / kCpusPerReplyThread, kMaxReplyThreadCount));
+    state_.reply_writer.emplace(
+        descriptor, std::min(count_available_cpus() / kCpusPerReplyThread, kMaxReplyThreadCount), PollPolicy::create());
     const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
     if (fuse_session_custom_io(session_, &custom_io, descriptor) != 0 ||
         ::fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {

@@ -5,18 +5,19 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <utility>
 
 namespace fhv::file {
 namespace {
 
 // Waking a writer costs as much as the write, so it polls through the gaps of a busy mount.
-constexpr std::chrono::microseconds kPollDuration{50};
+constexpr Duration kPollDuration = 50us;
 constexpr std::size_t kQueuedRepliesPerThread = 2;
 
 }  // namespace
 
-ReplyWriter::ReplyWriter(int descriptor, std::size_t max_thread_count)
-    : descriptor_(descriptor), max_thread_count_(max_thread_count) {}
+ReplyWriter::ReplyWriter(int descriptor, std::size_t max_thread_count, PollPolicy poll_policy)
+    : descriptor_(descriptor), max_thread_count_(max_thread_count), poll_policy_(poll_policy) {}
 
 ReplyWriter::~ReplyWriter() {
   {
@@ -28,7 +29,10 @@ ReplyWriter::~ReplyWriter() {
 }
 
 std::size_t ReplyWriter::enqueue_reply(std::span<const iovec> parts) {
-  if (max_thread_count_ == 0) return 0;
+  const Instant now = std::chrono::steady_clock::now();
+  poll_policy_.record_wait(now - std::exchange(last_reply_time_, now));
+  poll_policy_.record_foreground_message();
+  if (max_thread_count_ == 0 || poll_policy_.get_poll_duration(now) == 0s) return 0;
   Reply reply;
   for (const iovec& part : parts) {
     if (part.iov_len > kMaxReplySize - reply.size) return 0;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <sys/types.h>
 #include <sys/uio.h>
 
 #include <array>
@@ -12,6 +11,8 @@
 #include <thread>
 #include <vector>
 
+#include "io/poll_policy.h"
+
 namespace fhv::file {
 
 // Writes small replies to /dev/fuse on threads of its own. A write wakes the caller, which on a virtual machine costs
@@ -22,12 +23,13 @@ class ReplyWriter {
   static constexpr std::size_t kMaxReplySize = 256;
 
   // Threads start on demand. `descriptor` must outlive this object.
-  ReplyWriter(int descriptor, std::size_t max_thread_count);
+  ReplyWriter(int descriptor, std::size_t max_thread_count, PollPolicy poll_policy);
   // Writes the queued replies first.
   ~ReplyWriter();
 
-  // Copies the reply and returns its size. Returns 0 and queues nothing if the size is above kMaxReplySize, or if
-  // `max_thread_count` is 0. The result of the write is discarded.
+  // Copies the reply and returns its size. Returns 0 and queues nothing if the size is above kMaxReplySize, if
+  // `max_thread_count` is 0, or if `poll_policy` does not allow polling: without spare CPUs the threads gain nothing.
+  // The result of the write is discarded.
   std::size_t enqueue_reply(std::span<const iovec> parts);
 
  private:
@@ -42,6 +44,9 @@ class ReplyWriter {
 
   const int descriptor_;
   const std::size_t max_thread_count_;
+  PollPolicy poll_policy_;
+  Instant last_reply_time_;
+
   std::mutex mutex_;
   std::condition_variable wakeup_;
   std::deque<Reply> queue_;
