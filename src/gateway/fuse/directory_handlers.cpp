@@ -26,6 +26,11 @@ Task<FileResult<Attributes>> fetch_entry(const FuseRequest& request, EntryName e
     ++hit_count;
     co_return *cached;
   }
+  if (version.sequence != 0 &&
+      request.mount.name_filter.is_absent(request.previous_reply->attributes, version.generation, entry.name)) {
+    ++hit_count;
+    co_return std::unexpected(ENOENT);
+  }
   // As root, because Linux 6.1 drops an entry whose lookup is denied, with its submounts, for all users.
   const auto reply = co_await request.mount.session.execute({}, Lookup{entry});
   // After the reply, so that the owner works on the page while the kernel completes this call.
@@ -49,7 +54,7 @@ Task<> look_up_entry(FuseRequest request, InodeNumber directory, std::string nam
 
 template <typename Request>
 Task<> add_entry(FuseRequest request, Request command) {
-  const auto reply = co_await request.mount.session.execute(request.get_caller(), std::move(command));
+  const auto reply = co_await execute_insertion(request, std::move(command));
   if (!reply) co_return request.reply_status(reply);
   reply_entry(request, reply->attributes);
 }

@@ -65,7 +65,7 @@ Task<> create_file(FuseRequest request, InodeNumber directory, std::string name,
   const bool is_exclusive = (file.flags & O_EXCL) != 0;
   if (!is_exclusive) command.existing_file_access = get_access_mask(file.flags);
   if ((file.flags & O_TRUNC) != 0) command.changes.size = 0;
-  const auto reply = co_await session.execute(request.get_caller(), std::move(command));
+  const auto reply = co_await execute_insertion(request, std::move(command));
   // If another mount has just created a link or a directory there, ESTALE makes the kernel resolve the path again.
   if (!reply) co_return request.reply_status(reply.error() == EEXIST && !is_exclusive ? ESTALE : reply.error());
 

@@ -12,6 +12,7 @@
 #include "gateway/fuse/lock_table.h"
 #include "gateway/fuse/lookup_predictor.h"
 #include "gateway/fuse/mount.h"
+#include "gateway/fuse/name_filter.h"
 #include "gateway/fuse/page_snapshots.h"
 #include "gateway/fuse/reply_writer.h"
 
@@ -34,6 +35,7 @@ struct MountState {
   LookupPredictor lookup_predictor;
   EntryCache entry_cache;
   DirectoryPrefetcher directory_prefetcher{session, entry_cache};
+  NameFilter name_filter;
   PageSnapshots page_snapshots;
   std::uint64_t last_handle = 0;
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.
@@ -117,6 +119,17 @@ inline double get_cache_seconds(const MountState& mount) {
 // Checks that `inode` exists and grants the access mask `mask`, without a round trip if the same system call read its
 // attributes. The kernel's own check can use an old mode, since it ignores attributes that arrive during a write.
 Task<FileResult<void>> check_open(const FuseRequest& request, InodeNumber inode, std::uint32_t mask);
+
+// Runs a Create or a Link.
+template <typename Request>
+Task<FileResult<EntryReply>> execute_insertion(const FuseRequest& request, Request command) {
+  const std::string name = command.entry.name;
+  std::vector<PreviousAttributes> previous_attributes;
+  auto reply =
+      co_await request.mount.session.execute(request.get_caller(), std::move(command), {}, &previous_attributes);
+  if (reply) request.mount.name_filter.record_insertion(reply->directory, previous_attributes, name);
+  co_return reply;
+}
 
 void add_attribute_handlers(fuse_lowlevel_ops& operations);
 void add_data_handlers(fuse_lowlevel_ops& operations);

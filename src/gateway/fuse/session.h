@@ -26,15 +26,17 @@ class MountSession {
   Task<FileResult<void>> start();
   Task<> close();
 
-  // Runs `command` in the current session, and again in a new one if that was fenced.
+  // Runs `command` in the current session, and again in a new one if that was fenced. `previous_attributes` is as in
+  // FileClient::execute.
   template <typename Request>
-  Task<FileResult<typename Request::Reply>> execute(Caller caller, Request command, Bytes payload = {}) {
+  Task<FileResult<typename Request::Reply>> execute(Caller caller, Request command, Bytes payload = {},
+                                                    std::vector<PreviousAttributes>* previous_attributes = nullptr) {
     constexpr bool kMayRelyOnLocks = Request::kIsMutation || std::is_same_v<Request, Read>;
     while (true) {
       if (const FileResult<void> opened = co_await ensure_open(); !opened) co_return std::unexpected(opened.error());
       if (kMayRelyOnLocks && has_lost_locks_) co_return std::unexpected(EIO);
       caller.session = id_;
-      auto reply = co_await client_.execute(caller, command, payload);
+      auto reply = co_await client_.execute(caller, command, payload, {}, previous_attributes);
       if (reply || reply.error() != kSessionFenced) co_return reply;
       record_fence(caller.session);
     }

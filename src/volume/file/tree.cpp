@@ -49,7 +49,9 @@ FileResult<Inode> Tree::load_inode(InodeNumber number) {
   std::optional<Inode> inode = load_record<Inode>(make_key(KeyType::inode, number));
   if (!inode && number == kRootInode) inode = make_initial_root(transaction.get_properties());
   if (!inode) return std::unexpected(ESTALE);
-  if (!caller.export_address.empty() && !transaction.is_read_only()) {
+  // A mount session needs only those of directories, to learn that its insertion was the only change.
+  const bool is_reported = !caller.export_address.empty() || (caller.session != 0 && S_ISDIR(inode->attributes.mode));
+  if (is_reported && !transaction.is_read_only()) {
     const Attributes& attributes = inode->attributes;
     loaded_attributes_.push_back({number, attributes.size, attributes.modify_time, attributes.change_time});
   }
