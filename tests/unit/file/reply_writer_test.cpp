@@ -22,20 +22,20 @@ TEST(ReplyWriterTest, WritesEachAcceptedReplyOnceAcrossIdlePeriods) {
   const UniqueDescriptor counter(::eventfd(0, EFD_NONBLOCK));
   std::uint64_t expected_sum = 0;
   std::uint64_t sum = 0;
-  const auto add_written_numbers = [&] {
+  const auto read_sum = [&] {
     if (eventfd_t value = 0; ::eventfd_read(counter.get(), &value) == 0) sum += value;
+    return sum;
   };
   {
     ReplyWriter writer(counter.get(), kThreadCount, {kCpuCount, [] { return std::size_t{1}; }});
     for (std::uint64_t number = 1; number <= 10'000; ++number) {
       if (enqueue_number(writer, number) > 0) expected_sum += number;
       if (number % 100 != 50) continue;
-      for (; sum < expected_sum; std::this_thread::sleep_for(200us)) add_written_numbers();
+      while (read_sum() < expected_sum) std::this_thread::sleep_for(200us);
     }
   }
-  add_written_numbers();
   EXPECT_GT(expected_sum, 0);
-  EXPECT_EQ(sum, expected_sum);
+  EXPECT_EQ(read_sum(), expected_sum);
 }
 
 TEST(ReplyWriterTest, RefusesLargeRepliesAndAllRepliesWithoutSpareCpus) {
