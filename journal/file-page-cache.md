@@ -44,7 +44,7 @@ The deadlock follows from 6.12's `fs/exec.c`, which releases the old address spa
 `exec_update_lock`. Its test did not fail on the 7.3.0 kernel. The worker has a cost: the first sequential pass of 4 KiB
 `libaio` overwrites at depth 16 fell from 5,635, 5,621 and 4,264 per second to 3,295, 3,678 and 2,602, in alternating runs on
 a loaded machine. Page faults went from 196, 204 and 238 MiB/s to 203, 156 and 173, and writeback from 278, 335 and 304 to 345,
-288 and 260.
+288 and 260. [file-request-cost.md](file-request-cost.md) removes most of these inspections.
 
 Linux shows `running` for a thread that has queued its request and not slept yet. The mount waits for it, unless it goes on
 to use 2 ms of CPU time, which marks its request as asynchronous. An `io_submit` write can also arrive when its thread is

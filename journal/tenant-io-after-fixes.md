@@ -26,8 +26,8 @@ tenant's request, and each was timed only on a loaded machine. The limit was 5% 
 | `file_stat_16` | 30,378, 31,477, 26,795 | 20,033, 18,526, 18,922 | **-38%** |
 
 The mount's metadata jobs are clearly slower. With `default_permissions` the kernel sends one more request per directory of a
-path, and [file-permissions.md](file-permissions.md) has what was already won back. Nothing further was tried. The ranges
-of depth-1 writes and of NFS overlap, so three runs neither show nor exclude a loss there.
+path, and [file-permissions.md](file-permissions.md) has what was already won back. [file-request-cost.md](file-request-cost.md)
+has the later work. The ranges of depth-1 writes and of NFS overlap, so three runs neither show nor exclude a loss there.
 
 Deep reads stay far from 80,000 per second. The disk alone gives 110,000 at this depth, which is 290 µs per read. The target
 allows 400 µs, so fio, the gateway, the owner and their four messages would have 110 µs in all; they take 290.
