@@ -5,6 +5,7 @@
 #include "node/lost_tail.h"
 #include "node/proposer.h"
 #include "node/recorder.h"
+#include "node/scrubber.h"
 #include "replication/copy.h"
 
 namespace fhv {
@@ -56,6 +57,7 @@ Task<> OwnerRole::run_activation() {
     if (!volume_.is_active_copy()) co_return;
     co_await fill_copy(volume_.get_configuration().start_sequence);
   }
+  co_await salvage_from_new_mirror(volume_);
   co_await record_generation(volume_);
   if (!volume_.is_active_copy()) co_return;
   if (volume_.get_configuration().stopped_since != 0) co_return volume_.get_proposer()->start_recovery();

@@ -64,4 +64,8 @@ class Scrubber {
   TaskScope scope_;
 };
 
+// Takes the sectors that the owner `volume` has lost from a mirror that has not started yet, and may then drop its
+// data (R6). It ends at once if there are none, and otherwise after a few seconds at most.
+Task<> salvage_from_new_mirror(Volume& volume);
+
 }  // namespace fhv

@@ -158,5 +158,21 @@ TEST_F(DoubleDamage, CopyThatTakesItsRoleBackAfterAnHourSuppliesTheLostBlockBefo
   EXPECT_EQ(get_view().damage, "");
 }
 
+TEST_F(DoubleDamage, CopyThatBecomesMirrorAsItReturnsAfterAnHourSuppliesTheLostBlockBeforeItIsRebuilt) {
+  damage_block(configuration.owner, 3);
+  stop_node(configuration.mirror);
+  for (int round = 0; round < 4; ++round) {
+    write_block(7);
+    cluster->simulator.run_for(15min);
+  }
+  ASSERT_NE(get_view().damage, "");
+  start_node(configuration.mirror);
+  stop_node(configuration.witness);  // It has been the mirror since the failover.
+  write_block(7);
+  EXPECT_EQ(get_view().configuration.mirror.id, configuration.mirror.id);
+  start_node(configuration.witness);
+  expect_original_content();
+}
+
 }  // namespace
 }  // namespace fhv
