@@ -23,7 +23,7 @@ from drain_benchmark.options import Options
 from drain_benchmark.population import assign_rates, assign_sizes, count_copies, create_volumes, index_shards
 from drain_benchmark.report import (Interval, compute_ratio, summarize_interruptions, summarize_latencies,
                                     summarize_values)
-from drain_benchmark.storage import measure_disk_copy, measure_new_page_cost
+from drain_benchmark.storage import measure_disk_copy, measure_new_page_cost, reserve_memory
 from drain_benchmark.tenants import ProbeRotation, Tenants, build_load_generator
 from drain_benchmark.uplinks import RackUplinks
 
@@ -33,6 +33,7 @@ SLOW_HOST_FACTOR = 10
 WARM_UP_SECONDS = 2.0
 FAULT_ROOFLINE_FRACTION = 0.3  # When the faults are injected.
 MIN_SPACE_FACTOR = 4  # Of --data-size.
+RESERVATION_FACTOR = 1.3  # The new copies, the tenants' writes and the nodes' buffers.
 DISK_SAMPLE_BYTES = 2 << 30
 MAX_VIOLATION_COUNT = 20
 # Above this holder limit, as a fraction of the roofline, the orchestrator may move copies to even out the senders.
@@ -315,7 +316,8 @@ class DrainRun:
         roofline = limits["roofline_seconds"]
         self.scan_seconds.clear()
         log_progress(f"Running the tenants for {self.options.before:g} s")
-        before, gaps_before = self.measure_before()
+        with reserve_memory(self.cluster.root, int(RESERVATION_FACTOR * population["bytes_in_rack"])):
+            before, gaps_before = self.measure_before()
         nodes_before = self.cluster.list_nodes()
         log_progress(f"Draining rack {RACK}: {population['copies_in_rack']} copies")
         scan_seconds = summarize_values(self.scan_seconds)

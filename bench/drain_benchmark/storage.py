@@ -1,12 +1,38 @@
 """What the file system under a local cluster costs and allows."""
 
+import concurrent.futures
+import contextlib
 import os
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
+from drain_benchmark.free_space import is_in_memory
 from io_benchmark.fio import run_fio
 
 CALIBRATION_MIB = 256
+RESERVATION_FILE_COUNT = 16
+
+
+@contextlib.contextmanager
+def reserve_memory(directory: Path, byte_count: int) -> Iterator[None]:
+    """On tmpfs, holds `byte_count` bytes of written pages, which the kernel hands out first once they are freed.
+
+    In a virtual machine, the first write to any other page waits for the hypervisor, ten times as long as the write
+    itself. A disk has no such cost.
+    """
+    paths = [directory / f"reservation-{index}" for index in range(RESERVATION_FILE_COUNT * is_in_memory(directory))]
+    data = bytes(1 << 20)
+
+    def write_file(path: Path) -> None:
+        with path.open("wb", buffering=0) as file:
+            for _ in range(byte_count // len(paths) >> 20):
+                file.write(data)
+
+    with concurrent.futures.ThreadPoolExecutor(RESERVATION_FILE_COUNT) as executor:
+        list(executor.map(write_file, paths))
+        yield
+        list(executor.map(Path.unlink, paths))
 
 
 def measure_new_page_cost(directory: Path) -> float:
