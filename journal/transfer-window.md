@@ -65,6 +65,31 @@ Single runs of b69b325 on 32 quiet cores, in tmpfs.
 | 25 Gbit/s | Ratio 5.98. The mean was 0.39 for 2.5 s, and then mostly below 0.1 for 4 s |
 | One move of 2 GiB, three times | 3,535, 2,891 and 3,398 MiB/s |
 
+## Why the largest volume ends alone
+
+Single runs of `bench/drain --kinds block --no-aged --data-size 10G`, on a machine that other work kept 55% to 100% busy, with a
+log of each node's window and of each move's progress. The largest volume needs 0.8 of a link for the whole drain.
+
+- **Pages that the hypervisor has not mapped.** The destination ran two write jobs, the disk scheduler's minimum beside tenants,
+  at 280 MiB/s each, and 42% of its samples were in the kernel's `post_alloc_hook`. The benchmark's estimate of 0.4 s per GiB
+  had measured pages that were just freed. It now frees written pages right before the drain, which took the ratio from 3.4 to 1.9
+  at 10 Gbit/s and from 9.6 to 6.5 at 25. That is a correction of the measurement, and no gain of the product.
+- **The sources' links are shared by window, not by need.** The destination's window was full, with no merge waiting: 1 MiB at
+  3 ms, or 350 MiB/s, while the other two hosts received 1,000 MiB/s each. Its two sources' links were full with the other hosts'
+  pulls, half of which came from the rack although their other copies were on idle links. Alone, it then ran at 1,100 MiB/s.
+
+| change | the largest volume beside the others | ratio | tenants' median |
+|---|---|---|---|
+| None | 330 to 450 MiB/s | 1.83, 1.89 | 3.5 ms |
+| A probe of normal priority excuses a late reply, by its round trip | 400 MiB/s | 1.73, 1.76 | 5.5 ms |
+| The same by its one-way delay | 260 to 280 MiB/s, on a saturated machine | 2.18, 2.01 | 10 ms |
+| A small move asks the leaving copy for an eighth (kept) | 430 MiB/s | 1.78 | 3.8 ms |
+| That and the one-way probe | 500 MiB/s | 1.70 | 9 to 10 ms |
+
+The probes were a wrong guess, and were not committed: every receiver's window then grows, so the queue at the source gets longer
+and its shares stay the same. What is missing is an order at the source. It must serve first the fragments of the host that has
+the most left to receive, and keep its own queue short enough for that order to matter.
+
 ## Open
 
 - The latency includes the threads' scheduling and the source's own queue, so the window trades the link's use against tenants' p99

@@ -32,6 +32,7 @@ constexpr Duration kFastChunkTime = 150ms;
 constexpr int kReadAheadChunkCount = 2;
 // A worker with nothing to do takes over a chunk that another source has held for this long.
 constexpr Duration kTakeoverAge = 1s;
+constexpr double kMinimumLeavingShare = 1.0 / 8;
 constexpr Duration kStallTime = 2s;
 constexpr Duration kSourceRetryDelay = 3s;
 constexpr Duration kPollInterval = 250ms;
@@ -262,6 +263,10 @@ Task<Result<ByteChain>> GapFill::fetch_payload(Worker& worker, const Chunk& chun
     return chunk.worker == &worker;
   };
   worker.flow.weight = engine_.compute_weight(job_);
+  // Every move of a drain can pull from the few hosts that leave, so their links go to the moves that end last.
+  if (const JobSource& staying = job_.sources.front(); worker.source.kind == JobSource::Kind::leaving &&
+                                                       is_usable(staying) && staying.state == JobSource::State::working)
+    worker.flow.weight *= std::clamp(worker.flow.weight, kMinimumLeavingShare, 1.0);
   Result<ByteChain> payload = co_await engine_.fetcher_.fetch_staged(worker.source.member.name, reply.staged_id,
                                                                      reply.staged_size, worker.flow, count_fragment);
   if (!payload || reply.payload_checksum) co_return payload;
