@@ -21,8 +21,8 @@ class Mutation:
         return mutated
 
 
-def force_false(name: str, path: str, condition: str, target: str = "simulate") -> Mutation:
-    return Mutation(name, path, condition, f"(false && ({condition}))", target)
+def force_false(name: str, path: str, condition: str, target: str = "simulate", test_filter: str = "*") -> Mutation:
+    return Mutation(name, path, condition, f"(false && ({condition}))", target, test_filter)
 
 
 def remove_store_safeguard(name: str, path: str, original: str, replacement: str = "") -> Mutation:
@@ -105,7 +105,7 @@ MUTATIONS = [
     Mutation("R14-failed-read-served", "replication/primary_requests.cpp", "Result<Bytes> data = co_await read;",
              "Result<Bytes> data = (co_await read).value_or(Bytes::allocate_zeroed(byte_count));"),
     force_false("R14-checksum-ignored", "store/frame.cpp",
-                "std::memcmp(frame + kChecksumOffset, &checksum, kChecksumSize) != 0", "store_test"),
+                "std::memcmp(frame + kChecksumOffset, &checksum, kChecksumSize) != 0", "store_test", "DamageTest.*"),
     Mutation("R15-unconfirmed-authority", "replication/primary.cpp", "co_return reply.has_value();", "co_return true;"),
     Mutation("R16-no-query-after-claim", "fleet/creation.cpp",
              "co_await check_names(select_items(items, true), true);", ""),
