@@ -23,8 +23,10 @@ TEST(TransferSource, ReportsATombstoneHorizonThatRisesDuringThePullOfADamagedRan
   TaskScope scope;
   const auto pull = start_task(scope, source.serve_pull(request, [](const AddressRange&) {}));
   store.raise_tombstone_horizon(kVolume, 2);
-  const auto await_pull = [&]() -> Task<Result<PullChangesReply>> { co_return co_await pull; };
-  const PullChangesReply reply = scheduler.run_task(await_pull()).value();
+  const auto await_pull = [](Future<Result<PullChangesReply>> result) -> Task<Result<PullChangesReply>> {
+    co_return co_await result;
+  };
+  const PullChangesReply reply = scheduler.run_task(await_pull(pull)).value();
   ASSERT_EQ(reply.batch.changes.size(), 1);
   EXPECT_EQ(reply.batch.changes.front().operation.type, Operation::Type::lose_extent);
   EXPECT_EQ(reply.tombstone_horizon, 2);
