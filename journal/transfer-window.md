@@ -90,6 +90,21 @@ The probes were a wrong guess, and were not committed: every receiver's window t
 and its shares stay the same. What is missing is an order at the source. It must serve first the fragments of the host that has
 the most left to receive, and keep its own queue short enough for that order to matter.
 
+On 32 quiet cores, the kept change and the benchmark's correction together took the aged ratio to 1.42, 1.52 and 1.57, and the
+fresh one to 1.30, 1.40 and 1.49. They were not timed apart. The release before stayed at 2.6 and 2.0 to 2.3. These were the runs
+without either, at f3ad3b1; the host withheld 1,240 vCPU seconds around the one that passed its limit of 110 s:
+
+| data | system | drain ratio | tenant p99 before, ms | during, ms | detach p99, ms | CPU s per GiB |
+|---|---|---|---|---|---|---|
+| aged | 0.3.0 | 1.72, 1.56, timeout | 3.9, 3.8 | 11.7, 8.7 | 12.0, 9.8 | 5.7, 6.5 |
+| aged | 0.2.0 | 2.52, 2.60, 2.86 | 4.1, 4.6, 4.6 | 14.6, 15.9, 15.8 | 25, 23, 27 | 6.2, 6.3, 5.7 |
+| fresh | 0.3.0 | 1.59, 1.61, 1.71 | 4.1, 4.0, 5.0 | 11.0, 14.7, 11.9 | 9.9, 11.5, 11.0 | 5.4, 6.1, 4.0 |
+| fresh | 0.2.0 | 2.22, 2.14, 2.57 | 3.4, 3.6, 3.9 | 16.3, 16.8, 15.3 | 25, 24, 24 | 5.9, 5.5, 5.3 |
+| fresh | Ceph | 2.17, 2.39 | 3.4, 3.1 | 991, 979 | | 7.1, 6.9 |
+| | target | 1.2, and half of Ceph's: missed | | 1.5 times: missed | 10: met in two | 2.5: missed |
+
+At 25 Gbit/s that commit had 2.47 and 4.07. The first run counted only 0.83 bytes sent per byte, for an unknown reason.
+
 ## Open
 
 - The latency includes the threads' scheduling and the source's own queue, so the window trades the link's use against tenants' p99
