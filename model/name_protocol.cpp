@@ -21,8 +21,9 @@ bool NameProtocol::can_hide_volume(const FleetQuery& query) const {
 }
 
 bool NameProtocol::has_all_answers(const Creator& creator) const {
-  const bool has_silent_member = (creator.members & ~creator.query.answered_nodes) != 0 && !options_.no_own_claim_check;
-  return !can_hide_volume(creator.query) && !has_silent_member;
+  const bool has_unresponsive_member =
+      (creator.members & ~creator.query.answered_nodes) != 0 && !options_.no_own_claim_check;
+  return !can_hide_volume(creator.query) && !has_unresponsive_member;
 }
 
 void NameProtocol::expand_restarts(int node) {

@@ -9,7 +9,7 @@ namespace fhv::model {
 
 inline constexpr int kCreatorCount = 2;
 
-// A query of the fleet, which reaches the nodes one at a time and may end while some are silent.
+// A query of the fleet, which reaches the nodes one at a time and may end while some are unresponsive.
 struct FleetQuery {
   NodeSet answered_nodes;
   std::uint8_t has_unaudited_node;

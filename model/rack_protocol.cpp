@@ -16,14 +16,15 @@ int count_racks(unsigned nodes) { return std::popcount(get_racks(nodes)); }
 
 // As NodeTable::can_hide_name.
 bool RackProtocol::can_hide_name(NodeSet answering_nodes) const {
-  const unsigned silent_nodes = get_all_nodes() & ~answering_nodes;
-  const int silent_count = std::popcount(silent_nodes);
-  const int silent_rack_count = count_racks(silent_nodes);
+  const unsigned unresponsive_nodes = get_all_nodes() & ~answering_nodes;
+  const int unresponsive_count = std::popcount(unresponsive_nodes);
+  const int unresponsive_rack_count = count_racks(unresponsive_nodes);
   const int lost_record_count = (answering_nodes & state_.unaudited_nodes) != 0 ? 1 : 0;
-  if (silent_count + lost_record_count < kRecordCount) return false;
-  if (silent_rack_count + lost_record_count >= kRecordCount) return true;
-  if (options_.rack_count - silent_rack_count <= lost_record_count) return true;
-  return silent_count >= kRecordCount && 2 * silent_rack_count >= options_.rack_count && !options_.no_rack_majority;
+  if (unresponsive_count + lost_record_count < kRecordCount) return false;
+  if (unresponsive_rack_count + lost_record_count >= kRecordCount) return true;
+  if (options_.rack_count - unresponsive_rack_count <= lost_record_count) return true;
+  return unresponsive_count >= kRecordCount && 2 * unresponsive_rack_count >= options_.rack_count &&
+         !options_.no_rack_majority;
 }
 
 // As choose_record_holders, with any choice of the further nodes.

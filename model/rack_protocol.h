@@ -1,7 +1,7 @@
 #pragma once
 
-// Two creators of one name, one after the other, while any nodes are silent (R16). Node i is in rack i / 2. The first
-// creator's members are any three nodes that answer. NameProtocol covers the races between creators.
+// Two creators of one name, one after the other, while any nodes are unresponsive (R16). Node i is in rack i / 2. The
+// first creator's members are any three nodes that answer. NameProtocol covers the races between creators.
 
 #include "basic_protocol.h"
 
@@ -10,7 +10,7 @@ namespace fhv::model {
 struct RackState {
   NodeSet record_holders;
   NodeSet unaudited_nodes;
-  std::uint8_t is_confined;  // Silent racks kept the first claim from spanning three.
+  std::uint8_t is_confined;  // Unresponsive racks kept the first claim from spanning three.
   Violation violation;
 };
 

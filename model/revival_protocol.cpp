@@ -90,7 +90,7 @@ void RevivalProtocol::expand_catch_up(int node) {
   }
   const bool is_confirmed = original_count == kRecordCount || listed_count == 2 ||
                             (options_.one_listed_peer_suffices && original_count == 2 && listed_count == 1);
-  // The query tolerates one silent node.
+  // The query tolerates one unresponsive node.
   if (is_confirmed || count_records(next, generation + 1) <= 1) next.nodes[node].has_caught_up = 1;
 }
 

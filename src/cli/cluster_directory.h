@@ -9,7 +9,7 @@
 namespace fhv {
 
 // Fails if `directory` has no inventory, or a credential without `role`. The nodes enforce the role too, but a scan
-// would report their refusals as silence.
+// would report their refusals as timeouts.
 Status check_cluster_directory(const std::filesystem::path& directory, Identity::Role role);
 
 // Serializes the commands that change `directory`, until the result is destroyed.

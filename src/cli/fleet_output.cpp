@@ -86,7 +86,7 @@ std::string describe_configuration(const Configuration& configuration) {
                      configuration.witness.name);
 }
 
-std::string describe_silence(const NodeView& node) {
+std::string describe_unresponsive_node(const NodeView& node) {
   const std::string prefix = fmt::format("node {}: ", node.entry.name);
   return node.error.starts_with(prefix) ? node.error : prefix + node.error;
 }

@@ -21,7 +21,7 @@ std::string join_names(const std::vector<std::string>& names, std::size_t max_co
 std::string describe_move(const MoveStatus& move);
 // Returns, for example, "disk1: generation 3, owner n1, mirror n2, witness n3".
 // Returns the name of an unreachable node and the cause.
-std::string describe_silence(const NodeView& node);
+std::string describe_unresponsive_node(const NodeView& node);
 std::string describe_configuration(const Configuration& configuration);
 
 // Prints the table of `fhv scan`. With `includes_shards`, the row of a sharded volume is followed by one for each

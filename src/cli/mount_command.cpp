@@ -41,7 +41,7 @@ const CommandRegistration kMount({
                    {.name = "MOUNTPOINT", .help = "A directory", .type = ValueType::path, .is_required = true},
                    make_retry_parameter("failing them with EAGAIN"),
                    {.name = "--session-timeout",
-                    .help = "Other mounts take over this mount's locks once it is silent for this long",
+                    .help = "Other mounts take over this mount's locks once it is unresponsive for this long",
                     .type = ValueType::duration,
                     .default_value = "30s"},
                    {.name = "--cache-timeout",

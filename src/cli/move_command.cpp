@@ -11,7 +11,7 @@ namespace fhv {
 namespace {
 
 Task<Status> list_moves(const Arguments& arguments, Transport& transport) {
-  const FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
+  const FleetView view = co_await scan_fleet(transport, {.includes_residual = false});
   FHV_TRY(co_return, view.nodes.require_any_answer());
   if (arguments.is_json) {
     print_json(format_moves(view));
@@ -43,7 +43,7 @@ Task<Status> run_move(const Arguments& arguments, Transport& transport) {
     const std::optional<MoveStatus>& move = located.get_volume().move;
     const NodeView* destination = located.view.nodes.find_node(arguments.get_text("--to"));
     if (destination != nullptr && !destination->status) {
-      last_error = describe_silence(*destination);
+      last_error = describe_unresponsive_node(*destination);
     } else if (move) {
       last_error = move->last_error;
     }

@@ -34,7 +34,7 @@ void print_nodes(const NodeTable& nodes, bool is_json) {
                "VERSION"},
               rows);
   for (const NodeView& node : nodes) {
-    if (!node.status) print_line(describe_silence(node));
+    if (!node.status) print_line(describe_unresponsive_node(node));
   }
 }
 

@@ -107,7 +107,7 @@ const CommandRegistration kRun({
                     .help = "HOST:PORT of the HTTP server, or none; by default the one in cluster.toml",
                     .type = ValueType::address},
                    {.name = "--grace",
-                    .help = "How long a silent node may take to return before it loses its witness roles",
+                    .help = "How long an unresponsive node may take to return before it loses its witness roles",
                     .type = ValueType::duration,
                     .default_value = "60s"},
                    kTlsCertificateParameter,

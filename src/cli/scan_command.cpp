@@ -30,7 +30,7 @@ Task<Status> run_scan(const Arguments& arguments, Transport& transport) {
   if (const std::vector<std::string> names = view.nodes.list_unreachable(); !names.empty()) {
     print_line(fmt::format("Unreachable: {}{}", join_names(names, names.size()),
                            view.nodes.can_hide_all_members() ? " (they may hold volumes that are not listed)" : ""));
-    print_line(describe_silence(*view.nodes.find_node(names.front())));
+    print_line(describe_unresponsive_node(*view.nodes.find_node(names.front())));
   }
   co_return Status();
 }

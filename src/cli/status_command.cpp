@@ -51,8 +51,8 @@ void print_summary(const FleetView& view) {
     rows.push_back({"", fmt::format("{} not in this cluster.toml: {}", summary.unlisted_nodes.size(),
                                     join_names(summary.unlisted_nodes, kMaxNameCount))});
   }
-  const auto silent_node = std::ranges::find_if(view.nodes, [](const NodeView& node) { return !node.status; });
-  if (silent_node != view.nodes.end()) rows.push_back({"", describe_silence(*silent_node)});
+  const auto unresponsive_node = std::ranges::find_if(view.nodes, [](const NodeView& node) { return !node.status; });
+  if (unresponsive_node != view.nodes.end()) rows.push_back({"", describe_unresponsive_node(*unresponsive_node)});
   if (const std::vector<std::string> counts = list_version_counts(view.nodes); counts.size() > 1) {
     rows.push_back({"", fmt::format("{}", fmt::join(counts, ", "))});
   }

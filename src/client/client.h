@@ -56,8 +56,8 @@ class VolumeClient {
 class Client {
  public:
   virtual ~Client() = default;
-  // Returns the cached handle for `name`, or locates the volume. Fails with `not_found` only if the silent nodes cannot
-  // hide it (F27), and with `unreachable` otherwise. A handle must not outlive the client.
+  // Returns the cached handle for `name`, or locates the volume. Fails with `not_found` only if the unresponsive nodes
+  // cannot hide it, and with `unreachable` otherwise. A handle must not outlive the client.
   virtual Task<Result<std::shared_ptr<VolumeClient>>> open_volume(std::string name) = 0;
   // The same for a caller that has only the id, as in an NFS file handle. It needs the administrator role.
   virtual Task<Result<std::shared_ptr<VolumeClient>>> open_volume_by_id(VolumeId volume) = 0;

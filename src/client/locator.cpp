@@ -220,16 +220,16 @@ bool Locator::can_hide_volume(const Search& search) const {
   // The caller has seen this volume, and a member that has lost its disk no longer knows it.
   if (search.volume) return !search.unanswered.empty();
   for (const auto& [id, status] : search.latest) {
-    // A witness can still hold the claim of a volume that its two silent copies have activated.
+    // A witness can still hold the claim of a volume that its two unresponsive copies have activated.
     const Configuration& configuration = status.configuration;
     if (configuration.generation == 0 && search.unanswered.contains(configuration.owner.name)) return true;
   }
   const std::size_t lost_record_count = search.may_lack_records && !search.unanswered.empty() ? 1 : 0;
   if (search.unanswered.size() + lost_record_count < std::min(kMemberCount, nodes_.size())) return false;
   // With three or more racks, placement never puts all three members into one.
-  std::set<std::string_view> silent_racks;
-  for (const auto& [node_name, rack] : search.unanswered) silent_racks.insert(rack);
-  return rack_count_ < kMemberCount || silent_racks.size() > 1;
+  std::set<std::string_view> unresponsive_racks;
+  for (const auto& [node_name, rack] : search.unanswered) unresponsive_racks.insert(rack);
+  return rack_count_ < kMemberCount || unresponsive_racks.size() > 1;
 }
 
 Result<VolumeStatus> Locator::conclude_search(const Search& search) const {

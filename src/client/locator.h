@@ -19,7 +19,7 @@ class Locator {
 
   // Yields the status of the first owner that confirms its role, or else the highest generation that a node reports.
   // A nonzero `volume` restricts the search to that id, and the result may then be its deletion. Fails with
-  // `not_found` only if the silent nodes cannot include all three members (F27), and with `unreachable` otherwise.
+  // `not_found` only if the unresponsive nodes cannot include all three members, and with `unreachable` otherwise.
   Task<Result<VolumeStatus>> locate_volume(std::string name, VolumeId volume = {});
 
   // Adopts the bans that `reporter` knows. Returns false if it is banned itself, so that its report is void (R21).

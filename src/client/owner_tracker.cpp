@@ -9,9 +9,9 @@ namespace {
 constexpr Duration kLongPollDuration = 400ms;
 constexpr Duration kPollBackoff = 50ms;  // After a poll that failed or brought no progress.
 constexpr Duration kRecheckInterval = 100ms;
-constexpr Duration kSilenceReportInterval = 200ms;
+constexpr Duration kUnresponsiveReportInterval = 200ms;
 // A direct poll that is unanswered for this long is repeated through the other members.
-constexpr Duration kRelayDelay = kLongPollDuration + 2 * kSilenceTimeout;
+constexpr Duration kRelayDelay = kLongPollDuration + 2 * kUnresponsiveTimeout;
 constexpr Duration kDirectPollInterval = 2s;  // While a member relays.
 constexpr Duration kFleetSearchDelay = 3s;    // Longer than a failover, which the members resolve by themselves.
 
@@ -67,7 +67,7 @@ void OwnerTracker::start_polls() {
   const Duration stall = now - *stalled_since_;
 
   const auto owner_poll = poll_start_times_.find({configuration_.owner.name, generation});
-  if (owner_poll != poll_start_times_.end() && now - owner_poll->second > kLongPollDuration + kSilenceTimeout) {
+  if (owner_poll != poll_start_times_.end() && now - owner_poll->second > kLongPollDuration + kUnresponsiveTimeout) {
     is_owner_suspected_ = true;
   }
   if (!unanswered_since_) unanswered_since_ = now;
@@ -83,7 +83,7 @@ void OwnerTracker::start_polls() {
     start_poll(configuration_.mirror.name, generation + 1);
     start_poll(configuration_.witness.name, generation + 1);
   }
-  if (is_owner_suspected_ && now >= next_silence_report_time_) scope_.spawn(report_silent_owner());
+  if (is_owner_suspected_ && now >= next_unresponsive_report_time_) scope_.spawn(report_unresponsive_owner());
   const bool are_copies_lost =
       failed_nodes_.contains(configuration_.owner.name) && failed_nodes_.contains(configuration_.mirror.name);
   if ((are_copies_lost || stall >= kFleetSearchDelay) && now >= next_search_time_) scope_.spawn(search_fleet());
@@ -160,9 +160,9 @@ Task<> OwnerTracker::run_relayed_poll(std::string relay_name) {
                                status->configuration.generation == configuration_.generation;
   if (is_owner_answer && unanswered_since_) {
     const auto current = relayed_poll_start_times_.find(relay_name_);
-    const bool is_relay_silent =
+    const bool is_relay_unresponsive =
         current != relayed_poll_start_times_.end() && get_time() - current->second > kRelayDelay;
-    if (relay_name_.empty() || is_relay_silent) {
+    if (relay_name_.empty() || is_relay_unresponsive) {
       relay_name_ = relay_name;
       handle_advance_();
     }
@@ -186,13 +186,14 @@ void OwnerTracker::record_owner_answer(LocalState state) {
   ++report_count_;
 }
 
-Task<> OwnerTracker::report_silent_owner() {
+Task<> OwnerTracker::report_unresponsive_owner() {
   static Metric& report_count = get_metric(MetricType::counter, "fhv_client_silence_reports_total",
-                                           "Reports of a silent owner sent to a mirror.");
+                                           "Reports of an unresponsive owner sent to a mirror.");
   ++report_count;
-  next_silence_report_time_ = get_time() + kSilenceReportInterval;
+  next_unresponsive_report_time_ = get_time() + kUnresponsiveReportInterval;
   const Target target{configuration_.volume, configuration_.mirror.id, configuration_.generation};
-  const Result<VolumeStatus> reply = co_await transport_.call(configuration_.mirror.name, ReportSilentRequest{target});
+  const Result<VolumeStatus> reply =
+      co_await transport_.call(configuration_.mirror.name, ReportUnresponsiveRequest{target});
   if (const auto status = reply ? *reply : get_refusal_status(reply.error())) observe_status(*status);
 }
 

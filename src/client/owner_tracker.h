@@ -10,7 +10,7 @@
 namespace fhv {
 
 // A request that is unanswered for this long makes the client report the owner to the mirror.
-inline constexpr Duration kSilenceTimeout = 400ms;
+inline constexpr Duration kUnresponsiveTimeout = 400ms;
 
 // Follows one volume's owner through moves and failovers. It sends nothing unless a caller asks it to poll, and it
 // keeps at most one long poll per node and generation, however many requests are waiting.
@@ -40,7 +40,7 @@ class OwnerTracker {
   bool is_serving() const { return is_serving_; }
   bool is_owner_banned() const { return locator_.is_banned(configuration_.owner.id); }
 
-  // Adopts the configuration if it is later than the cached one (F28), and notes the destination of a move.
+  // Adopts the configuration if it is later than the cached one, and notes the destination of a move.
   void observe_status(const VolumeStatus& status);
   // An owner checks only positions of earlier generations, so other threads are consulted only until it has replied.
   HistoryPosition get_observed_position() {
@@ -77,7 +77,7 @@ class OwnerTracker {
   void start_relayed_poll(const std::string& relay_name);
   Task<> run_relayed_poll(std::string relay_name);
   void record_owner_answer(LocalState state);
-  Task<> report_silent_owner();
+  Task<> report_unresponsive_owner();
   Task<> search_fleet();
   void replace_configuration(Configuration configuration);
 
@@ -105,7 +105,7 @@ class OwnerTracker {
 
   std::map<PollKey, Instant> poll_start_times_;
   std::map<std::string, Instant> relayed_poll_start_times_;
-  Instant next_silence_report_time_;
+  Instant next_unresponsive_report_time_;
   Instant next_search_time_;
   Signal changed_;
   TaskScope scope_;

@@ -22,7 +22,7 @@ void count_failure(ErrorCode code) {
 }  // namespace
 
 // Holds a mutation's slot. If the mutation ends, or is cancelled, while an attempt may still arrive at the owner, it
-// raises the epoch, so that the attempt cannot take effect after a later request (F05).
+// raises the epoch, so that the attempt cannot take effect after a later request.
 class RoutedVolume::MutationGuard {
  public:
   MutationGuard(RoutedVolume& volume, IoRequest& request) : volume_(volume) {
@@ -116,7 +116,7 @@ Task<Result<std::shared_ptr<VolumeClient>>> RoutedVolume::open_shard(VolumeId sh
   co_return shards_.at(shard);
 }
 
-// Silent members are awaited as long as a failover would be.
+// Unresponsive members are awaited as long as a failover would be.
 Task<Status> RoutedVolume::locate_shard(VolumeId shard) {
   const Instant deadline = get_time() + get_failover_timeout();
   for (Duration backoff = 50ms;; backoff = std::min<Duration>(2 * backoff, 1s)) {
@@ -186,18 +186,19 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
                   .route_name = tracker_.get_route_name()};
   attempts_.push_back(attempt);
 
-  // There is no deadline while the owner answers polls as attached, since it is then slow rather than dead (F30).
+  // There is no deadline while the owner answers polls as attached, since it is then slow rather than dead.
   const Instant send_time = get_time();
-  while (!co_await attempt.reply.wait_for(kSilenceTimeout)) {
-    const Duration silence = get_time() - std::max(send_time, tracker_.get_serving_time());
-    if (silence >= get_failover_timeout()) {
+  while (!co_await attempt.reply.wait_for(kUnresponsiveTimeout)) {
+    const Duration unresponsive_duration = get_time() - std::max(send_time, tracker_.get_serving_time());
+    if (unresponsive_duration >= get_failover_timeout()) {
       co_return make_error(ErrorCode::timeout, "node {} has not served volume '{}' for {} ms", configuration.owner.name,
-                           configuration.properties.name, silence / 1ms);
+                           configuration.properties.name, unresponsive_duration / 1ms);
     }
     attempt.is_late = true;
     abandon_superseded_attempts();
     if (attempt.reply.is_ready()) break;
-    if (silence < kSilenceTimeout / 2) continue;  // The poll for another late request was just answered.
+    // The poll for another late request was just answered.
+    if (unresponsive_duration < kUnresponsiveTimeout / 2) continue;
     tracker_.suspect_owner();
     tracker_.start_polls();
   }

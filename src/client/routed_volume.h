@@ -26,7 +26,7 @@ class RoutedVolume final : public VolumeClient {
     NodeId owner_id;
     BootId owner_boot;
     std::string route_name;
-    bool is_late = false;  // Unanswered for kSilenceTimeout.
+    bool is_late = false;  // Unanswered for kUnresponsiveTimeout.
   };
   class MutationGuard;
   enum class Reaction : std::uint8_t { fail, resend, wait_for_attachment, wait_for_failover, back_off };

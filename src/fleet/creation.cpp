@@ -308,10 +308,10 @@ class BatchCreator {
       if (result || result.error().code != ErrorCode::exists) result = report_conflict(volume);
     }
     if (view.nodes.can_hide_name()) {
-      const std::vector<std::string> silent_nodes = view.nodes.list_unreachable();
+      const std::vector<std::string> unresponsive_nodes = view.nodes.list_unreachable();
       for (Item* item : select_items(items, true)) {
         *item->result = make_error(ErrorCode::unreachable, "name '{}' may be in use on the unreachable nodes {}",
-                                   item->spec->properties.name, fmt::join(silent_nodes, ", "));
+                                   item->spec->properties.name, fmt::join(unresponsive_nodes, ", "));
       }
     }
     if (has_claimed) check_own_claims(select_items(items, true), view);
@@ -358,7 +358,7 @@ class BatchCreator {
     make_failures_retryable(items);
   }
 
-  // A query tolerates silent racks, so a claim whose members share a rack also needs records in other racks.
+  // A query tolerates unresponsive racks, so a claim whose members share a rack also needs records in other racks.
   Task<> spread_claims(Items items, const NodeTable& nodes) {
     std::map<std::string, Items> items_by_node;
     const NodesByRack nodes_by_rack = group_answering_nodes(nodes);

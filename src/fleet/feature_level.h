@@ -7,8 +7,8 @@ namespace fhv {
 // Fails with `unsupported` if a node of `nodes` answered with a level below `level`. Any node can become a member of a
 // volume, so pass the whole fleet. `feature_name` is for the error message.
 //
-// A silent node does not block a feature. If it returns with an earlier version, it cannot decode the configurations
-// that use the feature, and so stays silent for those volumes.
+// An unresponsive node does not block a feature. If it returns with an earlier version, it cannot decode the
+// configurations that use the feature, and so stays unresponsive for those volumes.
 Status require_feature_level(const NodeTable& nodes, FeatureLevel level, std::string_view feature_name);
 
 }  // namespace fhv

@@ -12,8 +12,9 @@
 namespace fhv {
 namespace {
 
-// Returns the silent members with one of `names`. A claim counts, since its survivor can cancel it only without them.
-std::set<NodeId> find_silent_ids(const FleetView& view, const std::set<std::string>& names) {
+// Returns the unresponsive members with one of `names`. A claim counts, since its survivor can cancel it only without
+// them.
+std::set<NodeId> find_unresponsive_ids(const FleetView& view, const std::set<std::string>& names) {
   std::set<NodeId> ids;
   for (const auto& [id, volume] : view.volumes) {
     const Configuration& configuration = volume.configuration;
@@ -151,7 +152,7 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
   const std::set<std::string> names(node_names.begin(), node_names.end());
   FleetView view = co_await scan_fleet(transport, {.includes_archived = true});
   for (const std::string& name : names) {
-    if (!find_silent_ids(view, {name}).empty()) continue;
+    if (!find_unresponsive_ids(view, {name}).empty()) continue;
     const Result<NodeStatus> status = view.nodes.get_status(name);
     if (status) co_return make_error(ErrorCode::wrong_state, "node '{}' is running: drain it instead", name);
     if (status.error().code == ErrorCode::not_found) co_return std::unexpected(status.error());
@@ -162,7 +163,7 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
     Result<std::vector<NodeEntry>> survivors = list_survivors(view.nodes, names);
     if (!survivors) co_return std::unexpected(std::move(survivors.error()));
     const std::size_t previous_count = banned_ids.size();
-    banned_ids.merge(find_silent_ids(view, names));
+    banned_ids.merge(find_unresponsive_ids(view, names));
     const std::vector<NodeId> ids(banned_ids.begin(), banned_ids.end());
     if (previous_count == 0) {
       FHV_TRY(co_return, co_await check_unreachable(transport, view.nodes, *survivors, names, banned_ids));
@@ -210,10 +211,10 @@ std::vector<std::pair<std::string, InformRequest>> list_inform_requests(const Vo
   for (const RecordSummary& record : volume.records) {
     const bool is_seed =
         record.state == LocalState::superseded && volume.move && volume.move->plan.destination_name == record.node.name;
-    const bool is_tombstone =
+    const bool is_residual =
         record.state == LocalState::deleted || (record.state == LocalState::superseded && !record.has_data &&
                                                 find_role(configuration, record.node.id) == Role::none);
-    if (record.generation < configuration.generation && !is_seed && !is_tombstone) {
+    if (record.generation < configuration.generation && !is_seed && !is_residual) {
       requests.emplace_back(record.node.name, InformRequest{configuration.volume, source->node});
     }
   }

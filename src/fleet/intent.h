@@ -47,8 +47,8 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
 // The second phase: lets the survivors continue without the banned nodes.
 Task<Status> commit_retirement(Transport& transport, const Retirement& retirement);
 
-// True if `member` reported no record or only a tombstone, as with a disk that predates its role. It then contacts no
-// other member, so it recovers only once it is informed.
+// True if `member` reported no record or only a residual one, as with a disk that predates its role. It then contacts
+// no other member, so it recovers only once it is informed.
 bool is_member_uninformed(const VolumeView& volume, const Member& member);
 
 }  // namespace fhv

@@ -12,7 +12,7 @@ namespace fhv {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kSilenceTimeout = 10s;
+constexpr Duration kUnresponsiveTimeout = 10s;
 
 // Returns why the member with `role` cannot substitute for a stopped one, or an empty string.
 std::string_view describe_unavailability(const FleetView& view, const VolumeView& volume, Role role) {
@@ -64,7 +64,7 @@ bool is_pending(const VolumeView& volume, NodeId node, bool is_enabled) {
 
 Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes, bool is_enabled,
                              MaintenanceObserver observer) {
-  FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
+  FleetView view = co_await scan_fleet(transport, {.includes_residual = false});
   std::vector<Member> members;
   for (const NodeEntry& node : nodes) {
     const Result<NodeStatus> initial = view.nodes.get_status(node.name);
@@ -82,23 +82,23 @@ Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes,
   };
   Instant answer_time = get_time();
   while (true) {
-    const std::vector<std::string> silent_names = view.nodes.list_unreachable();
+    const std::vector<std::string> unresponsive_names = view.nodes.list_unreachable();
     view = co_await scan_fleet(transport,
-                               {.includes_tombstones = false, .timeout = silent_names.empty() ? 2500ms : 500ms});
-    const auto silent =
+                               {.includes_residual = false, .timeout = unresponsive_names.empty() ? 2500ms : 500ms});
+    const auto unresponsive =
         std::ranges::find_if(members, [&](const Member& member) { return view.nodes.find_status(member) == nullptr; });
-    if (silent == members.end()) {
+    if (unresponsive == members.end()) {
       answer_time = get_time();
-    } else if (get_time() > answer_time + kSilenceTimeout) {
+    } else if (get_time() > answer_time + kUnresponsiveTimeout) {
       co_return make_error(ErrorCode::unreachable,
                            "node '{}' has not answered for {} s; it continues by itself if it returns with its disk",
-                           silent->name, kSilenceTimeout / 1s);
+                           unresponsive->name, kUnresponsiveTimeout / 1s);
     }
     std::vector<VolumeId> pending_ids;
     for (const auto& [id, volume] : view.volumes) {
       if (is_volume_pending(volume)) pending_ids.push_back(id);
     }
-    if (pending_ids.empty() && silent == members.end()) co_return Status();
+    if (pending_ids.empty() && unresponsive == members.end()) co_return Status();
     // Between full scans, only the pending volumes are polled.
     const Instant rescan_time = get_time() + 5s;
     do {

@@ -11,7 +11,7 @@ constexpr std::size_t kRecordCount = 3;
 constexpr std::size_t kMaxDeletionCopyCount = 1000;  // Per audit.
 constexpr CallOptions kAuditCall{.timeout = 5s};
 
-// Adds requests until three nodes store the deletion. A silent member counts, unless it is retired.
+// Adds requests until three nodes store the deletion. An unresponsive member counts, unless it is retired.
 void plan_deletion_copies(const VolumeView& volume, const NodeTable& nodes, RecordAudit& audit) {
   const Configuration& deletion = volume.configuration;
   if (has_redundant_deletion(volume)) return;
@@ -40,7 +40,7 @@ void plan_deletion_copies(const VolumeView& volume, const NodeTable& nodes, Reco
   }
 }
 
-// True if the silence of one rack would leave no trace of `volume`, as after a cluster of one rack has grown.
+// True if the outage of one rack would leave no trace of `volume`, as after a cluster of one rack has grown.
 bool is_confined_to_rack(const VolumeView& volume, const NodeTable& nodes) {
   const std::string* rack = nullptr;
   for (const RecordSummary& record : volume.records) {
@@ -51,15 +51,15 @@ bool is_confined_to_rack(const VolumeView& volume, const NodeTable& nodes) {
   return rack != nullptr && std::ranges::any_of(nodes, [&](const NodeView& node) { return node.entry.rack != *rack; });
 }
 
-// Such a volume is invisible while its rack is silent. An audited node in another rack shows that none exists.
+// Such a volume is invisible while its rack is unresponsive. An audited node in another rack shows that none exists.
 bool may_hide_confined_volume(const NodeTable& nodes) {
-  std::map<std::string_view, std::size_t> silent_counts;
+  std::map<std::string_view, std::size_t> unresponsive_counts;
   std::set<std::string_view> audited_racks;
   for (const NodeView& node : nodes) {
-    if (!node.status) ++silent_counts[node.entry.rack];
+    if (!node.status) ++unresponsive_counts[node.entry.rack];
     if (node.status && !node.status->may_lack_records) audited_racks.insert(node.entry.rack);
   }
-  return std::ranges::any_of(silent_counts, [&](const auto& entry) {
+  return std::ranges::any_of(unresponsive_counts, [&](const auto& entry) {
     return entry.second >= kRecordCount && audited_racks.size() == audited_racks.count(entry.first);
   });
 }

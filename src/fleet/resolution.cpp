@@ -11,7 +11,7 @@ namespace {
 // What one member of the latest generation said.
 struct MemberAnswer {
   const Member* member = nullptr;
-  const NodeStatus* node = nullptr;      // nullptr if the member is silent.
+  const NodeStatus* node = nullptr;      // nullptr if the member is unresponsive.
   const VolumeStatus* report = nullptr;  // nullptr unless it holds the latest generation.
 
   bool is_in(LocalState state) const { return report != nullptr && report->state == state; }
@@ -39,7 +39,7 @@ MemberAnswer find_answer(const Member& member, Generation generation, const std:
   return answer;
 }
 
-// True if no successor of the generation can be in effect (F27).
+// True if no successor of the generation can be in effect.
 bool is_generation_current(const Answers& answers) {
   const auto& [owner, mirror, witness] = answers;
   if (std::ranges::none_of(answers, &MemberAnswer::report)) return false;
@@ -84,10 +84,10 @@ std::optional<MoveStatus> select_move(const Configuration& latest, const std::ve
 }
 
 std::vector<std::string> list_needed_nodes(const Answers& answers) {
-  const bool has_silent_member = !std::ranges::all_of(answers, &MemberAnswer::node);
+  const bool has_unresponsive_member = !std::ranges::all_of(answers, &MemberAnswer::node);
   std::vector<std::string> names;
   for (const MemberAnswer& answer : answers) {
-    if (answer.node == nullptr || !has_silent_member) names.push_back(answer.member->name);
+    if (answer.node == nullptr || !has_unresponsive_member) names.push_back(answer.member->name);
   }
   return names;
 }

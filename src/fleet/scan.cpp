@@ -48,8 +48,8 @@ bool record_status(NodeView& node, NodeStatus status) {
   return true;
 }
 
-// A banned node may not know of its ban, and hold a generation of its own. Its peers refuse it, so it counts as silent.
-// Returns the ids of such nodes.
+// A banned node may not know of its ban, and hold a generation of its own. Its peers refuse it, so it counts as
+// unresponsive. Returns the ids of such nodes.
 std::set<NodeId> exclude_retired_nodes(NodeTable& nodes) {
   std::set<NodeId> retired_ids;
   for (const NodeView& node : nodes) {
@@ -92,12 +92,12 @@ class RecordQuery {
     transport_.start_discovery();
     co_await ask_all_nodes();
     co_await ask_discovered_nodes();
-    const bool may_need_archived = options_.includes_tombstones && !view_.includes_archived;
+    const bool may_need_archived = options_.includes_residual && !view_.includes_archived;
     const bool may_miss_rack = options_.proves_absence && view_.nodes.list_unreachable().size() >= kMemberCount;
     if (may_need_archived && (may_miss_rack || view_.nodes.can_hide_volume())) {
-      // An archived record can be the only sign of a volume whose members are all silent.
+      // An archived record can be the only sign of a volume whose members are all unresponsive.
       view_.includes_archived = true;
-      co_await ask_answering_nodes({.confirms_authority = false, .includes_only_tombstones = true});
+      co_await ask_answering_nodes({.confirms_authority = false, .includes_only_residual = true});
     }
     co_await resolve_and_repeat(list_reported_volumes());
     if (may_need_archived && !view_.includes_archived) co_await query_archived_records();
@@ -125,7 +125,8 @@ class RecordQuery {
                  : send_request(name, make_fleet_request());
   }
 
-  // A timeout during which this process did not run says nothing about a node, so the silent ones are then asked again.
+  // A timeout during which this process did not run says nothing about a node, so the unresponsive ones are then asked
+  // again.
   Task<> ask_all_nodes() {
     TaskScope stall_watch;
     stall_watch.spawn(run_stall_watch());
@@ -208,7 +209,7 @@ class RecordQuery {
 
   ScanRequest make_fleet_request() const {
     return {.confirms_authority = false,
-            .includes_tombstones = options_.includes_tombstones,
+            .includes_residual = options_.includes_residual,
             .includes_rack_shares = options_.includes_rack_shares,
             .includes_archived = view_.includes_archived};
   }
@@ -290,7 +291,7 @@ class RecordQuery {
   }
 
   // If every owner asked its mirror, a scan would open a connection per volume. So the mirror's own report is the
-  // confirmation, and only the other owners ask, while the scan waits for the silent nodes.
+  // confirmation, and only the other owners ask, while the scan waits for the unresponsive nodes.
   Task<> wait_and_confirm_authority() {
     TaskScope early_requests;
     early_requests.spawn(ask_owners_between_replies());

@@ -14,13 +14,13 @@ struct ScanOptions {
   // have not answered cannot change it.
   std::vector<std::string> names;
   std::set<std::string> required_nodes;  // With `names`: nodes to wait for regardless.
-  std::set<std::string> skipped_nodes;   // Known to be silent, and not asked.
+  std::set<std::string> skipped_nodes;   // Known to be unresponsive, and not asked.
   bool confirms_authority = false;       // Fills in VolumeView::authoritative.
-  bool includes_tombstones = true;       // Without them, a volume whose members are all silent may be missed.
+  bool includes_residual = true;         // Residual records reveal a volume whose members are all unresponsive.
   bool includes_rack_shares = false;     // Fills in NodeStatus::rack_shares, for the placement of new volumes.
   // Reads every archived record. Otherwise they are read where they can change what is known about a live volume.
   bool includes_archived = false;
-  // Also reads them while one rack is silent, which the result of NodeTable::can_hide_all_members relies on.
+  // Also reads them while one rack is unresponsive, which the result of NodeTable::can_hide_all_members relies on.
   bool proves_absence = false;
   bool waits_for_all = false;  // With `names`: does not end once the volume is found, for placement or to find orphans.
   // How long a node may take to answer. It is extended while other nodes' replies still arrive, and while most nodes of
@@ -28,7 +28,7 @@ struct ScanOptions {
   Duration timeout = 2500ms;
 };
 
-// Asks every node in parallel, and asks again about the volumes on which the answers disagree (F26).
+// Asks every node in parallel, and asks again about the volumes on which the answers disagree.
 Task<FleetView> scan_fleet(Transport& transport, ScanOptions options = {});
 
 // Asks the nodes involved with `volumes` again, except those that `view` has as unreachable. Generations only advance.

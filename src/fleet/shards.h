@@ -39,7 +39,7 @@ inline bool is_reported(const VolumeView& shard) { return !shard.configuration.o
 // Returns the live volumes, sorted by name. Shards that their root has not adopted belong to none.
 std::vector<ShardSet> list_shard_sets(const FleetView& view);
 
-// The adoption is pending while `view` lacks the root, since a silent root proves nothing.
+// The adoption is pending while `view` lacks the root, since an unresponsive root proves nothing.
 Adoption find_adoption(const FleetView& view, const Configuration& shard);
 
 // Returns the roots of live shards, and the shards of live roots, that `view` lacks.

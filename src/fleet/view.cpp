@@ -65,47 +65,50 @@ Status NodeTable::require_any_answer() const {
 }
 
 bool NodeTable::can_hide_volume() const {
-  std::size_t silent_count = 0;
+  std::size_t unresponsive_count = 0;
   std::size_t lost_record_count = 0;
-  std::set<std::string_view> silent_racks;
+  std::set<std::string_view> unresponsive_racks;
   for (const NodeView& node : nodes_) {
     if (node.status && node.status->may_lack_records) lost_record_count = 1;
     if (node.status) continue;
-    ++silent_count;
-    silent_racks.insert(node.entry.rack);
+    ++unresponsive_count;
+    unresponsive_racks.insert(node.entry.rack);
   }
-  if (silent_count + lost_record_count < kMemberCount) return false;
-  if (silent_racks.size() + lost_record_count >= kMemberCount) return true;
-  // Placement spans as many racks as it can, up to three, so it uses the schedulable racks beyond the silent ones.
+  if (unresponsive_count + lost_record_count < kMemberCount) return false;
+  if (unresponsive_racks.size() + lost_record_count >= kMemberCount) return true;
+  // Placement spans as many racks as it can, up to three, so it uses the schedulable racks beyond the unresponsive
+  // ones.
   std::set<std::string_view> other_racks;
   for (const NodeView& node : nodes_) {
-    if (is_schedulable(node) && !silent_racks.contains(node.entry.rack)) other_racks.insert(node.entry.rack);
+    if (is_schedulable(node) && !unresponsive_racks.contains(node.entry.rack)) other_racks.insert(node.entry.rack);
   }
   return other_racks.size() <= lost_record_count;
 }
 
 bool NodeTable::can_hide_name() const {
   std::set<std::string_view> racks;
-  std::set<std::string_view> silent_racks;
+  std::set<std::string_view> unresponsive_racks;
   for (const NodeView& node : nodes_) {
     racks.insert(node.entry.rack);
-    if (!node.status) silent_racks.insert(node.entry.rack);
+    if (!node.status) unresponsive_racks.insert(node.entry.rack);
   }
-  return can_hide_volume() || (list_unreachable().size() >= kMemberCount && 2 * silent_racks.size() >= racks.size());
+  return can_hide_volume() ||
+         (list_unreachable().size() >= kMemberCount && 2 * unresponsive_racks.size() >= racks.size());
 }
 
 bool NodeTable::can_hide_all_members() const {
-  std::set<std::string> silent_hosts;
-  std::set<std::string_view> silent_racks;
+  std::set<std::string> unresponsive_hosts;
+  std::set<std::string_view> unresponsive_racks;
   bool is_audited = true;
   for (const NodeView& node : nodes_) {
     if (node.status && node.status->may_lack_records) is_audited = false;
     if (node.status) continue;
-    silent_hosts.insert(get_host_name(node.entry));
-    silent_racks.insert(node.entry.rack);
+    unresponsive_hosts.insert(get_host_name(node.entry));
+    unresponsive_racks.insert(node.entry.rack);
   }
   // An audit confirms a node only once every volume has records in two racks.
-  return can_hide_volume() || (silent_hosts.size() >= kMemberCount && (silent_racks.size() > 1 || !is_audited));
+  return can_hide_volume() ||
+         (unresponsive_hosts.size() >= kMemberCount && (unresponsive_racks.size() > 1 || !is_audited));
 }
 
 bool is_live(const VolumeView& volume) {

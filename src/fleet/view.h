@@ -16,7 +16,7 @@ enum class VolumeState : std::uint8_t {
   attached,  // Serves, with two complete copies.
   detached,
   moving,    // Between the detach and the activation of a handoff.
-  degraded,  // The generation is current, but a copy is silent, incomplete or recovering.
+  degraded,  // The generation is current, but a copy is unresponsive, incomplete or recovering.
   unknown,   // A later generation may exist on nodes that did not answer.
 };
 
@@ -67,8 +67,8 @@ class NodeTable {
   // True if no record of some volume may be on the nodes that answered (R16). One of those that may lack records is
   // assumed to lack it.
   bool can_hide_volume() const;
-  // Stricter, for a creator. A claim that was made while racks were silent spans only the others, so beyond two silent
-  // nodes, the silent racks must be a minority.
+  // Stricter, for a creator. A claim that was made while racks were unresponsive spans only the others, so beyond two
+  // unresponsive nodes, the unresponsive racks must be a minority.
   bool can_hide_name() const;
   // Stricter, before nodes are erased. It does not assume that the members of a volume span all the racks they could.
   bool can_hide_all_members() const;
@@ -103,7 +103,7 @@ bool has_redundant_deletion(const VolumeView& volume);
 bool is_witness_displaced(const Configuration& configuration);
 std::string_view get_state_name(VolumeState state);
 
-// Derives a volume's state from what the nodes reported about it (R15, F26, F27). `latest` is the configuration with
+// Derives a volume's state from what the nodes reported about it (R15). `latest` is the configuration with
 // the highest known generation. A node that answered according to `nodes` but is not in `reports` has no record.
 VolumeView resolve_volume(const Configuration& latest, const std::vector<VolumeStatus>& reports,
                           const NodeTable& nodes);

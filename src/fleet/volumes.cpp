@@ -53,7 +53,7 @@ const RecordSummary* find_lost_volume_record(const LocatedVolume& located) {
 Task<Status> delete_lost_volume(Transport& transport, LocatedVolume located, std::string initiator) {
   const Configuration configuration = located.get_configuration();
   located.view = co_await scan_fleet(transport, {.includes_archived = true});
-  // The record can be an outdated one of a volume that lives on silent nodes.
+  // The record can be an outdated one of a volume that lives on unresponsive nodes.
   // The machine of a retired copy can have returned as a new node, so it counts towards hiding a volume.
   for (const std::string& name : located.view.nodes.list_unreachable()) {
     if (has_copy_on(configuration, name) && !located.view.nodes.can_hide_volume()) continue;
@@ -311,9 +311,9 @@ Task<bool> GenerationRetry::prepare_retry(Transport& transport, LocatedVolume& l
     }
   }
   if (error.code == ErrorCode::unreachable) {
-    // An idle volume does not notice a silent owner by itself.
+    // An idle volume does not notice an unresponsive owner by itself.
     const Target mirror{configuration.volume, configuration.mirror.id, configuration.generation};
-    static_cast<void>(transport.call(configuration.mirror.name, ReportSilentRequest{mirror}));
+    static_cast<void>(transport.call(configuration.mirror.name, ReportUnresponsiveRequest{mirror}));
   }
   co_await sleep_for(draw_jitter(backoff_));
   backoff_ = std::min<Duration>(backoff_ * 2, 500ms);

@@ -26,7 +26,8 @@ struct VolumeSpec {
 Status validate_spec(const VolumeSpec& spec);
 
 // Creates the volumes under unique names (R16), and yields one result per element of `specs`. Success means that the
-// volume serves. Fails with `exists` if the name is in use, and with `unreachable` if silent nodes may hide the name.
+// volume serves. Fails with `exists` if the name is in use, and with `unreachable` if unresponsive nodes may hide the
+// name.
 Task<std::vector<Status>> create_volumes(Transport& transport, std::vector<VolumeSpec> specs, std::string initiator);
 Task<Status> create_volume(Transport& transport, VolumeSpec spec, std::string initiator);
 
@@ -35,7 +36,7 @@ Task<Status> create_volume(Transport& transport, VolumeSpec spec, std::string in
 Task<Status> create_shards(Transport& transport, const FleetView& view, const Configuration& root,
                            const std::vector<RequestedNodes>& shard_nodes, std::string initiator);
 
-// Reads all records of the fleet. Fails with `unreachable` if silent nodes may hide a volume.
+// Reads all records of the fleet. Fails with `unreachable` if unresponsive nodes may hide a volume.
 Task<Result<FleetView>> scan_all_volumes(Transport& transport);
 // Yields the configuration of every live root in such a scan, sorted by name, without history.
 Task<Result<std::vector<Configuration>>> list_volumes(Transport& transport);
@@ -49,7 +50,8 @@ struct LocatedVolume {
 };
 
 // Waits only for the nodes that the result depends on, and for `required_node` if that is not empty. The state may be
-// `unknown`. Fails with `not_found` only if the silent nodes cannot hide the volume, and otherwise with `unreachable`.
+// `unknown`. Fails with `not_found` only if the unresponsive nodes cannot hide the volume, and otherwise with
+// `unreachable`.
 Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, std::string required_node = {});
 
 // Returns shard `index` of the root `located`, with a view of its own. Fails with `not_found` if the map has no such

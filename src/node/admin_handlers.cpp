@@ -58,26 +58,26 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
 Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request) {
   struct Entry {
     VolumeId id;
-    std::shared_ptr<Primary> primary;
+    std::shared_ptr<OwnerPipeline> pipeline;
     Future<bool> confirmation;
   };
   std::vector<Entry> entries;
   TaskScope checks;
   // `volume` is null if it is archived or absent.
   const auto add_entry = [&](VolumeId id, const Volume* volume) {
-    const bool is_tombstone = volume == nullptr || volume->is_tombstone();
-    if (is_tombstone ? !request.includes_tombstones : request.includes_only_tombstones) return;
+    const bool is_residual = volume == nullptr || volume->is_residual();
+    if (is_residual ? !request.includes_residual : request.includes_only_residual) return;
     const bool confirms = request.confirms_authority && volume != nullptr && volume->get_owner() != nullptr;
-    const std::shared_ptr<Primary> primary = confirms ? volume->get_owner()->get_primary() : nullptr;
-    entries.push_back(
-        {id, primary,
-         primary ? start_task(checks, primary->check_authority(kAuthorityTimeout)) : Future<bool>::make_ready(false)});
+    const std::shared_ptr<OwnerPipeline> pipeline = confirms ? volume->get_owner()->get_pipeline() : nullptr;
+    entries.push_back({id, pipeline,
+                       pipeline ? start_task(checks, pipeline->check_authority(kAuthorityTimeout))
+                                : Future<bool>::make_ready(false)});
   };
   const auto& volumes = context.volumes.get_volumes();
   for (const VolumeId id : request.volumes) add_entry(id, volumes.contains(id) ? volumes.at(id).get() : nullptr);
   if (request.volumes.empty()) {
     for (const auto& [id, volume] : volumes) add_entry(id, volume.get());
-    if (request.includes_tombstones && request.includes_archived) {
+    if (request.includes_residual && request.includes_archived) {
       for (const VolumeId id : context.volumes.list_archived_ids()) add_entry(id, nullptr);
     }
   }
@@ -89,7 +89,7 @@ Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request
   for (const Entry& entry : entries) {
     std::optional<VolumeStatus> status = context.volumes.find_status(entry.id);
     if (!status) continue;
-    status->is_authoritative = entry.confirmation.get_value() && entry.primary->is_active();
+    status->is_authoritative = entry.confirmation.get_value() && entry.pipeline->is_active();
     reply.volumes.push_back(std::move(*status));
   }
   co_return reply;
@@ -175,8 +175,8 @@ Task<Result<VerifyReply>> handle_verify(HandlerContext& context, VerifyRequest r
   if (!found) co_return std::unexpected(found.error());
   Volume& volume = **found;
   if (volume.get_owner() == nullptr || !volume.get_owner()->is_active()) co_return volume.refuse_in_state("verify");
-  const std::shared_ptr<Primary> primary = volume.get_owner()->get_primary();
-  if (!primary->is_mirror_complete()) {
+  const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
+  if (!pipeline->is_mirror_complete()) {
     co_return volume.refuse(ErrorCode::wrong_state, "mirror {} of volume '{}' is incomplete",
                             volume.get_other_copy().name, volume.get_name());
   }
@@ -185,7 +185,7 @@ Task<Result<VerifyReply>> handle_verify(HandlerContext& context, VerifyRequest r
   };
   Result<VerifyReply> reply = co_await verify_chunk(
       context.node.store, context.node.transport, volume.get_configuration(), std::move(request.cursor), report_damage);
-  if (!primary->is_active()) co_return volume.refuse_in_state("verify");
+  if (!pipeline->is_active()) co_return volume.refuse_in_state("verify");
   if (!reply) co_return volume.attach_status(std::move(reply.error()));
   co_return reply;
 }

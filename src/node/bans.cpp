@@ -16,7 +16,7 @@ void add_bans(NodeContext& node, VolumeTable& volumes, const std::vector<NodeId>
   for (const auto& [id, volume] : volumes.get_volumes()) {
     if (is_copy(volume->get_role())) {
       if (node.is_self_banned() && !is_sealed(volume->get_record())) volume->update_record(seal_record);
-      if (node.is_banned(volume->get_other_copy().id)) volume->get_proposer()->handle_silent_copy();
+      if (node.is_banned(volume->get_other_copy().id)) volume->get_proposer()->handle_unresponsive_copy();
     }
     volume->get_change_signal().notify_all();
   }

@@ -50,14 +50,14 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
                           volume.get_name());
   } else {
     const bool is_mutation = request.request_id.has_value();
-    const std::shared_ptr<Primary> primary = volume.get_owner()->get_primary();
+    const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
     const std::uint64_t written_bytes = request.data.size();
     IoMonitor::Measurement measurement = monitor.start_measurement(volume.get_configuration().properties);
-    reply = co_await primary->execute(std::move(request));
+    reply = co_await pipeline->execute(std::move(request));
     measurement.record_completion(is_mutation, reply ? written_bytes + count_data_bytes(*reply) : 0);
     // Not at its arrival: a write can wait for a limit longer than the reports continue.
     if (is_mutation && volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
-    if (reply) reply->committed = primary->get_committed_sequence();
+    if (reply) reply->committed = pipeline->get_committed_sequence();
     if (reply) reply->checks_bases = true;
     if (!reply) reply = volume.attach_status(std::move(reply.error()));
     if (reply && volume.get_owner() != nullptr)
@@ -115,7 +115,7 @@ Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest 
   co_return status;
 }
 
-Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportSilentRequest request,
+Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportUnresponsiveRequest request,
                                          const Identity& identity) {
   const Result<Volume*> volume = find_accessible_volume(context, request.target, identity);
   if (!volume) co_return std::unexpected(volume.error());

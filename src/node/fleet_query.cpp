@@ -10,7 +10,7 @@ namespace {
 
 constexpr CallOptions kQueryCall{.timeout = 2s};
 // A later generation has three records, and the disk that revived this one may have lost one of them.
-constexpr std::size_t kMaxSilentNodeCount = 1;
+constexpr std::size_t kMaxUnresponsiveNodeCount = 1;
 
 }  // namespace
 
@@ -28,11 +28,11 @@ Task<> query_fleet_for_successor(Volume& volume, std::size_t initial_retired_cou
       if (answered_names.contains(entry.name)) continue;
       calls.emplace_back(entry.name, node.transport.call(entry.name, request, kQueryCall));
     }
-    std::size_t silent_count = 0;
+    std::size_t unresponsive_count = 0;
     for (auto& [name, call] : calls) {
       Result<VolumeStatus> status = co_await call;
       if (status ? node.is_banned(status->node.id) : status.error().code != ErrorCode::not_found) {
-        ++silent_count;
+        ++unresponsive_count;
         continue;
       }
       answered_names.insert(name);
@@ -42,9 +42,10 @@ Task<> query_fleet_for_successor(Volume& volume, std::size_t initial_retired_cou
     }
     // A retirement scans the fleet and informs this node first, and the nodes that it retires can stay in the
     // inventory.
-    if (silent_count <= kMaxSilentNodeCount || node.intent.retired_nodes.size() > initial_retired_count) co_return;
-    log_message(LogLevel::warning, "volume '{}': {} silent nodes may know a successor of generation {}",
-                volume.get_name(), silent_count, volume.get_configuration().generation);
+    if (unresponsive_count <= kMaxUnresponsiveNodeCount || node.intent.retired_nodes.size() > initial_retired_count)
+      co_return;
+    log_message(LogLevel::warning, "volume '{}': {} unresponsive nodes may know a successor of generation {}",
+                volume.get_name(), unresponsive_count, volume.get_configuration().generation);
     co_await sleep_for(backoff.draw_delay());
   }
 }

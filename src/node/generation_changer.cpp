@@ -10,8 +10,8 @@ constexpr Duration kPeerTimeout = 2s;
 
 }  // namespace
 
-GenerationChanger::GenerationChanger(Volume& volume, Primary& primary)
-    : volume_(volume), node_(volume.get_node()), primary_(primary), witness_(volume.get_configuration().witness) {}
+GenerationChanger::GenerationChanger(Volume& volume, OwnerPipeline& pipeline)
+    : volume_(volume), node_(volume.get_node()), pipeline_(pipeline), witness_(volume.get_configuration().witness) {}
 
 void GenerationChanger::spawn_operation(Task<Status> operation, const Future<Status>& result) {
   volume_.spawn(run_operation(std::move(operation), result));
@@ -26,26 +26,26 @@ Task<> GenerationChanger::run_operation(Task<Status> operation, Future<Status> r
 }
 
 Task<Status> GenerationChanger::change_generation(Provenance provenance, SuccessorEdit edit) {
-  if (!co_await detach_primary()) co_return volume_.refuse_in_state("change");
+  if (!co_await detach_pipeline()) co_return volume_.refuse_in_state("change");
   co_return co_await propose_successor(provenance, edit);
 }
 
-Task<bool> GenerationChanger::detach_primary() {
+Task<bool> GenerationChanger::detach_pipeline() {
   volume_.get_interruption_log().record_detach();
-  primary_.pause();
+  pipeline_.pause();
   volume_.get_change_signal().notify_all();
-  co_return co_await primary_.wait_until_drained() && volume_.is_active_copy();
+  co_return co_await pipeline_.wait_until_drained() && volume_.is_active_copy();
 }
 
 Task<Status> GenerationChanger::propose_successor(const Provenance& provenance, const SuccessorEdit& edit) {
   if (!volume_.is_active_copy()) co_return volume_.refuse_in_state("change");
-  FHV_CHECK(!primary_.is_serving());  // Otherwise a write could follow the final sequence.
+  FHV_CHECK(!pipeline_.is_serving());  // Otherwise a write could follow the final sequence.
   // An owner that deletes its volume may not hold the generation's start yet.
   const Sequence final_sequence =
       std::max(volume_.get_copy().get_last_sequence(), volume_.get_configuration().start_sequence);
   Configuration successor = draft_successor(volume_.get_record(), final_sequence);
   successor.witness = witness_;
-  if (primary_.is_mirror_complete()) successor.backfill_sources.clear();
+  if (pipeline_.is_mirror_complete()) successor.backfill_sources.clear();
   if (edit) edit(successor);
   finish_successor(successor, provenance);
   co_await volume_.get_proposer()->propose_handoff(std::move(successor));
@@ -58,7 +58,7 @@ Provenance GenerationChanger::make_provenance(Cause cause, std::string initiator
 }
 
 Task<Status> GenerationChanger::run_detach(std::optional<DetachingMove> move, std::function<void()> on_recorded) {
-  if (!co_await detach_primary()) co_return volume_.refuse_in_state("detach");
+  if (!co_await detach_pipeline()) co_return volume_.refuse_in_state("detach");
   volume_.update_record([&](Record& record) { detach_record(record, move); });
   if (on_recorded) on_recorded();
   const Future<Done> synced = node_.store.sync();
@@ -96,7 +96,7 @@ void GenerationChanger::observe_witness(const Member& witness) {
 }
 
 void GenerationChanger::update_witness_boot() {
-  if (witness_ == volume_.get_configuration().witness || !primary_.is_active() || is_operation_running_) return;
+  if (witness_ == volume_.get_configuration().witness || !pipeline_.is_active() || is_operation_running_) return;
   spawn_operation(change_generation(make_provenance(Cause::restart, witness_.name), nullptr));
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "node/volume.h"
-#include "replication/primary.h"
+#include "replication/owner_pipeline.h"
 
 namespace fhv {
 
@@ -12,7 +12,7 @@ class GenerationChanger {
   // Edits a draft of the successor.
   using SuccessorEdit = std::function<void(Configuration&)>;
 
-  GenerationChanger(Volume& volume, Primary& primary);
+  GenerationChanger(Volume& volume, OwnerPipeline& pipeline);
 
   bool is_operation_running() const { return is_operation_running_; }
   // Precondition: no operation is running. `result` is set if the operation ends within the generation.
@@ -21,8 +21,8 @@ class GenerationChanger {
   // Detaches, and proposes the edited successor at the handoff ballot. Resumes only on failure.
   Task<Status> change_generation(Provenance provenance, SuccessorEdit edit);
   // Stops admission, and yields true once the final sequence is fixed.
-  Task<bool> detach_primary();
-  // Precondition: the primary does not serve. Resumes only on failure.
+  Task<bool> detach_pipeline();
+  // Precondition: the pipeline does not serve. Resumes only on failure.
   Task<Status> propose_successor(const Provenance& provenance, const SuccessorEdit& edit);
   // Detaches, and records that in both copies, so that it outlasts a failover. `on_recorded` is called once this
   // node's record has changed.
@@ -40,7 +40,7 @@ class GenerationChanger {
 
   Volume& volume_;
   NodeContext& node_;
-  Primary& primary_;
+  OwnerPipeline& pipeline_;
   Member witness_;  // In its latest known boot.
   bool is_operation_running_ = false;
 };

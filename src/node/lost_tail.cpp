@@ -41,7 +41,7 @@ Sequence find_unusable_end(const ExchangeReply& holder, const Gap& range, Sequen
   for (const Gap& gap : holder.gaps) {
     if (gap.after > range.after) held_end = std::min(held_end, gap.after);
   }
-  // A transfer refuses a range whose deletions, or those that follow it, can no longer be listed (F20).
+  // A transfer refuses a range whose deletions, or those that follow it, can no longer be listed.
   const bool lacks_deletions = (range.after != 0 && range.after < holder.copy.tombstone_horizon) ||
                                held_end < std::min(range.through, tombstone_horizon);
   return lacks_deletions ? held_end : range.after;
@@ -55,7 +55,7 @@ std::vector<Member> list_holders(const Volume& volume) {
   return holders;
 }
 
-enum class TailOutcome : std::uint8_t { finished, not_held, silent };
+enum class TailOutcome : std::uint8_t { finished, not_held, unresponsive };
 
 // `finished` includes a holder that has the next mutation but cannot send it whole.
 Task<TailOutcome> fetch_tail_from(Volume& volume, Member holder) {
@@ -66,7 +66,7 @@ Task<TailOutcome> fetch_tail_from(Volume& volume, Member holder) {
     Result<ExchangeReply> reply = co_await volume.get_peers().exchange(holder, request, kTailTimeout);
     // A sealed copy has reported its last sequence.
     if (!volume.is_active_copy()) break;
-    if (!reply) co_return TailOutcome::silent;
+    if (!reply) co_return TailOutcome::unresponsive;
     if (reply->copy.highest_held <= *request.tail_after) co_return TailOutcome::not_held;
     if (reply->tail.empty() || !append_mutations(volume.get_node().store, configuration.volume, std::move(reply->tail)))
       break;
@@ -117,14 +117,14 @@ void close_gap_through(Volume& volume, Sequence through) {
 
 Task<> fetch_tail(Volume& volume) {
   for (Backoff backoff(20ms, 2s);; co_await sleep_for(backoff.draw_delay())) {
-    bool has_silent_holder = false;
+    bool has_unresponsive_holder = false;
     const std::vector<Member> holders = list_holders(volume);
     for (const Member& holder : holders | std::views::reverse) {
       const TailOutcome outcome = co_await fetch_tail_from(volume, holder);
       if (outcome == TailOutcome::finished) co_return;
-      has_silent_holder |= outcome == TailOutcome::silent;
+      has_unresponsive_holder |= outcome == TailOutcome::unresponsive;
     }
-    if (!has_silent_holder) co_return;
+    if (!has_unresponsive_holder) co_return;
   }
 }
 

@@ -42,7 +42,7 @@ struct LoadedMetadata {
   std::vector<Record> records;       // Each stored under "volume/" and its id in hexadecimal.
 };
 
-// An unreadable value is an error, never an absent record (F23).
+// An unreadable value is an error, never an absent record.
 Result<LoadedMetadata> load_node_metadata(Store& store);
 void save_node_metadata(Store& store, const NodeMetadata& metadata);
 // Precondition: load_node_metadata has succeeded, so every record is readable.

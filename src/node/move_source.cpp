@@ -22,8 +22,8 @@ constexpr Duration kClientCheckInterval = 50ms;
 
 }  // namespace
 
-MoveSource::MoveSource(Volume& volume, Primary& primary, GenerationChanger& changer)
-    : volume_(volume), node_(volume.get_node()), primary_(primary), changer_(changer) {}
+MoveSource::MoveSource(Volume& volume, OwnerPipeline& pipeline, GenerationChanger& changer)
+    : volume_(volume), node_(volume.get_node()), pipeline_(pipeline), changer_(changer) {}
 
 void MoveSource::inherit_move(const OutgoingMove& move) {
   if (has_move_ended(volume_.get_record(), move.status.plan.id)) return;
@@ -76,7 +76,7 @@ Task<Status> MoveSource::roll_back_offline_move(Provenance provenance) {
 
 Result<SubscribeReply> MoveSource::handle_subscribe(const SubscribeRequest& request) {
   const MovePlan& plan = request.move.plan;
-  if (!primary_.is_active() || is_copy(find_role(volume_.get_configuration(), request.destination.id))) {
+  if (!pipeline_.is_active() || is_copy(find_role(volume_.get_configuration(), request.destination.id))) {
     return volume_.refuse_in_state("seed");
   }
   if (has_move_ended(volume_.get_record(), plan.id)) {
@@ -111,7 +111,7 @@ SubscriptionContext MoveSource::make_subscription_context(bool are_hosts_separat
                               .is_detached = record.is_detached};
   if (record.detaching_move) context.detaching_move = record.detaching_move->id;
   if (record.configuration.displacement) context.displaced_node = record.configuration.displacement->node;
-  if (const SeedStream* stream = primary_.get_seed_stream()) {
+  if (const SeedStream* stream = pipeline_.get_seed_stream()) {
     context.stream = stream->is_broken() ? Stream::broken : Stream::running;
     if (stream->is_rejected()) context.stream = Stream::rejected;
   }
@@ -123,8 +123,8 @@ void MoveSource::apply_effects(const SubscriptionEffects& effects, const Subscri
   if (effects.aborted_move) record_abort(*effects.aborted_move);
   if (effects.rolls_back_detach) start_offline_rollback();
   if (effects.starts_watch) volume_.spawn(run_move_watch(move));
-  if (effects.stream_action == StreamAction::suspend) primary_.get_seed_stream()->suspend();
-  if (effects.stream_action == StreamAction::restart) primary_.start_seed_stream(request.destination, move);
+  if (effects.stream_action == StreamAction::suspend) pipeline_.get_seed_stream()->suspend();
+  if (effects.stream_action == StreamAction::restart) pipeline_.start_seed_stream(request.destination, move);
   if (effects.detaches) {
     changer_.spawn_operation(
         changer_.run_detach(DetachingMove{move, request.destination.id}, [this] { start_detach_watch(); }));
@@ -148,7 +148,7 @@ void MoveSource::record_abort(MoveId move) {
     if (record.aborted_moves.size() == kHistoryLimit) record.aborted_moves.erase(record.aborted_moves.begin());
     record.aborted_moves.push_back(move);
   });
-  primary_.stop_seed_stream();
+  pipeline_.stop_seed_stream();
 }
 
 Task<Status> MoveSource::run_abort(MoveId move, Provenance provenance) {
@@ -175,7 +175,7 @@ Task<> MoveSource::open_vote_channels() {
 }
 
 Task<Result<EmptyReply>> MoveSource::prepare_destination() {
-  SeedStream& stream = *primary_.get_seed_stream();
+  SeedStream& stream = *pipeline_.get_seed_stream();
   const Duration wait_limit = kClientWaitLimit + kAllowedReplyTimeCount * stream.get_last_reply_time();
   TaskScope scope;
   const Future<Result<EmptyReply>> prepared =
@@ -205,7 +205,7 @@ Task<Status> MoveSource::run_handoff(VerbRequest request, Provenance provenance)
   const Instant ready_deadline = get_time() + kReadyTimeout;
   while (!machine_.is_ready() && co_await move_changed_.wait_until(ready_deadline)) {
   }
-  const bool has_converged = machine_.is_ready() && co_await primary_.converge_seed_stream();
+  const bool has_converged = machine_.is_ready() && co_await pipeline_.converge_seed_stream();
   if (!has_converged || !machine_.is_ready()) {
     co_return volume_.refuse(ErrorCode::wrong_state, "destination {} of volume '{}' has not finished seeding",
                              plan.destination_name, volume_.get_name());
@@ -213,7 +213,7 @@ Task<Status> MoveSource::run_handoff(VerbRequest request, Provenance provenance)
 
   machine_.begin_handoff();
   const Member destination = get_move()->destination;
-  if (!co_await changer_.detach_primary()) co_return volume_.refuse_in_state("hand off");
+  if (!co_await changer_.detach_pipeline()) co_return volume_.refuse_in_state("hand off");
   node_.observe_step("detach");
   const Result<EmptyReply> prepared = co_await prepare_destination();
   if (!prepared) {
@@ -225,10 +225,10 @@ Task<Status> MoveSource::run_handoff(VerbRequest request, Provenance provenance)
   provenance.move = plan.id;
   co_return co_await changer_.propose_successor(provenance, [&](Configuration& next) {
     const Member source = plan.source == next.owner.id ? next.owner : next.mirror;
-    apply_move(next, plan, destination, primary_.is_mirror_complete());
+    apply_move(next, plan, destination, pipeline_.is_mirror_complete());
     // A witness that was displaced after the move was planned needs only what it missed, and its substitute everything.
     const bool keeps_witness = next.displacement && next.displacement->node == next.witness.id &&
-                               !primary_.is_mirror_complete() &&
+                               !pipeline_.is_mirror_complete() &&
                                !topology.is_same_host(next.witness.name, destination.name);
     const bool has_new_witness = !keeps_witness && witness && topology.check_witness(witness->name, next);
     if (has_new_witness) next.witness = *witness;

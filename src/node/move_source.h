@@ -9,7 +9,7 @@ namespace fhv {
 // makes the decisions, and this class performs their effects.
 class MoveSource {
  public:
-  MoveSource(Volume& volume, Primary& primary, GenerationChanger& changer);
+  MoveSource(Volume& volume, OwnerPipeline& pipeline, GenerationChanger& changer);
 
   // Null if there is none.
   const OutgoingMove* get_move() const { return machine_.get_move(); }
@@ -39,13 +39,13 @@ class MoveSource {
   Task<Result<EmptyReply>> prepare_destination();
   Task<> run_move_watch(MoveId move);
   Task<> run_detach_watch();
-  bool can_start_operation() const { return primary_.is_active() && !changer_.is_operation_running(); }
+  bool can_start_operation() const { return pipeline_.is_active() && !changer_.is_operation_running(); }
   void start_offline_rollback();
   Task<Status> roll_back_offline_move(Provenance provenance);
 
   Volume& volume_;
   NodeContext& node_;
-  Primary& primary_;
+  OwnerPipeline& pipeline_;
   GenerationChanger& changer_;
   MoveMachine machine_;
   Signal move_changed_;

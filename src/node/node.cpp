@@ -42,7 +42,7 @@ class StorageNode final : public Node {
     for (const auto& [id, volume] : volumes_.get_volumes()) {
       if (!is_copy(volume->get_role()) || volume->get_other_copy().id != peer) continue;
       if (!boot) {
-        volume->get_proposer()->handle_silent_copy();
+        volume->get_proposer()->handle_unresponsive_copy();
       } else if (*boot != volume->get_other_copy().boot) {
         volume->get_proposer()->start_recovery();
       }

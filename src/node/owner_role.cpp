@@ -20,19 +20,20 @@ constexpr Duration kSuccessorCheckInterval = 5s;
 OwnerRole::OwnerRole(Volume& volume)
     : volume_(volume),
       node_(volume.get_node()),
-      primary_(std::make_shared<Primary>(node_.store, node_.transport, node_.neighbours, volume.get_configuration(),
-                                         node_.options.tombstone_retention, make_primary_events())),
-      changer_(volume, *primary_),
-      moves_(volume, *primary_, changer_),
-      verbs_(volume, *primary_, changer_, moves_) {}
+      pipeline_(std::make_shared<OwnerPipeline>(node_.store, node_.transport, node_.neighbours,
+                                                volume.get_configuration(), node_.options.tombstone_retention,
+                                                make_pipeline_events())),
+      changer_(volume, *pipeline_),
+      moves_(volume, *pipeline_, changer_),
+      verbs_(volume, *pipeline_, changer_, moves_) {}
 
-OwnerRole::~OwnerRole() { primary_->stop(); }
+OwnerRole::~OwnerRole() { pipeline_->stop(); }
 
-PrimaryEvents OwnerRole::make_primary_events() {
+OwnerPipelineEvents OwnerRole::make_pipeline_events() {
   return {.on_active = [this] { handle_activation(); },
           .on_mirror_slow =
               [this] { node_.monitor.suspect_peer(volume_.get_other_copy(), is_active() || has_waiting_client_); },
-          .on_failure = [this](const Error& error) { handle_primary_failure(error); },
+          .on_failure = [this](const Error& error) { handle_pipeline_failure(error); },
           .on_unrepairable_corruption =
               [this] { evacuation_.spawn_unless_running(volume_, [this] { return evacuate_copy(volume_, false); }); },
           .on_charge = [this](std::size_t byte_count) { limit_reporter_.record_request(byte_count); }};
@@ -43,8 +44,8 @@ void OwnerRole::start() {
 }
 
 void OwnerRole::describe(VolumeStatus& status) const {
-  status.is_mirror_complete = primary_->is_mirror_complete();
-  status.written_bytes = primary_->get_written_bytes();
+  status.is_mirror_complete = pipeline_->is_mirror_complete();
+  status.written_bytes = pipeline_->get_written_bytes();
   if (const OutgoingMove* move = moves_.get_move()) status.move = move->status;
 }
 
@@ -68,10 +69,10 @@ Task<> OwnerRole::run_activation() {
   }
   // From here on, the owner's content defines the volume.
   if (volume_.get_record().needs_rebuild) volume_.update_record([](Record& record) { record.needs_rebuild = false; });
-  if (volume_.get_record().is_detached) primary_->pause();
+  if (volume_.get_record().is_detached) pipeline_->pause();
   if (volume_.get_record().detaching_move) moves_.start_detach_watch();
   FHV_CHECK(volume_.get_copy().get_last_sequence() >= volume_.get_configuration().start_sequence);
-  primary_->start();
+  pipeline_->start();
 }
 
 Task<> OwnerRole::fill_copy(Sequence through) {
@@ -86,7 +87,7 @@ void OwnerRole::handle_activation() {
   changer_.update_witness_boot();
 }
 
-void OwnerRole::handle_primary_failure(const Error& error) {
+void OwnerRole::handle_pipeline_failure(const Error& error) {
   log_message(LogLevel::info, "volume '{}': mirror {} failed at generation {}: {}", volume_.get_name(),
               volume_.get_other_copy().name, volume_.get_configuration().generation, error.message);
   const bool was_active = is_active();

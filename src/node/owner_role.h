@@ -5,7 +5,7 @@
 
 namespace fhv {
 
-// The owner of one generation in its listed boot. It activates the primary and reacts to its events, and holds the
+// The owner of one generation in its listed boot. It activates the pipeline and reacts to its events, and holds the
 // objects that end the generation.
 class OwnerRole {
  public:
@@ -13,10 +13,10 @@ class OwnerRole {
   ~OwnerRole();
 
   void start();
-  void stop() { primary_->stop(); }
-  bool is_active() const { return primary_->is_active(); }
-  bool is_serving() const { return primary_->is_serving(); }
-  const std::shared_ptr<Primary>& get_primary() const { return primary_; }
+  void stop() { pipeline_->stop(); }
+  bool is_active() const { return pipeline_->is_active(); }
+  bool is_serving() const { return pipeline_->is_serving(); }
+  const std::shared_ptr<OwnerPipeline>& get_pipeline() const { return pipeline_; }
   MoveSource& get_moves() { return moves_; }
   OwnerVerbs& get_verbs() { return verbs_; }
   void describe(VolumeStatus& status) const;
@@ -28,7 +28,7 @@ class OwnerRole {
   // Returns true if the history lacks what a client has seen, and then starts a generation that refuses I/O (R20).
   bool stop_at_lost_position(HistoryPosition position);
 
-  void mark_mirror_complete() { primary_->mark_mirror_complete(); }
+  void mark_mirror_complete() { pipeline_->mark_mirror_complete(); }
   void observe_witness(const Member& witness) { changer_.observe_witness(witness); }
   void confirm_witness(const Member& witness);
   bool is_witness_confirmed() const { return is_witness_confirmed_; }
@@ -51,21 +51,21 @@ class OwnerRole {
     bool is_running_ = false;
   };
 
-  PrimaryEvents make_primary_events();
+  OwnerPipelineEvents make_pipeline_events();
   Task<> run_activation();
   Task<> fill_copy(Sequence through);
   void handle_activation();
-  void handle_primary_failure(const Error& error);
+  void handle_pipeline_failure(const Error& error);
   Task<> run_commit_reports();
   Task<> run_successor_check();
 
   Volume& volume_;
   NodeContext& node_;
-  std::shared_ptr<Primary> primary_;
+  std::shared_ptr<OwnerPipeline> pipeline_;
   GenerationChanger changer_;
   MoveSource moves_;
   OwnerVerbs verbs_;
-  LimitReporter limit_reporter_{volume_, *primary_};
+  LimitReporter limit_reporter_{volume_, *pipeline_};
   SingletonTask evacuation_;
   SingletonTask commit_reports_;
   SingletonTask successor_check_;

@@ -9,7 +9,7 @@ Future<Status> OwnerVerbs::start_verb(const VerbRequest& request) {
   // An owner never becomes active if the data that it lacks is lost, and a deletion needs none of it.
   const bool erases_incomplete_copy =
       request.verb == Verb::erase && (!volume_.is_complete() || volume_.get_backfill().get_lost_range());
-  if ((!primary_.is_active() && !erases_incomplete_copy) || changer_.is_operation_running()) {
+  if ((!pipeline_.is_active() && !erases_incomplete_copy) || changer_.is_operation_running()) {
     return Future<Status>::make_ready(volume_.refuse_in_state("run a verb on"));
   }
   Future<Status> result;
@@ -48,7 +48,7 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
     case Verb::update:
       co_return co_await run_update(request.properties, with_cause(Cause::update));
     case Verb::erase:
-      if (primary_.is_active() && !co_await changer_.detach_primary()) co_return volume_.refuse_in_state("delete");
+      if (pipeline_.is_active() && !co_await changer_.detach_pipeline()) co_return volume_.refuse_in_state("delete");
       co_return co_await changer_.propose_successor(with_cause(Cause::deletion),
                                                     [](Configuration& next) { next.is_deleted = true; });
     default:
@@ -58,7 +58,7 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
 
 Task<Status> OwnerVerbs::run_swap(Provenance provenance) {
   if (moves_.get_move() != nullptr) co_return moves_.refuse_as_busy();
-  if (!primary_.is_mirror_complete()) {
+  if (!pipeline_.is_mirror_complete()) {
     co_return volume_.refuse(ErrorCode::wrong_state, "mirror {} of volume '{}' is incomplete",
                              volume_.get_other_copy().name, volume_.get_name());
   }

@@ -7,8 +7,8 @@ namespace fhv {
 // Checks the verbs that an owner receives against its state, and runs them as operations of the GenerationChanger.
 class OwnerVerbs {
  public:
-  OwnerVerbs(Volume& volume, Primary& primary, GenerationChanger& changer, MoveSource& moves)
-      : volume_(volume), node_(volume.get_node()), primary_(primary), changer_(changer), moves_(moves) {}
+  OwnerVerbs(Volume& volume, OwnerPipeline& pipeline, GenerationChanger& changer, MoveSource& moves)
+      : volume_(volume), node_(volume.get_node()), pipeline_(pipeline), changer_(changer), moves_(moves) {}
 
   // If the verb bumps the generation, the result never becomes a success: the caller watches for the successor instead.
   Future<Status> start_verb(const VerbRequest& request);
@@ -22,7 +22,7 @@ class OwnerVerbs {
 
   Volume& volume_;
   NodeContext& node_;
-  Primary& primary_;
+  OwnerPipeline& pipeline_;
   GenerationChanger& changer_;
   MoveSource& moves_;
 };

@@ -28,7 +28,7 @@ bool must_await_bans(HandlerContext& context, VolumeId id) {
   return volume == nullptr || volume->get_role() == Role::none;
 }
 
-// The check and the logging of a write happen in one step, with no suspension between them (F01).
+// The check and the logging of a write happen in one step, with no suspension between them.
 Result<Volume*> find_mirror(HandlerContext& context, const Target& target) {
   Result<Volume*> volume = find_current_volume(context, target);
   if (volume && ((*volume)->get_mirror() == nullptr || !(*volume)->is_active_copy())) {
@@ -196,7 +196,7 @@ Task<Result<EmptyReply>> handle_forward(HandlerContext& context, ForwardRequest 
 }
 
 // A transfer's range ends at a committed sequence. A node that knows the requester's generation has cut its tail to the
-// true history, so it may apply that far (R17). An owner applies only through its primary.
+// true history, so it may apply that far (R17). An owner applies only through its pipeline.
 Status prepare_source(HandlerContext& context, const Target& target, Sequence through) {
   const Result<Volume*> volume = context.volumes.find_target(target);
   if (!volume) return std::unexpected(volume.error());

@@ -5,9 +5,9 @@
 namespace fhv {
 namespace {
 
-// Silence is counted in ticks, so that a prober that was itself frozen loses only one of them.
+// The timeout is counted in ticks, so that a prober that was itself frozen loses only one of them.
 constexpr Duration kTickInterval = 50ms;
-constexpr int kSilentTickLimit = 35;
+constexpr int kUnresponsiveTickLimit = 35;
 // A probe that is answered sooner costs no echo request. They are sparse at first, since an answer may be on its way.
 constexpr int kEchoTickInterval = 4;
 constexpr int kDenseEchoTick = 16;
@@ -32,7 +32,7 @@ Task<> send_probe(Transport& transport, std::string node_name, Channel channel, 
 
 bool is_transient_failure(const Error& error, Duration call_duration) {
   return is_outcome_unknown(error.code) ||
-         (error.code == ErrorCode::unreachable && call_duration > kSilentTickLimit * kTickInterval);
+         (error.code == ErrorCode::unreachable && call_duration > kUnresponsiveTickLimit * kTickInterval);
 }
 
 void PeerMonitor::suspect_peer(const Member& peer, bool has_waiting_client) {
@@ -45,7 +45,7 @@ Task<> PeerMonitor::run_check(Member peer) {
   co_await defer_until_idle();
   const std::optional<BootId> boot = co_await probe_peer(peer);
   sync_stall_limits_.erase(peer.id);
-  if (!boot) log_message(LogLevel::debug, "node {} is silent", peer.name);
+  if (!boot) log_message(LogLevel::debug, "node {} is unresponsive", peer.name);
   on_result_(peer.id, boot);
 }
 
@@ -54,19 +54,19 @@ Task<> PeerMonitor::wait_for_probe(const Member& peer, Future<Result<ProbeReply>
   TaskScope probes;
   probes.spawn(send_probe(transport_, peer.name, Channel::control, answer));
   Future<Done> echo;
-  int silent_tick_count = 0;
+  int unresponsive_tick_count = 0;
   for (int tick_count = 0; tick_count < kSlowPeerTimeout / kTickInterval; ++tick_count) {
     if (co_await answer.wait_for(kTickInterval)) break;
     if (echo.is_ready()) {
       echo = {};
-      silent_tick_count = 0;
+      unresponsive_tick_count = 0;
     }
-    if (++silent_tick_count == kSilentTickLimit) break;
-    if (silent_tick_count % kEchoTickInterval == 0 || silent_tick_count > kDenseEchoTick) {
+    if (++unresponsive_tick_count == kUnresponsiveTickLimit) break;
+    if (unresponsive_tick_count % kEchoTickInterval == 0 || unresponsive_tick_count > kDenseEchoTick) {
       transport_.send_echo_request(peer.name, echo);
     }
-    if (silent_tick_count == kDataProbeTick || silent_tick_count == kBulkProbeTick) {
-      const Channel channel = silent_tick_count == kDataProbeTick ? Channel::data : Channel::bulk;
+    if (unresponsive_tick_count == kDataProbeTick || unresponsive_tick_count == kBulkProbeTick) {
+      const Channel channel = unresponsive_tick_count == kDataProbeTick ? Channel::data : Channel::bulk;
       probes.spawn(send_probe(transport_, peer.name, channel, answer));
     }
   }

@@ -14,10 +14,11 @@ inline constexpr Duration kSlowPeerTimeout = 20s;
 // True if a call that failed with `error` after `call_duration` does not show whether a new connection is accepted.
 bool is_transient_failure(const Error& error, Duration call_duration);
 
-// Decides whether a peer is silent. There are no heartbeats: a peer is probed only on suspicion, once for all volumes.
+// Decides whether a peer is unresponsive. There are no heartbeats: a peer is probed only on suspicion, once for all
+// volumes.
 class PeerMonitor {
  public:
-  // `on_result(peer, boot)` gets the peer's current boot, or nullopt if it is silent or its log has stopped.
+  // `on_result(peer, boot)` gets the peer's current boot, or nullopt if it is unresponsive or its log has stopped.
   using ResultHandler = std::function<void(NodeId, std::optional<BootId>)>;
   PeerMonitor(Store& store, Transport& transport, ResultHandler on_result)
       : store_(store), transport_(transport), on_result_(std::move(on_result)) {}

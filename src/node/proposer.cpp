@@ -19,7 +19,7 @@ void Proposer::start() {
   if (!volume_.is_in_listed_boot()) {
     volume_.spawn(run_catch_up());
   } else if (is_copy(volume_.get_role()) && node_.is_banned(volume_.get_other_copy().id)) {
-    is_other_copy_silent_ = true;
+    is_other_copy_unresponsive_ = true;
     volume_.spawn(run_delayed_recovery(1ms));  // After the roles have started.
   } else if (volume_.get_configuration().generation == 0) {
     volume_.spawn(run_claim_expiry());
@@ -31,8 +31,8 @@ void Proposer::start_recovery() {
   if (!std::exchange(is_recovering_, true)) volume_.spawn(run_recovery());
 }
 
-void Proposer::handle_silent_copy() {
-  if (!std::exchange(is_other_copy_silent_, true)) retry_.notify_all();
+void Proposer::handle_unresponsive_copy() {
+  if (!std::exchange(is_other_copy_unresponsive_, true)) retry_.notify_all();
   start_recovery();
 }
 
@@ -48,7 +48,7 @@ void Proposer::await_outcome() {
 
 void Proposer::handle_contact(const Member& sender) {
   if (const auto contact = contacts_.find(sender.id); contact != contacts_.end()) contact->second.notify_all();
-  if (is_copy(find_role(volume_.get_configuration(), sender.id))) is_other_copy_silent_ = false;
+  if (is_copy(find_role(volume_.get_configuration(), sender.id))) is_other_copy_unresponsive_ = false;
 }
 
 std::vector<Member> Proposer::list_other_members() const {

@@ -16,7 +16,7 @@ class Proposer {
   // Seals the copy, and runs ballots until a successor is known.
   void start_recovery();
   // As start_recovery, but does not wait for the other copy to answer.
-  void handle_silent_copy();
+  void handle_unresponsive_copy();
   // As start_recovery, but rotates the other copy out even if it answers.
   void force_failover(std::string initiator, bool is_planned);
   // Called after another member sealed this one. Starts recovery unless that member finishes soon.
@@ -56,7 +56,7 @@ class Proposer {
   bool has_caught_up_ = false;
   bool is_recovering_ = false;
   bool is_awaiting_outcome_ = false;
-  bool is_other_copy_silent_ = false;
+  bool is_other_copy_unresponsive_ = false;
   std::optional<ForcedFailover> forced_failover_;
   Sequence adopted_sequence_ = 0;
   int original_record_count_ = 0;  // The members that the catch-up found with a record that is not relearned.

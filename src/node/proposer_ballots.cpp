@@ -48,14 +48,15 @@ void Proposer::start_round(Round& round, Action action, const Ballot& ballot,
 
 Task<> Proposer::collect_reply(Round& round, Member peer, ExchangeRequest request) {
   const bool is_witness = peer.id == volume_.get_configuration().witness.id;
-  // A copy that misses phase 1 is rotated out, for which neither a lost connection nor a slow link is a reason (F30).
-  const bool is_decisive = !is_witness && request.action == Action::prepare && !is_other_copy_silent_;
+  // A copy that misses phase 1 is rotated out, for which neither a lost connection nor a slow link is a reason.
+  const bool is_decisive = !is_witness && request.action == Action::prepare && !is_other_copy_unresponsive_;
   const Duration timeout = is_decisive ? kSlowPeerTimeout : kBallotTimeout;
   const Instant send_time = get_time();
   Result<ExchangeReply> reply = co_await volume_.get_peers().exchange(peer, request, timeout);
   if (!reply && reply.error().code != ErrorCode::timeout &&
       is_transient_failure(reply.error(), get_time() - send_time)) {
-    reply = co_await volume_.get_peers().exchange(peer, request, is_other_copy_silent_ ? kBallotTimeout : timeout);
+    reply =
+        co_await volume_.get_peers().exchange(peer, request, is_other_copy_unresponsive_ ? kBallotTimeout : timeout);
   }
   (is_witness ? round.is_witness_pending : round.is_copy_pending) = false;
   if (reply) {
@@ -82,7 +83,7 @@ Task<> Proposer::run_recovery_ballot() {
   Round round;
   start_round(round, Action::prepare, ballot, std::nullopt);
   const auto must_wait = [&] {
-    const bool is_copy_excluded = is_other_copy_silent_ || forced_failover_;
+    const bool is_copy_excluded = is_other_copy_unresponsive_ || forced_failover_;
     if (round.is_copy_pending && (!is_copy_excluded || !has_majority(round))) return true;
     return round.is_witness_pending && (!has_majority(round) || forced_failover_);
   };

@@ -213,12 +213,12 @@ Task<> Scrubber::repair_next_chunk(Volume& volume, Ranges& ranges, Address end, 
 // Yields nullopt unless this is an owner whose copy and mirror are both readable in the chunk.
 Task<std::optional<ScrubResult>> Scrubber::compare_next_chunk(Volume& volume) {
   const OwnerRole* owner = volume.get_owner();
-  if (owner == nullptr || !owner->is_active() || !owner->get_primary()->is_mirror_complete()) co_return std::nullopt;
-  const std::shared_ptr<Primary> primary = owner->get_primary();
+  if (owner == nullptr || !owner->is_active() || !owner->get_pipeline()->is_mirror_complete()) co_return std::nullopt;
+  const std::shared_ptr<OwnerPipeline> pipeline = owner->get_pipeline();
   const VolumeId id = volume.get_configuration().volume;
   const Result<ChunkComparison> comparison =
       co_await compare_chunk(node_.store, node_.transport, volume.get_configuration(), position_.cursor, true);
-  if (!comparison || !comparison->damaged_node_name.empty() || !primary->is_active()) co_return std::nullopt;
+  if (!comparison || !comparison->damaged_node_name.empty() || !pipeline->is_active()) co_return std::nullopt;
   if (!comparison->is_equal) {
     ++get_metric(MetricType::counter, "fhv_scrub_differences_total",
                  "Chunks in which the scrub found the copies different.");

@@ -17,7 +17,7 @@ Task<Result<ChargeLimitsReply>> handle_charge(HandlerContext& context, ChargeLim
                          request.root.value);
   }
   if (root->get_owner() == nullptr || !root->get_owner()->is_active()) co_return root->refuse_in_state("account for");
-  const Instant start = root->get_owner()->get_primary()->charge_shard(request.request_count, request.byte_count);
+  const Instant start = root->get_owner()->get_pipeline()->charge_shard(request.request_count, request.byte_count);
   const VolumeProperties& properties = root->get_configuration().properties;
   const Instant now = get_time();
   co_return ChargeLimitsReply{properties.iops_limit, properties.bandwidth_limit,
@@ -38,11 +38,11 @@ Task<> LimitReporter::run_reports() {
   const VolumeProperties& properties = volume_.get_configuration().properties;
   for (Backoff backoff(10ms, 10s); unreported_.request_count > 0;) {
     if (const Result<ChargeLimitsReply> reply = co_await send_report()) {
-      primary_.set_limits({reply->iops_limit, reply->bandwidth_limit}, get_time() + reply->delay_us * 1us);
+      pipeline_.set_limits({reply->iops_limit, reply->bandwidth_limit}, get_time() + reply->delay_us * 1us);
       backoff = Backoff(10ms, 10s);
       co_await sleep_for(kMinReportInterval);
     } else {
-      primary_.set_limits({properties.iops_limit, properties.bandwidth_limit}, Instant::min());
+      pipeline_.set_limits({properties.iops_limit, properties.bandwidth_limit}, Instant::min());
       co_await sleep_for(backoff.draw_delay());
       co_await locate_root();
       // What the shard serves within its share is not charged later, which would stall the others.

@@ -3,7 +3,7 @@
 // The limits of a sharded volume are one token bucket, on the owner of its root (journal/shards.md).
 
 #include "protocol/limit_messages.h"
-#include "replication/primary.h"
+#include "replication/owner_pipeline.h"
 
 namespace fhv {
 
@@ -14,7 +14,7 @@ struct HandlerContext;
 // No request waits for a report. While the root does not answer, the shard's own limits apply, which are its share.
 class LimitReporter {
  public:
-  LimitReporter(Volume& volume, Primary& primary) : volume_(volume), primary_(primary) {}
+  LimitReporter(Volume& volume, OwnerPipeline& pipeline) : volume_(volume), pipeline_(pipeline) {}
 
   // No effect unless the volume is a further shard with a limit.
   void record_request(std::size_t byte_count);
@@ -27,7 +27,7 @@ class LimitReporter {
   Task<bool> ask_for_root(std::vector<std::string> node_names);
 
   Volume& volume_;
-  Primary& primary_;
+  OwnerPipeline& pipeline_;
   ChargeLimitsRequest unreported_;
   std::optional<Configuration> root_;  // The latest known.
   bool is_running_ = false;

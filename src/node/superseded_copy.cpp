@@ -59,8 +59,9 @@ Task<> Destination::reclaim_role() {
              volume_.get_copy().allocated_bytes);
 }
 
-// An orchestrator aborts a move whose destination is silent, and may choose the same one when it returns. The seed is
-// therefore kept, for that move to resume, while the copy that it was to replace exists and the space is not needed.
+// An orchestrator aborts a move whose destination is unresponsive, and may choose the same one when it returns. The
+// seed is therefore kept, for that move to resume, while the copy that it was to replace exists and the space is not
+// needed.
 Task<> Destination::retain_partial_seed() {
   if (!last_plan_ || !last_plan_->keeps_seed) co_return;
   if (!retention_end_) retention_end_ = get_time() + kSeedRetention;
@@ -103,7 +104,7 @@ Task<bool> Destination::request_release() {
 }
 
 // Both copies must report, just now, that they are complete under a generation that excludes this node (R6). An install
-// or a new move cancels this task, so the decision cannot be outdated when it runs (F07).
+// or a new move cancels this task, so the decision cannot be outdated when it runs.
 Task<> Destination::delete_superseded_copy() {
   const Configuration& configuration = volume_.get_configuration();
   for (Backoff backoff(50ms, 10s); volume_.get_copy().get_last_sequence() > 0;) {

@@ -126,7 +126,7 @@ bool Volume::is_complete() const {
   return get_copy().gaps.empty() && get_copy().get_last_sequence() >= get_configuration().start_sequence;
 }
 
-bool Volume::is_tombstone() const {
+bool Volume::is_residual() const {
   return get_role() == Role::none && get_copy().get_last_sequence() == 0 && !record_.incoming_move;
 }
 
@@ -134,7 +134,7 @@ bool Volume::can_archive() const {
   const Configuration& configuration = get_configuration();
   const bool may_reclaim_role =
       !configuration.is_deleted && configuration.displacement && configuration.displacement->node == node_.self.id;
-  return is_tombstone() && !may_reclaim_role && generation_scope_.is_empty() && install_scope_.is_empty();
+  return is_residual() && !may_reclaim_role && generation_scope_.is_empty() && install_scope_.is_empty();
 }
 
 Sequence Volume::get_committed_sequence() const {

@@ -48,8 +48,8 @@ class Volume {
   bool is_active_copy() const { return is_copy(get_role()) && is_in_listed_boot() && !is_sealed(record_); }
   bool is_complete() const;
   // The node has no role, data or move. It keeps the record only to refute older ones.
-  bool is_tombstone() const;
-  // A tombstone with nothing left to do, which is therefore equivalent to its stored record.
+  bool is_residual() const;
+  // A residual record with nothing left to do, which is therefore equivalent to its stored record.
   bool can_archive() const;
   // The highest sequence that this node knows to be committed, beyond what the configuration says.
   Sequence get_committed_sequence() const;

@@ -46,13 +46,13 @@ Volume& VolumeTable::add_volume(Record record) {
 Task<> VolumeTable::run_archiving() {
   while (true) {
     for (const auto& [id, volume] : volumes_) {
-      if (volume->can_archive()) unused_tombstones_.insert(id);
+      if (volume->can_archive()) unused_residual_ids_.insert(id);
     }
     const std::weak_ptr<const Done> earlier_pins = std::exchange(pin_, std::make_shared<Done>());
     do {
       co_await sleep_for(node_.options.archive_delay);
     } while (!earlier_pins.expired());
-    for (const VolumeId id : std::exchange(unused_tombstones_, {})) {
+    for (const VolumeId id : std::exchange(unused_residual_ids_, {})) {
       if (volumes_.at(id)->can_archive()) volumes_.erase(id);
     }
   }
@@ -60,7 +60,7 @@ Task<> VolumeTable::run_archiving() {
 
 Volume* VolumeTable::find_volume(VolumeId id) {
   if (const auto entry = volumes_.find(id); entry != volumes_.end()) {
-    if (entry->second->get_proposer() == nullptr) unused_tombstones_.erase(id);
+    if (entry->second->get_proposer() == nullptr) unused_residual_ids_.erase(id);
     return entry->second.get();
   }
   std::optional<Record> record = load_record(node_.store, id);

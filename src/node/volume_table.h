@@ -7,8 +7,8 @@
 
 namespace fhv {
 
-// Every volume that a node has a record of. A tombstone that nobody looks up is archived: it remains in the store and
-// in the index of names only, and the next lookup loads it again.
+// Every volume that a node has a record of. A residual record that nobody looks up is archived: it remains in the store
+// and in the index of names only, and the next lookup loads it again.
 class VolumeTable {
  public:
   // A Volume pointer stays valid across a suspension only while a pin that is older than the lookup exists. Each
@@ -51,7 +51,7 @@ class VolumeTable {
   NodeContext& node_;
   std::map<VolumeId, std::unique_ptr<Volume>> volumes_;
   std::set<std::pair<std::size_t, VolumeId>> name_hashes_;  // Of every record.
-  std::set<VolumeId> unused_tombstones_;                    // Not looked up since pin_ was replaced.
+  std::set<VolumeId> unused_residual_ids_;                  // Not looked up since pin_ was replaced.
   Pin pin_ = std::make_shared<Done>();
   // Each status request takes a sample, so an idle node needs no timer.
   mutable TrafficSample older_sample_{get_time()};

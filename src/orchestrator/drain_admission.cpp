@@ -45,12 +45,13 @@ class DrainRehearsal {
   DrainAdmission finish() && {
     if (blocked_.empty()) return {};
     const auto& [obstacle, volumes] = *blocked_.begin();
-    const std::vector<std::string> silent_names = planner_.get_input().view.nodes.list_unreachable();
+    const std::vector<std::string> unresponsive_names = planner_.get_input().view.nodes.list_unreachable();
     std::string message =
         fmt::format("the drain is refused, and nothing was moved: {}; volume '{}': {}",
                     summarize_obstacle(obstacle, volumes.size()), volumes.front().name, volumes.front().cause);
-    if (!silent_names.empty())
-      message += fmt::format("; unreachable nodes: {}, such as {}", silent_names.size(), silent_names.front());
+    if (!unresponsive_names.empty())
+      message +=
+          fmt::format("; unreachable nodes: {}, such as {}", unresponsive_names.size(), unresponsive_names.front());
     constexpr std::array kCodes{ErrorCode::unreachable, ErrorCode::wrong_state, ErrorCode::no_space};
     DrainAdmission admission{.status = make_error(kCodes.at(std::to_underlying(obstacle)), "{}", message),
                              .missing_bytes = missing_bytes_};

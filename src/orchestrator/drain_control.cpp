@@ -103,7 +103,7 @@ Task<Result<NodeTable>> change_drain_settings(Transport& transport, std::vector<
 }
 
 Task<Result<std::size_t>> cancel_existing_drain(Transport& transport, std::vector<NodeEntry> nodes, std::string label) {
-  const FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
+  const FleetView view = co_await scan_fleet(transport, {.includes_residual = false});
   if (std::ranges::none_of(nodes, [&](const NodeEntry& node) { return may_be_draining(view, node.name); })) {
     co_return make_error(ErrorCode::wrong_state, "no drain of {} is in progress", label);
   }

@@ -10,9 +10,9 @@
 namespace fhv {
 namespace {
 
-// A drain does not give a silent witness of its volumes the grace period, since it cannot end without one.
+// A drain does not give an unresponsive witness of its volumes the grace period, since it cannot end without one.
 constexpr Duration kWitnessTimeout = 1500ms;
-// A copy that is still silent after this long, although it was reported, answers the other members.
+// A copy that is still unresponsive after this long, although it was reported, answers the other members.
 constexpr Duration kIneffectiveReportTimeout = 8s;
 // Longer than the nodes take for any verdict on a peer.
 constexpr Duration kUnreachableCopyTimeout = 30s;
@@ -28,9 +28,9 @@ bool holds_role(const Planner& planner, const VolumeView& volume) {
 // True if a draining node may hold something that the volume needs until it is redundant.
 bool has_recent_role(const Planner& planner, const VolumeView& volume) {
   const auto is_recent = [&](const RecordSummary& record) {
-    const bool is_old_tombstone = record.state == LocalState::superseded && !record.has_data &&
-                                  record.generation < volume.configuration.generation;
-    return planner.is_draining(record.node.name) && !is_old_tombstone;
+    const bool is_old_residual = record.state == LocalState::superseded && !record.has_data &&
+                                 record.generation < volume.configuration.generation;
+    return planner.is_draining(record.node.name) && !is_old_residual;
   };
   return std::ranges::any_of(volume.records, is_recent) ||
          std::ranges::any_of(volume.configuration.backfill_sources,
@@ -50,7 +50,7 @@ std::string describe_unknown_state(const VolumeView& volume) {
 bool has_uninformed_copy(const Planner& planner, const VolumeView& volume) {
   return std::ranges::any_of(
       std::array{&volume.configuration.owner, &volume.configuration.mirror},
-      [&](const Member* copy) { return !planner.is_silent(*copy) && is_member_uninformed(volume, *copy); });
+      [&](const Member* copy) { return !planner.is_unresponsive(*copy) && is_member_uninformed(volume, *copy); });
 }
 
 // Returns the first member on a node whose drain is paused, or nullptr.
@@ -82,7 +82,7 @@ void plan_relocation(Planner& planner, const VolumeView& volume, Role role, cons
 void plan_witness(Planner& planner, const VolumeView& volume) {
   // A volume needs a witness that answers more than it needs a third rack.
   const Member& witness = volume.configuration.witness;
-  const bool is_lost = planner.is_silent(witness) && !planner.is_draining(witness.name);
+  const bool is_lost = planner.is_unresponsive(witness) && !planner.is_draining(witness.name);
   plan_relocation(planner, volume, Role::witness, is_lost ? PlacementLimits() : planner.get_drain_limits(volume));
 }
 
@@ -108,7 +108,7 @@ void plan_confirmation(Planner& planner, const VolumeView& volume) {
     return planner.add_pending(
         volume, fmt::format("it waits for a backfill, with {} of 2 copies complete", volume.complete_copies.size()));
   }
-  if (planner.is_silent(configuration.witness)) {
+  if (planner.is_unresponsive(configuration.witness)) {
     return planner.add_pending(volume, fmt::format("its witness {} is unreachable", configuration.witness.name));
   }
   planner.add_informs(volume);
@@ -118,12 +118,12 @@ void plan_confirmation(Planner& planner, const VolumeView& volume) {
 // Handles a copy that the other members reach while this process does not. Returns false if there is none.
 bool plan_unreachable_copy(Planner& planner, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
-  const Role role = planner.is_silent(configuration.owner) ? Role::owner : Role::mirror;
+  const Role role = planner.is_unresponsive(configuration.owner) ? Role::owner : Role::mirror;
   const Member& copy = get_member(configuration, role);
   const Member& other_copy = get_other_copy(configuration, role);
   const RecordSummary* other_record = find_record(volume, other_copy.id);
   const AttemptHistory& attempts = planner.get_attempts(volume);
-  if (planner.get_silence(copy) < kIneffectiveReportTimeout || attempts.count < 3 ||
+  if (planner.get_unresponsive_duration(copy) < kIneffectiveReportTimeout || attempts.count < 3 ||
       volume.state != VolumeState::degraded || other_record == nullptr || other_record->state != LocalState::attached) {
     return false;
   }
@@ -132,8 +132,8 @@ bool plan_unreachable_copy(Planner& planner, const VolumeView& volume) {
     planner.add_pending(volume, attempts.last_error);
     return true;
   }
-  if (planner.is_draining(copy.name) || planner.get_silence(copy) < kUnreachableCopyTimeout) return false;
-  if (!attempts.is_waiting) planner.add_silence_report(volume);
+  if (planner.is_draining(copy.name) || planner.get_unresponsive_duration(copy) < kUnreachableCopyTimeout) return false;
+  if (!attempts.is_waiting) planner.add_unresponsive_report(volume);
   planner.add_pending(
       volume,
       fmt::format("its {} {} answers {}, but not this process", get_role_name(role), copy.name, other_copy.name), true);
@@ -141,7 +141,7 @@ bool plan_unreachable_copy(Planner& planner, const VolumeView& volume) {
 }
 
 bool has_outlasted_brief_outage(const Planner& planner, const Member& member) {
-  return planner.get_silence(member) >= std::min(kBriefOutageDuration, planner.get_input().grace);
+  return planner.get_unresponsive_duration(member) >= std::min(kBriefOutageDuration, planner.get_input().grace);
 }
 
 // A move continues from one copy, and a volume with I/O fails over by itself.
@@ -153,7 +153,7 @@ bool is_failover_due(const Planner& planner, const VolumeView& volume) {
 // The replacement of a displaced witness starts a backfill of the whole volume.
 bool is_witness_overdue(const Planner& planner, const VolumeView& volume) {
   const Member& witness = volume.configuration.witness;
-  if (planner.get_silence(witness) < kWitnessTimeout || planner.is_in_maintenance(witness)) return false;
+  if (planner.get_unresponsive_duration(witness) < kWitnessTimeout || planner.is_in_maintenance(witness)) return false;
   if (!is_witness_displaced(volume.configuration)) return true;
   // The move of the copy that it held replaces the incomplete mirror instead.
   if (planner.is_draining(witness.name)) return !volume.move || volume.move->plan.source != witness.id;
@@ -170,7 +170,8 @@ void plan_volume(Planner& planner, const VolumeView& volume) {
   }
   if (has_uninformed_copy(planner, volume) && planner.add_informs(volume)) return planner.add_pending(volume);
   if (volume.state == VolumeState::unknown) return planner.add_pending(volume, describe_unknown_state(volume));
-  if (volume.state == VolumeState::moving || (is_failover_due(planner, volume) && planner.add_silence_report(volume)))
+  if (volume.state == VolumeState::moving ||
+      (is_failover_due(planner, volume) && planner.add_unresponsive_report(volume)))
     return planner.add_pending(volume);
   if (is_witness_overdue(planner, volume)) return plan_witness(planner, volume);
   if (const Member* member = find_paused_member(planner, configuration)) {

@@ -73,7 +73,7 @@ Json format_problems(const std::vector<VolumeProblem>& problems) {
 // `is_unknown` is about the generation of `volume.configuration` alone.
 Json format_figures(const VolumeView& volume, bool is_unknown) {
   Json document = format_configuration(volume.configuration, get_state_name(volume.state));
-  // The members of a generation that may be superseded are not presented as current (F27).
+  // The members of a generation that may be superseded are not presented as current.
   if (is_unknown) document["owner"] = document["mirror"] = document["witness"] = nullptr;
   document["allocated_bytes"] = volume.allocated_bytes;
   document["authoritative"] = volume.authoritative;

@@ -38,12 +38,12 @@ Task<> NodeMonitor::run_probes() {
   }
 }
 
-// Nodes that went silent together tend to return together. Without this, the end of a rack's outage would leave its
-// last two nodes looking like isolated failures whose grace period is over (F29).
+// Nodes that became unresponsive together tend to return together. Without this, the end of a rack's outage would leave
+// its last two nodes looking like isolated failures whose grace period is over.
 void NodeMonitor::extend_grace(Instant outage_start) {
   for (auto& [name, health] : nodes_) {
-    if (health.silent_since && std::chrono::abs(*health.silent_since - outage_start) < kOutageSpread)
-      health.silent_since = get_time();
+    if (health.unresponsive_since && std::chrono::abs(*health.unresponsive_since - outage_start) < kOutageSpread)
+      health.unresponsive_since = get_time();
   }
 }
 
@@ -62,25 +62,26 @@ Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
   if (status && status->node.name == name) {
     if (status->intent.banned_nodes.size() + banned_nodes_.size() > 0) tasks_.spawn(spread_bans(*status));
     health.link_meter.add_sample(*status, get_time());
-    if (!health.last_status || health.silent_since) health.return_time = get_time();
+    if (!health.last_status || health.unresponsive_since) health.return_time = get_time();
     health.last_status = std::move(*status);
     if (has_hung_disk(*health.last_status)) {
       health.failure =
           fmt::format("its disk has not completed a write for {} s", health.last_status->disk_stall_ms / 1000);
       // The requests that wait for that disk would hold up their volumes until they time out.
-      if (!health.silent_since) transport_.disconnect(name);
-      health.silent_since = health.silent_since.value_or(get_time());
+      if (!health.unresponsive_since) transport_.disconnect(name);
+      health.unresponsive_since = health.unresponsive_since.value_or(get_time());
       co_return;
     }
-    if (const std::optional<Instant> silent_since = std::exchange(health.silent_since, {})) extend_grace(*silent_since);
+    if (const std::optional<Instant> unresponsive_since = std::exchange(health.unresponsive_since, {}))
+      extend_grace(*unresponsive_since);
     co_return;
   }
   // A probe that ends long after its timeout shows that this process was frozen, and nothing about the node.
   if (get_time() > start_time + timeout + kProbeInterval) co_return;
   health.failure = status ? "another node has its address" : status.error().message;
   // After a power loss the old connection never answers again.
-  if (health.silent_since) transport_.disconnect(name);
-  health.silent_since = health.silent_since.value_or(get_time());
+  if (health.unresponsive_since) transport_.disconnect(name);
+  health.unresponsive_since = health.unresponsive_since.value_or(get_time());
 }
 
 }  // namespace fhv

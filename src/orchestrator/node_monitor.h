@@ -8,17 +8,17 @@
 namespace fhv {
 
 struct NodeHealth {
-  std::optional<NodeStatus> last_status;  // Kept while the node is silent.
-  std::optional<Instant> silent_since;    // When the first of the consecutive probes failed or found a hung disk.
-  Instant return_time;                    // When the node last began to answer.
-  std::string failure;                    // Why it counts as silent.
+  std::optional<NodeStatus> last_status;      // Kept while the node is unresponsive.
+  std::optional<Instant> unresponsive_since;  // When the first of the consecutive probes failed or found a hung disk.
+  Instant return_time;                        // When the node last began to answer.
+  std::string failure;                        // Why it counts as unresponsive.
   LinkRateMeter link_meter;
   bool is_probing = false;
 };
 
-// Asks each node for its status once a second, independently, so that a silent node delays nothing else (F32).
+// Asks each node for its status once a second, independently, so that an unresponsive node delays nothing else.
 // It also passes each ban on to the nodes that lack it, including the banned one (R21).
-// A node whose disk hangs can neither vote nor store data, so it counts as silent although it answers.
+// A node whose disk hangs can neither vote nor store data, so it counts as unresponsive although it answers.
 class NodeMonitor {
  public:
   // `transport` must outlive the monitor.

@@ -99,7 +99,7 @@ class DrainIntent {
     reconciler.update_intents(replies);
   }
 
-  // Also stores the intent on nodes that were silent at first, and then requests a scan.
+  // Also stores the intent on nodes that were unresponsive at first, and then requests a scan.
   Task<Status> check_intent(Reconciler& reconciler) {
     std::vector<NodeEntry> returned_nodes;
     for (const NodeEntry& entry : nodes_) {
@@ -161,7 +161,7 @@ Task<Result<std::size_t>> abort_moves(Transport& transport, std::function<bool(c
   for (int round = 0, clean_count = 0; clean_count < 2; ++round) {
     if (round == kMaxCancelRoundCount) co_return make_error(ErrorCode::timeout, "some moves could not be aborted");
     if (round > 0) co_await sleep_for(500ms);
-    const FleetView view = co_await scan_fleet(transport, {.includes_tombstones = false});
+    const FleetView view = co_await scan_fleet(transport, {.includes_residual = false});
     FHV_TRY(co_return, view.nodes.require_any_answer());
     std::vector<std::pair<MoveId, Task<Result<VolumeStatus>>>> calls;
     for (const auto& [id, volume] : view.volumes) {
@@ -214,7 +214,7 @@ class RecentMoves {
 
 }  // namespace
 
-// A node that answers lists its own roles. Those of a silent one are known only from the other members.
+// A node that answers lists its own roles. Those of an unresponsive one are known only from the other members.
 Status check_hidden_volumes(const FleetView& view, const std::vector<NodeEntry>& nodes) {
   const NodeTable& table = view.nodes;
   FHV_TRY(return, table.require_any_answer());

@@ -38,7 +38,7 @@ Planner::Planner(const PlanInput& input)
     const Configuration& configuration = volume.configuration;
     // A stopped node cannot report its intent, but the volumes that it was rotated out of do.
     if (is_live(volume) && is_witness_displaced(configuration) && configuration.displacement->is_planned &&
-        is_silent(configuration.witness)) {
+        is_unresponsive(configuration.witness)) {
       maintenance_nodes_.insert(configuration.witness.name);
     }
   }
@@ -104,13 +104,13 @@ bool Planner::is_drain_limited() const {
   });
 }
 
-Duration Planner::get_silence(const Member& member) const {
+Duration Planner::get_unresponsive_duration(const Member& member) const {
   const NodeView* node = input_.view.nodes.find_node(member.name);
   if (node == nullptr) return Duration::max();
   if (retired_nodes_.contains(member.id)) return Duration::max();
   if (node->status) return node->status->node.id == member.id ? Duration() : Duration::max();
-  const auto found = input_.silences.find(member.name);
-  return found == input_.silences.end() ? Duration() : found->second;
+  const auto found = input_.unresponsive_durations.find(member.name);
+  return found == input_.unresponsive_durations.end() ? Duration() : found->second;
 }
 
 const AttemptHistory& Planner::get_attempts(const VolumeView& volume) const {
@@ -160,7 +160,7 @@ std::optional<Relocation> Planner::choose_relocation(const VolumeView& volume, c
   };
   if (role == Role::witness) {
     // A new node under the name of the old witness is a candidate.
-    relocation.destination = choose_witness(is_silent(witness) ? "" : members.witness);
+    relocation.destination = choose_witness(is_unresponsive(witness) ? "" : members.witness);
     if (relocation.destination == nullptr) return std::nullopt;
     result.witness = relocation.destination->get_name();
     return relocation;
@@ -272,15 +272,15 @@ bool Planner::add_backfill_relocation(const VolumeView& volume, std::string_view
   return true;
 }
 
-bool Planner::add_silence_report(const VolumeView& volume) {
+bool Planner::add_unresponsive_report(const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
-  if (is_silent(configuration.owner) == is_silent(configuration.mirror)) return false;
-  const Role silent_role = is_silent(configuration.owner) ? Role::owner : Role::mirror;
-  const Member& survivor = get_other_copy(configuration, silent_role);
-  plan_.actions.push_back(
-      {configuration.volume, survivor.name,
-       ReportSilentRequest{{configuration.volume, survivor.id, configuration.generation}},
-       fmt::format("report to {} that {} is silent", survivor.name, get_member(configuration, silent_role).name)});
+  if (is_unresponsive(configuration.owner) == is_unresponsive(configuration.mirror)) return false;
+  const Role unresponsive_role = is_unresponsive(configuration.owner) ? Role::owner : Role::mirror;
+  const Member& survivor = get_other_copy(configuration, unresponsive_role);
+  plan_.actions.push_back({configuration.volume, survivor.name,
+                           ReportUnresponsiveRequest{{configuration.volume, survivor.id, configuration.generation}},
+                           fmt::format("report to {} that {} is unresponsive", survivor.name,
+                                       get_member(configuration, unresponsive_role).name)});
   return true;
 }
 
@@ -341,7 +341,7 @@ std::string Planner::supervise_move(const VolumeView& volume) {
   }
   const NodeView* destination = input_.view.nodes.find_node(plan.destination_name);
   if (destination == nullptr || !destination->status) {
-    if (get_silence({.name = plan.destination_name}) >= get_destination_timeout(volume))
+    if (get_unresponsive_duration({.name = plan.destination_name}) >= get_destination_timeout(volume))
       add_abort(volume, "which is unreachable");
     return "the destination of " + move_name + " is unreachable";
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 // Planning turns a view of the fleet into requests. It is pure: no I/O, no clock and no randomness, so that two
-// orchestrators with one view send the same requests, and the nodes refuse the second of each (F28).
+// orchestrators with one view send the same requests, and the nodes refuse the second of each.
 
 #include <optional>
 #include <set>
@@ -25,8 +25,9 @@ inline constexpr Duration kBriefOutageDuration = 10s;
 
 struct PlannedAction {
   VolumeId volume;
-  std::string node_name;                                                               // The receiver.
-  std::variant<SeedRequest, VerbRequest, ReportSilentRequest, InformRequest> request;  // A seed has no move id yet.
+  std::string node_name;  // The receiver.
+  // A seed has no move id yet.
+  std::variant<SeedRequest, VerbRequest, ReportUnresponsiveRequest, InformRequest> request;
   std::string description;
   // For a seed that replaces a move: the abort, which goes to the owner first and must succeed.
   std::optional<VerbRequest> preceding_abort;
@@ -54,15 +55,15 @@ struct AttemptHistory {
 struct PlanInput {
   const FleetView& view;
   std::set<std::string> draining_nodes;
-  std::set<std::string> maintenance_nodes;   // Includes nodes that were in maintenance when they last answered.
-  std::map<std::string, Duration> silences;  // How long each unreachable node has been silent.
+  std::set<std::string> maintenance_nodes;  // Includes nodes that were in maintenance when they last answered.
+  std::map<std::string, Duration> unresponsive_durations;  // By the name of each unreachable node.
   std::map<VolumeId, AttemptHistory> attempts;
   std::map<std::string, LinkRates> link_rates;  // By node name.
   std::set<MoveId> own_moves;                   // The moves that this planner started.
   // By an owner's name, the nodes that it cannot reach. They get a role in its volumes only if no other node qualifies.
   std::map<std::string, std::set<std::string>> unreachable_peers;
   std::set<MoveId> cut_off_moves;  // Their destinations and owners run, but do not reach each other.
-  Duration grace = 60s;            // How long a silent node may take to return before it loses its roles.
+  Duration grace = 60s;            // How long an unresponsive node may take to return before it loses its roles.
 };
 
 // A new node for one member of a volume.
@@ -88,16 +89,16 @@ class Planner {
   const std::vector<PlannedAction>& get_actions() const { return plan_.actions; }
   // True if the operator has paused a drain or limited its rate, so that measured rates say nothing about the links.
   bool is_drain_limited() const;
-  // Zero if the member answers. A node that was retired, removed or replaced by an empty disk is silent forever.
-  Duration get_silence(const Member& member) const;
-  bool is_silent(const Member& member) const { return input_.view.nodes.find_status(member) == nullptr; }
+  // Zero if the member answers. A node that was retired, removed or replaced by an empty disk is unresponsive forever.
+  Duration get_unresponsive_duration(const Member& member) const;
+  bool is_unresponsive(const Member& member) const { return input_.view.nodes.find_status(member) == nullptr; }
   // False for a node that has been away for longer than a maintenance may take.
   bool is_in_maintenance(const Member& member) const {
     return maintenance_nodes_.contains(member.name) &&
-           get_silence(member) < kMaintenanceGraceFactor * std::max<Duration>(input_.grace, 1s);
+           get_unresponsive_duration(member) < kMaintenanceGraceFactor * std::max<Duration>(input_.grace, 1s);
   }
   bool is_draining(const std::string& node_name) const { return input_.draining_nodes.contains(node_name); }
-  // For the drain of nodes that cannot store NodeIntent::keeps_racks_apart, because they are silent or too old.
+  // For the drain of nodes that cannot store NodeIntent::keeps_racks_apart, because they are unresponsive or too old.
   void keep_racks_apart() { keeps_racks_apart_ = true; }
   // The separation limits, unless the drain of the volume's members may use shared racks.
   PlacementLimits get_drain_limits(const VolumeView& volume) const;
@@ -126,13 +127,13 @@ class Planner {
   }
   // Moves an incomplete mirror if the backfills of its node would use that node's headroom.
   bool add_backfill_relocation(const VolumeView& volume, std::string_view initiator, const PlacementLimits& limits);
-  // Adds nothing unless exactly one copy is silent.
-  bool add_silence_report(const VolumeView& volume);
+  // Adds nothing unless exactly one copy is unresponsive.
+  bool add_unresponsive_report(const VolumeView& volume);
   // Rotates the copy with `role` out, even if the other members reach it.
   void add_failover(const VolumeView& volume, Role role);
   bool add_informs(const VolumeView& volume);
   // Aborts the move of `volume` if its destination is dead, draining or cut off, and commits a planner's move that
-  // stays ready. It never aborts a move for being slow (R4, F30). Returns why the move makes no progress, or an empty
+  // stays ready. It never aborts a move for being slow (R4). Returns why the move makes no progress, or an empty
   // string.
   std::string supervise_move(const VolumeView& volume);
 

@@ -17,8 +17,7 @@ struct RedirectBudget {
 };
 // Follows plan_drain. Replaces moves to hosts that would finish later than the others, if a new start elsewhere
 // finishes sooner. It touches only PlanInput::own_moves, so planners do not compete and an adopted move is never copied
-// twice. `budget` limits the discarded bytes to a twentieth of those moves' bytes, so that a drain always progresses
-// (F30).
+// twice. `budget` limits the discarded bytes to a twentieth of those moves' bytes, so that a drain always progresses.
 void plan_redirects(Planner& planner, RedirectBudget& budget);
 
 // Restores redundancy and the separation of hosts and racks for the volumes that are not in `skipped`, and then runs

@@ -22,7 +22,7 @@ constexpr Duration kActiveScanInterval = 5s;
 constexpr Duration kIdleScanInterval = 30s;
 // The archived records are read this often, and while a restarted node may lack some.
 constexpr Duration kFullAuditInterval = 1h;
-// No audit confirms a restarted node while a member of some volume is silent, so its retries back off up to this.
+// No audit confirms a restarted node while a member of some volume is unresponsive, so its retries back off up to this.
 constexpr Duration kMaxAuditBackoff = 5min;
 constexpr Duration kBlockedRefreshInterval = 1s;
 constexpr Duration kBackgroundPassInterval = 500ms;
@@ -134,7 +134,7 @@ void Reconciler::update_intents(const NodeTable& replies) {
 void Reconciler::update_answering_boots() {
   std::set<BootId> boots;
   for (const auto& [name, health] : monitor_.get_nodes()) {
-    if (health.last_status && !health.silent_since) boots.insert(health.last_status->node.boot);
+    if (health.last_status && !health.unresponsive_since) boots.insert(health.last_status->node.boot);
   }
   if (!std::ranges::includes(answering_boots_, boots)) node_return_time_ = audit_retry_time_ = get_time();
   answering_boots_ = std::move(boots);
@@ -149,8 +149,8 @@ bool Reconciler::is_scan_due() const {
   for (const auto& [name, health] : monitor_.get_nodes()) {
     const NodeView* node = view_.nodes.find_node(name);
     const auto scanned = scanned_statuses_.find(name);
-    if (health.silent_since || !health.last_status) {
-      if (health.silent_since && scanned != scanned_statuses_.end()) return true;
+    if (health.unresponsive_since || !health.last_status) {
+      if (health.unresponsive_since && scanned != scanned_statuses_.end()) return true;
     } else if (node == nullptr || !node->status || scanned == scanned_statuses_.end() ||
                !has_same_boot_and_intent(scanned->second, *health.last_status) ||
                (options_.is_background && may_need_eviction(scanned->second, *health.last_status)) ||
@@ -173,9 +173,9 @@ Task<> Reconciler::run_scan() {
   std::vector<Member> running_boots;
   for (const auto& [name, health] : monitor_.get_nodes()) {
     if (health.last_status) running_boots.push_back(health.last_status->node);
-    if (health.last_status && health.last_status->may_lack_records && !health.silent_since && may_retry_audit)
+    if (health.last_status && health.last_status->may_lack_records && !health.unresponsive_since && may_retry_audit)
       scan_options.includes_archived = true;
-    if (health.silent_since) scan_options.skipped_nodes.insert(name);
+    if (health.unresponsive_since) scan_options.skipped_nodes.insert(name);
   }
   // The view must show why no node answers, which can be a refused credential.
   if (scan_options.skipped_nodes.size() == monitor_.get_nodes().size()) scan_options.skipped_nodes.clear();
@@ -237,7 +237,7 @@ PlanInput Reconciler::make_input() {
     const std::optional<NodeStatus>& status = node != nullptr && node->status ? node->status : health.last_status;
     if (status && status->intent.is_in_maintenance) input.maintenance_nodes.insert(name);
     if (status && status->intent.is_draining && options_.draining_nodes.empty()) input.draining_nodes.insert(name);
-    if (health.silent_since) input.silences[name] = get_time() - *health.silent_since;
+    if (health.unresponsive_since) input.unresponsive_durations[name] = get_time() - *health.unresponsive_since;
     input.link_rates[name] = health.link_meter.get_rates();
   }
   for (auto entry = attempts_.begin(); entry != attempts_.end();) {
@@ -271,7 +271,7 @@ PlanInput Reconciler::make_input() {
 void Reconciler::update_unreachable_peers(PlanInput& input) {
   const auto get_return_time = [&](const std::string& name) {
     const auto health = monitor_.get_nodes().find(name);
-    const bool is_running = health != monitor_.get_nodes().end() && !health->second.silent_since;
+    const bool is_running = health != monitor_.get_nodes().end() && !health->second.unresponsive_since;
     return is_running ? health->second.return_time : get_time();
   };
   for (auto& [id, volume] : view_.volumes) {

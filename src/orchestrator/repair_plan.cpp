@@ -7,8 +7,8 @@ namespace {
 
 // A failover copies nothing until the nodes' own grace period ends, so an isolated failure is reported early.
 constexpr Duration kReportDelay = 5s;
-// With members on this many silent hosts, the cause is more likely a network than disks. Repair then waits longer, and
-// each node receives only a few copies at a time (F29).
+// With members on this many unresponsive hosts, the cause is more likely a network than disks. Repair then waits
+// longer, and each node receives only a few copies at a time.
 constexpr std::size_t kMassFailureHostCount = 3;
 constexpr int kMassFailureGraceFactor = 3;
 constexpr int kMaxTransfersPerNode = 2;
@@ -17,22 +17,23 @@ constexpr std::uint32_t kMaxInformCount = 3;  // A witness that lacks its record
 class RepairPlanner {
  public:
   RepairPlanner(Planner& planner, const std::set<VolumeId>& overdue) : planner_(planner), overdue_(overdue) {
-    std::set<std::string_view> silent_names;
+    std::set<std::string_view> unresponsive_names;
     for (const auto& [id, volume] : planner.get_input().view.volumes) {
       if (!is_live(volume)) continue;
       const Configuration& configuration = volume.configuration;
       for (const Member* member : {&configuration.owner, &configuration.mirror, &configuration.witness}) {
-        if (planner.is_silent(*member) && !planner.is_in_maintenance(*member)) silent_names.insert(member->name);
+        if (planner.is_unresponsive(*member) && !planner.is_in_maintenance(*member))
+          unresponsive_names.insert(member->name);
       }
       if (volume.move) count_transfer(volume.move->plan.source_name, volume.move->plan.destination_name);
       if (has_both_copies(volume) && volume.complete_copies.size() < 2) ++transfer_counts_[configuration.mirror.name];
     }
-    std::set<std::string> silent_hosts;
-    for (const std::string_view name : silent_names) {
+    std::set<std::string> unresponsive_hosts;
+    for (const std::string_view name : unresponsive_names) {
       const NodeView* node = planner.get_input().view.nodes.find_node(std::string(name));
-      silent_hosts.insert(node != nullptr ? get_host_name(node->entry) : std::string(name));
+      unresponsive_hosts.insert(node != nullptr ? get_host_name(node->entry) : std::string(name));
     }
-    is_mass_failure_ = silent_hosts.size() >= kMassFailureHostCount;
+    is_mass_failure_ = unresponsive_hosts.size() >= kMassFailureHostCount;
     grace_ = planner.get_input().grace * (is_mass_failure_ ? kMassFailureGraceFactor : 1);
   }
 
@@ -45,7 +46,7 @@ class RepairPlanner {
     const AttemptHistory& attempts = planner_.get_attempts(volume);
     if (attempts.is_waiting || volume.state == VolumeState::moving) return;
     const bool is_repairable = is_live(volume) && volume.state != VolumeState::unknown;
-    if (is_repairable && !has_both_copies(volume)) return report_silent_copy(volume);
+    if (is_repairable && !has_both_copies(volume)) return report_unresponsive_copy(volume);
     if (is_repairable && is_witness_lost(volume, attempts) && planner_.add_witness_change(volume, kRepairInitiator))
       return;
     if (planner_.add_informs(volume) || !is_repairable) return;
@@ -64,7 +65,8 @@ class RepairPlanner {
 
  private:
   bool has_both_copies(const VolumeView& volume) const {
-    return !planner_.is_silent(volume.configuration.owner) && !planner_.is_silent(volume.configuration.mirror);
+    return !planner_.is_unresponsive(volume.configuration.owner) &&
+           !planner_.is_unresponsive(volume.configuration.mirror);
   }
 
   void count_transfer(const std::string& source_name, const std::string& destination_name) {
@@ -72,20 +74,21 @@ class RepairPlanner {
     ++transfer_counts_[destination_name];
   }
 
-  void report_silent_copy(const VolumeView& volume) {
+  void report_unresponsive_copy(const VolumeView& volume) {
     const Configuration& configuration = volume.configuration;
-    const Duration silence =
-        std::max(planner_.get_silence(configuration.owner), planner_.get_silence(configuration.mirror));
-    if (silence < (is_mass_failure_ ? grace_ : std::min(grace_, kReportDelay))) return;
+    const Duration unresponsive_duration = std::max(planner_.get_unresponsive_duration(configuration.owner),
+                                                    planner_.get_unresponsive_duration(configuration.mirror));
+    if (unresponsive_duration < (is_mass_failure_ ? grace_ : std::min(grace_, kReportDelay))) return;
     // The failover makes the witness the mirror.
     if (is_mass_failure_ && transfer_counts_[configuration.witness.name]++ >= kMaxTransfersPerNode) return;
-    planner_.add_silence_report(volume);
+    planner_.add_unresponsive_report(volume);
   }
 
   bool is_witness_lost(const VolumeView& volume, const AttemptHistory& attempts) const {
     const Member& witness = volume.configuration.witness;
     if (volume.is_witness_confirmed || planner_.is_in_maintenance(witness)) return false;
-    return planner_.is_silent(witness) ? planner_.get_silence(witness) >= grace_ : attempts.count >= kMaxInformCount;
+    return planner_.is_unresponsive(witness) ? planner_.get_unresponsive_duration(witness) >= grace_
+                                             : attempts.count >= kMaxInformCount;
   }
 
   bool separate_mirror(const VolumeView& volume, Proximity copy_proximity) {

@@ -164,7 +164,7 @@ struct Configuration {
   // source.
   std::vector<HistoryEntry> history;
   // The mutations up to this one are known to have been on both copies. Those from there to start_sequence may have
-  // been, if `unreported_copy` is set: it was silent when the other copy reported them (R18).
+  // been, if `unreported_copy` is set: it was unresponsive when the other copy reported them (R18).
   Sequence committed_sequence = 0;
   NodeId unreported_copy;
   std::vector<DiscardedRange> discarded_ranges;  // The latest kHistoryLimit.

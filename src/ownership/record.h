@@ -47,7 +47,7 @@ inline bool is_owner_changed(const Configuration& configuration, const MovePlan&
   return plan.source == configuration.owner.id || plan.makes_owner;
 }
 
-// What one node stores about one volume. If the node is not a member of `configuration`, this is a tombstone.
+// What one node stores about one volume. If the node is not a member of `configuration`, this is a residual record.
 struct Record {
   Configuration configuration;
   Ballot promise;  // Any promise seals the copy (R2).

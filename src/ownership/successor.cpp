@@ -49,16 +49,16 @@ void keep_both_copies(Configuration& successor, RecoveryCandidate owner, Recover
   if (mirror.copy.complete_through >= successor.start_sequence) successor.backfill_sources.clear();
 }
 
-// Replaces the silent copy with `replacement`. If that was the witness, the silent node becomes witness.
+// Replaces the unresponsive copy with `replacement`. If that was the witness, the unresponsive node becomes witness.
 void rotate_out(Configuration& successor, const Member& survivor, const Member& replacement, Role replacement_role) {
-  const Role silent_role = survivor.id == successor.owner.id ? Role::mirror : Role::owner;
-  const Member silent = get_member(successor, silent_role);
+  const Role unresponsive_role = survivor.id == successor.owner.id ? Role::mirror : Role::owner;
+  const Member unresponsive = get_member(successor, unresponsive_role);
   // By name, because a spare can run on the witness's machine with a new disk.
-  if (replacement.name == successor.witness.name) successor.witness = silent;
+  if (replacement.name == successor.witness.name) successor.witness = unresponsive;
   successor.owner = replacement_role == Role::owner ? replacement : survivor;
   successor.mirror = replacement_role == Role::owner ? survivor : replacement;
-  add_backfill_source(successor, silent);
-  if (!successor.displacement) successor.displacement = Displacement{silent.id, silent_role};
+  add_backfill_source(successor, unresponsive);
+  if (!successor.displacement) successor.displacement = Displacement{unresponsive.id, unresponsive_role};
 }
 
 // Separates what was committed from a tail that may have been on one copy only (R18).

@@ -39,7 +39,7 @@ struct RecoveryCandidate {
 struct RecoveryInput {
   RecoveryCandidate proposer;
   Sequence adopted_sequence = 0;                 // The other copy's last sequence at catch-up (R13).
-  std::optional<RecoveryCandidate> other_copy;   // Absent if it is silent or being rotated out.
+  std::optional<RecoveryCandidate> other_copy;   // Absent if it is unresponsive or being rotated out.
   std::optional<Member> witness;                 // Present if it answered.
   std::optional<Member> spare;                   // Becomes mirror instead of the witness.
   std::optional<RecoveryCandidate> base_holder;  // The most complete backfill source that answered.

@@ -39,15 +39,15 @@ struct ScanReply {
 struct ScanRequest {
   static constexpr Method kMethod = Method::scan;
   using Reply = ScanReply;
-  std::vector<VolumeId> volumes;    // Empty selects all.
-  bool confirms_authority = true;   // Owners wait up to 1 s for their mirrors, to set is_authoritative.
-  bool includes_tombstones = true;  // Records of deleted or superseded volumes that hold no data and no move.
+  std::vector<VolumeId> volumes;   // Empty selects all.
+  bool confirms_authority = true;  // Owners wait up to 1 s for their mirrors, to set is_authoritative.
+  bool includes_residual = true;   // Residual records: of a deleted or superseded copy, with no data and no move.
   bool includes_rack_shares = false;
-  bool includes_archived = true;  // Those tombstones that were long unused. `volumes` selects them regardless.
-  bool includes_only_tombstones = false;
+  bool includes_archived = true;  // Those residual records that were long unused. `volumes` selects them regardless.
+  bool includes_only_residual = false;
 };
 
-// Returns every record, claim or tombstone with one of `names` (R16).
+// Returns every record, including claims and residual ones, with one of `names` (R16).
 struct FindNamesRequest {
   static constexpr Method kMethod = Method::find_names;
   using Reply = ScanReply;

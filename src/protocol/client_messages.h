@@ -95,9 +95,10 @@ struct RelayLocateRequest {
   LocateRequest request;  // With `volume`.
 };
 
-// Asks a copy to probe the other copy, and to fail over if that is silent. Replies at once. A wrong report is harmless.
-struct ReportSilentRequest {
-  static constexpr Method kMethod = Method::report_silent;
+// Asks a copy to probe the other copy, and to fail over if that is unresponsive. Replies at once. A wrong report is
+// harmless.
+struct ReportUnresponsiveRequest {
+  static constexpr Method kMethod = Method::report_unresponsive;
   using Reply = VolumeStatus;
   Target target;
 };

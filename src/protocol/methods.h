@@ -10,7 +10,7 @@ namespace fhv {
 enum class Method : std::uint16_t {
   io = 1,
   locate,
-  report_silent,
+  report_unresponsive,
   get_node,
   set_intent,
   scan,
@@ -48,7 +48,7 @@ enum class Method : std::uint16_t {
   charge_limits,
 };
 
-// Names what a request is meant for. The receiver checks all three fields (F06).
+// Names what a request is meant for. The receiver checks all three fields.
 struct Target {
   VolumeId volume;
   NodeId node;

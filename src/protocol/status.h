@@ -114,7 +114,7 @@ struct NodeStatus {
   std::optional<std::uint64_t> provisioned_bytes;
 };
 
-// A node whose disk has stalled for this long takes no new role, and orchestrators treat it as silent.
+// A node whose disk has stalled for this long takes no new role, and orchestrators treat it as unresponsive.
 inline constexpr std::uint64_t kHungDiskStallMs = 5000;
 inline bool has_hung_disk(const NodeStatus& status) { return status.disk_stall_ms >= kHungDiskStallMs; }
 

@@ -13,12 +13,12 @@ CopyReport get_copy_report(const CopyState& copy);
 // not affect the addresses before its cursor, so a mirror in backfill passes on to a move what it has received.
 Sequence get_covered_sequence(const CopyState& copy, const ChangeRange& range);
 
-// Adapts the copy to `next`, in which this node has `role`, by cutting its tail at `decided` (R9, F16). An owner keeps
+// Adapts the copy to `next`, in which this node has `role`, by cutting its tail at `decided` (R9). An owner keeps
 // the rest unapplied until its mirror has logged it (R12).
 void settle_copy(Store& store, const Configuration& next, Role role, Sequence decided);
 
 // Prepares the copy for the mutations after start.base. Returns true if it had to be dropped, because the deletions
-// that it missed can no longer be listed (F20).
+// that it missed can no longer be listed.
 [[nodiscard]] bool join_stream(Store& store, VolumeId volume, const StreamStart& start);
 
 // Appends those of `mutations` that the copy lacks. Fails with `wrong_state` if they do not continue its log.

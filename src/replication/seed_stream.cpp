@@ -53,7 +53,7 @@ bool SeedStream::is_congested(std::size_t pending_bytes) const {
 }
 
 // All streams to a node share one connection. If writers outpace its link, a limit in bytes alone lets one stream queue
-// seconds of data, behind which the others stall and their prepares time out, so that no move converges (F31).
+// seconds of data, behind which the others stall and their prepares time out, so that no move converges.
 void SeedStream::adjust_backlog_limit(Duration reply_time, std::size_t byte_count) {
   if (reply_time > kSlowReplyTime && backlog_bytes_ > kMinBacklogLimit) {
     backlog_limit_ = std::max(kMinBacklogLimit, std::min(backlog_limit_, backlog_bytes_) / 2);

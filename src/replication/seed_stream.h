@@ -8,7 +8,7 @@
 namespace fhv {
 
 // Forwards an owner's committed mutations to the destination of a move. The destination is off the acknowledgement
-// path: a backlog only slows writers down, and a silent destination breaks the stream. It then resubscribes and
+// path: a backlog only slows writers down, and an unresponsive destination breaks the stream. It then resubscribes and
 // transfers what it missed as a gap.
 class SeedStream {
  public:
@@ -20,7 +20,7 @@ class SeedStream {
   void forward_mutation(const Mutation& mutation);
   // Breaks the stream at the destination's request.
   void suspend();
-  // Lowers the backlog limit, so that the tail left at the detach is short (F31).
+  // Lowers the backlog limit, so that the tail left at the detach is short.
   void set_converging(bool is_converging) { is_converging_ = is_converging; }
   // True while writers must wait. `pending_bytes` count as if they had been forwarded.
   bool is_congested(std::size_t pending_bytes = 0) const;

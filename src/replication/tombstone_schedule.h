@@ -6,7 +6,7 @@
 namespace fhv {
 
 // Decides when an owner raises its volume's tombstone horizon. The timing affects only cost: a copy that missed a
-// removed tombstone starts again from nothing (F20). It can therefore use the wall-clock times of earlier generations.
+// removed tombstone starts again from nothing. It can therefore use the wall-clock times of earlier generations.
 class TombstoneSchedule {
  public:
   explicit TombstoneSchedule(Duration retention) : retention_(retention) {}

@@ -16,7 +16,7 @@ constexpr int kMaxConnectAttemptCount = 4;
 constexpr Duration kTimeoutResolution = 1ms;
 constexpr std::size_t kMaxBacklogSize = 512 * kMiB;
 
-// Callers that ask many nodes treat a refusing node as a silent one, so the cause would otherwise be lost.
+// Callers that ask many nodes treat a refusing node as an unresponsive one, so the cause would otherwise be lost.
 void log_handshake_refusal(const Error& error) {
   thread_local Instant next_log_time;
   if (get_time() < next_log_time) return;

@@ -9,7 +9,7 @@
 namespace fhv {
 namespace {
 
-// Shorter than the silence after which a peer counts as failed.
+// Shorter than the timeout after which a peer counts as failed.
 constexpr CallOptions kLookupCall{.timeout = 1s};
 constexpr Duration kEntryLifetime = 60s;
 constexpr Duration kAbsenceLifetime = 2s;

@@ -15,7 +15,7 @@ constexpr Duration kInitialLookupTimeout = 12s;
 class SocketTransport final : public Transport {
  public:
   explicit SocketTransport(ClusterFiles files) : files_(std::move(files)) {
-    // Otherwise the first calls would take a slow name server for silent nodes.
+    // Otherwise the first calls would take a slow name server for unresponsive nodes.
     prefetch_hosts(kInitialLookupTimeout);
   }
 

@@ -21,7 +21,7 @@ struct DiskStoreOptions {
 };
 
 // Opens the store on the current EventLoop, formatting `directory` if it is empty or absent. Everything that the store
-// returns afterwards is on stable storage (F22). Fails with `busy` if another process has it open.
+// returns afterwards is on stable storage. Fails with `busy` if another process has it open.
 Result<std::unique_ptr<Store>> open_disk_store(const DiskStoreOptions& options);
 
 }  // namespace fhv

@@ -155,7 +155,7 @@ class Store {
 
   // Small node-level values, such as ownership records. They take no memory, and can be written on a full disk.
   virtual std::map<std::string, Bytes> load_metadata() = 0;
-  // Terminates the process if the value is unreadable, which must never pass for absence (F23).
+  // Terminates the process if the value is unreadable, which must never pass for absence.
   virtual std::optional<Bytes> find_metadata(const std::string& key) = 0;
   virtual void put_metadata(const std::string& key, Bytes value) = 0;
 

@@ -251,7 +251,7 @@ def test_idle_volume_is_deleted_after_a_disk_that_predates_it(create_cluster):
     assert cluster.run_json("scan")["volumes"] == []
 
 
-def create_owner_with_tombstone(cluster):
+def create_owner_with_residual_record(cluster):
     """The idle volume's owner n0 returns with a disk from a generation in which it had no role."""
     machines = Machines(cluster, 5, disk_names=["n0"])
     cluster.run("node", "cordon", "n3", "n4")
@@ -273,7 +273,7 @@ def create_owner_with_tombstone(cluster):
 @pytest.mark.parametrize("drained_role", ["owner", "mirror", "witness"])
 def test_idle_volume_is_drained_after_a_disk_that_predates_its_move(create_cluster, drained_role):
     cluster = create_cluster(None)
-    workload = create_owner_with_tombstone(cluster)
+    workload = create_owner_with_residual_record(cluster)
     cluster.run("drain", "--node", cluster.get_volume("volume-0")[drained_role], timeout=RECOVERY_TIMEOUT_SECONDS)
     workload.assert_promises()
 
@@ -282,5 +282,5 @@ def test_idle_volume_is_drained_after_a_disk_that_predates_its_move(create_clust
                                      "move volume-0 --to n4"])
 def test_command_succeeds_after_a_disk_that_predates_the_last_move(create_cluster, command):
     cluster = create_cluster(None)
-    create_owner_with_tombstone(cluster)
+    create_owner_with_residual_record(cluster)
     cluster.run(*command.split())

@@ -56,7 +56,7 @@ def test_deposed_owner_serves_no_read(create_machines, kind):
 
 
 def test_mirror_replaces_an_owner_that_reaches_only_its_clients(create_machines):
-    """A scan makes n0 seal itself while no request is in progress, so its clients get refusals rather than silence."""
+    """A scan makes n0 seal itself while no request is in progress, so its clients get refusals rather than timeouts."""
     machines, workload = create_machines(kinds=["block", "bucket"])
     machines.partition(["n0"], ["n1", "n2", "n3"])
     workload.scan_volumes()
@@ -169,7 +169,7 @@ def test_survivor_continues_after_two_members_are_retired(create_machines):
     workload.assert_promises()
 
 
-def test_retired_node_that_restarts_with_its_disk_counts_as_silent(create_machines):
+def test_retired_node_that_restarts_with_its_disk_counts_as_unresponsive(create_machines):
     machines, workload = create_machines()
     machines.kill("n2")
     machines.cluster.run("node", "retire", "n2")
@@ -181,7 +181,7 @@ def test_retired_node_that_restarts_with_its_disk_counts_as_silent(create_machin
     assert {volume["witness"] for volume in workload.volumes.values()} == {"n3"}
 
 
-def test_silent_rack_causes_no_repair_storm(create_cluster):
+def test_unresponsive_rack_causes_no_repair_storm(create_cluster):
     cluster = create_cluster(None)
     machines = Machines(cluster, 9, racks=3, arguments=["--backfill-grace", "1h"])
     workload = Workload(cluster, list_volume_specs(9), key_count=128, interval=0.2, retry_timeouts=["120s"])

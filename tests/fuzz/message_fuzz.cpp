@@ -36,7 +36,7 @@ constexpr auto list_checks() {
 }
 
 constexpr auto kChecks =
-    list_checks<IoRequest, LocateRequest, RelayIoRequest, RelayLocateRequest, ReportSilentRequest, GetNodeRequest,
+    list_checks<IoRequest, LocateRequest, RelayIoRequest, RelayLocateRequest, ReportUnresponsiveRequest, GetNodeRequest,
                 SetIntentRequest, ScanRequest, FindNamesRequest, ClaimRequest, ResolveClaimsRequest, SeedRequest,
                 VerbRequest, VerifyRequest, InformRequest, GetMetricsRequest, GetFileDigestsRequest, ProbeRequest,
                 ExchangeRequest, StartGenerationRequest, ReplicateRequest, ConfirmRequest, SubscribeRequest,

@@ -140,7 +140,7 @@ def test_node_refuses_a_directory_with_other_files(shared_cluster, tmp_path):
     assert sorted(os.listdir(tmp_path)) == ["lost+found", "n0"]
 
 
-def test_node_list_has_versions_and_causes_of_silence(cluster):
+def test_node_list_has_versions_and_causes_of_unresponsiveness(cluster):
     cluster.kill("n3")
     version = cluster.run("--version").stdout.split()[1]
     assert [node["version"] for node in cluster.run_json("node", "list")["nodes"]] == [version] * 3 + [None]

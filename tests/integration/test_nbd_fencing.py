@@ -1,4 +1,4 @@
-"""What NBD clients see of refusals, gateway restarts and competing writers (F05, F33, F35)."""
+"""What NBD clients see of refusals, gateway restarts and competing writers."""
 
 import concurrent.futures
 import signal

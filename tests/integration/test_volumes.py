@@ -108,7 +108,7 @@ def test_cordoned_node_gets_no_role(cluster):
     cluster.run("move", "a", "--to", "n0")
 
 
-def test_silent_members_make_volume_unknown_until_they_are_retired(create_cluster):
+def test_unresponsive_members_make_volume_unknown_until_they_are_retired(create_cluster):
     cluster = create_cluster(5, orchestrator=True)
     witness = cluster.create_volume("disk", owner="n0", mirror="n1")["witness"]
     gateway = cluster.start_gateway("nbd", "--retry-timeout", "30s")

@@ -180,7 +180,7 @@ ReplyObserver CallChecker::observe_scan(const SimulatedHost& host) {
   };
 }
 
-// F22: a promise or a vote is on stable storage before any other node hears of it.
+// A promise or a vote is on stable storage before any other node hears of it.
 void CallChecker::check_durable_promise(const SimulatedHost& host, const ExchangeRequest& request) {
   const auto record = oracle_.find_durable_record(host, request.configuration.volume);
   const Generation generation = request.configuration.generation;

@@ -294,7 +294,7 @@ void Oracle::check_drop(const SimulatedHost& host, VolumeId volume) {
     const bool was_copy = is_copy(find_role(configuration, member->id));
     if (!was_copy && history.complete_copies[generation].size() == 2) return;
     if (!was_copy) continue;
-    // A copy that missed deletions which can no longer be listed starts again from nothing (F20).
+    // A copy that missed deletions which can no longer be listed starts again from nothing.
     const bool is_outdated = std::ranges::any_of(cluster_.hosts, [&](const SimulatedHost& other) {
       const CopyState& copy = host.get_image().get_copy(volume).state;
       const Sequence horizon = other.get_image().get_copy(volume).state.tombstone_horizon;

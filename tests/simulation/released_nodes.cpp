@@ -22,7 +22,7 @@ using ReleasedLayouts = std::tuple<
     Layout<ClaimRequest, 2>, Layout<ResolveClaimsRequest, 3>, Layout<SeedRequest, 3>, Layout<VerbRequest, 7>,
     Layout<VerifyReply, 3>, Layout<VerifyRequest, 2>, Layout<InformRequest, 2>, Layout<ConfirmRecordsRequest, 1>,
     Layout<MetricsReply, 1>, Layout<GetFileDigestsRequest, 0>, Layout<GetMetricsRequest, 0>, Layout<RequestId, 4>,
-    Layout<IoReply, 4>, Layout<IoRequest, 7>, Layout<LocateRequest, 6>, Layout<ReportSilentRequest, 1>,
+    Layout<IoReply, 4>, Layout<IoRequest, 7>, Layout<LocateRequest, 6>, Layout<ReportUnresponsiveRequest, 1>,
     Layout<ProbeReply, 7>, Layout<ProbeRequest, 1>, Layout<ExchangeReply, 15>, Layout<ExchangeRequest, 10>,
     Layout<ReportCommitRequest, 2>, Layout<StreamStart, 2>, Layout<ReplicateReply, 3>,
     Layout<StartGenerationRequest, 3>, Layout<ReplicateRequest, 4>, Layout<ConfirmRequest, 1>,

@@ -80,7 +80,7 @@ Task<std::shared_ptr<VolumeClient>> Workload::open_volume(ClientProcess& process
   const bool had_to_be_found = must_be_found();
   const Result<std::shared_ptr<VolumeClient>> volume = co_await process.client->open_volume(name);
   if (!volume && volume.error().code == ErrorCode::not_found && had_to_be_found && must_be_found()) {
-    report_.record_violation("silence taken for absence: {}", volume.error().message);
+    report_.record_violation("timeout taken for absence: {}", volume.error().message);
   }
   co_return volume.value_or(nullptr);
 }
@@ -232,7 +232,7 @@ Task<bool> Workload::run_request(ClientProcess& process, VolumeClient& volume, C
     }
   }
   if (!results && results.error().code == ErrorCode::not_found && oracle_.get_volumes().at(id).is_live()) {
-    report_.record_violation("silence taken for absence: {}", results.error().message);
+    report_.record_violation("timeout taken for absence: {}", results.error().message);
   }
   co_return results.has_value();
 }

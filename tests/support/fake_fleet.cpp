@@ -64,7 +64,7 @@ Future<Result<Bytes>> FakeFleet::start_call(const std::string& node_name, std::u
                                             CallOptions) {
   FakeNode& node = get_node(node_name);
   ++node.request_count;
-  if (node.is_silent) return {};
+  if (node.is_unresponsive) return {};
   std::vector<VolumeId> ids;
   std::vector<std::string> names;
   if (method == std::to_underlying(Method::scan)) {

@@ -12,7 +12,7 @@ class FakeFleet final : public Transport {
   struct FakeNode {
     NodeEntry entry;
     NodeStatus status;
-    bool is_silent = false;
+    bool is_unresponsive = false;
     std::map<VolumeId, VolumeStatus> records;
     std::size_t request_count = 0;
     std::function<void()> reply_observer;  // Called once, after the node's next reply is built.

@@ -60,7 +60,7 @@ class SimulatedHost {
   // Precondition: !is_running().
   void start();
   // Ends the process, and keeps a random prefix of its unsynced modifications. Peers see their connections reset, or,
-  // with `loses_power`, silence until the next start. The host's own process must use crash_after_step instead.
+  // with `loses_power`, no response until the next start. The host's own process must use crash_after_step instead.
   void crash(bool loses_power);
   // Like crash, as of this moment: whatever else the current step sends or stores is discarded.
   void crash_after_step(bool loses_power);

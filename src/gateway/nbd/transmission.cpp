@@ -277,7 +277,7 @@ class Transmission {
       if (extents) send_extents(request, *extents);
       co_return extents ? Status{} : std::unexpected(std::move(extents.error()));
     }
-    // A flush has nothing to do, since every answered write is already durable on both copies (F33).
+    // A flush has nothing to do, since every answered write is already durable on both copies.
     Status status;
     if (request.type == CommandType::write) {
       status = co_await disk.write_range(request.offset, std::move(request.payload));
@@ -288,7 +288,7 @@ class Transmission {
     co_return status;
   }
 
-  // QEMU passes any error reply to the guest, but resends after a lost connection. A refusal therefore closes it (F35).
+  // QEMU passes any error reply to the guest, but resends after a lost connection. A refusal therefore closes it.
   void handle_failure(const Request& request, const Error& error) {
     ++get_metric(MetricType::counter, "fhv_nbd_failed_requests_total", "NBD requests that failed or were refused.",
                  format_metric_label("code", get_error_name(error.code)));

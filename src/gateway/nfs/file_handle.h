@@ -11,7 +11,7 @@ struct FileAddress {
   InodeNumber inode = 0;
 };
 
-// Converts between files and NFS file handles. A handle depends on no node, generation or gateway (F35), and carries an
+// Converts between files and NFS file handles. A handle depends on no node, generation or gateway, and carries an
 // HMAC-SHA256 tag, so a client cannot construct one that it was not given.
 class FileHandleCodec {
  public:

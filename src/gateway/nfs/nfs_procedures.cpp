@@ -14,7 +14,7 @@ namespace {
 
 using Outcome = Task<FileResult<void>>;
 
-// Every write is durable before its reply, so the verifier never has to change (F33). Cookies never expire either.
+// Every write is durable before its reply, so the verifier never has to change. Cookies never expire either.
 constexpr std::uint64_t kVerifier = 1;
 constexpr unsigned kPreferredMultiple = 4 * kKiB;
 constexpr unsigned kPreferredDirectorySize = 64 * kKiB;

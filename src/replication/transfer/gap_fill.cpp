@@ -275,8 +275,8 @@ Task<Result<ByteChain>> GapFill::fetch_payload(Worker& worker, const Chunk& chun
   co_return ByteChain{};
 }
 
-// Yields what the other sources hold of the lost extents among `changes`. A silent superseded copy is not awaited,
-// because it supplies them before it is deleted.
+// Yields what the other sources hold of the lost extents among `changes`. An unresponsive superseded copy is not
+// awaited, because it supplies them before it is deleted.
 Task<Result<std::vector<Change>>> GapFill::fetch_lost_extents(const JobSource& damaged,
                                                               const std::vector<Change>& changes) {
   std::vector<Change> recovered;
@@ -334,7 +334,7 @@ void GapFill::advance_cursor() {
   FHV_CHECK(*cursor >= store_.get_copy(job_.volume).gaps.front().cursor && *cursor <= planned_end_);
   is_finished_ = cursor->space == Address::Space::end;
   replace_gap(is_finished_ ? std::vector<Gap>{} : std::vector<Gap>{{gap_.after, gap_.through, *cursor}});
-  // A node without tenant writes never syncs its log, so a crash would restart the transfer (F30).
+  // A node without tenant writes never syncs its log, so a crash would restart the transfer.
   if (get_time() < engine_.next_cursor_sync_) return;
   engine_.next_cursor_sync_ = get_time() + kCursorSyncInterval;
   std::ignore = store_.sync();

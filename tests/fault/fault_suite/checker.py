@@ -232,7 +232,7 @@ def check_unique_volumes(operations):
 
 
 def check_stale_verbs(events):
-    """Any answer of the node must be a refusal. A failure without the node's generation means that it was silent."""
+    """Any answer of the node must be a refusal. A failure without the node's generation means no response."""
     for event in events:
         has_answer = event.get("answer", {}).get("generation") is not None
         if event["status"] == 0 or (has_answer and event["status"] != REFUSED_EXIT_STATUS):

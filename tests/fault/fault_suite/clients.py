@@ -14,7 +14,7 @@ import nbd
 
 from fault_suite.history import CHAIN_KEY, CONFLICT, EMPTY, FAILED, LOG_KEY, OK, REFUSED, UNKNOWN, Operation
 
-# Neighbouring block keys share 4 KiB blocks (F18). Files and objects are stored both in keys and in extents.
+# Neighbouring block keys share 4 KiB blocks. Files and objects are stored both in keys and in extents.
 KEY_SIZES = (4096, 512, 1024, 65536, 2560, 4096, 16384, 4096)
 KEY_OFFSETS = list(itertools.accumulate(KEY_SIZES, initial=0))
 # Keys from FIRST_LARGE_KEY on have these sizes. The largest is one request of a FUSE mount, and so atomic.

@@ -96,7 +96,7 @@ class ExtendedLoad:
                 tenant.last_kill_time = math.inf
                 mount.kill()
                 tenant.last_kill_time = time.monotonic()
-                restart_server(mount, exit_statuses=(1, 3))  # Status 1: the volume's nodes are silent.
+                restart_server(mount, exit_statuses=(1, 3))  # Status 1: the volume's nodes are unresponsive.
             else:
                 mount.process.send_signal(signal.SIGSTOP)
                 time.sleep(generator.uniform(0.5, 2) * SESSION_TIMEOUT_SECONDS)

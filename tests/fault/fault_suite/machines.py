@@ -74,7 +74,7 @@ class Machines:
         self.refresh_processes()
 
     def cut_power(self, *names):
-        """The nodes fall silent without a TCP reset, and their disks lose what was not synced."""
+        """The nodes stop responding without a TCP reset, and their disks lose what was not synced."""
         self.freeze(*names)
         self.partition(names, self.list_others())
         for name in names:

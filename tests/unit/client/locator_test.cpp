@@ -47,7 +47,7 @@ class ScriptedFleet final : public Transport {
     return nodes;
   }
 
-  std::set<std::string> silent_nodes;
+  std::set<std::string> unresponsive_nodes;
   std::map<std::string, std::vector<NodeId>> bans;  // What each node reports in its refusal.
   bool is_tenant = false;
   std::size_t request_count = 0;
@@ -55,10 +55,10 @@ class ScriptedFleet final : public Transport {
 
  private:
   Task<Result<Bytes>> answer_request(std::string node_name, std::uint16_t method, Bytes body, Duration timeout) {
-    const bool is_silent = silent_nodes.contains(node_name);
-    co_await sleep_for(is_silent ? timeout : 1ms);
+    const bool is_unresponsive = unresponsive_nodes.contains(node_name);
+    co_await sleep_for(is_unresponsive ? timeout : 1ms);
     --pending_count_;
-    if (is_silent) co_return make_error(ErrorCode::timeout, "no answer");
+    if (is_unresponsive) co_return make_error(ErrorCode::timeout, "no answer");
     const auto& records = records_[node_name];
     if (method == std::to_underlying(Method::locate)) {
       const auto record = records.find(decode<LocateRequest>(body)->name);
@@ -127,7 +127,7 @@ TEST_F(LocatorTest, ReportsOfNodesThatProveToBeRetiredLeaveTheNameUndecided) {
   EXPECT_EQ(locate_volume("v").value().configuration.generation, 5);
 }
 
-TEST_F(LocatorTest, FollowsATombstoneWithoutFinishingTheSweep) {
+TEST_F(LocatorTest, FollowsAResidualRecordWithoutFinishingTheSweep) {
   fleet_.add_records("v", VolumeId{1}, 2, 900, {3}, LocalState::superseded);
   fleet_.add_records("v", VolumeId{1}, 3, 950, {900}, LocalState::superseded);
   fleet_.add_records("v", VolumeId{1}, 3, 950, {950});
@@ -143,30 +143,31 @@ TEST_F(LocatorTest, SkipsOutdatedRecordsOfADeletedVolumeWithTheSameName) {
   EXPECT_EQ(locate_volume("v")->configuration.volume, VolumeId{2});
 }
 
-TEST_F(LocatorTest, DoesNotWaitForTheTimeoutOfSilentNodesOrOfASilentOwner) {
-  for (std::size_t index = 0; index < kNodeCount; index += 19) fleet_.silent_nodes.insert(make_member(index).name);
+TEST_F(LocatorTest, DoesNotWaitForTheTimeoutOfUnresponsiveNodesOrOfAnUnresponsiveOwner) {
+  for (std::size_t index = 0; index < kNodeCount; index += 19)
+    fleet_.unresponsive_nodes.insert(make_member(index).name);
   fleet_.add_records("v", VolumeId{1}, 4, 19, {19, 998});
   const Instant start_time = get_time();
   EXPECT_EQ(locate_volume("v")->configuration.generation, 4);
   EXPECT_LT(get_time() - start_time, CallOptions{}.timeout / 4);
 }
 
-TEST_F(LocatorTest, SilenceIsAbsenceOnlyIfItCannotHideAllThreeMembers) {
+TEST_F(LocatorTest, TimeoutIsAbsenceOnlyIfItCannotHideAllThreeMembers) {
   const std::vector<std::pair<std::set<std::string>, ErrorCode>> test_cases = {
       {{}, ErrorCode::not_found},
       {{"n1", "n2"}, ErrorCode::not_found},
       {{"n1", "n21", "n41", "n61"}, ErrorCode::not_found},  // One rack.
       {{"n1", "n2", "n3"}, ErrorCode::unreachable},
   };
-  for (const auto& [silent_nodes, expected_code] : test_cases) {
-    fleet_.silent_nodes = silent_nodes;
-    EXPECT_EQ(locate_volume("v").error().code, expected_code) << silent_nodes.size() << " silent nodes";
+  for (const auto& [unresponsive_nodes, expected_code] : test_cases) {
+    fleet_.unresponsive_nodes = unresponsive_nodes;
+    EXPECT_EQ(locate_volume("v").error().code, expected_code) << unresponsive_nodes.size() << " unresponsive nodes";
   }
 }
 
-TEST_F(LocatorTest, ClaimWhoseOwnerIsSilentMayHaveBeenActivated) {
+TEST_F(LocatorTest, ClaimWhoseOwnerIsUnresponsiveMayHaveBeenActivated) {
   fleet_.add_records("v", VolumeId{1}, 0, 1, {3}, LocalState::claimed);
-  fleet_.silent_nodes = {"n1", "n2"};
+  fleet_.unresponsive_nodes = {"n1", "n2"};
   EXPECT_EQ(locate_volume("v").error().code, ErrorCode::unreachable);
 }
 

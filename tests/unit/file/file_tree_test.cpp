@@ -148,12 +148,12 @@ TEST_F(FileTreeTest, RetainsUnlinkedFileUntilEverySessionReleasesIt) {
 }
 
 TEST_F(FileTreeTest, FencesExpiredSessionBeforeItsLocksAndOrphansAreReleased) {
-  const Caller silent = open_session();
+  const Caller expired_caller = open_session();
   const Caller active = open_session();
   const InodeNumber file = create("file");
   const InodeNumber orphan = create("orphan");
-  ASSERT_TRUE(try_lock(silent, file, {Lock::Type::exclusive}));
-  ASSERT_TRUE(tree.execute(silent, Remove{{kRootInode, "orphan"}}));
+  ASSERT_TRUE(try_lock(expired_caller, file, {Lock::Type::exclusive}));
+  ASSERT_TRUE(tree.execute(expired_caller, Remove{{kRootInode, "orphan"}}));
 
   // An hour in which the volume serves nothing counts as one step.
   tree.scheduler.advance_time(1h);
@@ -166,8 +166,8 @@ TEST_F(FileTreeTest, FencesExpiredSessionBeforeItsLocksAndOrphansAreReleased) {
   }
   EXPECT_TRUE(try_lock(active, file, {Lock::Type::shared}));
   EXPECT_FALSE(exists(orphan));
-  EXPECT_EQ(get_error(tree.execute(silent, Write{file}, "late")), kSessionFenced);
-  EXPECT_EQ(get_error(tree.execute(silent, RenewSession{})), kSessionFenced);
+  EXPECT_EQ(get_error(tree.execute(expired_caller, Write{file}, "late")), kSessionFenced);
+  EXPECT_EQ(get_error(tree.execute(expired_caller, RenewSession{})), kSessionFenced);
 }
 
 TEST_F(FileTreeTest, SplitsAndMergesLockRanges) {

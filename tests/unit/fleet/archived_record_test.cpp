@@ -1,4 +1,4 @@
-// Old tombstones leave memory and ordinary scans, and still refute old disks (R13, R16).
+// Old residual records leave memory and ordinary scans, and still refute old disks (R13, R16).
 
 #include "lost_disk_fixture.h"
 
@@ -77,7 +77,7 @@ TEST_F(ArchivedRecord, LostOneIsReplacedByARunningOrchestrator) {
   EXPECT_TRUE(has_redundant_deletion(scan_archived().volumes.at(configuration.volume)));
 }
 
-TEST_F(ArchivedRecord, RevealsAVolumeWhoseMembersAreAllSilent) {
+TEST_F(ArchivedRecord, RevealsAVolumeWhoseMembersAreAllUnresponsive) {
   archive_on_other_node();
   for (const Member& member : {configuration.owner, configuration.mirror, configuration.witness}) stop_node(member);
   EXPECT_EQ(scan().volumes.at(configuration.volume).state, VolumeState::unknown);

@@ -6,7 +6,7 @@ namespace fhv {
 namespace {
 
 TEST(FeatureLevel, IsRequiredOfEveryNodeThatAnswers) {
-  NodeTable nodes({{.name = "n0"}, {.name = "n1"}, {.name = "silent"}});
+  NodeTable nodes({{.name = "n0"}, {.name = "n1"}, {.name = "unresponsive"}});
   EXPECT_EQ(require_feature_level(nodes, kFeatureLevel, "sharding").error().code, ErrorCode::unreachable);
   nodes.find_node("n0")->status = NodeStatus{.feature_level = kFeatureLevel};
   nodes.find_node("n1")->status = NodeStatus{.version = "0.2.0"};

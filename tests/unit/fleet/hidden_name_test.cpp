@@ -6,8 +6,8 @@
 namespace fhv {
 namespace {
 
-// Random faults seldom reach this state, because a volume that has moved leaves tombstones on other nodes.
-TEST(CreateVolume, RefusesANameThatThreeSilentNodesMayOwn) {
+// Random faults seldom reach this state, because a volume that has moved leaves residual records on other nodes.
+TEST(CreateVolume, RefusesANameThatThreeUnresponsiveNodesMayOwn) {
   SimulatedCluster cluster({.node_count = 6, .rack_count = 6});
   cluster.start_hosts();
   const auto caller = cluster.create_caller("operator");
@@ -24,7 +24,7 @@ TEST(CreateVolume, RefusesANameThatThreeSilentNodesMayOwn) {
   EXPECT_EQ(status.error().code, ErrorCode::unreachable);
 }
 
-class SilentRacks : public testing::Test {
+class UnresponsiveRacks : public testing::Test {
  protected:
   // Each rack has three nodes.
   void start_cluster(std::size_t rack_count) {
@@ -39,7 +39,7 @@ class SilentRacks : public testing::Test {
     return caller->run_task(create_volume(caller->get_transport(), spec, "operator"));
   }
 
-  void set_silent_racks(const std::set<std::string>& racks) {
+  void set_unresponsive_racks(const std::set<std::string>& racks) {
     for (const NodeEntry& node : cluster->network.get_inventory()) {
       SimulatedProcess& process = cluster->get_host(node.name).get_process();
       if (process.is_frozen()) process.resume();
@@ -51,21 +51,21 @@ class SilentRacks : public testing::Test {
   std::unique_ptr<SimulatedCaller> caller;
 };
 
-TEST_F(SilentRacks, DoNotHideAVolumeWhoseCopiesShareARack) {
+TEST_F(UnresponsiveRacks, DoNotHideAVolumeWhoseCopiesShareARack) {
   start_cluster(5);
   ASSERT_TRUE(create("disk", "n0", "n5"));
   for (const char* witness_rack : {"r1", "r2", "r3", "r4"}) {
-    set_silent_racks({"r0", witness_rack});
+    set_unresponsive_racks({"r0", witness_rack});
     EXPECT_FALSE(create("disk")) << witness_rack;
     EXPECT_TRUE(create(witness_rack)) << witness_rack;
   }
 }
 
-TEST_F(SilentRacks, DoNotHideAVolumeThatWasCreatedWhileTheOthersWereSilent) {
+TEST_F(UnresponsiveRacks, DoNotHideAVolumeThatWasCreatedWhileTheOthersWereUnresponsive) {
   start_cluster(3);
-  set_silent_racks({"r2"});
+  set_unresponsive_racks({"r2"});
   ASSERT_TRUE(create("disk"));
-  set_silent_racks({"r0", "r1"});
+  set_unresponsive_racks({"r0", "r1"});
   EXPECT_EQ(create("disk").error().code, ErrorCode::unreachable);
 }
 

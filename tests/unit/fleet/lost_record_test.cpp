@@ -44,7 +44,7 @@ TEST_F(LostRecord, AuditDoesNotConfirmAWitnessWithAnOldDisk) {
   expect_hidden_name();
 }
 
-TEST_F(LostRecord, NewNameIsCreatedWithTwoSilentNodesOnceTheOrchestratorHasRestoredTheRecords) {
+TEST_F(LostRecord, NewNameIsCreatedWithTwoUnresponsiveNodesOnceTheOrchestratorHasRestoredTheRecords) {
   const auto orchestrator = start_orchestrator("orchestrator");
   restart_with_disk(configuration.witness, {});
   cluster->simulator.run_for(120s);
@@ -71,7 +71,7 @@ TEST_F(LostRecord, WitnessCancelsAClaimWhoseCopiesAreRetired) {
   EXPECT_FALSE(scan().volumes.at(configuration.volume).configuration.is_deleted);
 }
 
-TEST_F(LostRecord, OutdatedRecordIsNotDeletedWhileTheWitnessThatOutlivedItsCopiesIsSilent) {
+TEST_F(LostRecord, OutdatedRecordIsNotDeletedWhileTheWitnessThatOutlivedItsCopiesIsUnresponsive) {
   retire_members({configuration.owner, configuration.mirror});
   const auto outsider = std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
     return host.is_running() && host.get_name() != configuration.witness.name;

@@ -49,7 +49,7 @@ class LostWrites : public LostDiskFixture {
   void fail_over_to_mirror(const std::function<bool()>& is_interrupted = [] { return false; }) {
     stop_node(configuration.owner);
     const Target mirror{configuration.volume, configuration.mirror.id, configuration.generation};
-    ASSERT_TRUE(caller->call_node(configuration.mirror.name, ReportSilentRequest{mirror}));
+    ASSERT_TRUE(caller->call_node(configuration.mirror.name, ReportUnresponsiveRequest{mirror}));
     cluster->simulator.run_until(is_interrupted, 1s);
   }
 

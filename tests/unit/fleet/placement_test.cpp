@@ -108,11 +108,11 @@ TEST(Placement, UsesThreeHostsInOneRack) {
   }
 }
 
-TEST(Placement, AvoidsFullerCordonedAndSilentNodes) {
+TEST(Placement, AvoidsFullerCordonedAndUnresponsiveNodes) {
   FakeFleet fleet(7, 7);
   fleet.add_volume(0, 1, 2, kGiB);
   fleet.nodes[2].status.intent.is_cordoned = true;
-  fleet.nodes[3].is_silent = true;
+  fleet.nodes[3].is_unresponsive = true;
   fleet.nodes[4].status.free_bytes = 0;
   const FleetView view = fleet.scan();
   Placement placement(view.nodes);

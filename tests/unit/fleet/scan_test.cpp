@@ -12,7 +12,7 @@ namespace {
 using Names = std::vector<std::string>;
 
 TEST(Scan, DerivesStateFromMembersThatAnswer) {
-  constexpr std::optional<LocalState> kSilent;
+  constexpr std::optional<LocalState> kUnresponsive;
   using enum LocalState;
   struct TestCase {
     const char* name;
@@ -22,23 +22,23 @@ TEST(Scan, DerivesStateFromMembersThatAnswer) {
   };
   const TestCase test_cases[] = {
       {"healthy", {attached, attached, attached}, VolumeState::attached, {}},
-      {"silent witness", {attached, attached, kSilent}, VolumeState::attached, {}},
-      {"silent owner", {kSilent, attached, attached}, VolumeState::degraded, {}},
+      {"unresponsive witness", {attached, attached, kUnresponsive}, VolumeState::attached, {}},
+      {"unresponsive owner", {kUnresponsive, attached, attached}, VolumeState::degraded, {}},
       {"detached", {detached, detached, attached}, VolumeState::detached, {}},
       {"handoff", {moving, moving, attached}, VolumeState::moving, {}},
       {"all restarted", {catching_up, catching_up, catching_up}, VolumeState::degraded, {}},
-      {"owner alone", {attached, kSilent, kSilent}, VolumeState::unknown, {"n1", "n2"}},
-      {"witness alone", {kSilent, kSilent, attached}, VolumeState::unknown, {"n0", "n1"}},
-      {"released owner, silent mirror", {moving, kSilent, attached}, VolumeState::unknown, {"n1"}},
-      {"sealed witness, silent mirror", {attached, kSilent, recovering}, VolumeState::unknown, {"n1"}},
-      {"possibly old disk, silent witness", {attached, catching_up, kSilent}, VolumeState::unknown, {"n2"}},
+      {"owner alone", {attached, kUnresponsive, kUnresponsive}, VolumeState::unknown, {"n1", "n2"}},
+      {"witness alone", {kUnresponsive, kUnresponsive, attached}, VolumeState::unknown, {"n0", "n1"}},
+      {"released owner, unresponsive mirror", {moving, kUnresponsive, attached}, VolumeState::unknown, {"n1"}},
+      {"sealed witness, unresponsive mirror", {attached, kUnresponsive, recovering}, VolumeState::unknown, {"n1"}},
+      {"possibly old disk, unresponsive witness", {attached, catching_up, kUnresponsive}, VolumeState::unknown, {"n2"}},
   };
   for (const TestCase& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);
     FakeFleet fleet(3, 3);
     const Configuration configuration = fleet.add_volume(0, 1, 2);
     for (std::size_t index = 0; index < 3; ++index) {
-      fleet.nodes[index].is_silent = !test_case.member_states[index];
+      fleet.nodes[index].is_unresponsive = !test_case.member_states[index];
       fleet.get_record(index, configuration).state = test_case.member_states[index].value_or(attached);
     }
     const VolumeView volume = fleet.scan().volumes.at(configuration.volume);
@@ -47,20 +47,20 @@ TEST(Scan, DerivesStateFromMembersThatAnswer) {
   }
 }
 
-TEST(Scan, F27ReportsUnknownWhenOnlyTombstonesAnswer) {
+TEST(Scan, ReportsUnknownWhenOnlyResidualRecordsAnswer) {
   FakeFleet fleet(6, 6);
   const Configuration first = fleet.add_volume(0, 1, 2);
   const Configuration second = fleet.make_successor(first, 3, 4, 5);
   fleet.store_records(second);
   fleet.get_record(0, first) = {.configuration = second, .node = first.owner};
-  for (const std::size_t index : {3, 4, 5}) fleet.nodes[index].is_silent = true;
+  for (const std::size_t index : {3, 4, 5}) fleet.nodes[index].is_unresponsive = true;
   const VolumeView volume = fleet.scan().volumes.at(first.volume);
   EXPECT_EQ(volume.state, VolumeState::unknown);
   EXPECT_EQ(volume.needed_nodes, (Names{"n3", "n4", "n5"}));
   EXPECT_TRUE(volume.complete_copies.empty());
 }
 
-TEST(Scan, TreatsEmptyDiskUnderSameNameAsSilentMember) {
+TEST(Scan, TreatsEmptyDiskUnderSameNameAsUnresponsiveMember) {
   FakeFleet fleet(3, 3);
   const Configuration configuration = fleet.add_volume(0, 1, 2);
   for (const std::size_t index : {1, 2}) {
@@ -76,7 +76,7 @@ TEST(Scan, RejectsAnotherNodeAtTheAddress) {
   EXPECT_EQ(fleet.scan().nodes.list_unreachable(), Names{"n1"});
 }
 
-TEST(Scan, F26AsksAgainWhenMoveCompletesBetweenTwoReplies) {
+TEST(Scan, AsksAgainWhenMoveCompletesBetweenTwoReplies) {
   FakeFleet fleet(4, 4);
   const Configuration first = fleet.add_volume(0, 1, 2);
   const Configuration second = fleet.make_successor(first, 3, 1, 2);
@@ -117,10 +117,10 @@ TEST(Scan, TakesMirrorReportAsConfirmationOfAuthority) {
   EXPECT_EQ(list_authoritative(), Names{});
 }
 
-TEST(Scan, AsksOwnerForAuthorityWhileItWaitsForSilentMirror) {
+TEST(Scan, AsksOwnerForAuthorityWhileItWaitsForUnresponsiveMirror) {
   FakeFleet fleet(3, 3);
   const Configuration configuration = fleet.add_volume(0, 1, 2);
-  fleet.nodes[1].is_silent = true;
+  fleet.nodes[1].is_unresponsive = true;
   fleet.nodes[0].reply_observer = [&] { fleet.get_record(0, configuration).is_authoritative = true; };
   ManualScheduler scheduler;
   const Instant start_time = get_time();
@@ -137,11 +137,11 @@ TEST(Scan, OmitsDeletedVolumeDespiteOutdatedRecord) {
   EXPECT_TRUE(list_live_volumes(fleet.scan()).empty());
 }
 
-TEST(Scan, F32WaitsOneTimeoutForAllSilentNodes) {
+TEST(Scan, WaitsOneTimeoutForAllUnresponsiveNodes) {
   FakeFleet fleet(200, 10);
   for (std::size_t index = 0; index < 200; ++index) {
     fleet.add_volume(index, (index + 1) % 200, (index + 2) % 200);
-    fleet.nodes[index].is_silent = index % 20 == 0;
+    fleet.nodes[index].is_unresponsive = index % 20 == 0;
   }
   ManualScheduler scheduler;
   const Instant start_time = get_time();
@@ -152,20 +152,20 @@ TEST(Scan, F32WaitsOneTimeoutForAllSilentNodes) {
   for (const FakeFleet::FakeNode& node : fleet.nodes) EXPECT_EQ(node.request_count, 1);
 }
 
-TEST(FindVolume, DoesNotWaitForUnrelatedSilentNodes) {
+TEST(FindVolume, DoesNotWaitForUnrelatedUnresponsiveNodes) {
   FakeFleet fleet(9, 3);
   const Configuration configuration = fleet.add_volume(0, 1, 2);
-  for (const std::size_t index : {3, 4, 5}) fleet.nodes[index].is_silent = true;
+  for (const std::size_t index : {3, 4, 5}) fleet.nodes[index].is_unresponsive = true;
   ManualScheduler scheduler;
   const Instant start_time = get_time();
   EXPECT_EQ(scheduler.run_task(find_volume(fleet, "v1")).value().id, configuration.volume);
   EXPECT_EQ(get_time(), start_time);
 }
 
-TEST(FindVolume, ReportsAbsenceOnlyIfSilentNodesCannotHideVolume) {
+TEST(FindVolume, ReportsAbsenceOnlyIfUnresponsiveNodesCannotHideVolume) {
   struct TestCase {
     std::size_t rack_count;
-    std::vector<std::size_t> silent_indexes;
+    std::vector<std::size_t> unresponsive_indexes;
     ErrorCode expected_code;
   };
   const TestCase test_cases[] = {
@@ -175,10 +175,10 @@ TEST(FindVolume, ReportsAbsenceOnlyIfSilentNodesCannotHideVolume) {
   };
   for (const TestCase& test_case : test_cases) {
     FakeFleet fleet(9, test_case.rack_count);
-    for (const std::size_t index : test_case.silent_indexes) fleet.nodes[index].is_silent = true;
+    for (const std::size_t index : test_case.unresponsive_indexes) fleet.nodes[index].is_unresponsive = true;
     ManualScheduler scheduler;
     EXPECT_EQ(scheduler.run_task(find_volume(fleet, "absent")).error().code, test_case.expected_code)
-        << test_case.rack_count << " racks, " << test_case.silent_indexes.size() << " silent nodes";
+        << test_case.rack_count << " racks, " << test_case.unresponsive_indexes.size() << " unresponsive nodes";
   }
 }
 

@@ -35,7 +35,7 @@ class HttpTest : public testing::Test {
       write_failure_.set_value({});
     } else if (path == "/split") {
       std::ignore = co_await exchange.send_response({204, {{"X-Name", "a\r\nSet-Cookie: b"}}});
-    } else if (path != "/silent") {
+    } else if (path != "/no-response") {
       std::ignore = co_await exchange.send_response({}, {Bytes::copy_from("ok")});
     }
     requests_.push_back(exchange.get_request());
@@ -135,7 +135,7 @@ TEST_F(HttpTest, RefusesMalformedOversizedAndStalledRequests) {
       {chunked + "1;" + std::string(40'000, 'a'), "invalid_argument"},
       {"GET / HTTP/1.1\r\nHost: stalled", " 408 "},
       {put + "Content-Length: 5\r\n\r\nab", "timeout"},
-      {"GET /silent HTTP/1.0\r\n\r\n", " 500 "},
+      {"GET /no-response HTTP/1.0\r\n\r\n", " 500 "},
   };
   for (const auto& [request, expected] : test_cases) {
     SCOPED_TRACE(request.substr(0, 80));

@@ -42,12 +42,12 @@ TEST_F(PlannerTest, AdmissionRefusesOnlyADrainThatCostsARack) {
   EXPECT_TRUE(admit_drain(fleet.scan(), {"n0", "n2", "n4"}, true).status);
 }
 
-TEST_F(PlannerTest, AdmittedDrainWaitsForASilentRackInsteadOfSharingOne) {
+TEST_F(PlannerTest, AdmittedDrainWaitsForAnUnresponsiveRackInsteadOfSharingOne) {
   FakeFleet fleet(8, 4);
   fleet.add_volume(0, 1, 2);
   fleet.nodes[0].status.intent = {.is_draining = true, .keeps_racks_apart = true};
   input.draining_nodes = {"n0", "n4"};
-  for (const std::size_t index : {3, 7}) set_silent(fleet, index, 1s);
+  for (const std::size_t index : {3, 7}) set_unresponsive(fleet, index, 1s);
   const Plan plan = make_drain_plan(fleet);
   EXPECT_TRUE(plan.actions.empty());
   EXPECT_TRUE(plan.pending.at(0).cause.contains("--allow-shared-rack"));

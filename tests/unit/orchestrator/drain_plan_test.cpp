@@ -103,14 +103,14 @@ TEST_F(PlannerTest, DrainInformsOwnerWhoseDiskPredatesTheVolume) {
   }
 }
 
-TEST_F(PlannerTest, F30AbortsMoveToDeadDestinationButNeverSlowMove) {
+TEST_F(PlannerTest, AbortsMoveToDeadDestinationButNeverSlowMove) {
   FakeFleet fleet(5, 5);
   add_move(fleet, fleet.add_volume(0, 1, 2), "n3").idle_ms = 24 * 3'600'000;
   input.draining_nodes = {"n0"};
   EXPECT_TRUE(make_drain_plan(fleet).actions.empty());
-  set_silent(fleet, 3, 1s);
+  set_unresponsive(fleet, 3, 1s);
   EXPECT_TRUE(make_drain_plan(fleet).actions.empty());
-  set_silent(fleet, 3, 10s);
+  set_unresponsive(fleet, 3, 10s);
   EXPECT_EQ(list_descriptions(make_drain_plan(fleet)),
             Descriptions{"abort move 0000000000000001 to n3, which is unreachable"});
 }
@@ -192,8 +192,8 @@ TEST_F(PlannerTest, DrainKeepsACopiedPartThroughABriefOrAnnouncedOutageOfItsDest
   FakeFleet fleet(5, 5);
   add_move(fleet, fleet.add_volume(0, 1, 2, 100 * kMiB), "n3").copied_bytes = 50 * kMiB;
   input.draining_nodes = {"n0"};
-  const auto is_aborted_after = [&](Duration silence) {
-    set_silent(fleet, 3, silence);
+  const auto is_aborted_after = [&](Duration unresponsive_duration) {
+    set_unresponsive(fleet, 3, unresponsive_duration);
     return !make_drain_plan(fleet).actions.empty();
   };
   EXPECT_FALSE(is_aborted_after(9s));

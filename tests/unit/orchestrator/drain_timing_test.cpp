@@ -74,7 +74,7 @@ class DrainOutages : public DrainTiming, public testing::WithParamInterface<bool
       if (!GetParam() || !has_copy_on(configuration, name)) continue;
       const Member& survivor = configuration.owner.name == name ? configuration.mirror : configuration.owner;
       caller->spawn([](Transport& transport, std::string node_name, Target target) -> Task<> {
-        co_await transport.call(node_name, ReportSilentRequest{target});
+        co_await transport.call(node_name, ReportUnresponsiveRequest{target});
       }(get_transport(), survivor.name, {id, survivor.id, configuration.generation}));
     }
     cluster->simulator.run_for(duration);

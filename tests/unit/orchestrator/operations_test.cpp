@@ -153,7 +153,7 @@ TEST_F(SimulatedFleet, MovePullsBehindTheCursorOfItsNewMirror) {
   start_cluster(6, 6, 1);
   const Configuration first = scan().volumes.begin()->second.configuration;
   cluster->get_host(first.mirror.name).crash(false);
-  ASSERT_OK(caller->call_node(first.owner.name, ReportSilentRequest{get_owner_target(first)}));
+  ASSERT_OK(caller->call_node(first.owner.name, ReportUnresponsiveRequest{get_owner_target(first)}));
   Store& new_mirror = cluster->get_host(first.witness.name).get_store();
   const auto is_backfilling = [&] {
     const CopyState& copy = new_mirror.get_copy(first.volume);
@@ -180,7 +180,7 @@ TEST_F(SimulatedFleet, MovePullsBehindTheCursorOfItsNewMirror) {
   expect_redundant_data();
 }
 
-TEST_F(SimulatedFleet, F28TwoOrchestratorsAdoptMovesOfKilledDrainAndCopyNothingTwice) {
+TEST_F(SimulatedFleet, TwoOrchestratorsAdoptMovesOfKilledDrainAndCopyNothingTwice) {
   start_cluster(12, 4, 60);
   auto drainer = cluster->create_caller("drainer");
   static_cast<void>(start_on(*drainer, drain_nodes(drainer->get_transport(), get_rack("r0"), 64 * kKiB, {})));
@@ -248,7 +248,7 @@ TEST_F(SimulatedFleet, OrchestratorRestoresRedundancyOfIdleVolumesAfterNodeDies)
   expect_redundant_data();
 }
 
-TEST_F(SimulatedFleet, F29RackThatIsSilentForAMinuteCausesNoGenerationChange) {
+TEST_F(SimulatedFleet, RackThatIsUnresponsiveForAMinuteCausesNoGenerationChange) {
   start_cluster(12, 4, 40);
   const auto orchestrator = start_orchestrator("orchestrator");
   cluster->simulator.run_for(10s);  // Lets the volumes become idle.
@@ -320,7 +320,7 @@ TEST_F(SimulatedFleet, ReplacedMirrorKeepsItsAcknowledgedTailAfterManyGeneration
     SimulatedHost& mirror = cluster->get_host(first.mirror.name);
     ASSERT_FALSE(mirror.get_store().get_copy(first.volume).tail.empty());
     mirror.crash(false);
-    ASSERT_OK(caller->call_node(first.owner.name, ReportSilentRequest{get_owner_target(first)}));
+    ASSERT_OK(caller->call_node(first.owner.name, ReportUnresponsiveRequest{get_owner_target(first)}));
     cluster->simulator.run_for(1s);
     for (std::size_t index = 1; index <= update_count; ++index) {
       ASSERT_OK(caller->call_node(first.owner.name,
@@ -390,7 +390,7 @@ TEST_F(IncompleteAudit, IsRepeatedImmediatelyAfterARestart) {
   EXPECT_TRUE(wait_for_archive_scan(5s));
 }
 
-TEST_F(IncompleteAudit, CompletesImmediatelyAfterTheSilentNodeReturns) {
+TEST_F(IncompleteAudit, CompletesImmediatelyAfterTheUnresponsiveNodeReturns) {
   ASSERT_TRUE(wait_for_archive_scan(400s));
   ASSERT_TRUE(scan().nodes.get_status(configuration.owner.name).value().may_lack_records);
   cluster->get_host(configuration.witness.name).start();
@@ -438,7 +438,7 @@ TEST_F(LostVolume, IsDeletedOnlyAfterBothCopiesAreRetired) {
   expect_deletion_frees_name_and_witness();
 }
 
-TEST_F(LostVolume, IsKeptWhileAnotherNodeIsSilent) {
+TEST_F(LostVolume, IsKeptWhileAnotherNodeIsUnresponsive) {
   retire_copies();
   const auto other = std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
     return host.is_running() && host.get_name() != configuration.witness.name;
@@ -446,7 +446,7 @@ TEST_F(LostVolume, IsKeptWhileAnotherNodeIsSilent) {
   other->crash(false);
   EXPECT_EQ(delete_lost_volume().error().code, ErrorCode::unreachable);
   other->start();
-  // Beside two silent nodes, the restarted one could not prove that the name is free.
+  // Beside two unresponsive nodes, the restarted one could not prove that the name is free.
   cluster->get_host(configuration.mirror.name).replace_disk({});
   cluster->get_host(configuration.mirror.name).start();
   cluster->simulator.run_for(1s);
@@ -457,7 +457,7 @@ TEST_F(LostVolume, NewMirrorWithoutTheOlderDataNeverServesAndIsDeleted) {
   cluster->simulator.run_for(1s);
   cluster->get_host(configuration.owner.name).crash(false);
   const Target mirror{configuration.volume, configuration.mirror.id, configuration.generation};
-  ASSERT_OK(caller->call_node(configuration.mirror.name, ReportSilentRequest{mirror}));
+  ASSERT_OK(caller->call_node(configuration.mirror.name, ReportUnresponsiveRequest{mirror}));
   cluster->simulator.run_for(5s);
   retire_copies();
   const VolumeView volume = scan().volumes.begin()->second;

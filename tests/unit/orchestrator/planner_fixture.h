@@ -24,9 +24,9 @@ class PlannerTest : public testing::Test {
   Plan make_repair_plan(FakeFleet& fleet, const std::set<VolumeId>& overdue = {}) {
     return make_plan(fleet, [&](Planner& planner) { plan_repair(planner, {}, overdue); });
   }
-  void set_silent(FakeFleet& fleet, std::size_t index, Duration silence) {
-    fleet.nodes[index].is_silent = true;
-    input.silences[fleet.nodes[index].entry.name] = silence;
+  void set_unresponsive(FakeFleet& fleet, std::size_t index, Duration unresponsive_duration) {
+    fleet.nodes[index].is_unresponsive = true;
+    input.unresponsive_durations[fleet.nodes[index].entry.name] = unresponsive_duration;
   }
 
   FleetView view;

@@ -113,7 +113,7 @@ TEST_F(RedirectTest, SkipsMoveWhoseSourceIsNoLongerAMember) {
   EXPECT_TRUE(plan.actions.empty());
 }
 
-TEST_F(RedirectTest, F30DiscardsAtMostATwentiethOfTheBytes) {
+TEST_F(RedirectTest, DiscardsAtMostATwentiethOfTheBytes) {
   for (MoveStatus* move : moves) move->copied_bytes = 50 * kMiB;
   input.link_rates["n10"].transfer = 1e6;
   std::size_t abort_count = 0;

@@ -16,9 +16,9 @@ TEST_F(PlannerTest, CommitsReadyMoveOnlyIfPlannerStartedIt) {
 TEST_F(PlannerTest, RepairReplacesWitnessAfterGraceUnlessInMaintenance) {
   FakeFleet fleet(4, 4);
   fleet.add_volume(0, 1, 2);
-  set_silent(fleet, 2, 59s);
+  set_unresponsive(fleet, 2, 59s);
   EXPECT_TRUE(make_repair_plan(fleet).actions.empty());
-  set_silent(fleet, 2, 60s);
+  set_unresponsive(fleet, 2, 60s);
   EXPECT_EQ(list_descriptions(make_repair_plan(fleet)), Descriptions{"move the witness from n2 to n3"});
   // A new orchestrator learns of the maintenance only from another volume.
   Configuration rotated = fleet.add_volume(0, 1, 2);
@@ -35,17 +35,17 @@ TEST_F(PlannerTest, RepairGivesRoleOfErasedDiskToItsReplacementAtOnce) {
   EXPECT_EQ(list_descriptions(make_repair_plan(fleet)), Descriptions{"move the witness from n2 to n2"});
 }
 
-TEST_F(PlannerTest, F29RepairWaitsAndLimitsTransfersWhenRackIsSilent) {
+TEST_F(PlannerTest, RepairWaitsAndLimitsTransfersWhenRackIsUnresponsive) {
   FakeFleet fleet = make_large_fleet();
-  set_silent(fleet, 0, 10s);
+  set_unresponsive(fleet, 0, 10s);
   const NodeStatus& status = fleet.nodes[0].status;
   EXPECT_EQ(make_repair_plan(fleet).actions.size(), status.owner_count + status.mirror_count);
-  for (std::size_t index = 0; index < 100; index += 10) set_silent(fleet, index, 120s);
+  for (std::size_t index = 0; index < 100; index += 10) set_unresponsive(fleet, index, 120s);
   EXPECT_TRUE(make_repair_plan(fleet).actions.empty());
-  for (std::size_t index = 0; index < 100; index += 10) set_silent(fleet, index, 180s);
+  for (std::size_t index = 0; index < 100; index += 10) set_unresponsive(fleet, index, 180s);
   std::map<std::string, int> backfill_counts;
   for (const PlannedAction& action : make_repair_plan(fleet).actions) {
-    if (std::holds_alternative<ReportSilentRequest>(action.request))
+    if (std::holds_alternative<ReportUnresponsiveRequest>(action.request))
       ++backfill_counts[view.volumes.at(action.volume).configuration.witness.name];
   }
   EXPECT_GT(backfill_counts.size(), 80);

@@ -64,7 +64,7 @@ TEST(RecoverySuccessor, NamesAnOwnerThatHoldsEveryAcknowledgedWrite) {
   const TestCase test_cases[] = {
       {"both copies answer", {complete_mirror, 0, {{kOwner, make_report(9, 9)}}}, "n1 n2 n3 from 9"},
       {"owner has an old disk", {complete_mirror, 0, {{kOwner, make_report(6, 6)}}}, "n2 n1 n3 from 9"},
-      {"owner is silent", {complete_mirror, 0, {}, kWitness}, "n2 n3 n1 from 9"},
+      {"owner is unresponsive", {complete_mirror, 0, {}, kWitness}, "n2 n3 n1 from 9"},
       {"witness is full", {complete_mirror, 0, {}, kWitness, kSpare}, "n2 n4 n3 from 9"},
       {"witness has a new disk", {complete_mirror, 0, {}, kWitness, Member{{5}, {15}, "n3"}}, "n2 n3 n1 from 9"},
       {"proposer has an old disk", {complete_mirror, 12, {}, kWitness}, "none"},

@@ -7,7 +7,7 @@
 namespace fhv {
 namespace {
 
-class SilentTransport final : public Transport {
+class UnresponsiveTransport final : public Transport {
  public:
   Future<Result<Bytes>> start_call(const std::string&, std::uint16_t, ByteChain, CallOptions) override { return {}; }
   void disconnect(const std::string&) override {}
@@ -22,10 +22,10 @@ std::size_t fill_backlog(SeedStream& stream) {
   return byte_count;
 }
 
-// Otherwise each restart adds megabytes to the connection's queue, behind which the next stream stalls again (F31).
+// Otherwise each restart adds megabytes to the connection's queue, behind which the next stream stalls again.
 TEST(SeedStreamTest, RestartsWithASmallBacklogAfterAStall) {
   ManualScheduler scheduler;
-  SilentTransport transport;
+  UnresponsiveTransport transport;
   Signal progress;
   SeedStream stalled(transport, {}, {}, {}, {}, progress, nullptr);
   EXPECT_GT(fill_backlog(stalled), 4 * kMiB);

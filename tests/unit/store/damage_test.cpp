@@ -1,4 +1,4 @@
-// Bit flips, torn writes and lost files (F23).
+// Bit flips, torn writes and lost files.
 
 #include <xxhash.h>
 

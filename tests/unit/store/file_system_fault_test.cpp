@@ -1,4 +1,4 @@
-// Power loss, a failing disk and a full disk, on a loop-mounted file system (F21, F22, F25).
+// Power loss, a failing disk and a full disk, on a loop-mounted file system.
 
 #include <fcntl.h>
 #include <sys/ioctl.h>

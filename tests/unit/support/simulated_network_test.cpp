@@ -66,7 +66,7 @@ TEST_F(SimulatedNetworkTest, StoppedServerRefusesAtOnce) {
   EXPECT_LT(simulator_.get_time() - start_time, 1ms);
 }
 
-TEST_F(SimulatedNetworkTest, PowerLossIsSilent) {
+TEST_F(SimulatedNetworkTest, PowerLossSendsNoReset) {
   ASSERT_EQ(call_echo(1), std::nullopt);
   network_.set_powered("server", false);
   server_.stop_serving();

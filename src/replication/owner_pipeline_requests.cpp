@@ -1,10 +1,10 @@
-// The primary's handling of client requests: admission, execution and replies.
+// The owner pipeline's handling of client requests: admission, execution and replies.
 
 #include <algorithm>
 
 #include "io/scoped_amount.h"
 #include "replication/command.h"
-#include "replication/primary.h"
+#include "replication/owner_pipeline.h"
 #include "replication/space_check.h"
 #include "store/cached_reads.h"
 
@@ -26,7 +26,7 @@ bool is_corrupt(const Result<IoReply>& reply) { return !reply && reply.error().c
 
 }  // namespace
 
-Task<Result<IoReply>> Primary::execute(IoRequest request) {
+Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
   const bool is_mutation = request.request_id.has_value();
   neighbours_.record_request(configuration_.volume, get_copy().tail.size());
   const WriteQueue::Write write{configuration_.volume, request.command.size() + request.data.size()};
@@ -49,20 +49,20 @@ Task<Result<IoReply>> Primary::execute(IoRequest request) {
   }
 }
 
-bool Primary::must_wait(bool is_mutation) const {
+bool OwnerPipeline::must_wait(bool is_mutation) const {
   if (!is_mutation) return reading_bytes_ >= kMaxReadingBytes;
   // Uncommitted mutations count as forwarded. Otherwise all waiting writes would be admitted at once, and then none.
   return uncommitted_bytes_ >= kMaxUncommittedBytes || get_copy().tail.size() >= kMaxUncommittedCount ||
          is_converging_ || (seed_stream_ && seed_stream_->is_congested(uncommitted_bytes_));
 }
 
-bool Primary::exceeds_fair_share(bool is_mutation) const {
+bool OwnerPipeline::exceeds_fair_share(bool is_mutation) const {
   const bool is_full = is_mutation ? shared_window_.is_full(get_copy().tail.size(), uncommitted_bytes_)
                                    : shared_window_.is_full(reading_count_, reading_bytes_);
   return is_full && ((is_mutation && has_mirror_neighbour_) || neighbours_.has_active_neighbour(configuration_.volume));
 }
 
-Status Primary::check_admission(const IoRequest& request) {
+Status OwnerPipeline::check_admission(const IoRequest& request) {
   if (!is_serving()) return make_detached_error(configuration_);
   std::uint64_t& epoch = client_epochs_[request.client];
   if (request.client_epoch < epoch) {
@@ -72,7 +72,8 @@ Status Primary::check_admission(const IoRequest& request) {
   return {};
 }
 
-Task<std::optional<Result<IoReply>>> Primary::execute_mutation(const IoRequest& request, CachedReads& index_reads) {
+Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoRequest& request,
+                                                                     CachedReads& index_reads) {
   const StoreUsage usage = get_usage();
   OwnerTransaction transaction(store_, configuration_, &pending_keys_, usage.free_bytes);
   Mutation mutation{transaction.get_sequence()};
@@ -128,7 +129,7 @@ Task<std::optional<Result<IoReply>>> Primary::execute_mutation(const IoRequest& 
                     .next_base = request.base ? recent_writes_.advance_base(*request.base, committed_) : 0};
 }
 
-Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
+Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request) {
   const Future<bool> confirmation = confirm_generation();
   Result<IoReply> reply;
   CachedReads index_reads(store_);
@@ -181,29 +182,29 @@ Task<Result<IoReply>> Primary::execute_read(const IoRequest& request) {
   co_return reply;
 }
 
-StoreUsage Primary::get_usage() {
+StoreUsage OwnerPipeline::get_usage() {
   StoreUsage usage = intersect_usage(store_.get_usage(), mirror_usage_);
   usage.free_bytes -= std::min<std::uint64_t>(usage.free_bytes, uncommitted_bytes_);
   return usage;
 }
 
-Instant Primary::get_next_start() const {
+Instant OwnerPipeline::get_next_start() const {
   return std::max({iops_limiter_.get_next_start(), bandwidth_limiter_.get_next_start(), shared_next_start_});
 }
 
-void Primary::charge_limits(std::size_t byte_count) {
+void OwnerPipeline::charge_limits(std::size_t byte_count) {
   iops_limiter_.charge(1);
   bandwidth_limiter_.charge(byte_count);
   if (events_.on_charge && !is_stopped_) events_.on_charge(byte_count);
 }
 
-Instant Primary::charge_shard(std::uint64_t request_count, std::uint64_t byte_count) {
+Instant OwnerPipeline::charge_shard(std::uint64_t request_count, std::uint64_t byte_count) {
   iops_limiter_.charge(request_count);
   bandwidth_limiter_.charge(byte_count);
   return get_next_start();
 }
 
-void Primary::set_limits(RateLimits limits, Instant next_start) {
+void OwnerPipeline::set_limits(RateLimits limits, Instant next_start) {
   const Instant previous_start = get_next_start();
   iops_limiter_.set_rate(limits.iops);
   bandwidth_limiter_.set_rate(limits.bandwidth);

@@ -1,7 +1,7 @@
-// The primary's repair of the damage that a request meets (R14).
+// The owner pipeline's repair of the damage that a request meets (R14).
 
 #include "replication/intact_changes.h"
-#include "replication/primary.h"
+#include "replication/owner_pipeline.h"
 #include "replication/repair.h"
 
 namespace fhv {
@@ -13,7 +13,7 @@ constexpr Duration kEvacuationTimeout = 5s;
 
 }  // namespace
 
-Task<bool> Primary::repair_index(DamagedRead read) {
+Task<bool> OwnerPipeline::repair_index(DamagedRead read) {
   const RepairSource mirror = make_repair_source(store_, transport_, configuration_, configuration_.mirror);
   bool is_mirror_intact = true;
   while (read.range.start < read.range.end) {
@@ -27,7 +27,7 @@ Task<bool> Primary::repair_index(DamagedRead read) {
   co_return false;
 }
 
-Task<bool> Primary::repair_extents(std::vector<ExtentRange> ranges) {
+Task<bool> OwnerPipeline::repair_extents(std::vector<ExtentRange> ranges) {
   const RepairSource mirror = make_repair_source(store_, transport_, configuration_, configuration_.mirror);
   bool is_mirror_intact = true;
   for (const ExtentRange& range : ranges) {
@@ -41,7 +41,7 @@ Task<bool> Primary::repair_extents(std::vector<ExtentRange> ranges) {
   co_return is_mirror_intact;
 }
 
-Task<> Primary::give_up_copy() {
+Task<> OwnerPipeline::give_up_copy() {
   if (is_active()) events_.on_unrepairable_corruption();
   const Instant deadline = get_time() + kEvacuationTimeout;
   while (is_active() && co_await progress_.wait_until(deadline)) {

@@ -1,12 +1,12 @@
-// The primary's lifecycle, and its replication to the mirror.
+// The owner pipeline's lifecycle, and its replication to the mirror.
 
-#include "replication/primary.h"
+#include "replication/owner_pipeline.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::size_t kBatchBytes = kMiB;
-// After this long without a reply, the mirror is probed. Only a failed probe starts a failover (F30).
+// After this long without a reply, the mirror is probed. Only a failed probe starts a failover.
 constexpr Duration kMirrorSlowInterval = 400ms;
 // Ends a generation whose connection makes no progress although the mirror answers probes.
 constexpr Duration kMirrorStallLimit = 30s;
@@ -21,8 +21,8 @@ constexpr CallOptions kReplicateOptions{Channel::data, Duration::max()};
 
 }  // namespace
 
-Primary::Primary(Store& store, Transport& transport, NeighbourTracker& neighbours, Configuration configuration,
-                 Duration tombstone_retention, PrimaryEvents events)
+OwnerPipeline::OwnerPipeline(Store& store, Transport& transport, NeighbourTracker& neighbours,
+                             Configuration configuration, Duration tombstone_retention, OwnerPipelineEvents events)
     : store_(store),
       transport_(transport),
       neighbours_(neighbours),
@@ -30,7 +30,7 @@ Primary::Primary(Store& store, Transport& transport, NeighbourTracker& neighbour
       events_(std::move(events)),
       tombstone_schedule_(tombstone_retention) {}
 
-void Primary::start() {
+void OwnerPipeline::start() {
   set_limits(get_limits(configuration_.properties), Instant::min());
   committed_ = sent_ = announced_commit_ = get_copy().applied;
   recent_writes_ = RecentWrites({configuration_.generation, get_copy().get_last_sequence()});
@@ -44,7 +44,7 @@ void Primary::start() {
   if (!is_stopped_ && !get_copy().tail.empty()) send_mutations();
 }
 
-void Primary::stop() {
+void OwnerPipeline::stop() {
   is_stopped_ = true;
   for (const auto& [sequence, waiter] : commit_waiters_) waiter.set_value(false);
   commit_waiters_.clear();
@@ -52,16 +52,16 @@ void Primary::stop() {
   progress_.notify_all();
 }
 
-void Primary::pause() {
+void OwnerPipeline::pause() {
   is_paused_ = true;
   progress_.notify_all();
 }
 
-Task<bool> Primary::wait_until_drained() {
+Task<bool> OwnerPipeline::wait_until_drained() {
   co_return co_await wait_for_commit(get_copy().get_last_sequence()) && !is_stopped_;
 }
 
-void Primary::start_seed_stream(const Member& destination, MoveId move) {
+void OwnerPipeline::start_seed_stream(const Member& destination, MoveId move) {
   const Target target{configuration_.volume, destination.id, configuration_.generation};
   seed_stream_ = std::make_unique<SeedStream>(transport_, target, destination, move,
                                               StreamStart{committed_, get_copy().tombstone_horizon}, progress_,
@@ -69,12 +69,12 @@ void Primary::start_seed_stream(const Member& destination, MoveId move) {
   progress_.notify_all();
 }
 
-void Primary::stop_seed_stream() {
+void OwnerPipeline::stop_seed_stream() {
   seed_stream_.reset();
   progress_.notify_all();
 }
 
-Task<bool> Primary::converge_seed_stream() {
+Task<bool> OwnerPipeline::converge_seed_stream() {
   const auto has_stream = [this] { return !is_stopped_ && seed_stream_ && !seed_stream_->is_broken(); };
   // The backlog empties only while the path has no queue, which is also when a handoff is shortest.
   const Instant deadline = get_time() + kEmptyBacklogTimeout;
@@ -91,7 +91,7 @@ Task<bool> Primary::converge_seed_stream() {
   co_return has_stream();
 }
 
-Future<bool> Primary::confirm_generation() {
+Future<bool> OwnerPipeline::confirm_generation() {
   if (!is_active()) return Future<bool>::make_ready(false);
   // A confirmation that was already sent predates this read and cannot cover it.
   if (is_last_confirmation_unsent_) return confirmations_.back();
@@ -101,14 +101,14 @@ Future<bool> Primary::confirm_generation() {
   return confirmation;
 }
 
-Task<bool> Primary::check_authority(Duration timeout) {
+Task<bool> OwnerPipeline::check_authority(Duration timeout) {
   if (!is_active()) co_return false;
   const auto reply =
       co_await transport_.call(configuration_.mirror.name, ConfirmRequest{get_mirror_target()}, {.timeout = timeout});
   co_return reply.has_value();
 }
 
-Task<> Primary::run_confirmation() {
+Task<> OwnerPipeline::run_confirmation() {
   const auto confirmation = std::prev(confirmations_.end());
   if (reading_count_ >= kBusyReadCount && get_time() < next_confirmation_time_) {
     co_await sleep_until(next_confirmation_time_);
@@ -122,22 +122,22 @@ Task<> Primary::run_confirmation() {
   confirmations_.erase(confirmation);
 }
 
-Future<bool> Primary::wait_for_commit(Sequence sequence) {
+Future<bool> OwnerPipeline::wait_for_commit(Sequence sequence) {
   if (sequence <= committed_ || is_stopped_) return Future<bool>::make_ready(sequence <= committed_);
   return commit_waiters_.emplace_back(sequence, Future<bool>()).second;
 }
 
-void Primary::schedule_flush() {
+void OwnerPipeline::schedule_flush() {
   if (!std::exchange(is_flush_scheduled_, true)) scope_.spawn(run_flush());
 }
 
-Task<> Primary::run_flush() {
+Task<> OwnerPipeline::run_flush() {
   co_await defer_until_idle();
   is_flush_scheduled_ = false;
   if (!is_stopped_) send_mutations();
 }
 
-Task<> Primary::run_commit_notice() {
+Task<> OwnerPipeline::run_commit_notice() {
   for (Sequence observed = 0; observed != committed_;) {
     observed = committed_;
     co_await sleep_for(kCommitNoticeDelay);
@@ -147,7 +147,7 @@ Task<> Primary::run_commit_notice() {
 }
 
 // Sends at least one request, which also carries the committed sequence.
-void Primary::send_mutations() {
+void OwnerPipeline::send_mutations() {
   do {
     const CopyState& copy = get_copy();
     ReplicateRequest request{get_mirror_target(), committed_, copy.tombstone_horizon};
@@ -161,7 +161,7 @@ void Primary::send_mutations() {
   } while (!is_stopped_ && sent_ < get_copy().get_last_sequence());
 }
 
-Task<> Primary::track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync) {
+Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync) {
   const Instant send_time = get_time();
   const Future<Done> synced = needs_sync ? store_.sync() : Future<Done>::make_ready({});
   const Future<Done> prefetched = store_.prefetch_tail(configuration_.volume);
@@ -181,7 +181,7 @@ Task<> Primary::track_replication(Future<Result<Bytes>> reply, Sequence through,
   if (committed_ >= configuration_.start_sequence && !std::exchange(is_active_, true)) events_.on_active();
 }
 
-Task<bool> Primary::wait_for_mirror(Future<Result<Bytes>> reply) {
+Task<bool> OwnerPipeline::wait_for_mirror(Future<Result<Bytes>> reply) {
   const Instant start = get_time();
   while (!is_stopped_ && !co_await reply.wait_for(kMirrorSlowInterval)) {
     if (is_stopped_) break;
@@ -197,7 +197,7 @@ Task<bool> Primary::wait_for_mirror(Future<Result<Bytes>> reply) {
   co_return reply.get_value().has_value();
 }
 
-void Primary::commit(Sequence through) {
+void OwnerPipeline::commit(Sequence through) {
   if (through <= committed_) return;
   for (const Mutation& mutation : get_copy().tail) {
     if (mutation.sequence > through) break;
@@ -215,7 +215,7 @@ void Primary::commit(Sequence through) {
   if (!std::exchange(is_commit_notice_scheduled_, true)) scope_.spawn(run_commit_notice());
 }
 
-void Primary::advance_tombstone_horizon() {
+void OwnerPipeline::advance_tombstone_horizon() {
   // An incomplete mirror or a seed can still need any tombstone.
   if (!is_mirror_complete_ || seed_stream_) return;
   if (const auto horizon = tombstone_schedule_.take_due_horizon(committed_, last_mirror_reply_)) {

@@ -66,7 +66,7 @@ def test_drain_of_a_dead_rack_fails_if_the_cluster_grew_from_that_rack(create_cl
     for name in old_names:
         cluster.kill(name)
     cluster.run("cluster", "remove-node", "n0", expected_status=1)
-    # An audit while the rack is silent proves nothing either.
+    # An audit while the rack is unresponsive proves nothing either.
     start_orchestrator(cluster, "--grace", "1s")
     wait_until(lambda: not {"n0", "n1", "n2"} & set(map(cluster.get_volume("new").get, ROLES)), "the repair")
     time.sleep(AUDIT_SECONDS)

@@ -19,8 +19,9 @@ namespace fhv {
 
 class CachedReads;
 
-// Called from the primary's own tasks, and never after stop. A callback may call stop but must not destroy the primary.
-struct PrimaryEvents {
+// Called from the pipeline's own tasks, and never after stop. A callback may call stop but must not destroy the
+// pipeline.
+struct OwnerPipelineEvents {
   std::function<void()> on_active;
   std::function<void()> on_mirror_slow;
   std::function<void(const Error&)> on_failure;  // The mirror refused or is unreachable, so the generation must end.
@@ -29,10 +30,10 @@ struct PrimaryEvents {
 };
 
 // The owner's read and write path for one generation (R7 to R11). Precondition: the local copy has no gaps.
-class Primary {
+class OwnerPipeline {
  public:
-  Primary(Store& store, Transport& transport, NeighbourTracker& neighbours, Configuration configuration,
-          Duration tombstone_retention, PrimaryEvents events);
+  OwnerPipeline(Store& store, Transport& transport, NeighbourTracker& neighbours, Configuration configuration,
+                Duration tombstone_retention, OwnerPipelineEvents events);
 
   // Starts the generation on the mirror and sends it the unapplied tail (R12).
   void start();
@@ -56,18 +57,18 @@ class Primary {
   // For a further shard: replaces the limits of the configuration, and starts no request before `next_start`.
   void set_limits(RateLimits limits, Instant next_start);
 
-  // The caller keeps the primary alive until the task finishes.
+  // The caller keeps the pipeline alive until the task finishes.
   Task<Result<IoReply>> execute(IoRequest request);
   // Yields true if the mirror confirmed, after this call, that the generation is unsealed (R8).
   Future<bool> confirm_generation();
-  // The same question for a scan, which must change nothing (F26): a failure does not end the generation.
+  // The same question for a scan, which must change nothing: a failure does not end the generation.
   Task<bool> check_authority(Duration timeout);
 
   // Replaces the seed stream with one that starts at the committed sequence.
   void start_seed_stream(const Member& destination, MoveId move);
   void stop_seed_stream();
   SeedStream* get_seed_stream() { return seed_stream_.get(); }
-  // Throttles writers until the seed stream's backlog is short. Yields false if that stream or this primary ends.
+  // Throttles writers until the seed stream's backlog is short. Yields false if that stream or this pipeline ends.
   Task<bool> converge_seed_stream();
 
  private:
@@ -109,7 +110,7 @@ class Primary {
   Transport& transport_;
   NeighbourTracker& neighbours_;
   const Configuration configuration_;
-  PrimaryEvents events_;
+  OwnerPipelineEvents events_;
   bool is_active_ = false;
   bool is_paused_ = false;
   bool is_converging_ = false;  // Mutations wait while converge_seed_stream does.
