@@ -34,7 +34,7 @@ struct MovePlan {
   bool makes_owner = false;           // The destination becomes owner even if `source` is the mirror.
   bool is_repair = false;             // Takes priority over drains and rebalancing.
   std::string initiator;
-  // A planner's hint: the share of the bytes, in thousandths, to pull from `source` rather than the copy that stays.
+  // Neither set nor read. It keeps the position of a field that 0.2.0 sends and stores.
   std::optional<std::uint32_t> source_share_permille;
   bool keeps_detached = false;   // For a move that no user asked for by name: its handoff does not end a detach.
   std::string id_text;           // The caller's own text from which `id` was derived, if any.

@@ -24,8 +24,7 @@ struct SetIntentRequest {
   std::optional<std::uint64_t> drain_rate_limit;
   std::vector<NodeId> banned_nodes;
   std::vector<NodeId> retired_nodes;
-  bool is_slow_source =
-      false;  // From a planner: moves are to prefer their other source, until the drain or the boot ends.
+  bool is_slow_source = false;  // Neither set nor read. It keeps the position of a field that 0.2.0 sends.
   std::optional<bool> keeps_racks_apart;
   std::vector<std::string> vacant_names;
 };
