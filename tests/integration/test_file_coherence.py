@@ -31,11 +31,6 @@ IO_SETUP, IO_DESTROY, IO_SUBMIT, IOCB_CMD_PWRITE = 206, 207, 209, 1
 WRITTEN_BYTE = ctypes.create_string_buffer(b"w")
 
 
-@pytest.fixture(scope="module")
-def shared_cluster(create_module_cluster):
-    return create_module_cluster(3)
-
-
 @pytest.fixture
 def open_on_both_mounts(shared_cluster):
     """A function that creates a file with `content`, and returns a descriptor of it from each mount."""

@@ -11,8 +11,8 @@ import subprocess
 
 import pytest
 
-from harness import BINARY, reserve_port
-from harness.files import LIBC, RETRY_OPTIONS, create_tree, read_mount_counter, switch_user
+from harness import BINARY
+from harness.files import LIBC, read_mount_counter, switch_user
 from harness.guest import Guest
 
 pytestmark = pytest.mark.root
@@ -38,23 +38,6 @@ done
 test "$(readlink /proc/$$/cwd)" = /mnt/private/cwd
 grep /mnt/private/submount /proc/mounts
 """
-
-
-@pytest.fixture(scope="module")
-def shared_cluster(create_module_cluster):
-    return create_module_cluster(3)
-
-
-@pytest.fixture
-def metrics_address():
-    return f"127.0.0.1:{reserve_port()}"
-
-
-@pytest.fixture
-def mounts(shared_cluster, metrics_address):
-    name = create_tree(shared_cluster)
-    return [shared_cluster.mount(name, *RETRY_OPTIONS, *options)
-            for options in (["--metrics-listen", metrics_address], [])]
 
 
 @pytest.fixture

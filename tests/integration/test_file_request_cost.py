@@ -6,27 +6,9 @@ import random
 
 import pytest
 
-from harness import reserve_port
-from harness.files import RETRY_OPTIONS, create_tree, read_mount_counter
+from harness.files import read_mount_counter
 
 pytestmark = pytest.mark.root
-
-
-@pytest.fixture(scope="module")
-def shared_cluster(create_module_cluster):
-    return create_module_cluster(3)
-
-
-@pytest.fixture
-def metrics_address():
-    return f"127.0.0.1:{reserve_port()}"
-
-
-@pytest.fixture
-def mounts(shared_cluster, metrics_address):
-    name = create_tree(shared_cluster)
-    return [shared_cluster.mount(name, *RETRY_OPTIONS, *options)
-            for options in (["--metrics-listen", metrics_address], [])]
 
 
 def test_first_stats_in_random_order_are_prefetched_and_see_later_changes(mounts, metrics_address):

@@ -79,6 +79,25 @@ class FrozenRetirement : public LostDiskFixture {
 
   std::vector<Member> get_pair() const { return {configuration.owner, configuration.witness}; }
 
+  // Retires the owner and the witness while only `gateway` reaches them. Returns the hosts that are cut off from them.
+  std::vector<std::string> retire_partitioned_pair() {
+    open_old_route();
+    std::vector<std::string> others = list_outsiders();
+    others.insert(others.end(), {configuration.mirror.name, "operator"});
+    set_blocked(get_pair(), others, true);
+    EXPECT_TRUE(retire_nodes(get_pair()));
+    return others;
+  }
+
+  // The same for the owner and the mirror.
+  void retire_partitioned_copies() {
+    open_old_route();
+    const std::vector copies{configuration.owner, configuration.mirror};
+    set_blocked(copies, list_outsiders(), true);
+    set_blocked(copies, {configuration.witness.name, "operator"}, true);
+    EXPECT_TRUE(retire_nodes(copies));
+  }
+
   std::unique_ptr<SimulatedCaller> gateway;
   std::shared_ptr<Client> old_client;
   VolumeClient* old_volume = nullptr;
@@ -98,11 +117,7 @@ TEST_F(FrozenRetirement, GatewayWithAnOldRouteReachesTheSurvivor) {
 
 // The pair chooses a generation of its own, which has the number of the survivor's.
 TEST_F(FrozenRetirement, PairThatReachesOnlyItsGatewayServesNothing) {
-  open_old_route();
-  std::vector<std::string> others = list_outsiders();
-  others.insert(others.end(), {configuration.mirror.name, "operator"});
-  set_blocked(get_pair(), others, true);
-  ASSERT_TRUE(retire_nodes(get_pair()));
+  const std::vector<std::string> others = retire_partitioned_pair();
   ASSERT_TRUE(write_value("later"));
   for (const std::string& other : others) cluster->network.block_link("gateway", other);
   EXPECT_FALSE(execute_on_old_route(block::Read{.length = 5}));
@@ -116,11 +131,7 @@ TEST_F(FrozenRetirement, PairThatReachesOnlyItsGatewayServesNothing) {
 }
 
 TEST_F(FrozenRetirement, NodeWithANewDiskRefusesThePair) {
-  open_old_route();
-  std::vector<std::string> others = list_outsiders();
-  others.insert(others.end(), {configuration.mirror.name, "operator"});
-  set_blocked(get_pair(), others, true);
-  ASSERT_TRUE(retire_nodes(get_pair()));
+  const std::vector<std::string> others = retire_partitioned_pair();
   ASSERT_TRUE(write_value("later"));
   const Configuration latest = scan().volumes.begin()->second.configuration;
   const std::string new_name = others[has_copy_on(latest, others[0]) ? 1 : 0];
@@ -147,22 +158,14 @@ TEST_F(FrozenRetirement, RetirementFindsAGenerationThatThePairServed) {
 }
 
 TEST_F(FrozenRetirement, OrchestratorStopsTwoRetiredCopies) {
-  open_old_route();
-  const std::vector copies{configuration.owner, configuration.mirror};
-  set_blocked(copies, list_outsiders(), true);
-  set_blocked(copies, {configuration.witness.name, "operator"}, true);
-  ASSERT_TRUE(retire_nodes(copies));
+  retire_partitioned_copies();
   const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
   cluster->simulator.run_for(3s);
   EXPECT_FALSE(execute_on_old_route(block::Read{.length = 5}));
 }
 
 TEST_F(FrozenRetirement, GatewayThatHasHeardOfTheBanRefusesTwoRetiredCopies) {
-  open_old_route();
-  const std::vector copies{configuration.owner, configuration.mirror};
-  set_blocked(copies, list_outsiders(), true);
-  set_blocked(copies, {configuration.witness.name, "operator"}, true);
-  ASSERT_TRUE(retire_nodes(copies));
+  retire_partitioned_copies();
   EXPECT_FALSE(gateway->run_task(old_client->open_volume("absent")));
   EXPECT_FALSE(execute_on_old_route(block::Read{.length = 5}));
 }
@@ -208,7 +211,24 @@ TEST_F(FrozenRetirement, OldMirrorRestartsAfterTheOwnerLostItsDisk) {
   EXPECT_EQ(read_value(), "larst");
 }
 
-using SmallFleetFailover = SimulatedFleet;
+class SmallFleetFailover : public SimulatedFleet {
+ protected:
+  // Starts four nodes with one volume, and retires the only node that could be its recorder.
+  void start_with_retired_outsider() {
+    start_cluster(4, 4, 1);
+    configuration = scan().volumes.begin()->second.configuration;
+    outsider = &*std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
+      return find_role(configuration, host.get_member()->id) == Role::none;
+    });
+    outsider->crash(true);
+    const Retirement retirement =
+        caller->run_task(prepare_retirement(get_transport(), {outsider->get_name()}, false)).value();
+    ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
+  }
+
+  Configuration configuration;
+  SimulatedHost* outsider = nullptr;
+};
 
 Task<bool> write_volume(Transport& transport, std::string name) {
   const std::unique_ptr<Client> client = create_client(transport, {10s});
@@ -217,29 +237,13 @@ Task<bool> write_volume(Transport& transport, std::string name) {
 }
 
 TEST_F(SmallFleetFailover, DoesNotWaitForARetiredRecorder) {
-  start_cluster(4, 4, 1);
-  const Configuration configuration = scan().volumes.begin()->second.configuration;
-  const auto outsider = std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
-    return find_role(configuration, host.get_member()->id) == Role::none;
-  });
-  outsider->crash(true);
-  const Retirement retirement =
-      caller->run_task(prepare_retirement(get_transport(), {outsider->get_name()}, false)).value();
-  ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
+  ASSERT_NO_FATAL_FAILURE(start_with_retired_outsider());
   cluster->get_host(configuration.mirror.name).crash(true);
   EXPECT_TRUE(caller->run_task(write_volume(get_transport(), "v0")));
 }
 
 TEST_F(SmallFleetFailover, WaitsForARecorderThatReplacedARetiredOne) {
-  start_cluster(4, 4, 1);
-  const Configuration configuration = scan().volumes.begin()->second.configuration;
-  const auto outsider = std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
-    return find_role(configuration, host.get_member()->id) == Role::none;
-  });
-  outsider->crash(true);
-  const Retirement retirement =
-      caller->run_task(prepare_retirement(get_transport(), {outsider->get_name()}, false)).value();
-  ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
+  ASSERT_NO_FATAL_FAILURE(start_with_retired_outsider());
   outsider->replace_disk({});
   outsider->start();
   cluster->simulator.run_for(15s);
