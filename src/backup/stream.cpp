@@ -1,0 +1,188 @@
+#include "backup/stream.h"
+
+#include <bit>
+#include <charconv>
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "base/try.h"
+#include "ownership/configuration.h"
+#include "store/packed_changes.h"
+
+namespace fhv::backup {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr std::string_view kMagic = "fhv-disk";
+constexpr std::uint64_t kVersion = 1;
+constexpr std::size_t kMaxHeaderSize = 64 * kKiB;
+
+enum class RecordType : std::uint32_t { header = 1, data, hole, end };
+
+// Precedes the payload of a record.
+struct RecordPrefix {
+  RecordType type = RecordType::end;
+  std::uint32_t payload_size = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+  std::uint64_t payload_checksum = 0;
+  std::uint64_t checksum = 0;
+};
+static_assert(sizeof(RecordPrefix) == 40);
+
+template <typename T>
+Bytes copy_object(const T& object) {
+  return Bytes::copy_from({reinterpret_cast<const char*>(&object), sizeof object});
+}
+
+template <typename T>
+T load_object(const Bytes& bytes) {
+  T object;
+  std::memcpy(&object, bytes.data(), sizeof object);
+  return object;
+}
+
+std::uint64_t hash_bytes(const Bytes& bytes) { return compute_payload_checksum({&bytes, 1}); }
+
+std::uint64_t compute_record_checksum(RecordPrefix prefix, std::uint64_t previous_checksum) {
+  prefix.checksum = previous_checksum;
+  return hash_bytes(copy_object(prefix));
+}
+
+// Returns the record's checksum.
+std::uint64_t append_record(ByteChain& output, RecordPrefix prefix, Bytes payload, std::uint64_t previous_checksum) {
+  prefix.payload_size = static_cast<std::uint32_t>(payload.size());
+  prefix.payload_checksum = hash_bytes(payload);
+  prefix.checksum = compute_record_checksum(prefix, previous_checksum);
+  output.push_back(copy_object(prefix));
+  if (!payload.empty()) output.push_back(std::move(payload));
+  return prefix.checksum;
+}
+
+nlohmann::json format_label(const SnapshotLabel& label) {
+  return {{"name", label.name}, {"id", fmt::format("{:016x}", label.id)}};
+}
+
+std::optional<SnapshotLabel> parse_label(const nlohmann::json& object) {
+  if (!object.is_object()) return std::nullopt;
+  const nlohmann::json name = object.value("name", nlohmann::json()), id = object.value("id", nlohmann::json());
+  if (!name.is_string() || !id.is_string()) return std::nullopt;
+  SnapshotLabel label{name.get<std::string>()};
+  const auto& digits = id.get_ref<const std::string&>();
+  const char* end = digits.data() + digits.size();
+  if (std::from_chars(digits.data(), end, label.id, 16).ptr != end || label.id == 0) return std::nullopt;
+  return label;
+}
+
+Result<StreamHeader> parse_header(std::string_view text) {
+  const auto error = make_error(ErrorCode::corrupt, "the stream has the malformed header {:?}", text.substr(0, 400));
+  // A parser callback discards what is nested deeper than any header, since copies of a value are recursive.
+  const auto is_shallow = [](int depth, nlohmann::json::parse_event_t, const nlohmann::json&) { return depth <= 2; };
+  nlohmann::json object = nlohmann::json::parse(text, is_shallow, /*allow_exceptions=*/false);
+  if (!object.is_object() || !object["volume"].is_string()) return error;
+  for (const char* key : {"size", "shard_size", "created_unix_ms"}) {
+    if (!object[key].is_number_unsigned()) return error;
+  }
+  const std::optional<SnapshotLabel> snapshot = parse_label(object["snapshot"]), base = parse_label(object["base"]);
+  if (!snapshot || (!base && !object["base"].is_null())) return error;
+  StreamHeader header{.volume_name = object["volume"].get<std::string>(),
+                      .snapshot = *snapshot,
+                      .base = base,
+                      .size_bytes = object["size"].get<std::uint64_t>(),
+                      .shard_size = object["shard_size"].get<std::uint64_t>(),
+                      .created_unix_ms = object["created_unix_ms"].get<std::uint64_t>()};
+  if (!validate_properties({.name = header.volume_name, .size_bytes = header.size_bytes})) return error;
+  return header;
+}
+
+}  // namespace
+
+void StreamEncoder::append_header(ByteChain& output, const StreamHeader& header) {
+  const nlohmann::json object = {{"volume", header.volume_name},
+                                 {"snapshot", format_label(header.snapshot)},
+                                 {"base", header.base ? format_label(*header.base) : nlohmann::json()},
+                                 {"size", header.size_bytes},
+                                 {"shard_size", header.shard_size},
+                                 {"created_unix_ms", header.created_unix_ms}};
+  output.insert(output.end(), {Bytes::copy_from(kMagic), copy_object(kVersion)});
+  checksum_ = append_record(output, {RecordType::header}, Bytes::copy_from(object.dump()), kVersion);
+}
+
+void StreamEncoder::append_extent(ByteChain& output, StreamExtent extent) {
+  const RecordPrefix prefix{.type = extent.data.empty() ? RecordType::hole : RecordType::data,
+                            .offset = extent.offset,
+                            .length = extent.length};
+  checksum_ = append_record(output, prefix, std::move(extent.data), checksum_);
+}
+
+void StreamEncoder::append_end(ByteChain& output) { append_record(output, {RecordType::end}, {}, checksum_); }
+
+struct StreamDecoder::Record {
+  RecordPrefix prefix;
+  Bytes payload;
+};
+
+Result<StreamHeader> StreamDecoder::read_header() {
+  FHV_TRY_VALUE(return, magic, read_exactly(kMagic.size()));
+  if (magic.view() != kMagic) {
+    return make_error(ErrorCode::corrupt, "the input starts with {:?}, so it is not from `fhv snapshot export`",
+                      magic.view());
+  }
+  FHV_TRY_VALUE(return, version, read_exactly(sizeof kVersion));
+  checksum_ = load_object<std::uint64_t>(version);
+  if (checksum_ != kVersion) {
+    return make_error(ErrorCode::unsupported, "the stream has version {}, but this release reads only version {}",
+                      checksum_, kVersion);
+  }
+  FHV_TRY_VALUE(return, record, read_record());
+  if (record.prefix.type != RecordType::header || record.payload.size() > kMaxHeaderSize)
+    return make_error(ErrorCode::corrupt, "the stream starts with no header of at most {} bytes", kMaxHeaderSize);
+  Result<StreamHeader> header = parse_header(record.payload.view());
+  if (header) size_bytes_ = header->size_bytes;
+  return header;
+}
+
+Result<std::optional<StreamExtent>> StreamDecoder::read_extent() {
+  const std::uint64_t start = position_;
+  FHV_TRY_VALUE(return, record, read_record());
+  const RecordPrefix& prefix = record.prefix;
+  if (prefix.type == RecordType::end) {
+    FHV_TRY_VALUE(return, rest, read_input_(1));
+    if (rest.empty()) return std::nullopt;
+    return make_error(ErrorCode::corrupt, "the input continues after the end of the stream, at byte {}", position_);
+  }
+  const bool is_data = prefix.type == RecordType::data && prefix.payload_size == prefix.length;
+  const bool is_hole = prefix.type == RecordType::hole && prefix.payload_size == 0;
+  if ((!is_data && !is_hole) || prefix.length == 0 || prefix.offset < extent_end_ || prefix.offset > size_bytes_ ||
+      prefix.length > size_bytes_ - prefix.offset) {
+    return make_error(ErrorCode::corrupt,
+                      "the record at byte {} of the stream, with type {}, offset {} and length {}, is no extent "
+                      "between offsets {} and {}",
+                      start, std::to_underlying(prefix.type), prefix.offset, prefix.length, extent_end_, size_bytes_);
+  }
+  extent_end_ = prefix.offset + prefix.length;
+  return StreamExtent{prefix.offset, prefix.length, std::move(record.payload)};
+}
+
+Result<StreamDecoder::Record> StreamDecoder::read_record() {
+  const std::uint64_t start = position_;
+  FHV_TRY_VALUE(return, bytes, read_exactly(sizeof(RecordPrefix)));
+  const auto prefix = load_object<RecordPrefix>(bytes);
+  if (prefix.checksum != compute_record_checksum(prefix, checksum_) || prefix.payload_size > kMaxExtentDataSize)
+    return make_error(ErrorCode::corrupt, "the record at byte {} of the stream is corrupt or out of order", start);
+  checksum_ = prefix.checksum;
+  FHV_TRY_VALUE(return, payload, read_exactly(prefix.payload_size));
+  if (hash_bytes(payload) != prefix.payload_checksum)
+    return make_error(ErrorCode::corrupt, "the data of the record at byte {} of the stream is corrupt", start);
+  return Record{prefix, std::move(payload)};
+}
+
+Result<Bytes> StreamDecoder::read_exactly(std::size_t length) {
+  FHV_TRY_VALUE(return, bytes, read_input_(length));
+  position_ += bytes.size();
+  if (bytes.size() < length) return make_error(ErrorCode::corrupt, "the stream is truncated after {} bytes", position_);
+  return bytes;
+}
+
+}  // namespace fhv::backup
