@@ -1,20 +1,24 @@
 // Creates volumes in batches: place, claim on all three members, ask the fleet for the names, then activate (R16).
-// The shards of a volume are created just before its activation, which adopts them (R22).
+// The shards of a volume are created just before its activation, which adopts them (R22). Initial content is written
+// while the root and the shards are still claims.
 
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 #include <unordered_set>
 
 #include "base/log.h"
 #include "base/try.h"
 #include "fleet/feature_level.h"
+#include "fleet/initial_content.h"
 #include "fleet/record_audit.h"
 #include "fleet/scan.h"
 #include "fleet/shards.h"
 #include "fleet/volumes.h"
 #include "placement/placement.h"
+#include "protocol/claim_messages.h"
 
 namespace fhv {
 namespace {
@@ -28,6 +32,7 @@ constexpr Duration kRetryTimeout = 15s;  // From the end of the first attempt.
 constexpr Duration kMaxBackoff = 2s;
 // Another creator's claim that lasts this long counts as abandoned, and is cancelled if its owner still can.
 constexpr Duration kAbandonedClaimAge = 3s;
+constexpr Duration kClaimRenewalInterval = 1s;
 
 struct Item {
   const VolumeSpec* spec = nullptr;
@@ -105,9 +110,11 @@ Error describe_placement_failure(const VolumeSpec& spec, const NodeTable& nodes,
       .error();
 }
 
-Result<Configuration> place_volume(const VolumeSpec& spec, VolumeId id, const NodeTable& nodes, Placement& placement) {
+Result<Configuration> place_volume(const VolumeSpec& spec, VolumeId id, const NodeTable& nodes, Placement& placement,
+                                   const InitialContent* content) {
+  const std::uint64_t byte_count = content != nullptr ? content->estimate_bytes(get_shard_index(spec.properties)) : 0;
   PlacementRequest request{.volume = id,
-                           .copy = CopyLoad::from_volume(spec.properties, 0),
+                           .copy = CopyLoad::from_volume(spec.properties, byte_count),
                            .root = find_shard_root({.volume = id, .properties = spec.properties})};
   const std::array<const std::string*, 2> requested_names = {&spec.owner_name, &spec.mirror_name};
   std::array<Candidate*, 2> copies{};
@@ -150,9 +157,9 @@ Result<Configuration> place_volume(const VolumeSpec& spec, VolumeId id, const No
 
 // Returns the number of shards that `spec` asks for.
 std::uint64_t count_requested_shards(const VolumeSpec& spec) {
-  VolumeProperties empty = spec.properties;
-  empty.size_bytes = 0;
-  return spec.owner_name.empty() ? count_needed_shards(empty, spec.properties.size_bytes) : 1;
+  VolumeProperties initial = spec.properties;
+  initial.size_bytes = spec.min_root_size;
+  return spec.owner_name.empty() ? count_needed_shards(initial, spec.properties.size_bytes) : 1;
 }
 
 // Adds the shard map and the root's requested nodes. A fleet that cannot have shards yet gets a whole volume, unless
@@ -170,7 +177,7 @@ Result<VolumeSpec> make_root_spec(const VolumeSpec& spec, const Status& shard_su
     properties.shard_size = 0;
     properties.is_kept_whole = true;
   } else if (shard_count > 1) {
-    properties.size_bytes = 0;
+    properties.size_bytes = spec.min_root_size;
     append_shard_group(root, static_cast<std::uint32_t>(shard_count), draw_random());
     properties.size_bytes = spec.properties.size_bytes;
   }
@@ -181,7 +188,7 @@ Result<VolumeSpec> make_root_spec(const VolumeSpec& spec, const Status& shard_su
 // The shards of the last group in a root's map.
 struct NewShards {
   NewShards(const Configuration& root, const std::vector<RequestedNodes>& shard_nodes, const NodeTable& nodes,
-            Placement& placement) {
+            Placement& placement, const InitialContent* content = nullptr) {
     const std::vector<ShardGroup>& groups = root.properties.shard_groups;
     const std::uint32_t first_index = groups.size() > 1 ? groups[groups.size() - 2].end_index : 1;
     for (std::uint32_t index = first_index; index < groups.back().end_index && result; ++index) {
@@ -189,7 +196,7 @@ struct NewShards {
       const VolumeSpec spec{make_shard_properties(root.volume, root.properties, index), requested.owner_name,
                             requested.mirror_name};
       Result<Configuration> claim =
-          place_volume(spec, get_shard_id(root.volume, root.properties, index), nodes, placement);
+          place_volume(spec, get_shard_id(root.volume, root.properties, index), nodes, placement, content);
       if (claim) {
         items.push_back({.result = &result, .claim = std::move(*claim)});
       } else {
@@ -199,35 +206,47 @@ struct NewShards {
   }
   NewShards(const NewShards&) = delete;
 
+  Items list_items() {
+    Items pointers;
+    for (Item& item : items) pointers.push_back(&item);
+    return pointers;
+  }
+
   std::vector<Item> items;
   Status result;  // Shared by `items`, since one failure ends them all.
 };
 
 class BatchCreator {
  public:
-  BatchCreator(Transport& transport, std::string initiator) : transport_(transport), initiator_(std::move(initiator)) {}
+  BatchCreator(Transport& transport, std::string initiator, InitialContent* content = nullptr)
+      : transport_(transport), initiator_(std::move(initiator)), content_(content) {}
 
   Task<> create_batch(Items items) {
     std::optional<Instant> deadline;
     for (Duration backoff = 10ms;; backoff = std::min(2 * backoff, kMaxBackoff)) {
       const Instant start_time = get_time();
       for (Item* item : items) *item->result = {};
+      fill_time_ = {};
       co_await run_attempt(items);
       std::erase_if(items, [](const Item* item) { return !is_retryable_failure(*item); });
       deadline = deadline.value_or(get_time() + kRetryTimeout);
       if (items.empty() || start_time >= *deadline) co_return;
       // Racing creators that see each other's claims all cancel. One attempt has to fit between the others' retries.
-      backoff = std::max(backoff, get_time() - start_time);
+      backoff = std::max(backoff, get_time() - start_time - fill_time_);
       co_await sleep_for(Duration(draw_random() % (2 * backoff).count()));
     }
   }
 
-  Task<> activate_shards(NewShards& shards, const NodeTable& nodes) {
-    if (!shards.result) co_return;
-    Items items;
-    for (Item& item : shards.items) items.push_back(&item);
+  // Precondition: shards.result is a success.
+  Task<> claim_shards(NewShards& shards, const NodeTable& nodes) {
+    const Items items = shards.list_items();
     co_await send_claims(items);
     co_await spread_claims(select_items(items, true), nodes);
+  }
+
+  // Cancels them instead after a failure.
+  Task<> activate_shards(NewShards& shards) {
+    const Items items = shards.list_items();
     const bool activates = shards.result.has_value();
     co_await resolve_claims(items, activates);
     if (activates) make_failures_retryable(items);
@@ -244,15 +263,20 @@ class BatchCreator {
     co_await send_claims(items);
     co_await spread_claims(select_items(items, true), nodes);
     co_await check_names(select_items(items, true), true);
-    TaskScope shard_creations;
-    for (Item* item : select_items(items, true)) {
-      if (const auto shards = shards_by_root.find(item->claim.volume); shards != shards_by_root.end())
-        shard_creations.spawn(activate_shards(shards->second, nodes));
-    }
-    co_await shard_creations.join();
     Items sharded_items = select_items(items, true);
     std::erase_if(sharded_items, [&](const Item* item) { return !shards_by_root.contains(item->claim.volume); });
-    for (Item* item : sharded_items) *item->result = shards_by_root.at(item->claim.volume).result;
+    const auto get_shards = [&](const Item* item) -> NewShards& { return shards_by_root.at(item->claim.volume); };
+    TaskScope shard_steps;
+    for (const Item* item : sharded_items) shard_steps.spawn(claim_shards(get_shards(item), nodes));
+    co_await shard_steps.join();
+    for (Item* item : sharded_items) *item->result = get_shards(item).result;
+    if (content_ != nullptr) co_await fill_claims(select_items(items, true), shards_by_root);
+    for (const Item* item : sharded_items) {
+      get_shards(item).result = *item->result;
+      shard_steps.spawn(activate_shards(get_shards(item)));
+    }
+    co_await shard_steps.join();
+    for (Item* item : sharded_items) *item->result = get_shards(item).result;
     const Items failed_items = select_items(items, false);
     const Items claimed_items = select_items(items, true);
     co_await resolve_claims(claimed_items, true);
@@ -265,19 +289,47 @@ class BatchCreator {
       std::ignore = co_await correct_shards(transport_, item->spec->properties.name, initiator_);
   }
 
+  Task<> fill_claims(Items items, const ShardsByRoot& shards_by_root) {
+    if (items.empty()) co_return;
+    std::vector<VolumeClaims> volumes;
+    for (const Item* item : items) {
+      VolumeClaims& claims = volumes.emplace_back(1, item->claim);
+      if (const auto shards = shards_by_root.find(item->claim.volume); shards != shards_by_root.end())
+        std::ranges::transform(shards->second.items, std::back_inserter(claims), &Item::claim);
+    }
+    const Instant start_time = get_time();
+    TaskScope renewal;
+    renewal.spawn(renew_claims(volumes));
+    std::vector<Status> results = co_await content_->fill_claims(volumes);
+    for (std::size_t index = 0; index < items.size(); ++index) *items[index]->result = std::move(results[index]);
+    fill_time_ = get_time() - start_time;
+  }
+
+  Task<> renew_claims(const std::vector<VolumeClaims>& volumes) {
+    std::map<std::string, RenewClaimsRequest> requests_by_node;
+    for (const Configuration& claim : std::views::join(volumes)) {
+      for (const Member* copy : {&claim.owner, &claim.mirror})
+        requests_by_node[copy->name].volumes.push_back(claim.volume);
+    }
+    while (true) {
+      for (const auto& [name, request] : requests_by_node) std::ignore = transport_.start_request(name, request);
+      co_await sleep_for(kClaimRenewalInterval);
+    }
+  }
+
   ShardsByRoot place_items(const Items& items, const NodeTable& nodes) {
     Placement placement(nodes);
     const Status shard_support = require_feature_level(nodes, FeatureLevel::shards, "sharding");
     ShardsByRoot shards_by_root;
     const auto place_item = [&](Item& item) -> Status {
       FHV_TRY_VALUE(return, spec, make_root_spec(*item.spec, shard_support));
-      FHV_TRY_VALUE(return, claim, place_volume(spec, draw_id<VolumeId>(), nodes, placement));
+      FHV_TRY_VALUE(return, claim, place_volume(spec, draw_id<VolumeId>(), nodes, placement, content_));
       item.claim = std::move(claim);
       own_claims_.insert(item.claim.volume);
       if (!is_sharded(spec.properties)) return {};
       std::vector<RequestedNodes> shard_nodes = item.spec->shard_nodes;
       if (shard_nodes.empty()) shard_nodes.push_back({.mirror_name = spec.mirror_name});
-      return shards_by_root.try_emplace(item.claim.volume, item.claim, shard_nodes, nodes, placement)
+      return shards_by_root.try_emplace(item.claim.volume, item.claim, shard_nodes, nodes, placement, content_)
           .first->second.result;
     };
     for (Item* item : select_items(items, true)) *item->result = place_item(*item);
@@ -335,9 +387,12 @@ class BatchCreator {
     if (other.generation == 0) {
       if (get_time() >=
           competing_claim_times_.try_emplace(other.volume, get_time()).first->second + kAbandonedClaimAge) {
-        static_cast<void>(transport_.call(other.owner.name, ResolveClaimsRequest{{other.volume}, false, initiator_}));
+        static_cast<void>(transport_.call(
+            other.owner.name, ResolveClaimsRequest{{other.volume}, false, initiator_, /*is_from_competitor=*/true}));
       }
-      return make_error(ErrorCode::busy, "name '{}' is claimed by another creator; the claim expires within a minute",
+      return make_error(ErrorCode::busy,
+                        "name '{}' is claimed by another creator, such as a running clone or import; an abandoned "
+                        "claim expires within a minute",
                         other.properties.name);
     }
     if (volume.state == VolumeState::unknown) {
@@ -410,10 +465,39 @@ class BatchCreator {
 
   Transport& transport_;
   std::string initiator_;
+  InitialContent* content_;  // Null for empty volumes.
+  Duration fill_time_{};     // Of the last attempt.
   bool has_audited_ = false;
   std::unordered_set<VolumeId> own_claims_;
   std::unordered_map<VolumeId, Instant> competing_claim_times_;  // When each was first seen.
 };
+
+Task<std::vector<Status>> create_in_batches(Transport& transport, std::vector<VolumeSpec> specs, std::string initiator,
+                                            InitialContent* content) {
+  std::vector<Status> results(specs.size());
+  std::vector<Item> items;
+  std::unordered_set<std::string_view> names;
+  for (std::size_t index = 0; index < specs.size(); ++index) {
+    const std::string& name = specs[index].properties.name;
+    results[index] = validate_spec(specs[index]);
+    if (results[index] && !names.insert(name).second) {
+      results[index] = make_error(ErrorCode::exists, "volume name '{}' is requested twice", name);
+    }
+    if (results[index]) items.push_back({&specs[index], &results[index]});
+  }
+  const std::size_t batch_size =
+      std::clamp(transport.list_nodes().size() * kBatchSizePerNode, kBatchSizePerNode, kMaxBatchSize);
+  BatchCreator creator(transport, std::move(initiator), content);
+  for (auto item = items.begin(); item != items.end();) {
+    Items batch;
+    for (std::size_t claim_count = 0; item != items.end() && claim_count < batch_size; ++item) {
+      batch.push_back(&*item);
+      claim_count += count_requested_shards(*item->spec);
+    }
+    co_await creator.create_batch(std::move(batch));
+  }
+  co_return results;
+}
 
 }  // namespace
 
@@ -431,29 +515,12 @@ Status validate_spec(const VolumeSpec& spec) {
 }
 
 Task<std::vector<Status>> create_volumes(Transport& transport, std::vector<VolumeSpec> specs, std::string initiator) {
-  std::vector<Status> results(specs.size());
-  std::vector<Item> items;
-  std::unordered_set<std::string_view> names;
-  for (std::size_t index = 0; index < specs.size(); ++index) {
-    const std::string& name = specs[index].properties.name;
-    results[index] = validate_spec(specs[index]);
-    if (results[index] && !names.insert(name).second) {
-      results[index] = make_error(ErrorCode::exists, "volume name '{}' is requested twice", name);
-    }
-    if (results[index]) items.push_back({&specs[index], &results[index]});
-  }
-  const std::size_t batch_size =
-      std::clamp(transport.list_nodes().size() * kBatchSizePerNode, kBatchSizePerNode, kMaxBatchSize);
-  BatchCreator creator(transport, std::move(initiator));
-  for (auto item = items.begin(); item != items.end();) {
-    Items batch;
-    for (std::size_t claim_count = 0; item != items.end() && claim_count < batch_size; ++item) {
-      batch.push_back(&*item);
-      claim_count += count_requested_shards(*item->spec);
-    }
-    co_await creator.create_batch(std::move(batch));
-  }
-  co_return results;
+  return create_in_batches(transport, std::move(specs), std::move(initiator), nullptr);
+}
+
+Task<std::vector<Status>> create_filled_volumes(Transport& transport, std::vector<VolumeSpec> specs,
+                                                InitialContent& content, std::string initiator) {
+  return create_in_batches(transport, std::move(specs), std::move(initiator), &content);
 }
 
 Task<Status> create_shards(Transport& transport, const FleetView& view, const Configuration& root,
@@ -465,7 +532,10 @@ Task<Status> create_shards(Transport& transport, const FleetView& view, const Co
     placement.count_shard_copy(root.volume, volume.configuration.mirror.name);
   }
   NewShards shards(root, shard_nodes, view.nodes, placement);
-  co_await BatchCreator(transport, std::move(initiator)).activate_shards(shards, view.nodes);
+  FHV_TRY(co_return, shards.result);
+  BatchCreator creator(transport, std::move(initiator));
+  co_await creator.claim_shards(shards, view.nodes);
+  co_await creator.activate_shards(shards);
   co_return shards.result;
 }
 

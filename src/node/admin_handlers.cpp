@@ -146,7 +146,8 @@ Task<Status> resolve_claim(HandlerContext& context, VolumeId id, const ResolveCl
   const Result<Volume*> found = find_current_volume(context, {id, context.node.self.id, 0});
   if (!found) co_return std::unexpected(found.error());
   Volume& volume = **found;
-  if (volume.get_owner() == nullptr) co_return volume.refuse_in_state("resolve the claim of");
+  if (volume.get_owner() == nullptr || (request.is_from_competitor && volume.get_proposer()->has_active_creator()))
+    co_return volume.refuse_in_state("resolve the claim of");
   if (Status started = volume.get_owner()->get_verbs().resolve_claim(request.activates, request.initiator); !started)
     co_return started;
   const Instant deadline = get_time() + kClaimResolutionTimeout;

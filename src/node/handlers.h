@@ -31,6 +31,7 @@ void add_administrator_handler(Dispatcher& dispatcher, HandlerContext& context, 
 void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context);
 void add_peer_handlers(Dispatcher& dispatcher, HandlerContext& context);
 void add_admin_handlers(Dispatcher& dispatcher, HandlerContext& context);
+void add_claim_handlers(Dispatcher& dispatcher, HandlerContext& context);
 void add_verb_handlers(Dispatcher& dispatcher, HandlerContext& context);
 
 // Returns the volume if this node has it at exactly target.generation (P2).

@@ -27,6 +27,7 @@ class StorageNode final : public Node {
     add_peer_handlers(dispatcher_, handlers_);
     context_.transfers.add_handlers(dispatcher_);
     add_admin_handlers(dispatcher_, handlers_);
+    add_claim_handlers(dispatcher_, handlers_);
     add_verb_handlers(dispatcher_, handlers_);
     add_limit_handler(dispatcher_, handlers_);
     for (Record& record : metadata.records) volumes_.start_record(std::move(record));

@@ -18,13 +18,18 @@ Future<Status> OwnerVerbs::start_verb(const VerbRequest& request) {
 }
 
 Status OwnerVerbs::resolve_claim(bool activates, const std::string& initiator) {
-  if (volume_.get_configuration().generation != 0 || !volume_.is_active_copy() || changer_.is_operation_running()) {
+  if (volume_.get_configuration().generation != 0 || !volume_.is_active_copy() || changer_.is_operation_running() ||
+      (activates && !volume_.is_complete())) {
     return volume_.refuse_in_state("resolve the claim of");
   }
   const Provenance provenance = changer_.make_provenance(activates ? Cause::create : Cause::deletion, initiator);
-  changer_.spawn_operation(
-      changer_.change_generation(provenance, [activates](Configuration& next) { next.is_deleted = !activates; }));
+  changer_.spawn_operation(run_resolution(provenance, activates));
   return {};
+}
+
+// The pipeline of a claim never starts, so it needs no detach. The successor starts at the initial content's sequence.
+Task<Status> OwnerVerbs::run_resolution(Provenance provenance, bool activates) {
+  co_return co_await changer_.propose_successor(provenance, [&](Configuration& next) { next.is_deleted = !activates; });
 }
 
 Task<Status> OwnerVerbs::run_verb(VerbRequest request) {

@@ -15,6 +15,7 @@ class OwnerVerbs {
   Status resolve_claim(bool activates, const std::string& initiator);
 
  private:
+  Task<Status> run_resolution(Provenance provenance, bool activates);
   Task<Status> run_verb(VerbRequest request);
   Task<Status> run_swap(Provenance provenance);
   Task<Status> run_witness_replacement(std::string node_name, Provenance provenance);

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kCatchUpTimeout = 2s;
 constexpr Duration kOutcomeTimeout = 1s;
 constexpr Duration kClaimLifetime = 60s;
+constexpr Duration kCreatorTimeout = 5s;
 
 }  // namespace
 
@@ -123,8 +124,11 @@ void Proposer::adopt_reply(const ExchangeReply& reply) {
   });
 }
 
+bool Proposer::has_active_creator() const { return get_time() < claim_renewal_time_ + kCreatorTimeout; }
+
 Task<> Proposer::run_claim_expiry() {
   co_await sleep_for(kClaimLifetime);
+  while (get_time() < claim_renewal_time_ + kClaimLifetime) co_await sleep_until(claim_renewal_time_ + kClaimLifetime);
   start_recovery();
   // A creator that died can have reached the witness alone, which cannot propose.
   while (volume_.get_role() == Role::witness) {

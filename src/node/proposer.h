@@ -24,6 +24,11 @@ class Proposer {
   // A message from another member shows that it is reachable, so pending retries run at once.
   void handle_contact(const Member& sender);
 
+  // The creator of a claim that it is filling calls this repeatedly, which postpones the expiry.
+  void renew_claim() { claim_renewal_time_ = get_time(); }
+  // True if it has done so within the last seconds.
+  bool has_active_creator() const;
+
   // Casts the owner's vote for `successor`. Resumes only if no majority answered, in which case recovery takes over.
   // Precondition: the owner is an active copy and has committed every mutation of this generation.
   Task<> propose_handoff(Configuration successor);
@@ -63,6 +68,7 @@ class Proposer {
   int listed_peer_count_ = 0;      // The other members that it found in their listed boots.
   bool has_listed_copy_ = false;   // One of those is a copy.
   Ballot highest_ballot_;
+  Instant claim_renewal_time_ = Instant::min();
   std::map<NodeId, Signal> contacts_;
   Signal retry_;
 };

@@ -74,6 +74,7 @@ struct ResolveClaimsRequest {
   std::vector<VolumeId> volumes;
   bool activates = true;
   std::string initiator;
+  bool is_from_competitor = false;  // Another creator of the name, which cannot cancel a claim that is being renewed.
 };
 
 // Sent to plan.destination_name, or to a copy, which forwards it. Replies once the move is durable on the destination,

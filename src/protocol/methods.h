@@ -46,6 +46,9 @@ enum class Method : std::uint16_t {
   get_window,
   sample_io,
   charge_limits,
+  renew_claims,
+  pull_claim,
+  write_claim,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

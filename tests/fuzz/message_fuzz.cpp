@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "ownership/record.h"
 #include "protocol/admin_messages.h"
+#include "protocol/claim_messages.h"
 #include "protocol/client_messages.h"
 #include "protocol/io_sample_messages.h"
 #include "protocol/lease_messages.h"
@@ -42,7 +43,8 @@ constexpr auto kChecks =
                 ExchangeRequest, StartGenerationRequest, ReplicateRequest, ConfirmRequest, SubscribeRequest,
                 ForwardRequest, SplitChangesRequest, PullChangesRequest, DigestRequest, FetchFragmentRequest,
                 GetWindowRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest, ReleaseCopyRequest,
-                RenewOpenLeaseRequest, CheckOpenLeasesRequest, SampleIoRequest, ChargeLimitsRequest>();
+                RenewOpenLeaseRequest, CheckOpenLeasesRequest, SampleIoRequest, ChargeLimitsRequest, RenewClaimsRequest,
+                PullClaimRequest, WriteClaimRequest>();
 
 }  // namespace
 }  // namespace fhv

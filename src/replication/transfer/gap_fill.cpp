@@ -53,6 +53,10 @@ std::vector<AddressRange> list_unrecovered_ranges(const std::vector<Change>& cha
   return ranges;
 }
 
+Target get_target(const TransferJob& job, const JobSource& source) {
+  return source.origin.value_or(Target{job.volume, source.member.id, job.generation});
+}
+
 }  // namespace
 
 GapFill::GapFill(TransferEngine& engine, TransferJob& job)
@@ -92,10 +96,8 @@ Task<Status> GapFill::plan_chunks() {
   Sequence best_covered = gap_.after;
   for (JobSource& source : job_.sources) {
     if (!is_usable(source)) continue;
-    const SplitChangesRequest request{{job_.volume, source.member.id, job_.generation},
-                                      {gap_.after, gap_.through, planned_end_},
-                                      chunk_bytes,
-                                      kPlannedChunkCount};
+    const SplitChangesRequest request{
+        get_target(job_, source), {gap_.after, gap_.through, planned_end_}, chunk_bytes, kPlannedChunkCount};
     Result<SplitChangesReply> reply = co_await engine_.transport_.call(source.member.name, request, kSplitOptions);
     if (reply && !reply->is_backfilling && source.state == JobSource::State::backfilling) {
       source.state = JobSource::State::working;
@@ -205,8 +207,13 @@ std::shared_ptr<GapFill::Chunk> GapFill::claim_chunk(const Worker& worker) {
 Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
   const Member& source = worker.source.member;
   while (!chunk->is_received() && chunk->worker == &worker) {
-    const PullChangesRequest request{
-        {job_.volume, source.id, job_.generation}, chunk->range, kMaxPullBytes, true, true, true, job_.is_repair};
+    const PullChangesRequest request{.target = get_target(job_, worker.source),
+                                     .range = chunk->range,
+                                     .max_bytes = kMaxPullBytes,
+                                     .may_stage = true,
+                                     .accepts_lost_extents = !worker.source.origin,
+                                     .accepts_packed_changes = true,
+                                     .is_repair = job_.is_repair};
     Result<PullChangesReply> reply = co_await engine_.transport_.call(source.name, request, kPullOptions);
     if (!reply && reply.error().code == ErrorCode::busy && may_follow_backfill(worker.source)) {
       worker.source.state = JobSource::State::backfilling;
