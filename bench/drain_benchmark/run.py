@@ -23,7 +23,7 @@ from drain_benchmark.options import Options
 from drain_benchmark.population import assign_rates, assign_sizes, count_copies, create_volumes, index_shards
 from drain_benchmark.report import (Interval, compute_ratio, summarize_interruptions, summarize_latencies,
                                     summarize_values)
-from drain_benchmark.storage import measure_disk_copy, measure_new_page_cost, reserve_memory
+from drain_benchmark.storage import MemoryReservation, measure_disk_copy, measure_new_page_cost, mount_huge_pages
 from drain_benchmark.tenants import ProbeRotation, Tenants, build_load_generator
 from drain_benchmark.uplinks import RackUplinks
 
@@ -316,12 +316,13 @@ class DrainRun:
         roofline = limits["roofline_seconds"]
         self.scan_seconds.clear()
         log_progress(f"Running the tenants for {self.options.before:g} s")
-        with reserve_memory(self.cluster.root, int(RESERVATION_FACTOR * population["bytes_in_rack"])):
-            before, gaps_before = self.measure_before()
+        reservation = MemoryReservation(self.cluster.root, int(RESERVATION_FACTOR * population["bytes_in_rack"]))
+        before, gaps_before = self.measure_before()
         nodes_before = self.cluster.list_nodes()
         log_progress(f"Draining rack {RACK}: {population['copies_in_rack']} copies")
         scan_seconds = summarize_values(self.scan_seconds)
-        during = self.drain_rack(roofline)
+        with reservation.release_on_demand():
+            during = self.drain_rack(roofline)
         footprint = measure_footprint(self.cluster)
         repair_seconds = self.check_rack_empty(during[1])
         samples = self.tenants.stop_load()
@@ -388,6 +389,7 @@ def open_benchmark_cluster(options: Options) -> contextlib.AbstractContextManage
 def run_benchmark(options: Options) -> Document:
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    with open_benchmark_cluster(options) as cluster:
+    with (mount_huge_pages(options.directory) as directory,
+          open_benchmark_cluster(dataclasses.replace(options, directory=directory)) as cluster):
         log_progress("Creating the volumes")
         return DrainRun(cluster).run_phases()
