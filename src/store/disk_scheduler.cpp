@@ -85,7 +85,9 @@ void DiskScheduler::record_tenant_latency(RequestKind kind, Instant start_time) 
   window_metric = static_cast<std::int64_t>(window_);
 }
 
-bool DiskScheduler::has_active_tenants() const { return get_time() < last_tenant_time_ + kTenantTimeout; }
+bool DiskScheduler::has_active_tenants() const {
+  return !is_in_memory_ && get_time() < last_tenant_time_ + kTenantTimeout;
+}
 
 std::uint64_t DiskScheduler::get_window() const {
   return has_active_tenants() ? static_cast<std::uint64_t>(window_) : kMaxWindow;

@@ -33,6 +33,9 @@ class DiskScheduler {
     Limits limits_;
   };
 
+  // A file system in memory has no queue. Jobs delay tenants there only by using CPUs, which their low priority limits.
+  explicit DiskScheduler(bool is_in_memory = false) : is_in_memory_(is_in_memory) {}
+
   // The permit of IoClass::tenant, which is for jobs that tenants wait for, is ready at once. A holder must wait for
   // nothing but the disk.
   Future<Permit> request_permit(IoClass io_class);
@@ -53,6 +56,7 @@ class DiskScheduler {
   Limits get_job_limits(IoClass io_class) const;
   void grant_permits();
 
+  bool is_in_memory_;
   std::array<ClassQueue, std::to_underlying(IoClass::scrub) + 1> queues_;
   std::uint64_t virtual_time_ = 0;
   std::size_t running_count_ = 0;

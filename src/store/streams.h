@@ -14,6 +14,7 @@ class Streams {
       : files_(files),
         usage_(usage),
         worker_(worker),
+        scheduler_(files.get_directory().is_in_memory()),
         log_(files, scheduler_, std::move(log_options)),
         bulk_(files, usage, worker, scheduler_, bulk_options) {}
 

@@ -95,6 +95,16 @@ TEST_F(DiskSchedulerTest, DoesNotBlameJobsForTheLatencyOfTheDisk) {
   EXPECT_GT(job_counts_[IoClass::drain], 1500);
 }
 
+TEST_F(DiskSchedulerTest, KeepsAllJobsRunningInMemoryWhenTenantsAreLate) {
+  scheduler_ = DiskScheduler(/*is_in_memory=*/true);
+  fixed_latency_ = 4ms;
+  job_time_ = 100us;
+  start_jobs(IoClass::drain);
+  scope_.spawn(run_tenant());
+  run_measurement();
+  EXPECT_GT(job_counts_[IoClass::drain], 1500);
+}
+
 TEST_F(DiskSchedulerTest, ReleasesThePermitOfACancelledRequest) {
   start_jobs(IoClass::drain);
   scope_.cancel();
