@@ -305,7 +305,7 @@ class Benchmark {
     for (Instant start = get_time(); start < deadline_ && remaining_count_ > 0;) {
       --remaining_count_;
       const std::uint64_t size = co_await (this->*request)();
-      Scheduler::get_current().record_foreground_message();
+      Scheduler::get_current().record_foreground_message(MessageEvent::reply_sent);
       byte_count_ += size;
       const Instant end = get_time();
       latencies_.push_back(end - std::exchange(start, end));

@@ -254,7 +254,7 @@ std::chrono::system_clock::time_point EventLoop::get_wall_time() { return std::c
 
 std::uint64_t EventLoop::draw_random() { return state_->random_engine(); }
 
-void EventLoop::record_foreground_message() { state_->poll_policy.record_foreground_message(); }
+void EventLoop::record_foreground_message(MessageEvent event) { state_->poll_policy.record_foreground_message(event); }
 
 void EventLoop::record_deep_queue() { state_->poll_policy.record_deep_queue(); }
 

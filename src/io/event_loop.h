@@ -68,7 +68,7 @@ class EventLoop final : public Scheduler {
   Instant get_time() override;
   std::chrono::system_clock::time_point get_wall_time() override;
   std::uint64_t draw_random() override;
-  void record_foreground_message() override;
+  void record_foreground_message(MessageEvent event) override;
   void record_deep_queue() override;
 
  private:

@@ -41,7 +41,7 @@ PollPolicy PollPolicy::create() {
 
 Duration PollPolicy::get_poll_duration(Instant now) {
   if (std::exchange(has_deep_queue_, false)) suspension_end_ = now + kDeepQueueSuspension;
-  if (short_wait_score_ < kPollingScore || idle_time_ >= kPollDuration) return 0s;
+  if (short_wait_scores_[std::to_underlying(last_event_)] < kPollingScore || idle_time_ >= kPollDuration) return 0s;
   if (runnable_limit_ <= 1 || now < suspension_end_) return 0s;
   if (now >= next_load_check_time_) {
     next_load_check_time_ = now + kLoadCheckInterval;
@@ -50,12 +50,13 @@ Duration PollPolicy::get_poll_duration(Instant now) {
   return has_spare_cpus_ ? kPollDuration - idle_time_ : 0s;
 }
 
-void PollPolicy::record_foreground_message() {
+void PollPolicy::record_foreground_message(MessageEvent event) {
+  int& score = short_wait_scores_[std::to_underlying(std::exchange(last_event_, event))];
   const Duration duration = std::exchange(idle_time_, 0s);
-  if (duration > (short_wait_score_ < kPollingScore ? kShortWaitDuration : kPollDuration)) {
-    short_wait_score_ = std::max(short_wait_score_ - kLongWaitPenalty, 0);
+  if (duration > (score < kPollingScore ? kShortWaitDuration : kPollDuration)) {
+    score = std::max(score - kLongWaitPenalty, 0);
   } else if (duration > 0s) {
-    short_wait_score_ = std::min(short_wait_score_ + 1, kMaxScore);
+    score = std::min(score + 1, kMaxScore);
   }
 }
 

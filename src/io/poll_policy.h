@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
+#include <utility>
 
 #include "io/scheduler.h"
 
@@ -24,7 +26,7 @@ class PollPolicy {
   // `duration` is the time from the start of a wait, polling included, to its first event or to a timer.
   void record_wait(Duration duration) { idle_time_ += duration; }
   // Only the waits between such messages count as short, so timers and bulk transfers never cause polling.
-  void record_foreground_message();
+  void record_foreground_message(MessageEvent event);
   // Suspends polling for a short time. Other requests then hide a wake-up, and sleeping makes the batches larger.
   void record_deep_queue() { has_deep_queue_ = true; }
 
@@ -32,7 +34,10 @@ class PollPolicy {
   std::size_t runnable_limit_;  // Polling needs fewer runnable threads on the machine, this one included.
   std::size_t (*count_runnable_threads_)();
   Duration idle_time_{};  // Since the last foreground message.
-  int short_wait_score_ = 0;
+  // One for the waits after each MessageEvent. A node with few requests thus polls while it has one in progress, and
+  // sleeps between them.
+  std::array<int, std::to_underlying(MessageEvent::reply_sent) + 1> short_wait_scores_{};
+  MessageEvent last_event_ = MessageEvent::reply_sent;
   bool has_deep_queue_ = false;
   Instant suspension_end_;
   bool has_spare_cpus_ = false;

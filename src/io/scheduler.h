@@ -34,6 +34,8 @@ using WaiterQueue =
                            boost::intrusive::member_hook<Waiter, decltype(Waiter::queue_hook), &Waiter::queue_hook>,
                            boost::intrusive::constant_time_size<false>>;
 
+enum class MessageEvent : std::uint8_t { request_received, request_sent, reply_received, reply_sent };
+
 // Runs the coroutines of one thread, or of one simulated process. It is their only source of time and randomness, so
 // that a simulation is deterministic. Not thread-safe.
 class Scheduler {
@@ -55,7 +57,7 @@ class Scheduler {
   virtual std::uint64_t draw_random() = 0;
 
   // Hints for the decision to poll. This one reports a request or a reply for which a client waits.
-  virtual void record_foreground_message() {}
+  virtual void record_foreground_message(MessageEvent) {}
   // Reports that so many requests are in progress that the delay of a wake-up does not limit their rate.
   virtual void record_deep_queue() {}
 

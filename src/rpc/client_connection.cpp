@@ -75,7 +75,7 @@ Future<Result<Bytes>> ClientConnection::start_call(std::uint16_t method, ByteCha
   const Instant deadline = timeout < Instant::max() - now ? now + timeout : Instant::max();
   pending_.emplace(call_id, PendingCall{result, deadline});
   if (deadline < timer_.get_deadline()) timer_.set_deadline(deadline);
-  report_frame(options.channel);
+  report_frame(options.channel, MessageEvent::request_sent);
   ByteChain frame = make_frame(
       {.kind = FrameKind::request, .channel = options.channel, .method = method, .call_id = call_id}, std::move(body));
   if (link_ != nullptr) {
@@ -136,7 +136,7 @@ void ClientConnection::send_frame(ByteChain frame) {
 }
 
 void ClientConnection::complete_call(const Frame& response) {
-  report_frame(response.header.channel);
+  report_frame(response.header.channel, MessageEvent::reply_received);
   if (response.header.kind == FrameKind::rejection) presented_credential_.reset();
   const auto call = pending_.find(response.header.call_id);
   if (call == pending_.end()) return;  // It has timed out.

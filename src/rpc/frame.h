@@ -39,8 +39,8 @@ Traffic get_thread_foreground_traffic();
 void count_received_frame(const FrameHeader& header);
 
 // To be called for each frame that a connection sends or receives.
-inline void report_frame(Channel channel) {
-  if (channel != Channel::bulk) Scheduler::get_current().record_foreground_message();
+inline void report_frame(Channel channel, MessageEvent event) {
+  if (channel != Channel::bulk) Scheduler::get_current().record_foreground_message(event);
 }
 
 // Sets header.body_size. Precondition: `body` has at most kMaxFrameBodySize bytes.

@@ -95,7 +95,7 @@ class ServerConnection {
   }
 
   void start_request(Frame request) {
-    report_frame(request.header.channel);
+    report_frame(request.header.channel, MessageEvent::request_received);
     files_.refresh_files_if_due(get_time());
     if (checked_credential_ != files_.get_credential()) {
       if (const Status status = check_validity(*authentication_, *files_.get_credential()); !status) {
@@ -125,7 +125,7 @@ class ServerConnection {
   }
 
   void send_response(const FrameHeader& request, FrameKind kind, ByteChain body) {
-    report_frame(request.channel);
+    report_frame(request.channel, MessageEvent::reply_sent);
     link_->send_frame(
         make_frame({.kind = kind, .channel = request.channel, .method = request.method, .call_id = request.call_id},
                    std::move(body)));

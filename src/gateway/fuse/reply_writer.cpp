@@ -31,7 +31,7 @@ ReplyWriter::~ReplyWriter() {
 std::size_t ReplyWriter::enqueue_reply(std::span<const iovec> parts) {
   const Instant now = std::chrono::steady_clock::now();
   poll_policy_.record_wait(now - std::exchange(last_reply_time_, now));
-  poll_policy_.record_foreground_message();
+  poll_policy_.record_foreground_message(MessageEvent::reply_sent);
   if (max_thread_count_ == 0 || poll_policy_.get_poll_duration(now) == 0s) return 0;
   Reply reply;
   for (const iovec& part : parts) {

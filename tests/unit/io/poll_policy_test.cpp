@@ -10,7 +10,7 @@ class PollPolicyTest : public testing::Test {
   void record_waits(int count, Duration duration, bool has_foreground_message = true) {
     for (int index = 0; index < count; ++index) {
       policy_.record_wait(duration);
-      if (has_foreground_message) policy_.record_foreground_message();
+      if (has_foreground_message) policy_.record_foreground_message(MessageEvent::reply_sent);
     }
   }
   bool is_polling() { return policy_.get_poll_duration(now_ += 1s) > 0s; }
@@ -33,6 +33,19 @@ TEST_F(PollPolicyTest, PollsOnlyWhileEventsFollowEachOtherClosely) {
   EXPECT_TRUE(is_polling());
   record_waits(5, 10ms);
   EXPECT_FALSE(is_polling());
+}
+
+TEST_F(PollPolicyTest, PollsDuringSparseRequestsButNotBetweenThem) {
+  for (int request = 0; request < 100; ++request) {
+    policy_.record_wait(10ms);
+    policy_.record_foreground_message(MessageEvent::request_received);
+    policy_.record_foreground_message(MessageEvent::request_sent);
+    EXPECT_EQ(is_polling(), request >= 16);
+    policy_.record_wait(100us);
+    policy_.record_foreground_message(MessageEvent::reply_received);
+    policy_.record_foreground_message(MessageEvent::reply_sent);
+    EXPECT_FALSE(is_polling());
+  }
 }
 
 TEST_F(PollPolicyTest, ShortWaitsOfBulkTransferDoNotCausePolling) {
