@@ -162,6 +162,11 @@ std::uint64_t count_requested_shards(const VolumeSpec& spec) {
   return spec.owner_name.empty() ? count_needed_shards(initial, spec.properties.size_bytes) : 1;
 }
 
+// True if earlier programs could not open the volume.
+bool uses_sharding(const VolumeSpec& spec) {
+  return spec.owner_name.empty() && (spec.properties.shard_size != 0 || count_requested_shards(spec) > 1);
+}
+
 // Adds the shard map and the root's requested nodes. A fleet that cannot have shards yet gets a whole volume, unless
 // `spec` has a choice of its own.
 Result<VolumeSpec> make_root_spec(const VolumeSpec& spec, const Status& shard_support) {
@@ -258,7 +263,10 @@ class BatchCreator {
   Task<> run_attempt(Items items) {
     const NodeTable nodes = co_await check_names(items, false);
     if (!std::exchange(has_audited_, true)) co_await audit_records(transport_, nodes);
-    ShardsByRoot shards_by_root = place_items(items, nodes);
+    Status shard_support;
+    if (std::ranges::any_of(select_items(items, true), [](const Item* item) { return uses_sharding(*item->spec); }))
+      shard_support = co_await enable_feature(transport_, nodes, FeatureLevel::shards, "sharding");
+    ShardsByRoot shards_by_root = place_items(items, nodes, shard_support);
     items = select_items(items, true);
     co_await send_claims(items);
     co_await spread_claims(select_items(items, true), nodes);
@@ -317,12 +325,12 @@ class BatchCreator {
     }
   }
 
-  ShardsByRoot place_items(const Items& items, const NodeTable& nodes) {
+  ShardsByRoot place_items(const Items& items, const NodeTable& nodes, const Status& shard_support) {
     Placement placement(nodes);
-    const Status shard_support = require_feature_level(nodes, FeatureLevel::shards, "sharding");
+    const Status node_support = require_feature_level(nodes, FeatureLevel::shards, "sharding");
     ShardsByRoot shards_by_root;
     const auto place_item = [&](Item& item) -> Status {
-      FHV_TRY_VALUE(return, spec, make_root_spec(*item.spec, shard_support));
+      FHV_TRY_VALUE(return, spec, make_root_spec(*item.spec, uses_sharding(*item.spec) ? shard_support : node_support));
       FHV_TRY_VALUE(return, claim, place_volume(spec, draw_id<VolumeId>(), nodes, placement, content_));
       item.claim = std::move(claim);
       own_claims_.insert(item.claim.volume);

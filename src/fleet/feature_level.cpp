@@ -1,5 +1,8 @@
 #include "fleet/feature_level.h"
 
+#include "base/try.h"
+#include "fleet/intent.h"
+
 namespace fhv {
 
 Status require_feature_level(const NodeTable& nodes, FeatureLevel level, std::string_view feature_name) {
@@ -9,6 +12,27 @@ Status require_feature_level(const NodeTable& nodes, FeatureLevel level, std::st
                       feature_name, node.entry.name, get_version(*node.status));
   }
   return nodes.require_any_answer();
+}
+
+Task<Status> enable_feature(Transport& transport, const NodeTable& nodes, FeatureLevel level,
+                            std::string feature_name) {
+  FHV_TRY(co_return, require_feature_level(nodes, level, feature_name));
+  std::vector<NodeEntry> entries;
+  for (const NodeView& node : nodes) {
+    if (!node.status) continue;
+    if (const auto& caller = node.status->outdated_caller; caller && caller->feature_level < level) {
+      co_return make_error(
+          ErrorCode::unsupported,
+          "{} needs every gateway and orchestrator to be upgraded, but an earlier version is connected "
+          "to node '{}' from host '{}' with credential '{}'",
+          feature_name, node.entry.name, caller->host, caller->credential_name);
+    }
+    if (node.status->intent.enabled_feature_level < level) entries.push_back(node.entry);
+  }
+  // A node that misses this adopts the level at its next start or from the next call. Until then it refuses only the
+  // scans that would return a record of the feature, so an earlier program sees at most what a partition would show it.
+  if (!entries.empty()) co_await set_intent(transport, std::move(entries), {.enabled_feature_level = level});
+  co_return Status();
 }
 
 }  // namespace fhv

@@ -11,4 +11,9 @@ namespace fhv {
 // configurations that use the feature, and so stays unresponsive for those volumes.
 Status require_feature_level(const NodeTable& nodes, FeatureLevel level, std::string_view feature_name);
 
+// To be called before a volume starts to use a feature that earlier gateways, orchestrators or commands lack
+// (get_required_feature_level). Fails like require_feature_level, and also if such a program is connected to a node.
+// Otherwise it stores `level` on the nodes, which from then on refuse the scans of such programs.
+Task<Status> enable_feature(Transport& transport, const NodeTable& nodes, FeatureLevel level, std::string feature_name);
+
 }  // namespace fhv

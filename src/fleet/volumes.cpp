@@ -9,6 +9,7 @@
 #include "fleet/scan.h"
 #include "fleet/shards.h"
 #include "io/task_pool.h"
+#include "ownership/feature_level.h"
 #include "protocol/client_messages.h"
 
 namespace fhv {
@@ -151,7 +152,11 @@ Task<Result<Configuration>> prepare_update(Transport& transport, const LocatedVo
   }
   if (change.shard_size || shard_count > count_shards(properties)) {
     const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
-    if (Status supported = require_feature_level(nodes, FeatureLevel::shards, "sharding"); !supported) {
+    Status supported = require_feature_level(nodes, FeatureLevel::shards, "sharding");
+    if (!properties.is_kept_whole &&
+        get_required_feature_level(root.get_configuration().properties) < FeatureLevel::shards)
+      supported = co_await enable_feature(transport, nodes, FeatureLevel::shards, "sharding");
+    if (!supported) {
       if (properties.shard_size != 0 || change.shard_size || change.min_shard_count > 1)
         co_return std::unexpected(std::move(supported.error()));
       log_message(LogLevel::warning, "volume '{}' stays whole: {}", properties.name, supported.error().message);

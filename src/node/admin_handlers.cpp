@@ -5,6 +5,7 @@
 #include "node/bans.h"
 #include "node/destination.h"
 #include "node/evacuation.h"
+#include "node/feature_gate.h"
 #include "node/handlers.h"
 #include "node/metadata.h"
 #include "node/owner_role.h"
@@ -34,6 +35,7 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   intent.keeps_racks_apart = request.keeps_racks_apart.value_or(intent.keeps_racks_apart);
   intent.is_drain_paused = request.is_drain_paused.value_or(intent.is_drain_paused);
   intent.drain_rate_limit = request.drain_rate_limit.value_or(intent.drain_rate_limit);
+  raise_enabled_feature_level(node, request.enabled_feature_level);
   add_node_ids(intent.retired_nodes, request.retired_nodes);
   for (std::string& name : request.vacant_names) {
     if (std::ranges::count(intent.vacant_names, name) == 0) intent.vacant_names.push_back(std::move(name));
@@ -217,14 +219,28 @@ Task<Result<ClusterFileDigests>> handle_get_file_digests(HandlerContext& context
   co_return context.node.transport.compute_file_digests();
 }
 
+Task<Result<ScanReply>> check_scan_reply(Task<Result<ScanReply>> handler, const Identity& identity) {
+  FHV_TRY_VALUE(co_return, reply, co_await handler);
+  FHV_TRY(co_return, check_scan_support(identity, reply));
+  co_return std::move(reply);
+}
+
+template <typename Request>
+void add_scan_handler(Dispatcher& dispatcher, HandlerContext& context, RequestHandler<Request> handler) {
+  dispatcher.add_handler<Request>(
+      Identity::Role::administrator, [&context, handler](Request request, const Identity& identity) {
+        return run_pinned(context.volumes.get_pin(), check_scan_reply(handler(context, std::move(request)), identity));
+      });
+}
+
 }  // namespace
 
 void add_admin_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_directory_handler(dispatcher, context.node.transport);
   add_administrator_handler<GetNodeRequest>(dispatcher, context, handle_get_node);
   add_administrator_handler<SetIntentRequest>(dispatcher, context, handle_set_intent);
-  add_administrator_handler<ScanRequest>(dispatcher, context, handle_scan);
-  add_administrator_handler<FindNamesRequest>(dispatcher, context, handle_find_names);
+  add_scan_handler<ScanRequest>(dispatcher, context, handle_scan);
+  add_scan_handler<FindNamesRequest>(dispatcher, context, handle_find_names);
   add_administrator_handler<ClaimRequest>(dispatcher, context, handle_claim);
   add_administrator_handler<ResolveClaimsRequest>(dispatcher, context, handle_resolve_claims);
   add_administrator_handler<VerifyRequest>(dispatcher, context, handle_verify);

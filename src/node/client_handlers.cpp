@@ -1,6 +1,8 @@
 // Requests from gateways.
 
 #include "base/metrics.h"
+#include "base/try.h"
+#include "node/feature_gate.h"
 #include "node/handlers.h"
 #include "node/io_monitor.h"
 #include "node/lost_tail.h"
@@ -17,9 +19,15 @@ std::unexpected<Error> deny_access(const Identity& identity) {
   return make_error(ErrorCode::permission_denied, "credential '{}' does not cover this volume", identity.name);
 }
 
+Status check_access(const Identity& identity, const Volume& volume) {
+  if (!identity.may_access(volume.get_root_name())) return deny_access(identity);
+  return check_volume_support(identity, volume.get_configuration().properties);
+}
+
 Result<Volume*> find_accessible_volume(HandlerContext& context, const Target& target, const Identity& identity) {
   Result<Volume*> volume = context.volumes.find_target(target);
-  if (volume && !identity.may_access((*volume)->get_root_name())) return deny_access(identity);
+  if (!volume) return volume;
+  FHV_TRY(return, check_access(identity, **volume));
   return volume;
 }
 
@@ -95,7 +103,7 @@ Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest 
     if (detail.may_lack_records || !detail.banned_nodes.empty()) absence.error().detail = encode(detail);
     co_return absence;
   }
-  if (!identity.may_access(volume->get_root_name())) co_return deny_access(identity);
+  FHV_TRY(co_return, check_access(identity, *volume));
   store_observed_position(*volume, request.observed);
   const auto has_answer = [&] {
     if (volume->get_configuration().is_deleted) return true;
@@ -132,7 +140,7 @@ Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& l
     co_return make_error(ErrorCode::not_found, "node {} has no record of volume {:016x}", context.node.self.name,
                          request.volume.value);
   }
-  if (!identity.may_access(volume->get_root_name())) co_return deny_access(identity);
+  FHV_TRY(co_return, check_access(identity, *volume));
   leases.renew_lease(request, identity.name);
   co_return volume->get_status();
 }
@@ -152,7 +160,7 @@ Task<Result<typename Request::Reply>> relay_request(HandlerContext& context, Vol
     co_return make_error(ErrorCode::unreachable, "node {} does not know the owner of volume {:016x}",
                          context.node.self.name, id.value);
   }
-  if (!identity.may_access(volume->get_root_name())) co_return deny_access(identity);
+  FHV_TRY(co_return, check_access(identity, *volume));
   ++relay_count;
   co_return co_await context.node.transport.call(volume->get_configuration().owner.name, request, options);
 }

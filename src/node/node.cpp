@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "node/bans.h"
+#include "node/feature_gate.h"
 #include "node/handlers.h"
 #include "node/metadata.h"
 #include "node/proposer.h"
@@ -21,7 +22,7 @@ class StorageNode final : public Node {
                  .intent = metadata.node->intent,
                  .monitor = {store, transport,
                              [this](NodeId peer, std::optional<BootId> boot) { handle_probe_result(peer, boot); }},
-                 .ban_fetcher = {transport, [this](const NodeStatus& status) { adopt_bans(status); }},
+                 .ban_fetcher = {transport, [this](const NodeStatus& status) { adopt_intent(status); }},
                  .transfers = {store, transport, metadata.node->name}} {
     add_client_handlers(dispatcher_, handlers_);
     add_peer_handlers(dispatcher_, handlers_);
@@ -50,9 +51,11 @@ class StorageNode final : public Node {
     }
   }
 
-  // Only the bans spread: what `retired_nodes` permits is safe only on a node that the retirement's scan has informed.
-  void adopt_bans(const NodeStatus& peer) {
-    if (!context_.is_banned(peer.node.id)) add_bans(context_, volumes_, peer.intent.banned_nodes);
+  // `retired_nodes` does not spread: what it permits is safe only on a node that the retirement's scan has informed.
+  void adopt_intent(const NodeStatus& peer) {
+    if (context_.is_banned(peer.node.id)) return;
+    add_bans(context_, volumes_, peer.intent.banned_nodes);
+    raise_enabled_feature_level(context_, peer.intent.enabled_feature_level);
   }
 
   NodeContext context_;

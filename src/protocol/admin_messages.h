@@ -27,6 +27,7 @@ struct SetIntentRequest {
   bool is_slow_source = false;  // Neither set nor read. It keeps the position of a field that 0.2.0 sends.
   std::optional<bool> keeps_racks_apart;
   std::vector<std::string> vacant_names;
+  FeatureLevel enabled_feature_level = FeatureLevel::base;  // Never lowers the stored one.
 };
 
 struct ScanReply {

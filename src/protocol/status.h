@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/feature_level.h"
 #include "ownership/record.h"
 
 namespace fhv {
@@ -70,6 +71,8 @@ struct NodeIntent {
   std::vector<NodeId> retired_nodes;      // Banned on every node, so catch-up and ballots no longer wait for them.
   bool keeps_racks_apart = false;         // Its drain must not make the members of a volume share more racks.
   std::vector<std::string> vacant_names;  // Of retired nodes, until a new node is heard from under that name.
+  // The highest that the fleet has enabled. Programs below it cannot scan, since they would miss records.
+  FeatureLevel enabled_feature_level = FeatureLevel::base;
 };
 
 // The copies on one node whose other copies are in `rack`.
@@ -79,14 +82,6 @@ struct RackShare {
   std::uint32_t copy_count = 0;
   std::uint64_t provisioned_bytes = 0;
 };
-
-// What a node implements. Each level includes the earlier ones. The values are part of the wire format: append only.
-enum class FeatureLevel : std::uint32_t {
-  base,                  // Up to version 0.2.0.
-  exact_configurations,  // Never drops a field of a configuration.
-  shards,
-};
-inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::shards;
 
 struct NodeStatus {
   Member node;
@@ -112,6 +107,7 @@ struct NodeStatus {
   std::uint64_t reserved_bytes = 0;  // For the rest of the incoming moves.
   // As in CopyLoad, of its copies and incoming moves. Absent up to version 0.2.0.
   std::optional<std::uint64_t> provisioned_bytes;
+  std::optional<OutdatedCaller> outdated_caller;  // The one with the lowest level.
 };
 
 // A node whose disk has stalled for this long takes no new role, and orchestrators treat it as unresponsive.

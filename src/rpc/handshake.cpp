@@ -120,7 +120,9 @@ Task<Result<Session>> start_server_session(Stream& socket, ClusterFiles& files) 
   } else if (hello->is_encrypted == 0 && files.requires_encryption(is_peer_local(socket))) {
     answer.outcome = ServerHello::Outcome::encryption_required;
   }
-  Session session{.socket = &socket, .transcript = compute_transcript(*hello, answer)};
+  Session session{.socket = &socket,
+                  .transcript = compute_transcript(*hello, answer),
+                  .client_feature_level = hello->feature_level};
   Status status = check_outcome(*hello, answer);
   if (status) answer.proof = compute_server_proof(*key, session);
   if (Status written = co_await write_hello(socket, answer); status) status = std::move(written);
@@ -151,7 +153,9 @@ Result<Authentication> verify_authentication(const Session& session, const Crede
   }
   const Result<Grant> grant = decode<Grant>(body);
   if (!grant) return std::unexpected(grant.error());
-  return Authentication{prefix.reference, grant->get_identity()};
+  Authentication authentication{prefix.reference, grant->get_identity()};
+  authentication.identity.feature_level = session.client_feature_level;
+  return authentication;
 }
 
 Status check_validity(const Authentication& authentication, const Credential& server_credential) {

@@ -18,7 +18,7 @@ struct ClientHello {
   std::array<char, 4> magic{'F', 'H', 'V', 'C'};
   std::uint16_t version = kWireVersion;  // The highest that the client speaks.
   std::uint8_t is_encrypted = 0;
-  std::uint8_t reserved = 0;
+  FeatureLevel feature_level = kFeatureLevel;
   KeyReference reference;
   Block256 nonce{};
 };
@@ -39,6 +39,7 @@ struct Session {
   Stream* socket = nullptr;
   std::unique_ptr<TlsStream> tls_stream;
   Block256 transcript{};  // The digest of both hellos, which ties each proof to this connection.
+  FeatureLevel client_feature_level = kFeatureLevel;
 };
 
 // Fails with `permission_denied` if the server refuses the credential or cannot prove that it belongs to the cluster.

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "rpc/echo.h"
 #include "rpc/frame_link.h"
+#include "rpc/outdated_callers.h"
 
 namespace fhv {
 namespace {
@@ -49,6 +50,9 @@ class ServerConnection {
   // Yields when the connection has ended and its handlers have finished. If the first request is on Channel::bulk, it
   // takes `socket`, which is that of the session.
   Task<> serve_requests(std::unique_ptr<Stream>& socket) {
+    std::optional<OutdatedCallerEntry> outdated_caller;
+    if (const Identity& identity = authentication_->identity; identity.feature_level < kFeatureLevel)
+      outdated_caller.emplace(OutdatedCaller{identity.feature_level, identity.name, socket->get_peer_host()});
     for (bool has_request = false;;) {
       while (running_count_ >= kMaxRunningRequestCount || running_bytes_ > kMaxRunningRequestBytes) {
         co_await request_finished_.wait();
@@ -68,6 +72,7 @@ class ServerConnection {
         break;
       }
     }
+    outdated_caller.reset();
     link_->shut_down();
     co_await handlers_.join();
   }

@@ -2,6 +2,7 @@
 
 #include "rpc/client_connection.h"
 #include "rpc/echo.h"
+#include "rpc/outdated_callers.h"
 
 namespace fhv {
 namespace {
@@ -62,6 +63,8 @@ class SocketTransport final : public Transport {
   }
 
   Traffic get_foreground_traffic() override { return get_thread_foreground_traffic(); }
+
+  std::optional<OutdatedCaller> find_outdated_caller() override { return find_thread_outdated_caller(); }
 
   std::vector<NodeEntry> list_nodes() override {
     if (files_.refresh_files()) handle_changed_files();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/feature_level.h"
 #include "io/future.h"
 
 namespace fhv {
@@ -44,7 +45,8 @@ struct Identity {
   enum class Role : std::uint8_t { tenant, administrator };  // Nodes and orchestrators are administrators.
   Role role = Role::tenant;
   std::string name;
-  std::vector<std::string> volumes;  // The volume names that a tenant may locate and use for I/O.
+  std::vector<std::string> volumes;            // The volume names that a tenant may locate and use for I/O.
+  FeatureLevel feature_level = kFeatureLevel;  // Of the calling program.
 
   bool may_access(const std::string& volume_name) const {
     return role == Role::administrator || std::ranges::find(volumes, volume_name) != volumes.end();
@@ -87,6 +89,8 @@ class Transport {
   virtual ClusterFileDigests compute_file_digests() { return {}; }
   // Counts the calls and the served requests of the current thread, so that bulk transfers can yield to them.
   virtual Traffic get_foreground_traffic() { return {}; }
+  // Of those that the current thread serves, returns the one with the lowest level.
+  virtual std::optional<OutdatedCaller> find_outdated_caller() { return {}; }
 
   template <typename Request>
   Future<Result<Bytes>> start_request(const std::string& node_name, const Request& request, CallOptions options = {}) {

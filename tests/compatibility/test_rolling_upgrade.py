@@ -1,10 +1,13 @@
 """The upgrade runbook, from the previous release to this build, under load on all three kinds of volume."""
 
 import contextlib
+import http.client
 import os
 import random
+import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import nbd
@@ -12,7 +15,9 @@ import pytest
 
 from harness import BINARY, REPOSITORY
 from harness.block_writer import BlockWriter, connect_nbd
+from harness.environment import accepts_connections, reserve_port, wait_until
 from harness.files import RETRY_OPTIONS
+from harness.gateway import Server
 from harness.s3 import S3Endpoint
 
 pytestmark = [pytest.mark.large, pytest.mark.root]
@@ -20,6 +25,10 @@ PREVIOUS_RELEASE_COMMIT = "8336441"
 NODE_NAMES = ("n0", "n1", "n2", "n3")
 VOLUME_NAMES = ("disk", "tree", "bucket")
 SHARD_SIZE_COMMAND = ("volume", "resize", "bucket", "--size", "1G", "--shard-size", "2M")
+OUTDATED_CALLER_MESSAGE = "sharding needs every gateway and orchestrator to be upgraded"
+UPGRADE_MESSAGE = "upgrade fhv and restart it"
+ORCHESTRATOR_GRACE_SECONDS = 2
+MAX_IDLE_CONNECTION_SECONDS = 120
 
 
 @pytest.fixture(scope="module")
@@ -32,6 +41,41 @@ def previous_binary(tmp_path_factory):
     subprocess.run(["git", "-C", checkout, "checkout", "--detach", PREVIOUS_RELEASE_COMMIT], check=True)
     subprocess.run(["make", "-C", checkout, "build"], check=True, stdout=sys.stderr)
     return checkout / "build/fhv"
+
+
+@contextlib.contextmanager
+def use_binary(cluster, binary):
+    original_binary, cluster.binary = cluster.binary, binary
+    yield
+    cluster.binary = original_binary
+
+
+@contextlib.contextmanager
+def keep_connections(server):
+    """Freezes the process, so that its connections do not time out on a slow machine."""
+    server.process.send_signal(signal.SIGSTOP)
+    yield
+    server.process.send_signal(signal.SIGCONT)
+
+
+def wait_until_accepted(cluster, *arguments):
+    wait_until(lambda: cluster.run(*arguments, expected_status=None).returncode == 0, f"the success of {arguments}",
+               MAX_IDLE_CONNECTION_SECONDS + 30, interval=0.5)
+
+
+class Orchestrator(Server):
+    def __init__(self, cluster):
+        self.port = reserve_port()
+        super().__init__(cluster, f"orchestrator-{self.port}", [
+            "orchestrator", "run", "--listen", f"127.0.0.1:{self.port}", "--grace", f"{ORCHESTRATOR_GRACE_SECONDS}s"])
+
+    def is_ready(self):
+        return accepts_connections("127.0.0.1", self.port)
+
+    def has_scanned(self):
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.port)) as connection:
+            connection.request("GET", "/metrics")
+            return b"fhv_fleet_volumes" in connection.getresponse().read()
 
 
 class Tenant:
@@ -65,13 +109,58 @@ def test_bucket_of_the_previous_release_grows_shards_once_every_node_is_upgraded
         assert "upgraded" in cluster.run(*SHARD_SIZE_COMMAND, expected_status=None).stderr
         cluster.restart(node_name)
         cluster.wait_until_healthy("bucket")
-    cluster.run(*SHARD_SIZE_COMMAND)
+    assert old_endpoint.send_signed(key, "GET", "/bucket/old").body == contents["old"]
+    with keep_connections(old_endpoint.gateway):
+        assert OUTDATED_CALLER_MESSAGE in cluster.run(*SHARD_SIZE_COMMAND, expected_status=1).stderr
+    assert old_endpoint.send_signed(key, "GET", "/bucket/old").body == contents["old"]
+    # The gateway closes its connections once it is idle, and is then unknown to the nodes.
+    wait_until_accepted(cluster, *SHARD_SIZE_COMMAND)
     endpoint = S3Endpoint(cluster, *RETRY_OPTIONS)
     assert endpoint.send_signed(key, "PUT", "/bucket/new", body=contents["new"]).status == 200
     assert [shard["allocated_bytes"] >> 20 for shard in cluster.get_volume("bucket")["shards"]] == [3, 3]
     for name, data in contents.items():
         assert endpoint.send_signed(key, "GET", f"/bucket/{name}").body == data
-        assert old_endpoint.send_signed(key, "GET", f"/bucket/{name}").status in (500, 503)
+        for method in ("GET", "PUT", "DELETE"):
+            response = old_endpoint.send_signed(key, method, f"/bucket/{name}")
+            assert response.status == 500 and UPGRADE_MESSAGE.encode() in response.body
+        assert endpoint.send_signed(key, "GET", f"/bucket/{name}").body == data
+
+
+def test_orchestrator_of_the_previous_release_prevents_sharding_or_is_refused(create_cluster, previous_binary):
+    def start_previous_orchestrator():
+        with use_binary(cluster, previous_binary):
+            return Orchestrator(cluster).start()
+
+    def list_generations():
+        return {(volume["name"], shard["index"]): shard["generation"]
+                for volume in cluster.scan()["volumes"] for shard in volume["shards"]}
+
+    cluster = create_cluster(9, racks=3)
+    for index in range(12):
+        cluster.create_volume(f"whole-{index}")
+    orchestrator = start_previous_orchestrator()
+    wait_until(orchestrator.has_scanned, "the orchestrator's first scan")
+    with keep_connections(orchestrator):
+        assert OUTDATED_CALLER_MESSAGE in cluster.run("volume", "create", "default", "--kind", "block",
+                                                      "--size", "1T").stderr
+    assert len(cluster.get_volume("default")["shards"]) == 1
+    orchestrator.stop()
+    # Only three of the nine nodes get a record that the previous release cannot decode.
+    wait_until_accepted(cluster, "volume", "create", "bucket", "--kind", "bucket", "--shard-size", "1M")
+    volume = cluster.get_volume("bucket")
+    cluster.restart(min({f"n{index}" for index in range(9)} - {volume["owner"], volume["mirror"], volume["witness"]}))
+    for name in {name for name, _ in list_generations()}:
+        cluster.wait_until_healthy(name)
+    generations = list_generations()
+
+    orchestrator = start_previous_orchestrator()
+    with use_binary(cluster, previous_binary):
+        for command in (["scan"], ["status"], ["volume", "delete", "whole-0"]):
+            assert UPGRADE_MESSAGE in cluster.run(*command, expected_status=3).stderr
+        cluster.run("volume", "create", "bucket", "--kind", "bucket", expected_status=1)
+    time.sleep(3 * ORCHESTRATOR_GRACE_SECONDS)
+    orchestrator.stop()
+    assert list_generations() == generations
 
 
 def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_binary):
@@ -140,8 +229,14 @@ def test_disk_of_the_previous_release_gains_shards_once_every_node_is_upgraded(c
     previous_handle = connect_nbd(previous_gateway, "disk")
     assert previous_handle.pread(3, 99 << 30) == b"old"
 
+    with keep_connections(previous_gateway):
+        assert OUTDATED_CALLER_MESSAGE in cluster.run("volume", "resize", "disk", "--size", "128G", "--shard-size",
+                                                      "32G", expected_status=1).stderr
+    assert previous_handle.pread(3, 99 << 30) == b"old"
+    wait_until_accepted(cluster, "volume", "create", "sharded", "--kind", "block", "--size", "8M", "--shard-size", "1M")
     cluster.run("volume", "resize", "disk", "--size", "300G")
     assert count_shards("disk") == 4
+    assert connect_nbd(previous_gateway, "kept-whole").pread(3, 999 << 30) == b"old"
     with pytest.raises(nbd.Error):
         previous_handle.pwrite(b"bad", 99 << 30)
     with pytest.raises(nbd.Error):

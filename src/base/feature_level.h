@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace fhv {
+
+// What a program implements. Each level includes the earlier ones. The values are part of the wire format: append only.
+enum class FeatureLevel : std::uint8_t {
+  base,                  // Up to version 0.2.0.
+  exact_configurations,  // Never drops a field of a configuration.
+  shards,
+};
+inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::shards;
+
+// A program below kFeatureLevel that has a connection to this process.
+struct OutdatedCaller {
+  FeatureLevel feature_level = FeatureLevel::base;
+  std::string credential_name;
+  std::string host;
+};
+
+}  // namespace fhv

@@ -1,0 +1,20 @@
+#pragma once
+
+// A program cannot decode the records of a feature that it lacks. It would take the nodes that report them for
+// unresponsive, and then plan repairs, or conclude that a volume does not exist. So it gets `permission_denied`, the
+// only error that every version passes on to its user instead of counting it as a missing answer.
+
+#include "node/volume_table.h"
+#include "protocol/admin_messages.h"
+
+namespace fhv {
+
+// Raises NodeIntent::enabled_feature_level and starts to store it.
+void raise_enabled_feature_level(NodeContext& node, FeatureLevel level);
+
+// Fails if the caller is below the fleet's enabled level, or below that of a volume in `reply`.
+Status check_scan_support(const Identity& identity, const ScanReply& reply);
+// Fails if the caller is below the level that the volume requires.
+Status check_volume_support(const Identity& identity, const VolumeProperties& properties);
+
+}  // namespace fhv

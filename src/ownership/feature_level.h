@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/feature_level.h"
+#include "ownership/shards.h"
+
+namespace fhv {
+
+// Nodes refuse programs below this level access to the volume. Raise it only after enable_feature has succeeded.
+inline FeatureLevel get_required_feature_level(const VolumeProperties& properties) {
+  return properties.shard_size != 0 || is_sharded(properties) ? FeatureLevel::shards : FeatureLevel::base;
+}
+
+}  // namespace fhv
