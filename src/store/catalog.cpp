@@ -238,6 +238,17 @@ bool Catalog::execute(const DropRecord& record) {
   return true;
 }
 
+bool Catalog::execute(const RenameRecord& record) {
+  if (record.volume == record.target || !modify_copy(record.volume).state.tail.empty()) return false;
+  if (copies_.contains(record.target)) execute(DropRecord{record.target});
+  auto entry = copies_.extract(record.volume);
+  entry.key() = record.target;
+  copies_.insert(std::move(entry));
+  std::ranges::replace(punching_volumes_, record.volume, record.target);
+  table_.delete_key(IndexKey(KeyKind::copy, {record.volume.value}));
+  return true;
+}
+
 bool Catalog::execute(const MetadataRecord& record) {
   has_metadata_ = true;
   table_.put_value(IndexKey(KeyKind::metadata, {}, record.key), record.value.view());

@@ -96,6 +96,7 @@ class Catalog {
   bool execute(const HorizonRecord& record);
   bool execute(const MergeRecord& record);
   bool execute(const DropRecord& record);
+  bool execute(const RenameRecord& record);
   bool execute(const MetadataRecord& record);
   static bool execute(const MarkerRecord&) { return true; }
 

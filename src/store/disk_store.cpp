@@ -154,9 +154,14 @@ class DiskStore final : public Store {
   }
 
   void drop(VolumeId volume) override {
-    catalog_.discard_merges(volume);
-    damaged_tails_.erase(volume);
+    discard_pending_changes(volume);
     if (get_content(volume).id != 0) modify(DropRecord{volume});
+  }
+
+  void rename_copy(VolumeId volume, VolumeId target) override {
+    FHV_CHECK(volume != target && get_copy(volume).tail.empty());
+    for (const VolumeId id : {volume, target}) discard_pending_changes(id);
+    modify(RenameRecord{volume, target});
   }
 
   Future<Done> prefetch_tail(VolumeId volume) override { return loader_->prefetch_tail(volume); }
@@ -211,6 +216,11 @@ class DiskStore final : public Store {
   const ContentSummary& get_content(VolumeId volume) {
     checkpointer_->record_activity();
     return catalog_.get_copy(volume).content;
+  }
+
+  void discard_pending_changes(VolumeId volume) {
+    catalog_.discard_merges(volume);
+    damaged_tails_.erase(volume);
   }
 
   // `scan` is a function of change_scan.h.

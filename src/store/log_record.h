@@ -48,10 +48,14 @@ struct MetadataRecord {
 };
 // Has no effect. Its write proves that the earlier ones were durable, and carries the duplicates of their records.
 struct MarkerRecord {};
+struct RenameRecord {
+  VolumeId volume;
+  VolumeId target;
+};
 
 // Part of the stored format: append only.
 using LogRecord = std::variant<AppendRecord, ApplyRecord, TruncateRecord, SkipRecord, GapsRecord, HorizonRecord,
-                               MergeRecord, DropRecord, MetadataRecord, MarkerRecord>;
+                               MergeRecord, DropRecord, MetadataRecord, MarkerRecord, RenameRecord>;
 
 // Precedes each encoded record. A zero byte in place of `tag` starts padding up to the next block.
 struct [[gnu::packed]] RecordHeader {

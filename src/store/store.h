@@ -188,6 +188,9 @@ class Store {
   virtual Task<Status> merge_packed_changes(VolumeId volume, PackedChanges changes, IoClass io_class);
   // Resets the copy to an empty CopyState. Space is reclaimed in the background.
   virtual void drop(VolumeId volume) = 0;
+  // Atomically drops the copy of `target` and replaces it with that of `volume`, which is then empty. The merges in
+  // progress of both are discarded. Precondition: the ids differ, and the tail of `volume` is empty.
+  virtual void rename_copy(VolumeId volume, VolumeId target) = 0;
 
   // Yields once the index entries that the current tail replaces are in memory, so that apply does not wait for the
   // disk.

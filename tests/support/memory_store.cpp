@@ -191,6 +191,18 @@ void MemoryStore::drop(VolumeId volume) {
   modify([volume](StoreImage& image) { image.copies.erase(volume); });
 }
 
+void MemoryStore::rename_copy(VolumeId volume, VolumeId target) {
+  FHV_CHECK(volume != target && get_copy(volume).tail.empty());
+  for (const VolumeId id : {volume, target}) {
+    if (observer_ != nullptr) observer_->observe_drop(id);
+    ++drop_counts_[id];
+  }
+  modify([volume, target](StoreImage& image) {
+    image.copies[target] = std::move(image.copies[volume]);
+    image.copies.erase(volume);
+  });
+}
+
 Result<std::optional<Bytes>> MemoryStore::get_value(VolumeId volume, std::string_view key) {
   if (is_index_missing_) return make_error(ErrorCode::busy, "injected index miss in volume {:016x}", volume.value);
   const auto& entries = image_.get_copy(volume).content.get_entries();

@@ -64,6 +64,7 @@ class MemoryStore final : public Store {
   void raise_tombstone_horizon(VolumeId volume, Sequence horizon) override;
   Future<Done> merge(VolumeId volume, std::vector<Change> changes) override;
   void drop(VolumeId volume) override;
+  void rename_copy(VolumeId volume, VolumeId target) override;
 
   Future<Done> prefetch_tail(VolumeId volume) override;
   void begin_cached_reads() override { is_index_missing_ = draw_index_miss(); }

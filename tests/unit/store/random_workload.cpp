@@ -72,6 +72,8 @@ RandomWorkloadTest::Modification RandomWorkloadTest::draw_modification() {
   const Sequence in_tail = copy.applied + draw_below(copy.tail.size() + 1);
   const std::uint64_t choice = draw_below(1000);
   if (choice < 2) return [=](Store& store) { store.drop(volume); };
+  if (choice < 5 && copy.tail.empty())
+    return [=](Store& store) { store.rename_copy(volume, VolumeId{volume.value % kVolumeCount + 1}); };
   if (choice < 10 && copy.tail.empty()) return [=](Store& store) { store.skip_to(volume, in_tail + 5); };
   if (choice < 30) return [=](Store& store) { store.set_gaps(volume, {}); };
   if (choice < 40) return [=](Store& store) { store.truncate(volume, in_tail); };
