@@ -15,29 +15,35 @@ void WorkerPool::join_workers() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  submitted_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
+  for (Worker& worker : workers_) worker.woken.notify_one();
+  for (Worker& worker : workers_) worker.thread.join();
 }
 
 void WorkerPool::submit(std::move_only_function<void()> function) {
-  {
-    const std::lock_guard lock(mutex_);
-    queue_.push_back(std::move(function));
-    if (queue_.size() > idle_count_ && threads_.size() < kMaxWorkerCount) {
-      threads_.emplace_back(&WorkerPool::run_worker, this);
-    }
+  std::unique_lock lock(mutex_);
+  queue_.push_back(std::move(function));
+  if (!idle_workers_.empty()) {
+    Worker& worker = *idle_workers_.back();
+    idle_workers_.pop_back();
+    worker.is_idle = false;
+    lock.unlock();
+    worker.woken.notify_one();
+  } else if (workers_.size() < kMaxWorkerCount) {
+    Worker& worker = workers_.emplace_back();
+    worker.thread = std::thread(&WorkerPool::run_worker, this, std::ref(worker));
   }
-  submitted_.notify_one();
 }
 
-void WorkerPool::run_worker() {
+void WorkerPool::run_worker(Worker& worker) {
   if (has_low_priority_) lower_thread_priority();
   while (true) {
     std::unique_lock lock(mutex_);
-    ++idle_count_;
-    submitted_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
-    --idle_count_;
-    if (queue_.empty()) return;
+    while (queue_.empty()) {
+      if (is_stopping_) return;
+      worker.is_idle = true;
+      idle_workers_.push_back(&worker);
+      worker.woken.wait(lock, [&] { return is_stopping_ || !worker.is_idle; });
+    }
     auto function = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();

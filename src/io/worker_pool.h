@@ -9,7 +9,8 @@
 
 namespace fhv {
 
-// Runs blocking functions on threads that are started on demand.
+// Runs blocking functions on threads that are started on demand. The thread that finished last is woken first, since
+// its buffers are the most likely to be in a cache.
 class WorkerPool {
  public:
   explicit WorkerPool(bool has_low_priority = false) : has_low_priority_(has_low_priority) {}
@@ -19,15 +20,20 @@ class WorkerPool {
   void join_workers();
 
  private:
-  void run_worker();
+  struct Worker {
+    std::condition_variable woken;
+    bool is_idle = false;
+    std::thread thread;
+  };
+
+  void run_worker(Worker& worker);
 
   bool has_low_priority_;
   std::mutex mutex_;
-  std::condition_variable submitted_;
   std::deque<std::move_only_function<void()>> queue_;
-  std::size_t idle_count_ = 0;
+  std::vector<Worker*> idle_workers_;
   bool is_stopping_ = false;
-  std::vector<std::thread> threads_;
+  std::deque<Worker> workers_;
 };
 
 }  // namespace fhv
