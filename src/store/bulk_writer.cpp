@@ -6,6 +6,7 @@
 #include "io/disk_queue.h"
 #include "store/packed_changes.h"
 #include "store/payload_hasher.h"
+#include "store/prefetch.h"
 
 namespace fhv::store {
 namespace {
@@ -29,6 +30,7 @@ class PayloadCopier {
     while (!output.empty() && checksums_.size() < payloads_.size()) {
       const ByteChain& parts = payloads_[checksums_.size()].parts;
       const std::string_view part = parts[part_index_].view().substr(offset_, output.size());
+      prefetch_bytes<MemoryAccess::read>(parts[part_index_].view(), offset_ + kPrefetchDistance, part.size());
       std::copy_n(part.data(), part.size(), output.data());
       hasher_.add_bytes({output.data(), part.size()});
       output = output.subspan(part.size());

@@ -1,5 +1,6 @@
 #include "store/frame.h"
 
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include <cstring>
@@ -15,16 +16,9 @@ constexpr std::size_t kChecksumSize = kFrameSize - kChecksumOffset;
 
 static_assert(kChecksumOffset == kHashedFrameSize);
 
-std::uint64_t hash_frame(const char* frame) {
-#ifdef __x86_64__
-  if (__builtin_cpu_supports("avx2")) return hash_frame_with_avx2(frame);
-#endif
-  return XXH3_64bits(frame, kHashedFrameSize);
-}
-
 // It depends on `index`, which exposes misdirected writes and the previous contents of a recycled segment file.
 std::uint64_t compute_checksum(const char* frame, FrameIndex index, std::uint64_t salt) {
-  return hash_frame(frame) ^ XXH3_64bits_withSeed(&index, sizeof index, salt);
+  return get_hash_functions().hash_frame(frame) ^ XXH3_64bits_withSeed(&index, sizeof index, salt);
 }
 
 }  // namespace

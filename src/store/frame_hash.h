@@ -7,9 +7,18 @@ namespace fhv::store {
 
 inline constexpr std::size_t kHashedFrameSize = 1019;
 
-// Returns the XXH3 of the first kHashedFrameSize bytes. Precondition: on x86-64, the processor has AVX2.
-std::uint64_t hash_frame_with_avx2(const char* frame);
-// XXH3_64bits_update on the XXH3_state_t at `state`, with the same precondition.
-void update_hash_with_avx2(void* state, const char* data, std::size_t size);
+// XXH3, compiled for one instruction set. All of them give the same results.
+struct HashFunctions {
+  // Returns the hash of the first kHashedFrameSize bytes.
+  std::uint64_t (*hash_frame)(const char* frame);
+  // XXH3_64bits_update on the XXH3_state_t at `state`.
+  void (*update_hash)(void* state, const char* data, std::size_t size);
+};
+
+// On x86-64, the processor must have the named extension.
+extern const HashFunctions kPortableHashFunctions, kAvx2HashFunctions, kAvx512HashFunctions;
+
+// The fastest that this processor supports.
+const HashFunctions& get_hash_functions();
 
 }  // namespace fhv::store

@@ -1,4 +1,6 @@
 target_link_libraries(${layer} PRIVATE librocksdb.a libsnappy.a liblz4.a libzstd.a libbz2.a libz.a libxxhash.a)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(src/store/frame_hash_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
+  set_source_files_properties(src/store/frame_hash_avx512.cpp PROPERTIES COMPILE_OPTIONS -mavx512f)
+  set_source_files_properties(src/store/piece_reader.cpp PROPERTIES COMPILE_OPTIONS -mprfchw)
 endif()

@@ -15,11 +15,7 @@ void PayloadHasher::reset_state() {
 }
 
 void PayloadHasher::add_bytes(std::string_view bytes) {
-  auto* state = std::launder(reinterpret_cast<XXH3_state_t*>(state_.data()));
-#ifdef __x86_64__
-  if (__builtin_cpu_supports("avx2")) return update_hash_with_avx2(state, bytes.data(), bytes.size());
-#endif
-  XXH3_64bits_update(state, bytes.data(), bytes.size());
+  get_hash_functions().update_hash(state_.data(), bytes.data(), bytes.size());
 }
 
 std::uint64_t PayloadHasher::take_checksum() {

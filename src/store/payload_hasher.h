@@ -6,7 +6,7 @@
 
 namespace fhv::store {
 
-// Computes the XXH3 of a byte sequence in steps, with AVX2 if the processor has it.
+// Computes the XXH3 of a byte sequence in steps.
 class PayloadHasher {
  public:
   PayloadHasher() { reset_state(); }

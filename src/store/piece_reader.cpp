@@ -3,6 +3,7 @@
 #include <list>
 
 #include "io/disk_queue.h"
+#include "store/prefetch.h"
 
 namespace fhv::store {
 namespace {
@@ -21,6 +22,11 @@ void append_split_piece(const ReadPiece& piece, std::uint64_t unit, std::vector<
   });
 }
 
+void prefetch_output(const ReadPiece& piece, const char* output, std::uint64_t offset = 0,
+                     std::uint64_t length = kPrefetchDistance) {
+  prefetch_bytes<MemoryAccess::write>({output + piece.output_offset, piece.range.length}, offset, length);
+}
+
 class BlockingReader {
  public:
   BlockingReader(const Directory& directory, SegmentFileMap& files, char* output)
@@ -35,6 +41,7 @@ class BlockingReader {
       pieces = pieces.subspan(request.pieces.size());
       if (buffer.size() < request.size) buffer = Bytes::allocate(std::max(request.size, request_size), kBlockSize);
       if (!prepare_operation(request, buffer, operation)) return false;
+      prefetch_output(request.pieces.front(), output_);
       if (!unpack_result(request, buffer, operation.execute_blocking())) return false;
     }
     return true;
@@ -142,7 +149,9 @@ std::optional<FrameIndex> ReadRequest::unpack_frames(std::string_view frames, co
   std::optional<FrameIndex> damaged_frame, verified_frame;
   for (const ReadPiece& piece : pieces) {
     char* destination = output + piece.output_offset;
+    if (&piece != &pieces.back()) prefetch_output(*(&piece + 1), output);
     split_range(piece.range, kFramePayloadSize, [&](StreamRange part) {
+      prefetch_output(piece, output, part.position - piece.range.position + kPrefetchDistance, part.length);
       const FrameIndex index = part.position / kFramePayloadSize;
       const std::uint64_t offset = (index - first_frame) * kFrameSize;
       if (offset + kFrameSize > frames.size() ||
