@@ -207,7 +207,10 @@ void Planner::assign_relocation(const VolumeView& volume, const Relocation& relo
     return;
   }
   placement_.assign_copy(*relocation.destination, get_copy_load(volume));
-  placement_.count_shard_copy(find_shard_root(volume.configuration), relocation.destination->get_name());
+  const VolumeId root = find_shard_root(volume.configuration);
+  placement_.remove_shard_copy(
+      root, volume.move ? volume.move->plan.destination_name : get_member(volume.configuration, relocation.role).name);
+  placement_.count_shard_copy(root, relocation.destination->get_name());
   placement_.add_rack_shares(relocation.members.owner, relocation.members.mirror, get_copy_load(volume));
   Placement::add_incoming_bytes(*relocation.destination, get_planned_bytes(volume));
 }

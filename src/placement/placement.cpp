@@ -41,6 +41,11 @@ std::uint64_t round_planned_bytes(std::uint64_t allocated_bytes) {
   return allocated_bytes / unit * unit + unit / 2;
 }
 
+std::uint32_t Host::get_shard_count(VolumeId root) const {
+  const auto found = shard_counts.find(root);
+  return found == shard_counts.end() ? 0 : found->second;
+}
+
 void Host::add_move(std::uint64_t byte_count) {
   move_sizes.insert(byte_count);
   incoming_bytes += byte_count;
@@ -145,29 +150,49 @@ Candidate* Placement::choose_node(const PlacementRequest& request) {
   const Candidate* retaining = find_candidate(request.retaining_name);
   const bool is_witness = request.purpose == Purpose::witness;
   const int cost_factors[] = {is_witness ? 1 : kSharedCopyFactor, 1};
-  Candidate* best = nullptr;
-  std::tuple<bool, int, Score> best_rank;
-  const auto consider_candidate = [&](Candidate& candidate) {
+  const Host* source_host = find_host(request.excluded_name);
+  const auto get_missing_bytes = [&](const Candidate& candidate) -> std::uint64_t {
+    if (&candidate == excluded) return 0;
+    const std::uint64_t byte_count = request.copy.allocated_bytes;
+    return byte_count - (&candidate == retaining ? std::min(byte_count, request.retained_bytes) : 0);
+  };
+  // Returns nullopt if the candidate does not meet the constraints.
+  const auto find_sharing_cost = [&](const Candidate& candidate) -> std::optional<int> {
     int sharing_cost = 0;
     for (std::size_t index = 0; index < std::size(members); ++index) {
       if (!members[index]) continue;
       const Proximity proximity = get_proximity(*members[index], candidate.location);
-      if (proximity == Proximity::same_host) return;
+      if (proximity == Proximity::same_host) return std::nullopt;
       sharing_cost += cost_factors[index] * get_sharing_cost(proximity);
     }
-    std::uint64_t missing_bytes = request.copy.allocated_bytes;
-    if (&candidate == retaining) missing_bytes -= std::min(missing_bytes, request.retained_bytes);
-    const bool lacks_room = !is_witness && candidate.get_fill(missing_bytes) > request.limits.max_fill;
-    if (lacks_room || sharing_cost > request.limits.max_sharing_cost || &candidate == excluded) return;
+    const bool lacks_room = !is_witness && candidate.get_fill(get_missing_bytes(candidate)) > request.limits.max_fill;
+    return lacks_room || sharing_cost > request.limits.max_sharing_cost ? std::nullopt : std::optional(sharing_cost);
+  };
+  const auto has_other_shard = [&](const Candidate& candidate) {
+    return !is_witness && request.root &&
+           candidate.host->get_shard_count(request.root) > (candidate.host == source_host ? 1U : 0U);
+  };
+
+  Candidate* best = nullptr;
+  std::tuple<bool, int, bool, Score> best_rank;
+  const auto consider_candidate = [&](Candidate& candidate) {
+    const std::optional<int> sharing_cost = find_sharing_cost(candidate);
+    if (!sharing_cost || &candidate == excluded) return;
     const bool is_avoided = request.avoided_nodes != nullptr && request.avoided_nodes->contains(candidate.get_name());
-    const std::tuple rank(is_avoided, sharing_cost, compute_score(request, candidate, other_copy, missing_bytes));
+    const std::tuple rank(is_avoided, *sharing_cost, has_other_shard(candidate),
+                          compute_score(request, candidate, other_copy, get_missing_bytes(candidate)));
     if (best != nullptr && rank >= best_rank) return;
     best = &candidate;
     best_rank = rank;
   };
   if (request.limits.scope.empty()) std::ranges::for_each(candidates_, consider_candidate);
   for (Candidate* candidate : request.limits.scope) consider_candidate(*candidate);
-  return best;
+  if (best == nullptr || request.limits.scope.empty() || !has_other_shard(*best)) return best;
+  const bool has_free_host = std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
+    const std::optional<int> sharing_cost = find_sharing_cost(candidate);
+    return sharing_cost && *sharing_cost <= std::get<int>(best_rank) && !has_other_shard(candidate);
+  });
+  return has_free_host ? nullptr : best;
 }
 
 Placement::Score Placement::compute_score(const PlacementRequest& request, const Candidate& candidate,
@@ -179,8 +204,6 @@ Placement::Score Placement::compute_score(const PlacementRequest& request, const
             (candidate.witness_count + hash) * mean_capacity_bytes_ / get_capacity_bytes(candidate)};
   }
   const Host& host = *candidate.host;
-  const auto shards = host.shard_counts.find(request.root);
-  const double shard_count = shards == host.shard_counts.end() ? 0 : shards->second;
   CopyLoad own_share, other_share;
   if (other_copy != nullptr) {
     own_share = host.get_rack_share(other_copy->location.rack_index);
@@ -196,7 +219,7 @@ Placement::Score Placement::compute_score(const PlacementRequest& request, const
     // The ratio is rounded, so that hosts of about one capacity tie, and their fill decides.
     const double relative_capacity =
         static_cast<double>(host.usable_bytes) * static_cast<double>(host_count_) / total_usable_bytes_;
-    return {shard_count / std::max(1.0, std::round(4 * relative_capacity)), expected_fill};
+    return {host.get_shard_count(request.root) / std::max(1.0, std::round(4 * relative_capacity)), expected_fill};
   }
   // Fills change with every write, so they are rounded: two planners are to choose alike.
   const std::uint64_t byte_count = round_planned_bytes(missing_bytes);
@@ -205,7 +228,6 @@ Placement::Score Placement::compute_score(const PlacementRequest& request, const
   const double overlap_seconds = static_cast<double>(std::min(byte_count, host.get_largest_move())) / host.receive_rate;
   const std::uint64_t shared_move_count = std::max(own_share.allocated_bytes, other_share.allocated_bytes) / byte_count;
   return {std::floor(std::max(0.0, fill - fill_on_typical_node) / kFillTolerance),
-          std::min(shard_count, 1.0),
           host.get_receive_seconds(byte_count) + overlap_seconds,
           host.foreground_rate > busy_foreground_rate_ ? 1.0 : 0.0,
           static_cast<double>(shared_move_count),
@@ -248,6 +270,12 @@ void Placement::count_shard_copy(VolumeId root, std::string_view node_name) {
   if (!root) return;
   if (const std::optional<Location> location = topology_.find_location(node_name))
     ++hosts_[location->host_index].shard_counts[root];
+}
+
+void Placement::remove_shard_copy(VolumeId root, std::string_view node_name) {
+  const std::optional<Location> location = topology_.find_location(node_name);
+  if (location && hosts_[location->host_index].get_shard_count(root) > 0)
+    --hosts_[location->host_index].shard_counts[root];
 }
 
 void Placement::raise_load(Candidate& candidate, const CopyLoad& load) {

@@ -56,6 +56,7 @@ struct Host {
   CopyLoad get_rack_share(std::size_t rack_index) const {
     return rack_index < rack_shares.size() ? rack_shares[rack_index] : CopyLoad();
   }
+  std::uint32_t get_shard_count(VolumeId root) const;
   void add_rack_share(std::size_t rack_index, const CopyLoad& load);
   void add_move(std::uint64_t byte_count);
   // Precondition: `byte_count` is in `move_sizes`.
@@ -100,7 +101,9 @@ enum class Purpose : std::uint8_t {
 struct PlacementLimits {
   int max_sharing_cost = std::numeric_limits<int>::max();  // As in Topology::get_sharing_cost.
   double max_fill = kMaxPlacedFill;                        // With the copy. It does not apply to a witness.
-  std::span<Candidate* const> scope;                       // If not empty, the only nodes to consider.
+  // If not empty, the only nodes to consider. One whose host has another shard of the volume is then refused while any
+  // node outside the scope, the source included, meets the constraints without that.
+  std::span<Candidate* const> scope;
 };
 
 // Returns 0 for a volume that has no shards.
@@ -119,7 +122,7 @@ struct PlacementRequest {
   // every other candidate is too.
   std::string_view copy_name;
   std::string_view other_member_name;
-  std::string_view excluded_name;
+  std::string_view excluded_name;  // The source of a move.
   // A node that still has `retained_bytes` of the volume, from an aborted move or an earlier role, and needs only the
   // rest.
   std::string_view retaining_name;
@@ -146,6 +149,7 @@ class Placement {
   void remove_rack_shares(std::string_view first_name, std::string_view second_name, const CopyLoad& copy);
   // No effect if `root` is 0, or if the node is not in the inventory.
   void count_shard_copy(VolumeId root, std::string_view node_name);
+  void remove_shard_copy(VolumeId root, std::string_view node_name);
   // For a caller that knows of more copies on the node than its status, which may predate them.
   void raise_load(Candidate& candidate, const CopyLoad& load);
   static void add_incoming_bytes(Candidate& candidate, std::uint64_t byte_count);
@@ -160,7 +164,7 @@ class Placement {
   const Host* find_host(std::string_view node_name) const;
 
  private:
-  using Score = std::array<double, 9>;  // Compared in order; the lowest wins.
+  using Score = std::array<double, 8>;  // Compared in order; the lowest wins.
 
   void add_candidate(const NodeView& node, const Location& location);
   void summarize_candidates();
