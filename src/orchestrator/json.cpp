@@ -1,9 +1,12 @@
 #include "orchestrator/json.h"
 
+#include <atomic>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "fleet/move.h"
 #include "fleet/shards.h"
+#include "io/threads.h"
 #include "orchestrator/drain_control.h"
 #include "orchestrator/summary.h"
 
@@ -11,6 +14,8 @@ namespace fhv {
 namespace {
 
 constexpr std::size_t kMaxListedCount = 100;
+constexpr std::size_t kMinVolumesPerThread = 2000;
+constexpr std::size_t kMaxThreadCount = 8;
 
 Json format_configuration(const Configuration& configuration, std::string_view state) {
   const VolumeProperties& properties = configuration.properties;
@@ -188,13 +193,28 @@ Json format_volume(const FleetView& view, const VolumeView& root) {
 }
 
 std::string dump_scan(const FleetView& view) {
-  std::string text = R"({"volumes":[)";
-  for (const ShardSet& set : list_shard_sets(view)) {
-    if (!text.ends_with('[')) text += ',';
-    text += dump_volume(set);
+  const std::vector<ShardSet> sets = list_shard_sets(view);
+  std::vector<std::string> texts(sets.size());
+  {
+    // Formatting is a third of a large scan's CPU time, and cannot overlap the wait for unresponsive nodes.
+    std::atomic<std::size_t> next_index = 0;
+    const auto dump_volumes = [&] {
+      for (std::size_t index = 0; (index = next_index++) < sets.size();) texts[index] = dump_volume(sets[index]);
+    };
+    const std::size_t thread_count =
+        std::min({view.volumes.size() / kMinVolumesPerThread, count_available_cpus(), kMaxThreadCount});
+    std::vector<std::jthread> threads;
+    while (threads.size() + 1 < thread_count) threads.emplace_back(dump_volumes);
+    dump_volumes();
   }
-  text += fmt::format(R"(],"unreachable":{},"complete":{}}})", dump_json(view.nodes.list_unreachable()),
-                      !view.nodes.can_hide_all_members());
+  const std::string suffix = fmt::format(R"(],"unreachable":{},"complete":{}}})",
+                                         dump_json(view.nodes.list_unreachable()), !view.nodes.can_hide_all_members());
+  std::string text = R"({"volumes":[)";
+  std::size_t size = text.size() + suffix.size();
+  for (const std::string& volume_text : texts) size += volume_text.size() + 1;
+  text.reserve(size);
+  for (const std::string& volume_text : texts) text.append(text.ends_with('[') ? "" : ",").append(volume_text);
+  text += suffix;
   return text;
 }
 
