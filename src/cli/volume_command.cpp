@@ -6,6 +6,7 @@
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/volumes.h"
+#include "gateway/s3/shard_sweep.h"
 #include "orchestrator/json.h"
 #include "orchestrator/volume_requests.h"
 
@@ -108,11 +109,33 @@ Task<Status> run_delete(const Arguments& arguments, Transport& transport) {
   co_return Status();
 }
 
+// Yields nullopt for a volume without data shards.
+Task<Result<std::optional<std::uint64_t>>> sweep_volume(Transport& transport, const Configuration& configuration) {
+  if (configuration.properties.kind != VolumeKind::bucket || !is_sharded(configuration.properties))
+    co_return std::nullopt;
+  const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = 10s});
+  FHV_TRY_VALUE(co_return, root, co_await client->open_volume(configuration.properties.name));
+  const Result<std::uint64_t> freed_count = co_await s3::sweep_data_shards(*root);
+  if (freed_count) co_return *freed_count;
+  co_return make_error(ErrorCode::unknown,
+                       "the shards of bucket '{}' may hold unreferenced data, so repeat the command: {}",
+                       configuration.properties.name, freed_count.error().message);
+}
+
 Task<Status> run_accept_loss(const Arguments& arguments, Transport& transport) {
   const Result<VolumeStatus> status =
       co_await accept_volume_loss(transport, arguments.get_text("NAME"), get_initiator());
-  if (!status) co_return std::unexpected(status.error());
-  print_result(arguments.is_json, format_record(*status), "Resumed " + describe_configuration(status->configuration));
+  // A command that has no loss left to accept still finishes the sweep of an interrupted one.
+  const std::optional<VolumeStatus> record = status ? *status : get_refusal_status(status.error());
+  if (!status && (!record || record->state != LocalState::attached)) co_return std::unexpected(status.error());
+  if (status && !arguments.is_json) print_line("Resumed " + describe_configuration(status->configuration));
+  FHV_TRY_VALUE(co_return, freed_count, co_await sweep_volume(transport, record->configuration));
+  if (!status && !freed_count) co_return std::unexpected(status.error());
+  Json document = format_record(*record);
+  if (freed_count) document["freed_blob_count"] = *freed_count;
+  if (arguments.is_json) print_json(document);
+  if (freed_count && !arguments.is_json)
+    print_line(fmt::format("Freed {} unreferenced blobs in its shards", *freed_count));
   co_return Status();
 }
 

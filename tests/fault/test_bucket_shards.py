@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import hashlib
 import os
+import shutil
 import signal
 import time
 
@@ -14,7 +15,7 @@ from fault_suite.machines import Machines, start_orchestrator
 from harness import wait_until
 from harness.environment import read_process_state
 from harness.s3 import S3Endpoint, expect_s3_error
-from harness.sharded_bucket import MEBIBYTE, ShardedBucket
+from harness.sharded_bucket import MAX_INDEX_BYTES, MEBIBYTE, ShardedBucket
 
 PUT_STEPS = ("staged", "opened", "admitted", "written", "sealed", "published")
 RELEASE_STEPS = ("released", "freed")
@@ -260,3 +261,37 @@ def test_bucket_of_three_times_a_nodes_size_is_written_drained_and_read(create_c
     assert all({shard[role] for role in ("owner", "mirror", "witness")}.isdisjoint({"n0", "n8"})
                for shard in bucket.list_shards())
     cluster.run("verify", "huge")
+
+
+def test_accepted_loss_of_the_root_frees_the_blobs_of_the_lost_writes(separated_bucket):
+    bucket, cluster = separated_bucket, separated_bucket.cluster
+    copy_names = ("n0", "n1")
+    directories = {name: cluster.get_process(name)["data_directory"] for name in copy_names}
+    bucket.put_object("c", MEBIBYTE + 1)  # Its shard has room for the lost object.
+    bucket.move_shard(3, "n2", "n3")
+    with stop_nodes(bucket, *copy_names):
+        for name in copy_names:
+            shutil.copytree(directories[name], cluster.root / name)
+    expected_bytes = bucket.get_data_shard_bytes()
+    bucket.put_object("lost", OBJECT_SIZE)
+    del bucket.objects["lost"]
+    bucket.endpoint.gateway.kill()
+    cluster.run("volume", "limit", bucket.name, "--iops", "10000")  # Tells the witness the committed sequence at once.
+    for name in copy_names:
+        cluster.pause(name)
+    for name in copy_names:
+        cluster.kill(name)
+        cluster.erase(name)
+        shutil.move(cluster.root / name, directories[name])
+    for name in copy_names:
+        cluster.start(name)
+    wait_until(lambda: cluster.get_volume(bucket.name)["lost_writes"] > 0)
+
+    with stop_nodes(bucket, "n2", "n3"):
+        assert "repeat the command" in cluster.run("volume", "accept-loss", bucket.name, expected_status=1).stderr
+    assert bucket.get_data_shard_bytes() >= expected_bytes + OBJECT_SIZE
+    assert cluster.run_json("volume", "accept-loss", bucket.name)["freed_blob_count"] == 1
+    assert bucket.get_data_shard_bytes() < expected_bytes + MAX_INDEX_BYTES
+    bucket.endpoint.gateway.start()
+    bucket.put_object("later", OBJECT_SIZE)
+    bucket.verify_objects()

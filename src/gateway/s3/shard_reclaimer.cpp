@@ -12,12 +12,7 @@ Task<Result<bucket::Releases>> free_batch(VolumeClient& root, const bucket::Rele
                                           const StepObserver& observer) {
   observer.report_step("released");
   FHV_TRY_VALUE(co_return, shard, co_await bucket::open_data_shard(root, releases.shard));
-  auto freed = co_await bucket::execute_operation(*shard, bucket::FreeShardBlobs{releases.ids});
-  while (freed && freed->reclaim_delay_ms) {
-    co_await sleep_for(std::min<Duration>(std::chrono::milliseconds(*freed->reclaim_delay_ms), kPassInterval));
-    freed = co_await bucket::execute_operation(*shard, bucket::ReclaimSpace{});
-  }
-  FHV_TRY(co_return, freed);
+  FHV_TRY(co_return, co_await free_shard_blobs(*shard, releases.ids));
   observer.report_step("freed");
   FHV_TRY(co_return, co_await bucket::execute_operation(root, bucket::ConfirmReleases{releases}));
   FHV_TRY_VALUE(co_return, next, co_await bucket::execute_operation(root, bucket::ListReleases{releases.shard}));
@@ -25,6 +20,20 @@ Task<Result<bucket::Releases>> free_batch(VolumeClient& root, const bucket::Rele
 }
 
 }  // namespace
+
+Task<Status> free_shard_blobs(VolumeClient& shard, std::vector<bucket::ShardBlobId> ids) {
+  for (auto first = ids.begin(); first != ids.end();) {
+    const auto last = first + std::min<std::ptrdiff_t>(ids.end() - first, bucket::kMaxReleaseCount);
+    auto freed = co_await bucket::execute_operation(shard, bucket::FreeShardBlobs{{first, last}});
+    while (freed && freed->reclaim_delay_ms) {
+      co_await sleep_for(std::min<Duration>(std::chrono::milliseconds(*freed->reclaim_delay_ms), kPassInterval));
+      freed = co_await bucket::execute_operation(shard, bucket::ReclaimSpace{});
+    }
+    FHV_TRY(co_return, freed);
+    first = last;
+  }
+  co_return Status();
+}
 
 void ShardReclaimer::start_reclamation(const std::shared_ptr<VolumeClient>& root) {
   notified_roots_.insert(root->get_configuration().volume);

@@ -7,6 +7,9 @@
 
 namespace fhv::s3 {
 
+// Ends the blobs in the data shard, and yields once their space is free.
+Task<Status> free_shard_blobs(VolumeClient& shard, std::vector<bucket::ShardBlobId> ids);
+
 // Frees in the data shards what a root has released. The root keeps each release until its shard has freed the space,
 // and every step is idempotent, so any gateway can continue the work of another.
 class ShardReclaimer {

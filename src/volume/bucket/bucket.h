@@ -155,6 +155,7 @@ Handled<std::optional<ShardSegment>> attach_or_redirect(Bucket& bucket, const Ex
 std::size_t release_locations(Bucket& bucket, const ExtentRange& range, std::size_t max_count);
 Handled<Releases> handle_command(Bucket& bucket, ListReleases& command);
 Handled<NoReply> handle_command(Bucket& bucket, ConfirmReleases& command);
+Handled<ListShardBlobs::Reply> handle_command(Bucket& bucket, ListShardBlobs& command);
 
 // data_shard.cpp
 Handled<NoReply> handle_command(Bucket& bucket, OpenShardBlob& command);

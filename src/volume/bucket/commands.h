@@ -536,6 +536,16 @@ struct FreeShardBlobs {
   std::vector<ShardBlobId> ids;
 };
 
+// Lists the blobs that a root has assigned to its data shards and not released, or those that a data shard holds.
+struct ListShardBlobs {
+  static constexpr bool kIsMutation = false;
+  struct Reply {
+    std::vector<ShardBlob> blobs;  // At most kMaxPageSize.
+    std::string next_cursor;       // Empty at the end.
+  };
+  std::string cursor;
+};
+
 struct Command {
   // The access key on whose behalf the command runs. Absent for an administrator, which PutKey and ListKeys require.
   std::optional<KeyId> key;
@@ -543,7 +553,7 @@ struct Command {
                ReadChunk, RenewBlob, DiscardBlob, ReclaimSpace, CreateUpload, PutPart, ListParts, CompleteUpload,
                AbortUpload, PutKey, ListKeys, CheckVersions, AdmitChunk, ListReleases, ConfirmReleases, OpenShardBlob,
                WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs, SettleAllowance, SetTenantQuota,
-               RequestAllowance, ListAllowances>
+               RequestAllowance, ListAllowances, ListShardBlobs>
       operation;
   // False before release 0.3. Such a caller's data stays in the root, and its reads of a data shard's bytes are
   // refused.

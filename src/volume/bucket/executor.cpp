@@ -32,7 +32,7 @@ Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, std::opt
     return bucket.reject("a read-only bucket command must not have a request id");
   }
   const VolumeProperties& properties = bucket.get_transaction().get_properties();
-  if (has_parent(properties) != kIsForDataShard && !kIsOneOf<Operation, ReclaimSpace>) {
+  if (has_parent(properties) != kIsForDataShard && !kIsOneOf<Operation, ReclaimSpace, ListShardBlobs>) {
     return bucket.reject("volume '{}' is {} a data shard, so it refuses the command", get_display_name(properties),
                          kIsForDataShard ? "not" : "only");
   }
@@ -41,7 +41,7 @@ Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, std::opt
     if (kIsOneOf<Operation, SettleAllowance, SetTenantQuota, RequestAllowance, ListAllowances>) {
       return bucket.reject("access key {:016X} cannot manage quotas", key->value);
     }
-    if (kIsForDataShard || kIsOneOf<Operation, ListReleases, ConfirmReleases>)
+    if (kIsForDataShard || kIsOneOf<Operation, ListReleases, ConfirmReleases, ListShardBlobs>)
       return bucket.reject("access key {:016X} cannot address data shards", key->value);
     if (auto access = check_access_key(bucket, *key); !access) return std::unexpected(access.error());
   }

@@ -153,4 +153,22 @@ Handled<NoReply> handle_command(Bucket& bucket, ConfirmReleases& command) {
   return {};
 }
 
+Handled<ListShardBlobs::Reply> handle_command(Bucket& bucket, ListShardBlobs& command) {
+  const std::uint32_t shard = get_shard_index(bucket.get_transaction().get_properties());
+  const std::string table = make_key(shard == 0 ? Table::locations : Table::shard_blobs);
+  const std::vector<KeyValue> entries =
+      bucket.get_transaction().scan_keys(table + command.cursor, get_prefix_end(table), kMaxPageSize);
+  ListShardBlobs::Reply reply;
+  for (const KeyValue& entry : entries) {
+    if (shard != 0) {
+      const std::string_view id = std::string_view(entry.key).substr(1);
+      reply.blobs.push_back({shard, {parse_number(id), parse_number(id.substr(sizeof(Generation)))}});
+    } else if (const auto location = bucket.parse<LocationRecord>(entry.value)) {
+      reply.blobs.push_back(location->blob);
+    }
+  }
+  if (entries.size() == kMaxPageSize) reply.next_cursor = entries.back().key.substr(1) + '\0';
+  return reply;
+}
+
 }  // namespace fhv::bucket
