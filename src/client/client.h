@@ -27,6 +27,7 @@ struct IoCall {
   // For a mutation on behalf of a gateway's client. Once that has closed the connection, the mutation never overwrites
   // a later write: it fails with `conflict` instead (R11). The connection must outlive the call.
   CallerConnection* connection = nullptr;
+  Bytes snapshot_command;  // As in IoRequest.
 };
 
 // Routes one volume's I/O to its current owner. Any number of calls may be in progress. Not thread-safe.
@@ -45,6 +46,10 @@ class VolumeClient {
   virtual void record_base(CallerConnection& /*connection*/) {}
   // The volume counts as open, which a deletion checks, until the result is destroyed. It must not outlive the handle.
   [[nodiscard]] virtual std::shared_ptr<void> hold_open() { return nullptr; }
+  // The same for the snapshot with the snapshot::CutNumber `cut`.
+  [[nodiscard]] virtual std::shared_ptr<void> hold_snapshot_open(std::uint64_t /*cut*/) { return nullptr; }
+  // For each request of a protocol that opens nothing. The volume is not restored while such requests continue.
+  virtual void record_stateless_use() {}
   // Returns the cached handle of a further shard of this root, or locates it. The caller may know of a shard before
   // get_configuration() lists it, so it passes the id (get_shard_id). Errors are those of Client::open_volume.
   virtual Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId /*shard*/) {

@@ -1,7 +1,5 @@
 #include "client/open_lease.h"
 
-#include "protocol/lease_messages.h"
-
 namespace fhv {
 
 std::shared_ptr<void> OpenLease::acquire_hold() {
@@ -10,6 +8,13 @@ std::shared_ptr<void> OpenLease::acquire_hold() {
   return {this, [](OpenLease* lease) {
             if (--lease->hold_count_ == 0) lease->changed_.notify_all();
           }};
+}
+
+void OpenLease::renew_once() {
+  const Instant now = get_time();
+  if (now < next_single_renewal_time_) return;
+  next_single_renewal_time_ = now + kLeaseRenewalInterval;
+  scope_.spawn(send_renewal(tracker_.get_configuration().owner.name, /*is_open=*/true));
 }
 
 Task<> OpenLease::run_renewals() {
@@ -31,7 +36,7 @@ Task<> OpenLease::run_renewals() {
 
 Task<> OpenLease::send_renewal(std::string node_name, bool is_open) {
   const Generation generation = tracker_.get_configuration().generation;
-  const RenewOpenLeaseRequest request{tracker_.get_configuration().volume, id_, is_open};
+  const RenewOpenLeaseRequest request{tracker_.get_configuration().volume, id_, is_open, lease_scope_};
   const Result<VolumeStatus> status = co_await transport_.call(node_name, request, {.timeout = kLeaseRenewalInterval});
   if (status) tracker_.observe_status(*status);
   if (tracker_.get_configuration().generation != generation) changed_.notify_all();

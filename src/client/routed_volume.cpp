@@ -59,7 +59,10 @@ RoutedVolume::RoutedVolume(Transport& transport, Locator& locator, ClientOptions
 
 Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   static Metric& retry_count = get_metric(MetricType::counter, "fhv_client_retries_total", "I/O requests resent.");
-  IoRequest request{.client = client_id_, .command = std::move(call.command), .data = std::move(call.data)};
+  IoRequest request{.client = client_id_,
+                    .command = std::move(call.command),
+                    .data = std::move(call.data),
+                    .snapshot_command = std::move(call.snapshot_command)};
   std::optional<MutationGuard> guard;
   if (call.is_mutation) {
     request.request_id = call.request_id;
@@ -104,6 +107,11 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     guard->mark_settled();
   }
   co_return std::unexpected(std::move(error));
+}
+
+std::shared_ptr<void> RoutedVolume::hold_snapshot_open(std::uint64_t cut) {
+  std::erase_if(snapshot_leases_, [](const auto& entry) { return entry.second.is_idle(); });
+  return snapshot_leases_.try_emplace(cut, transport_, tracker_, LeaseScope{.cut = cut}).first->second.acquire_hold();
 }
 
 Task<Result<std::shared_ptr<VolumeClient>>> RoutedVolume::open_shard(VolumeId shard) {

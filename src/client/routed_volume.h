@@ -17,6 +17,8 @@ class RoutedVolume final : public VolumeClient {
   const Configuration& get_configuration() const override { return tracker_.get_configuration(); }
   void record_base(CallerConnection& connection) override;
   std::shared_ptr<void> hold_open() override { return open_lease_.acquire_hold(); }
+  std::shared_ptr<void> hold_snapshot_open(std::uint64_t cut) override;
+  void record_stateless_use() override { stateless_lease_.renew_once(); }
   Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId shard) override;
 
  private:
@@ -57,6 +59,8 @@ class RoutedVolume final : public VolumeClient {
   SharedPositions::Entry& shared_entry_;
   OwnerTracker tracker_;
   OpenLease open_lease_{transport_, tracker_};
+  OpenLease stateless_lease_{transport_, tracker_, {.is_stateless = true}};
+  std::map<std::uint64_t, OpenLease> snapshot_leases_;
   std::map<VolumeId, std::shared_ptr<VolumeClient>> shards_;
   std::map<VolumeId, Future<Status>> shard_searches_;  // The latest for each shard.
   TaskScope shard_search_scope_;

@@ -146,7 +146,7 @@ Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& l
 }
 
 Task<Result<OpenLeaseReply>> handle_lease_check(OpenLeases& leases, CheckOpenLeasesRequest request) {
-  co_return OpenLeaseReply{co_await leases.wait_for_user(request.volume)};
+  co_return OpenLeaseReply{co_await leases.wait_for_user(request.volume, request.scope)};
 }
 
 // The owner sees this node's credential, so the caller's is checked here.

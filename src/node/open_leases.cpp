@@ -14,16 +14,17 @@ void OpenLeases::renew_lease(const RenewOpenLeaseRequest& request, const std::st
     next_sweep_time_ = now + kLeaseDuration;
   }
   if (request.is_open) {
-    leases_[{request.volume, request.client}] = {now, user_name};
+    leases_[{{request.volume, request.scope}, request.client}] = {now, user_name};
   } else {
-    leases_.erase({request.volume, request.client});
+    leases_.erase({{request.volume, request.scope}, request.client});
   }
 }
 
-Task<std::optional<std::string>> OpenLeases::wait_for_user(VolumeId volume) {
+Task<std::optional<std::string>> OpenLeases::wait_for_user(VolumeId volume, LeaseScope scope) {
+  const std::pair subject(volume, scope);
   for (const Instant start = get_time();; co_await sleep_for(kPollInterval)) {
     bool has_lease = false;
-    for (auto entry = leases_.lower_bound({volume, {}}); entry != leases_.end() && entry->first.first == volume;
+    for (auto entry = leases_.lower_bound({subject, {}}); entry != leases_.end() && entry->first.first == subject;
          ++entry) {
       if (entry->second.renewal_time > start) co_return entry->second.user_name;
       has_lease |= get_time() - entry->second.renewal_time < kLeaseDuration;

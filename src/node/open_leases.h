@@ -11,15 +11,15 @@ namespace fhv {
 class OpenLeases {
  public:
   void renew_lease(const RenewOpenLeaseRequest& request, const std::string& user_name);
-  // Yields the user of the next renewal, or nullopt once no lease of `volume` is left.
-  Task<std::optional<std::string>> wait_for_user(VolumeId volume);
+  // Yields the user of the next renewal, or nullopt once no lease of `volume` with `scope` is left.
+  Task<std::optional<std::string>> wait_for_user(VolumeId volume, LeaseScope scope);
 
  private:
   struct Lease {
     Instant renewal_time;
     std::string user_name;
   };
-  using Key = std::pair<VolumeId, ClientId>;
+  using Key = std::pair<std::pair<VolumeId, LeaseScope>, ClientId>;
 
   std::map<Key, Lease> leases_;
   Instant next_sweep_time_;

@@ -65,6 +65,8 @@ struct IoRequest {
   Bytes data;                           // Bulk payload, kept apart from `command` so that it is never copied.
   HistoryPosition observed;  // The latest IoReply::committed. An owner whose history lacks it stops the volume (R20).
   std::optional<WriteBase> base;
+  // A snapshot::Command. `command` is then empty, so an owner of an earlier version refuses the request.
+  Bytes snapshot_command;
 };
 
 // Looks up `volume`, or else the record with `name`, preferring one that is not deleted. Fails with `not_found`.

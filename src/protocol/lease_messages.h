@@ -11,6 +11,13 @@ namespace fhv {
 inline constexpr Duration kLeaseRenewalInterval = 2s;
 inline constexpr Duration kLeaseDuration = 3 * kLeaseRenewalInterval;
 
+// What a lease covers. The default is the volume's current content.
+struct LeaseScope {
+  std::uint64_t cut = 0;      // If not 0, the snapshot with this snapshot::CutNumber.
+  bool is_stateless = false;  // Renewed only by requests, since an NFS client opens nothing. Only a restore checks it.
+  auto operator<=>(const LeaseScope&) const = default;
+};
+
 // Sent to both copies, and to their predecessors, so that a move or a failover leaves a node that knows of the lease.
 struct RenewOpenLeaseRequest {
   static constexpr Method kMethod = Method::renew_open_lease;
@@ -18,6 +25,7 @@ struct RenewOpenLeaseRequest {
   VolumeId volume;
   ClientId client;
   bool is_open = true;  // False ends the lease.
+  LeaseScope scope;
 };
 
 struct OpenLeaseReply {
@@ -29,6 +37,7 @@ struct CheckOpenLeasesRequest {
   static constexpr Method kMethod = Method::check_open_leases;
   using Reply = OpenLeaseReply;
   VolumeId volume;
+  LeaseScope scope;
 };
 
 }  // namespace fhv

@@ -98,6 +98,7 @@ Task<FileResult<void>> NfsCall::bound_first_use(const FileClient& tree) {
 
 Task<FileResult<FileClient>> NfsCall::open_tree() const {
   Result<std::shared_ptr<VolumeClient>> tree = co_await service.client.open_volume_by_id(volume);
+  if (tree) (*tree)->record_stateless_use();
   if (tree) co_return FileClient(std::move(*tree), peer.connection);
   co_return std::unexpected(tree.error().code == ErrorCode::not_found ? ESTALE
                             : is_retryable(tree.error())              ? kRefused
