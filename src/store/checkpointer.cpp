@@ -21,6 +21,7 @@ constexpr std::uint64_t kMaxSkippedDeletions = 1'000'000;
 constexpr std::uint64_t kPauseFactor = 4;
 // An idle store keeps less than this in its tables' buffers.
 constexpr std::uint64_t kMaxIdleBufferedBytes = kMiB;
+constexpr Duration kBlockedCommitPollInterval = 10ms;
 // Saving a page takes about 1 µs.
 constexpr std::size_t kPagesPerStep = 128;
 
@@ -44,6 +45,7 @@ Checkpointer::Checkpointer(Components components, std::uint64_t committed_number
       marker_position_(log_.get_end()),
       has_committed_metadata_(components.catalog.has_metadata()) {
   components_.files.set_index_bytes(components_.database.get_file_bytes());
+  components_.database.get_space_waiter().set_enabled(true);
   scope_.spawn(run());
 }
 
@@ -232,12 +234,10 @@ Task<> Checkpointer::commit_buffers(WriteBuffers buffers) {
   // The log would take the space that was released for the checkpoint.
   if (co_await files.prepare_checkpoint_space()) log_.set_paused(true);
   for (;;) {
-    const Status status = co_await worker.run([&database, buffers] { return database.commit(buffers); });
+    const Status status = co_await attempt_commit(buffers);
     if (status) break;
     if (status.error().code != ErrorCode::no_space) terminate_process(status.error());
-    // Once the reserve is empty, the checkpoint may fail for long, and votes must not wait for it.
-    log_.set_paused(files.get_reserve().get_size() > 0 || exceeds_limits(kPauseFactor));
-    co_await files.recover_checkpoint_space(status.error());
+    co_await recover_space(status.error());
   }
   is_committing_ = false;
   log_.set_paused(false);
@@ -248,6 +248,29 @@ Task<> Checkpointer::commit_buffers(WriteBuffers buffers) {
     buffers = {};
     return database.get_file_bytes();
   }));
+}
+
+// Frees space for as long as the commit is blocked in the database's SpaceWaiter.
+Task<Status> Checkpointer::attempt_commit(WriteBuffers buffers) {
+  Database& database = components_.database;
+  SpaceWaiter& waiter = database.get_space_waiter();
+  waiter.request_retry();  // A compaction may be waiting for the space that has just been released.
+  TaskScope scope;
+  const Future<Status> result =
+      start_task(scope, components_.worker.run([&database, buffers] { return database.commit(buffers); }));
+  while (!co_await result.wait_for(kBlockedCommitPollInterval)) {
+    if (std::optional<Error> error = waiter.find_error()) {
+      co_await recover_space(std::move(*error));
+      waiter.request_retry();
+    }
+  }
+  co_return result.get_value();
+}
+
+Task<> Checkpointer::recover_space(Error error) {
+  // Once the reserve is empty, the checkpoint may fail for long, and votes must not wait for it.
+  log_.set_paused(components_.files.get_reserve().get_size() > 0 || exceeds_limits(kPauseFactor));
+  co_await components_.files.recover_checkpoint_space(std::move(error));
 }
 
 }  // namespace fhv::store

@@ -9,6 +9,7 @@ namespace fhv::store {
 class Checkpointer {
  public:
   Checkpointer(Components components, std::uint64_t committed_number, const DiskStoreOptions& options);
+  ~Checkpointer() { components_.database.get_space_waiter().set_enabled(false); }
 
   // To be called after each read and each change to the log or the tables.
   void record_activity();
@@ -48,6 +49,8 @@ class Checkpointer {
   Task<std::vector<SegmentId>> prepare_checkpoint();
   Task<> take_checkpoint();
   Task<> commit_buffers(WriteBuffers buffers);
+  Task<Status> attempt_commit(WriteBuffers buffers);
+  Task<> recover_space(Error error);
 
   Components components_;
   LogWriter& log_;

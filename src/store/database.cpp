@@ -120,6 +120,7 @@ class RocksIterator final : public DatabaseIterator {
     options.iterate_upper_bound = &upper_bound_;
     if (filter) options.table_filter = [filter](const auto& file) { return may_hold_selected_entry(file, *filter); };
     iterator_.reset(database.NewIterator(options, family));
+    has_missed_ = ScopedReadMode::take_miss();  // NewIterator opens the tables of level 0.
   }
   bool seek(std::string_view start, std::string_view end) override {
     end_ = end;
@@ -150,10 +151,10 @@ class RocksIterator final : public DatabaseIterator {
   std::unique_ptr<rocksdb::Iterator> iterator_;
 };
 
-rocksdb::DBOptions make_database_options(bool should_create) {
+rocksdb::DBOptions make_database_options(rocksdb::Env& environment, bool should_create) {
   rocksdb::DBOptions options;
   options.create_if_missing = options.create_missing_column_families = should_create;
-  options.env = get_parity_environment();
+  options.env = &environment;
   options.atomic_flush = true;
   options.avoid_flush_during_shutdown = true;
   options.avoid_unnecessary_blocking_io = true;  // Keeps file deletion off the event loop.
@@ -207,7 +208,7 @@ rocksdb::ColumnFamilyOptions make_family_options(Family family) {
 }
 
 // RocksDB 7.8 does not roll back a flush that fails after it has written its tables, and Resume would wait for it for
-// ever. Only a restart recovers from that.
+// ever. The environment keeps a full file system from causing that, unless its SpaceWaiter is disabled.
 rocksdb::Status resume_database(rocksdb::DB& database, const std::vector<rocksdb::ColumnFamilyHandle*>& families) {
   using Properties = rocksdb::DB::Properties;
   const auto has_property = [&](rocksdb::ColumnFamilyHandle* family, const std::string& name) {
@@ -272,15 +273,15 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& pa
   }
   add_parity_to_tables(path);
   auto database = std::make_unique<Database>(path);
-  const rocksdb::Status status = rocksdb::DB::Open(make_database_options(should_create), path, list_families(),
-                                                   &database->handles_, &database->database_);
+  const rocksdb::Status status = rocksdb::DB::Open(make_database_options(*database->environment_, should_create), path,
+                                                   list_families(), &database->handles_, &database->database_);
   return make_result(convert_status(status, path), std::move(database));
 }
 
 Result<std::unique_ptr<Database>> Database::open_for_salvage(const std::filesystem::path& path) {
-  rocksdb::DBOptions options = make_database_options(/*should_create=*/false);
-  options.paranoid_checks = false;
   auto database = std::make_unique<Database>(path);
+  rocksdb::DBOptions options = make_database_options(*database->environment_, /*should_create=*/false);
+  options.paranoid_checks = false;
   const rocksdb::Status status =
       rocksdb::DB::OpenForReadOnly(options, path, list_families(), &database->handles_, &database->database_);
   return make_result(convert_status(status, path), std::move(database));
@@ -290,6 +291,9 @@ bool Database::is_marked_damaged(const std::filesystem::path& path) {
   std::error_code code;
   return std::filesystem::exists(path / kDamageMarkerName, code);
 }
+
+Database::Database(std::filesystem::path path)
+    : path_(std::move(path)), environment_(create_parity_environment(space_waiter_)) {}
 
 Database::~Database() {
   for (rocksdb::ColumnFamilyHandle* handle : handles_) delete handle;

@@ -8,11 +8,13 @@
 #include <utility>
 
 #include "store/result.h"
+#include "store/space_waiter.h"
 #include "store/write_buffer.h"
 
 namespace rocksdb {
 class ColumnFamilyHandle;
 class DB;
+class Env;
 }  // namespace rocksdb
 
 namespace fhv::store {
@@ -49,7 +51,7 @@ class Database {
   static Result<std::unique_ptr<Database>> open_for_salvage(const std::filesystem::path& path);
   // Whether any call on the database at `path` has ever failed with `corrupt`.
   static bool is_marked_damaged(const std::filesystem::path& path);
-  explicit Database(std::filesystem::path path) : path_(std::move(path)) {}
+  explicit Database(std::filesystem::path path);
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
   ~Database();
@@ -61,6 +63,8 @@ class Database {
   std::unique_ptr<DatabaseIterator> create_iterator(Family family, std::optional<StampFilter> filter = {}) const;
   std::uint64_t get_file_bytes() const;
 
+  // While it is enabled, commit and compact_range can block in it until the file system has space.
+  SpaceWaiter& get_space_waiter() { return space_waiter_; }
   // Stores `buffers` atomically and durably. May be repeated after `no_space`.
   Status commit(const WriteBuffers& buffers);
   // Frees the disk space of a range whose deletion was committed.
@@ -72,6 +76,8 @@ class Database {
   rocksdb::ColumnFamilyHandle* get_handle(Family family) const { return handles_[std::to_underlying(family)]; }
 
   std::filesystem::path path_;
+  SpaceWaiter space_waiter_;
+  std::unique_ptr<rocksdb::Env> environment_;
   rocksdb::DB* database_ = nullptr;
   std::vector<rocksdb::ColumnFamilyHandle*> handles_;
   bool needs_resume_ = false;

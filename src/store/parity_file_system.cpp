@@ -130,9 +130,69 @@ class WritableFile final : public rocksdb::FSWritableFile {
   Status trailer_status_;
 };
 
+IOStatus retry_while_full(SpaceWaiter& waiter, const auto& operation) {
+  for (;;) {
+    IOStatus status = operation();
+    if (!status.IsNoSpace() || !waiter.wait_for_retry({ErrorCode::no_space, status.ToString()})) return status;
+  }
+}
+
+Result<std::shared_ptr<File>> create_file(const std::string& path) {
+  return File::open_essential(path, O_WRONLY | O_CREAT | O_TRUNC);
+}
+
+// A manifest, or the next version of CURRENT. Each attempt writes all of it, so no page that a failed sync has
+// discarded counts as written.
+class MetadataFile final : public rocksdb::FSWritableFile {
+ public:
+  MetadataFile(std::string path, SpaceWaiter& waiter) : path_(std::move(path)), waiter_(waiter) {}
+
+  using FSWritableFile::Append;
+  IOStatus Append(const Slice& data, const IOOptions&, IODebugContext*) override {
+    if (write_status_) return IOStatus::NotSupported("append after the parity of", path_);
+    data_ += data.ToStringView();
+    return IOStatus::OK();
+  }
+  IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
+    if (!write_status_) write_status_ = retry_while_full(waiter_, [&] { return write_file(options, context); });
+    return *write_status_;
+  }
+  IOStatus Close(const IOOptions& options, IODebugContext* context) override { return Sync(options, context); }
+  std::uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return data_.size(); }
+
+ private:
+  IOStatus write_file(const IOOptions& options, IODebugContext* context) const {
+    auto created = create_file(path_);
+    if (!created) return convert_result(created);
+    WritableFile file(std::move(*created));
+    const IOStatus status = file.Append(data_, options, context);
+    return status.ok() ? file.Sync(options, context) : status;
+  }
+
+  std::string path_;
+  SpaceWaiter& waiter_;
+  std::string data_;
+  std::optional<IOStatus> write_status_;
+};
+
+class IndexDirectory final : public rocksdb::FSDirectoryWrapper {
+ public:
+  IndexDirectory(std::unique_ptr<FSDirectory> directory, SpaceWaiter& waiter)
+      : FSDirectoryWrapper(std::move(directory)), waiter_(waiter) {}
+
+  IOStatus FsyncWithDirOptions(const IOOptions& options, IODebugContext* context,
+                               const rocksdb::DirFsyncOptions& reason) override {
+    return retry_while_full(waiter_, [&] { return FSDirectoryWrapper::FsyncWithDirOptions(options, context, reason); });
+  }
+
+ private:
+  SpaceWaiter& waiter_;
+};
+
 class ParityFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  ParityFileSystem() : FileSystemWrapper(FileSystem::Default()) {}
+  explicit ParityFileSystem(SpaceWaiter& waiter) : FileSystemWrapper(FileSystem::Default()), waiter_(waiter) {}
   const char* Name() const override { return "fhv.ParityFileSystem"; }
 
   IOStatus NewSequentialFile(const std::string& path, const FileOptions&,
@@ -146,7 +206,21 @@ class ParityFileSystem final : public rocksdb::FileSystemWrapper {
   }
   IOStatus NewWritableFile(const std::string& path, const FileOptions&,
                            std::unique_ptr<rocksdb::FSWritableFile>* result, IODebugContext*) override {
-    return wrap_file<WritableFile>(File::open_essential(path, O_WRONLY | O_CREAT | O_TRUNC), *result);
+    const std::string name = std::filesystem::path(path).filename();
+    if (!name.starts_with("MANIFEST-") && !name.ends_with(".dbtmp"))
+      return wrap_file<WritableFile>(create_file(path), *result);
+    *result = std::make_unique<MetadataFile>(path, waiter_);
+    return IOStatus::OK();
+  }
+  IOStatus NewDirectory(const std::string& path, const IOOptions& options,
+                        std::unique_ptr<rocksdb::FSDirectory>* result, IODebugContext* context) override {
+    IOStatus status = target()->NewDirectory(path, options, result, context);
+    if (status.ok()) *result = std::make_unique<IndexDirectory>(std::move(*result), waiter_);
+    return status;
+  }
+  IOStatus RenameFile(const std::string& source, const std::string& destination, const IOOptions& options,
+                      IODebugContext* context) override {
+    return retry_while_full(waiter_, [&] { return target()->RenameFile(source, destination, options, context); });
   }
   IOStatus GetFileSize(const std::string& path, const IOOptions&, std::uint64_t* size, IODebugContext*) override {
     const auto file = ParityFile::open(path);
@@ -160,14 +234,14 @@ class ParityFileSystem final : public rocksdb::FileSystemWrapper {
     if (file) result = std::make_unique<Wrapper>(std::move(*file));
     return convert_result(file);
   }
+
+  SpaceWaiter& waiter_;
 };
 
 }  // namespace
 
-rocksdb::Env* get_parity_environment() {
-  // It is never destroyed, like the default environment, whose threads it shares.
-  static rocksdb::Env* const environment = rocksdb::NewCompositeEnv(std::make_shared<ParityFileSystem>()).release();
-  return environment;
+std::unique_ptr<rocksdb::Env> create_parity_environment(SpaceWaiter& waiter) {
+  return rocksdb::NewCompositeEnv(std::make_shared<ParityFileSystem>(waiter));
 }
 
 }  // namespace fhv::store

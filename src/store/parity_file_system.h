@@ -1,5 +1,9 @@
 #pragma once
 
+#include <memory>
+
+#include "store/space_waiter.h"
+
 namespace rocksdb {
 class Env;
 }  // namespace rocksdb
@@ -8,6 +12,9 @@ namespace fhv::store {
 
 // Returns the RocksDB environment in which every file is a ParityFile, so that RocksDB never sees damage that the
 // parity covers. A file cannot be appended to once it is synced.
-rocksdb::Env* get_parity_environment();
+//
+// RocksDB 7.8 cannot always be resumed once a flush has written its tables and then failed to install them. So the
+// steps of an installation, which write a manifest, replace CURRENT and sync the directory, wait for space in `waiter`.
+std::unique_ptr<rocksdb::Env> create_parity_environment(SpaceWaiter& waiter);
 
 }  // namespace fhv::store

@@ -284,8 +284,7 @@ class RandomCrashTest : public CrashTest, public testing::WithParamInterface<int
       Response response = draw_response();
       if (error.count_request(classify_request(request)) && error_number != 0) {
         response.error_number = error_number;
-        // RocksDB cannot always resume after a full disk has kept it from replacing its manifest.
-        may_terminate = error_number == EIO || error.request_class == RequestClass::manifest || request.name == "index";
+        may_terminate = error_number == EIO;
         std::ofstream(root_ / "log", std::ios::app) << "errno " << error_number << " for " << request.name << '\n';
       }
       if (stall.count_request(classify_request(request))) response.delay = 150ms;

@@ -1,5 +1,7 @@
 #include "store/table.h"
 
+#include <rocksdb/db.h>
+
 #include "store_fixture.h"
 
 namespace fhv {
@@ -55,6 +57,30 @@ TEST_F(TableTest, CursorsMergeTheDatabaseWithBothBuffers) {
     table_.release_frozen();
     compare_ranges();
   }
+}
+
+// RocksDB opens only 16 tables at its start, and the other ones of level 0 when it creates an iterator.
+TEST_F(TableTest, MissOfACursorOverAnEmptyRangeDoesNotFailTheNextRead) {
+  const std::filesystem::path path = root_ / "uncompacted";
+  rocksdb::Options options;
+  options.create_if_missing = options.disable_auto_compactions = true;
+  rocksdb::DB* writer = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, path, &writer).ok());
+  for (int count = 0; count < 24; ++count) ASSERT_TRUE(writer->Put({}, "key", "value").ok() && writer->Flush({}).ok());
+  rocksdb::ColumnFamilyHandle* keys = nullptr;
+  ASSERT_TRUE(writer->CreateColumnFamily(options, "keys", &keys).ok());
+  delete keys;
+  delete writer;
+
+  const auto database = store::Database::open_for_salvage(path).value();
+  Table table(*database, Family::extents);
+  table.set_read_mode(store::ReadMode::cached);
+  EXPECT_FALSE(Table::Cursor(table, "key", "key").is_valid());
+  std::ignore = table.take_status();
+  table.set_read_mode(store::ReadMode::blocking);
+  EXPECT_EQ(table.find_value("key"), "value");
+  EXPECT_TRUE(Table::Cursor(table, "a", "z").is_valid());
+  EXPECT_TRUE(table.take_status());
 }
 
 }  // namespace
