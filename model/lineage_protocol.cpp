@@ -25,7 +25,7 @@ LineageState LineageProtocol::make_initial_state() const {
   return state;
 }
 
-// As Volume::install and may_have_diverged.
+// As Volume::install and find_divergence_limit.
 bool LineageProtocol::is_condemned(const LineageState& state, const LineageDisk& disk) const {
   const auto [generation, start_sequence] = disk.record;
   if (generation < state.discard_generation) return true;

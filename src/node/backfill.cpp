@@ -51,8 +51,7 @@ Task<> Backfill::fill_gaps() {
       // An owner on an old disk may have missed deletions that a source with all its data can no longer list.
       if (volume_.get_role() == Role::owner &&
           reply->copy.complete_through >= get_copy_report(volume_.get_copy()).highest_held) {
-        static_cast<void>(join_stream(node.store, configuration.volume,
-                                      {configuration.start_sequence, reply->copy.tombstone_horizon}));
+        volume_.join_stream({configuration.start_sequence, reply->copy.tombstone_horizon});
       }
     }
     if (co_await discard_lost_tail(volume_)) continue;

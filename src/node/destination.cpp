@@ -5,11 +5,11 @@
 #include <ranges>
 
 #include "base/log.h"
-#include "base/try.h"
 #include "node/lost_tail.h"
 #include "replication/change_checksum.h"
 #include "replication/copy.h"
 #include "replication/index_comparison.h"
+#include "replication/quarantine.h"
 #include "replication/space_check.h"
 
 namespace fhv {
@@ -113,10 +113,8 @@ SubscribeRequest Destination::make_subscription() const {
   return request;
 }
 
-// The start of a stream drops a copy that has missed removed tombstones, so that first supplies lost sectors (R6).
 Task<Result<SubscribeReply>> Destination::send_subscription(SubscribeRequest request) {
   const std::string owner_name = volume_.get_configuration().owner.name;
-  if (stream_state_ == StreamState::absent) FHV_TRY(co_return, co_await supply_lost_sectors());
   co_return co_await node_.transport.call(owner_name, request, {.timeout = kSubscribeTimeout});
 }
 
@@ -170,8 +168,8 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
   }
   const VolumeId volume = request.target.volume;
   if (request.start) {
-    const bool is_rebuilt = drop_copy_for_rebuild(volume_);
-    if (join_stream(node_.store, volume, *request.start) || is_rebuilt) transfer_scope_.cancel();
+    const bool is_rebuilt = quarantine_copy_for_rebuild(volume_);
+    if (volume_.join_stream(*request.start) || is_rebuilt) transfer_scope_.cancel();
     // Whatever emptied the copy, an earlier comparison no longer applies.
     if (const auto& gaps = volume_.get_copy().gaps; !gaps.empty() && gaps.front().after == 0) compared_end_ = {};
     follow_stream();
@@ -342,7 +340,8 @@ Task<> Destination::compare_with_sources() {
     last_error_ = next.error().message;
     if (next.error().code == ErrorCode::corrupt && !std::exchange(has_restarted_seed_, true)) {
       log_message(LogLevel::error, "volume '{}': {}; the seed restarts", volume_.get_name(), last_error_);
-      node_.store.drop(configuration.volume);
+      quarantine_copy(node_.store, configuration.volume);
+      volume_.restart_quarantine_release();
       compared_end_ = {};
       stream_state_ = StreamState::restarting;
       co_return;

@@ -59,8 +59,6 @@ class Destination {
   Task<> find_later_generation();
   Task<> reclaim_role();
   Task<> retain_partial_seed();
-  Task<Status> supply_lost_sectors();
-  Task<bool> request_release();
   Task<> delete_superseded_copy();
 
   Volume& volume_;

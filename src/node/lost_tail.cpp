@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "node/proposer.h"
 #include "replication/copy.h"
+#include "replication/quarantine.h"
 
 namespace fhv {
 namespace {
@@ -113,6 +114,11 @@ void close_gap_through(Volume& volume, Sequence through) {
   volume.get_node().store.set_gaps(volume.get_configuration().volume, std::move(gaps));
 }
 
+// True if the list may no longer have a range that was discarded after generation `previous`.
+bool has_unlisted_discard(Generation previous, const Configuration& next) {
+  return next.discarded_ranges.size() >= kHistoryLimit && previous < next.discarded_ranges.front().generation;
+}
+
 }  // namespace
 
 Task<> fetch_tail(Volume& volume) {
@@ -194,31 +200,39 @@ void keep_committed_damaged_tail(Store& store, const Configuration& previous, co
   const Sequence through = std::min(find_decided_sequence(previous, next), next.committed_sequence);
   const auto is_new = [&](const DiscardedRange& range) { return range.generation > previous.generation; };
   const bool is_proven = next.stopped_since == 0 && std::ranges::none_of(next.discarded_ranges, is_new) &&
-                         !may_have_diverged(through, previous, next);
+                         through <= find_divergence_limit(previous, next);
   store.apply_damaged_tail(next.volume, is_proven ? through : 0);
 }
 
 bool remove_discarded_mutations(Store& store, Generation previous, const Configuration& next) {
-  // The list may no longer have a range that this copy holds.
-  if (next.discarded_ranges.size() >= kHistoryLimit && previous < next.discarded_ranges.front().generation &&
-      store.get_copy(next.volume).get_last_sequence() > 0) {
-    store.drop(next.volume);
-  }
+  if (has_unlisted_discard(previous, next)) quarantine_copy(store, next.volume);
   bool needs_rebuild = false;
   for (const DiscardedRange& range : next.discarded_ranges) {
     const CopyState& copy = store.get_copy(next.volume);
     if (range.generation <= previous) continue;
     needs_rebuild |= range.is_accepted_loss;
     if (skip_gaps(copy.gaps, range.after) >= std::min(range.through, copy.get_last_sequence())) continue;
-    copy.applied <= range.after ? store.truncate(next.volume, range.after) : store.drop(next.volume);
+    copy.applied <= range.after ? store.truncate(next.volume, range.after) : quarantine_copy(store, next.volume);
   }
   return needs_rebuild && store.get_copy(next.volume).get_last_sequence() > 0;
 }
 
-bool drop_copy_for_rebuild(Volume& volume) {
+Sequence find_discard_limit(Generation previous, const Configuration& next) {
+  Sequence limit = has_unlisted_discard(previous, next) ? 0 : std::numeric_limits<Sequence>::max();
+  for (const DiscardedRange& range : next.discarded_ranges) {
+    if (range.generation > previous) limit = std::min(limit, range.after);
+  }
+  return limit;
+}
+
+bool quarantine_copy_for_rebuild(Volume& volume) {
   if (!volume.get_record().needs_rebuild) return false;
-  volume.get_node().store.drop(volume.get_configuration().volume);
+  Store& store = volume.get_node().store;
+  const Configuration& configuration = volume.get_configuration();
+  quarantine_copy(store, configuration.volume);
+  restrict_quarantined_copies(store, configuration.volume, find_discard_limit(0, configuration));
   volume.update_record([](Record& record) { record.needs_rebuild = false; });
+  volume.restart_quarantine_release();
   return true;
 }
 

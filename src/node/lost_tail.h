@@ -30,8 +30,11 @@ void store_observed_position(Volume& volume, HistoryPosition position);
 // that they overwrote and that the owner thus lacks. It is kept for now, because the owner may need the rest.
 bool remove_discarded_mutations(Store& store, Generation previous, const Configuration& next);
 
-// Drops such a copy, and then returns true. Call it when a complete owner starts a stream to this node.
-bool drop_copy_for_rebuild(Volume& volume);
+// Quarantines such a copy, and then returns true. Call it when a complete owner starts a stream to this node.
+bool quarantine_copy_for_rebuild(Volume& volume);
+
+// No mutation up to this sequence was discarded after generation `previous`.
+Sequence find_discard_limit(Generation previous, const Configuration& next);
 
 // Applies the mutations that the store has cut from a damaged tail, as far as `next` proves that they are committed.
 // Their intact bytes may be the only ones left, if the other copy is damaged elsewhere in them.

@@ -12,8 +12,8 @@ void MirrorRole::start() {
 
 Result<ReplicateReply> MirrorRole::handle_start(const StreamStart& start) {
   if (std::exchange(is_started_, true)) return make_reply();
-  drop_copy_for_rebuild(volume_);
-  static_cast<void>(join_stream(node_.store, volume_.get_configuration().volume, start));
+  quarantine_copy_for_rebuild(volume_);
+  volume_.join_stream(start);
   if (!volume_.get_copy().gaps.empty()) volume_.spawn(run_backfill());
   volume_.get_change_signal().notify_all();
   return make_reply();

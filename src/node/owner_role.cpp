@@ -5,8 +5,6 @@
 #include "node/lost_tail.h"
 #include "node/proposer.h"
 #include "node/recorder.h"
-#include "node/scrubber.h"
-#include "replication/copy.h"
 
 namespace fhv {
 
@@ -58,7 +56,6 @@ Task<> OwnerRole::run_activation() {
     if (!volume_.is_active_copy()) co_return;
     co_await fill_copy(volume_.get_configuration().start_sequence);
   }
-  co_await salvage_from_new_mirror(volume_);
   co_await record_generation(volume_);
   if (!volume_.is_active_copy()) co_return;
   if (volume_.get_configuration().stopped_since != 0) co_return volume_.get_proposer()->start_recovery();
@@ -77,7 +74,7 @@ Task<> OwnerRole::run_activation() {
 
 Task<> OwnerRole::fill_copy(Sequence through) {
   // The gap is logged after the record: under an earlier one, the copy would seem to be ahead of the history.
-  static_cast<void>(join_stream(node_.store, volume_.get_configuration().volume, {through}));
+  volume_.join_stream({through});
   co_await volume_.get_backfill().fill_gaps();
 }
 

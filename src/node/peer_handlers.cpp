@@ -3,10 +3,12 @@
 #include "base/try.h"
 #include "node/destination.h"
 #include "node/handlers.h"
+#include "node/lost_tail.h"
 #include "node/mirror_role.h"
 #include "node/owner_role.h"
 #include "replication/copy.h"
 #include "replication/index_comparison.h"
+#include "replication/quarantine.h"
 #include "replication/verify.h"
 #include "store/cached_reads.h"
 
@@ -222,11 +224,39 @@ Task<Result<SplitChangesReply>> handle_split(HandlerContext& context, SplitChang
   co_return reply;
 }
 
+// Returns the volume of which `id` is a quarantined copy on this node, or nullptr.
+Volume* find_quarantined_volume(HandlerContext& context, VolumeId id) {
+  if (context.volumes.find_volume(id) != nullptr || context.node.store.get_copy(id).applied == 0) return nullptr;
+  for (const VolumeId candidate : get_quarantine_ids(id)) {
+    if (Volume* volume = context.volumes.find_volume(candidate)) return volume;
+  }
+  return nullptr;
+}
+
+// After an accepted loss, a copy may hold discarded mutations under stamps that are in use again.
+Status check_repair_stamps(const Volume& volume, Sequence through) {
+  if (!volume.get_record().needs_rebuild || through <= find_discard_limit(0, volume.get_configuration())) return {};
+  return make_error(ErrorCode::wrong_state, "sequence {} follows discarded mutations", through);
+}
+
+// The copy's stamps are valid only for the generation that has restricted them.
+Task<Result<PullChangesReply>> pull_quarantined_copy(HandlerContext& context, Volume& volume,
+                                                     PullChangesRequest request) {
+  FHV_TRY(co_return, context.volumes.check_receiver(request.target.node));
+  FHV_TRY(co_return, volume.check_generation(request.target.generation));
+  FHV_TRY(co_return, check_repair_stamps(volume, request.range.through));
+  co_return co_await context.node.transfers.get_source().serve_pull(request, [](const AddressRange&) {});
+}
+
 Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesRequest request) {
+  if (Volume* volume = request.may_stage ? nullptr : find_quarantined_volume(context, request.target.volume))
+    co_return co_await pull_quarantined_copy(context, *volume, std::move(request));
   if (Status prepared = prepare_source(context, request.target, request.range.through); !prepared) {
     co_return std::unexpected(std::move(prepared.error()));
   }
   const VolumeId id = request.target.volume;
+  if (!request.may_stage)
+    FHV_TRY(co_return, check_repair_stamps(*context.volumes.find_volume(id), request.range.through));
   // The writes of a later generation hide data that the copies of the requested one hold, and a transfer is compared
   // with one of those. Its receiver resumes once it knows the later generation.
   if (request.may_stage && context.node.store.get_copy(id).applied > request.range.through)

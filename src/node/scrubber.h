@@ -20,7 +20,7 @@ class Scrubber {
   // unavailable. The request does not survive a restart.
   void report_damage(VolumeId volume, const Address& start, const Address& end = {.space = Address::Space::end});
 
-  // Takes from the copy on `superseded` the sectors that this one has lost. A mirror that was backfilled in its place
+  // Takes from the copies on `superseded` the sectors that this one has lost. A mirror that was backfilled in its place
   // is also compared with the owner. Precondition: `volume` is an active and complete copy.
   Task<Status> release_superseded_copy(Volume& volume, Member superseded);
 
@@ -63,9 +63,5 @@ class Scrubber {
   Instant next_save_time_;
   TaskScope scope_;
 };
-
-// Takes the sectors that the owner `volume` has lost from a mirror that has not started yet, and may then drop its
-// data (R6). It ends at once if there are none, and otherwise after a few seconds at most.
-Task<> salvage_from_new_mirror(Volume& volume);
 
 }  // namespace fhv

@@ -1,4 +1,4 @@
-// What a current copy checks before a superseded one is deleted (R6).
+// What a current copy checks before a superseded or quarantined one is deleted (R6).
 
 #include <ranges>
 
@@ -8,22 +8,6 @@
 
 namespace fhv {
 namespace {
-
-constexpr Duration kSalvageTimeout = 2s;
-
-Task<Done> salvage_stored_ranges(Volume& volume) {
-  const Configuration& configuration = volume.get_configuration();
-  // A source serves only once it knows this generation.
-  if (!co_await volume.get_peers().notify_peer(configuration.mirror)) co_return Done{};
-  const RepairSource mirror = make_repair_source(volume, configuration.mirror);
-  for (const ScrubState state = load_scrub_state(volume.get_node().store);
-       const ScrubFindings& findings : state.findings) {
-    if (findings.volume != configuration.volume) continue;
-    for (const AddressRange& range : findings.lost_ranges) std::ignore = co_await salvage_range(mirror, range);
-  }
-  co_await volume.get_node().store.sync();
-  co_return Done{};
-}
 
 // False if a move ended the node's last generation as a copy, since that move's destination has compared itself, and
 // if the node only had a seed. A history that is too short to tell counts as a backfill.
@@ -36,16 +20,6 @@ bool was_replaced_by_backfill(const Configuration& configuration, const Member& 
 }
 
 }  // namespace
-
-Task<> salvage_from_new_mirror(Volume& volume) {
-  const Configuration& configuration = volume.get_configuration();
-  if (volume.get_damage().empty() || follows_handoff(configuration)) co_return;
-  // After an accepted loss, the mirror may hold discarded mutations under stamps that are in use again.
-  if (std::ranges::any_of(configuration.discarded_ranges, &DiscardedRange::is_accepted_loss)) co_return;
-  TaskScope scope;
-  const Future<Done> salvaged = start_task(scope, salvage_stored_ranges(volume));
-  co_await salvaged.wait_for(kSalvageTimeout);
-}
 
 Task<Status> Scrubber::release_superseded_copy(Volume& volume, Member superseded) {
   const Configuration& configuration = volume.get_configuration();

@@ -1,6 +1,6 @@
 // What becomes of the data on a node that is no longer a copy.
 
-#include "base/log.h"
+#include "node/copy_release.h"
 #include "node/destination.h"
 #include "placement/topology.h"
 
@@ -12,8 +12,6 @@ constexpr Duration kInitialHoldDown = 500ms;
 constexpr int kMaxHoldDownDoublings = 9;
 constexpr std::uint64_t kFailoverMemoryMs = 3600 * 1000;
 constexpr Duration kSeedRetention = 10min;
-constexpr Duration kReleaseTimeout = 30s;
-constexpr Duration kSupplyTimeout = 3s;  // The owner continues after it, so a further request has less to do.
 
 }  // namespace
 
@@ -75,49 +73,10 @@ Task<> Destination::retain_partial_seed() {
   last_plan_.reset();
 }
 
-// Lets the owner take the sectors that it has lost; the mirror then repairs its own from the owner. Fails only if the
-// owner does not answer, since a refusal must not keep a move from restoring redundancy.
-Task<Status> Destination::supply_lost_sectors() {
-  if (volume_.get_copy().allocated_bytes == 0 || volume_.get_record().needs_rebuild) co_return Status{};
-  const Configuration& configuration = volume_.get_configuration();
-  const ReleaseCopyRequest request{{configuration.volume, configuration.owner.id, configuration.generation},
-                                   node_.self};
-  Result<EmptyReply> reply =
-      co_await node_.transport.call(configuration.owner.name, request, {.timeout = kSupplyTimeout});
-  if (reply || (!is_outcome_unknown(reply.error().code) && reply.error().code != ErrorCode::unreachable))
-    co_return Status{};
-  co_return std::unexpected(std::move(reply.error()));
-}
-
-// Yields true if neither current copy needs anything from this one. Those of version 0.2 store no lost extents.
-Task<bool> Destination::request_release() {
-  // Such a copy may hold discarded mutations under stamps that are in use again.
-  if (volume_.get_record().needs_rebuild) co_return true;
-  const Configuration& configuration = volume_.get_configuration();
-  bool is_released = true;
-  for (const Member& copy : {configuration.owner, configuration.mirror}) {
-    const ReleaseCopyRequest request{{configuration.volume, copy.id, configuration.generation}, node_.self};
-    const Result<EmptyReply> reply = co_await node_.transport.call(copy.name, request, {.timeout = kReleaseTimeout});
-    is_released &= reply || reply.error().code == ErrorCode::unsupported;
-  }
-  co_return is_released;
-}
-
-// Both copies must report, just now, that they are complete under a generation that excludes this node (R6). An install
-// or a new move cancels this task, so the decision cannot be outdated when it runs.
 Task<> Destination::delete_superseded_copy() {
-  const Configuration& configuration = volume_.get_configuration();
-  for (Backoff backoff(50ms, 10s); volume_.get_copy().get_last_sequence() > 0;) {
-    co_await sleep_for(backoff.draw_delay());
-    const Result<ExchangeReply> owner = co_await volume_.get_peers().notify_peer(configuration.owner);
-    const Result<ExchangeReply> mirror = co_await volume_.get_peers().notify_peer(configuration.mirror);
-    if (!owner || !mirror || !owner->is_complete || !mirror->is_complete) continue;
-    if (!co_await request_release()) continue;
-    log_message(LogLevel::debug, "volume '{}': deleting the superseded copy", volume_.get_name());
-    node_.store.drop(configuration.volume);
-    co_await node_.store.sync();
-    node_.observe_step("cleanup");
-  }
+  if (volume_.get_copy().get_last_sequence() == 0) co_return;
+  co_await delete_when_released(volume_, {volume_.get_configuration().volume});
+  node_.observe_step("cleanup");
 }
 
 }  // namespace fhv

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "node/copy_release.h"
 #include "node/destination.h"
 #include "node/evacuation.h"
 #include "node/lost_tail.h"
@@ -12,6 +13,7 @@
 #include "node/owner_role.h"
 #include "node/proposer.h"
 #include "replication/copy.h"
+#include "replication/quarantine.h"
 
 namespace fhv {
 
@@ -29,6 +31,7 @@ void Volume::start() { start_generation(); }
 void Volume::install(const Configuration& next) {
   if (next.generation <= get_configuration().generation) return;
   generation_scope_.cancel();
+  quarantine_scope_.cancel();
   std::optional<OutgoingMove> outgoing_move;
   if (owner_ && owner_->get_moves().get_move() != nullptr) outgoing_move = *owner_->get_moves().get_move();
   owner_.reset();
@@ -43,6 +46,9 @@ void Volume::install(const Configuration& next) {
   const bool needs_rebuild =
       remove_discarded_mutations(node_.store, get_configuration().generation, next) || record_.needs_rebuild;
   settle_tail(next);
+  const Sequence last_valid = std::min({next.start_sequence, find_divergence_limit(get_configuration(), next),
+                                        find_discard_limit(get_configuration().generation, next)});
+  restrict_quarantined_copies(node_.store, next.volume, next.is_deleted ? 0 : last_valid);
   if (next.displacement != get_configuration().displacement) backfill_.start_grace();
   const bool is_expected =
       expects_successor(record_, node_.self.id) && next.generation == get_configuration().generation + 1;
@@ -64,15 +70,31 @@ void Volume::install(const Configuration& next) {
   if (owner_ && outgoing_move) owner_->get_moves().inherit_move(*outgoing_move);
 }
 
-// Keeps, truncates or drops the copy, so that it holds nothing that `next` excludes.
+// Keeps, truncates or quarantines the copy, so that it holds nothing that `next` excludes.
 void Volume::settle_tail(const Configuration& next) {
   const bool is_history_open = next.stopped_since != 0 && next.stopped_since <= get_configuration().generation + 1;
   if (!is_history_open || get_copy().get_last_sequence() <= next.start_sequence) {
     const Sequence decided = find_decided_sequence(get_configuration(), next);
     const Sequence last_kept = std::clamp(decided, get_copy().applied, get_copy().get_last_sequence());
-    if (!is_history_open && may_have_diverged(last_kept, get_configuration(), next)) node_.store.drop(next.volume);
+    if (const Sequence limit = find_divergence_limit(get_configuration(), next);
+        !is_history_open && last_kept > limit) {
+      apply_committed(node_.store, next.volume, std::min(limit, next.committed_sequence));
+      quarantine_copy(node_.store, next.volume);
+    }
     settle_copy(node_.store, next, find_role(next, node_.self.id), decided);
   }
+}
+
+bool Volume::join_stream(const StreamStart& start) {
+  const bool is_quarantined = fhv::join_stream(node_.store, get_configuration().volume, start);
+  if (is_quarantined) restart_quarantine_release();
+  return is_quarantined;
+}
+
+void Volume::restart_quarantine_release() {
+  quarantine_scope_.cancel();
+  std::vector<VolumeId> ids = list_quarantined_copies(node_.store, get_configuration().volume);
+  if (!ids.empty()) quarantine_scope_.spawn(delete_when_released(*this, std::move(ids)));
 }
 
 Task<> Volume::learn(Configuration next) {
@@ -94,6 +116,7 @@ void Volume::start_generation() {
   if (is_active_copy() && role == Role::mirror) mirror_ = std::make_unique<MirrorRole>(*this);
 
   peers_.announce_generation();
+  restart_quarantine_release();
   if (proposer_) proposer_->start();
   if (owner_) owner_->start();
   if (mirror_) mirror_->start();
@@ -127,14 +150,16 @@ bool Volume::is_complete() const {
 }
 
 bool Volume::is_residual() const {
-  return get_role() == Role::none && get_copy().get_last_sequence() == 0 && !record_.incoming_move;
+  return get_role() == Role::none && get_copy().get_last_sequence() == 0 && !record_.incoming_move &&
+         list_quarantined_copies(node_.store, get_configuration().volume).empty();
 }
 
 bool Volume::can_archive() const {
   const Configuration& configuration = get_configuration();
   const bool may_reclaim_role =
       !configuration.is_deleted && configuration.displacement && configuration.displacement->node == node_.self.id;
-  return is_residual() && !may_reclaim_role && generation_scope_.is_empty() && install_scope_.is_empty();
+  return is_residual() && !may_reclaim_role && generation_scope_.is_empty() && quarantine_scope_.is_empty() &&
+         install_scope_.is_empty();
 }
 
 Sequence Volume::get_committed_sequence() const {

@@ -32,6 +32,11 @@ class Volume {
   Task<> learn(Configuration next);
   void spawn(Task<> task) { generation_scope_.spawn(std::move(task)); }
 
+  // See replication/copy.h.
+  bool join_stream(const StreamStart& start);
+  // To be called after a copy has been quarantined.
+  void restart_quarantine_release();
+
   NodeContext& get_node() const { return node_; }
   const Record& get_record() const { return record_; }
   const Configuration& get_configuration() const { return record_.configuration; }
@@ -107,6 +112,7 @@ class Volume {
   std::unique_ptr<OwnerRole> owner_;
   std::unique_ptr<MirrorRole> mirror_;
   TaskScope generation_scope_;
+  TaskScope quarantine_scope_;
   TaskScope install_scope_;
 };
 

@@ -1,6 +1,7 @@
 #include "ownership/acceptor.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 namespace fhv {
@@ -54,16 +55,16 @@ Sequence find_decided_sequence(const Configuration& previous, const Configuratio
   return successor != next.history.end() ? successor->start_sequence : previous.start_sequence;
 }
 
-bool may_have_diverged(Sequence last_kept, const Configuration& previous, const Configuration& next) {
-  const auto is_missed_branch = [&](const BranchPoint& point) {
+Sequence find_divergence_limit(const Configuration& previous, const Configuration& next) {
+  const bool is_summarized = next.branch_points.empty() || next.branch_points.front().generation > previous.generation;
+  Sequence limit = is_summarized ? find_decided_sequence(previous, next) : std::numeric_limits<Sequence>::max();
+  for (const BranchPoint& point : next.branch_points | std::views::drop(1)) {
     // All three members can return to an earlier generation at once, and then reuse the numbers of its successors.
     const bool is_on_other_branch =
         !previous.branch_points.empty() && std::ranges::count(previous.branch_points, point) == 0;
-    return point.start_sequence < last_kept && (point.generation > previous.generation || is_on_other_branch);
-  };
-  if (std::ranges::any_of(next.branch_points | std::views::drop(1), is_missed_branch)) return true;
-  const bool is_summarized = next.branch_points.empty() || next.branch_points.front().generation > previous.generation;
-  return is_summarized && last_kept > find_decided_sequence(previous, next);
+    if (point.generation > previous.generation || is_on_other_branch) limit = std::min(limit, point.start_sequence);
+  }
+  return limit;
 }
 
 std::uint64_t count_lost_mutations(const Configuration& configuration, HistoryPosition position) {

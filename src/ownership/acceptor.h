@@ -32,9 +32,9 @@ bool expects_successor(const Record& record, NodeId node);
 // Returns the sequence up to which mutations logged under `previous` belong to the history that `next` continues.
 Sequence find_decided_sequence(const Configuration& previous, const Configuration& next);
 
-// False if the mutations up to `last_kept` under `previous` are proven to belong to the history that `next` continues
-// (R19). Their sequences can have been given to other mutations only after both copies lost writes.
-bool may_have_diverged(Sequence last_kept, const Configuration& previous, const Configuration& next);
+// The applied mutations of a copy under `previous` are proven to belong to the history that `next` continues up to this
+// sequence (R19). Their sequences can have been given to other mutations only after both copies lost writes.
+Sequence find_divergence_limit(const Configuration& previous, const Configuration& next);
 
 // Returns how many mutations up to `position` are proven to be lost, unless an operator has accepted that (R20).
 std::uint64_t count_lost_mutations(const Configuration& configuration, HistoryPosition position);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "replication/quarantine.h"
 
 namespace fhv {
 
@@ -31,9 +32,11 @@ Sequence get_covered_sequence(const CopyState& copy, const ChangeRange& range) {
 void settle_copy(Store& store, const Configuration& next, Role role, Sequence decided) {
   const VolumeId volume = next.volume;
   const CopyState& copy = store.get_copy(volume);
-  // A copy is ahead of the history only after a retirement discarded acknowledged writes.
-  if (next.is_deleted || copy.applied > next.start_sequence) {
+  if (next.is_deleted) {
     if (copy.get_last_sequence() > 0) store.drop(volume);
+  } else if (copy.applied > next.start_sequence) {
+    quarantine_copy(store,
+                    volume);  // It is ahead of the history only after a retirement discarded acknowledged writes.
   } else if (const Sequence last_kept = std::max(copy.applied, decided); last_kept < copy.get_last_sequence()) {
     store.truncate(volume, last_kept);
   }
@@ -50,7 +53,10 @@ bool join_stream(Store& store, VolumeId volume, const StreamStart& start) {
   const auto needs_removed_tombstones = [&](Sequence after) { return after != 0 && after < start.tombstone_horizon; };
   const bool is_unusable = needs_removed_tombstones(copy.get_last_sequence()) ||
                            std::ranges::any_of(copy.gaps, needs_removed_tombstones, &Gap::after);
-  if (is_unusable) store.drop(volume);
+  if (is_unusable) {
+    apply_committed(store, volume, start.tombstone_horizon);
+    quarantine_copy(store, volume);
+  }
   if (store.get_copy(volume).get_last_sequence() < start.base) {
     apply_committed(store, volume, start.base);
     store.skip_to(volume, start.base);

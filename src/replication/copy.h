@@ -17,7 +17,7 @@ Sequence get_covered_sequence(const CopyState& copy, const ChangeRange& range);
 // the rest unapplied until its mirror has logged it (R12).
 void settle_copy(Store& store, const Configuration& next, Role role, Sequence decided);
 
-// Prepares the copy for the mutations after start.base. Returns true if it had to be dropped, because the deletions
+// Prepares the copy for the mutations after start.base. Returns true if it had to be quarantined, because the deletions
 // that it missed can no longer be listed.
 [[nodiscard]] bool join_stream(Store& store, VolumeId volume, const StreamStart& start);
 

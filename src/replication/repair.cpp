@@ -5,6 +5,7 @@
 #include "base/try.h"
 #include "replication/change_checksum.h"
 #include "replication/intact_changes.h"
+#include "replication/quarantine.h"
 #include "store/cached_reads.h"
 
 namespace fhv {
@@ -14,8 +15,9 @@ constexpr std::size_t kChunkBytes = 256 * kKiB;
 constexpr CallOptions kPullOptions{Channel::data, 10s};
 
 Task<Result<ChangeBatch>> pull_chunk(const RepairSource& source, ChangeRange range) {
-  const PullChangesRequest request{
+  PullChangesRequest request{
       .target = source.target, .range = std::move(range), .max_bytes = kChunkBytes, .accepts_lost_extents = true};
+  if (source.quarantine_id) request.target.volume = source.quarantine_id;
   FHV_TRY_VALUE(co_return, reply, co_await source.transport->call(source.node_name, request, kPullOptions));
   FHV_TRY(co_return, verify_checksum(reply.checksum, compute_checksum(request.range, reply.batch), source.node_name));
   co_return std::move(reply.batch);
@@ -94,7 +96,8 @@ Task<Result<std::vector<Change>>> fetch_lost_extent(RepairSource source, Change 
       const Error& error = batch.error();
       const bool lacks_stamp =
           error.code == ErrorCode::busy || (error.code == ErrorCode::wrong_state && error.detail.empty());
-      if (lacks_stamp || error.code == ErrorCode::corrupt) break;
+      const bool lacks_copy = source.quarantine_id && error.code == ErrorCode::not_found;
+      if (lacks_stamp || lacks_copy || error.code == ErrorCode::corrupt) break;
       co_return std::unexpected(error);
     }
     for (Change& change : batch->changes) {
@@ -109,9 +112,13 @@ Task<Result<std::vector<Change>>> fetch_lost_extent(RepairSource source, Change 
 Task<Status> salvage_range(RepairSource source, AddressRange range) {
   const Sequence applied = source.store->get_copy(source.target.volume).applied;
   FHV_TRY_VALUE(co_return, lost_extents, co_await list_lost_extents(*source.store, source.target.volume, range));
-  for (const Change& lost : lost_extents) {
-    FHV_TRY_VALUE(co_return, parts, co_await fetch_lost_extent(source, lost));
-    if (!parts.empty()) FHV_TRY(co_return, co_await merge_repair(source, applied, std::move(parts)));
+  const auto [first_id, second_id] = get_quarantine_ids(source.target.volume);
+  for (const VolumeId id : {VolumeId{}, first_id, second_id}) {
+    source.quarantine_id = id;
+    for (const Change& lost : lost_extents) {
+      FHV_TRY_VALUE(co_return, parts, co_await fetch_lost_extent(source, lost));
+      if (!parts.empty()) FHV_TRY(co_return, co_await merge_repair(source, applied, std::move(parts)));
+    }
   }
   co_return Status{};
 }

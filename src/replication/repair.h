@@ -13,6 +13,7 @@ struct RepairSource {
   Transport* transport = nullptr;
   Target target;
   std::string node_name;
+  VolumeId quarantine_id;  // Unless 0, that quarantined copy supplies it.
 };
 RepairSource make_repair_source(Store& store, Transport& transport, const Configuration& configuration,
                                 const Member& member);
@@ -31,7 +32,7 @@ Task<Result<RepairProgress>> repair_range(RepairSource source, AddressRange rang
 // Yields the parts of the lose_extent `lost` that are intact at `source` with the same stamp. Since nothing else is
 // returned, the source may be outdated. Yields none if it does not hold that stamp.
 Task<Result<std::vector<Change>>> fetch_lost_extent(RepairSource source, Change lost);
-// Replaces the unreadable sectors in `range` with those of a superseded copy.
+// Replaces the unreadable sectors in `range` with those of the source's copy or of its quarantined ones.
 Task<Status> salvage_range(RepairSource source, AddressRange range);
 
 struct ScrubResult {

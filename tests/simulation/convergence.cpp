@@ -3,6 +3,7 @@
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
+#include "replication/quarantine.h"
 #include "simulation/frozen_retirement.h"
 #include "simulation/operators.h"
 #include "simulation/reconciler.h"
@@ -53,6 +54,9 @@ std::string_view find_pending_work(Oracle& oracle, const SimulatedHost& host, co
     if (history.is_live() && get_member(latest, candidate).name == host.get_name()) role = candidate;
   }
   if (!is_copy(role) && copy.get_last_sequence() > 0) return "superseded data remains";
+  for (const VolumeId id : get_quarantine_ids(latest.volume)) {
+    if (host.get_durable_image().get_copy(id).state.applied > 0) return "a quarantined copy remains";
+  }
   if (role == Role::none) {
     const bool is_member = record && host.get_member() && !record->configuration.is_deleted &&
                            find_role(record->configuration, host.get_member()->id) != Role::none;

@@ -126,6 +126,7 @@ std::optional<Operation> DiskLoss::corrupt_extent(SimulatedHost& host, VolumeId 
 void DiskLoss::inject_corruption(SimulatedHost& host) {
   if (host.get_durable_image().copies.empty() || !is_redundancy_restored()) return;
   const VolumeId volume = cluster_.simulator.draw_element(host.get_durable_image().copies).first;
+  if (!oracle_.get_volumes().contains(volume)) return;  // A quarantined copy.
   const std::optional<Operation> extent = corrupt_extent(host, volume, {});
   if (!extent) return;
   oracle_.damaged_host = &host;

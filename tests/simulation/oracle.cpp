@@ -282,7 +282,7 @@ void Oracle::observe_durable_copy(const SimulatedHost& host, VolumeId volume) {
 
 // R6: while a node is listed as a backfill source, its data stays until both copies have been complete.
 void Oracle::check_drop(const SimulatedHost& host, VolumeId volume) {
-  if (is_suspended) return;
+  if (is_suspended || !volumes_.contains(volume)) return;  // A quarantined copy has an id of its own.
   VolumeHistory& history = volumes_[volume];
   const std::optional<Member> member = host.get_member();
   if (!member || host.get_image().get_copy(volume).state.get_last_sequence() == 0 || !history.is_live() ||

@@ -112,19 +112,19 @@ TEST(BranchPoints, ProveTheLineageOfANeededCopyAfterAnyNumberOfGenerations) {
   advance_record(record, 2 * kHistoryLimit, false, 0);
   EXPECT_EQ(record.configuration.branch_points.size(), 1);
   advance_record(record, 2 * kHistoryLimit, true, 0);
-  EXPECT_FALSE(may_have_diverged(6, source_record, record.configuration));
+  EXPECT_LE(6, find_divergence_limit(source_record, record.configuration));
 }
 
 TEST(BranchPoints, CondemnACopyWhoseLineageIsNoLongerKnown) {
   Record record = make_record();
   const Configuration old_record = record.configuration;
   advance_record(record, 2, true, 0);
-  EXPECT_FALSE(may_have_diverged(6, old_record, record.configuration));
-  EXPECT_TRUE(may_have_diverged(7, old_record, record.configuration));
+  EXPECT_LE(6, find_divergence_limit(old_record, record.configuration));
+  EXPECT_GT(7, find_divergence_limit(old_record, record.configuration));
   advance_record(record, 2 * kHistoryLimit, true, 0);
   EXPECT_EQ(record.configuration.branch_points.size(), kHistoryLimit);
-  EXPECT_TRUE(may_have_diverged(6, old_record, record.configuration));
-  EXPECT_FALSE(may_have_diverged(old_record.start_sequence, old_record, record.configuration));
+  EXPECT_GT(6, find_divergence_limit(old_record, record.configuration));
+  EXPECT_LE(old_record.start_sequence, find_divergence_limit(old_record, record.configuration));
 }
 
 TEST(BranchPoints, CondemnACopyWhoseOwnGenerationStartedOnAForgottenBranch) {
@@ -134,18 +134,19 @@ TEST(BranchPoints, CondemnACopyWhoseOwnGenerationStartedOnAForgottenBranch) {
   record.configuration.generation += 2;
   advance_record(record, 1, true, 0);
   advance_record(record, 2 * kHistoryLimit, false, 0);
-  EXPECT_TRUE(may_have_diverged(forgotten.configuration.start_sequence, forgotten.configuration, record.configuration));
+  EXPECT_GT(forgotten.configuration.start_sequence,
+            find_divergence_limit(forgotten.configuration, record.configuration));
 }
 
 TEST(BranchPoints, AreNotAssumedToBeCompleteIfAnEarlierVersionOmittedThem) {
   Record record = make_record();
   const Configuration old_record = record.configuration;
   advance_record(record, 2 * kHistoryLimit, false, 0);
-  EXPECT_FALSE(may_have_diverged(7, old_record, record.configuration));
+  EXPECT_LE(7, find_divergence_limit(old_record, record.configuration));
   record.configuration.branch_points.clear();
-  EXPECT_TRUE(may_have_diverged(7, old_record, record.configuration));
+  EXPECT_GT(7, find_divergence_limit(old_record, record.configuration));
   advance_record(record, 1, false, 0);
-  EXPECT_TRUE(may_have_diverged(7, old_record, record.configuration));
+  EXPECT_GT(7, find_divergence_limit(old_record, record.configuration));
 }
 
 TEST(MoveSuccessor, ReplacesTheSource) {
