@@ -81,8 +81,10 @@ struct ReportCommitRequest {
 
 // Where a stream of mutations begins. A receiver that is behind records a gap up to `base`.
 struct StreamStart {
+  static constexpr std::size_t kBaseFieldCount = 2;
   Sequence base = 0;
   Sequence tombstone_horizon = 0;
+  std::optional<SnapshotSet> snapshots;  // As of `base`. A version that keeps no layers cannot decode it.
 };
 
 struct ReplicateReply {
@@ -263,6 +265,9 @@ struct CompareIndexReply {
   Address next;                       // The reply covers the range up to here.
   std::uint64_t digest = 0;           // Of the live keys and extent ranges stamped up to range.through.
   std::vector<AddressRange> changed;  // What is stamped or logged later, sorted by start.
+  // Those up to range.through that not even a logged mutation deletes. If the receiver has more, the digests may
+  // differ.
+  std::uint64_t snapshot_count = 0;
 };
 
 // To a node that has applied range.through or more. It reads no extent data.

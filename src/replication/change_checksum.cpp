@@ -46,6 +46,10 @@ std::uint64_t compute_checksum(const ChangeRange& range, const ChangeBatch& batc
   hasher.add_address(range.start);
   hasher.add_address(batch.next);
   hasher.add_changes(batch.changes);
+  if (batch.snapshots) {
+    hasher.add_numbers({batch.snapshots->stamp});
+    for (const Sequence snapshot : batch.snapshots->sequences) hasher.add_numbers({snapshot});
+  }
   return hasher.get_digest();
 }
 

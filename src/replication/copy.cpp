@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "replication/quarantine.h"
+#include "store/snapshots.h"
 
 namespace fhv {
 
@@ -48,6 +49,10 @@ void settle_copy(Store& store, const Configuration& next, Role role, Sequence de
   if (role == Role::owner && is_behind) apply_committed(store, volume, last_sequence);
 }
 
+StreamStart make_stream_start(const CopyState& copy) {
+  return {copy.applied, copy.tombstone_horizon, export_snapshots(copy)};
+}
+
 bool join_stream(Store& store, VolumeId volume, const StreamStart& start) {
   const CopyState& copy = store.get_copy(volume);
   const auto needs_removed_tombstones = [&](Sequence after) { return after != 0 && after < start.tombstone_horizon; };
@@ -61,6 +66,7 @@ bool join_stream(Store& store, VolumeId volume, const StreamStart& start) {
     apply_committed(store, volume, start.base);
     store.skip_to(volume, start.base);
   }
+  if (start.snapshots) store.merge_snapshots(volume, *start.snapshots);
   if (start.tombstone_horizon > store.get_copy(volume).tombstone_horizon)
     store.raise_tombstone_horizon(volume, start.tombstone_horizon);
   FHV_CHECK(store.get_copy(volume).get_last_sequence() >= start.base);

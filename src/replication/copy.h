@@ -17,6 +17,9 @@ Sequence get_covered_sequence(const CopyState& copy, const ChangeRange& range);
 // the rest unapplied until its mirror has logged it (R12).
 void settle_copy(Store& store, const Configuration& next, Role role, Sequence decided);
 
+// The start of a stream of the mutations after those that `copy` has applied.
+StreamStart make_stream_start(const CopyState& copy);
+
 // Prepares the copy for the mutations after start.base. Returns true if it had to be quarantined, because the deletions
 // that it missed can no longer be listed.
 [[nodiscard]] bool join_stream(Store& store, VolumeId volume, const StreamStart& start);

@@ -6,6 +6,7 @@
 #include "replication/change_checksum.h"
 #include "replication/intact_changes.h"
 #include "store/cached_reads.h"
+#include "store/snapshots.h"
 
 namespace fhv {
 namespace {
@@ -26,15 +27,17 @@ void append_change(std::vector<Change>& changes, Change change) {
   changes.push_back(std::move(change));
 }
 
-// Hashes the live part of `listed` that lies outside `excluded`. Both are sorted by their start addresses.
-std::uint64_t compute_index_digest(const std::vector<Change>& listed, const std::vector<AddressRange>& excluded) {
+// Hashes the live part of `listed` that lies outside `excluded`. That is sorted by its start addresses.
+std::uint64_t compute_index_digest(const std::vector<Change>& listed, std::vector<AddressRange> excluded) {
+  // The ends then ascend too, and the ranges still cover the same addresses.
+  for (std::size_t index = 1; index < excluded.size(); ++index)
+    excluded[index].end = std::max(excluded[index].end, excluded[index - 1].end);
   std::vector<Change> included;
-  auto next_excluded = excluded.begin();
   for (const Change& change : listed) {
     const bool is_extent = change.operation.type == Operation::Type::write_extent;
     if (!is_extent && change.operation.type != Operation::Type::put_key) continue;
     for (auto [start, end] = get_address_range(change.operation); start < end;) {
-      while (next_excluded != excluded.end() && next_excluded->end <= start) ++next_excluded;
+      const auto next_excluded = std::ranges::upper_bound(excluded, start, {}, &AddressRange::end);
       const bool is_cut = next_excluded != excluded.end() && next_excluded->start < end;
       if (!is_cut || start < next_excluded->start) {
         Change part = change;
@@ -48,6 +51,10 @@ std::uint64_t compute_index_digest(const std::vector<Change>& listed, const std:
     }
   }
   return compute_checksum(included);
+}
+
+std::uint64_t count_snapshots(const std::vector<Sequence>& sequences, Sequence through) {
+  return std::ranges::upper_bound(sequences, through) - sequences.begin();
 }
 
 struct Comparison {
@@ -75,6 +82,10 @@ Task<Result<Comparison>> compare_with_source(const RepairSource& source, Address
     co_return make_error(ErrorCode::unreachable, "node {} did not compare its copy: {}", source.node_name,
                          remote.error().message);
   }
+  // Either copy may then lack versions that only the deleted snapshot saw.
+  if (local.snapshots && count_snapshots(local.snapshots->sequences, request.range.through) > remote->snapshot_count)
+    co_return make_error(ErrorCode::unreachable, "node {} has deleted a snapshot since sequence {}", source.node_name,
+                         request.range.through);
   remote->changed.push_back({remote->next, {.space = Address::Space::end}});
   co_return Comparison{remote->next, compute_index_digest(local.changes, remote->changed) == remote->digest};
 }
@@ -109,13 +120,16 @@ Result<CompareIndexReply> serve_index_comparison(Store& store, const CompareInde
   }
   const ChangeRange range{.start = request.range.start, .end = request.range.end};
   FHV_TRY_VALUE(return, batch, list_intact_changes(store, request.target.volume, range, kChunkBytes));
-  CompareIndexReply reply{.next = std::move(batch.next)};
+  CompareIndexReply reply{.next = std::move(batch.next),
+                          .snapshot_count = count_snapshots(copy.snapshots.sequences, through)};
   for (const Change& change : batch.changes) {
     if (change.sequence > through) reply.changed.push_back(get_address_range(change.operation));
   }
   // A transfer omits what its source has overwritten, so either copy can lack data that only the tail replaces here.
   for (const Mutation& mutation : copy.tail) {
     for (const Operation& operation : mutation.operations) {
+      if (is_snapshot_set_operation(operation))
+        reply.snapshot_count = count_snapshots(decode_snapshot_sequences(operation.data).value(), through);
       AddressRange changed = get_address_range(operation);
       if (changed.start < reply.next && changed.end > range.start) reply.changed.push_back(std::move(changed));
     }

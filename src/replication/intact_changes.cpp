@@ -63,22 +63,18 @@ Task<Result<ChangeBatch>> read_intact_changes(Store& store, VolumeId volume, Cha
   if (Result<ChangeBatch> batch = co_await store.read_changes(volume, range, max_bytes); !is_corrupt(batch)) {
     co_return batch;
   }
-  FHV_TRY_VALUE(co_return, listed, list_intact_changes(store, volume, range, max_bytes));
-  ChangeBatch batch{.next = std::move(listed.next)};
-  std::uint64_t remaining_bytes = std::max<std::uint64_t>(max_bytes, kSectorSize);
-  for (Change& change : listed.changes) {
-    Operation& operation = change.operation;
-    if (operation.type != Operation::Type::write_extent) {
+  FHV_TRY_VALUE(co_return, readable, list_intact_changes(store, volume, range, max_bytes));
+  range.end = std::move(readable.next);
+  FHV_TRY_VALUE(co_return, chunks,
+                store.split_changes(volume, range, std::max<std::size_t>(max_bytes, kSectorSize), 1));
+  range.end = std::move(chunks.front().end);
+  FHV_TRY_VALUE(co_return, batch, store.list_changes(volume, range, max_bytes));
+  for (Change& change : std::exchange(batch.changes, {})) {
+    if (change.operation.type == Operation::Type::write_extent) {
+      FHV_TRY(co_return, co_await read_sectors(store, volume, std::move(change), batch.changes));
+    } else {
       batch.changes.push_back(std::move(change));
-      continue;
     }
-    const bool is_last = operation.length >= remaining_bytes;
-    operation.length = std::min(operation.length, remaining_bytes);
-    remaining_bytes -= operation.length;
-    FHV_TRY(co_return, co_await read_sectors(store, volume, change, batch.changes));
-    if (!is_last) continue;
-    batch.next = get_address_range(operation).end;
-    break;
   }
   co_return batch;
 }

@@ -2,6 +2,8 @@
 
 #include "replication/owner_pipeline.h"
 
+#include "replication/copy.h"
+
 namespace fhv {
 namespace {
 
@@ -37,8 +39,7 @@ void OwnerPipeline::start() {
   tombstone_schedule_.start_generation(configuration_, committed_, get_copy().tombstone_horizon, get_time(),
                                        get_unix_milliseconds());
   for (const Mutation& mutation : get_copy().tail) uncommitted_bytes_ += get_payload_size(mutation.operations);
-  const StartGenerationRequest request{
-      configuration_.mirror.id, configuration_, {committed_, get_copy().tombstone_horizon}};
+  const StartGenerationRequest request{configuration_.mirror.id, configuration_, make_stream_start(get_copy())};
   const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
   scope_.spawn(track_replication(reply, committed_, !follows_handoff(configuration_)));
   if (!is_stopped_ && !get_copy().tail.empty()) send_mutations();
@@ -63,9 +64,8 @@ Task<bool> OwnerPipeline::wait_until_drained() {
 
 void OwnerPipeline::start_seed_stream(const Member& destination, MoveId move) {
   const Target target{configuration_.volume, destination.id, configuration_.generation};
-  seed_stream_ = std::make_unique<SeedStream>(transport_, target, destination, move,
-                                              StreamStart{committed_, get_copy().tombstone_horizon}, progress_,
-                                              seed_stream_.get());
+  seed_stream_ = std::make_unique<SeedStream>(transport_, target, destination, move, make_stream_start(get_copy()),
+                                              progress_, seed_stream_.get());
   progress_.notify_all();
 }
 

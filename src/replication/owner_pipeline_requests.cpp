@@ -7,6 +7,7 @@
 #include "replication/owner_pipeline.h"
 #include "replication/space_check.h"
 #include "store/cached_reads.h"
+#include "store/snapshots.h"
 
 namespace fhv {
 namespace {
@@ -115,6 +116,7 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
     charge_limits(request.data.size());
     uncommitted_bytes_ += payload_bytes;
     written_bytes_ += payload_bytes;
+    mutation.changes_snapshots = std::ranges::any_of(mutation.operations, is_snapshot_set_operation);
     pending_keys_.add_mutation(mutation);
     store_.append(configuration_.volume, std::move(mutation));
     schedule_flush();
@@ -141,7 +143,7 @@ Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request) {
       Result<Bytes> outcome = run_command(transaction, request);
       if (!outcome) return outcome;
       for (const ExtentRange& range : transaction.get_attached_extents()) {
-        reads.push_back(store_.read_extent(configuration_.volume, range));
+        reads.push_back(store_.read_extent(transaction.get_attached_view(), range));
         byte_count += range.length;
       }
       return outcome;
@@ -163,9 +165,11 @@ Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request) {
     for (const Future<Result<Bytes>>& read : reads) {
       Result<Bytes> data = co_await read;
       if (!data) {
-        // A lack of descriptors passes by itself. For any other failure the mirror must supply the data.
-        const bool is_busy = data.error().code == ErrorCode::busy;
-        reply = make_error(is_busy ? ErrorCode::busy : ErrorCode::corrupt, "{}", data.error().message);
+        // A lack of descriptors passes by itself, and a snapshot can be deleted. Otherwise the mirror supplies the
+        // data.
+        const ErrorCode code = data.error().code;
+        const bool is_damage = code != ErrorCode::busy && code != ErrorCode::not_found;
+        reply = make_error(is_damage ? ErrorCode::corrupt : code, "{}", data.error().message);
         break;
       }
       reply->data.push_back(std::move(*data));

@@ -4,6 +4,7 @@
 
 #include "protocol/client_messages.h"
 #include "replication/intact_changes.h"
+#include "store/snapshots.h"
 
 namespace fhv {
 namespace {
@@ -48,27 +49,36 @@ T OwnerTransaction::unwrap_result(Result<T> result, const auto& describe_read) {
   return {};
 }
 
+template <typename Read>
+auto OwnerTransaction::read_range(AddressRange range, Read read) {
+  return unwrap_result(read(store_), [&] {
+    return DamagedRead{std::move(range), [&store = store_, read] { return read(store).has_value(); }};
+  });
+}
+
 DamagedRead OwnerTransaction::describe_scan(std::string start, std::string end, std::size_t max_count) const {
-  return {{{.key = start}, {.key = end}}, [&store = store_, volume = get_volume_id(), start, end, max_count] {
-            return store.scan_keys(volume, start, end, max_count).has_value();
+  return {{{.key = start}, {.key = end}}, [&store = store_, view = get_key_view(start), start, end, max_count] {
+            return store.scan_keys(view, start, end, max_count).has_value();
           }};
 }
 
 std::optional<Bytes> OwnerTransaction::get_value(std::string_view key) {
-  if (pending_ != nullptr) {
+  const ContentView view = get_key_view(key);
+  if (pending_ != nullptr && view.snapshot == kHead) {
     index_own_keys();
     for (const PendingKeys::Map* entries : {&std::as_const(own_keys_), &pending_->get_entries()}) {
       if (const auto entry = entries->find(key); entry != entries->end()) return entry->second.value;
     }
   }
-  return unwrap_result(store_.get_value(get_volume_id(), key),
+  return unwrap_result(store_.get_value(view, key),
                        [&] { return describe_scan(std::string(key), std::string(key) + '\0', 1); });
 }
 
 std::vector<KeyValue> OwnerTransaction::scan_keys(std::string_view start, std::string_view end, std::size_t max_count) {
   if (start >= end || max_count == 0) return {};
   std::map<std::string_view, const std::optional<Bytes>*> overrides;
-  if (pending_ != nullptr) {
+  const ContentView view = get_key_view(start);
+  if (pending_ != nullptr && view.snapshot == kHead) {
     index_own_keys();
     for (const PendingKeys::Map* entries : {&std::as_const(own_keys_), &pending_->get_entries()}) {
       for (auto entry = entries->lower_bound(start); entry != entries->end() && entry->first < end; ++entry) {
@@ -78,7 +88,7 @@ std::vector<KeyValue> OwnerTransaction::scan_keys(std::string_view start, std::s
   }
   const std::size_t deleted_count = std::ranges::count_if(overrides, [](const auto& entry) { return !*entry.second; });
   const std::size_t scan_count = std::max(max_count, max_count + deleted_count);  // The sum can overflow.
-  std::vector<KeyValue> rows = unwrap_result(store_.scan_keys(get_volume_id(), start, end, scan_count), [&] {
+  std::vector<KeyValue> rows = unwrap_result(store_.scan_keys(view, start, end, scan_count), [&] {
     return describe_scan(std::string(start), std::string(end), scan_count);
   });
   if (overrides.empty()) return rows;
@@ -93,10 +103,23 @@ std::vector<KeyValue> OwnerTransaction::scan_keys(std::string_view start, std::s
 
 std::vector<ExtentRange> OwnerTransaction::list_extents(ExtentRange range, std::size_t max_count) {
   if (!check_range(range)) return {};
-  return unwrap_result(store_.list_extents(get_volume_id(), range, max_count), [&] {
-    return DamagedRead{make_address_range(range), [&store = store_, volume = get_volume_id(), range, max_count] {
-                         return store.list_extents(volume, range, max_count).has_value();
-                       }};
+  const ContentView view{get_volume_id(), snapshot_};
+  return read_range(make_address_range(range),
+                    [=](Store& store) { return store.list_extents(view, range, max_count); });
+}
+
+std::vector<ExtentRange> OwnerTransaction::list_changed_extents(ExtentRange range, Sequence after,
+                                                                std::size_t max_count) {
+  if (!check_range(range)) return {};
+  const ContentView view{get_volume_id(), snapshot_};
+  return read_range(make_address_range(range),
+                    [=](Store& store) { return fhv::list_changed_extents(store, view, range, after, max_count); });
+}
+
+ChangeBatch OwnerTransaction::list_changes(Sequence after, Address start, std::size_t max_bytes) {
+  const ChangeRange range{.after = after, .through = snapshot_, .start = std::move(start), .is_flattened = true};
+  return read_range({range.start, range.end}, [=, volume = get_volume_id()](Store& store) {
+    return store.list_changes(volume, range, max_bytes);
   });
 }
 
@@ -108,6 +131,8 @@ void OwnerTransaction::attach_extent(ExtentRange range) {
     reject(make_error(ErrorCode::invalid_argument, "a read of {} bytes exceeds the limit of {}", attached_bytes_,
                       kMaxIoSize));
   }
+  if (std::exchange(attached_snapshot_, snapshot_) != snapshot_ && !attached_extents_.empty())
+    reject(make_error(ErrorCode::invalid_argument, "a request reads snapshot {} and another one", snapshot_));
   attached_extents_.push_back(range);
 }
 

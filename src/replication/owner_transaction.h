@@ -46,9 +46,16 @@ class OwnerTransaction final : public Transaction {
     return (is_read_only() ? copy.applied : copy.get_last_sequence()) + 1;
   }
   std::uint64_t get_unix_nanoseconds() const override;
-  std::uint64_t get_allocated_bytes() const override { return store_.get_copy(get_volume_id()).allocated_bytes; }
+  std::uint64_t get_allocated_bytes() const override {
+    const CopyState& copy = store_.get_copy(get_volume_id());
+    return copy.allocated_bytes - copy.snapshot_bytes;
+  }
   std::uint64_t get_free_bytes() const override { return free_bytes_; }
   bool is_punching() const override { return store_.get_copy(get_volume_id()).is_punching; }
+
+  void select_snapshot(Sequence snapshot) override { snapshot_ = snapshot; }
+  std::vector<ExtentRange> list_changed_extents(ExtentRange range, Sequence after, std::size_t max_count) override;
+  ChangeBatch list_changes(Sequence after, Address start, std::size_t max_bytes) override;
 
   std::optional<Bytes> get_value(std::string_view key) override;
   std::vector<KeyValue> scan_keys(std::string_view start, std::string_view end, std::size_t max_count) override;
@@ -65,6 +72,7 @@ class OwnerTransaction final : public Transaction {
   const std::optional<Error>& get_error() const { return error_; }
   const std::optional<DamagedRead>& get_damaged_read() const { return damaged_read_; }
   const std::vector<ExtentRange>& get_attached_extents() const { return attached_extents_; }
+  ContentView get_attached_view() const { return {get_volume_id(), attached_snapshot_}; }
   std::uint64_t get_charged_bytes() const { return charged_bytes_; }
   std::vector<Operation> take_operations() { return std::move(operations_); }
 
@@ -72,6 +80,12 @@ class OwnerTransaction final : public Transaction {
   // Records the damage if `result` is `corrupt`. `describe_read` returns a DamagedRead.
   template <typename T>
   T unwrap_result(Result<T> result, const auto& describe_read);
+  // Returns the result of `read`, which takes the store and must own what it uses.
+  template <typename Read>
+  auto read_range(AddressRange range, Read read);
+  ContentView get_key_view(std::string_view key) const {
+    return {get_volume_id(), is_reserved_key(key) ? kHead : snapshot_};
+  }
   DamagedRead describe_scan(std::string start, std::string end, std::size_t max_count) const;
   void reject(std::unexpected<Error> error);
   bool check_range(const ExtentRange& range);
@@ -83,6 +97,8 @@ class OwnerTransaction final : public Transaction {
   const Configuration& configuration_;
   const PendingKeys* pending_;
   std::uint64_t free_bytes_;
+  Sequence snapshot_ = kHead;
+  Sequence attached_snapshot_ = kHead;
   std::vector<Operation> operations_;
   std::size_t mutation_bytes_ = 0;
   PendingKeys::Map own_keys_;

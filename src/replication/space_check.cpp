@@ -1,6 +1,8 @@
 #include "replication/space_check.h"
 
 #include "base/try.h"
+#include "replication/intact_changes.h"
+#include "store/snapshots.h"
 
 namespace fhv {
 namespace {
@@ -19,12 +21,43 @@ struct Demand {
   std::uint64_t key_allowance = kKeyAllowance;
 };
 
+// Returns 0 if there is none. It may also be an uncommitted deletion of one.
+Sequence find_newest_snapshot(const CopyState& copy) {
+  const auto pending = std::find_if(copy.tail.rbegin(), copy.tail.rend(), std::mem_fn(&Mutation::changes_snapshots));
+  if (pending != copy.tail.rend()) return pending->sequence;
+  return copy.snapshots.sequences.empty() ? 0 : copy.snapshots.sequences.back();
+}
+
+// Returns a lower bound on the bytes that `operation` replaces and that `snapshot`, the newest, does not keep.
+Result<std::uint64_t> measure_freed_bytes(Store& store, VolumeId volume, const Operation& operation,
+                                          Sequence snapshot) {
+  const auto [start, end] = get_address_range(operation);
+  FHV_TRY_VALUE(return, batch,
+                      store.list_changes(volume, {snapshot, kHead, start, end, /*is_flattened=*/true}, kMaxValueSize));
+  std::uint64_t byte_count = 0;
+  for (const auto& [stamp, replaced] : batch.changes) {
+    if (replaced.type == operation.type) byte_count += replaced.length + get_payload_size(replaced);
+  }
+  return std::min<std::uint64_t>(byte_count, get_payload_size(operation));
+}
+
 // Uncommitted mutations are not considered, so what one of them allocates counts twice.
 Result<Demand> measure_demand(Store& store, VolumeId volume, const std::vector<Operation>& operations) {
   Demand demand;
+  const Sequence snapshot = find_newest_snapshot(store.get_copy(volume));
   for (const Operation& operation : operations) {
     const std::uint64_t size = operation.data.size();
-    if (operation.type == Operation::Type::write_extent) {
+    if (is_snapshot_set_operation(operation)) {
+      demand.key_allowance += kRemovalAllowance;  // Deleting a snapshot is how a full volume gets space.
+    } else if (snapshot != 0 && operation.type == Operation::Type::write_extent) {
+      FHV_TRY_VALUE(return, freed_bytes, measure_freed_bytes(store, volume, operation, snapshot));
+      demand.extent_bytes += size;
+      demand.replaced_extent_bytes += freed_bytes;
+    } else if (snapshot != 0 && operation.type == Operation::Type::put_key && !is_reserved_key(operation.key)) {
+      FHV_TRY_VALUE(return, freed_bytes, measure_freed_bytes(store, volume, operation, snapshot));
+      demand.value_bytes += size;
+      demand.added_key_bytes += get_payload_size(operation) - freed_bytes;
+    } else if (operation.type == Operation::Type::write_extent) {
       FHV_TRY_VALUE(return, extents,
                           store.list_extents(volume, {operation.object, operation.offset, size}, kMaxListedExtents));
       demand.extent_bytes += size;

@@ -1,6 +1,9 @@
 #include "store/catalog.h"
 
 #include "base/log.h"
+#include "base/try.h"
+#include "store/layer_merge.h"
+#include "store/snapshots.h"
 
 namespace fhv::store {
 namespace {
@@ -11,17 +14,22 @@ struct StoredMutation {
   Position data_position = 0;
 };
 struct StoredCopy {
+  static constexpr std::size_t kBaseFieldCount = 6;
   ContentSummary content;
   Sequence applied = 0;
   Sequence tombstone_horizon = 0;
   std::vector<Gap> gaps;
   std::vector<StoredMutation> tail;
   std::vector<Extent> deferred_punches;  // Since format 2.
+  Sequence snapshot_stamp = 0;
+  std::vector<Layer> layers;
 };
 
 Bytes encode_copy(const Copy& copy) {
   StoredCopy stored{copy.content, copy.state.applied,           copy.state.tombstone_horizon, copy.state.gaps,
                     {},           copy.punches.get_tombstones()};
+  stored.snapshot_stamp = copy.state.snapshots.stamp;
+  stored.layers.assign(copy.layers.get_all().begin(), copy.layers.get_all().end());
   ByteChain data;
   for (std::size_t index = 0; index < copy.state.tail.size(); ++index) {
     stored.tail.push_back({copy.state.tail[index], copy.tail_data[index].get_range().position});
@@ -31,6 +39,7 @@ Bytes encode_copy(const Copy& copy) {
 }
 
 bool is_valid_operation(const Operation& operation) {
+  if (is_snapshot_set_operation(operation)) return decode_snapshot_sequences(operation.data).has_value();
   if (operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key) return true;
   const bool has_no_data =
       operation.type == Operation::Type::punch_extent || operation.type == Operation::Type::lose_extent;
@@ -41,11 +50,30 @@ bool is_valid_operation(const Operation& operation) {
 
 bool has_expired_tombstones(const Copy& copy) {
   const Sequence lowest = copy.content.lowest_queued_stamp;
-  return copy.state.gaps.empty() && !copy.state.is_punching && lowest <= copy.state.tombstone_horizon &&
-         lowest != std::numeric_limits<Sequence>::max();
+  return copy.state.gaps.empty() && !copy.state.is_punching && !copy.state.is_merging_layers &&
+         lowest <= copy.state.tombstone_horizon && lowest != std::numeric_limits<Sequence>::max();
 }
 
 }  // namespace
+
+std::vector<ContentSummary*> Copy::list_contents() {
+  std::vector<ContentSummary*> contents{&content};
+  for (Layer& layer : layers.get_all()) contents.push_back(&layer.content);
+  return contents;
+}
+
+void Copy::update_byte_counts() {
+  state.snapshot_bytes = 0;
+  for (const Layer& layer : layers.get_all()) state.snapshot_bytes += layer.content.allocated_bytes;
+  state.allocated_bytes = content.allocated_bytes + state.snapshot_bytes;
+}
+
+Result<std::vector<CopyId>> decode_copy_ids(std::string_view value) {
+  FHV_TRY_VALUE(return, stored, decode<StoredCopy>(value));
+  std::vector<CopyId> ids{stored.content.id};
+  for (const Layer& layer : stored.layers) ids.push_back(layer.content.id);
+  return ids;
+}
 
 Result<CheckpointRecord> Catalog::load() {
   const auto value = table_.find_value(IndexKey(KeyKind::checkpoint, {}));
@@ -89,8 +117,10 @@ Status Catalog::load_copies() {
         stored->applied, {}, std::move(stored->gaps), stored->tombstone_horizon, copy.content.allocated_bytes};
     for (StoredMutation& entry : stored->tail) push_mutation(copy, std::move(entry.mutation), entry.data_position);
     copy.punches = DeferredPunches(std::move(stored->deferred_punches));
+    copy.layers = Layers(std::move(stored->layers));
+    copy.state.snapshots = {stored->snapshot_stamp, copy.layers.get_snapshots()};
     update_state(volume, copy);
-    live_copies_.insert(copy.content.id);
+    for (const ContentSummary* content : copy.list_contents()) live_copies_.insert(content->id);
   }
   return {};
 }
@@ -115,10 +145,7 @@ const Copy& Catalog::get_copy(VolumeId volume) const {
 
 Copy& Catalog::modify_copy(VolumeId volume) {
   Copy& copy = copies_[volume];
-  if (copy.content.id == 0) {
-    copy.content.id = checkpoint_.next_copy_id++;
-    live_copies_.insert(copy.content.id);
-  }
+  if (copy.content.id == 0) copy.content.id = allocate_copy_id();
   copy.is_dirty = true;
   return copy;
 }
@@ -130,8 +157,22 @@ void Catalog::push_mutation(Copy& copy, Mutation mutation, Position data_positio
   copy.state.tail.push_back(std::move(mutation));
 }
 
+CopyId Catalog::allocate_copy_id() {
+  live_copies_.insert(checkpoint_.next_copy_id);
+  return checkpoint_.next_copy_id++;
+}
+
+void Catalog::update_snapshots(Copy& copy, const Operation& operation, Sequence stamp) {
+  if (!is_snapshot_set_operation(operation) || stamp < copy.state.snapshots.stamp) return;
+  copy.state.snapshots = {stamp, decode_snapshot_sequences(operation.data).value()};
+  copy.layers.change_snapshots(copy.state.snapshots.sequences, [this] { return allocate_copy_id(); });
+}
+
 void Catalog::update_state(VolumeId volume, Copy& copy) {
-  copy.state.allocated_bytes = copy.content.allocated_bytes;
+  const std::uint64_t old_snapshot_bytes = copy.state.snapshot_bytes;
+  copy.update_byte_counts();
+  copy.state.is_merging_layers = copy.layers.has_deleted_layer();
+  if (copy.state.snapshot_bytes != old_snapshot_bytes) layer_checkpoint_number_ = get_next_checkpoint_number();
   if (copy.state.is_punching != copy.punches.is_empty()) return;
   copy.state.is_punching = !copy.punches.is_empty();
   if (copy.state.is_punching) {
@@ -175,7 +216,8 @@ bool Catalog::execute(const ApplyRecord& record) {
   for (; state.applied < record.through; ++state.applied) {
     Position position = copy.tail_data.front().get_range().position;
     for (const Operation& operation : state.tail.front().operations) {
-      index_.store_operation(copy.content, copy.punches, operation, state.applied + 1, position);
+      update_snapshots(copy, operation, state.applied + 1);
+      index_.store_operation(copy.content, copy.layers, copy.punches, operation, state.applied + 1, position);
       position += get_extent_size(operation);
     }
     state.tail.pop_front();
@@ -222,19 +264,21 @@ bool Catalog::execute(const MergeRecord& record) {
   }
   Copy& copy = modify_copy(record.volume);
   copy.punches.renew_budget();
-  index_.store_changes(copy.content, copy.punches, record.changes, record.data_position);
+  for (const auto& [stamp, operation] : record.changes) update_snapshots(copy, operation, stamp);
+  index_.store_changes(copy.content, copy.layers, copy.punches, record.changes, record.data_position);
   update_state(record.volume, copy);
   return true;
 }
 
 bool Catalog::execute(const DropRecord& record) {
-  const CopyId copy = modify_copy(record.volume).content.id;
+  for (const ContentSummary* content : modify_copy(record.volume).list_contents()) {
+    live_copies_.erase(content->id);
+    dropped_copies_.emplace(content->id, checkpoint_.number + 1);
+    table_.put_value(IndexKey(KeyKind::dropped_copy, {content->id}), {});
+  }
   copies_.erase(record.volume);
   std::erase(punching_volumes_, record.volume);
-  live_copies_.erase(copy);
-  dropped_copies_.emplace(copy, checkpoint_.number + 1);
   table_.delete_key(IndexKey(KeyKind::copy, {record.volume.value}));
-  table_.put_value(IndexKey(KeyKind::dropped_copy, {copy}), {});
   return true;
 }
 
@@ -284,7 +328,7 @@ void Catalog::discard_merges(VolumeId volume) {
 void Catalog::prefetch_punch_step() {
   if (!has_deferred_punches()) return;
   const Copy& copy = get_copy(punching_volumes_.front());
-  copy.punches.prefetch_step(index_.get_extent_index(), copy.content.id);
+  copy.punches.prefetch_step(index_.get_extent_index(), copy.content.id, copy.layers);
 }
 
 Status Catalog::run_punch_step() {
@@ -292,7 +336,7 @@ Status Catalog::run_punch_step() {
   punching_volumes_.pop_front();
   punching_volumes_.push_back(volume);
   Copy& copy = modify_copy(volume);
-  copy.content.allocated_bytes += copy.punches.run_step(index_.get_extent_index(), copy.content.id);
+  copy.content.allocated_bytes += copy.punches.run_step(index_.get_extent_index(), copy.content.id, copy.layers);
   update_state(volume, copy);
   return index_.take_status();
 }
@@ -300,9 +344,36 @@ Status Catalog::run_punch_step() {
 Result<ChangeRange> Catalog::complete_punches(VolumeId volume, ChangeRange range) {
   if (!get_copy(volume).state.is_punching) return range;
   Copy& copy = modify_copy(volume);
-  copy.content.allocated_bytes += copy.punches.complete_prefix(index_.get_extent_index(), copy.content.id, range);
+  copy.content.allocated_bytes +=
+      copy.punches.complete_prefix(index_.get_extent_index(), copy.content.id, copy.layers, range);
   update_state(volume, copy);
   return make_result(index_.take_status(), std::move(range));
+}
+
+std::vector<VolumeId> Catalog::find_deleted_layers() const {
+  std::vector<VolumeId> volumes;
+  for (const auto& [volume, copy] : copies_) {
+    if (copy.state.is_merging_layers) volumes.push_back(volume);
+  }
+  return volumes;
+}
+
+void Catalog::prefetch_deleted_layer(VolumeId volume) {
+  const Copy& copy = get_copy(volume);
+  if (copy.state.is_merging_layers) prefetch_layer_merge_step(index_, copy.content, copy.layers);
+}
+
+Result<bool> Catalog::merge_deleted_layer(VolumeId volume) {
+  if (!get_copy(volume).state.is_merging_layers) return false;
+  Copy& copy = modify_copy(volume);
+  FHV_TRY_VALUE(return, is_empty, run_layer_merge_step(index_, copy.content, copy.layers));
+  if (is_empty) {
+    live_copies_.erase(copy.layers.get_deleted_layer().content.id);
+    copy.layers.remove_deleted_layer();
+  }
+  layer_checkpoint_number_ = get_next_checkpoint_number();
+  update_state(volume, copy);
+  return true;
 }
 
 std::vector<VolumeId> Catalog::find_expired_tombstones() const {
@@ -315,7 +386,7 @@ std::vector<VolumeId> Catalog::find_expired_tombstones() const {
 
 void Catalog::prefetch_tombstones(VolumeId volume) {
   const Copy& copy = get_copy(volume);
-  if (has_expired_tombstones(copy)) index_.prefetch_tombstones(copy.content, copy.state.tombstone_horizon);
+  if (has_expired_tombstones(copy)) index_.prefetch_tombstones(copy.content, copy.layers, copy.state.tombstone_horizon);
 }
 
 Result<bool> Catalog::remove_tombstones(VolumeId volume) {
@@ -323,7 +394,7 @@ Result<bool> Catalog::remove_tombstones(VolumeId volume) {
   const bool is_merging = token != merge_tokens_.end() && token->second.use_count() > 1;
   if (is_merging || !has_expired_tombstones(get_copy(volume))) return false;
   Copy& copy = modify_copy(volume);
-  index_.remove_tombstones(copy.content, copy.state.tombstone_horizon);
+  index_.remove_tombstones(copy.content, copy.layers, copy.state.tombstone_horizon);
   return make_result(index_.take_status(), true);
 }
 

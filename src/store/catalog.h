@@ -7,13 +7,21 @@ namespace fhv::store {
 
 struct Copy {
   CopyState state;
-  ContentSummary content;
+  ContentSummary content;  // Of the head.
+  Layers layers;
   std::deque<SegmentUsage::Pin> tail_data;  // Where the extent data of each mutation of state.tail is.
   DeferredPunches punches;
   bool is_dirty = false;
   Sequence prefetched_sequence = 0;
   std::optional<Future<Done>> tail_load;  // Of the index entries that the tail up to prefetched_sequence replaces.
+
+  // Of the head and of each layer.
+  std::vector<ContentSummary*> list_contents();
+  void update_byte_counts();
 };
+
+// Returns the ids of the head and the layers in the table's value for a copy.
+Result<std::vector<CopyId>> decode_copy_ids(std::string_view value);
 
 // Held by the merges of one copy that are in progress.
 struct MergeToken {
@@ -73,6 +81,15 @@ class Catalog {
   // Must precede each scan of changes. Returns a nonempty prefix of `range` in which no punch is deferred.
   Result<ChangeRange> complete_punches(VolumeId volume, ChangeRange range);
 
+  // Returns the volumes that have the layer of a deleted snapshot.
+  std::vector<VolumeId> find_deleted_layers() const;
+  // Merges a bounded part of such a layer. Returns false if `volume` had none.
+  Result<bool> merge_deleted_layer(VolumeId volume);
+  // Loads what that will read.
+  void prefetch_deleted_layer(VolumeId volume);
+  // The first checkpoint that holds every move of data to a layer so far.
+  std::uint64_t get_layer_checkpoint_number() const { return layer_checkpoint_number_; }
+
   // Returns the volumes that may have removable tombstones.
   std::vector<VolumeId> find_expired_tombstones() const;
   // Removes a bounded number of tombstones. Returns false if none was left to remove.
@@ -84,6 +101,9 @@ class Catalog {
   Copy& modify_copy(VolumeId volume);
   void push_mutation(Copy& copy, Mutation mutation, Position data_position);
   Status load_copies();
+  CopyId allocate_copy_id();
+  // Must precede the storing of `operation`, which can change the snapshots.
+  void update_snapshots(Copy& copy, const Operation& operation, Sequence stamp);
   // To be called after a change to the content of `copy`.
   void update_state(VolumeId volume, Copy& copy);
 
@@ -107,6 +127,7 @@ class Catalog {
   std::set<CopyId> live_copies_;
   std::unordered_map<VolumeId, std::shared_ptr<MergeToken>> merge_tokens_;
   std::map<CopyId, std::uint64_t> dropped_copies_;  // With the first checkpoint that holds the drop.
+  std::uint64_t layer_checkpoint_number_ = 0;
   bool has_metadata_ = false;
   Position log_data_end_ = 0;
   std::deque<VolumeId> punching_volumes_;  // In the order of their next steps.

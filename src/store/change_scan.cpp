@@ -1,10 +1,16 @@
 #include "store/change_scan.h"
 
+#include <ranges>
+
+#include "base/try.h"
+
 namespace fhv::store {
 namespace {
 
 // Bounds one call's time on the event loop, in units of about 50 ns.
 constexpr std::int64_t kScanBudget = 16384;
+// What the scan of a layer may take once the others have used that up.
+constexpr std::int64_t kMinLayerBudget = 256;
 // The cost of an index entry, and of each KiB of its value.
 constexpr std::int64_t kEntryCost = 4;
 // A chunk is read, encoded and compressed without a pause, at about 1 µs of the event loop per key.
@@ -22,8 +28,9 @@ constexpr std::int64_t kVerifiedEntryCost = 8 * kEntryCost;
 template <typename Consumer>
 class ChangeScan {
  public:
-  ChangeScan(ContentIndex& index, const ContentSummary& copy, const ChangeRange& range, Consumer& consumer)
-      : index_(index), copy_(copy), range_(range), consumer_(consumer) {
+  ChangeScan(ContentIndex& index, const ContentSummary& copy, const ChangeRange& range, Consumer& consumer,
+             std::int64_t budget = kScanBudget)
+      : index_(index), copy_(copy), range_(range), consumer_(consumer), budget_(budget) {
     if (range.after > 0) filter_ = {copy.id, range.after};
   }
 
@@ -36,6 +43,8 @@ class ChangeScan {
     }
     return make_result(index_.take_status(), next.value_or(range_.end));
   }
+
+  std::int64_t get_remaining_budget() const { return budget_; }
 
  private:
   bool is_selected(Sequence stamp) const { return stamp > range_.after && stamp <= range_.through; }
@@ -138,7 +147,7 @@ class ChangeScan {
   const ChangeRange& range_;
   Consumer& consumer_;
   std::optional<StampFilter> filter_;
-  std::int64_t budget_ = kScanBudget;
+  std::int64_t budget_;
 };
 
 struct PlanBuilder {
@@ -189,6 +198,19 @@ struct ListBuilder : PlanBuilder {
   void add_extent(const Extent& extent) { list_extent(extent); }
 };
 
+struct VersionCollector : PlanBuilder {
+  bool counts_extents = false;
+  std::vector<Extent> extents;
+
+  std::uint64_t get_remaining_bytes() const {
+    return counts_extents || remaining_bytes == 0 ? remaining_bytes : kMaxObjectSize;
+  }
+  void add_extent(const Extent& extent) {
+    extents.push_back(extent);
+    if (counts_extents && extent.is_allocated()) remaining_bytes -= extent.range.length;
+  }
+};
+
 struct ChunkBuilder {
   static constexpr std::int64_t kExtentCost = 1;
   std::uint64_t chunk_bytes = 0;
@@ -223,29 +245,99 @@ struct ChunkBuilder {
   }
 };
 
+struct LayeredBatch {
+  Versions versions;
+  Address next;
+};
+
+// Scans the head and then each layer, up to where the earlier ones stopped. Each supplies at most `max_bytes`.
+Result<LayeredBatch> scan_layers(ContentIndex& index, const ContentSummary& copy, const Layers& layers,
+                                 ChangeRange range, std::uint64_t max_bytes, bool counts_extents) {
+  std::vector<LayerVersions> sources;
+  std::int64_t total_budget = kScanBudget;
+  const auto scan_source = [&](Sequence snapshot, const ContentSummary& content) -> Status {
+    const std::int64_t granted = std::max(total_budget / 2, kMinLayerBudget);
+    std::int64_t budget = granted;
+    FHV_TRY_VALUE(return, next,
+                        collect_versions(index, content, range, max_bytes, counts_extents, budget,
+                                         sources.emplace_back(snapshot).versions));
+    total_budget -= granted - budget;
+    range.end = std::move(next);
+    return {};
+  };
+  FHV_TRY(return, scan_source(kHead, copy));
+  Sequence newest_snapshot = layers.get_snapshots().empty() ? 0 : layers.get_snapshots().back();
+  if (range.is_flattened) newest_snapshot = range.through == kHead ? 0 : range.through;
+  for (const Layer& layer : layers.get_all() | std::views::reverse) {
+    if (layer.snapshot <= newest_snapshot && layer.content.highest_stamp > range.after)
+      FHV_TRY(return, scan_source(layer.snapshot, layer.content));
+  }
+  for (LayerVersions& source : sources) source.versions.clip(range.end);
+  if (!range.is_flattened) return LayeredBatch{combine_layers(std::move(sources), layers.get_snapshots()), range.end};
+  Versions versions = flatten_layers(std::move(sources));
+  if (range.after == 0) {
+    std::erase_if(versions.keys,
+                  [](const Change& change) { return change.operation.type == Operation::Type::delete_key; });
+    std::erase_if(versions.extents, [](const Extent& extent) { return !extent.is_allocated(); });
+  }
+  return LayeredBatch{std::move(versions), range.end};
+}
+
+// Passes about builder.remaining_bytes of `range` to a PlanBuilder or a ListBuilder, and returns where it stopped.
+template <typename Builder>
+Result<Address> build_plan(ContentIndex& index, const ContentSummary& copy, const Layers& layers,
+                           const ChangeRange& range, Builder& builder) {
+  if (layers.is_empty() && !range.is_flattened) return ChangeScan(index, copy, range, builder).run();
+  constexpr bool kCountsExtents = !std::is_same_v<Builder, ListBuilder>;
+  const std::uint64_t max_bytes = std::exchange(builder.remaining_bytes, kMaxObjectSize);
+  FHV_TRY_VALUE(return, batch, scan_layers(index, copy, layers, range, max_bytes, kCountsExtents));
+  Address next = split_versions(batch.versions, batch.next, max_bytes, SIZE_MAX, 1).front().end;
+  if (!kCountsExtents && next.space != Address::Space::keys) next = batch.next;
+  batch.versions.clip(next);
+  builder.plan.batch.changes = std::move(batch.versions.keys);
+  for (const Extent& extent : batch.versions.extents) builder.add_extent(extent);
+  return next;
+}
+
 }  // namespace
 
-Result<ChangePlan> plan_changes(ContentIndex& index, const ContentSummary& copy, const ChangeRange& range,
-                                std::size_t max_bytes) {
+Result<Address> collect_versions(ContentIndex& index, const ContentSummary& content, const ChangeRange& range,
+                                 std::uint64_t max_bytes, bool counts_extents, std::int64_t& budget,
+                                 Versions& versions) {
+  VersionCollector collector{{.remaining_bytes = max_bytes}, counts_extents};
+  ChangeScan scan(index, content, range, collector, budget);
+  Result<Address> next = scan.run();
+  budget = scan.get_remaining_budget();
+  versions = {std::move(collector.plan.batch.changes), std::move(collector.extents)};
+  return next;
+}
+
+Result<ChangePlan> plan_changes(ContentIndex& index, const ContentSummary& copy, const Layers& layers,
+                                const ChangeRange& range, std::size_t max_bytes) {
   PlanBuilder builder{.remaining_bytes = std::clamp<std::size_t>(max_bytes, 1, kMaxMutationSize)};
-  Result<Address> next = ChangeScan(index, copy, range, builder).run();
+  Result<Address> next = build_plan(index, copy, layers, range, builder);
   if (!next) return std::unexpected(next.error());
   builder.plan.batch.next = std::move(*next);
   return make_result(builder.status, std::move(builder.plan));
 }
 
-Result<ChangeBatch> list_changes(ContentIndex& index, const ContentSummary& copy, const ChangeRange& range,
-                                 std::size_t max_bytes) {
+Result<ChangeBatch> list_changes(ContentIndex& index, const ContentSummary& copy, const Layers& layers,
+                                 const ChangeRange& range, std::size_t max_bytes) {
   ListBuilder builder{{.remaining_bytes = std::max<std::size_t>(max_bytes, 1)}};
-  Result<Address> next = ChangeScan(index, copy, range, builder).run();
+  Result<Address> next = build_plan(index, copy, layers, range, builder);
   if (!next) return std::unexpected(next.error());
   return ChangeBatch{std::move(builder.plan.batch.changes), std::move(*next)};
 }
 
-Result<std::vector<ChangeChunk>> split_changes(ContentIndex& index, const ContentSummary& copy,
+Result<std::vector<ChangeChunk>> split_changes(ContentIndex& index, const ContentSummary& copy, const Layers& layers,
                                                const ChangeRange& range, std::size_t chunk_bytes,
                                                std::size_t max_count) {
   ChunkBuilder builder{.chunk_bytes = std::max<std::size_t>(chunk_bytes, 1), .max_count = max_count};
+  if (!layers.is_empty() || range.is_flattened) {
+    const std::uint64_t max_bytes = std::min(builder.chunk_bytes, kMaxObjectSize / max_count) * max_count;
+    FHV_TRY_VALUE(return, batch, scan_layers(index, copy, layers, range, max_bytes, /*counts_extents=*/true));
+    return split_versions(batch.versions, batch.next, builder.chunk_bytes, kMaxChunkKeyCount, max_count);
+  }
   Result<Address> next = ChangeScan(index, copy, range, builder).run();
   if (!next) return std::unexpected(next.error());
   builder.chunks.back().end = std::move(*next);

@@ -1,5 +1,7 @@
 #include "store/content_index.h"
 
+#include <ranges>
+
 #include "store/log_record.h"
 
 namespace fhv::store {
@@ -26,6 +28,11 @@ QueuedTombstone decode_tombstone(std::string_view queue_key) {
   return decode<QueuedTombstone>(get_key_text(queue_key, 2)).value_or(QueuedTombstone{});
 }
 
+// Each tombstone is looked up in every layer.
+std::size_t get_tombstone_budget(const Layers& layers) {
+  return std::max<std::size_t>(kExaminedExtentsPerStep / (1 + layers.get_all().size()), 1);
+}
+
 }  // namespace
 
 Status ContentIndex::take_status() {
@@ -46,77 +53,85 @@ std::vector<Table::Miss> ContentIndex::take_misses() {
   return misses;
 }
 
-void ContentIndex::prefetch_operation(const ContentSummary& copy, const Operation& operation) {
+void ContentIndex::prefetch_operation(const ContentSummary& copy, const Layers& layers, const Operation& operation,
+                                      Sequence stamp) {
   if (is_key_operation(operation)) {
     const IndexKey live_key(KeyKind::live_key, {copy.id}, operation.key);
     const bool is_live = !key_table_.is_buffered(live_key) && find_live_entry(live_key);
     if (!is_live && copy.deleted_key_count > 0)
       key_table_.find_value(IndexKey(KeyKind::deleted_key, {copy.id}, operation.key));
-    std::ignore = key_table_.take_status();
+    if (key_table_.take_status() && !layers.is_empty() && !is_reserved_key(operation.key)) {
+      const Sequence head_stamp = find_key_version(copy, operation.key).value_or(Change{stamp}).sequence;
+      if (const Layer* layer = layers.find_layer(std::min(stamp, head_stamp), std::max(stamp, head_stamp)))
+        find_key_version(layer->content, operation.key);
+      std::ignore = key_table_.take_status();
+    }
     return;
   }
   const std::uint64_t length = std::max(operation.length, get_extent_size(operation));
-  extents_.load_extents(
-      copy.id, {operation.object, operation.offset, length},
-      operation.type == Operation::Type::punch_extent ? DeferredPunches::kFirstStepExtents : SIZE_MAX);
+  layers.load_extents(extents_, copy.id, {{operation.object, operation.offset, length}, stamp},
+                      operation.type == Operation::Type::punch_extent ? DeferredPunches::kFirstStepExtents : SIZE_MAX);
   std::ignore = extent_table_.take_status();
 }
 
-void ContentIndex::prefetch_changes(const ContentSummary& copy, std::span<const Change> changes) {
+void ContentIndex::prefetch_changes(const ContentSummary& copy, const Layers& layers, std::span<const Change> changes) {
   const std::vector<bool> is_new = find_new_keys(copy, changes);
   if (!key_table_.take_status()) return;
   for (std::size_t index = 0; index < changes.size(); ++index) {
-    if (!is_new[index]) prefetch_operation(copy, changes[index].operation);
+    if (!is_new[index]) prefetch_operation(copy, layers, changes[index].operation, changes[index].sequence);
   }
 }
 
-void ContentIndex::prefetch_tombstones(const ContentSummary& copy, Sequence horizon) {
+void ContentIndex::prefetch_tombstones(const ContentSummary& copy, const Layers& layers, Sequence horizon) {
   Sequence next_stamp = 0;
-  for (const std::string& queue_key : list_queued_tombstones(copy, horizon, next_stamp)) {
+  const std::size_t budget = get_tombstone_budget(layers);
+  for (const std::string& queue_key : list_queued_tombstones(copy, horizon, budget, next_stamp)) {
     const QueuedTombstone tombstone = decode_tombstone(queue_key);
     std::ignore = take_status();
     if (tombstone.is_key) {
       key_table_.find_value(IndexKey(KeyKind::deleted_key, {copy.id}, tombstone.key));
+      is_key_in_layers(layers, tombstone.key);
     } else {
-      extents_.load_extents(copy.id, tombstone.range, kExaminedExtentsPerStep);
+      extents_.load_extents(copy.id, tombstone.range, budget);
+      is_range_in_layers(layers, tombstone.range);
     }
   }
 }
 
-void ContentIndex::store_operation(ContentSummary& copy, DeferredPunches& punches, const Operation& operation,
-                                   Sequence stamp, Position data_position) {
+void ContentIndex::store_operation(ContentSummary& copy, Layers& layers, DeferredPunches& punches,
+                                   const Operation& operation, Sequence stamp, Position data_position) {
   copy.highest_stamp = std::max(copy.highest_stamp, stamp);
   Extent extent{{operation.object, operation.offset, operation.length}, stamp};
   switch (operation.type) {
     case Operation::Type::put_key:
     case Operation::Type::delete_key:
-      return store_key(copy, operation, stamp);
+      return store_head_key(copy, layers, operation, stamp);
     case Operation::Type::write_extent:
       extent.range.length = get_extent_size(operation);
       [[fallthrough]];
     case Operation::Type::lose_extent:
       extent.position = operation.type == Operation::Type::lose_extent ? Extent::kLost : data_position;
-      if (!punches.is_empty()) copy.allocated_bytes += punches.prepare_write(extents_, copy.id, extent);
-      copy.allocated_bytes += extents_.store_extent(copy.id, extent);
+      if (!punches.is_empty()) copy.allocated_bytes += punches.prepare_write(extents_, copy.id, layers, extent);
+      copy.allocated_bytes += layers.store_extent(extents_, copy.id, extent);
       break;
     case Operation::Type::punch_extent:
       queue_tombstone(copy, operation, stamp);
-      copy.allocated_bytes += punches.start_punch(extents_, copy.id, extent);
+      copy.allocated_bytes += punches.start_punch(extents_, copy.id, layers, extent);
       break;
   }
 }
 
-void ContentIndex::store_changes(ContentSummary& copy, DeferredPunches& punches, std::span<const Change> changes,
-                                 Position data_position) {
+void ContentIndex::store_changes(ContentSummary& copy, Layers& layers, DeferredPunches& punches,
+                                 std::span<const Change> changes, Position data_position) {
   std::vector<bool> is_new = find_new_keys(copy, changes);
   // The lookups meet the error again if it concerns these keys.
   if (!key_table_.take_status()) is_new.assign(changes.size(), false);
   for (std::size_t index = 0; index < changes.size(); ++index) {
     const auto& [stamp, operation] = changes[index];
     if (is_new[index]) {
-      store_key(copy, operation, stamp, /*is_new=*/true);
+      store_head_key(copy, layers, operation, stamp, /*is_new=*/true);
     } else {
-      store_operation(copy, punches, operation, stamp, data_position);
+      store_operation(copy, layers, punches, operation, stamp, data_position);
     }
     data_position += get_extent_size(operation);
   }
@@ -146,7 +161,19 @@ std::vector<bool> ContentIndex::find_new_keys(const ContentSummary& copy, std::s
   return is_new;
 }
 
-void ContentIndex::store_key(ContentSummary& copy, const Operation& operation, Sequence stamp, bool is_new) {
+void ContentIndex::store_head_key(ContentSummary& copy, Layers& layers, const Operation& operation, Sequence stamp,
+                                  bool is_new) {
+  if (!is_new && !layers.is_empty() && !is_reserved_key(operation.key)) {
+    if (const std::optional<Change> head = find_key_version(copy, operation.key)) {
+      if (Layer* layer = layers.find_layer(std::min(stamp, head->sequence), std::max(stamp, head->sequence)))
+        store_layer_key(*layer, head->sequence < stamp ? *head : Change{stamp, operation});
+    }
+  }
+  if (store_key(copy, operation, stamp, is_new) && operation.type == Operation::Type::delete_key)
+    queue_tombstone(copy, operation, stamp);
+}
+
+bool ContentIndex::store_key(ContentSummary& copy, const Operation& operation, Sequence stamp, bool is_new) {
   copy.highest_stamp = std::max(copy.highest_stamp, stamp);
   const IndexKey live_key(KeyKind::live_key, {copy.id}, operation.key);
   const IndexKey deleted_key(KeyKind::deleted_key, {copy.id}, operation.key);
@@ -156,12 +183,12 @@ void ContentIndex::store_key(ContentSummary& copy, const Operation& operation, S
   const bool may_be_deleted = !is_new && copy.deleted_key_count > 0;
   const bool is_put = operation.type == Operation::Type::put_key;
   if (const auto value = cached || is_new ? cached_view : key_table_.find_value(live_key)) {
-    if (get_stamp(*value) > stamp) return;
+    if (get_stamp(*value) > stamp) return false;
     copy.allocated_bytes -= operation.key.size() + value->size() - kStampSize;
 
     if (!is_put) key_table_.delete_key(live_key);
   } else if (const auto tombstone = may_be_deleted ? key_table_.find_value(deleted_key) : std::nullopt) {
-    if (get_stamp(*tombstone) > stamp) return;
+    if (get_stamp(*tombstone) > stamp) return false;
     --copy.deleted_key_count;
     if (is_put) key_table_.delete_key(deleted_key);
   }
@@ -171,8 +198,42 @@ void ContentIndex::store_key(ContentSummary& copy, const Operation& operation, S
   } else {
     key_table_.put_value(deleted_key, view_object(stamp));
     ++copy.deleted_key_count;
-    queue_tombstone(copy, operation, stamp);
   }
+  return true;
+}
+
+void ContentIndex::remove_layer_key(Layer& layer, const Change& version) {
+  const bool is_live = version.operation.type == Operation::Type::put_key;
+  const IndexKey key(is_live ? KeyKind::live_key : KeyKind::deleted_key, {layer.content.id}, version.operation.key);
+  values_.invalidate_value(key);
+  key_table_.delete_key(key);
+  if (is_live) {
+    layer.content.allocated_bytes -= get_payload_size(version.operation);
+  } else {
+    --layer.content.deleted_key_count;
+  }
+}
+
+std::optional<Change> ContentIndex::find_key_version(const ContentSummary& content, std::string_view key) {
+  if (content.highest_stamp == 0) return std::nullopt;
+  if (const std::optional<Bytes> entry = find_live_entry(IndexKey(KeyKind::live_key, {content.id}, key)))
+    return Change{get_stamp(entry->view()), {.key = std::string(key), .data = entry->slice(kStampSize)}};
+  if (content.deleted_key_count == 0) return std::nullopt;
+  const auto tombstone = key_table_.find_value(IndexKey(KeyKind::deleted_key, {content.id}, key));
+  if (!tombstone) return std::nullopt;
+  return Change{get_stamp(*tombstone), {Operation::Type::delete_key, std::string(key)}};
+}
+
+bool ContentIndex::is_key_in_layers(const Layers& layers, std::string_view key) {
+  return !is_reserved_key(key) && std::ranges::any_of(layers.get_all(), [&](const Layer& layer) {
+    return find_key_version(layer.content, key).has_value();
+  });
+}
+
+bool ContentIndex::is_range_in_layers(const Layers& layers, ExtentRange range) {
+  return std::ranges::any_of(layers.get_all(), [&](const Layer& layer) {
+    return layer.content.highest_stamp != 0 && !extents_.find_extents(layer.content.id, range, 1).empty();
+  });
 }
 
 void ContentIndex::queue_tombstone(ContentSummary& copy, const Operation& operation, Sequence stamp) {
@@ -184,20 +245,25 @@ void ContentIndex::queue_tombstone(ContentSummary& copy, const Operation& operat
 }
 
 std::vector<std::string> ContentIndex::list_queued_tombstones(const ContentSummary& copy, Sequence horizon,
-                                                              Sequence& next_stamp) {
+                                                              std::size_t max_count, Sequence& next_stamp) {
   std::vector<std::string> queue_keys;
   Table::Cursor cursor(key_table_, IndexKey(KeyKind::tombstone_queue, {copy.id, copy.lowest_queued_stamp}),
                        IndexKey(KeyKind::tombstone_queue, {copy.id + 1}));
   for (;; cursor.advance()) {
     next_stamp = cursor.is_valid() ? get_key_number(cursor.get_key(), 1) : std::numeric_limits<Sequence>::max();
-    if (!cursor.is_valid() || next_stamp > horizon || queue_keys.size() == kTombstonesPerStep) return queue_keys;
+    if (!cursor.is_valid() || next_stamp > horizon || queue_keys.size() == std::min(max_count, kTombstonesPerStep))
+      return queue_keys;
     queue_keys.emplace_back(cursor.get_key());
   }
 }
 
-void ContentIndex::remove_tombstones(ContentSummary& copy, Sequence horizon) {
-  const std::vector<std::string> queue_keys = list_queued_tombstones(copy, horizon, copy.lowest_queued_stamp);
-  std::size_t budget = kExaminedExtentsPerStep;
+// A tombstone that stays leaves the queue. The merge of a deleted layer queues it again.
+void ContentIndex::remove_tombstones(ContentSummary& copy, const Layers& layers, Sequence horizon) {
+  std::size_t budget = get_tombstone_budget(layers);
+  const std::vector<std::string> queue_keys = list_queued_tombstones(copy, horizon, budget, copy.lowest_queued_stamp);
+  const auto is_expired = [&](const Extent& extent) {
+    return extent.stamp <= horizon && !is_range_in_layers(layers, extent.range);
+  };
   for (const std::string& queue_key : queue_keys) {
     const Sequence stamp = get_key_number(queue_key, 1);
     if (budget == 0) {
@@ -207,12 +273,13 @@ void ContentIndex::remove_tombstones(ContentSummary& copy, Sequence horizon) {
     key_table_.delete_key(queue_key);
     const QueuedTombstone tombstone = decode_tombstone(queue_key);
     if (!tombstone.is_key) {
-      const auto [object, offset, length] = extents_.remove_tombstones(copy.id, tombstone.range, horizon, budget);
+      const auto [object, offset, length] = extents_.remove_tombstones(copy.id, tombstone.range, is_expired, budget);
       if (length > 0) queue_tombstone(copy, {Operation::Type::punch_extent, {}, object, offset, length}, stamp);
       continue;
     }
     const IndexKey key(KeyKind::deleted_key, {copy.id}, tombstone.key);
-    if (const auto value = key_table_.find_value(key); value && get_stamp(*value) <= horizon) {
+    if (const auto value = key_table_.find_value(key);
+        value && get_stamp(*value) <= horizon && !is_key_in_layers(layers, tombstone.key)) {
       key_table_.delete_key(key);
       --copy.deleted_key_count;
     }
@@ -231,6 +298,21 @@ Result<std::optional<Bytes>> ContentIndex::get_value(CopyId copy, std::string_vi
   std::optional<Bytes> result = find_live_entry(IndexKey(KeyKind::live_key, {copy}, key));
   if (result) result = result->slice(kStampSize);
   return make_result(take_status(), std::move(result));
+}
+
+Result<std::optional<Bytes>> ContentIndex::get_snapshot_value(const ContentSummary& copy, const Layers& layers,
+                                                              Sequence snapshot, std::string_view key) {
+  std::optional<Change> version = is_reserved_key(key) ? std::nullopt : find_key_version(copy, key);
+  if (version && version->sequence > snapshot) {
+    version.reset();
+    for (const Layer& layer : layers.get_all() | std::views::reverse) {
+      if (version && version->sequence > layer.snapshot) break;
+      std::optional<Change> found = layer.snapshot <= snapshot ? find_key_version(layer.content, key) : std::nullopt;
+      if (found && (!version || found->sequence > version->sequence)) version = std::move(found);
+    }
+  }
+  const bool is_live = version && version->operation.type == Operation::Type::put_key;
+  return make_result(take_status(), is_live ? std::optional(std::move(version->operation.data)) : std::nullopt);
 }
 
 Result<std::vector<KeyValue>> ContentIndex::scan_keys(CopyId copy, std::string_view start, std::string_view end,

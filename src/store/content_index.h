@@ -5,15 +5,6 @@
 
 namespace fhv::store {
 
-// What the index knows about one copy, apart from its entries. Part of the stored format: append only.
-struct ContentSummary {
-  CopyId id = 0;  // 0 has no entries.
-  std::uint64_t allocated_bytes = 0;
-  std::uint64_t deleted_key_count = 0;
-  Sequence highest_stamp = 0;
-  Sequence lowest_queued_stamp = std::numeric_limits<Sequence>::max();  // A lower bound for the tombstone queue.
-};
-
 // The keys and extents of all copies. Deleted keys are stored apart from live ones, so that scans do not meet them,
 // and every deletion is also queued in stamp order, so that removing tombstones needs no scan of the content.
 //
@@ -33,21 +24,32 @@ class ContentIndex {
 
   // These read what store_operation or remove_tombstones will, and keep it in memory. They continue after an error, so
   // that one call finds all the misses.
-  void prefetch_operation(const ContentSummary& copy, const Operation& operation);
-  void prefetch_changes(const ContentSummary& copy, std::span<const Change> changes);
-  void prefetch_tombstones(const ContentSummary& copy, Sequence horizon);
+  void prefetch_operation(const ContentSummary& copy, const Layers& layers, const Operation& operation, Sequence stamp);
+  void prefetch_changes(const ContentSummary& copy, const Layers& layers, std::span<const Change> changes);
+  void prefetch_tombstones(const ContentSummary& copy, const Layers& layers, Sequence horizon);
 
   // Stores the effect of `operation` wherever the existing stamp is not above `stamp`. `data_position` is that of a
   // write_extent's data.
-  void store_operation(ContentSummary& copy, DeferredPunches& punches, const Operation& operation, Sequence stamp,
-                       Position data_position);
+  void store_operation(ContentSummary& copy, Layers& layers, DeferredPunches& punches, const Operation& operation,
+                       Sequence stamp, Position data_position);
   // The same for each of `changes`, whose extent data is contiguous from `data_position` on.
-  void store_changes(ContentSummary& copy, DeferredPunches& punches, std::span<const Change> changes,
+  void store_changes(ContentSummary& copy, Layers& layers, DeferredPunches& punches, std::span<const Change> changes,
                      Position data_position);
-  // Removes a bounded number of the tombstones that are stamped at or below `horizon`.
-  void remove_tombstones(ContentSummary& copy, Sequence horizon);
+  // Removes a bounded number of the tombstones that are stamped at or below `horizon` and hide nothing in `layers`.
+  void remove_tombstones(ContentSummary& copy, const Layers& layers, Sequence horizon);
+  void queue_tombstone(ContentSummary& copy, const Operation& operation, Sequence stamp);
+
+  // Returns the put_key or delete_key that the head or layer `content` holds.
+  std::optional<Change> find_key_version(const ContentSummary& content, std::string_view key);
+  void store_layer_key(Layer& layer, const Change& version) {
+    store_key(layer.content, version.operation, version.sequence);
+  }
+  // Precondition: `layer` holds `version`.
+  void remove_layer_key(Layer& layer, const Change& version);
 
   Result<std::optional<Bytes>> get_value(CopyId copy, std::string_view key);
+  Result<std::optional<Bytes>> get_snapshot_value(const ContentSummary& copy, const Layers& layers, Sequence snapshot,
+                                                  std::string_view key);
   Result<std::vector<KeyValue>> scan_keys(CopyId copy, std::string_view start, std::string_view end,
                                           std::size_t max_count);
   Result<std::vector<ExtentRange>> list_extents(CopyId copy, const DeferredPunches& punches, ExtentRange range,
@@ -59,9 +61,15 @@ class ContentIndex {
   // Returns the entry's value, with its stamp.
   std::optional<Bytes> find_live_entry(std::string_view live_key);
   // Returns the keys of the next tombstones to remove. Sets `next_stamp` to that of the one after them.
-  std::vector<std::string> list_queued_tombstones(const ContentSummary& copy, Sequence horizon, Sequence& next_stamp);
-  void store_key(ContentSummary& copy, const Operation& operation, Sequence stamp, bool is_new = false);
-  void queue_tombstone(ContentSummary& copy, const Operation& operation, Sequence stamp);
+  std::vector<std::string> list_queued_tombstones(const ContentSummary& copy, Sequence horizon, std::size_t max_count,
+                                                  Sequence& next_stamp);
+  // Returns false if `copy` has a higher stamp.
+  bool store_key(ContentSummary& copy, const Operation& operation, Sequence stamp, bool is_new = false);
+  void store_head_key(ContentSummary& copy, Layers& layers, const Operation& operation, Sequence stamp,
+                      bool is_new = false);
+  // Whether any layer has a version of that key or range.
+  bool is_key_in_layers(const Layers& layers, std::string_view key);
+  bool is_range_in_layers(const Layers& layers, ExtentRange range);
 
   Table extent_table_;
   Table key_table_;

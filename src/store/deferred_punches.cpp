@@ -25,10 +25,11 @@ std::optional<Extent> select_suffix(const Extent& tombstone, const ChangeRange& 
 
 }  // namespace
 
-DeferredPunches DeferredPunches::select_range(ExtentRange range) const {
+DeferredPunches DeferredPunches::select_range(ExtentRange range, Sequence snapshot) const {
   DeferredPunches selected;
   for (const Extent& tombstone : tombstones_) {
-    if (intersect_extent(tombstone, range).range.length > 0) selected.tombstones_.push_back(tombstone);
+    if (tombstone.stamp <= snapshot && intersect_extent(tombstone, range).range.length > 0)
+      selected.tombstones_.push_back(tombstone);
   }
   return selected;
 }
@@ -51,20 +52,20 @@ ExtentList DeferredPunches::find_visible_parts(const Extent& extent) const {
 
 void DeferredPunches::renew_budget() { budget_ = kFirstStepExtents; }
 
-std::int64_t DeferredPunches::start_punch(ExtentIndex& index, CopyId copy, const Extent& tombstone) {
+std::int64_t DeferredPunches::start_punch(ExtentIndex& index, CopyId copy, Layers& layers, const Extent& tombstone) {
   Extent remainder = tombstone;
-  const std::int64_t growth = store_prefix(index, copy, remainder);
+  const std::int64_t growth = store_prefix(index, copy, layers, remainder);
   if (remainder.range.length > 0) tombstones_.push_back(remainder);
   return growth;
 }
 
-std::int64_t DeferredPunches::prepare_write(ExtentIndex& index, CopyId copy, const Extent& extent) {
+std::int64_t DeferredPunches::prepare_write(ExtentIndex& index, CopyId copy, Layers& layers, const Extent& extent) {
   std::int64_t growth = 0;
   for (std::size_t slot = 0, count = tombstones_.size(); slot < count; ++slot) {
     if (tombstones_[slot].stamp != extent.stamp) continue;
     const Extent whole = tombstones_[slot], overlap = intersect_extent(whole, extent.range);
     if (overlap.range.length == 0) continue;
-    growth += index.store_extent(copy, overlap);
+    growth += layers.store_extent(index, copy, overlap);
     tombstones_[slot] = whole.clip(0, extent.range.offset);
     tombstones_.push_back(whole.clip(extent.get_end(), kMaxObjectSize));
   }
@@ -72,24 +73,25 @@ std::int64_t DeferredPunches::prepare_write(ExtentIndex& index, CopyId copy, con
   return growth;
 }
 
-void DeferredPunches::prefetch_step(ExtentIndex& index, CopyId copy) const {
-  index.load_extents(copy, tombstones_.front().range, kLaterStepExtents);
+void DeferredPunches::prefetch_step(ExtentIndex& index, CopyId copy, const Layers& layers) const {
+  layers.load_extents(index, copy, tombstones_.front(), kLaterStepExtents);
 }
 
-void DeferredPunches::prefetch_prefix(ExtentIndex& index, CopyId copy, const ChangeRange& range) const {
+void DeferredPunches::prefetch_prefix(ExtentIndex& index, CopyId copy, const Layers& layers,
+                                      const ChangeRange& range) const {
   for (const Extent& whole : tombstones_) {
-    if (const auto part = select_suffix(whole, range)) index.load_extents(copy, part->range, kFirstStepExtents);
+    if (const auto part = select_suffix(whole, range)) layers.load_extents(index, copy, *part, kFirstStepExtents);
   }
 }
 
-std::int64_t DeferredPunches::run_step(ExtentIndex& index, CopyId copy) {
+std::int64_t DeferredPunches::run_step(ExtentIndex& index, CopyId copy, Layers& layers) {
   budget_ = kLaterStepExtents;
-  const std::int64_t growth = store_prefix(index, copy, tombstones_.front());
+  const std::int64_t growth = store_prefix(index, copy, layers, tombstones_.front());
   remove_empty_tombstones();
   return growth;
 }
 
-std::int64_t DeferredPunches::complete_prefix(ExtentIndex& index, CopyId copy, ChangeRange& range) {
+std::int64_t DeferredPunches::complete_prefix(ExtentIndex& index, CopyId copy, Layers& layers, ChangeRange& range) {
   renew_budget();
   std::int64_t growth = 0;
   for (std::size_t slot = 0, count = tombstones_.size(); slot < count; ++slot) {
@@ -103,7 +105,7 @@ std::int64_t DeferredPunches::complete_prefix(ExtentIndex& index, CopyId copy, C
       continue;
     }
     Extent remainder = *suffix;
-    growth += store_prefix(index, copy, remainder);
+    growth += store_prefix(index, copy, layers, remainder);
     tombstones_[slot] = whole.clip(0, start.offset);
     tombstones_.push_back(remainder);
     if (remainder.range.length > 0) range.end = std::min(range.end, make_address(object, remainder.range.offset));
@@ -112,9 +114,9 @@ std::int64_t DeferredPunches::complete_prefix(ExtentIndex& index, CopyId copy, C
   return growth;
 }
 
-std::int64_t DeferredPunches::store_prefix(ExtentIndex& index, CopyId copy, Extent& remainder) {
+std::int64_t DeferredPunches::store_prefix(ExtentIndex& index, CopyId copy, Layers& layers, Extent& remainder) {
   std::size_t step_budget = std::max(budget_, kMinStepExtents);
-  const std::int64_t growth = index.store_prefix(copy, remainder, step_budget);
+  const std::int64_t growth = layers.store_prefix(index, copy, remainder, step_budget);
   budget_ = std::min(budget_, step_budget);
   return growth;
 }

@@ -7,6 +7,7 @@
 #include "store/packed_changes.h"
 #include "store/reclaimer.h"
 #include "store/recovery.h"
+#include "store/snapshots.h"
 #include "store/write_admission.h"
 
 namespace fhv::store {
@@ -142,12 +143,18 @@ class DiskStore final : public Store {
     if (horizon > get_copy(volume).tombstone_horizon) modify(HorizonRecord{volume, horizon});
   }
 
+  void merge_snapshots(VolumeId volume, const SnapshotSet& snapshots) override {
+    if (should_merge_snapshots(get_copy(volume), snapshots))
+      modify(MergeRecord{volume, {{snapshots.stamp, make_snapshot_set_operation(snapshots.sequences)}}});
+  }
+
   Future<Done> merge(VolumeId volume, std::vector<Change> changes) override {
     return start_task(scope_, run_unpacked_merge(volume, std::move(changes)));
   }
 
   Task<Status> merge_packed_changes(VolumeId volume, PackedChanges changes, IoClass io_class) override {
     if (Status status = check_payload_size(changes); !status) return await_future(Future<Status>::make_ready(status));
+    if (changes.batch.snapshots) merge_snapshots(volume, *changes.batch.snapshots);
     Payload payload{std::move(changes.payload), changes.payload_checksum};
     return await_future(
         start_task(scope_, run_merge(volume, std::move(changes.batch.changes), std::move(payload), io_class)));
@@ -155,7 +162,7 @@ class DiskStore final : public Store {
 
   void drop(VolumeId volume) override {
     discard_pending_changes(volume);
-    if (get_content(volume).id != 0) modify(DropRecord{volume});
+    if (access_copy(volume).content.id != 0) modify(DropRecord{volume});
   }
 
   void rename_copy(VolumeId volume, VolumeId target) override {
@@ -168,25 +175,30 @@ class DiskStore final : public Store {
   void begin_cached_reads() override { loader_->begin_cached_reads(); }
   std::optional<Future<Done>> end_cached_reads() override { return loader_->end_cached_reads(); }
 
-  Result<std::optional<Bytes>> get_value(VolumeId volume, std::string_view key) override {
-    return loader_->run_read([&] { return index_.get_value(get_content(volume).id, key); });
+  Result<std::optional<Bytes>> get_value(ContentView view, std::string_view key) override {
+    const Copy& copy = access_copy(view.volume);
+    if (view.snapshot == kHead) return loader_->run_read([&] { return index_.get_value(copy.content.id, key); });
+    FHV_TRY(return, check_snapshot(copy.state, view.snapshot));
+    return loader_->run_read([&] { return index_.get_snapshot_value(copy.content, copy.layers, view.snapshot, key); });
   }
 
-  Result<std::vector<KeyValue>> scan_keys(VolumeId volume, std::string_view start, std::string_view end,
+  Result<std::vector<KeyValue>> scan_keys(ContentView view, std::string_view start, std::string_view end,
                                           std::size_t max_count) override {
-    return loader_->run_read([&] { return index_.scan_keys(get_content(volume).id, start, end, max_count); });
+    if (view.snapshot != kHead) return scan_snapshot_keys(*this, view, start, end, max_count);
+    return loader_->run_read(
+        [&] { return index_.scan_keys(access_copy(view.volume).content.id, start, end, max_count); });
   }
 
-  Future<Result<Bytes>> read_extent(VolumeId volume, ExtentRange range) override {
+  Future<Result<Bytes>> read_extent(ContentView view, ExtentRange range) override {
     streams_->get_scheduler().record_tenant_activity();
-    return start_task(scope_, run_extent_read(volume, range));
+    return start_task(scope_, run_extent_read(view, range));
   }
 
-  Result<std::vector<ExtentRange>> list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) override {
-    return loader_->run_read([&] {
-      return index_.list_extents(get_content(volume).id, catalog_.get_copy(volume).punches, clamp_range(range),
-                                 max_count);
-    });
+  Result<std::vector<ExtentRange>> list_extents(ContentView view, ExtentRange range, std::size_t max_count) override {
+    if (view.snapshot != kHead) return list_changed_extents(*this, view, clamp_range(range), 0, max_count);
+    const Copy& copy = access_copy(view.volume);
+    return loader_->run_read(
+        [&] { return index_.list_extents(copy.content.id, copy.punches, clamp_range(range), max_count); });
   }
 
   Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
@@ -196,11 +208,14 @@ class DiskStore final : public Store {
   Task<Result<PackedChanges>> read_packed_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes,
                                                   IoClass io_class) override {
     Result<ChangePlan> plan = run_scan(plan_changes, volume, range, max_bytes);
+    if (plan && !range.is_flattened) plan->batch.snapshots = export_snapshots(get_copy(volume));
     return await_future(start_task(scope_, read_planned_changes(std::move(plan), io_class)));
   }
 
   Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
-    return run_scan(store::list_changes, volume, range, max_bytes);
+    Result<ChangeBatch> batch = run_scan(store::list_changes, volume, range, max_bytes);
+    if (batch && !range.is_flattened) batch->snapshots = export_snapshots(get_copy(volume));
+    return batch;
   }
 
   Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range, std::size_t chunk_bytes,
@@ -213,9 +228,9 @@ class DiskStore final : public Store {
   }
 
  private:
-  const ContentSummary& get_content(VolumeId volume) {
+  const Copy& access_copy(VolumeId volume) {
     checkpointer_->record_activity();
-    return catalog_.get_copy(volume).content;
+    return catalog_.get_copy(volume);
   }
 
   void discard_pending_changes(VolumeId volume) {
@@ -225,10 +240,13 @@ class DiskStore final : public Store {
 
   // `scan` is a function of change_scan.h.
   template <typename T, typename... Limits>
-  Result<T> run_scan(Result<T> (*scan)(ContentIndex&, const ContentSummary&, const ChangeRange&, Limits...),
+  Result<T> run_scan(Result<T> (*scan)(ContentIndex&, const ContentSummary&, const Layers&, const ChangeRange&,
+                                       Limits...),
                      VolumeId volume, const ChangeRange& range, Limits... limits) {
+    if (range.is_flattened) FHV_TRY(return, check_snapshot(get_copy(volume), range.through));
     FHV_TRY_VALUE(return, prefix, loader_->complete_punches(volume, range));
-    return loader_->run_read([&] { return scan(index_, get_content(volume), prefix, limits...); });
+    const Copy& copy = access_copy(volume);
+    return loader_->run_read([&] { return scan(index_, copy.content, copy.layers, prefix, limits...); });
   }
 
   void modify(LogRecord record) {
@@ -285,14 +303,21 @@ class DiskStore final : public Store {
     co_return Status();
   }
 
-  Task<Result<Bytes>> run_extent_read(VolumeId volume, ExtentRange range) {
+  Task<Result<Bytes>> run_extent_read(ContentView view, ExtentRange range) {
+    const Copy& copy = access_copy(view.volume);
+    FHV_TRY(co_return, check_snapshot(copy.state, view.snapshot));
     Bytes output = Bytes::allocate(range.length);
     std::vector<ReadPiece> pieces;
     std::uint64_t filled_size = 0;
     Status status;
     const ExtentRange clamped = clamp_range(range);
-    const DeferredPunches punches = catalog_.get_copy(volume).punches.select_range(clamped);
-    const auto find_extents = [&] { return index_.get_extent_index().find_extents(get_content(volume).id, clamped); };
+    const DeferredPunches punches = copy.punches.select_range(clamped, view.snapshot);
+    const auto find_extents = [&] {
+      ExtentIndex& extents = index_.get_extent_index();
+      return view.snapshot == kHead
+                 ? extents.find_extents(copy.content.id, clamped)
+                 : copy.layers.find_snapshot_extents(extents, copy.content.id, view.snapshot, clamped);
+    };
     for (const Extent& whole : loader_->run_read(find_extents)) {
       if (!whole.is_allocated()) continue;
       for (const Extent& extent :

@@ -120,13 +120,25 @@ void ExtentIndex::relocate_extent(CopyId copy, const Extent& source, Position ta
   }
 }
 
-ExtentRange ExtentIndex::remove_tombstones(CopyId copy, ExtentRange range, Sequence horizon, std::size_t& budget) {
+ExtentRange ExtentIndex::remove_tombstones(CopyId copy, ExtentRange range,
+                                           const std::function<bool(const Extent&)>& is_expired, std::size_t& budget) {
   const ExtentList extents = find_extents(copy, range, budget);
   for (const Extent& extent : extents) {
-    if (!extent.is_allocated() && extent.stamp <= horizon) replace_extent(copy, extent, {});
+    if (!extent.is_allocated() && is_expired(extent)) replace_extent(copy, extent, {});
   }
   budget -= extents.size();
   return budget > 0 ? ExtentRange{} : Extent{range}.clip(extents.back().get_end(), kMaxObjectSize).range;
+}
+
+std::int64_t ExtentIndex::remove_extents(CopyId copy, ExtentRange range) {
+  std::int64_t growth = 0;
+  for (const Extent& existing : find_extents(copy, range)) {
+    const Extent removed = existing.clip(range.offset, range.offset + range.length);
+    if (removed.has_data()) usage_.remove_live_data({removed.position, removed.range.length});
+    if (removed.is_allocated()) growth -= removed.range.length;
+    replace_extent(copy, existing, {existing.clip(0, range.offset), existing.clip(removed.get_end(), kMaxObjectSize)});
+  }
+  return growth;
 }
 
 void ExtentIndex::replace_extent(CopyId copy, const Extent& existing, std::initializer_list<Extent> parts) {

@@ -27,9 +27,12 @@ class ExtentIndex {
   std::int64_t store_prefix(CopyId copy, Extent& remainder, std::size_t& budget);
   // Wherever the index still has the data of `source`, points it to the same offset from `target`, which may be kLost.
   void relocate_extent(CopyId copy, const Extent& source, Position target);
-  // Removes the tombstones that intersect `range` and are stamped at or below `horizon`. Subtracts the extents that it
-  // examines from `budget`, which must be positive, and returns the part of `range` that it did not reach.
-  ExtentRange remove_tombstones(CopyId copy, ExtentRange range, Sequence horizon, std::size_t& budget);
+  // Removes the tombstones that intersect `range` and satisfy `is_expired`. Subtracts the extents that it examines from
+  // `budget`, which must be positive, and returns the part of `range` that it did not reach.
+  ExtentRange remove_tombstones(CopyId copy, ExtentRange range, const std::function<bool(const Extent&)>& is_expired,
+                                std::size_t& budget);
+  // Leaves a hole in `range`, without a tombstone. Returns the change in allocated bytes.
+  std::int64_t remove_extents(CopyId copy, ExtentRange range);
 
   const ExtentCache& get_cache() const { return cache_; }
   // The estimated size of the changed pages that are not in the table yet. A checkpoint needs all of them there.

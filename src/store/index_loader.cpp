@@ -53,7 +53,10 @@ Task<> IndexLoader::load_entries(std::function<void()> probe) {
 }
 
 Task<> IndexLoader::load_merged_entries(VolumeId volume, std::span<const Change> changes) {
-  return load_entries([this, volume, changes] { index_.prefetch_changes(catalog_.get_copy(volume).content, changes); });
+  return load_entries([this, volume, changes] {
+    const Copy& copy = catalog_.get_copy(volume);
+    index_.prefetch_changes(copy.content, copy.layers, changes);
+  });
 }
 
 Future<Done> IndexLoader::prefetch_tail(VolumeId volume) {
@@ -74,7 +77,7 @@ void IndexLoader::probe_tail(VolumeId volume, Sequence after, Sequence through) 
   for (Sequence sequence = std::max(after, state.applied); sequence < std::min(through, state.get_last_sequence());
        ++sequence) {
     for (const Operation& operation : state.tail[sequence - state.applied].operations)
-      index_.prefetch_operation(copy.content, operation);
+      index_.prefetch_operation(copy.content, copy.layers, operation, sequence + 1);
   }
 }
 
@@ -96,7 +99,7 @@ Result<ChangeRange> IndexLoader::complete_punches(VolumeId volume, const ChangeR
   const Copy& copy = catalog_.get_copy(volume);
   if (!copy.state.is_punching) return range;
   const Status status = run_read([&] {
-    copy.punches.prefetch_prefix(index_.get_extent_index(), copy.content.id, range);
+    copy.punches.prefetch_prefix(index_.get_extent_index(), copy.content.id, copy.layers, range);
     return index_.take_status();
   });
   FHV_TRY(return, status);

@@ -16,11 +16,6 @@ constexpr std::uint64_t kCommitBytes = 32 * kMiB;
 constexpr std::size_t kMaxIndexKeySize = 2 * kMaxKeySize;
 constexpr std::string_view kKeyLimit = "\x7f";  // Above every KeyKind.
 
-// The first field of the catalog's value for a copy.
-struct StoredCopyPrefix {
-  ContentSummary content;
-};
-
 // Part of the stored format: append only.
 struct CopyTotals {
   CopyId copy = 0;
@@ -129,8 +124,8 @@ class IndexCopier {
         ++totals_[get_key_number(key, 0)].deleted_key_count;
         break;
       case KeyKind::copy: {
-        FHV_TRY_VALUE(return, stored, decode<StoredCopyPrefix>(value));
-        add_copy(stored.content.id);
+        FHV_TRY_VALUE(return, ids, decode_copy_ids(value));
+        for (const CopyId id : ids) add_copy(id);
         break;
       }
       case KeyKind::dropped_copy:
@@ -239,14 +234,19 @@ Result<LostAddresses> load_salvage_result(ContentIndex& index, Catalog& catalog)
   index.get_extent_table().delete_key(key);
   LostAddresses lost_addresses;
   for (auto& [volume, copy] : catalog.get_copies()) {
-    ContentSummary& content = copy.content;
-    const auto found = std::ranges::lower_bound(record.totals, content.id, {}, &CopyTotals::copy);
-    const CopyTotals totals = found != record.totals.end() && found->copy == content.id ? *found : CopyTotals{};
-    const bool has_same_totals =
-        totals.allocated_bytes == content.allocated_bytes && totals.deleted_key_count == content.deleted_key_count;
-    if (auto address = find_lost_address(record, content.id, has_same_totals)) lost_addresses[content.id] = *address;
-    copy.state.allocated_bytes = content.allocated_bytes = totals.allocated_bytes;
-    content.deleted_key_count = totals.deleted_key_count;
+    for (ContentSummary* content : copy.list_contents()) {
+      const auto found = std::ranges::lower_bound(record.totals, content->id, {}, &CopyTotals::copy);
+      const CopyTotals totals = found != record.totals.end() && found->copy == content->id ? *found : CopyTotals{};
+      const bool has_same_totals =
+          totals.allocated_bytes == content->allocated_bytes && totals.deleted_key_count == content->deleted_key_count;
+      if (const auto address = find_lost_address(record, content->id, has_same_totals)) {
+        Address& first = lost_addresses.try_emplace(copy.content.id, *address).first->second;
+        first = std::min(first, *address);
+      }
+      content->allocated_bytes = totals.allocated_bytes;
+      content->deleted_key_count = totals.deleted_key_count;
+    }
+    copy.update_byte_counts();
     copy.is_dirty = true;
   }
   return lost_addresses;

@@ -62,6 +62,8 @@ Reclaimer::Reclaimer(Components components, Checkpointer& checkpointer, IndexLoa
   scope_.spawn(run_copy_deletion());
   scope_.spawn(run_tombstone_removal());
   scope_.spawn(run_deferred_punches());
+  scope_.spawn(run_layer_merges());
+  scope_.spawn(run_layer_checkpoints());
 }
 
 double Reclaimer::get_space_shortage() const {
@@ -205,8 +207,9 @@ Task<Status> Reclaimer::handle_damaged_frame(LiveExtent live) {
   if (data) co_return Status();
   log_message(LogLevel::error, "garbage collection found {} damaged bytes at offset {} of object {}: {}", range.length,
               range.offset, range.object, data.error().message);
-  for (const auto& [volume, copy] : components_.catalog.get_copies()) {
-    if (damage_observer_ && copy.content.id == live.copy) damage_observer_(volume, range);
+  for (auto& [volume, copy] : components_.catalog.get_copies()) {
+    if (damage_observer_ && std::ranges::count(copy.list_contents(), live.copy, &ContentSummary::id) > 0)
+      damage_observer_(volume, range);
   }
   co_return Status();
 }
@@ -286,6 +289,38 @@ Task<> Reclaimer::run_deferred_punches() {
     require_success(catalog.run_punch_step());
     checkpointer_.record_activity();
     co_await checkpointer_.wait_for_capacity();
+  }
+}
+
+Task<> Reclaimer::run_layer_merges() {
+  // The volumes take turns for this many steps, so that a large layer does not delay the others.
+  constexpr int kStepsPerTurn = 64;
+  Catalog& catalog = components_.catalog;
+  for (;;) {
+    const std::vector<VolumeId> volumes = catalog.find_deleted_layers();
+    if (volumes.empty()) co_await checkpointer_.get_progress_signal().wait();
+    for (const VolumeId volume : volumes) {
+      for (int count = 0; count < kStepsPerTurn; ++count) {
+        co_await sleep_for(0s);
+        co_await loader_.load_entries([&] { catalog.prefetch_deleted_layer(volume); });
+        if (!require_success(catalog.merge_deleted_layer(volume))) break;
+        checkpointer_.record_activity();
+        co_await checkpointer_.wait_for_capacity();
+      }
+    }
+  }
+}
+
+// A segment whose data has moved to a layer can be collected only once a checkpoint holds its summary.
+Task<> Reclaimer::run_layer_checkpoints() {
+  for (;;) {
+    if (components_.catalog.get_layer_checkpoint_number() > checkpointer_.get_committed_number() &&
+        (get_space_shortage() > 0 || checkpointer_.is_log_idle())) {
+      co_await checkpointer_.require_checkpoint();
+      co_await sleep_for(checkpointer_.get_tick_interval());
+    } else {
+      co_await checkpointer_.get_progress_signal().wait();
+    }
   }
 }
 

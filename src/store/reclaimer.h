@@ -7,8 +7,8 @@
 
 namespace fhv::store {
 
-// Frees space in the background: moves the live data out of sparse segments, deletes dropped copies, and removes
-// tombstones. None of this is logged. It changes no content, and is redone if its checkpoint is lost.
+// Frees space in the background: moves the live data out of sparse segments, deletes dropped copies and layers, and
+// removes tombstones. None of this is logged. It changes no content, and is redone if its checkpoint is lost.
 class Reclaimer {
  public:
   // `damaged_ranges` are reported to the first damage observer.
@@ -32,6 +32,8 @@ class Reclaimer {
   Task<> run_copy_deletion();
   Task<> run_tombstone_removal();
   Task<> run_deferred_punches();
+  Task<> run_layer_merges();
+  Task<> run_layer_checkpoints();
 
   Components components_;
   Checkpointer& checkpointer_;

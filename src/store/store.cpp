@@ -23,6 +23,7 @@ Task<Status> Store::merge_packed_changes(VolumeId volume, PackedChanges changes,
   Status status = check_payload_size(changes);
   if (status) status = verify_payload_checksum(changes.payload_checksum, compute_payload_checksum(changes.payload));
   if (!status) return await_merge(std::unexpected(std::move(status.error())));
+  if (changes.batch.snapshots) merge_snapshots(volume, *changes.batch.snapshots);
   return await_merge(merge(volume, unpack_changes(std::move(changes)).changes));
 }
 

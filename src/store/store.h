@@ -18,11 +18,37 @@ namespace fhv {
 // A volume's content is an ordered key-value map plus sparse byte arrays ("objects") addressed by a 64-bit id. Extents
 // have byte granularity. Every key and byte range is stamped with the sequence of the mutation that last changed it,
 // and a deletion leaves a stamped tombstone, so "newer data wins" (R17) is a comparison of stamps.
+//
+// A snapshot is a sequence. At each address it sees the version with the highest stamp up to that sequence. The
+// snapshots divide the stamps into layers, and a copy keeps the newest version that each layer has at an address.
 
 inline constexpr std::size_t kMaxKeySize = 4 * kKiB;
 inline constexpr std::size_t kMaxValueSize = kMiB;
 inline constexpr std::size_t kMaxMutationSize = 40 * kMiB;
 inline constexpr std::uint64_t kMaxObjectSize = 1ULL << 63;  // Bounds offset + length.
+inline constexpr std::size_t kMaxSnapshotCount = 1024;
+// In place of a snapshot: the current content.
+inline constexpr Sequence kHead = std::numeric_limits<Sequence>::max();
+
+// Keys that start with this byte belong to the replication layer, and to no snapshot.
+inline constexpr char kReservedKeyPrefix = '\0';
+// Its value is the encoded SnapshotSet::sequences. The only sequence that a mutation may add is its own.
+inline constexpr std::string_view kSnapshotSetKey{"\0S", 2};
+inline bool is_reserved_key(std::string_view key) { return key.starts_with(kReservedKeyPrefix); }
+
+struct SnapshotSet {
+  Sequence stamp = 0;               // Of the mutation that last changed it.
+  std::vector<Sequence> sequences;  // Ascending.
+  bool operator==(const SnapshotSet&) const = default;
+};
+
+// What a read sees: a snapshot or the head.
+struct ContentView {
+  ContentView(VolumeId volume_id, Sequence snapshot_sequence = kHead)
+      : volume(volume_id), snapshot(snapshot_sequence) {}
+  VolumeId volume;
+  Sequence snapshot;
+};
 
 struct Operation {
   // lose_extent occurs only in a Change. It stands for allocated bytes that are unreadable at its source.
@@ -37,8 +63,11 @@ struct Operation {
 
 // An atomic batch. Later operations override earlier ones.
 struct Mutation {
+  static constexpr std::size_t kBaseFieldCount = 2;
   Sequence sequence = 0;
   std::vector<Operation> operations;
+  // It writes kSnapshotSetKey. A version that keeps no layers cannot decode such a mutation.
+  bool changes_snapshots = false;
 };
 
 // Stored content or a tombstone, with its stamp.
@@ -57,17 +86,25 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
-// Selects the content and tombstones in [start, end) that are stamped in (after, through].
+// Selects the content and tombstones of all layers in [start, end) that are stamped in (after, through].
 struct ChangeRange {
   Sequence after = 0;
   Sequence through = std::numeric_limits<Sequence>::max();
   Address start;
   Address end{.space = Address::Space::end};
+  // Selects only what the snapshot `through`, or kHead, sees: one version per address, no reserved key, and no
+  // tombstone if `after` is 0. The read fails with `not_found` if the copy has no such snapshot.
+  bool is_flattened = false;
 };
 
 struct ChangeBatch {
-  std::vector<Change> changes;  // In address order, clipped to the range.
-  Address next;                 // Where to continue; the range's end once it is exhausted.
+  static constexpr std::size_t kBaseFieldCount = 2;
+  // Clipped to the range. First the keys, each with its versions from the newest to the oldest. Then the head's extents
+  // and those of each layer, from the newest to the oldest, each in address order.
+  std::vector<Change> changes;
+  Address next;  // Where to continue; the range's end once it is exhausted.
+  // The source's, unless it has none or the range is flattened. A version that keeps no layers cannot decode it.
+  std::optional<SnapshotSet> snapshots;
 };
 
 // A ChangeBatch whose extent data is one payload, which the event loop need not touch. See store/packed_changes.h.
@@ -99,9 +136,13 @@ struct CopyState {
   std::deque<Mutation> tail;          // Logged and not applied; consecutive from applied + 1.
   std::vector<Gap> gaps;              // In sequence order.
   Sequence tombstone_horizon = 0;     // Tombstones stamped at or below this may be missing.
-  std::uint64_t allocated_bytes = 0;  // Live keys, values and extent bytes.
+  std::uint64_t allocated_bytes = 0;  // Live keys, values and extent bytes, of all layers.
   // A punch of many extents is finishing in the background. Reads see all of it, but allocated_bytes is too high.
   bool is_punching = false;
+  SnapshotSet snapshots;
+  std::uint64_t snapshot_bytes = 0;  // The part of allocated_bytes that the head does not see.
+  // What only a deleted snapshot saw is being freed in the background. No read sees it, but the byte counts do.
+  bool is_merging_layers = false;
 
   Sequence get_last_sequence() const { return applied + tail.size(); }
 };
@@ -176,15 +217,20 @@ class Store {
   virtual void skip_to(VolumeId volume, Sequence through) = 0;
   // Records the progress of a transfer.
   virtual void set_gaps(VolumeId volume, std::vector<Gap> gaps) = 0;
-  // Raises the horizon; a lower value has no effect. No tombstone is removed while the copy has gaps, or while a merge
-  // that started before the horizon was raised is in progress.
+  // Raises the horizon; a lower value has no effect. No tombstone is removed above an older version, while the copy has
+  // gaps, or while a merge that started before the horizon was raised is in progress.
   virtual void raise_tombstone_horizon(VolumeId volume, Sequence horizon) = 0;
+  // Stores `snapshots` as kSnapshotSetKey, if their stamp is above the current one and not above the applied sequence.
+  // The layer of a version follows from the snapshots, so a copy with a gap must learn those in the gap before it
+  // merges or applies anything later.
+  virtual void merge_snapshots(VolumeId volume, const SnapshotSet& snapshots) = 0;
   // Stores each change wherever the existing stamp is not higher; an equal stamp is replaced, which repairs corruption.
   // A lose_extent replaces only lower stamps, and its bytes then read as `corrupt`.
   // It counts as a modification from the moment the result is ready, and is discarded if drop is called before that.
   virtual Future<Done> merge(VolumeId volume, std::vector<Change> changes) = 0;
   // The same, with the per-byte work off the event loop. It starts with the call. Fails with `io_error`, and merges
-  // nothing, if the bytes that go to the disk do not match the lengths or the checksum.
+  // nothing, if the bytes that go to the disk do not match the lengths or the checksum. It first merges the batch's
+  // snapshots.
   virtual Task<Status> merge_packed_changes(VolumeId volume, PackedChanges changes, IoClass io_class);
   // Resets the copy to an empty CopyState. Space is reclaimed in the background.
   virtual void drop(VolumeId volume) = 0;
@@ -201,18 +247,19 @@ class Store {
   virtual std::optional<Future<Done>> end_cached_reads() { return std::nullopt; }
 
   // Every read sees the applied state at the time of the call, and verifies checksums, failing with `corrupt`.
-  virtual Result<std::optional<Bytes>> get_value(VolumeId volume, std::string_view key) = 0;
+  // A read of a snapshot that the copy lacks fails with `not_found`. It sees no reserved key.
+  virtual Result<std::optional<Bytes>> get_value(ContentView view, std::string_view key) = 0;
   // Returns the first `max_count` live keys in [start, end).
-  virtual Result<std::vector<KeyValue>> scan_keys(VolumeId volume, std::string_view start, std::string_view end,
+  virtual Result<std::vector<KeyValue>> scan_keys(ContentView view, std::string_view start, std::string_view end,
                                                   std::size_t max_count) = 0;
   // Yields range.length bytes. Holes read as zeros.
-  virtual Future<Result<Bytes>> read_extent(VolumeId volume, ExtentRange range) = 0;
+  virtual Future<Result<Bytes>> read_extent(ContentView view, ExtentRange range) = 0;
   // Returns the first `max_count` maximal allocated ranges within `range`. If that is longer than kMaxMutationSize and
   // has very many extents, the result can stop early. It then ends with a further, empty range where it stopped.
-  virtual Result<std::vector<ExtentRange>> list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) = 0;
+  virtual Result<std::vector<ExtentRange>> list_extents(ContentView view, ExtentRange range, std::size_t max_count) = 0;
 
   // These bound the index entries that they examine, so they can stop early, even with no change, but always advance.
-  // Yields about `max_bytes` of changes; the limit is exceeded by at most one key and value.
+  // Yields about `max_bytes` of changes; the limit is exceeded by at most one key and value, or 4 KiB, per layer.
   virtual Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range,
                                                    std::size_t max_bytes) = 0;
   // The same, with the per-byte work off the event loop. It starts with the call.

@@ -5,9 +5,6 @@
 
 namespace fhv {
 
-// Keys that start with this byte belong to the replication layer.
-inline constexpr char kReservedKeyPrefix = '\0';
-
 // One request's view of a volume on its owner. A request runs without suspension, so it is atomic and isolated.
 //
 // A mutating request reads its own writes and those of all earlier requests. A read-only request reads what is on both
@@ -26,17 +23,27 @@ class Transaction {
   // A read-only request gets the one after the last mutation that it sees.
   virtual Sequence get_sequence() const = 0;
   virtual std::uint64_t get_unix_nanoseconds() const = 0;
-  virtual std::uint64_t get_allocated_bytes() const = 0;
+  virtual std::uint64_t get_allocated_bytes() const = 0;  // Of the head.
   virtual std::uint64_t get_free_bytes() const = 0;
   // Whether a punch is finishing in the background. Listing its range then takes as long as before the punch.
   virtual bool is_punching() const { return false; }
+
+  // Makes the following reads see `snapshot`, or kHead. Writes and reserved keys always concern the head. A read of a
+  // snapshot that is not committed, or whose deletion is, fails the request with `not_found`.
+  virtual void select_snapshot(Sequence snapshot) = 0;
+  // Like list_extents, for the ranges that were written or punched after the snapshot `after`.
+  virtual std::vector<ExtentRange> list_changed_extents(ExtentRange range, Sequence after, std::size_t max_count) = 0;
+  // Returns a prefix, from `start` on, of the committed keys and extents that are stamped above the snapshot `after`,
+  // as Store::list_changes does for a flattened range.
+  virtual ChangeBatch list_changes(Sequence after, Address start, std::size_t max_bytes) = 0;
 
   virtual std::optional<Bytes> get_value(std::string_view key) = 0;
   // Returns the first `max_count` keys in [start, end).
   virtual std::vector<KeyValue> scan_keys(std::string_view start, std::string_view end, std::size_t max_count) = 0;
   // Returns the first `max_count` allocated ranges within `range`. Extents of uncommitted mutations are not included.
   virtual std::vector<ExtentRange> list_extents(ExtentRange range, std::size_t max_count) = 0;
-  // Read-only requests only. Appends the bytes of `range`, as of this transaction, to IoReply::data.
+  // Read-only requests only. Appends the bytes of `range`, as of this transaction, to IoReply::data. All ranges of a
+  // request must be of one snapshot.
   virtual void attach_extent(ExtentRange range) = 0;
   // Read-only requests only. Counts against the volume's bandwidth limit what the caller transfers with a shard.
   virtual void charge_bandwidth(std::uint64_t /*byte_count*/) {}

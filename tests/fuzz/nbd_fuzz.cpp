@@ -35,6 +35,9 @@ class MemoryDisk final : public VolumeClient, public Transaction {
   std::uint64_t get_unix_nanoseconds() const override { return 0; }
   std::uint64_t get_allocated_bytes() const override { return 0; }
   std::uint64_t get_free_bytes() const override { return kDiskSize; }
+  void select_snapshot(Sequence) override {}
+  std::vector<ExtentRange> list_changed_extents(ExtentRange range, Sequence, std::size_t) override { return {range}; }
+  ChangeBatch list_changes(Sequence, Address, std::size_t) override { return {.next = {Address::Space::end}}; }
   std::optional<Bytes> get_value(std::string_view) override { return attachment_; }
   std::vector<KeyValue> scan_keys(std::string_view, std::string_view, std::size_t) override { return {}; }
   void put_value(std::string, Bytes value) override { attachment_ = value; }

@@ -49,7 +49,8 @@ void replay_input(std::string_view input) {
   }
   for (const auto& [volume, copy] : catalog.get_copies()) {
     std::ignore = catalog.remove_tombstones(volume);
-    std::ignore = plan_changes(index, copy.content, {}, kMiB);
+    std::ignore = catalog.merge_deleted_layer(volume);
+    std::ignore = plan_changes(index, copy.content, copy.layers, {}, kMiB);
   }
   catalog.save(reader.get_position(), kFirstBulkSegment);
 }

@@ -1,8 +1,11 @@
 #include "support/memory_store.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
+#include "base/try.h"
+#include "store/snapshots.h"
 
 namespace fhv {
 namespace {
@@ -20,14 +23,50 @@ std::unexpected<Error> make_corruption_error(VolumeId volume) {
   return make_error(ErrorCode::corrupt, "injected checksum mismatch in volume {:016x}", volume.value);
 }
 
-void visit_extents(const MemoryCopy& copy, ExtentRange range, const StampedContent::Visitor& visitor) {
-  copy.content.visit_entries(make_extent_address(range.object, range.offset),
-                             make_extent_address(range.object, range.offset + range.length),
-                             [&](const auto& entry) { return is_tombstone(entry.change.operation) || visitor(entry); });
+void visit_extents(const MemoryCopy& copy, Sequence snapshot, ExtentRange range,
+                   const StampedContent::Visitor& visitor) {
+  const Address start = make_extent_address(range.object, range.offset);
+  const Address end = make_extent_address(range.object, range.offset + range.length);
+  copy.flatten_layers(snapshot, start, end).visit_entries(start, end, [&](const auto& entry) {
+    return is_tombstone(entry.change.operation) || visitor(entry);
+  });
+}
+
+// Stores in its layer each part of `entry` that a head version of a later layer replaces.
+void retain_entry(MemoryCopy& copy, const StampedContent::Entry& entry) {
+  const Operation& operation = entry.change.operation;
+  const Sequence layer = find_layer(copy.state.snapshots.sequences, entry.change.sequence);
+  if (layer == kHead || is_reserved_key(operation.key)) return;
+  StampedContent source;
+  source.store_entry(entry);
+  copy.content.visit_entries(get_start_address(operation), get_end_address(operation), [&](const auto& head) {
+    if (head.change.sequence <= layer) return true;
+    source.visit_entries(get_start_address(head.change.operation), get_end_address(head.change.operation),
+                         [&](const auto& part) {
+                           copy.layers[layer].store_entry(part);
+                           return true;
+                         });
+    return true;
+  });
+}
+
+void change_snapshots(MemoryCopy& copy, SnapshotSet snapshots) {
+  copy.state.snapshots = std::move(snapshots);
+  for (const auto& [snapshot, content] : std::exchange(copy.layers, {})) {
+    for (const auto& [address, entry] : content.get_entries()) retain_entry(copy, entry);
+  }
 }
 
 void remove_expired_tombstones(MemoryCopy& copy, bool is_merging) {
-  if (copy.state.gaps.empty() && !is_merging) copy.content.remove_tombstones(copy.state.tombstone_horizon);
+  if (!copy.state.gaps.empty() || is_merging) return;
+  copy.content.remove_tombstones(copy.state.tombstone_horizon, [&](const Operation& tombstone) {
+    bool has_older_version = false;
+    for (const auto& [snapshot, content] : copy.layers) {
+      content.visit_entries(get_start_address(tombstone), get_end_address(tombstone),
+                            [&](const auto&) { return !(has_older_version = true); });
+    }
+    return has_older_version;
+  });
 }
 
 template <typename T>
@@ -37,6 +76,31 @@ Task<T> yield_after(Duration latency, T value) {
 }
 
 }  // namespace
+
+void MemoryCopy::store_change(const Change& change) {
+  if (is_snapshot_set_operation(change.operation) && change.sequence >= state.snapshots.stamp)
+    change_snapshots(*this, {change.sequence, decode_snapshot_sequences(change.operation.data).value()});
+  if (state.snapshots.sequences.empty()) return content.store_change(change);
+  const StampedContent::Entry entry = make_entry(change);
+  const Operation& operation = entry.change.operation;
+  const StampedContent replaced = flatten_layers(kHead, get_start_address(operation), get_end_address(operation));
+  content.store_entry(entry);
+  for (const auto& [address, older] : replaced.get_entries()) retain_entry(*this, older);
+  retain_entry(*this, entry);
+}
+
+StampedContent MemoryCopy::flatten_layers(Sequence snapshot, const Address& start, const Address& end) const {
+  StampedContent result;
+  const auto add_entry = [&](const auto& entry) {
+    if (entry.change.sequence <= snapshot) result.store_entry(entry);
+    return true;
+  };
+  for (const auto& [layer, versions] : layers) {
+    if (snapshot != kHead) versions.visit_entries(start, end, add_entry);
+  }
+  content.visit_entries(start, end, add_entry);
+  return result;
+}
 
 const MemoryCopy& StoreImage::get_copy(VolumeId volume) const {
   static const MemoryCopy kEmptyCopy;
@@ -56,7 +120,9 @@ void MemoryStore::modify_copy(VolumeId volume, std::function<void(MemoryCopy&)> 
   modify([this, volume, modification = std::move(modification)](StoreImage& image) {
     MemoryCopy& copy = image.copies[volume];
     modification(copy);
-    copy.state.allocated_bytes = copy.content.get_allocated_bytes();
+    copy.state.snapshot_bytes = 0;
+    for (const auto& [snapshot, content] : copy.layers) copy.state.snapshot_bytes += content.get_allocated_bytes();
+    copy.state.allocated_bytes = copy.content.get_allocated_bytes() + copy.state.snapshot_bytes;
     if (&image == &durable_image_ && observer_ != nullptr) observer_->observe_durable_copy(volume);
   });
 }
@@ -131,7 +197,7 @@ void MemoryStore::apply(VolumeId volume, Sequence through) {
   modify_copy(volume, [through](MemoryCopy& copy) {
     for (; copy.state.applied < through; ++copy.state.applied) {
       const Mutation& mutation = copy.state.tail.front();
-      for (const Operation& operation : mutation.operations) copy.content.store_change({mutation.sequence, operation});
+      for (const Operation& operation : mutation.operations) copy.store_change({mutation.sequence, operation});
       copy.state.tail.pop_front();
     }
   });
@@ -167,6 +233,12 @@ void MemoryStore::raise_tombstone_horizon(VolumeId volume, Sequence horizon) {
   });
 }
 
+void MemoryStore::merge_snapshots(VolumeId volume, const SnapshotSet& snapshots) {
+  if (!should_merge_snapshots(get_copy(volume), snapshots)) return;
+  const Change change{snapshots.stamp, make_snapshot_set_operation(snapshots.sequences)};
+  modify_copy(volume, [change](MemoryCopy& copy) { copy.store_change(change); });
+}
+
 Future<Done> MemoryStore::merge(VolumeId volume, std::vector<Change> changes) {
   for (const Change& change : changes) check_operation(change.operation);
   return start_task(tasks_, complete_merge(volume, std::move(changes)));
@@ -180,7 +252,7 @@ Task<Done> MemoryStore::complete_merge(VolumeId volume, std::vector<Change> chan
   if (drop_counts_[volume] != drop_count) co_return Done{};
   // A merge is not atomic: a crash can keep a part of it.
   for (Change& change : changes) {
-    modify_copy(volume, [change = std::move(change)](MemoryCopy& copy) { copy.content.store_change(change); });
+    modify_copy(volume, [change = std::move(change)](MemoryCopy& copy) { copy.store_change(change); });
   }
   co_return Done{};
 }
@@ -203,8 +275,13 @@ void MemoryStore::rename_copy(VolumeId volume, VolumeId target) {
   });
 }
 
-Result<std::optional<Bytes>> MemoryStore::get_value(VolumeId volume, std::string_view key) {
+Result<std::optional<Bytes>> MemoryStore::get_value(ContentView view, std::string_view key) {
+  const VolumeId volume = view.volume;
   if (is_index_missing_) return make_error(ErrorCode::busy, "injected index miss in volume {:016x}", volume.value);
+  if (view.snapshot != kHead) {
+    FHV_TRY_VALUE(return, rows, scan_keys(view, key, std::string(key) + '\0', 1));
+    return rows.empty() ? std::nullopt : std::optional(rows.front().value);
+  }
   const auto& entries = image_.get_copy(volume).content.get_entries();
   const auto position = entries.find(make_key_address(key));
   if (position == entries.end() || is_tombstone(position->second.change.operation)) return std::nullopt;
@@ -212,8 +289,10 @@ Result<std::optional<Bytes>> MemoryStore::get_value(VolumeId volume, std::string
   return position->second.change.operation.data;
 }
 
-Result<std::vector<KeyValue>> MemoryStore::scan_keys(VolumeId volume, std::string_view start, std::string_view end,
+Result<std::vector<KeyValue>> MemoryStore::scan_keys(ContentView view, std::string_view start, std::string_view end,
                                                      std::size_t max_count) {
+  if (view.snapshot != kHead) return scan_snapshot_keys(*this, view, start, end, max_count);
+  const VolumeId volume = view.volume;
   std::vector<KeyValue> pairs;
   bool has_corruption = false;
   image_.get_copy(volume).content.visit_entries(make_key_address(start), make_key_address(end), [&](const auto& entry) {
@@ -245,9 +324,12 @@ std::optional<Future<Done>> MemoryStore::end_cached_reads() {
   return std::exchange(is_index_missing_, false) ? std::optional(delay_read(Done{})) : std::nullopt;
 }
 
-Future<Result<Bytes>> MemoryStore::read_extent(VolumeId volume, ExtentRange range) {
+Future<Result<Bytes>> MemoryStore::read_extent(ContentView view, ExtentRange range) {
+  const VolumeId volume = view.volume;
+  if (Status status = check_snapshot(get_copy(volume), view.snapshot); !status)
+    return delay_read(Result<Bytes>(std::unexpected(status.error())));
   Result<Bytes> result = Bytes::allocate_zeroed(range.length);
-  visit_extents(image_.get_copy(volume), range, [&](const auto& entry) {
+  visit_extents(image_.get_copy(volume), view.snapshot, range, [&](const auto& entry) {
     const Operation& operation = entry.change.operation;
     std::ranges::copy(operation.data.view(), result->mutable_data() + (operation.offset - range.offset));
     if (entry.is_corrupt) result = make_corruption_error(volume);
@@ -256,9 +338,10 @@ Future<Result<Bytes>> MemoryStore::read_extent(VolumeId volume, ExtentRange rang
   return delay_read(std::move(result));
 }
 
-Result<std::vector<ExtentRange>> MemoryStore::list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) {
+Result<std::vector<ExtentRange>> MemoryStore::list_extents(ContentView view, ExtentRange range, std::size_t max_count) {
+  FHV_TRY(return, check_snapshot(get_copy(view.volume), view.snapshot));
   std::vector<ExtentRange> extents;
-  visit_extents(image_.get_copy(volume), range, [&](const auto& entry) {
+  visit_extents(image_.get_copy(view.volume), view.snapshot, range, [&](const auto& entry) {
     const Operation& operation = entry.change.operation;
     if (extents.empty() || extents.back().offset + extents.back().length != operation.offset) {
       if (extents.size() == max_count) return false;
@@ -272,10 +355,46 @@ Result<std::vector<ExtentRange>> MemoryStore::list_extents(VolumeId volume, Exte
 
 ChangeBatch MemoryStore::select_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes,
                                         bool& has_corruption) const {
+  const MemoryCopy& copy = image_.get_copy(volume);
+  if (range.is_flattened) {
+    StampedContent content;
+    const StampedContent visible = copy.flatten_layers(range.through, range.start, range.end);
+    for (const auto& [address, entry] : visible.get_entries()) {
+      if (!is_reserved_key(address.key) && (range.after > 0 || !is_tombstone(entry.change.operation)))
+        content.store_entry(entry);
+    }
+    return select_layer_changes(content, range, max_bytes, has_corruption);
+  }
+  std::vector<const StampedContent*> sources{&copy.content};
+  for (const auto& [snapshot, content] : copy.layers | std::views::reverse) sources.push_back(&content);
+  ChangeRange prefix = range;
+  for (const StampedContent* source : sources) {
+    bool is_ignored = false;
+    prefix.end = select_layer_changes(*source, prefix, max_bytes / sources.size(), is_ignored).next;
+  }
+  ChangeBatch batch{.next = prefix.end, .snapshots = export_snapshots(copy.state)};
+  std::vector<Change> extents;
+  for (const StampedContent* source : sources) {
+    for (Change& change : select_layer_changes(*source, prefix, kMaxObjectSize, has_corruption).changes)
+      (is_key_operation(change.operation) ? batch.changes : extents).push_back(std::move(change));
+  }
+  std::ranges::sort(batch.changes, {}, [](const Change& change) {
+    return std::pair(std::string_view(change.operation.key), ~change.sequence);
+  });
+  std::ranges::move(extents, std::back_inserter(batch.changes));
+  return batch;
+}
+
+Status MemoryStore::check_range(VolumeId volume, const ChangeRange& range) const {
+  return check_snapshot(image_.get_copy(volume).state, range.is_flattened ? range.through : kHead);
+}
+
+ChangeBatch MemoryStore::select_layer_changes(const StampedContent& content, const ChangeRange& range,
+                                              std::size_t max_bytes, bool& has_corruption) const {
   ChangeBatch batch{.next = range.end};
   std::size_t remaining_bytes = std::max<std::size_t>(max_bytes, 1);
   std::size_t examined_count = 0;
-  image_.get_copy(volume).content.visit_entries(range.start, range.end, [&](const auto& entry) {
+  content.visit_entries(range.start, range.end, [&](const auto& entry) {
     const Operation& operation = entry.change.operation;
     if (remaining_bytes == 0 || examined_count++ == options_.max_examined_entries) {
       batch.next = get_start_address(operation);
@@ -300,10 +419,12 @@ Future<Result<ChangeBatch>> MemoryStore::read_changes(VolumeId volume, const Cha
   bool has_corruption = false;
   Result<ChangeBatch> result = select_changes(volume, range, max_bytes, has_corruption);
   if (has_corruption) result = make_corruption_error(volume);
+  if (Status status = check_range(volume, range); !status) result = std::unexpected(status.error());
   return delay_read(std::move(result));
 }
 
 Result<ChangeBatch> MemoryStore::list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) {
+  FHV_TRY(return, check_range(volume, range));
   ChangeRange keys = range, extents = range;
   keys.end = std::min(range.end, make_extent_address(0, 0));
   extents.start = std::max(range.start, keys.end);
@@ -323,6 +444,7 @@ Result<ChangeBatch> MemoryStore::list_changes(VolumeId volume, const ChangeRange
 Result<std::vector<ChangeChunk>> MemoryStore::split_changes(VolumeId volume, const ChangeRange& range,
                                                             std::size_t chunk_bytes, std::size_t max_count) {
   FHV_CHECK(max_count > 0);
+  FHV_TRY(return, check_range(volume, range));
   std::vector<ChangeChunk> chunks;
   ChangeRange remainder = range;
   do {
@@ -347,8 +469,10 @@ void MemoryStore::set_stalled(bool is_stalled) {
   stall_ended_.notify_all();
 }
 
-void MemoryStore::inject_corruption(VolumeId volume, const Address& address) {
-  modify_copy(volume, [address](MemoryCopy& copy) { copy.content.mark_corrupt(address); });
+void MemoryStore::inject_corruption(VolumeId volume, const Address& address, Sequence layer) {
+  modify_copy(volume, [address, layer](MemoryCopy& copy) {
+    (copy.layers.contains(layer) ? copy.layers.at(layer) : copy.content).mark_corrupt(address);
+  });
   // Otherwise a crash after the repair could bring back damage that neither image shows.
   make_durable(durable_count_ + unsynced_.size());
 }

@@ -7,7 +7,13 @@ namespace fhv {
 
 struct MemoryCopy {
   CopyState state;
-  StampedContent content;
+  StampedContent content;  // The head.
+  // By snapshot, the newest versions after the previous one that the head has replaced.
+  std::map<Sequence, StampedContent> layers;
+
+  void store_change(const Change& change);
+  // Returns what `snapshot`, or kHead, sees in [start, end), with tombstones.
+  StampedContent flatten_layers(Sequence snapshot, const Address& start, const Address& end) const;
 };
 
 // Everything that a disk holds. A copy of it is a disk snapshot.
@@ -62,6 +68,7 @@ class MemoryStore final : public Store {
   void skip_to(VolumeId volume, Sequence through) override;
   void set_gaps(VolumeId volume, std::vector<Gap> gaps) override;
   void raise_tombstone_horizon(VolumeId volume, Sequence horizon) override;
+  void merge_snapshots(VolumeId volume, const SnapshotSet& snapshots) override;
   Future<Done> merge(VolumeId volume, std::vector<Change> changes) override;
   void drop(VolumeId volume) override;
   void rename_copy(VolumeId volume, VolumeId target) override;
@@ -70,11 +77,11 @@ class MemoryStore final : public Store {
   void begin_cached_reads() override { is_index_missing_ = draw_index_miss(); }
   std::optional<Future<Done>> end_cached_reads() override;
 
-  Result<std::optional<Bytes>> get_value(VolumeId volume, std::string_view key) override;
-  Result<std::vector<KeyValue>> scan_keys(VolumeId volume, std::string_view start, std::string_view end,
+  Result<std::optional<Bytes>> get_value(ContentView view, std::string_view key) override;
+  Result<std::vector<KeyValue>> scan_keys(ContentView view, std::string_view start, std::string_view end,
                                           std::size_t max_count) override;
-  Future<Result<Bytes>> read_extent(VolumeId volume, ExtentRange range) override;
-  Result<std::vector<ExtentRange>> list_extents(VolumeId volume, ExtentRange range, std::size_t max_count) override;
+  Future<Result<Bytes>> read_extent(ContentView view, ExtentRange range) override;
+  Result<std::vector<ExtentRange>> list_extents(ContentView view, ExtentRange range, std::size_t max_count) override;
   Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override;
   Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override;
   Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range, std::size_t chunk_bytes,
@@ -90,7 +97,7 @@ class MemoryStore final : public Store {
   void set_stalled(bool is_stalled);
   void set_full(bool is_full) { is_full_ = is_full; }
   // Makes reads of the key or extent that starts at `address` fail, until it is overwritten.
-  void inject_corruption(VolumeId volume, const Address& address);
+  void inject_corruption(VolumeId volume, const Address& address, Sequence layer = kHead);
   // `observer` must outlive the store.
   void set_observer(StoreObserver* observer) { observer_ = observer; }
 
@@ -114,6 +121,9 @@ class MemoryStore final : public Store {
   // Returns about `max_bytes` of changes, and sets `has_corruption` if one of them is corrupt.
   ChangeBatch select_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes,
                              bool& has_corruption) const;
+  ChangeBatch select_layer_changes(const StampedContent& content, const ChangeRange& range, std::size_t max_bytes,
+                                   bool& has_corruption) const;
+  Status check_range(VolumeId volume, const ChangeRange& range) const;
 
   MemoryStoreOptions options_;
   StoreImage image_;

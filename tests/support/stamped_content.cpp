@@ -67,20 +67,25 @@ void StampedContent::split_extent_at(const Address& address) {
   insert_entry({clip_extent_change(entry.change, address.offset, end.offset), entry.is_corrupt});
 }
 
-void StampedContent::store_change(const Change& original) {
-  const bool is_lost = original.operation.type == Operation::Type::lose_extent;
-  Change change = original;
-  if (is_lost) {
-    change.operation.type = Operation::Type::write_extent;
-    change.operation.data = Bytes::allocate_zeroed(std::exchange(change.operation.length, 0));
-  }
+StampedContent::Entry make_entry(Change change) {
+  if (change.operation.type != Operation::Type::lose_extent) return {std::move(change)};
+  change.operation.type = Operation::Type::write_extent;
+  change.operation.data = Bytes::allocate_zeroed(std::exchange(change.operation.length, 0));
+  return {std::move(change), true};
+}
+
+void StampedContent::store_change(const Change& change) { store_entry(make_entry(change)); }
+
+void StampedContent::store_entry(const Entry& entry) {
+  const Change& change = entry.change;
+  const bool is_lost = entry.is_corrupt;
   const Address start = get_start_address(change.operation);
   if (is_key_operation(change.operation)) {
     if (const auto existing = entries_.find(start); existing != entries_.end()) {
       if (existing->second.change.sequence > change.sequence) return;
       erase_entry(existing);
     }
-    insert_entry({change});
+    insert_entry(entry);
     return;
   }
   const Address end = get_end_address(change.operation);
@@ -104,9 +109,10 @@ void StampedContent::store_change(const Change& original) {
   write_until(end.offset);
 }
 
-void StampedContent::remove_tombstones(Sequence horizon) {
-  std::erase_if(entries_, [horizon](const auto& element) {
-    return is_tombstone(element.second.change.operation) && element.second.change.sequence <= horizon;
+void StampedContent::remove_tombstones(Sequence horizon, const std::function<bool(const Operation&)>& is_needed) {
+  std::erase_if(entries_, [&](const auto& element) {
+    const auto& [stamp, operation] = element.second.change;
+    return is_tombstone(operation) && stamp <= horizon && !is_needed(operation);
   });
 }
 

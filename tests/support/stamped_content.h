@@ -19,7 +19,9 @@ class StampedContent {
 
   // Stores `change` wherever the existing stamp is not higher.
   void store_change(const Change& change);
-  void remove_tombstones(Sequence horizon);
+  // The same. A corrupt entry replaces only lower stamps.
+  void store_entry(const Entry& entry);
+  void remove_tombstones(Sequence horizon, const std::function<bool(const Operation&)>& is_needed);
   // Marks the entry that starts at `address`, if any.
   void mark_corrupt(const Address& address);
 
@@ -39,6 +41,8 @@ class StampedContent {
   std::uint64_t allocated_bytes_ = 0;
 };
 
+// A lose_extent becomes a corrupt write_extent.
+StampedContent::Entry make_entry(Change change);
 bool is_tombstone(const Operation& operation);
 bool is_key_operation(const Operation& operation);
 Address make_key_address(std::string_view key);

@@ -65,6 +65,7 @@ class CrashWorker : public RandomWorkloadTest {
     ASSERT_NE(root, nullptr) << "only CrashTest runs this";
     history_ = &History::map_file(root);
     if (history_->has_blocking_writes) ::setenv("FHV_IO_URING", "off", 1);
+    has_snapshots_ = history_->seed >= kFirstSnapshotSeed;
     options_.directory = fs::path(root) / "mount" / "data";
     options_.checkpoint_log_bytes = 128 * kKiB << history_->seed % 4;
     options_.maintenance_interval = history_->seed % 3 == 0 ? 30ms : 3ms;

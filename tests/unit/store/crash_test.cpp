@@ -131,6 +131,7 @@ TEST_P(RandomCrashTest, RecoversAPrefixThatHoldsEveryAcknowledgedModification) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomCrashTest, testing::Range(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Snapshots, RandomCrashTest, list_snapshot_seeds());
 
 }  // namespace
 }  // namespace fhv

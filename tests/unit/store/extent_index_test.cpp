@@ -77,7 +77,7 @@ class ExtentIndexTest : public DiskStoreTest, public testing::WithParamInterface
     if (random_() % 20 == 0) {
       for (std::size_t budget = SIZE_MAX; const Extent& extent : index_.find_extents(kCopy, range)) {
         if (extent.is_allocated()) continue;
-        index_.remove_tombstones(kCopy, extent.range, sequence, budget);
+        index_.remove_tombstones(kCopy, extent.range, [](const Extent&) { return true; }, budget);
         std::fill_n(&expected_[range.object * kObjectSize + extent.range.offset], extent.range.length, Byte{});
       }
       return;

@@ -85,6 +85,7 @@ class RandomSalvageTest : public RandomWorkloadTest, public testing::WithParamIn
 
 TEST_P(RandomSalvageTest, EveryLostEntryIsInAGap) {
   random_.seed(GetParam());
+  has_snapshots_ = GetParam() >= kFirstSnapshotSeed;
   options_.maintenance_interval = 1h;
   options_.checkpoint_log_bytes = kGiB;
   open_store();
@@ -106,6 +107,7 @@ TEST_P(RandomSalvageTest, EveryLostEntryIsInAGap) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSalvageTest, testing::Range(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Snapshots, RandomSalvageTest, list_snapshot_seeds());
 
 }  // namespace
 }  // namespace fhv

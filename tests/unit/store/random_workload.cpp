@@ -1,6 +1,7 @@
 #include "random_workload.h"
 
 #include "base/codec.h"
+#include "store/snapshots.h"
 
 namespace fhv {
 namespace {
@@ -26,6 +27,22 @@ bool join_changes(Change& previous, const Change& next) {
 int get_seed_count() {
   const char* count = std::getenv("FHV_STORE_SEEDS");
   return count == nullptr ? 5 : std::stoi(count);
+}
+
+ContentView RandomWorkloadTest::draw_view(VolumeId volume) {
+  const std::vector<Sequence>& snapshots = reference_->get_copy(volume).snapshots.sequences;
+  if (snapshots.empty() || draw_below(4) == 0) return volume;
+  return {volume, snapshots[draw_below(snapshots.size())]};
+}
+
+Operation RandomWorkloadTest::draw_snapshot_change(const CopyState& copy) {
+  std::vector<Sequence> snapshots = copy.snapshots.sequences;
+  for (const Mutation& mutation : copy.tail) {
+    if (mutation.changes_snapshots) snapshots = decode_snapshot_sequences(mutation.operations.back().data).value();
+  }
+  while (draw_below(12) < snapshots.size()) snapshots.erase(snapshots.begin() + draw_below(snapshots.size()));
+  if (draw_below(4) != 0) snapshots.push_back(copy.get_last_sequence() + 1);
+  return make_snapshot_set_operation(snapshots);
 }
 
 std::string RandomWorkloadTest::draw_key() {
@@ -89,11 +106,15 @@ RandomWorkloadTest::Modification RandomWorkloadTest::draw_modification() {
     std::vector<Change> changes(draw_below(8));
     const Sequence horizon = copy.tombstone_horizon;
     for (Change& change : changes) change = {horizon + 1 + draw_below(in_tail - horizon + 5), draw_operation()};
+    // A later snapshot could not see what such a change has replaced. No transfer merges one.
+    if (has_snapshots_) std::erase_if(changes, [&](const Change& change) { return change.sequence > copy.applied; });
     return make_merge(volume, changes);
   }
   if (choice < 500) return [=](Store& store) { store.apply(volume, in_tail); };
   Mutation mutation{copy.get_last_sequence() + 1, std::vector<Operation>(draw_below(4))};
   for (Operation& operation : mutation.operations) operation = draw_operation();
+  mutation.changes_snapshots = has_snapshots_ && draw_below(15) == 0;
+  if (mutation.changes_snapshots) mutation.operations.push_back(draw_snapshot_change(copy));
   return [=](Store& store) { store.append(volume, mutation); };
 }
 
@@ -112,6 +133,11 @@ std::vector<Bytes> RandomWorkloadTest::collect_changes(Store& store, VolumeId vo
     range.start = batch.next;
     changes.insert(changes.end(), batch.changes.begin(), batch.changes.end());
   }
+  // The order of layers within a batch depends on where the batches end.
+  if (!range.is_flattened && !store.get_copy(volume).snapshots.sequences.empty())
+    std::ranges::sort(changes, {}, [](const Change& change) {
+      return std::pair(change.sequence, get_start_address(change.operation));
+    });
   return normalize_changes(changes, store.get_copy(volume).tombstone_horizon);
 }
 
@@ -134,7 +160,9 @@ std::size_t RandomWorkloadTest::hash_positions(Store& store, bool includes_tails
   for (const auto& [key, value] : store.load_metadata()) parts.push_back(encode(KeyValue{key, value}));
   for (VolumeId volume{1}; volume.value <= kVolumeCount; ++volume.value) {
     const CopyState& copy = store.get_copy(volume);
-    parts.push_back(encode(std::vector{copy.applied, copy.tombstone_horizon, copy.allocated_bytes}));
+    parts.push_back(
+        encode(std::vector{copy.applied, copy.tombstone_horizon, copy.allocated_bytes - copy.snapshot_bytes}));
+    parts.push_back(encode(copy.snapshots));
     parts.push_back(encode(copy.gaps));
     if (!includes_tails) continue;
     for (const Mutation& mutation : copy.tail) parts.push_back(encode(mutation));

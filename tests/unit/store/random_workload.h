@@ -7,6 +7,9 @@ namespace fhv {
 
 // Returns $FHV_STORE_SEEDS, or a small default.
 int get_seed_count();
+// The workloads of the seeds from this one on create and delete snapshots.
+inline constexpr int kFirstSnapshotSeed = 1'000'000;
+inline auto list_snapshot_seeds() { return testing::Range(kFirstSnapshotSeed, kFirstSnapshotSeed + get_seed_count()); }
 
 // Applies one seeded sequence of modifications to the disk store and to the reference implementation.
 class RandomWorkloadTest : public DiskStoreTest {
@@ -24,6 +27,8 @@ class RandomWorkloadTest : public DiskStoreTest {
 
   std::uint64_t draw_below(std::uint64_t limit) { return random_() % limit; }
   VolumeId draw_volume() { return VolumeId{1 + draw_below(kVolumeCount)}; }
+  // Returns the head, or a snapshot that the reference has.
+  ContentView draw_view(VolumeId volume);
   std::string draw_key();
   ExtentRange draw_range();
   Address draw_address();
@@ -42,9 +47,11 @@ class RandomWorkloadTest : public DiskStoreTest {
   static std::size_t hash_positions(Store& store, bool includes_tails = true);
 
   std::optional<MemoryStore> reference_{std::in_place};
+  bool has_snapshots_ = false;
 
  private:
   Operation draw_operation();
+  Operation draw_snapshot_change(const CopyState& copy);
   Modification make_merge(VolumeId volume, const std::vector<Change>& changes);
 };
 

@@ -1,12 +1,15 @@
 #include "base/codec.h"
 #include "random_workload.h"
+#include "store/snapshots.h"
 
 namespace fhv {
 namespace {
 
 class ReferenceComparisonTest : public RandomWorkloadTest, public testing::WithParamInterface<int> {
  protected:
-  void compare_keys(VolumeId volume) {
+  ReferenceComparisonTest() { has_snapshots_ = GetParam() >= kFirstSnapshotSeed; }
+
+  void compare_keys(ContentView volume) {
     const std::string key = draw_key(), end = draw_key();
     ASSERT_TRUE(store_->get_value(volume, key).value() == reference_->get_value(volume, key).value());
     const std::size_t max_count = draw_below(40);
@@ -14,7 +17,7 @@ class ReferenceComparisonTest : public RandomWorkloadTest, public testing::WithP
                 encode(reference_->scan_keys(volume, key, end, max_count).value()));
   }
 
-  void compare_extents(VolumeId volume) {
+  void compare_extents(ContentView volume) {
     const ExtentRange range = draw_range();
     const std::size_t max_count = draw_below(6);
     ASSERT_TRUE(encode(store_->list_extents(volume, range, max_count).value()) ==
@@ -33,6 +36,11 @@ class ReferenceComparisonTest : public RandomWorkloadTest, public testing::WithP
     if (draw_below(2) == 0) range.through = range.after + draw_below(applied + 1);
     if (draw_below(2) == 0) range.start = draw_address();
     if (draw_below(2) == 0) range.end = std::max(range.start, draw_address());
+    range.is_flattened = has_snapshots_ && draw_below(2) == 0;
+    if (range.is_flattened) range.through = draw_view(volume).snapshot;
+    // A deleted layer can still supply a version whose replacement is above the range, as a copy that lags would.
+    if (!range.is_flattened && range.through < applied)
+      ASSERT_TRUE(wait_until([&] { return !store_->get_copy(volume).is_merging_layers; }));
     const std::size_t max_bytes = 1000 + draw_below(200'000);
     ASSERT_TRUE(collect_changes(*store_, volume, range, max_bytes) ==
                 collect_changes(*reference_, volume, range, kMiB));
@@ -50,7 +58,8 @@ class ReferenceComparisonTest : public RandomWorkloadTest, public testing::WithP
       for (const Change& change : batch.changes) byte_count += get_payload_size(change.operation);
       // Tombstones can be removed between the two calls, and a key's tombstone counts its length.
       ASSERT_LE(byte_count, chunk.byte_count);
-      ASSERT_LE(chunk.byte_count, std::min(byte_count, chunk_bytes) + 8 * kKiB);
+      const std::size_t layer_count = 1 + store_->get_copy(volume).snapshots.sequences.size();
+      ASSERT_LE(chunk.byte_count, std::min(byte_count, chunk_bytes) + layer_count * 8 * kKiB);
       range.start = chunk.end;
     }
   }
@@ -65,8 +74,8 @@ TEST_P(ReferenceComparisonTest, AgreesAcrossCheckpointsCollectionAndRestarts) {
     SCOPED_TRACE(step);
     modify_stores();
     const std::uint64_t choice = draw_below(1000);
-    if (choice < 100) compare_keys(draw_volume());
-    if (choice >= 100 && choice < 200) compare_extents(draw_volume());
+    if (choice < 100) compare_keys(draw_view(draw_volume()));
+    if (choice >= 100 && choice < 200) compare_extents(draw_view(draw_volume()));
     if (choice >= 200 && choice < 220) compare_changes(draw_volume());
     if (choice >= 900) sync_store();
     if (choice >= 995) run_for(30ms);
@@ -76,6 +85,10 @@ TEST_P(ReferenceComparisonTest, AgreesAcrossCheckpointsCollectionAndRestarts) {
   }
   EXPECT_TRUE(wait_until([&] { return get_counter("fhv_store_relocated_bytes_total") > relocated_before; }));
   EXPECT_EQ(hash_state(*store_), hash_state(*reference_));
+  for (VolumeId volume{1}; volume.value <= kVolumeCount; ++volume.value) {
+    EXPECT_TRUE(wait_until([&] { return !store_->get_copy(volume).is_merging_layers; }));
+    EXPECT_EQ(store_->get_copy(volume).snapshot_bytes, reference_->get_copy(volume).snapshot_bytes);
+  }
 
   // Any error in the accounting of live bytes would now leave a segment behind.
   for (VolumeId volume{1}; volume.value <= kVolumeCount; ++volume.value) store_->drop(volume);
@@ -93,6 +106,13 @@ TEST_P(ReferenceComparisonTest, AgreesWhilePunchesAreDeferred) {
     reference_->append(kVolume, {store_->get_copy(kVolume).applied, operations});
     reference_->apply(kVolume, store_->get_copy(kVolume).applied);
   };
+  const auto change_snapshots = [&] {
+    if (!has_snapshots_ || draw_below(3) != 0) return;
+    std::vector<Sequence> snapshots = store_->get_copy(kVolume).snapshots.sequences;
+    if (draw_below(6) < snapshots.size()) snapshots.erase(snapshots.begin() + draw_below(snapshots.size()));
+    snapshots.push_back(store_->get_copy(kVolume).applied + 1);
+    commit_to_both({make_snapshot_set_operation(snapshots)});
+  };
   for (int round = 0; round < 12; ++round) {
     SCOPED_TRACE(round);
     std::vector<Operation> writes;
@@ -101,6 +121,7 @@ TEST_P(ReferenceComparisonTest, AgreesWhilePunchesAreDeferred) {
       writes.push_back(make_write(index * kStride, make_random_bytes(1 + draw_below(kStride))));
     }
     commit_to_both(writes);
+    change_snapshots();
     // The write follows the punch within one mutation, so both have the same stamp.
     commit_to_both({make_punch({0, draw_below(1000), (kExtentCount - draw_below(1000)) * kStride}),
                     make_write(draw_below(kExtentCount * kStride), make_random_bytes(300))});
@@ -108,10 +129,13 @@ TEST_P(ReferenceComparisonTest, AgreesWhilePunchesAreDeferred) {
     for (auto count = draw_below(20); count > 0; --count) {
       const ExtentRange range{0, draw_below(kExtentCount * kStride), draw_below(draw_below(4) == 0 ? 200'000 : 2000)};
       commit_to_both({draw_below(3) == 0 ? make_punch(range) : make_write(range.offset, make_random_bytes(200))});
+      change_snapshots();
+      const ContentView view = draw_view(kVolume);
       const ExtentRange probe{0, draw_below(kExtentCount * kStride), 3000};
-      ASSERT_TRUE(encode(store_->list_extents(kVolume, probe, 100).value()) ==
-                  encode(reference_->list_extents(kVolume, probe, 100).value()));
-      ASSERT_TRUE(read_extent(range).value() == wait_for_result(reference_->read_extent(kVolume, range)).value());
+      ASSERT_TRUE(encode(store_->list_extents(view, probe, 100).value()) ==
+                  encode(reference_->list_extents(view, probe, 100).value()));
+      ASSERT_TRUE(wait_for_result(store_->read_extent(view, range)).value() ==
+                  wait_for_result(reference_->read_extent(view, range)).value());
     }
     if (round % 4 == 0) compare_changes(kVolume);
     if (round % 4 == 1) store_->raise_tombstone_horizon(kVolume, store_->get_copy(kVolume).applied);
@@ -124,6 +148,7 @@ TEST_P(ReferenceComparisonTest, AgreesWhilePunchesAreDeferred) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReferenceComparisonTest, testing::Range(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Snapshots, ReferenceComparisonTest, list_snapshot_seeds());
 
 }  // namespace
 }  // namespace fhv

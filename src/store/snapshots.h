@@ -1,0 +1,40 @@
+#pragma once
+
+// The logic of snapshots that does not depend on how a store keeps its layers.
+
+#include "store/store.h"
+
+namespace fhv {
+
+bool is_snapshot_set_operation(const Operation& operation);
+Operation make_snapshot_set_operation(const std::vector<Sequence>& sequences);
+// Returns nullopt unless `value` holds at most kMaxSnapshotCount ascending sequences.
+std::optional<std::vector<Sequence>> decode_snapshot_sequences(const Bytes& value);
+
+// Returns the oldest of the snapshots `sequences` that is at or after `stamp`, or kHead.
+inline Sequence find_layer(const std::vector<Sequence>& sequences, Sequence stamp) {
+  const auto found = std::ranges::lower_bound(sequences, stamp);
+  return found == sequences.end() ? kHead : *found;
+}
+
+// The precondition under which Store::merge_snapshots has an effect.
+inline bool should_merge_snapshots(const CopyState& copy, const SnapshotSet& snapshots) {
+  return snapshots.stamp > copy.snapshots.stamp && snapshots.stamp <= copy.applied;
+}
+// Returns what a stream or a batch from `copy` carries.
+inline std::optional<SnapshotSet> export_snapshots(const CopyState& copy) {
+  return copy.snapshots.sequences.empty() ? std::nullopt : std::optional(copy.snapshots);
+}
+
+// Fails with `not_found` unless `snapshot` is kHead or one of `copy`.
+Status check_snapshot(const CopyState& copy, Sequence snapshot);
+
+// These implement Store::scan_keys and Store::list_extents for a snapshot, through Store::list_changes.
+Result<std::vector<KeyValue>> scan_snapshot_keys(Store& store, ContentView view, std::string_view start,
+                                                 std::string_view end, std::size_t max_count);
+// Lists the ranges of `view` that are stamped above `after`. If that is not 0, they include tombstones. As in
+// Store::list_extents, the result can end with an empty range.
+Result<std::vector<ExtentRange>> list_changed_extents(Store& store, ContentView view, ExtentRange range, Sequence after,
+                                                      std::size_t max_count);
+
+}  // namespace fhv
