@@ -14,7 +14,8 @@ TEST(Model, SmallBoundsHaveNoViolation) {
        {"restarts=0 old_disk=0", "nodes=3 restarts=0 ballots=1", "generations=2 restarts=0 ballots=1",
         "discards restarts=0 old_disk=0 data_losses=1 ballots=1",
         "discards generations=2 restarts=0 old_disk=0 data_losses=2 ballots=1", "names nodes=5 restarts=0", "racks=2",
-        "racks=3", "racks=4", "revival nodes=4", "lineage generations=5 writes=2 replacements=5", "retired=2"}) {
+        "racks=3", "racks=4", "revival nodes=4", "lineage generations=5 writes=2 replacements=5", "retired=2",
+        "retired=2 unresponsive generations=2", "builders=1", "builders=2 old_disk=0"}) {
     EXPECT_TRUE(run_search(bounds).is_exhaustive) << bounds;
   }
 }
@@ -82,6 +83,11 @@ const SwitchCase kSwitchCases[] = {
     {"scan_before_ban", "retired=2", Violation::two_authoritative},
     {"learns_from_banned", "retired=2", Violation::two_authoritative},
     {"no_ban_fetch", "retired=2 nodes=5 generations=2", Violation::two_authoritative},
+    {"trusts_partial_scan", "retired=2 unresponsive generations=2", Violation::two_authoritative},
+    {"quorum_ignores_restarts", "builders=1", Violation::name_owned_twice},
+    {"registers_after_promise", "builders=1", Violation::name_owned_twice},
+    {"ignores_proposals", "builders=2 old_disk=0", Violation::name_owned_twice},
+    {"only_operator_checks", "retired=2 unresponsive", Violation::two_authoritative},
 };
 
 INSTANTIATE_TEST_SUITE_P(, ModelSwitch, testing::ValuesIn(kSwitchCases),

@@ -33,6 +33,8 @@ const std::map<std::string, OptionField> kFields = {
     {"replacements", {&Options::replacement_limit, 0, 8}},
     {"clients", {&Options::client_count}},
     {"retired", {&Options::retired_count, 1, 3}},
+    {"unresponsive", {&Options::unresponsive_count}},
+    {"builders", {&Options::builder_count, 1, 3}},
     {"table_bits", {&Options::table_bits, 10, 34}},
     {"depth_first", {&Options::depth_first}},
     {"no_witness", {&Options::no_witness}},
@@ -75,6 +77,11 @@ const std::map<std::string, OptionField> kFields = {
     {"scan_before_ban", {&Options::scan_before_ban}},
     {"learns_from_banned", {&Options::learns_from_banned}},
     {"no_ban_fetch", {&Options::no_ban_fetch}},
+    {"trusts_partial_scan", {&Options::trusts_partial_scan}},
+    {"quorum_ignores_restarts", {&Options::quorum_ignores_restarts}},
+    {"registers_after_promise", {&Options::registers_after_promise}},
+    {"ignores_proposals", {&Options::ignores_proposals}},
+    {"only_operator_checks", {&Options::only_operator_checks}},
 };
 
 }  // namespace

@@ -21,11 +21,13 @@ struct Options {
   int revival = 0;          // Searches RevivalProtocol instead.
   int loss_limit = 1;       // Its old disks between two passes of an orchestrator.
   int lineage = 0;          // Searches LineageProtocol instead.
-  int replacement_limit = 3;  // Its restarts with another disk.
-  int client_count = 1;       // Its clients that survive and present their position.
-  int retired_count = 0;      // Unless 0, searches RetirementProtocol instead.
-  int table_bits = 26;        // The table of visited states has 2^table_bits slots.
-  int depth_first = 0;        // Needs less memory, but gives no trace.
+  int replacement_limit = 3;   // Its restarts with another disk.
+  int client_count = 1;        // Its clients that survive and present their position.
+  int retired_count = 0;       // Unless 0, searches RetirementProtocol instead.
+  int unresponsive_count = 0;  // Its further nodes, which the retirement does not reach.
+  int builder_count = 0;       // Unless 0, searches NameIndexProtocol instead.
+  int table_bits = 26;         // The table of visited states has 2^table_bits slots.
+  int depth_first = 0;         // Needs less memory, but gives no trace.
 
   // Each switch removes one rule, to show that the search then finds a violation. docs/testing.md lists them.
   int no_witness = 0;
@@ -68,6 +70,11 @@ struct Options {
   int scan_before_ban = 0;
   int learns_from_banned = 0;
   int no_ban_fetch = 0;
+  int trusts_partial_scan = 0;
+  int quorum_ignores_restarts = 0;
+  int registers_after_promise = 0;
+  int ignores_proposals = 0;
+  int only_operator_checks = 0;
 };
 
 // `text` holds words of the form name=value, or name for name=1.

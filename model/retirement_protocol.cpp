@@ -118,6 +118,9 @@ void RetirementProtocol::expand_owner(int owner) {
 
 // A survivor with a vote proposes that value, so it continues the same history.
 void RetirementProtocol::expand_survivor(int node) {
+  // A retirement that missed a node stores NodeIntent::excluded_nodes, which lets no member continue alone.
+  const bool trusts_partial_scan = options_.trusts_partial_scan || options_.only_operator_checks;
+  if (has_node(state_.unresponsive_nodes, node) || (state_.unresponsive_nodes != 0 && !trusts_partial_scan)) return;
   const int number = state_.known_generation[node];
   const RetirementGeneration& generation = state_.generations[number];
   if (state_.forked_generation != 0 || !has_node(get_copies(generation), node) ||
@@ -143,18 +146,27 @@ void RetirementProtocol::expand_retirement() {
     next.retired_nodes = nodes;
   }
   if (state_.phase != RetirementPhase::banning) return;
-  const NodeSet survivors = fleet & ~state_.retired_nodes;
+  const NodeSet survivors = fleet & ~state_.retired_nodes & ~state_.unresponsive_nodes;
+  for (int node = 0; node < options_.node_count; ++node) {
+    if (has_node(survivors & ~state_.scanned_nodes, node) &&
+        std::popcount(state_.unresponsive_nodes) < options_.unresponsive_count)
+      add_transition("stops answering the operator", node).unresponsive_nodes |= 1 << node;
+  }
   for (int node = 0; node < options_.node_count; ++node) {
     if (has_node(survivors & ~state_.nodes_with_ban, node))
       add_transition("stores the ban", node).nodes_with_ban |= 1 << node;
     if (has_node(survivors & ~state_.scanned_nodes, node) &&
-        (state_.nodes_with_ban == survivors || options_.scan_before_ban)) {
+        ((survivors & ~state_.nodes_with_ban) == 0 || options_.scan_before_ban)) {
       RetirementState& next = add_transition("answers the scan", node);
       next.scanned_nodes |= 1 << node;
       next.scanned_generation = std::max(next.scanned_generation, next.known_generation[node]);
     }
   }
-  if (state_.nodes_with_ban != survivors || state_.scanned_nodes != survivors) return;
+  if ((survivors & ~state_.nodes_with_ban) != 0 || state_.scanned_nodes != survivors) return;
+  const NodeSet members = get_members(state_.generations[state_.scanned_generation]);
+  if (options_.only_operator_checks && state_.unresponsive_nodes != 0 && (members & state_.retired_nodes) != 0 &&
+      std::popcount<NodeSet>(members & survivors) < 2)
+    return;
   RetirementState& next = add_transition("the operator informs the survivors and commits");
   for (int node = 0; node < options_.node_count; ++node) {
     if (has_node(survivors, node)) install_generation(next, node, state_.scanned_generation);

@@ -24,6 +24,7 @@ struct RetirementState {
   NodeSet absent_nodes;  // Not yet in the fleet.
   RetirementPhase phase;
   NodeSet retired_nodes, nodes_with_ban, scanned_nodes;
+  NodeSet unresponsive_nodes;  // They are not scanned, and never learn that the nodes are retired.
   std::uint8_t scanned_generation;
   std::uint8_t forked_generation;  // The one that a survivor has continued alone; 0 if none.
   Violation violation;
