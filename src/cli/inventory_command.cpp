@@ -11,6 +11,7 @@
 #include "cli/local/local_cluster.h"
 #include "cli/output.h"
 #include "fleet/file_comparison.h"
+#include "fleet/names.h"
 #include "fleet/scan.h"
 #include "io/socket_address.h"
 #include "ownership/shards.h"
@@ -129,7 +130,8 @@ Task<Status> check_node_is_unused(const Arguments& arguments, Transport& transpo
         "node {0} has a role in {1} of the volumes, such as '{2}': run 'fhv drain --node {0}' first, or pass --force",
         name, volumes.size(), get_display_name(volumes.front()->configuration.properties));
   }
-  if (view.nodes.get_status(name) || !view.nodes.can_hide_all_members()) co_return Status();
+  if (view.nodes.get_status(name) || !view.nodes.can_hide_all_members())
+    co_return co_await release_registrars(transport, {name}, view.nodes, /*keeps_minority=*/false);
   co_return make_error(ErrorCode::unreachable,
                        "node {} may have a role in a volume whose members are all among the {} unreachable nodes: "
                        "start them, or pass --force",

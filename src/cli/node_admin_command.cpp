@@ -95,7 +95,10 @@ Task<Status> run_retire(const Arguments& arguments, Transport& transport) {
   const bool is_dry_run = arguments.has_value("--dry-run");
   const Result<Retirement> retirement = co_await prepare_retirement(transport, arguments.get_list("NODE"), is_dry_run);
   if (!retirement) co_return std::unexpected(retirement.error());
-  Json document = {{"retired_ids", Json::array()}, {"volumes", Json::array()}, {"dry_run", is_dry_run}};
+  Json document = {{"retired_ids", Json::array()},
+                   {"volumes", Json::array()},
+                   {"dry_run", is_dry_run},
+                   {"unreachable", retirement->missed_nodes}};
   for (const NodeId id : retirement->node_ids) document["retired_ids"].push_back(format_id(id.value));
   std::vector<TableRow> rows;
   for (const AffectedVolume& volume : retirement->volumes) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "naming/name_index.h"
 #include "ownership/shards.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
@@ -37,6 +38,7 @@ struct Locator::Search {
   bool may_lack_records = false;  // Some node that answered may have lost the record with its disk.
   // A retired node's report was discarded. It may have replaced those of other nodes, which count as answers.
   bool has_discarded_report = false;
+  std::optional<NameEntries> registered;  // The volumes that have the name according to the name index.
   Signal changed;
 
   const VolumeStatus* find_live_status() const {
@@ -72,6 +74,10 @@ Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId vol
 
   while (!search->result && search->unvisited_count > 0) co_await search->changed.wait();
   const Instant straggler_deadline = get_time() + kStragglerTimeout;
+  while (!search->result && search->pending_count > 0 && co_await search->changed.wait_until(straggler_deadline)) {
+  }
+  if (!search->result && !search->volume && !search->unanswered.empty() && search->find_live_status() == nullptr)
+    co_await query_name_index(*search);
   while (!search->result && search->pending_count > 0) {
     const bool is_conclusive = search->find_live_status() != nullptr || !can_hide_volume(*search);
     if (is_conclusive && get_time() >= straggler_deadline) break;
@@ -85,6 +91,17 @@ Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId vol
   }
   if (!search->result) search->result = conclude_search(*search);
   co_return *search->result;
+}
+
+Task<> Locator::query_name_index(Search& search) {
+  std::vector<std::string> answering_names;
+  for (const NodeEntry& node : nodes_) {
+    if (!search.unanswered.contains(node.name)) answering_names.push_back(node.name);
+  }
+  QueryNamesRequest request{.names = {search.name}};
+  request.roster = co_await discover_roster(transport_, std::move(answering_names));
+  if (Result<NameEntries> entries = co_await query_names(transport_, std::move(request)))
+    search.registered = std::move(*entries);
 }
 
 bool Locator::admit_report(const Member& reporter, const std::vector<NodeId>& banned_nodes) {
@@ -219,6 +236,15 @@ bool Locator::can_hide_volume(const Search& search) const {
   if (search.has_discarded_report) return true;
   // The caller has seen this volume, and a member that has lost its disk no longer knows it.
   if (search.volume) return !search.unanswered.empty();
+  if (search.registered) {
+    return !search.unanswered.empty() && std::ranges::any_of(*search.registered, [&](const auto& entry) {
+      const auto reported = search.latest.find(entry.first);
+      if (reported == search.latest.end()) return true;
+      const Configuration& configuration = reported->second.configuration;
+      return !configuration.is_deleted && (search.unanswered.contains(configuration.owner.name) ||
+                                           search.unanswered.contains(configuration.mirror.name));
+    });
+  }
   for (const auto& [id, status] : search.latest) {
     // A witness can still hold the claim of a volume that its two unresponsive copies have activated.
     const Configuration& configuration = status.configuration;

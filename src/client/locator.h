@@ -19,7 +19,8 @@ class Locator {
 
   // Yields the status of the first owner that confirms its role, or else the highest generation that a node reports.
   // A nonzero `volume` restricts the search to that id, and the result may then be its deletion. Fails with
-  // `not_found` only if the unresponsive nodes cannot include all three members, and with `unreachable` otherwise.
+  // `not_found` only if the name index, or without one the count of the unresponsive nodes, excludes the volume, and
+  // with `unreachable` otherwise.
   Task<Result<VolumeStatus>> locate_volume(std::string name, VolumeId volume = {});
 
   // Adopts the bans that `reporter` knows. Returns false if it is banned itself, so that its report is void (R21).
@@ -36,6 +37,7 @@ class Locator {
   Task<> hold_window_slot(NodeEntry node, Searches searches);
   Task<Done> query_node(NodeEntry node, Searches searches);
   Task<> query_single(std::string node_name, std::shared_ptr<Search> search, VolumeId volume);
+  Task<> query_name_index(Search& search);
   void record_status(const std::shared_ptr<Search>& search, const VolumeStatus& status);
   void discard_banned_reports(Search& search) const;
   bool can_hide_volume(const Search& search) const;

@@ -1,4 +1,5 @@
-// Creates volumes in batches: place, claim on all three members, ask the fleet for the names, then activate (R16).
+// Creates volumes in batches: place, claim on all three members, register the names (R24), ask the fleet for them, then
+// activate (R16).
 // The shards of a volume are created just before its activation, which adopts them (R22). Initial content is written
 // while the root and the shards are still claims.
 
@@ -13,12 +14,15 @@
 #include "base/try.h"
 #include "fleet/feature_level.h"
 #include "fleet/initial_content.h"
+#include "fleet/name_index_builder.h"
+#include "fleet/names.h"
 #include "fleet/record_audit.h"
 #include "fleet/scan.h"
 #include "fleet/shards.h"
 #include "fleet/volumes.h"
 #include "placement/placement.h"
 #include "protocol/claim_messages.h"
+#include "protocol/client_messages.h"
 
 namespace fhv {
 namespace {
@@ -261,8 +265,10 @@ class BatchCreator {
   using ShardsByRoot = std::map<VolumeId, NewShards>;
 
   Task<> run_attempt(Items items) {
-    const NodeTable nodes = co_await check_names(items, false);
+    const NodeTable nodes =
+        (co_await find_conflicts(items, {.includes_rack_shares = true, .relies_on_name_index = true})).nodes;
     if (!std::exchange(has_audited_, true)) co_await audit_records(transport_, nodes);
+    co_await open_name_index(select_items(items, true), nodes);
     Status shard_support;
     if (std::ranges::any_of(select_items(items, true), [](const Item* item) { return uses_sharding(*item->spec); }))
       shard_support = co_await enable_feature(transport_, nodes, FeatureLevel::shards, "sharding");
@@ -270,7 +276,7 @@ class BatchCreator {
     items = select_items(items, true);
     co_await send_claims(items);
     co_await spread_claims(select_items(items, true), nodes);
-    co_await check_names(select_items(items, true), true);
+    co_await check_claims(select_items(items, true));
     Items sharded_items = select_items(items, true);
     std::erase_if(sharded_items, [&](const Item* item) { return !shards_by_root.contains(item->claim.volume); });
     const auto get_shards = [&](const Item* item) -> NewShards& { return shards_by_root.at(item->claim.volume); };
@@ -293,6 +299,7 @@ class BatchCreator {
       if (item->result->error().code == ErrorCode::wrong_state) item->result->error().code = ErrorCode::busy;
     }
     co_await resolve_claims(failed_items, false);
+    co_await record_outcomes(items, failed_items);
     for (const Item* item : select_items(sharded_items, false))
       std::ignore = co_await correct_shards(transport_, item->spec->properties.name, initiator_);
   }
@@ -344,10 +351,91 @@ class BatchCreator {
     return shards_by_root;
   }
 
-  // Fails each item whose name is, or may be, used by another volume or claim.
-  Task<NodeTable> check_names(Items items, bool has_claimed) {
-    if (items.empty()) co_return NodeTable();
-    ScanOptions options{.includes_rack_shares = !has_claimed};
+  static void fail_items(const Items& items, const Error& error) {
+    for (Item* item : items) *item->result = std::unexpected(error);
+  }
+
+  static void refuse_hidden_name(Item& item, const std::vector<std::string>& node_names) {
+    *item.result = make_error(ErrorCode::unreachable, "name '{}' may be in use on the unreachable nodes {}",
+                              item.spec->properties.name, fmt::join(node_names, ", "));
+  }
+
+  void check_absence_without_index(const Items& items, const NodeTable& nodes) const {
+    if (roster_.epoch != 0 || !nodes.can_hide_name()) return;
+    for (Item* item : items) refuse_hidden_name(*item, nodes.list_unreachable());
+  }
+
+  Task<> open_name_index(Items items, const NodeTable& nodes) {
+    if (items.empty()) co_return;
+    Result<NameRoster> roster = co_await update_name_index(transport_, nodes);
+    if (!roster) co_return fail_items(items, roster.error());
+    roster_ = std::move(*roster);
+    check_absence_without_index(items, nodes);
+  }
+
+  // Of two creators of a name, at least one finds the other's entry, or without an index its claim.
+  Task<> check_claims(Items items) {
+    if (items.empty()) co_return;
+    NameEntries others;
+    if (roster_.epoch != 0) {
+      QueryNamesRequest request{roster_};
+      for (const Item* item : items) {
+        request.names.push_back(item->claim.properties.name);
+        request.updates.push_back(make_name_entry(item->claim, NameState::claimed));
+      }
+      Result<NameEntries> entries = co_await query_names(transport_, std::move(request));
+      if (!entries) co_return fail_items(items, {ErrorCode::busy, entries.error().message});
+      others = std::move(*entries);
+      std::erase_if(others, [&](const auto& entry) { return own_claims_.contains(entry.first); });
+    }
+    ScanOptions options{.relies_on_name_index = roster_.epoch != 0 && others.empty()};
+    for (const Item* item : items)
+      options.required_nodes.insert({item->claim.owner.name, item->claim.mirror.name, item->claim.witness.name});
+    const FleetView view = co_await find_conflicts(items, std::move(options));
+    check_absence_without_index(select_items(items, true), view.nodes);
+    check_registered_volumes(select_items(items, true), others, view);
+    check_own_claims(select_items(items, true), view);
+  }
+
+  // Fails each item whose name is registered for a volume that no node reported.
+  void check_registered_volumes(const Items& items, const NameEntries& others, const FleetView& view) {
+    std::unordered_set<std::string_view> hidden_names;
+    for (const auto& [id, entry] : others) {
+      const auto volume = view.volumes.find(id);
+      if (volume == view.volumes.end()) {
+        hidden_names.insert(entry.name);
+      } else if (volume->second.configuration.is_deleted) {
+        name_updates_.emplace_back(entry).state = NameState::deleted;
+      }
+    }
+    for (Item* item : items) {
+      const std::string& name = item->claim.properties.name;
+      if (!hidden_names.contains(name)) continue;
+      if (const std::vector<std::string> missing_names = view.nodes.list_missing_names(); !missing_names.empty()) {
+        refuse_hidden_name(*item, missing_names);
+      } else {
+        *item->result =
+            make_error(ErrorCode::exists,
+                       "name '{0}' belongs to a volume of which no node in cluster.toml has a record; if its "
+                       "nodes are lost for good, `fhv volume delete {0}` frees the name",
+                       name);
+      }
+    }
+  }
+
+  // No process activates the claims of `cancelled_items`. An entry that misses its update is verified when it is read.
+  Task<> record_outcomes(Items items, Items cancelled_items) {
+    for (const Item* item : select_items(items, true)) {
+      if (NameEntry entry = make_name_entry(item->claim, NameState::active); !entry.tenant.empty())
+        name_updates_.push_back(std::move(entry));
+    }
+    for (const Item* item : cancelled_items) name_updates_.push_back(make_name_entry(item->claim, NameState::deleted));
+    QueryNamesRequest request{.roster = roster_, .updates = std::exchange(name_updates_, {})};
+    if (!request.updates.empty()) std::ignore = co_await query_names(transport_, std::move(request));
+  }
+
+  // Fails each item whose name a node reports for another volume or claim.
+  Task<FleetView> find_conflicts(Items items, ScanOptions options) {
     std::unordered_map<std::string_view, Item*> items_by_name;
     for (Item* item : items) {
       options.names.push_back(item->spec->properties.name);
@@ -355,8 +443,6 @@ class BatchCreator {
       for (const RequestedNodes& requested : item->spec->shard_nodes)
         options.required_nodes.insert({requested.owner_name, requested.mirror_name});
       items_by_name.emplace(item->spec->properties.name, item);
-      if (has_claimed)
-        options.required_nodes.insert({item->claim.owner.name, item->claim.mirror.name, item->claim.witness.name});
     }
     FleetView view = co_await scan_fleet(transport_, std::move(options));
     for (const auto& [id, volume] : view.volumes) {
@@ -367,15 +453,7 @@ class BatchCreator {
       Status& result = *found->second->result;
       if (result || result.error().code != ErrorCode::exists) result = report_conflict(volume);
     }
-    if (view.nodes.can_hide_name()) {
-      const std::vector<std::string> unresponsive_nodes = view.nodes.list_unreachable();
-      for (Item* item : select_items(items, true)) {
-        *item->result = make_error(ErrorCode::unreachable, "name '{}' may be in use on the unreachable nodes {}",
-                                   item->spec->properties.name, fmt::join(unresponsive_nodes, ", "));
-      }
-    }
-    if (has_claimed) check_own_claims(select_items(items, true), view);
-    co_return std::move(view.nodes);
+    co_return view;
   }
 
   // A member that lost its claim before the others stored theirs could have passed an audit without it.
@@ -397,6 +475,9 @@ class BatchCreator {
           competing_claim_times_.try_emplace(other.volume, get_time()).first->second + kAbandonedClaimAge) {
         static_cast<void>(transport_.call(
             other.owner.name, ResolveClaimsRequest{{other.volume}, false, initiator_, /*is_from_competitor=*/true}));
+        // If the owner is dead or has a new id, the mirror's recovery cancels the claim.
+        std::ignore =
+            transport_.start_request(other.mirror.name, ReportUnresponsiveRequest{{other.volume, other.mirror.id}});
       }
       return make_error(ErrorCode::busy,
                         "name '{}' is claimed by another creator, such as a running clone or import; an abandoned "
@@ -417,7 +498,7 @@ class BatchCreator {
         items_by_node[member->name].push_back(item);
       }
     }
-    co_await send_batches(items_by_node, ClaimRequest{});
+    co_await send_batches(items_by_node, ClaimRequest{.name_epoch = roster_.epoch});
     make_failures_retryable(items);
   }
 
@@ -429,7 +510,7 @@ class BatchCreator {
       for (const std::string& name : choose_record_holders(item->claim, nodes, nodes_by_rack))
         items_by_node[name].push_back(item);
     }
-    co_await send_batches(items_by_node, ClaimRequest{.is_for_name_only = true});
+    co_await send_batches(items_by_node, ClaimRequest{.is_for_name_only = true, .name_epoch = roster_.epoch});
     make_failures_retryable(items);
   }
 
@@ -476,6 +557,8 @@ class BatchCreator {
   InitialContent* content_;  // Null for empty volumes.
   Duration fill_time_{};     // Of the last attempt.
   bool has_audited_ = false;
+  NameRoster roster_;                    // Its epoch is 0 if the fleet has no name index.
+  std::vector<NameEntry> name_updates_;  // Not yet sent.
   std::unordered_set<VolumeId> own_claims_;
   std::unordered_map<VolumeId, Instant> competing_claim_times_;  // When each was first seen.
 };

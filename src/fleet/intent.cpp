@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/try.h"
+#include "fleet/name_index_builder.h"
 #include "fleet/scan.h"
 #include "ownership/shards.h"
 #include "protocol/peer_messages.h"
@@ -39,12 +40,12 @@ bool may_lose_backfill(const VolumeView& volume, const std::set<NodeId>& retired
          (std::ranges::any_of(copies, is_retired) || std::ranges::any_of(configuration.backfill_sources, is_retired));
 }
 
-std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const std::set<NodeId>& retired_ids) {
+std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const std::set<NodeId>& retired_ids,
+                                                  bool has_missed_nodes) {
   std::vector<AffectedVolume> volumes;
   for (const VolumeView* volume : list_live_volumes(view)) {
     const Configuration& configuration = volume->configuration;
     AffectedVolume affected{get_display_name(configuration.properties), configuration.generation};
-    int survivor_count = 0;
     bool has_retired_member = false;
     for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
       const Member& member = get_member(configuration, role);
@@ -52,11 +53,13 @@ std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const s
       has_retired_member |= is_retired;
       // A member that is erased, or was removed from the inventory, does not survive either.
       if (is_retired || view.nodes.find_status(member) == nullptr) continue;
-      ++survivor_count;
+      ++affected.survivor_count;
       if (is_copy(role)) affected.surviving_copies.push_back(member.name);
     }
     affected.may_lose_backfill = may_lose_backfill(*volume, retired_ids);
-    affected.is_cross_checked = survivor_count >= 2 && !affected.may_lose_backfill;
+    // If a survivor has restarted from an old disk, a node that did not answer can hold the only sign of that.
+    affected.is_cross_checked = affected.survivor_count >= 2 && !affected.may_lose_backfill &&
+                                !(has_missed_nodes && volume->state == VolumeState::unknown);
     if (has_retired_member || affected.may_lose_backfill) volumes.push_back(std::move(affected));
   }
   std::ranges::sort(volumes, {},
@@ -64,19 +67,31 @@ std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const s
   return volumes;
 }
 
-Result<std::vector<NodeEntry>> list_survivors(const NodeTable& nodes, const std::set<std::string>& retired_names) {
-  FHV_TRY(return, nodes.require_any_answer());
-  std::vector<NodeEntry> survivors;
-  for (const NodeView& node : nodes) {
-    if (node.status) {
-      survivors.push_back(node.entry);
-    } else if (!retired_names.contains(node.entry.name)) {
-      return make_error(ErrorCode::unreachable,
-                        "node '{}' is unreachable and may hold a later generation: start it, or retire it too",
-                        node.entry.name);
-    }
+// Adds to `ids` those that `view` shows under `names`.
+Result<Retirement> plan_retirement(const FleetView& view, const std::set<std::string>& names, std::set<NodeId>& ids) {
+  FHV_TRY(return, view.nodes.require_any_answer());
+  Retirement retirement{.missed_nodes = view.nodes.list_missing_names()};
+  std::erase_if(retirement.missed_nodes, [&](const std::string& name) { return names.contains(name); });
+  std::ranges::copy_if(names, std::back_inserter(retirement.vacant_names),
+                       [&](const std::string& name) { return !view.nodes.get_status(name); });
+  ids.merge(find_unresponsive_ids(view, names));
+  for (const NodeView& node : view.nodes) {
+    if (!node.status) continue;
+    retirement.survivors.push_back(node.entry);
+    // A scan of every node also completes the earlier retirements that missed some.
+    const std::vector<NodeId>& excluded_ids = node.status->intent.excluded_nodes;
+    if (retirement.missed_nodes.empty()) ids.insert(excluded_ids.begin(), excluded_ids.end());
   }
-  return survivors;
+  retirement.node_ids.assign(ids.begin(), ids.end());
+  retirement.volumes = list_affected_volumes(view, ids, !retirement.missed_nodes.empty());
+  for (const AffectedVolume& volume : retirement.volumes) {
+    if (retirement.missed_nodes.empty() || volume.survivor_count >= 2) continue;
+    return make_error(ErrorCode::unreachable,
+                      "volume '{}' would keep fewer than two members, and the unreachable nodes {} may hold a later "
+                      "generation of it: start them, or retire them too",
+                      volume.name, fmt::join(retirement.missed_nodes, ", "));
+  }
+  return retirement;
 }
 
 bool have_all_bans(const NodeTable& nodes, const std::vector<NodeId>& ids) {
@@ -151,28 +166,26 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
                                             bool is_dry_run) {
   const std::set<std::string> names(node_names.begin(), node_names.end());
   FleetView view = co_await scan_fleet(transport, {.includes_archived = true});
+  const NameRoster roster = co_await fetch_roster(transport, view.nodes);
   for (const std::string& name : names) {
     if (!find_unresponsive_ids(view, {name}).empty()) continue;
     const Result<NodeStatus> status = view.nodes.get_status(name);
     if (status) co_return make_error(ErrorCode::wrong_state, "node '{}' is running: drain it instead", name);
-    if (status.error().code == ErrorCode::not_found) co_return std::unexpected(status.error());
+    if (status.error().code == ErrorCode::not_found && std::ranges::count(roster.registrars, name, &Member::name) == 0)
+      co_return std::unexpected(status.error());
   }
   // The scan after a ban can reveal a later generation that lists another id under one of the names.
   std::set<NodeId> banned_ids;
   while (true) {
-    Result<std::vector<NodeEntry>> survivors = list_survivors(view.nodes, names);
-    if (!survivors) co_return std::unexpected(std::move(survivors.error()));
     const std::size_t previous_count = banned_ids.size();
-    banned_ids.merge(find_unresponsive_ids(view, names));
-    const std::vector<NodeId> ids(banned_ids.begin(), banned_ids.end());
+    FHV_TRY_VALUE(co_return, retirement, plan_retirement(view, names, banned_ids));
+    const std::vector<NodeId>& ids = retirement.node_ids;
     if (previous_count == 0) {
-      FHV_TRY(co_return, co_await check_unreachable(transport, view.nodes, *survivors, names, banned_ids));
+      FHV_TRY(co_return, co_await check_unreachable(transport, view.nodes, retirement.survivors, names, banned_ids));
     }
     // A node that is new, or back with an old disk, answered the scan without the ban.
-    if (is_dry_run || (ids.size() == previous_count && have_all_bans(view.nodes, ids))) {
-      co_return Retirement{ids, list_affected_volumes(view, banned_ids), std::move(*survivors)};
-    }
-    const Status status = require_answers(co_await set_intent(transport, *survivors, {.banned_nodes = ids}));
+    if (is_dry_run || (ids.size() == previous_count && have_all_bans(view.nodes, ids))) co_return std::move(retirement);
+    const Status status = require_answers(co_await set_intent(transport, retirement.survivors, {.banned_nodes = ids}));
     if (!status) co_return std::unexpected(status.error());
     view = co_await scan_fleet(transport, {.includes_archived = true});
   }
@@ -194,11 +207,8 @@ Task<Status> commit_retirement(Transport& transport, const Retirement& retiremen
   for (const Result<VolumeStatus>& reply : co_await await_all(std::move(calls))) {
     if (!reply && reply.error().code <= ErrorCode::unreachable) co_return std::unexpected(reply.error());
   }
-  SetIntentRequest request{.retired_nodes = retirement.node_ids};
-  for (const NodeView& node : view.nodes) {
-    if (!node.status && std::ranges::count(retirement.survivors, node.entry.name, &NodeEntry::name) == 0)
-      request.vacant_names.push_back(node.entry.name);
-  }
+  SetIntentRequest request{.vacant_names = retirement.vacant_names};
+  (retirement.missed_nodes.empty() ? request.retired_nodes : request.excluded_nodes) = retirement.node_ids;
   co_return require_answers(co_await set_intent(transport, retirement.survivors, std::move(request)));
 }
 

@@ -31,18 +31,21 @@ struct AffectedVolume {
   bool is_cross_checked = false;
   // No surviving copy is known to be complete, and a retired node may hold what they lack. Clears is_cross_checked.
   bool may_lose_backfill = false;
+  std::size_t survivor_count = 0;  // Of the three members.
 };
 
 struct Retirement {
   std::vector<NodeId> node_ids;
   std::vector<AffectedVolume> volumes;  // Those that are not cross-checked come first.
   std::vector<NodeEntry> survivors;
+  std::vector<std::string> vacant_names;
+  std::vector<std::string> missed_nodes;  // Unreachable and not retired. If there are any, no member continues alone.
 };
 
 // The first phase of retiring nodes that will never return: bans their ids on every other node, and only then scans
 // for later generations. `node_names` selects each id that a volume lists under that name and that does not answer.
-// Fails if a node that is not being retired is unreachable, or reaches one that is. With `is_dry_run`, nothing is
-// banned.
+// Fails if another node reaches one of them, or if other nodes are unreachable and a volume would keep fewer than two
+// members. With `is_dry_run`, nothing is banned.
 Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<std::string> node_names, bool is_dry_run);
 // The second phase: lets the survivors continue without the banned nodes.
 Task<Status> commit_retirement(Transport& transport, const Retirement& retirement);

@@ -51,19 +51,6 @@ bool is_confined_to_rack(const VolumeView& volume, const NodeTable& nodes) {
   return rack != nullptr && std::ranges::any_of(nodes, [&](const NodeView& node) { return node.entry.rack != *rack; });
 }
 
-// Such a volume is invisible while its rack is unresponsive. An audited node in another rack shows that none exists.
-bool may_hide_confined_volume(const NodeTable& nodes) {
-  std::map<std::string_view, std::size_t> unresponsive_counts;
-  std::set<std::string_view> audited_racks;
-  for (const NodeView& node : nodes) {
-    if (!node.status) ++unresponsive_counts[node.entry.rack];
-    if (node.status && !node.status->may_lack_records) audited_racks.insert(node.entry.rack);
-  }
-  return std::ranges::any_of(unresponsive_counts, [&](const auto& entry) {
-    return entry.second >= kRecordCount && audited_racks.size() == audited_racks.count(entry.first);
-  });
-}
-
 template <typename Request>
 void start_calls(Transport& transport, const std::vector<std::pair<std::string, Request>>& requests, TaskScope& calls) {
   for (const auto& [name, request] : requests) {
@@ -76,7 +63,7 @@ void start_calls(Transport& transport, const std::vector<std::pair<std::string, 
 RecordAudit plan_record_audit(const FleetView& view, const std::vector<Member>& running_boots) {
   RecordAudit audit;
   bool has_all_records =
-      view.includes_archived && !view.nodes.can_hide_volume() && !may_hide_confined_volume(view.nodes);
+      view.includes_archived && !view.nodes.can_hide_volume() && !view.nodes.can_hide_confined_volume();
   for (const auto& [id, volume] : view.volumes) {
     if (!volume.configuration.is_deleted) {
       has_all_records &= volume.records.size() >= kRecordCount && !is_confined_to_rack(volume, view.nodes);
@@ -84,10 +71,11 @@ RecordAudit plan_record_audit(const FleetView& view, const std::vector<Member>& 
       plan_deletion_copies(volume, view.nodes, audit);
     }
   }
+  const std::uint64_t name_epoch = view.nodes.get_name_index_status().chosen_epoch;
   for (const Member& boot : running_boots) {
     const NodeStatus* status = view.nodes.find_status(boot);
     if (has_all_records && status != nullptr && status->may_lack_records) {
-      audit.confirmations.emplace_back(boot.name, ConfirmRecordsRequest{boot});
+      audit.confirmations.emplace_back(boot.name, ConfirmRecordsRequest{boot, name_epoch});
     }
   }
   return audit;

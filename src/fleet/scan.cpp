@@ -382,10 +382,12 @@ class RecordQuery {
   }
 
   bool is_absence_proven() {
-    return !view_.nodes.can_hide_name() && std::ranges::none_of(reports_, [&](const auto& entry) {
-      const VolumeView& volume = resolve(entry.first);
-      return is_live(volume) && volume.state == VolumeState::unknown;
-    });
+    const bool has_index = options_.relies_on_name_index && view_.nodes.get_name_index_status().chosen_epoch != 0 &&
+                           2 * pending_nodes_.size() < view_.nodes.size();
+    return (has_index || !view_.nodes.can_hide_name()) && std::ranges::none_of(reports_, [&](const auto& entry) {
+             const VolumeView& volume = resolve(entry.first);
+             return is_live(volume) && volume.state == VolumeState::unknown;
+           });
   }
 
   VolumeView& resolve(VolumeId id) {

@@ -23,6 +23,9 @@ struct ScanOptions {
   // Also reads them while one rack is unresponsive, which the result of NodeTable::can_hide_all_members relies on.
   bool proves_absence = false;
   bool waits_for_all = false;  // With `names`: does not end once the volume is found, for placement or to find orphans.
+  // With `names`: if the fleet has a name index, the caller proves absence with that, so a majority of the nodes
+  // suffices.
+  bool relies_on_name_index = false;
   // How long a node may take to answer. It is extended while other nodes' replies still arrive, and while most nodes of
   // a large fleet have not answered. It restarts if the caller's process stalls.
   Duration timeout = 2500ms;

@@ -52,6 +52,51 @@ std::vector<std::string> NodeTable::list_unreachable() const {
   return names;
 }
 
+std::set<std::string> NodeTable::list_vacant_names() const {
+  // Only the nodes that took part in every retirement know all names, and each removes a name once it is in use.
+  std::pair<std::size_t, bool> highest_rank;
+  std::vector<const NodeIntent*> intents;
+  for (const NodeView& node : nodes_) {
+    if (!node.status) continue;
+    const NodeIntent& intent = node.status->intent;
+    const std::size_t retired_count = intent.retired_nodes.size() + intent.excluded_nodes.size();
+    const std::pair rank(retired_count, retired_count > 0 || !intent.vacant_names.empty());
+    if (rank > highest_rank) intents.clear();
+    highest_rank = std::max(highest_rank, rank);
+    if (rank == highest_rank) intents.push_back(&intent);
+  }
+  std::map<std::string_view, std::size_t> counts;
+  for (const NodeIntent* intent : intents) {
+    for (const std::string& name : intent->vacant_names) ++counts[name];
+  }
+  std::set<std::string> names;
+  for (const auto& [name, count] : counts) {
+    const NodeView* node = find_node(std::string(name));
+    if (2 * count > intents.size() && (node == nullptr || !node->status)) names.emplace(name);
+  }
+  return names;
+}
+
+std::vector<std::string> NodeTable::list_missing_names() const {
+  std::vector<std::string> names = list_unreachable();
+  if (names.empty()) return names;
+  const std::set<std::string> vacant_names = list_vacant_names();
+  std::erase_if(names, [&](const std::string& name) { return vacant_names.contains(name); });
+  return names;
+}
+
+NameIndexStatus NodeTable::get_name_index_status() const {
+  NameIndexStatus highest;
+  for (const NodeView& node : nodes_) {
+    if (!node.status || !node.status->name_index) continue;
+    const NameIndexStatus& status = *node.status->name_index;
+    if (status.promise > highest.promise) highest = {status.promise, highest.chosen_epoch};
+    highest.chosen_epoch = std::max(highest.chosen_epoch, status.chosen_epoch);
+    highest.is_rebuilding |= status.is_rebuilding && status.promise == highest.promise;
+  }
+  return highest;
+}
+
 Status NodeTable::check_access() const {
   const auto denying = std::ranges::find_if(nodes_, &NodeView::has_denied_access);
   if (denying == nodes_.end() || list_unreachable().size() < nodes_.size()) return {};
@@ -85,6 +130,18 @@ bool NodeTable::can_hide_volume() const {
   return other_racks.size() <= lost_record_count;
 }
 
+bool NodeTable::can_hide_confined_volume() const {
+  std::map<std::string_view, std::size_t> unresponsive_counts;
+  std::set<std::string_view> audited_racks;
+  for (const NodeView& node : nodes_) {
+    if (!node.status) ++unresponsive_counts[node.entry.rack];
+    if (node.status && !node.status->may_lack_records) audited_racks.insert(node.entry.rack);
+  }
+  return std::ranges::any_of(unresponsive_counts, [&](const auto& entry) {
+    return entry.second >= kMemberCount && audited_racks.size() == audited_racks.count(entry.first);
+  });
+}
+
 bool NodeTable::can_hide_name() const {
   std::set<std::string_view> racks;
   std::set<std::string_view> unresponsive_racks;
@@ -92,7 +149,7 @@ bool NodeTable::can_hide_name() const {
     racks.insert(node.entry.rack);
     if (!node.status) unresponsive_racks.insert(node.entry.rack);
   }
-  return can_hide_volume() ||
+  return can_hide_volume() || can_hide_confined_volume() ||
          (list_unreachable().size() >= kMemberCount && 2 * unresponsive_racks.size() >= racks.size());
 }
 

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -60,6 +61,12 @@ class NodeTable {
   // Fails with `not_found` if `name` is not in the inventory, and with `unreachable` if the node did not answer.
   Result<NodeStatus> get_status(const std::string& name) const;
   std::vector<std::string> list_unreachable() const;
+  // The names of retired nodes under which no new node has been heard from.
+  std::set<std::string> list_vacant_names() const;
+  // The unreachable nodes whose names are not vacant.
+  std::vector<std::string> list_missing_names() const;
+  // The highest epochs among the nodes that answered.
+  NameIndexStatus get_name_index_status() const;
   // Fails with `permission_denied` if a node refused the caller's credential and none accepted it.
   Status check_access() const;
   // Like check_access, and also fails with `unreachable` if there are nodes and none answered.
@@ -67,8 +74,11 @@ class NodeTable {
   // True if no record of some volume may be on the nodes that answered (R16). One of those that may lack records is
   // assumed to lack it.
   bool can_hide_volume() const;
-  // Stricter, for a creator. A claim that was made while racks were unresponsive spans only the others, so beyond two
-  // unresponsive nodes, the unresponsive racks must be a minority.
+  // True if a rack is unresponsive that can hold every record of a volume, as after a cluster of one rack has grown. An
+  // audited node in another rack shows that no such volume exists.
+  bool can_hide_confined_volume() const;
+  // Stricter than both, for a creator in a fleet that has no name index. A claim that was made while racks were
+  // unresponsive spans only the others, so beyond two unresponsive nodes, the unresponsive racks must be a minority.
   bool can_hide_name() const;
   // Stricter, before nodes are erased. It does not assume that the members of a volume span all the racks they could.
   bool can_hide_all_members() const;

@@ -6,6 +6,7 @@
 #include "base/try.h"
 #include "fleet/feature_level.h"
 #include "fleet/intent.h"
+#include "fleet/names.h"
 #include "fleet/scan.h"
 #include "fleet/shards.h"
 #include "io/task_pool.h"
@@ -243,7 +244,7 @@ Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, 
     if (!located.id || volume->state != VolumeState::unknown) located.id = volume->configuration.volume;
   }
   if (located.id) co_return located;
-  if (!located.view.nodes.can_hide_volume())
+  if (!co_await can_hide_named_volume(transport, located.view, name))
     co_return make_error(ErrorCode::not_found, "no volume is named {:?}", name);
   co_return make_error(ErrorCode::unreachable, "volume {:?} was not found, but may exist on the unreachable nodes {}",
                        name, fmt::join(located.view.nodes.list_unreachable(), ", "));
@@ -343,15 +344,20 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
 
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id) {
   Result<LocatedVolume> located = co_await find_volume(transport, name);
-  if (!located && located.error().code == ErrorCode::not_found && !expected_id)
-    co_return co_await delete_rootless_shards(transport, name, initiator, std::move(located.error()));
+  if (!located && located.error().code == ErrorCode::not_found && !expected_id) {
+    FHV_TRY_VALUE(co_return, is_released, co_await release_lost_name(transport, name));
+    const Status deleted = co_await delete_rootless_shards(transport, name, initiator, std::move(located.error()));
+    co_return is_released && !deleted && deleted.error().code == ErrorCode::not_found ? Status() : deleted;
+  }
   if (!located) co_return std::unexpected(std::move(located.error()));
   if (expected_id && located->id != expected_id) co_return make_error(ErrorCode::not_found, "the volume was replaced");
   const VolumeProperties properties = located->get_configuration().properties;
   const bool has_shards = std::ranges::any_of(located->view.volumes, [](const auto& entry) {
     return is_live(entry.second) && is_sharded(entry.second.configuration.properties);
   });
-  FHV_TRY(co_return, co_await delete_located_volume(transport, std::move(*located), initiator));
+  co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleting);
+  FHV_TRY(co_return, co_await delete_located_volume(transport, *located, initiator));
+  co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleted);
   if (!has_shards) co_return Status();
   if (const Status status = co_await correct_shards(transport, properties.name, initiator); !status) {
     log_message(LogLevel::warning, "an orchestrator will delete the remaining shards of volume '{}': {}",

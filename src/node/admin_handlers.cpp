@@ -7,7 +7,6 @@
 #include "node/evacuation.h"
 #include "node/feature_gate.h"
 #include "node/handlers.h"
-#include "node/metadata.h"
 #include "node/owner_role.h"
 #include "node/proposer.h"
 #include "placement/topology.h"
@@ -37,12 +36,14 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   intent.drain_rate_limit = request.drain_rate_limit.value_or(intent.drain_rate_limit);
   raise_enabled_feature_level(node, request.enabled_feature_level);
   add_node_ids(intent.retired_nodes, request.retired_nodes);
+  add_node_ids(intent.excluded_nodes, request.excluded_nodes);
   for (std::string& name : request.vacant_names) {
     if (std::ranges::count(intent.vacant_names, name) == 0) intent.vacant_names.push_back(std::move(name));
   }
   add_node_ids(request.banned_nodes, request.retired_nodes);
+  add_node_ids(request.banned_nodes, request.excluded_nodes);
   add_bans(node, context.volumes, request.banned_nodes);
-  save_node_metadata(node.store, {.id = node.self.id, .name = node.self.name, .intent = intent});
+  node.save_intent();
 
   for (const auto& [id, volume] : context.volumes.get_volumes()) {
     if (volume->get_configuration().is_deleted) continue;
@@ -107,7 +108,7 @@ Task<Result<ScanReply>> handle_find_names(HandlerContext& context, FindNamesRequ
 }
 
 Status record_claim(HandlerContext& context, const Topology& topology, const Configuration& claim,
-                    bool is_for_name_only) {
+                    const ClaimRequest& request) {
   const Member& self = context.node.self;
   if (Status valid = validate_properties(claim.properties); !valid) return valid;
   const bool has_distinct_members =
@@ -116,8 +117,12 @@ Status record_claim(HandlerContext& context, const Topology& topology, const Con
     return make_error(ErrorCode::invalid_argument,
                       "the claim of '{}' needs an id, generation 0 and three distinct members", claim.properties.name);
   }
+  if (request.name_epoch != 0 && request.name_epoch < context.node.registrar.get_record().promise &&
+      !has_parent(claim.properties)) {
+    return make_error(ErrorCode::busy, "the name index is being rebuilt");
+  }
   const Role role = find_role(claim, self.id);
-  if (is_for_name_only && role == Role::none) {
+  if (request.is_for_name_only && role == Role::none) {
     context.volumes.install(claim);
     return {};
   }
@@ -139,8 +144,13 @@ Task<Result<BatchReply>> handle_claim(HandlerContext& context, ClaimRequest requ
   const Topology topology(context.node.transport.list_nodes());
   BatchReply reply;
   for (const Configuration& claim : request.claims)
-    reply.errors.push_back(get_error(record_claim(context, topology, claim, request.is_for_name_only)));
+    reply.errors.push_back(get_error(record_claim(context, topology, claim, request)));
   co_await context.node.store.sync();
+  if (request.name_epoch != 0) co_return reply;
+  const Status registered = co_await context.node.registrar.register_claims(context.node.transport, request.claims);
+  for (std::optional<Error>& error : reply.errors) {
+    if (!error) error = get_error(registered);
+  }
   co_return reply;
 }
 
@@ -207,6 +217,7 @@ Task<Result<EmptyReply>> handle_confirm_records(HandlerContext& context, Confirm
   if (request.node != context.node.self) {
     co_return make_error(ErrorCode::wrong_node, "node {} restarted during the audit", context.node.self.name);
   }
+  context.node.registrar.promise_epoch(request.name_epoch);
   context.node.may_lack_records = false;
   co_return EmptyReply{};
 }

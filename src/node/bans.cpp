@@ -1,7 +1,6 @@
 #include "node/bans.h"
 
 #include "base/log.h"
-#include "node/metadata.h"
 #include "node/proposer.h"
 
 namespace fhv {
@@ -9,7 +8,7 @@ namespace fhv {
 void add_bans(NodeContext& node, VolumeTable& volumes, const std::vector<NodeId>& banned_ids) {
   const bool was_banned = node.is_self_banned();
   if (!add_node_ids(node.intent.banned_nodes, banned_ids)) return;
-  save_node_metadata(node.store, {.id = node.self.id, .name = node.self.name, .intent = node.intent});
+  node.save_intent();
   if (node.is_self_banned() && !was_banned) {
     log_message(LogLevel::error, "node {} is retired: stop it and empty its data directory", node.self.name);
   }
@@ -26,19 +25,20 @@ void add_bans(NodeContext& node, VolumeTable& volumes, const std::vector<NodeId>
 Task<> run_vacancy_probes(NodeContext& node) {
   constexpr Duration kProbeInterval = 5s;
   for (std::size_t index = 0;; ++index) {
-    co_await sleep_for(kProbeInterval);
     const std::vector<std::string>& names = node.intent.vacant_names;
+    while (names.empty()) co_await node.intent_changed.wait();
+    co_await sleep_for(kProbeInterval);
     if (names.empty()) continue;
     const std::string name = names[index % names.size()];
     if (std::ranges::count(node.transport.list_nodes(), name, &NodeEntry::name) == 0) continue;
-    const Result<ProbeReply> reply = co_await node.transport.call(name, ProbeRequest{}, {.timeout = kProbeInterval});
-    if (reply && reply->node.name == name) observe_live_peer(node, reply->node);
+    if (const std::optional<Member> peer = co_await node.probe_node(name, kProbeInterval))
+      observe_live_peer(node, *peer);
   }
 }
 
 void observe_live_peer(NodeContext& node, const Member& peer) {
   if (node.is_banned(peer.id) || std::erase(node.intent.vacant_names, peer.name) == 0) return;
-  save_node_metadata(node.store, {.id = node.self.id, .name = node.self.name, .intent = node.intent});
+  node.save_intent();
 }
 
 }  // namespace fhv

@@ -1,7 +1,6 @@
 #include "node/feature_gate.h"
 
 #include "base/try.h"
-#include "node/metadata.h"
 #include "ownership/feature_level.h"
 
 namespace fhv {
@@ -18,7 +17,7 @@ std::unexpected<Error> refuse_program(const Identity& identity, std::string_view
 void raise_enabled_feature_level(NodeContext& node, FeatureLevel level) {
   if (level <= node.intent.enabled_feature_level) return;
   node.intent.enabled_feature_level = level;
-  save_node_metadata(node.store, {.id = node.self.id, .name = node.self.name, .intent = node.intent});
+  node.save_intent();
   static_cast<void>(node.store.sync());
 }
 

@@ -2,14 +2,24 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "base/try.h"
 
 namespace fhv {
 namespace {
 
 constexpr const char* kNodeKey = "node";
 constexpr const char* kScrubKey = "scrub";
+constexpr const char* kNameIndexKey = "name_index";
+constexpr std::string_view kNamePagePrefix = "names/";
 
 std::string make_record_key(VolumeId volume) { return fmt::format("volume/{:016x}", volume.value); }
+
+template <typename Value>
+Result<Value> decode_value(const std::string& key, const Bytes& value) {
+  Result<Value> decoded = decode<Value>(value);
+  if (!decoded) return make_error(ErrorCode::corrupt, "record {:?} is unreadable: {}", key, decoded.error().message);
+  return decoded;
+}
 
 }  // namespace
 
@@ -27,9 +37,16 @@ Result<LoadedMetadata> load_node_metadata(Store& store) {
   values.erase(kNodeKey);
   values.erase(kScrubKey);
   for (const auto& [key, value] : values) {
-    Result<Record> record = decode<Record>(value);
-    if (!record) return make_error(ErrorCode::corrupt, "record {:?} is unreadable: {}", key, record.error().message);
-    loaded.records.push_back(std::move(*record));
+    if (key == kNameIndexKey) {
+      FHV_TRY_VALUE(return, record, decode_value<NameIndexRecord>(key, value));
+      loaded.name_index = std::move(record);
+    } else if (key.starts_with(kNamePagePrefix)) {
+      FHV_TRY_VALUE(return, entries, decode_value<std::vector<NameEntry>>(key, value));
+      std::ranges::move(entries, std::back_inserter(loaded.name_entries));
+    } else {
+      FHV_TRY_VALUE(return, record, decode_value<Record>(key, value));
+      loaded.records.push_back(std::move(record));
+    }
   }
   return loaded;
 }
@@ -46,6 +63,14 @@ std::optional<Record> load_record(Store& store, VolumeId volume) {
 
 void save_record(Store& store, const Record& record) {
   store.put_metadata(make_record_key(record.configuration.volume), encode(record));
+}
+
+void save_name_index_record(Store& store, const NameIndexRecord& record) {
+  store.put_metadata(kNameIndexKey, encode(record));
+}
+
+void save_name_page(Store& store, std::uint32_t page, const std::vector<NameEntry>& entries) {
+  store.put_metadata(fmt::format("{}{:03x}", kNamePagePrefix, page), encode(entries));
 }
 
 ScrubState load_scrub_state(Store& store) {

@@ -2,6 +2,7 @@
 
 // The node's values in the store's metadata.
 
+#include "protocol/name_index_messages.h"
 #include "protocol/peer_messages.h"
 
 namespace fhv {
@@ -38,8 +39,10 @@ struct ScrubState {
 };
 
 struct LoadedMetadata {
-  std::optional<NodeMetadata> node;  // Absent in an empty store.
-  std::vector<Record> records;       // Each stored under "volume/" and its id in hexadecimal.
+  std::optional<NodeMetadata> node;     // Absent in an empty store.
+  std::vector<Record> records;          // Each stored under "volume/" and its id in hexadecimal.
+  NameIndexRecord name_index;           // Stored under "name_index".
+  std::vector<NameEntry> name_entries;  // Each page is stored under "names/" and its number.
 };
 
 // An unreadable value is an error, never an absent record.
@@ -48,6 +51,8 @@ void save_node_metadata(Store& store, const NodeMetadata& metadata);
 // Precondition: load_node_metadata has succeeded, so every record is readable.
 std::optional<Record> load_record(Store& store, VolumeId volume);
 void save_record(Store& store, const Record& record);
+void save_name_index_record(Store& store, const NameIndexRecord& record);
+void save_name_page(Store& store, std::uint32_t page, const std::vector<NameEntry>& entries);
 ScrubState load_scrub_state(Store& store);
 void save_scrub_state(Store& store, const ScrubState& state);
 

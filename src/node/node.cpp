@@ -23,7 +23,9 @@ class StorageNode final : public Node {
                  .monitor = {store, transport,
                              [this](NodeId peer, std::optional<BootId> boot) { handle_probe_result(peer, boot); }},
                  .ban_fetcher = {transport, [this](const NodeStatus& status) { adopt_intent(status); }},
-                 .transfers = {store, transport, metadata.node->name}} {
+                 .transfers = {store, transport, metadata.node->name},
+                 .registrar = {store, metadata.name_index, metadata.name_entries}} {
+    context_.registrar.add_handlers(dispatcher_, context_.self);
     add_client_handlers(dispatcher_, handlers_);
     add_peer_handlers(dispatcher_, handlers_);
     context_.transfers.add_handlers(dispatcher_);

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "node/ban_fetcher.h"
+#include "node/metadata.h"
 #include "node/node.h"
 #include "node/peer_monitor.h"
+#include "node/registrar.h"
 #include "replication/fair_share.h"
 #include "replication/transfer/engine.h"
 #include "replication/write_queue.h"
@@ -24,11 +26,23 @@ struct NodeContext {
   PeerMonitor monitor;
   BanFetcher ban_fetcher;
   TransferEngine transfers;
+  Registrar registrar;
   std::uint64_t failover_count = 0;
   NeighbourTracker neighbours;
   WriteQueue write_queue;  // For the mutations that other nodes send.
   bool may_lack_records = true;
+  Signal intent_changed;
 
+  // Logs `intent`. It is durable after the next sync of the store.
+  void save_intent() {
+    save_node_metadata(store, {.id = self.id, .name = self.name, .intent = intent});
+    intent_changed.notify_all();
+  }
+  // Yields the node that answers under `name`, unless another one has its address.
+  Task<std::optional<Member>> probe_node(std::string name, Duration timeout) const {
+    const Result<ProbeReply> reply = co_await transport.call(name, ProbeRequest{}, {.timeout = timeout});
+    co_return reply && reply->node.name == name ? std::optional(reply->node) : std::nullopt;
+  }
   bool is_banned(NodeId node) const { return std::ranges::count(intent.banned_nodes, node) > 0; }
   bool is_self_banned() const { return is_banned(self.id); }
   // Fails if either node is banned. A node takes no configuration and no vote from a peer that fails this.
@@ -37,6 +51,7 @@ struct NodeContext {
     return make_error(ErrorCode::permission_denied, "node {} is retired", is_self_banned() ? self.name : peer.name);
   }
   bool is_retired(NodeId node) const { return std::ranges::count(intent.retired_nodes, node) > 0; }
+  bool is_excluded(NodeId node) const { return std::ranges::count(intent.excluded_nodes, node) > 0; }
   bool is_cordoned() const {
     return intent.is_cordoned || intent.is_draining || intent.is_in_maintenance || is_self_banned();
   }

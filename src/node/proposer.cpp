@@ -61,6 +61,10 @@ std::vector<Member> Proposer::list_other_members() const {
 
 Task<> Proposer::run_catch_up() {
   const std::size_t initial_retired_count = node_.intent.retired_nodes.size();
+  const auto count_excluded_peers = [&] {
+    return std::ranges::count_if(list_other_members(), [&](const Member& peer) { return node_.is_excluded(peer.id); });
+  };
+  const auto initial_excluded_count = count_excluded_peers();
   TaskScope queries;
   for (const Member& peer : list_other_members()) queries.spawn(catch_up_from(peer));
   co_await queries.join();
@@ -72,7 +76,9 @@ Task<> Proposer::run_catch_up() {
       std::ranges::any_of(list_other_members(), [&](const Member& peer) { return node_.is_retired(peer.id); });
   const bool is_generation_confirmed = original_record_count_ == 3 || listed_peer_count_ == 2 ||
                                        (has_retired_peer && original_record_count_ == 2 && listed_peer_count_ == 1);
-  if (!is_generation_confirmed) co_await query_fleet_for_successor(volume_, initial_retired_count);
+  // The retirement that excluded a peer has just scanned the nodes that answer, and warned the operator of the rest.
+  if (!is_generation_confirmed && count_excluded_peers() == initial_excluded_count)
+    co_await query_fleet_for_successor(volume_, initial_retired_count);
   has_caught_up_ = true;
   volume_.get_change_signal().notify_all();
   if (volume_.get_role() == Role::witness) {
@@ -84,7 +90,7 @@ Task<> Proposer::run_catch_up() {
 }
 
 Task<> Proposer::catch_up_from(Member peer) {
-  for (Backoff backoff(50ms, 3s); !node_.is_retired(peer.id);) {
+  for (Backoff backoff(50ms, 3s); !node_.is_retired(peer.id) && !node_.is_excluded(peer.id);) {
     const Result<ExchangeReply> reply = co_await volume_.get_peers().exchange(
         peer, volume_.get_peers().make_exchange(peer, Action::catch_up), kCatchUpTimeout);
     if (reply) {
@@ -100,15 +106,16 @@ Task<> Proposer::catch_up_from(Member peer) {
     }
     // The listed copy holds every acknowledged write, and a successor that served without its vote has a third record,
     // which the fleet query finds (R21).
-    if (has_listed_copy_ && reply.error().code == ErrorCode::wrong_node && co_await has_lost_disk(peer)) co_return;
+    // A claim holds no acknowledged write, so it needs no such copy.
+    const bool may_skip_peer = has_listed_copy_ || volume_.get_configuration().generation == 0;
+    if (may_skip_peer && reply.error().code == ErrorCode::wrong_node && co_await has_lost_disk(peer)) co_return;
     co_await contacts_[peer.id].wait_for(backoff.draw_delay());
   }
 }
 
 Task<bool> Proposer::has_lost_disk(const Member& peer) {
-  const Result<ProbeReply> probe =
-      co_await node_.transport.call(peer.name, ProbeRequest{}, {.timeout = kCatchUpTimeout});
-  co_return probe && probe->node.name == peer.name && probe->node.id != peer.id;
+  const std::optional<Member> node = co_await node_.probe_node(peer.name, kCatchUpTimeout);
+  co_return node && node->id != peer.id;
 }
 
 // Takes over the state that a successor inherits.

@@ -1,9 +1,8 @@
 #include "node/recorder.h"
 
-#include <set>
-
 #include "base/log.h"
 #include "ownership/recorder.h"
+#include "placement/topology.h"
 
 namespace fhv {
 namespace {
@@ -24,28 +23,24 @@ struct Candidates {
 // racks would be retired with them.
 Candidates list_candidates(const std::vector<NodeEntry>& entries, const Configuration& configuration,
                            const NodeIntent& intent) {
-  const auto find_entry = [&](const Member& member) {
-    const auto entry = std::ranges::find(entries, member.name, &NodeEntry::name);
-    return entry == entries.end() ? NodeEntry{.name = member.name, .host = member.name} : *entry;
+  const Topology topology(entries);
+  const auto get_copy_proximity = [&](std::string_view name) {
+    return std::max(topology.get_proximity(name, configuration.owner.name),
+                    topology.get_proximity(name, configuration.mirror.name));
   };
-  const NodeEntry owner = find_entry(configuration.owner);
-  const NodeEntry mirror = find_entry(configuration.mirror);
-  const NodeEntry witness = find_entry(configuration.witness);
-  const std::set<std::string> copy_hosts{get_host_name(owner), get_host_name(mirror)};
-  const std::string witness_host = get_host_name(witness);
-  std::set<std::string_view> racks;
-  for (const NodeEntry& entry : entries) racks.insert(entry.rack);
+  const std::string& witness_name = configuration.witness.name;
+  const Proximity failure_domain = topology.get_rack_count() >= 3 ? Proximity::same_rack : Proximity::same_host;
 
-  Candidates candidates{.is_witness_eligible = !copy_hosts.contains(witness_host)};
+  Candidates candidates{.is_witness_eligible = get_copy_proximity(witness_name) != Proximity::same_host};
   // The order depends on the volume only, so that its generations reuse their recorders.
   std::vector<std::tuple<bool, bool, std::size_t, std::string_view>> ranks;
   for (const NodeEntry& entry : entries) {
-    const std::string host = get_host_name(entry);
-    if (entry.name == witness.name || copy_hosts.contains(host)) continue;
-    const bool fails_with_witness = host == witness_host || (racks.size() >= 3 && entry.rack == witness.rack);
+    const Proximity copy_proximity = get_copy_proximity(entry.name);
+    if (entry.name == witness_name || copy_proximity == Proximity::same_host) continue;
+    const bool fails_with_witness = topology.get_proximity(entry.name, witness_name) >= failure_domain;
     const bool may_be_down = fails_with_witness || std::ranges::count(intent.vacant_names, entry.name) > 0;
     candidates.survives_witness_failure |= !may_be_down;
-    ranks.emplace_back(may_be_down, entry.rack == owner.rack || entry.rack == mirror.rack,
+    ranks.emplace_back(may_be_down, copy_proximity == Proximity::same_rack,
                        std::hash<std::string>{}(entry.name) ^ configuration.volume.value, entry.name);
   }
   std::ranges::sort(ranks);
@@ -58,9 +53,8 @@ Task<> request_record(Volume& volume, Member recorder, Future<Done> recorded) {
 }
 
 Task<> request_record_by_name(Volume& volume, std::string name, Future<Done> recorded) {
-  const Result<ProbeReply> probe =
-      co_await volume.get_node().transport.call(name, ProbeRequest{}, {.timeout = kProbeTimeout});
-  if (probe && probe->node.name == name) co_await request_record(volume, probe->node, recorded);
+  const std::optional<Member> recorder = co_await volume.get_node().probe_node(std::move(name), kProbeTimeout);
+  if (recorder) co_await request_record(volume, *recorder, recorded);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "base/try.h"
 #include "fleet/feature_level.h"
 #include "fleet/intent.h"
+#include "fleet/names.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
 
@@ -259,7 +260,11 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
     reconciler.send_actions();
     const Progress progress = tracker.report_progress(reconciler.get_view(), plan);
     if (plan.pending.empty()) {
-      if (is_full_scan) co_return check_hidden_volumes(reconciler.get_view(), nodes);
+      if (is_full_scan) {
+        FHV_TRY(co_return, check_hidden_volumes(reconciler.get_view(), nodes));
+        co_return co_await release_registrars(transport, get_names(nodes), reconciler.get_view().nodes,
+                                              /*keeps_minority=*/true);
+      }
       reconciler.request_scan();
     }
     if (plan.pending.empty() || !std::ranges::all_of(plan.pending, &PendingVolume::is_permanent)) {

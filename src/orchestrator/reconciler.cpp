@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "fleet/name_index_builder.h"
 #include "fleet/record_audit.h"
 #include "fleet/scan.h"
 #include "fleet/shards.h"
@@ -193,6 +194,7 @@ Task<> Reconciler::run_scan() {
       full_audit_time_ = get_time() + (audit.deletion_copies.empty() ? kFullAuditInterval : 0s);
       audit_retry_time_ = get_time() + std::min(start_time - node_return_time_, kMaxAuditBackoff);
     }
+    if (!is_updating_name_index_) actions_.spawn(maintain_name_index());
     actions_.spawn(send_record_audit(transport_, std::move(audit)));
     actions_.spawn(correct_volumes(transport_, list_uncorrected_names(view_, get_unix_milliseconds()), "orchestrator"));
   }
@@ -203,6 +205,25 @@ Task<> Reconciler::run_scan() {
   for (const NodeView& node : view_.nodes) {
     if (node.status) scanned_statuses_.emplace(node.entry.name, *node.status);
   }
+}
+
+Task<> Reconciler::maintain_name_index() {
+  NameIndexUpdate update{.may_shrink = true};
+  for (const NodeView& node : view_.nodes) {
+    if (node.status && !has_hung_disk(*node.status)) continue;
+    const auto health = monitor_.get_nodes().find(node.entry.name);
+    const std::optional<Instant> since =
+        health == monitor_.get_nodes().end() ? std::nullopt : health->second.unresponsive_since;
+    if (!since || get_time() < *since + options_.grace) update.awaited_names.insert(node.entry.name);
+  }
+  if (view_.includes_archived && get_time() >= name_index_scan_time_ + kFullAuditInterval) {
+    name_index_scan_time_ = get_time();
+    update.scanned_entries = list_name_entries(view_, /*includes_unknown=*/false);
+  }
+  is_updating_name_index_ = true;
+  const Result<NameRoster> roster = co_await update_name_index(transport_, view_.nodes, std::move(update));
+  is_updating_name_index_ = false;
+  if (!roster && roster.error().code != ErrorCode::busy) log_message(LogLevel::warning, "{}", roster.error().message);
 }
 
 Task<> Reconciler::refresh_pending() {

@@ -59,6 +59,7 @@ class Reconciler {
   void update_answering_boots();
   bool is_scan_due() const;
   Task<> run_scan();
+  Task<> maintain_name_index();
   Task<> refresh_pending();
   PlanInput make_input();
   void update_unreachable_peers(PlanInput& input);
@@ -83,6 +84,8 @@ class Reconciler {
   Instant blocked_refresh_time_;
   Instant full_audit_time_ = Instant::min();
   Instant audit_retry_time_;  // Until then, a node that may lack records causes no read of the archived records.
+  Instant name_index_scan_time_ = get_time();  // When the name index was last compared with a scan.
+  bool is_updating_name_index_ = false;
   Instant node_return_time_;  // When answering_boots_ last gained an element.
   std::set<BootId> answering_boots_;
   std::map<std::string, NodeStatus> scanned_statuses_;  // Of the nodes that answered the last full scan.

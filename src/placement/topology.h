@@ -49,6 +49,7 @@ class Topology {
   std::optional<Location> find_location(std::string_view node_name) const;
   std::optional<std::size_t> find_rack(std::string_view rack_name) const;
   std::size_t get_host_count() const { return host_indexes_.size(); }
+  std::size_t get_rack_count() const { return rack_indexes_.size(); }
   Proximity get_proximity(std::string_view first_name, std::string_view second_name) const;
   bool is_same_host(std::string_view first_name, std::string_view second_name) const {
     return get_proximity(first_name, second_name) == Proximity::same_host;

@@ -28,6 +28,7 @@ struct SetIntentRequest {
   std::optional<bool> keeps_racks_apart;
   std::vector<std::string> vacant_names;
   FeatureLevel enabled_feature_level = FeatureLevel::base;  // Never lowers the stored one.
+  std::vector<NodeId> excluded_nodes;
 };
 
 struct ScanReply {
@@ -66,6 +67,8 @@ struct ClaimRequest {
   using Reply = BatchReply;
   std::vector<Configuration> claims;
   bool is_for_name_only = false;  // The receiver is no member, and stores the claims only to answer for their names.
+  // Of the name index in which the creator will register the names. If it is 0, the receiver registers them (R24).
+  std::uint64_t name_epoch = 0;
 };
 
 // Sent to the claims' owner. Success means that the volume serves at generation 1, or that the claim is cancelled.
@@ -142,6 +145,7 @@ struct ConfirmRecordsRequest {
   static constexpr Method kMethod = Method::confirm_records;
   using Reply = EmptyReply;
   Member node;
+  std::uint64_t name_epoch = 0;  // The receiver promises it, so that an audited node shows that an index exists.
 };
 
 struct MetricsReply {

@@ -49,6 +49,8 @@ enum class Method : std::uint16_t {
   renew_claims,
   pull_claim,
   write_claim,
+  query_names,
+  rebuild_names,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

@@ -73,6 +73,9 @@ struct NodeIntent {
   std::vector<std::string> vacant_names;  // Of retired nodes, until a new node is heard from under that name.
   // The highest that the fleet has enabled. Programs below it cannot scan, since they would miss records.
   FeatureLevel enabled_feature_level = FeatureLevel::base;
+  // Retired while further nodes were unresponsive, which may hold a later generation. A catch-up does not wait for
+  // these, but no member continues alone (R21).
+  std::vector<NodeId> excluded_nodes;
 };
 
 // The copies on one node whose other copies are in `rack`.
@@ -81,6 +84,13 @@ struct RackShare {
   std::uint64_t allocated_bytes = 0;
   std::uint32_t copy_count = 0;
   std::uint64_t provisioned_bytes = 0;
+};
+
+// What a node knows about the name index (protocol/name_index_messages.h).
+struct NameIndexStatus {
+  std::uint64_t promise = 0;
+  std::uint64_t chosen_epoch = 0;
+  bool is_rebuilding = false;  // The process that it has promised is still active.
 };
 
 struct NodeStatus {
@@ -108,6 +118,7 @@ struct NodeStatus {
   // As in CopyLoad, of its copies and incoming moves. Absent up to version 0.2.0.
   std::optional<std::uint64_t> provisioned_bytes;
   std::optional<OutdatedCaller> outdated_caller;  // The one with the lowest level.
+  std::optional<NameIndexStatus> name_index;      // Absent if its version has none.
 };
 
 // A node whose disk has stalled for this long takes no new role, and orchestrators treat it as unresponsive.

@@ -11,6 +11,7 @@
 #include "protocol/io_sample_messages.h"
 #include "protocol/lease_messages.h"
 #include "protocol/limit_messages.h"
+#include "protocol/name_index_messages.h"
 #include "protocol/peer_messages.h"
 #include "rpc/credential.h"
 
@@ -44,7 +45,7 @@ constexpr auto kChecks =
                 ForwardRequest, SplitChangesRequest, PullChangesRequest, DigestRequest, FetchFragmentRequest,
                 GetWindowRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest, ReleaseCopyRequest,
                 RenewOpenLeaseRequest, CheckOpenLeasesRequest, SampleIoRequest, ChargeLimitsRequest, RenewClaimsRequest,
-                PullClaimRequest, WriteClaimRequest>();
+                PullClaimRequest, WriteClaimRequest, QueryNamesRequest, RebuildNamesRequest>();
 
 }  // namespace
 }  // namespace fhv

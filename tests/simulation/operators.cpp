@@ -185,6 +185,7 @@ Task<> Operators::run_intent(Transport& transport, std::optional<bool> SetIntent
 Task<Done> retire_nodes(Transport& transport, std::vector<NodeId> ids, std::string skipped_name) {
   Retirement retirement{.node_ids = ids, .survivors = transport.list_nodes()};
   std::erase_if(retirement.survivors, [&](const NodeEntry& entry) { return entry.name == skipped_name; });
+  if (!skipped_name.empty()) retirement.vacant_names = {skipped_name};
   while (!require_answers(co_await set_intent(transport, retirement.survivors, {.banned_nodes = ids})))
     co_await sleep_for(1s);
   while (!co_await commit_retirement(transport, retirement)) co_await sleep_for(1s);

@@ -1,3 +1,4 @@
+#include "fleet/names.h"
 #include "fleet/volumes.h"
 #include "gateway/s3/operations.h"
 #include "gateway/s3/text.h"
@@ -67,24 +68,17 @@ Task<S3Status> check_name_free(Context& context) {
   co_return erased || erased.error().has_kind(kNoSuchBucket) ? S3Status() : std::move(erased);
 }
 
-Task<S3Result<std::vector<VolumeProperties>>> find_own_buckets(Context& context) {
+Task<S3Result<std::vector<NameEntry>>> find_own_buckets(Context& context) {
   const AccessKey& key = context.authentication.key;
-  std::vector<VolumeProperties> buckets;
   if (!is_tenant_key(context)) {
     BucketHandle bucket(context.gateway, key, key.name);
     FHV_TRY(co_return, co_await bucket.execute(bucket::GetBucket{}));
-    buckets.push_back(bucket.get_volume()->get_configuration().properties);
-    co_return buckets;
+    co_return std::vector(1, make_name_entry(bucket.get_volume()->get_configuration(), NameState::active));
   }
   FHV_TRY(co_return, co_await check_tenant_key(context.gateway, key));
-  auto volumes = co_await list_volumes(context.gateway.transport);
-  if (!volumes) co_return translate_error(volumes.error(), "", false);
-  for (Configuration& volume : *volumes) {
-    VolumeProperties& properties = volume.properties;
-    if (properties.kind == VolumeKind::bucket && properties.tenant == key.name)
-      buckets.push_back(std::move(properties));
-  }
-  co_return buckets;
+  auto buckets = co_await list_tenant_buckets(context.gateway.transport, key.name);
+  if (!buckets) co_return translate_error(buckets.error(), "", false);
+  co_return std::move(*buckets);
 }
 
 // Checks that the bucket, and the object if the request names one, exist and are accessible.
@@ -117,7 +111,7 @@ Task<S3Status> list_buckets(Context& context) {
   XmlWriter writer("ListAllMyBucketsResult");
   context.add_owner(writer, "Owner");
   writer.open_element("Buckets");
-  for (const VolumeProperties& bucket : std::span(buckets).first(std::min(max_count, buckets.size()))) {
+  for (const NameEntry& bucket : std::span(buckets).first(std::min(max_count, buckets.size()))) {
     writer.open_element("Bucket").add_text("Name", bucket.name);
     writer.add_text("CreationDate", format_iso_date(bucket.created_unix_ms)).close_element();
   }

@@ -2,6 +2,7 @@
 
 #include "client/bucket_client.h"
 #include "fleet/feature_level.h"
+#include "fleet/names.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "gateway/s3/s3_error.h"
@@ -46,20 +47,31 @@ Task<Result<std::vector<KeyEntry>>> read_keys(Client& client, std::string volume
   }
 }
 
-// Yields the results of `create_task(name)` for each bucket of `tenant`, or of the cluster if that is empty. A bucket
-// that is deleted meanwhile is skipped.
+// Yields those of the whole cluster if `tenant` is empty.
+Task<Result<std::vector<std::string>>> list_bucket_names(Transport& transport, std::string tenant) {
+  std::vector<std::string> names;
+  if (tenant.empty()) {
+    FHV_TRY_VALUE(co_return, volumes, co_await list_volumes(transport));
+    for (Configuration& volume : volumes) {
+      if (volume.properties.kind == VolumeKind::bucket) names.push_back(std::move(volume.properties.name));
+    }
+  } else {
+    FHV_TRY_VALUE(co_return, buckets, co_await list_tenant_buckets(transport, tenant));
+    for (NameEntry& bucket : buckets) names.push_back(std::move(bucket.name));
+  }
+  co_return names;
+}
+
+// Yields the results of `create_task(name)` for each of those buckets. One that is deleted meanwhile is skipped.
 template <typename T, typename Factory>
 Task<Result<std::vector<T>>> visit_buckets(Transport& transport, std::string tenant, Factory create_task) {
-  FHV_TRY_VALUE(co_return, volumes, co_await list_volumes(transport));
-  std::erase_if(volumes, [&](const Configuration& volume) {
-    return volume.properties.kind != VolumeKind::bucket || (!tenant.empty() && volume.properties.tenant != tenant);
-  });
+  FHV_TRY_VALUE(co_return, names, co_await list_bucket_names(transport, tenant));
   std::vector<T> values;
   std::optional<Error> error;
-  while (!volumes.empty()) {
+  while (!names.empty()) {
     std::vector<Task<Result<T>>> tasks;
-    for (; !volumes.empty() && tasks.size() < kConcurrentBucketCount; volumes.pop_back()) {
-      tasks.push_back(create_task(volumes.back().properties.name));
+    for (; !names.empty() && tasks.size() < kConcurrentBucketCount; names.pop_back()) {
+      tasks.push_back(create_task(names.back()));
     }
     // An unavailable bucket must not keep a revocation from reaching the others.
     for (Result<T>& result : co_await await_all(std::move(tasks))) {

@@ -1,0 +1,155 @@
+#include "fleet/names.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "base/log.h"
+#include "base/try.h"
+#include "fleet/name_index_builder.h"
+#include "fleet/scan.h"
+#include "ownership/shards.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kRebuildTimeout = 10s;
+constexpr Duration kMaxBackoff = 1s;
+
+// Asks the fleet about each entry that is not `active`, removes those whose volumes do not exist, and records the
+// result.
+Task<> verify_entries(Transport& transport, NameRoster roster, NameEntries& entries) {
+  ScanOptions options{.waits_for_all = true, .relies_on_name_index = true};
+  for (const auto& [id, entry] : entries) {
+    if (entry.state != NameState::active) options.names.push_back(entry.name);
+  }
+  if (options.names.empty()) co_return;
+  const FleetView view = co_await scan_fleet(transport, std::move(options));
+  QueryNamesRequest request{std::move(roster)};
+  for (const auto& [id, volume] : view.volumes) {
+    if (!entries.contains(id)) continue;
+    const Configuration& configuration = volume.configuration;
+    if (!is_live(volume)) entries.erase(id);
+    if (configuration.generation == 0) continue;
+    request.updates.push_back(
+        make_name_entry(configuration, configuration.is_deleted ? NameState::deleted : NameState::active));
+  }
+  if (!request.updates.empty()) std::ignore = co_await query_names(transport, std::move(request));
+}
+
+Task<Result<std::vector<NameEntry>>> scan_buckets(Transport& transport, std::string tenant) {
+  const FleetView view = co_await scan_fleet(transport, {.proves_absence = true});
+  FHV_TRY(co_return, view.nodes.check_access());
+  if (view.nodes.can_hide_name()) {
+    co_return make_error(ErrorCode::unreachable, "buckets may exist on the unreachable nodes {}",
+                         fmt::join(view.nodes.list_unreachable(), ", "));
+  }
+  std::vector<NameEntry> buckets;
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    NameEntry entry = make_name_entry(volume->configuration, NameState::active);
+    if (entry.tenant == tenant && !has_parent(volume->configuration.properties)) buckets.push_back(std::move(entry));
+  }
+  co_return buckets;
+}
+
+}  // namespace
+
+Task<Result<NameEntries>> query_current_index(Transport& transport, QueryNamesRequest request) {
+  const Instant deadline = get_time() + kRebuildTimeout;
+  Result<NameEntries> entries = co_await query_names(transport, request);
+  for (Duration backoff = 20ms; !entries; backoff = std::min(2 * backoff, kMaxBackoff)) {
+    if (entries.error().code == ErrorCode::busy) co_await sleep_for(draw_jitter(backoff));
+    NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+    FHV_TRY(co_return, nodes.check_access());
+    const Result<NameRoster> roster = co_await update_name_index(transport, std::move(nodes));
+    if (roster) request.roster = *roster;
+    if (roster) entries = co_await query_names(transport, request);
+    if (!roster) entries = std::unexpected(roster.error());
+    if (entries || entries.error().code != ErrorCode::busy || get_time() >= deadline) break;
+  }
+  co_return entries;
+}
+
+Task<> record_name_state(Transport& transport, const NodeTable& nodes, Configuration configuration, NameState state) {
+  const NameEntry entry = make_name_entry(configuration, state);
+  if (nodes.get_name_index_status().promise == 0 || (state != NameState::deleted && entry.tenant.empty())) co_return;
+  QueryNamesRequest request{.updates = {entry}};
+  request.roster = co_await fetch_roster(transport, nodes);
+  if (const auto recorded = co_await query_current_index(transport, std::move(request)); !recorded)
+    log_message(LogLevel::info, "volume '{}': cannot update the name index: {}", entry.name, recorded.error().message);
+}
+
+Task<bool> can_hide_named_volume(Transport& transport, const FleetView& view, std::string name) {
+  if (view.nodes.list_missing_names().empty()) co_return false;
+  QueryNamesRequest request{.names = {std::move(name)}};
+  request.roster = co_await fetch_roster(transport, view.nodes);
+  const Result<NameEntries> entries = co_await query_names(transport, std::move(request));
+  if (!entries) co_return view.nodes.can_hide_volume();
+  co_return std::ranges::any_of(*entries, [&](const auto& entry) { return !view.volumes.contains(entry.first); });
+}
+
+Task<Result<bool>> release_lost_name(Transport& transport, std::string name) {
+  QueryNamesRequest request{.names = {name}};
+  request.roster = co_await discover_roster(transport);
+  // The records of a claim precede its entry, so the scan follows the query.
+  const Result<NameEntries> entries = co_await query_current_index(transport, request);
+  if (!entries || entries->empty()) co_return false;
+  const FleetView view = co_await scan_fleet(transport, {.names = {name}, .waits_for_all = true});
+  for (const auto& [id, entry] : *entries) {
+    if (!view.volumes.contains(id)) request.updates.emplace_back(entry).state = NameState::deleted;
+  }
+  if (request.updates.empty()) co_return false;
+  if (const std::vector<std::string> missing_names = view.nodes.list_missing_names(); !missing_names.empty()) {
+    co_return make_error(ErrorCode::unreachable, "volume '{}' may exist on the unreachable nodes {}", name,
+                         fmt::join(missing_names, ", "));
+  }
+  FHV_TRY(co_return, co_await query_current_index(transport, std::move(request)));
+  co_return true;
+}
+
+Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes,
+                                bool keeps_minority) {
+  const NameRoster roster = co_await fetch_roster(transport, nodes);
+  std::vector<Member> others;
+  bool has_released_registrar = false;
+  for (const Member& registrar : roster.registrars) {
+    const NodeStatus* status = nodes.find_status(registrar);
+    if (node_names.contains(registrar.name)) {
+      has_released_registrar = true;
+    } else if (status != nullptr) {
+      others.push_back(status->node);
+    }
+  }
+  if (!has_released_registrar || (keeps_minority && has_quorum(roster, others))) co_return Status();
+  for (const Instant deadline = get_time() + kRebuildTimeout;;) {
+    for (const std::string& name : node_names) {
+      if (NodeView* node = nodes.find_node(name); node != nullptr && node->status)
+        node->status->intent.is_draining = true;
+    }
+    const Result<NameRoster> updated = co_await update_name_index(transport, nodes, {.may_shrink = true});
+    if (updated) co_return Status();
+    if (updated.error().code != ErrorCode::busy || get_time() >= deadline) co_return std::unexpected(updated.error());
+    co_await sleep_for(draw_jitter(kMaxBackoff));
+    nodes = co_await query_nodes(transport, transport.list_nodes());
+  }
+}
+
+Task<Result<std::vector<NameEntry>>> list_tenant_buckets(Transport& transport, std::string tenant) {
+  const NameRoster roster = co_await discover_roster(transport);
+  Result<NameEntries> entries = co_await query_current_index(transport, {.roster = roster, .tenant = tenant});
+  std::vector<NameEntry> buckets;
+  if (entries) {
+    co_await verify_entries(transport, roster, *entries);
+    std::ranges::move(std::views::values(*entries), std::back_inserter(buckets));
+  } else {
+    FHV_TRY_VALUE(co_return, scanned, co_await scan_buckets(transport, tenant));
+    buckets = std::move(scanned);
+  }
+  std::ranges::sort(buckets, [](const NameEntry& first, const NameEntry& second) {
+    return std::tie(first.name, second.created_unix_ms) < std::tie(second.name, first.created_unix_ms);
+  });
+  buckets.erase(std::ranges::unique(buckets, {}, &NameEntry::name).begin(), buckets.end());
+  co_return buckets;
+}
+
+}  // namespace fhv

@@ -1,0 +1,36 @@
+#pragma once
+
+// Operations on the name index for callers that act on volumes.
+
+#include <set>
+
+#include "fleet/view.h"
+#include "naming/name_index.h"
+
+namespace fhv {
+
+// Like query_names, and waits for a rebuild or performs it. request.roster may be outdated or have the epoch 0. Fails
+// with `not_found` if the fleet has no index yet.
+Task<Result<NameEntries>> query_current_index(Transport& transport, QueryNamesRequest request);
+
+// Records `state` for the named volume `configuration`, if the fleet has an index. A failure is only logged: the entry
+// then overstates what exists, until its name is used again or an orchestrator's hourly rebuild.
+Task<> record_name_state(Transport& transport, const NodeTable& nodes, Configuration configuration, NameState state);
+
+// Yields true if a volume that `view` lacks may have `name`. `view` is the result of a query for that name.
+Task<bool> can_hide_named_volume(Transport& transport, const FleetView& view, std::string name);
+
+// Frees `name` if it is registered for a volume of which no node has a record. Yields whether it was. Fails with
+// `unreachable` if a node that is not retired may have one.
+Task<Result<bool>> release_lost_name(Transport& transport, std::string name);
+
+// Moves the name index off `node_names`, which have no role, so that they can be switched off. With `keeps_minority`,
+// it does so only if the other registrars would lack a quorum.
+Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes,
+                                bool keeps_minority);
+
+// Yields the buckets of `tenant`, sorted by name. It includes each that may exist, and fails rather than omit one.
+// It asks the registrars, and the other nodes only about an unfinished creation or deletion. Without an index it scans.
+Task<Result<std::vector<NameEntry>>> list_tenant_buckets(Transport& transport, std::string tenant);
+
+}  // namespace fhv
