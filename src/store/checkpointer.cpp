@@ -1,6 +1,7 @@
 #include "store/checkpointer.h"
 
 #include "base/metrics.h"
+#include "store/time_slice.h"
 
 namespace fhv::store {
 namespace {
@@ -22,8 +23,8 @@ constexpr std::uint64_t kPauseFactor = 4;
 // An idle store keeps less than this in its tables' buffers.
 constexpr std::uint64_t kMaxIdleBufferedBytes = kMiB;
 constexpr Duration kBlockedCommitPollInterval = 10ms;
-// Saving a page takes about 1 µs.
-constexpr std::size_t kPagesPerStep = 128;
+// Saving a page takes about 2 µs.
+constexpr std::size_t kPagesPerStep = 8;
 
 std::uint64_t get_buffered_bytes(ContentIndex& index) {
   return index.get_extent_table().get_buffered_bytes() + index.get_key_table().get_buffered_bytes() +
@@ -182,15 +183,16 @@ Task<std::vector<SegmentId>> Checkpointer::prepare_checkpoint() {
       removed.insert(removed.end(), segments.begin(), segments.end());
       if (segments.size() < SegmentUsage::kSegmentsPerStep) break;
     }
+    TimeSlice slice;
     for (auto count = usage.get_save_step_count(); count > 0; --count) {
       usage.save_step();
-      co_await sleep_for(0s);
+      if (slice.is_expired()) co_await slice.yield_to_loop();
     }
     // Each step also saves twice as many pages as were changed since the last one, so the writes cannot outrun it.
     for (std::size_t old_count = extents.get_unsaved_count(); extents.get_unsaved_count() > kPagesPerStep;) {
       extents.save_pages(kPagesPerStep + 2 * subtract_saturating(extents.get_unsaved_count(), old_count));
       old_count = extents.get_unsaved_count();
-      if (old_count > kPagesPerStep) co_await sleep_for(0s);
+      if (old_count > kPagesPerStep && slice.is_expired()) co_await slice.yield_to_loop();
     }
   } while (usage.has_queued_removals());
   co_return removed;

@@ -1,11 +1,9 @@
 #include "store/live_extents.h"
 
+#include "store/time_slice.h"
+
 namespace fhv::store {
 namespace {
-
-// Bounds the time on the event loop between two polls.
-constexpr std::size_t kLookupsPerStep = 128;
-constexpr std::size_t kExtentsPerLookup = 16;  // They cost about the same.
 
 // Gathers the parts of extents whose data is in one segment.
 class LiveExtentSet {
@@ -71,15 +69,11 @@ Task<Result<std::vector<LiveExtent>>> find_live_extents(Components components, S
   if (!summary) co_return std::unexpected(summary.error());
   LiveExtentSet found(files.get_layout(), segment);
   std::vector<SummaryEntry> misses;
-  for (std::size_t count = 0; const SummaryEntry& entry : *summary) {
-    if (++count >= kLookupsPerStep) {
-      count = 0;
-      co_await sleep_for(0s);
-    }
+  for (TimeSlice slice; const SummaryEntry& entry : *summary) {
+    if (slice.is_expired()) co_await slice.yield_to_loop();
     if (!catalog.is_live(entry.copy)) continue;
     if (const auto extents = index.get_extent_index().find_cached_extents(entry.copy, entry.range)) {
       for (const Extent& extent : *extents) found.add_extent(entry.copy, extent);
-      count += extents->size() / kExtentsPerLookup;
     } else {
       misses.push_back(entry);
     }

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/try.h"
+#include "store/time_slice.h"
 
 namespace fhv::store {
 namespace {
@@ -25,8 +26,8 @@ constexpr std::uint64_t kMaxWritableTarget = 256 * kMiB;
 constexpr double kUrgentLiveFraction = 1 - 1.0 / SegmentUsage::kRankCount;
 constexpr int kCollectorCount = 2;
 constexpr std::uint64_t kRelocationBatchSize = kMiB;
-// Bounds the time on the event loop between two polls.
-constexpr std::size_t kRelocationsPerStep = 32;
+// The index pages of this many extents are loaded together.
+constexpr std::size_t kRelocationsPerLoad = 32;
 // A segment with unreadable sectors is collected again after this many ticks.
 constexpr int kUnreadableRetryTicks = 60;
 
@@ -150,11 +151,11 @@ Task<Status> Reclaimer::relocate_extents(std::span<const LiveExtent> batch) {
   components_.files.set_relocated_bytes(components_.files.get_relocated_bytes() + size);
   FHV_TRY_VALUE(co_return, target, co_await write);
   get_metric(MetricType::counter, "fhv_store_relocated_bytes_total", "Bytes moved by garbage collection.") += size;
+  TimeSlice slice;
   for (std::size_t index = 0; index < extents.size(); ++index) {
-    if (index % kRelocationsPerStep == 0) {
-      co_await sleep_for(0s);
-      co_await load_pages(std::span(extents).subspan(index, std::min(kRelocationsPerStep, extents.size() - index)));
-    }
+    if (index % kRelocationsPerLoad == 0)
+      co_await load_pages(std::span(extents).subspan(index, std::min(kRelocationsPerLoad, extents.size() - index)));
+    if (slice.is_expired()) co_await slice.yield_to_loop();
     if (!components_.catalog.is_live(extents[index].copy)) continue;
     components_.index.get_extent_index().relocate_extent(extents[index].copy, extents[index].extent,
                                                          target.get_range().position + pieces[index].output_offset);

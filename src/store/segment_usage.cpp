@@ -86,7 +86,7 @@ void SegmentUsage::save(std::uint64_t checkpoint_number) {
 }
 
 void SegmentUsage::save_step() {
-  for (std::size_t count = 0; count < kSegmentsPerStep && !dirty_segments_.empty(); ++count) {
+  for (std::size_t count = 0; count < kSavesPerStep && !dirty_segments_.empty(); ++count) {
     if (const auto found = entries_.find(dirty_segments_.back()); found != entries_.end()) {
       found->second.is_dirty = false;
       table_.put_value(IndexKey(KeyKind::segment_usage, {found->first}), view_object(found->second.live_bytes));

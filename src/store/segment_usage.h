@@ -40,6 +40,7 @@ class SegmentUsage {
   static constexpr std::uint64_t kRankCount = 32;
   // Bounds the segments of one step on the event loop.
   static constexpr std::size_t kSegmentsPerStep = 256;
+  static constexpr std::size_t kSavesPerStep = 32;
 
   SegmentUsage(const Layout& layout, Table& table) : layout_(layout), table_(table) {}
 
@@ -51,7 +52,7 @@ class SegmentUsage {
   void save_step();
   // About how many steps the changes so far need.
   std::size_t get_save_step_count() const {
-    return (dirty_segments_.size() + unsaved_entry_count_ / kEntriesPerSegment) / kSegmentsPerStep;
+    return (dirty_segments_.size() + unsaved_entry_count_ / kEntriesPerSegment) / kSavesPerStep;
   }
 
   void add_segment(SegmentId segment) { get_entry(segment); }
