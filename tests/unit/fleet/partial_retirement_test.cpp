@@ -1,0 +1,93 @@
+// Members that never return, while further nodes are unresponsive (R21), and claims that lose a member.
+
+#include "lost_disk_fixture.h"
+
+namespace fhv {
+namespace {
+
+class PartialRetirement : public LostDiskFixture {
+ protected:
+  void SetUp() override {
+    start_cluster(12, 12, 1);
+    configuration = scan().volumes.begin()->second.configuration;
+    for (const SimulatedHost& host : cluster->hosts) {
+      if (other_nodes.size() < 4 && find_role(configuration, host.get_member()->id) == Role::none)
+        other_nodes.push_back(*host.get_member());
+    }
+    for (const Member& node : other_nodes) stop_node(node);
+  }
+
+  Result<Retirement> retire_nodes(std::vector<std::string> names) {
+    Result<Retirement> retirement = caller->run_task(prepare_retirement(get_transport(), names, false));
+    if (retirement) {
+      EXPECT_TRUE(caller->run_task(commit_retirement(get_transport(), *retirement)));
+    }
+    return retirement;
+  }
+
+  bool is_readable() { return caller->run_task(execute_command(block::Read{.length = 512}, {})).has_value(); }
+
+  std::vector<Member> other_nodes;  // They are down.
+};
+
+TEST_F(PartialRetirement, ResumesAVolumeWhoseOtherMembersRestarted) {
+  for (const Member& member : {configuration.owner, configuration.mirror, configuration.witness}) stop_node(member);
+  start_node(configuration.mirror);
+  start_node(configuration.witness);
+  ASSERT_FALSE(is_readable());
+
+  const Result<Retirement> retirement = retire_nodes({configuration.owner.name});
+
+  ASSERT_TRUE(retirement) << retirement.error().message;
+  EXPECT_EQ(retirement->missed_nodes.size(), other_nodes.size());
+  EXPECT_FALSE(retirement->volumes.at(0).is_cross_checked);
+  EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
+}
+
+TEST_F(PartialRetirement, LetsNoMemberContinueAlone) {
+  stop_node(configuration.owner);
+  stop_node(configuration.witness);
+  const std::vector names{configuration.owner.name, configuration.witness.name};
+  EXPECT_EQ(retire_nodes(names).error().code, ErrorCode::unreachable);
+  EXPECT_EQ(scan().nodes.get_status(configuration.mirror.name).value().intent.banned_nodes.size(), 0);
+  // As if the mirror had learned this generation after the command's scan.
+  const SetIntentRequest request{.excluded_nodes = {configuration.owner.id, configuration.witness.id}};
+  ASSERT_TRUE(caller->call_node(configuration.mirror.name, request));
+  EXPECT_FALSE(is_readable());
+
+  for (const Member& node : other_nodes) start_node(node);
+  ASSERT_TRUE(retire_nodes(names));
+  EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
+}
+
+TEST_F(PartialRetirement, NeedsNoAnswerFromNodesThatWereRetiredEarlier) {
+  for (const Member& node : other_nodes) ASSERT_TRUE(retire_nodes({node.name}));
+  stop_node(configuration.owner);
+  stop_node(configuration.witness);
+  ASSERT_TRUE(retire_nodes({configuration.owner.name, configuration.witness.name}));
+  EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
+}
+
+class AbandonedClaim : public LostDiskFixture, public testing::WithParamInterface<Role> {};
+
+TEST_P(AbandonedClaim, FreesItsNameAfterAnErasedMemberAndAPowerLoss) {
+  Configuration claim{.volume = {1},
+                      .properties = make_spec("claimed").properties,
+                      .owner = configuration.owner,
+                      .mirror = configuration.mirror,
+                      .witness = configuration.witness};
+  const std::vector members{claim.owner, claim.mirror, claim.witness};
+  for (const Member& member : members) ASSERT_FALSE(caller->call_node(member.name, ClaimRequest{{claim}})->errors[0]);
+  for (const Member& member : members) cluster->get_host(member.name).crash(true);
+  cluster->get_host(get_member(claim, GetParam()).name).replace_disk({});
+  cluster->start_hosts();
+
+  const Status created = caller->run_task(create_volume(get_transport(), make_spec("claimed"), "test"));
+
+  EXPECT_TRUE(created) << created.error().message;
+}
+
+INSTANTIATE_TEST_SUITE_P(, AbandonedClaim, testing::Values(Role::owner, Role::mirror, Role::witness));
+
+}  // namespace
+}  // namespace fhv
