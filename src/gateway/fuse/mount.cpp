@@ -4,7 +4,6 @@
 #include <linux/fuse.h>
 #include <sys/uio.h>
 
-#include <algorithm>
 #include <array>
 
 #include "gateway/fuse/request.h"
@@ -19,12 +18,6 @@ constexpr unsigned kMaxBackgroundRequestCount = 256;
 // The commands of a pass leave together at its end. A short pass lets the owner work while the mount reads further
 // messages and wakes their callers (journal/file-throughput.md).
 constexpr int kMaxMessagesPerPass = 8;
-// When this many threads have requests waiting at once, ReplyWriter takes the replies for kContendedMessageCount
-// messages.
-constexpr int kMinContendingThreadCount = 3;
-constexpr int kContendedMessageCount = 64;
-constexpr std::size_t kCpusPerReplyThread = 4;
-constexpr std::size_t kMaxReplyThreadCount = 3;
 // FUSE_DIRECT_IO_ALLOW_MMAP, of Linux 6.6, as a bit of fuse_init_out::flags2. Older kernels ignore it.
 constexpr std::uint32_t kAllowSharedMappings = 1U << (36 - 32);
 // FOPEN_PARALLEL_DIRECT_WRITES, of Linux 6.2. Without it, a file has one write in progress at a time.
@@ -38,22 +31,19 @@ void configure_connection(void*, fuse_conn_info* connection) {
 }
 
 // libfuse 3.14 cannot request these capabilities, so they are added to its replies.
-ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* user_data) {
+ssize_t write_reply(int, iovec* parts, int part_count, void* user_data) {
   MountState& mount = *static_cast<MountState*>(user_data);
   if (std::exchange(mount.is_next_reply_an_open, false)) {
     const iovec& body = parts[part_count - 1];
     char* end = static_cast<char*>(body.iov_base) + body.iov_len;
     reinterpret_cast<fuse_open_out*>(end - sizeof(fuse_open_out))->open_flags |= kParallelDirectWrites;
-  } else if (mount.contended_message_count > 0) {  // Only the handler of an open needs the result of the write.
-    const std::size_t size = mount.reply_writer->enqueue_reply({parts, static_cast<std::size_t>(part_count)});
-    if (size > 0) return static_cast<ssize_t>(size);
   }
   if (mount.is_initializing && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
     reply.flags |= FUSE_INIT_EXT | FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS;
     reply.flags2 |= kAllowSharedMappings;
   }
-  return ::writev(descriptor, parts, part_count);
+  return mount.reply_router->write_reply({parts, static_cast<std::size_t>(part_count)});
 }
 
 ssize_t read_request(int descriptor, void* buffer, std::size_t size, void*) { return ::read(descriptor, buffer, size); }
@@ -114,8 +104,7 @@ class KernelMount final : public FuseMount {
     }
     const int descriptor = fuse_session_fd(session_);
     state_.call_inspector.set_device(descriptor);
-    state_.reply_writer.emplace(
-        descriptor, std::min(count_available_cpus() / kCpusPerReplyThread, kMaxReplyThreadCount), PollPolicy::create());
+    state_.reply_router.emplace(descriptor, count_available_cpus(), PollPolicy::create());
     const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
     if (fuse_session_custom_io(session_, &custom_io, descriptor) != 0 ||
         ::fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
@@ -126,8 +115,7 @@ class KernelMount final : public FuseMount {
 
   void unmount() {
     if (session_ == nullptr) return;
-    state_.contended_message_count = 0;
-    state_.reply_writer.reset();
+    if (state_.reply_router) state_.reply_router->stop();
     state_.handlers.cancel();
     EventLoop::get_current().forget_descriptor(fuse_session_fd(session_));
     fuse_session_unmount(session_);
@@ -139,15 +127,6 @@ class KernelMount final : public FuseMount {
     result.set_value({});
   }
 
-  // `thread` is 0 for a request that the kernel sends by itself, such as a release.
-  void record_sender(std::uint32_t thread) {
-    if (state_.contended_message_count > 0) --state_.contended_message_count;
-    if (thread == 0 || std::exchange(last_sender_, thread) == thread) return;
-    if (++sender_change_count_ < kMinContendingThreadCount) return;
-    sender_change_count_ = 0;
-    state_.contended_message_count = kContendedMessageCount;
-  }
-
   Task<> dispatch_requests(Future<Status> result) {
     const int descriptor = fuse_session_fd(session_);
     Readiness& readiness = EventLoop::get_current().watch_descriptor(descriptor);
@@ -157,14 +136,14 @@ class KernelMount final : public FuseMount {
       }
       const ssize_t size = ::read(descriptor, state_.message.mutable_data(), state_.message.size());
       if (size >= 0) {
-        record_sender(reinterpret_cast<const fuse_in_header*>(state_.message.data())->pid);
+        state_.reply_router->record_request(*reinterpret_cast<const fuse_in_header*>(state_.message.data()));
         const fuse_buf buffer{.size = static_cast<std::size_t>(size), .mem = state_.message.mutable_data()};
         fuse_session_process_buf(session_, &buffer);
         state_.is_initializing = false;
         // A large write leaves before the next one is copied, so that the mount and the owner work at the same time.
         if (state_.is_message_shared || count % kMaxMessagesPerPass == 0) co_await sleep_for(0s);
       } else if (errno == EAGAIN) {
-        sender_change_count_ = 0;
+        state_.reply_router->record_empty_queue();
         co_await readiness.readable.wait();
         count = 0;
       } else if (errno == ENODEV) {
@@ -178,8 +157,6 @@ class KernelMount final : public FuseMount {
 
   MountState state_;
   fuse_session* session_ = nullptr;
-  std::uint32_t last_sender_ = 0;
-  int sender_change_count_ = 0;  // Since the kernel's queue was last empty.
 };
 
 }  // namespace

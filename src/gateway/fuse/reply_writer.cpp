@@ -5,19 +5,27 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <utility>
 
 namespace fhv::file {
 namespace {
 
 // Waking a writer costs as much as the write, so it polls through the gaps of a busy mount.
-constexpr Duration kPollDuration = 50us;
-constexpr std::size_t kQueuedRepliesPerThread = 2;
+constexpr Duration kPollDuration = 200us;
 
 }  // namespace
 
-ReplyWriter::ReplyWriter(int descriptor, std::size_t max_thread_count, PollPolicy poll_policy)
-    : descriptor_(descriptor), max_thread_count_(max_thread_count), poll_policy_(poll_policy) {}
+std::size_t gather_reply(std::span<const iovec> parts, std::span<char> buffer) {
+  std::size_t size = 0;
+  for (const iovec& part : parts) {
+    if (part.iov_len > buffer.size() - size) return 0;
+    if (part.iov_len > 0) std::memcpy(buffer.data() + size, part.iov_base, part.iov_len);
+    size += part.iov_len;
+  }
+  return size;
+}
+
+ReplyWriter::ReplyWriter(int descriptor, std::size_t max_thread_count)
+    : descriptor_(descriptor), max_thread_count_(max_thread_count) {}
 
 ReplyWriter::~ReplyWriter() {
   {
@@ -29,19 +37,12 @@ ReplyWriter::~ReplyWriter() {
 }
 
 std::size_t ReplyWriter::enqueue_reply(std::span<const iovec> parts) {
-  const Instant now = std::chrono::steady_clock::now();
-  poll_policy_.record_wait(now - std::exchange(last_reply_time_, now));
-  poll_policy_.record_foreground_message(MessageEvent::reply_sent);
-  if (max_thread_count_ == 0 || poll_policy_.get_poll_duration(now) == 0s) return 0;
   Reply reply;
-  for (const iovec& part : parts) {
-    if (part.iov_len > kMaxReplySize - reply.size) return 0;
-    if (part.iov_len > 0) std::memcpy(reply.bytes.data() + reply.size, part.iov_base, part.iov_len);
-    reply.size += part.iov_len;
-  }
+  reply.size = gather_reply(parts, reply.bytes);
+  if (reply.size == 0) return 0;
   std::unique_lock lock(mutex_);
   queue_.push_back(reply);
-  const bool needs_thread = awake_count_ < max_thread_count_ && queue_.size() > awake_count_ * kQueuedRepliesPerThread;
+  const bool needs_thread = awake_count_ < max_thread_count_ && queue_.size() > awake_count_;
   const bool has_sleeping_thread = awake_count_ < threads_.size();
   if (needs_thread) ++awake_count_;
   if (needs_thread && has_sleeping_thread) ++pending_wakeup_count_;

@@ -11,25 +11,25 @@
 #include <thread>
 #include <vector>
 
-#include "io/poll_policy.h"
+#include "io/scheduler.h"
 
 namespace fhv::file {
 
-// Writes small replies to /dev/fuse on threads of its own. A write wakes the caller, which on a virtual machine costs
-// more than all other work on the request (journal/file-request-cost.md). To the kernel, a queued reply is the same as
-// one whose caller is scheduled late.
+// Concatenates `parts` in `buffer` and returns their size, or 0 if they do not fit.
+std::size_t gather_reply(std::span<const iovec> parts, std::span<char> buffer);
+
+// Writes small replies to /dev/fuse on threads of its own, so that several callers are woken in parallel.
 class ReplyWriter {
  public:
   static constexpr std::size_t kMaxReplySize = 256;
 
   // Threads start on demand. `descriptor` must outlive this object.
-  ReplyWriter(int descriptor, std::size_t max_thread_count, PollPolicy poll_policy);
+  ReplyWriter(int descriptor, std::size_t max_thread_count);
   // Writes the queued replies first.
   ~ReplyWriter();
 
-  // Copies the reply and returns its size. Returns 0 and queues nothing if the size is above kMaxReplySize, if
-  // `max_thread_count` is 0, or if `poll_policy` does not allow polling: without spare CPUs the threads gain nothing.
-  // The result of the write is discarded.
+  // Copies the reply and returns its size. Returns 0 and queues nothing if the size is above kMaxReplySize. The result
+  // of the write is discarded.
   std::size_t enqueue_reply(std::span<const iovec> parts);
 
  private:
@@ -44,8 +44,6 @@ class ReplyWriter {
 
   const int descriptor_;
   const std::size_t max_thread_count_;
-  PollPolicy poll_policy_;
-  Instant last_reply_time_;
 
   std::mutex mutex_;
   std::condition_variable wakeup_;

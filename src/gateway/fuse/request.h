@@ -14,7 +14,7 @@
 #include "gateway/fuse/mount.h"
 #include "gateway/fuse/name_filter.h"
 #include "gateway/fuse/page_snapshots.h"
-#include "gateway/fuse/reply_writer.h"
+#include "gateway/fuse/reply_router.h"
 
 namespace fhv::file {
 
@@ -46,8 +46,7 @@ struct MountState {
   bool is_message_shared = false;
   bool is_initializing = true;         // The first message is FUSE_INIT.
   bool is_next_reply_an_open = false;  // It then ends with a fuse_open_out.
-  std::optional<ReplyWriter> reply_writer;
-  int contended_message_count = 0;  // Positive while several threads have recently waited for this mount's loop.
+  std::optional<ReplyRouter> reply_router;
   TaskScope handlers;
 };
 

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <linux/fuse.h>
+
+#include "gateway/fuse/affine_reply_writer.h"
+#include "gateway/fuse/reply_writer.h"
+#include "io/poll_policy.h"
+
+namespace fhv::file {
+
+// Chooses the thread that writes each reply to /dev/fuse. The write wakes the caller, which on a virtual machine costs
+// more than all other work on the request (journal/file-request-cost.md). To the kernel, a reply that another thread
+// writes later is the same as one whose caller is scheduled late. Those threads poll, so they are used only while
+// `poll_policy` allows it.
+class ReplyRouter {
+ public:
+  // `descriptor` must stay open until stop returns.
+  ReplyRouter(int descriptor, std::size_t cpu_count, PollPolicy poll_policy);
+
+  // Call it for every request, before its handler runs.
+  void record_request(const fuse_in_header& request);
+  // Call it when the kernel has no further request.
+  void record_empty_queue() { sender_change_count_ = 0; }
+  // `parts` starts with a fuse_out_header. Returns as writev does, except that another thread's write counts as
+  // successful: it fails only if the kernel has aborted the connection.
+  ssize_t write_reply(std::span<const iovec> parts);
+  // Completes the pending writes. The calling thread writes all later replies.
+  void stop();
+
+ private:
+  bool may_poll();
+
+  const int descriptor_;
+  PollPolicy poll_policy_;
+  Instant last_reply_time_;
+  std::optional<ReplyWriter> shared_writer_;  // Empty after stop, and with too few CPUs for either writer.
+  AffineReplyWriter affine_writer_;
+
+  std::uint32_t last_sender_ = 0;
+  int sender_change_count_ = 0;      // Since the kernel's queue was last empty.
+  int contended_request_count_ = 0;  // Positive while several threads have recently waited for this mount's loop.
+  std::uint64_t consecutive_request_count_ = 0;  // Of `last_sender_`.
+  std::uint64_t last_request_id_ = 0;            // Of `last_sender_`.
+};
+
+}  // namespace fhv::file
