@@ -14,6 +14,7 @@
 #include <unordered_map>
 
 #include "base/log.h"
+#include "io/atomic_queue.h"
 #include "io/descriptor.h"
 #include "io/disk_queue.h"
 #include "io/poll_policy.h"
@@ -108,33 +109,20 @@ struct EventLoop::State {
     poll_policy.record_wait(get_now() - start);
   }
 
+  // A function that is posted meanwhile causes another wake-up, so senders cannot keep the loop here.
   void run_posted() {
-    std::vector<std::move_only_function<void()>> functions;
-    {
-      const std::lock_guard lock(posted_mutex);
-      functions.swap(posted);
-    }
-    for (auto& function : functions) function();
+    posted.take_entries();
+    while (std::optional<WorkerPool::Function> function = posted.pop_taken()) (*function)();
   }
 
-  void post(std::move_only_function<void()> function) {
-    bool was_empty = false;
-    {
-      const std::lock_guard lock(posted_mutex);
-      was_empty = posted.empty();
-      posted.push_back(std::move(function));
-    }
-    // Without the lock, since the loop may preempt this thread. Each write is an edge, so the counter is never read.
-    if (was_empty) ::eventfd_write(wakeup.get(), 1);
+  void post(WorkerPool::Function function) {
+    // Each write is an edge, so the counter is never read.
+    if (posted.push(std::move(function))) ::eventfd_write(wakeup.get(), 1);
   }
 
-  Future<Done> submit_function(WorkerPool& pool, std::move_only_function<void()> function) {
+  static Future<Done> submit_function(WorkerPool& pool, WorkerPool::Function function) {
     Future<Done> result;
-    pool.submit([this, function = std::move(function), result]() mutable {
-      function();
-      // The captures of `function` are destroyed on the loop's thread, since they need not be thread-safe.
-      post([function = std::move(function), result = std::move(result)] { result.set_value({}); });
-    });
+    pool.submit(std::move(function), [result] { result.set_value({}); });
     return result;
   }
 
@@ -151,10 +139,9 @@ struct EventLoop::State {
     if (disk_queue) {
       disk_queue->enqueue(std::move(operation));
     } else {
-      workers.submit([this, operation = std::move(operation)]() mutable {
-        const std::int64_t value = operation->execute_blocking();
-        post([operation = std::move(operation), value] { operation->result.set_value(value); });
-      });
+      auto run = [&started = *operation] { started.transferred_size = started.execute_blocking(); };
+      workers.submit(run,
+                     [finished = std::move(operation)] { finished->result.set_value(finished->transferred_size); });
     }
     return result;
   }
@@ -167,14 +154,13 @@ struct EventLoop::State {
 
   UniqueDescriptor wakeup{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   Readiness wakeup_readiness;
-  std::mutex posted_mutex;
-  std::vector<std::move_only_function<void()>> posted;
+  AtomicQueue<WorkerPool::Function> posted;
 
   bool has_tried_disk_queue = false;
   Readiness disk_readiness;
   std::unique_ptr<DiskQueue> disk_queue;
-  WorkerPool workers;
-  WorkerPool background_workers{/*has_low_priority=*/true};
+  WorkerPool workers{std::bind_front(&State::post, this), /*has_low_priority=*/false};
+  WorkerPool background_workers{std::bind_front(&State::post, this), /*has_low_priority=*/true};
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {
@@ -212,11 +198,11 @@ void EventLoop::run_once() {
 void EventLoop::post(std::move_only_function<void()> function) { state_->post(std::move(function)); }
 
 Future<Done> EventLoop::run_blocking(std::move_only_function<void()> function) {
-  return state_->submit_function(state_->workers, std::move(function));
+  return State::submit_function(state_->workers, std::move(function));
 }
 
 Future<Done> EventLoop::run_background(std::move_only_function<void()> function) {
-  return state_->submit_function(state_->background_workers, std::move(function));
+  return State::submit_function(state_->background_workers, std::move(function));
 }
 
 Readiness& EventLoop::watch_descriptor(int descriptor) {
