@@ -2,7 +2,7 @@
 
 #include <sys/socket.h>
 
-#include "io/background.h"
+#include "io/background_threads.h"
 #include "io/mailbox.h"
 #include "rpc/frame_link.h"
 
@@ -29,30 +29,48 @@ class FramePump {
  public:
   FramePump(Stream& stream, SharedState& shared) : stream_(stream), shared_(shared) {}
 
-  Task<> run_until_released(Bytes read_ahead) {
+  // Yields nullopt once the owner has released the link. Otherwise it yields the thread on which another pump must
+  // continue, between two frames in both directions. `read_ahead` holds the bytes after the last frame.
+  Task<std::optional<std::size_t>> run_frames(Bytes& read_ahead) {
+    BufferedReader reader(stream_, ReadPattern::large_messages);
+    reader.unread(std::exchange(read_ahead, {}));
+    DeadlineTimer stall_timer([this] { stream_.shut_down(); });
+    BackgroundWork work;
     TaskScope scope;
-    scope.spawn(read_frames(std::move(read_ahead)));
     scope.spawn(write_frames());
-    while (true) {
-      ByteChain frame = co_await outgoing_.receive();
-      if (frame.empty()) co_return;
-      unwritten_.insert(unwritten_.end(), std::move_iterator(frame.begin()), std::move_iterator(frame.end()));
-      enqueued_.notify_one();
+    scope.spawn(receive_outgoing_frames());
+    while (!released_.is_ready()) {
+      if (shared_.unreceived_bytes > kMaxUnreceivedBytes) {
+        co_await outgoing_.wait_for_wakeup();
+        continue;
+      }
+      Result<Frame> frame = co_await read_frame(reader, kMaxFrameBodySize, &stall_timer);
+      const bool is_open = frame.has_value();
+      if (frame) shared_.unreceived_bytes += get_memory_size(*frame);
+      shared_.incoming.push(std::move(frame));
+      if (!is_open) break;
+      work.record_step();
+      if (is_writing_ || !unwritten_.empty() || released_.is_ready()) continue;
+      if (const std::optional<std::size_t> thread_index = work.choose_other_thread()) {
+        read_ahead = reader.take_all_buffered();
+        co_return thread_index;
+      }
     }
+    co_await released_;
+    co_return std::nullopt;
   }
 
  private:
-  Task<> read_frames(Bytes read_ahead) {
-    BufferedReader reader(stream_, ReadPattern::large_messages);
-    reader.unread(std::move(read_ahead));
-    DeadlineTimer stall_timer([this] { stream_.shut_down(); });
-    for (bool is_open = true; is_open;) {
-      while (shared_.unreceived_bytes > kMaxUnreceivedBytes) co_await outgoing_.wait_for_wakeup();
-      Result<Frame> frame = co_await read_frame(reader, kMaxFrameBodySize, &stall_timer);
-      is_open = frame.has_value();
-      if (frame) shared_.unreceived_bytes += get_memory_size(*frame);
-      shared_.incoming.push(std::move(frame));
+  // The owner shuts the socket down before it releases the link, which ends a read in progress.
+  Task<> receive_outgoing_frames() {
+    while (true) {
+      ByteChain frame = co_await outgoing_.receive();
+      if (frame.empty()) break;
+      unwritten_.insert(unwritten_.end(), std::move_iterator(frame.begin()), std::move_iterator(frame.end()));
+      enqueued_.notify_one();
     }
+    released_.set_value({});
+    shared_.outgoing.wake_reader();
   }
 
   // After an error it discards the frames, so that the backlog still ends.
@@ -61,10 +79,12 @@ class FramePump {
       while (unwritten_.empty()) co_await enqueued_.wait();
       ByteChain batch = std::exchange(unwritten_, {});
       const std::size_t batch_size = get_total_size(batch);
+      is_writing_ = true;
       if (is_open && !co_await stream_.write_all(std::move(batch))) {
         is_open = false;
         stream_.shut_down();
       }
+      is_writing_ = false;
       shared_.unsent_bytes -= batch_size;
       if (shared_.is_backlog_awaited) shared_.incoming.wake_reader();
     }
@@ -74,7 +94,9 @@ class FramePump {
   SharedState& shared_;
   MailboxReader<ByteChain> outgoing_{shared_.outgoing};
   ByteChain unwritten_;
+  bool is_writing_ = false;
   Signal enqueued_;
+  Future<Done> released_;
 };
 
 // The members are in the order of their dependencies.
@@ -85,21 +107,30 @@ struct MovedConnection {
   Bytes read_ahead;
 };
 
+void start_pump(MovedConnection connection, std::size_t thread_index);
+
 Task<> run_pump(MovedConnection connection) {
   connection.socket->attach_to_loop();
-  FramePump pump(connection.session.get_stream(), *connection.shared);
-  co_await pump.run_until_released(std::move(connection.read_ahead));
+  std::optional<FramePump> pump(std::in_place, connection.session.get_stream(), *connection.shared);
+  const std::optional<std::size_t> thread_index = co_await pump->run_frames(connection.read_ahead);
+  pump.reset();
+  if (thread_index) start_pump(std::move(connection), *thread_index);
+}
+
+void start_pump(MovedConnection connection, std::size_t thread_index) {
+  connection.socket->detach_from_loop();
+  start_background_task([connection = std::move(connection)]() mutable { return run_pump(std::move(connection)); },
+                        thread_index);
 }
 
 class BulkLink final : public FrameLink {
  public:
   BulkLink(std::unique_ptr<Stream> socket, Session& session, Bytes read_ahead) : descriptor_(socket->get_descriptor()) {
-    socket->detach_from_loop();
-    MovedConnection connection{shared_,
-                               std::move(socket),
-                               {std::exchange(session.socket, nullptr), std::move(session.tls_stream)},
-                               std::move(read_ahead)};
-    start_background_task([connection = std::move(connection)]() mutable { return run_pump(std::move(connection)); });
+    start_pump({shared_,
+                std::move(socket),
+                {std::exchange(session.socket, nullptr), std::move(session.tls_stream)},
+                std::move(read_ahead)},
+               0);
   }
   ~BulkLink() override {
     shut_down();

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "io/background.h"
+#include "io/background_threads.h"
 
 namespace fhv {
 namespace {
@@ -29,7 +29,7 @@ TEST(Mailbox, DeliversTheMessagesOfEachBackgroundTaskInOrder) {
   for (int round = 0; round < 50; ++round) {
     const int message_count = 1 + round * 10;
     for (std::size_t index = 0; index < kSenderCount; ++index) {
-      start_background_task([=] { return send_messages(mailbox, index, message_count); });
+      start_background_task([=] { return send_messages(mailbox, index, message_count); }, 0);
     }
     std::array<int, kSenderCount> expected_numbers{};
     for (std::size_t count = 0; count < kSenderCount * message_count; ++count) {

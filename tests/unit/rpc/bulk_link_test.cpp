@@ -1,6 +1,8 @@
 #include <netinet/in.h>
 #include <sys/resource.h>
 
+#include "io/background_threads.h"
+#include "io/threads.h"
 #include "rpc/frame_link.h"
 #include "unit/rpc/rpc_fixture.h"
 
@@ -37,6 +39,10 @@ Bytes draw_bytes(std::size_t size) {
   const std::size_t seed = draw_random();
   for (std::size_t offset = 0; offset < size; ++offset) bytes.mutable_data()[offset] = (offset + seed) % 251;
   return bytes;
+}
+
+Task<> occupy_thread(std::shared_ptr<std::atomic<bool>> is_stopped) {
+  for (BackgroundWork work; !*is_stopped; co_await sleep_for(0s)) work.record_step();
 }
 
 // The parameter selects TLS.
@@ -78,6 +84,33 @@ TEST_P(BulkLinkTest, ServerResumesReadingAfterABacklogOfReplies) {
   calls.reserve(6);
   for (int index = 0; index < 6; ++index) calls.push_back(transport_->call("n0", request, kBulkCall));
   for (const auto& reply : loop_.run(await_all(std::move(calls)))) EXPECT_EQ(reply.value().data.size(), 40 * kMiB);
+}
+
+TEST_P(BulkLinkTest, ConnectionsLeaveABusyThreadAndReturnWithoutLosingFrames) {
+  if (count_available_cpus() < 4) GTEST_SKIP() << "a process with fewer than 4 CPUs has one background thread";
+  const Bytes data = draw_bytes(400'000);
+  const auto call_until = [&](auto condition) {
+    for (const Instant deadline = get_time() + 60s; !condition(list_bulk_thread_ids().size());) {
+      ASSERT_LT(get_time(), deadline);
+      ByteChain sent;
+      std::vector<Task<Result<EchoReply>>> calls;
+      for (int index = 0; index < 8; ++index) {
+        sent.push_back(data.slice(draw_random() % 1000, draw_random() % (index % 2 == 0 ? 300'000 : 100)));
+        calls.push_back(transport_->call("n0", EchoRequest{sent.back()}, kBulkCall));
+      }
+      const auto replies = loop_.run(await_all(std::move(calls)));
+      for (std::size_t index = 0; index < sent.size(); ++index) ASSERT_TRUE(replies[index].value().data == sent[index]);
+      ASSERT_TRUE(std::exchange(received_, {}) == sent);
+      loop_.run([]() -> Task<> { co_await sleep_for(5ms); }());
+    }
+  };
+  for (int round = 0; round < 5; ++round) {
+    const auto is_stopped = std::make_shared<std::atomic<bool>>(false);
+    start_background_task([is_stopped] { return occupy_thread(is_stopped); }, 0);
+    call_until([](std::size_t thread_count) { return thread_count > 1; });
+    *is_stopped = true;
+    call_until([](std::size_t thread_count) { return thread_count == 1; });
+  }
 }
 
 TEST_P(BulkLinkTest, ThreadsHaveLowPriorityAndEndWithTheirConnections) {

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "io/scheduler.h"
+
+namespace fhv {
+
+// Keeps tasks on as few threads as can carry them. A busy thread finds its next work without sleeping, and its caches
+// are warm. A load is the fraction of the time in which a thread has work. Thread-safe.
+class ThreadLoads {
+ public:
+  // A thread reports its load this often while it has work.
+  static constexpr Duration kInterval = 20ms;
+
+  explicit ThreadLoads(std::size_t thread_count) : entries_(thread_count) {}
+
+  void record_load(std::size_t thread_index, double load, Instant now);
+  // Returns the thread that should take over a task with `task_load` from `thread_index`, if any, and counts the task
+  // there.
+  std::optional<std::size_t> move_task(std::size_t thread_index, double task_load, Instant now);
+
+ private:
+  struct Entry {
+    double load = 0;
+    Instant time;
+  };
+
+  std::mutex mutex_;
+  std::vector<Entry> entries_;
+};
+
+// How long the calling thread has run or has waited for a CPU.
+Duration get_thread_runnable_time();
+
+}  // namespace fhv
