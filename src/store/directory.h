@@ -26,6 +26,8 @@ class Directory {
   std::uint64_t get_read_alignment() const { return read_alignment_; }
   // Whether the file system is a tmpfs, where every read and write is a copy.
   bool is_in_memory() const { return is_in_memory_; }
+  // Whether a request of `size` bytes is only a copy, which costs the event loop less than waking a thread of io_uring.
+  bool prefers_blocking_io(std::uint64_t size) const { return is_in_memory_ && size <= 512 * kKiB; }
   // Whether open formatted the directory.
   bool is_new() const { return is_new_; }
   std::filesystem::path get_index_path() const;

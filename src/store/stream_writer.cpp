@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "base/metrics.h"
+#include "io/disk_queue.h"
 
 namespace fhv::store {
 namespace {
@@ -158,8 +159,11 @@ void StreamWriter::submit_writes() {
   mean_write_interval_ = (63 * mean_write_interval_ + interval) / 64;
   ++write_count_;
   mean_write_size_ = (15 * mean_write_size_ + batch.length * kFrameSize) / 16;
+  // A burst can start at any time, so a disk that can afford it always has the longest lead.
+  const bool is_spacious = layout_.segment_size == kMaxSegmentSize && files_.has_spare_space();
+  const std::uint64_t max_lead = layout_.segment_size * 3 / 4;
   const std::uint64_t lead =
-      std::clamp(kWritesPerCreation * mean_write_size_, layout_.segment_size / 8, layout_.segment_size * 3 / 4);
+      is_spacious ? max_lead : std::clamp(kWritesPerCreation * mean_write_size_, layout_.segment_size / 8, max_lead);
   segments_.prepare_segment(layout_.get_segment(end_ + lead));
 }
 
@@ -183,13 +187,21 @@ Task<> StreamWriter::write_frames(FrameIndex first, ByteChain chain) {
   const auto size = static_cast<std::int64_t>(get_total_size(chain));
   written_bytes += size;
   for (;;) {
-    const std::int64_t result = co_await EventLoop::get_current().write_file(
-        file.get_descriptor(), layout_.get_file_offset(first), chain, /*is_durable=*/true);
+    const std::uint64_t offset = layout_.get_file_offset(first);
+    std::int64_t result = 0;
+    if (files_.get_directory().prefers_blocking_io(size)) {
+      co_await defer_until_idle();  // The pass's messages are sent first, and the caller sees no completion yet.
+      DiskOperation write{DiskOperation::Kind::write, file.get_descriptor(), offset, RWF_DSYNC};
+      for (const Bytes& part : chain) write.vectors.push_back({part.mutable_data(), part.size()});
+      result = write.execute_blocking();
+    } else {
+      result = co_await EventLoop::get_current().write_file(file.get_descriptor(), offset, chain, /*is_durable=*/true);
+    }
     if (result == size) co_return;
     // Only a lack of space is retried, and with the whole data, so that no lost page counts as written.
     const Error error = file.describe_failure(static_cast<int>(-result), "write").error();
     if (error.code != ErrorCode::no_space) terminate_process(error);
-    co_await files_.recover_write_space(error, segment->file.file, layout_.get_file_offset(first), size);
+    co_await files_.recover_write_space(error, segment->file.file, offset, size);
   }
 }
 
@@ -212,7 +224,7 @@ void StreamWriter::complete_writes() {
 // Keeps a window of written blocks ahead of the end. The window grows with the use, so an idle node stays small.
 void StreamWriter::start_prewrite() {
   const bool is_busy = mean_write_interval_ < kBusyWriteInterval;
-  if (prewrite_start_ || write_count_ < kWritesBeforePrewrite ||
+  if (files_.get_directory().is_in_memory() || prewrite_start_ || write_count_ < kWritesBeforePrewrite ||
       mean_write_size_ > (is_busy ? kMaxBusyPrewrittenWriteSize : kMaxPrewrittenWriteSize)) {
     return;
   }

@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "base/try.h"
 #include "io/disk_error.h"
+#include "io/disk_queue.h"
 #include "store/packed_changes.h"
 
 namespace fhv::store {
@@ -13,6 +14,7 @@ constexpr std::size_t kMaxRequestCount = 32;
 constexpr std::uint64_t kMaxMergedSize = kMiB;
 
 struct ReadJobResult {
+  Bytes output;
   std::optional<std::uint64_t> checksum;  // Absent after a failure.
   SegmentFileMap files;
 };
@@ -60,22 +62,24 @@ Task<Result<Payload>> Streams::read_payload(std::vector<ReadPiece> pieces, std::
   if (has_unwritten_piece(pieces)) co_await log_.sync();
 
   const DiskScheduler::Permit permit = co_await scheduler_.request_permit(io_class);
-  const Bytes output = Bytes::allocate(size);
   SegmentFileMap files;
   for (const SegmentUsage::Pin& pin : pins) {
     const SegmentId segment = files_.get_layout().get_segment(pin.get_range().position);
     files.emplace_hint(files.end(), segment, files_.find_open_segment(segment));
   }
-  auto read_in_thread = [&directory = files_.get_directory(), pieces, output, files = std::move(files),
+  auto read_in_thread = [&directory = files_.get_directory(), pieces, size, files = std::move(files),
                          limits = permit.get_limits()]() mutable {
+    // A large allocation takes a lock that a preempted thread can hold, so the event loop does not make it.
+    const Bytes output = Bytes::allocate(size);
     const bool is_intact = read_sorted_pieces(pieces, directory, files, limits, output.mutable_data());
-    return ReadJobResult{is_intact ? std::optional(compute_payload_checksum({&output, 1})) : std::nullopt,
+    return ReadJobResult{output, is_intact ? std::optional(compute_payload_checksum({&output, 1})) : std::nullopt,
                          std::move(files)};
   };
   ReadJobResult result = co_await worker_.run(std::move(read_in_thread), io_class);
   for (auto& [segment, file] : result.files) {
     if (file) files_.add_open_segment(segment, std::move(file));
   }
+  const Bytes output = std::move(result.output);
   if (result.checksum) co_return Payload{{output}, result.checksum};
   // The event loop's reader tells damage from a transient error or a lack of descriptors.
   FHV_TRY(co_return, co_await read_written_pieces(pieces, output, kMaxMergedSize, ErrorCode::corrupt));
@@ -84,11 +88,12 @@ Task<Result<Payload>> Streams::read_payload(std::vector<ReadPiece> pieces, std::
 
 Task<Result<Bytes>> Streams::read_written_pieces(std::span<const ReadPiece> sorted_pieces, Bytes output,
                                                  std::uint64_t merged_size, ErrorCode media_error_code) {
+  const bool is_blocking = files_.get_directory().prefers_blocking_io(output.size());
   std::vector<DiskRead> reads;
   for (std::size_t finished_count = 0; !sorted_pieces.empty() || finished_count < reads.size(); ++finished_count) {
     while (!sorted_pieces.empty() && reads.size() - finished_count < kMaxRequestCount) {
       Result<DiskRead> read =
-          start_read(ReadRequest::select_prefix(sorted_pieces, files_.get_directory(), merged_size));
+          start_read(ReadRequest::select_prefix(sorted_pieces, files_.get_directory(), merged_size), is_blocking);
       if (!read) co_return std::unexpected(read.error());
       sorted_pieces = sorted_pieces.subspan(read->request.pieces.size());
       reads.push_back(std::move(*read));
@@ -125,7 +130,7 @@ Task<Status> Streams::retry_read(DiskRead read, Bytes output, ErrorCode media_er
   co_return finish_read(read, output, media_error_code);
 }
 
-Result<Streams::DiskRead> Streams::start_read(const ReadRequest& request) {
+Result<Streams::DiskRead> Streams::start_read(const ReadRequest& request, bool is_blocking) {
   const auto file = files_.open_segment(request.segment);
   if (!file) {
     const bool is_missing = file.error().code == ErrorCode::not_found;
@@ -133,6 +138,11 @@ Result<Streams::DiskRead> Streams::start_read(const ReadRequest& request) {
   }
   const Bytes buffer = attach_file(Bytes::allocate(request.size, kBlockSize), *file);
   const std::uint64_t offset = files_.get_layout().get_file_offset(request.first_frame);
+  if (is_blocking) {
+    DiskOperation read{DiskOperation::Kind::read, (*file)->get_descriptor(), offset};
+    read.vectors = {{buffer.mutable_data(), buffer.size()}};
+    return DiskRead{request, buffer, Future<std::int64_t>::make_ready(read.execute_blocking())};
+  }
   return DiskRead{request, buffer, EventLoop::get_current().read_file((*file)->get_descriptor(), offset, buffer)};
 }
 

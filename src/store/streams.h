@@ -44,7 +44,7 @@ class Streams {
   // Neighboring pieces share requests of up to `merged_size`.
   Task<Result<Bytes>> read_written_pieces(std::span<const ReadPiece> sorted_pieces, Bytes output,
                                           std::uint64_t merged_size, ErrorCode media_error_code);
-  Result<DiskRead> start_read(const ReadRequest& request);
+  Result<DiskRead> start_read(const ReadRequest& request, bool is_blocking = false);
   static bool has_media_error(const DiskRead& read);
   Task<Status> retry_read(DiskRead read, Bytes output, ErrorCode media_error_code);
   Status finish_read(const DiskRead& read, const Bytes& output, ErrorCode media_error_code) const;
