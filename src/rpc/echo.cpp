@@ -1,5 +1,8 @@
 #include "rpc/echo.h"
 
+#include <cstring>
+#include <ranges>
+
 #include "base/log.h"
 
 namespace fhv {
@@ -10,10 +13,28 @@ constexpr Duration kRequestLifetime = 5s;
 constexpr int kMaxReceivesWithoutSuspension = 64;
 
 UniqueDescriptor create_datagram_socket(sa_family_t family) {
-  return UniqueDescriptor(::socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  UniqueDescriptor socket(::socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  constexpr int kEnabled = 1;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, &kEnabled, sizeof kEnabled);
+  return socket;
+}
+
+// The kernel's timestamp is on the real-time clock, which can step, so only its age is used.
+Instant get_arrival_time(const msghdr& message) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&message);
+  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return get_time();
+  timespec timestamp{};
+  std::memcpy(&timestamp, CMSG_DATA(control), sizeof timestamp);
+  const Duration age =
+      std::chrono::system_clock::now().time_since_epoch() - timestamp.tv_sec * 1s - timestamp.tv_nsec * 1ns;
+  return get_time() - std::clamp<Duration>(age, 0s, kRequestLifetime);
 }
 
 }  // namespace
+
+std::string_view EchoDatagram::get_encoding() const {
+  return view_as_bytes(*this).substr(0, sizeof *this - (version == Version::timed ? 0 : 2 * sizeof(Instant)));
+}
 
 EchoSocket::EchoSocket(UniqueDescriptor socket, const ClusterFiles& files, Handler handle_datagram)
     : socket_(std::move(socket)), files_(files), handle_datagram_(std::move(handle_datagram)) {
@@ -23,7 +44,7 @@ EchoSocket::EchoSocket(UniqueDescriptor socket, const ClusterFiles& files, Handl
 std::optional<Block256> EchoSocket::compute_proof(EchoDatagram datagram) const {
   datagram.proof = {};
   return files_.get_credential()->derive_key(datagram.reference).transform([&](const Block256& key) {
-    return compute_mac(key, "fhv echo proof", view_as_bytes(datagram));
+    return compute_mac(key, "fhv echo proof", datagram.get_encoding());
   });
 }
 
@@ -31,19 +52,23 @@ void EchoSocket::send_datagram(EchoDatagram datagram, const SocketAddress& recei
   const std::optional<Block256> proof = compute_proof(datagram);
   if (!proof) return;
   datagram.proof = *proof;
-  ::sendto(socket_.get(), &datagram, sizeof datagram, 0, receiver.get_pointer(), receiver.length);
+  ::sendto(socket_.get(), &datagram, datagram.get_encoding().size(), 0, receiver.get_pointer(), receiver.length);
 }
 
 Task<> EchoSocket::receive_datagrams() {
   for (int receive_count = 1;; ++receive_count) {
     EchoDatagram datagram;
     SocketAddress sender;
+    iovec vector{&datagram, sizeof datagram};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+    msghdr message{sender.get_pointer(), sender.length, &vector, 1, control.data(), control.size(), 0};
     // With MSG_TRUNC, the result is the size of the whole datagram.
-    const ssize_t size =
-        ::recvfrom(socket_.get(), &datagram, sizeof datagram, MSG_TRUNC, sender.get_pointer(), &sender.length);
-    if (size == sizeof datagram && datagram.magic == EchoDatagram{}.magic) {
+    const ssize_t size = ::recvmsg(socket_.get(), &message, MSG_TRUNC);
+    if (size == std::ssize(datagram.get_encoding()) && datagram.magic == EchoDatagram{}.magic) {
+      sender.length = message.msg_namelen;
       const std::optional<Block256> proof = compute_proof(datagram);
-      if (proof && is_same_secret(*proof, datagram.proof)) handle_datagram_(datagram, sender);
+      if (proof && is_same_secret(*proof, datagram.proof))
+        handle_datagram_(datagram, sender, get_arrival_time(message));
     }
     if (size < 0 && errno == EAGAIN) {
       co_await socket_.get_readiness().readable.wait();
@@ -65,20 +90,24 @@ EchoServer::EchoServer(const std::string& address, const ClusterFiles& files) {
                 make_system_error(error, "bind UDP address " + address).error().message);
     return;
   }
-  socket_.emplace(std::move(socket), files, [this](EchoDatagram datagram, const SocketAddress& sender) {
-    if (std::exchange(datagram.kind, EchoDatagram::Kind::reply) == EchoDatagram::Kind::request) {
-      socket_->send_datagram(datagram, sender);
-    }
-  });
+  socket_.emplace(std::move(socket), files,
+                  [this](EchoDatagram datagram, const SocketAddress& sender, Instant arrival_time) {
+                    if (std::exchange(datagram.kind, EchoDatagram::Kind::reply) != EchoDatagram::Kind::request) return;
+                    datagram.request_arrival_time = arrival_time;
+                    datagram.departure_time = get_time();
+                    socket_->send_datagram(datagram, sender);
+                  });
 }
 
-void EchoClient::send_request(std::string address, Future<Done> answered) {
-  while (!pending_.empty() && pending_.front().expiry_time <= get_time()) pending_.pop_front();
-  pending_.push_back({draw_random(), get_time() + kRequestLifetime, std::move(answered)});
-  scope_.spawn(run_request(std::move(address), pending_.back().nonce));
+void EchoClient::send_request(std::string address, Answer answer) {
+  while (!pending_.empty() && pending_.front().departure_time + kRequestLifetime <= get_time()) pending_.pop_front();
+  EchoDatagram request{.nonce = draw_random(), .reference = files_.get_credential()->reference};
+  if (std::holds_alternative<Future<TransitTimes>>(answer)) request.version = EchoDatagram::Version::timed;
+  pending_.push_back({request.nonce, get_time(), std::move(answer)});
+  scope_.spawn(run_request(std::move(address), request));
 }
 
-Task<> EchoClient::run_request(std::string address, std::uint64_t nonce) {
+Task<> EchoClient::run_request(std::string address, EchoDatagram request) {
   const Result<std::vector<SocketAddress>> receivers = co_await look_up_address(std::move(address));
   if (!receivers) co_return;
   for (const SocketAddress& receiver : *receivers) {
@@ -88,17 +117,25 @@ Task<> EchoClient::run_request(std::string address, std::uint64_t nonce) {
       UniqueDescriptor socket = create_datagram_socket(family);
       if (!socket) continue;
       sockets_.try_emplace(family, std::move(socket), files_,
-                           [this](const EchoDatagram& reply, const SocketAddress&) { handle_reply(reply); });
+                           [this](const EchoDatagram& reply, const SocketAddress&, Instant arrival_time) {
+                             handle_reply(reply, arrival_time);
+                           });
     }
-    sockets_.at(family).send_datagram({.nonce = nonce, .reference = files_.get_credential()->reference}, receiver);
+    sockets_.at(family).send_datagram(request, receiver);
   }
 }
 
-void EchoClient::handle_reply(const EchoDatagram& reply) {
+void EchoClient::handle_reply(const EchoDatagram& reply, Instant arrival_time) {
   // A tenant's key proves nothing about a node.
   if (reply.kind != EchoDatagram::Kind::reply || reply.reference != files_.get_credential()->reference) return;
-  const auto request = std::ranges::find(pending_, reply.nonce, &PendingRequest::nonce);
-  if (request != pending_.end() && get_time() < request->expiry_time) request->answered.set_value({});
+  const auto request = std::ranges::find(pending_.rbegin(), pending_.rend(), reply.nonce, &PendingRequest::nonce);
+  if (request == pending_.rend() || get_time() >= request->departure_time + kRequestLifetime) return;
+  if (const auto* times = std::get_if<Future<TransitTimes>>(&request->answer)) {
+    times->set_value({reply.request_arrival_time - request->departure_time, arrival_time - reply.departure_time});
+  } else {
+    std::get<Future<Done>>(request->answer).set_value({});
+  }
+  pending_.erase(std::next(request).base());
 }
 
 }  // namespace fhv

@@ -2,32 +2,41 @@
 
 // Authenticated UDP datagrams that show whether a node's event loop runs and is reachable. TCP cannot show that on a
 // congested link: a few losses in a row stall a connection for seconds, whereas each datagram is a separate attempt.
+// With the kernel's timestamps, they also measure the network's queues apart from the processes' delays.
 
 #include <deque>
 #include <map>
+#include <variant>
 
 #include "io/event_loop.h"
 #include "io/socket_address.h"
 #include "rpc/cluster_files.h"
+#include "rpc/transport.h"
 
 namespace fhv {
 
 // A reply has the size of its request, so a forged source address gains nothing.
 struct EchoDatagram {
   enum class Kind : std::uint8_t { request, reply };
+  enum class Version : std::uint8_t { untimed = 1, timed };
   std::array<char, 4> magic{'F', 'H', 'V', 'E'};
-  std::uint8_t version = 1;
+  Version version = Version::untimed;
   Kind kind = Kind::request;
   std::array<std::uint8_t, 2> reserved{};
   std::uint64_t nonce = 0;
   KeyReference reference;
   Block256 proof{};  // Covers the other fields.
+  // Only a timed datagram has these. Each is on the monotonic clock of the host that writes it.
+  Instant request_arrival_time;
+  Instant departure_time;
+
+  std::string_view get_encoding() const;
 };
 
 // A UDP socket that passes on the datagrams whose proof is valid under the credential in `files`, and drops the others.
 class EchoSocket {
  public:
-  using Handler = std::function<void(const EchoDatagram&, const SocketAddress& sender)>;
+  using Handler = std::function<void(const EchoDatagram&, const SocketAddress& sender, Instant arrival_time)>;
   EchoSocket(UniqueDescriptor socket, const ClusterFiles& files, Handler handle_datagram);
 
   // Sets the proof. A failure counts as a lost datagram.
@@ -56,18 +65,19 @@ class EchoServer {
 class EchoClient {
  public:
   explicit EchoClient(const ClusterFiles& files) : files_(files) {}
-  // Completes `answered` if the reply arrives.
-  void send_request(std::string address, Future<Done> answered);
+  using Answer = std::variant<Future<Done>, Future<TransitTimes>>;
+  // Completes `answer` if the reply arrives.
+  void send_request(std::string address, Answer answer);
 
  private:
   struct PendingRequest {
     std::uint64_t nonce = 0;
-    Instant expiry_time;
-    Future<Done> answered;
+    Instant departure_time;
+    Answer answer;
   };
 
-  Task<> run_request(std::string address, std::uint64_t nonce);
-  void handle_reply(const EchoDatagram& reply);
+  Task<> run_request(std::string address, EchoDatagram request);
+  void handle_reply(const EchoDatagram& reply, Instant arrival_time);
 
   const ClusterFiles& files_;
   std::deque<PendingRequest> pending_;  // Oldest first.

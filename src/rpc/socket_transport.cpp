@@ -36,8 +36,10 @@ class SocketTransport final : public Transport {
   }
 
   void send_echo_request(const std::string& node_name, const Future<Done>& answered) override {
-    const NodeDirectory::Lookup lookup = look_up_node(node_name);
-    if (lookup.is_ready() && lookup.get_value()) echo_client_.send_request(lookup.get_value()->address, answered);
+    start_echo(node_name, answered);
+  }
+  void send_timed_echo_request(const std::string& node_name, const Future<TransitTimes>& answered) override {
+    start_echo(node_name, answered);
   }
 
   NodeDirectory::Lookup look_up_node(const std::string& node_name) override {
@@ -77,6 +79,11 @@ class SocketTransport final : public Transport {
   }
 
  private:
+  void start_echo(const std::string& node_name, const EchoClient::Answer& answer) {
+    const NodeDirectory::Lookup lookup = look_up_node(node_name);
+    if (lookup.is_ready() && lookup.get_value()) echo_client_.send_request(lookup.get_value()->address, answer);
+  }
+
   ClientConnection& open_connection(const std::string& node_name, Channel channel) {
     if (const auto entry = connections_.find(node_name); entry != connections_.end()) {
       const auto& connection = entry->second.at(std::to_underlying(channel));

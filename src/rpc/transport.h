@@ -28,6 +28,13 @@ struct Traffic {
   std::uint64_t bulk_received_bytes = 0;  // On Channel::bulk only.
 };
 
+// How long a datagram and its reply spent in the network, without either process's delays. The offset between the two
+// hosts' clocks is added to one time and subtracted from the other.
+struct TransitTimes {
+  Duration outbound{};
+  Duration inbound{};
+};
+
 // One entry of the inventory.
 struct NodeEntry {
   std::string name;
@@ -73,6 +80,8 @@ class Transport {
   virtual Future<Done> open_channel(const std::string& /*node_name*/, Channel) { return Future<Done>::make_ready({}); }
   // Sends one datagram, and completes `answered` if the process at the node's address replies. Either may be lost.
   virtual void send_echo_request(const std::string& /*node_name*/, const Future<Done>& /*answered*/) {}
+  // The same, with the datagrams' times. Nodes of version 0.2 do not reply.
+  virtual void send_timed_echo_request(const std::string& /*node_name*/, const Future<TransitTimes>& /*answered*/) {}
   // Fails the calls in progress to `node_name` and closes its connections.
   virtual void disconnect(const std::string& node_name) = 0;
   // The current inventory, in file order.

@@ -76,6 +76,14 @@ void SimulatedNetwork::send_datagram(const std::string& from, const std::string&
   simulator_.schedule(simulator_.draw_duration(options_.min_latency, options_.max_latency), std::move(deliver));
 }
 
+void SimulatedNetwork::send_queued_datagram(const std::string& from, const std::string& to,
+                                            Simulator::Callback deliver) {
+  if (!has_link_rates_ || &get_link(from) == &get_link(to)) return send_datagram(from, to, std::move(deliver));
+  cross_links(get_link(from), get_link(to), 0, false, [this, from, to, deliver = std::move(deliver)]() mutable {
+    send_datagram(from, to, std::move(deliver));
+  });
+}
+
 void SimulatedNetwork::send_message(const std::shared_ptr<Connection>& connection, Direction direction,
                                     Message message) {
   if (connection->is_reset && message.type != Message::Type::reset) return;

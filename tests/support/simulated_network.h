@@ -92,6 +92,8 @@ class SimulatedNetwork {
   bool is_link_up(const std::string& from, const std::string& to) const;
   // Unlike a message on a connection, a datagram is lost on a blocked link.
   void send_datagram(const std::string& from, const std::string& to, Simulator::Callback deliver);
+  // The same, through the links' queues.
+  void send_queued_datagram(const std::string& from, const std::string& to, Simulator::Callback deliver);
 
   Simulator& simulator_;
   NetworkOptions options_;
@@ -118,6 +120,7 @@ class SimulatedTransport final : public Transport {
   Future<Result<Bytes>> start_call(const std::string& node_name, std::uint16_t method, ByteChain body,
                                    CallOptions options) override;
   void send_echo_request(const std::string& node_name, const Future<Done>& answered) override;
+  void send_timed_echo_request(const std::string& node_name, const Future<TransitTimes>& answered) override;
   void disconnect(const std::string& node_name) override;
   std::vector<NodeEntry> list_nodes() override { return network_.inventory_; }
   Traffic get_foreground_traffic() override { return traffic_; }

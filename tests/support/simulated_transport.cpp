@@ -77,6 +77,25 @@ void SimulatedTransport::send_echo_request(const std::string& node_name, const F
   });
 }
 
+// The server's clock has an offset, and drifts by up to 100 parts per million.
+void SimulatedTransport::send_timed_echo_request(const std::string& node_name, const Future<TransitTimes>& answered) {
+  SimulatedNetwork& network = network_;
+  const auto read_clock = [&network] { return network.simulator_.get_time(); };
+  const auto server_index =
+      std::ranges::find(network.inventory_, node_name, &NodeEntry::name) - network.inventory_.begin();
+  const Duration offset = (server_index % 3 - 1) * (1h + read_clock().time_since_epoch() / 10'000);
+  const auto reply = [=, &network, client_name = process_.get_name()](Duration outbound) {
+    network.send_queued_datagram(node_name, client_name, [=, start = read_clock()] {
+      answered.set_value({outbound + offset, read_clock() - start - offset});
+    });
+  };
+  network.send_queued_datagram(process_.get_name(), node_name, [=, &network, start = read_clock()] {
+    const auto listener = network.listeners_.find(node_name);
+    if (listener != network.listeners_.end())
+      listener->second->process_.post(std::bind_front(reply, read_clock() - start));
+  });
+}
+
 void SimulatedTransport::disconnect(const std::string& node_name) {
   for (const Channel channel : {Channel::control, Channel::data, Channel::bulk}) {
     if (const auto entry = connections_.find({node_name, channel}); entry != connections_.end()) {

@@ -1,5 +1,7 @@
 #include "rpc/echo.h"
 
+#include <thread>
+
 #include "unit/rpc/rpc_fixture.h"
 
 namespace fhv {
@@ -23,6 +25,23 @@ TEST_F(EchoTest, ServerAnswersItsOwnCluster) {
   EXPECT_TRUE(is_answered_before_valid_request(answered));
 }
 
+TEST_F(EchoTest, TransitTimesExcludeTheDelaysOfBothProcesses) {
+  // The kernel starts to take timestamps shortly after a socket has asked for them.
+  run_for(100ms);
+  const Future<TransitTimes> answered;
+  transport_->send_timed_echo_request("n0", answered);
+  std::this_thread::sleep_for(1s);
+  run_until([&] { return answered.is_ready(); });
+  for (const Duration time : {answered.get_value().outbound, answered.get_value().inbound}) {
+    EXPECT_GT(time, -500ms);
+    EXPECT_LT(time, 500ms);
+  }
+}
+
+TEST_F(EchoTest, UntimedDatagramKeepsTheSizeThatReleasedNodesAccept) {
+  EXPECT_EQ(EchoDatagram{}.get_encoding().size(), 16 + sizeof(KeyReference) + sizeof(Block256));
+}
+
 TEST_F(EchoTest, ServerIgnoresAnotherCluster) {
   const std::filesystem::path foreign_directory = root_ / "foreign";
   ASSERT_TRUE(create_credentials(foreign_directory) && save_inventory(foreign_directory, inventory_));
@@ -36,7 +55,7 @@ TEST_F(EchoTest, ServerSendsNothingForMalformedDatagramsOrAnInvalidProof) {
   const UniqueDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
   const SocketAddress server = resolve_address(server_->get_address(), false).value().front();
   const EchoDatagram unproven{.reference = load_credential(directory_).value().reference};
-  const std::string datagram(view_as_bytes(unproven));
+  const std::string datagram(unproven.get_encoding());
   for (const std::string& input : {std::string(), datagram.substr(0, 20), datagram, datagram + "x"}) {
     ASSERT_EQ(::sendto(socket.get(), input.data(), input.size(), 0, server.get_pointer(), server.length), input.size());
   }
