@@ -11,6 +11,7 @@
 #include "io/event_loop.h"
 #include "store/cached_reads.h"
 #include "store/disk_store.h"
+#include "store/snapshots.h"
 
 namespace fhv {
 namespace {
@@ -19,6 +20,7 @@ constexpr std::uint64_t kVolumeCount = 4;
 constexpr std::uint64_t kVolumeSize = kGiB;
 constexpr std::uint64_t kBlockSize = 4 * kKiB;
 constexpr std::uint64_t kDeduplicationKeyCount = 32;
+constexpr std::uint64_t kWritesPerSnapshot = kVolumeCount * kVolumeSize / kBlockSize / 400;
 constexpr VolumeId kMovedVolume{98};
 constexpr VolumeId kNeighborVolume{99};
 constexpr VolumeId kKeyVolume{100};
@@ -133,6 +135,40 @@ class Benchmark {
 
   Task<std::uint64_t> read_small_extent() {
     co_return (co_await store_->read_extent(draw_volume(), {0, draw_offset(), kBlockSize})).value().size();
+  }
+
+  // Like write_small_extent. With `kHasSnapshots`, every volume gets a snapshot after each 0.25% of its size.
+  template <bool kHasSnapshots>
+  Task<std::uint64_t> write_history() {
+    if (kHasSnapshots && remaining_count_ % kWritesPerSnapshot == 0) co_await add_snapshots();
+    co_return co_await write_small_extent();
+  }
+
+  Task<std::uint64_t> add_snapshots() {
+    for (VolumeId volume{1}; volume.value <= kVolumeCount; ++volume.value) {
+      std::vector<Sequence> snapshots = store_->get_copy(volume).snapshots.sequences;
+      snapshots.push_back(store_->get_copy(volume).get_last_sequence() + 1);
+      co_await commit(volume, make_snapshot_set_operation(snapshots));
+    }
+    co_return 0;
+  }
+
+  Task<std::uint64_t> read_snapshot_extent() {
+    const VolumeId volume = draw_volume();
+    const std::vector<Sequence>& snapshots = store_->get_copy(volume).snapshots.sequences;
+    const ContentView view{volume, snapshots[random_() % snapshots.size()]};
+    co_return (co_await store_->read_extent(view, {0, draw_offset(), kBlockSize})).value().size();
+  }
+
+  // Lasts until the layers are gone.
+  Task<std::uint64_t> delete_snapshots() {
+    std::uint64_t size = 0;
+    for (VolumeId volume{1}; volume.value <= kVolumeCount; ++volume.value) {
+      size += store_->get_copy(volume).snapshot_bytes;
+      co_await commit(volume, make_snapshot_set_operation({}));
+      while (store_->get_copy(volume).is_merging_layers) co_await sleep_for(1ms);
+    }
+    co_return size;
   }
 
   Task<std::uint64_t> fill_first_volume() { return write_extent(VolumeId{1}, remaining_count_ * kMiB, kMiB); }
@@ -380,6 +416,12 @@ constexpr Job kJobs[] = {
     {"write_1m_d8", &Benchmark::write_large_extent, 8},
     {"read_4k_d1", &Benchmark::read_small_extent},
     {"read_4k_d32", &Benchmark::read_small_extent, 32},
+    {"history", &Benchmark::write_history<false>, 128, 100 * kWritesPerSnapshot},
+    {"history_100_snapshots", &Benchmark::write_history<true>, 128, 100 * kWritesPerSnapshot},
+    {"write_4k_200k", &Benchmark::write_small_extent, 128, 200'000},
+    {"add_snapshots", &Benchmark::add_snapshots, 1, 1},
+    {"read_snapshot_d32", &Benchmark::read_snapshot_extent, 32},
+    {"delete_snapshots", &Benchmark::delete_snapshots, 1, 1},
     {"fill_first", &Benchmark::fill_first_volume, 8, kVolumeSize / kMiB},
     {"scatter", &Benchmark::scatter_extent, 128, kVolumeSize * 23 / 10 / (10 * kKiB)},  // Reaches 90% of the blocks.
     {"read_changes", &Benchmark::read_changes, 8, kVolumeSize / kMiB},

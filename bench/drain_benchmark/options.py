@@ -50,6 +50,7 @@ class Options(ClusterOptions):
     shape: str
     shards: int
     aged: bool
+    snapshots: int
     kinds: list[str]
     faults: list[str]
     before: float
@@ -123,6 +124,8 @@ def create_parser() -> argparse.ArgumentParser:
     add("--shards", type=parse_count, default=80, help="of the huge volume, approximately; 1 keeps it whole")
     add("--aged", action=argparse.BooleanOptionalAction, default=True,
         help="overwrite nine tenths of each disk in random requests of 4 to 16 KiB, and use only entries of that size")
+    add("--snapshots", type=parse_count, default=0,
+        help="of each disk and file tree; a tenth of it is overwritten after each, which counts in --data-size")
     add("--kinds", type=parse_kinds, default=",".join(KINDS), help="the kinds of volume")
     add("--fault", dest="faults", choices=FAULTS, action="append", default=[], help="may be repeated")
     add("--before", type=parse_duration, default="10s", help="how long to measure the tenants before the drain")

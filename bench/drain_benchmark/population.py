@@ -25,6 +25,7 @@ BURST_FACTOR = 100
 MAX_TENANT_LINK_FRACTION = 0.2  # Beyond this, a tenant would measure its own queue.
 HOT_VOLUME_LINK_FRACTION = 0.8  # Three quarters of this are writes.
 HUGE_VOLUME_FRACTION = 0.6  # Of the data in the rack.
+SNAPSHOT_CHANGE_FRACTION = 0.1  # Of a volume, after each snapshot.
 LARGEST_VOLUME_FACTORS = {"fleet-bound": 0.8, "largest-volume-bound": 2.0}  # Of the data per destination link.
 
 
@@ -125,7 +126,8 @@ def assign_sizes(volumes: list[Volume], options: Options, destination_count: int
     largest = min(total, factor * total / destination_count)
     shares = [largest, *draw_shares(len(moved) - 1, SIZE_SIGMA, total - largest, largest, generator)]
     for volume, share in zip(moved, shares):
-        volume.data_bytes += int(share)
+        version_count = 1 if volume.kind == "bucket" else 1 + SNAPSHOT_CHANGE_FRACTION * options.snapshots
+        volume.data_bytes += int(share / version_count)
 
 
 def assign_rates(volumes: list[Volume], options: Options, link_count: int, generator: random.Random) -> float:

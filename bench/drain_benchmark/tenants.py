@@ -12,7 +12,7 @@ from pathlib import Path
 
 from drain_benchmark.cluster import BenchmarkError, Cluster, Document
 from drain_benchmark.options import REPOSITORY, Options
-from drain_benchmark.population import LOAD_FRACTION, MEAN_REQUEST_BYTES, Volume
+from drain_benchmark.population import LOAD_FRACTION, MEAN_REQUEST_BYTES, SNAPSHOT_CHANGE_FRACTION, Volume
 
 PROTOCOLS = {"block": "nbd", "file": "nfs", "bucket": "s3"}
 MAX_VOLUMES_PER_GENERATOR = 2000
@@ -100,6 +100,12 @@ class Tenants:
             {**dataclasses.asdict(volume), "address": f"127.0.0.1:{generator.get_port(volume.kind)}"}
             for volume in generator.volumes.values()]})
         self.broadcast_command("age")
+        for index in range(self.options.snapshots):
+            for generator in self.generators:
+                generator.cluster.run_commands([["snapshot", "create", f"{name}@s{index}"]
+                                                for name, volume in generator.volumes.items()
+                                                if volume.kind != "bucket"])
+            self.broadcast_command("change", lambda _: {"fraction": SNAPSHOT_CHANGE_FRACTION})
         if self.get_total("error_count") > 0:
             raise BenchmarkError(f"writing the initial data failed: {self.list_messages()}")
 

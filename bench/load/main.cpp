@@ -45,7 +45,10 @@ class LoadGenerator {
       for (const VolumeSpecification volume : command.at("volumes")) tenants_.try_emplace(volume.name, volume, totals_);
       co_await process_segments(&Tenant::write_range);
     } else if (name == "age") {
-      co_await age_volumes();
+      co_await overwrite_ranges(&Tenant::draw_ageing_ranges);
+    } else if (name == "change") {
+      const double fraction = command.at("fraction");
+      co_await overwrite_ranges([fraction](Tenant& tenant) { return tenant.draw_changed_ranges(fraction); });
     } else if (name == "start") {
       for (auto& [volume_name, tenant] : tenants_) tenant.start_load();
     } else if (name == "probe") {
@@ -104,10 +107,10 @@ class LoadGenerator {
   }
 
   // The order is random across the volumes too, so a node's log interleaves them.
-  Task<> age_volumes() {
+  Task<> overwrite_ranges(const std::function<std::vector<Tenant::Range>(Tenant&)>& draw_ranges) {
     RangeQueue queue;
     for (auto& [name, tenant] : tenants_) {
-      for (const Tenant::Range& range : tenant.draw_ageing_ranges()) queue.emplace_back(&tenant, range);
+      for (const Tenant::Range& range : draw_ranges(tenant)) queue.emplace_back(&tenant, range);
     }
     std::ranges::shuffle(queue, std::mt19937_64(queue.size()));
     return process_ranges(std::move(queue), &Tenant::write_range, kAgeingDepth);

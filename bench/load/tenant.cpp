@@ -70,13 +70,21 @@ std::size_t Tenant::draw_request_blocks() {
 std::size_t Tenant::draw_aged_blocks() { return 1 + random_() % kMaxAgedBlocks; }
 
 std::vector<Tenant::Range> Tenant::draw_ageing_ranges() {
+  if (!volume_.is_aged || volume_.kind != "block") return {};
+  return draw_disjoint_ranges(kAgedFraction, &Tenant::draw_aged_blocks);
+}
+
+std::vector<Tenant::Range> Tenant::draw_changed_ranges(double fraction) {
+  if (volume_.kind == "bucket") return {};
+  return draw_disjoint_ranges(fraction, &Tenant::draw_request_blocks);
+}
+
+std::vector<Tenant::Range> Tenant::draw_disjoint_ranges(double fraction, std::size_t (Tenant::*draw_blocks)()) {
   std::vector<Range> ranges;
-  if (!volume_.is_aged || volume_.kind != "block") return ranges;
   for (Range rest : segments_) {
     while (rest.block_count > 0) {
-      const std::size_t count = std::min(draw_aged_blocks(), rest.block_count);
-      if (std::bernoulli_distribution(kAgedFraction)(random_))
-        ranges.push_back({rest.segment, rest.first_block, count});
+      const std::size_t count = std::min((this->*draw_blocks)(), rest.block_count);
+      if (std::bernoulli_distribution(fraction)(random_)) ranges.push_back({rest.segment, rest.first_block, count});
       rest = {rest.segment, rest.first_block + count, rest.block_count - count};
     }
   }

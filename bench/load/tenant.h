@@ -37,6 +37,8 @@ class Tenant {
   const std::vector<Range>& get_segments() const { return segments_; }
   // Returns the disjoint ranges whose overwriting, in random order, ages the volume.
   std::vector<Range> draw_ageing_ranges();
+  // Returns disjoint ranges of a request's size that cover about `fraction` of a disk or a file tree.
+  std::vector<Range> draw_changed_ranges(double fraction);
   const std::vector<Sample>& get_samples() const { return samples_; }
 
   // Replaces the connection, and yields whether that succeeded. Precondition: no transfer is in progress.
@@ -67,6 +69,8 @@ class Tenant {
   }
   std::size_t draw_request_blocks();
   std::size_t draw_aged_blocks();
+  // Divides the segments into ranges of the lengths that `draw_blocks` returns, and keeps about `fraction` of them.
+  std::vector<Range> draw_disjoint_ranges(double fraction, std::size_t (Tenant::*draw_blocks)());
   Range draw_range();
   Task<> generate_arrivals();
   Task<> run_request(Instant intended_time);
