@@ -110,6 +110,29 @@ TEST_F(SnapshotTest, DeletionFreesTheSegmentsAndKeepsWhatTheNextSnapshotSees) {
     ASSERT_TRUE(read_snapshot(second, {0, offset, kBlockSize}).value() == data.slice(offset, kBlockSize));
 }
 
+// Every segment holds blocks of the head too, so the space returns only through garbage collection.
+TEST_F(SnapshotTest, StoreThatSnapshotsHaveFilledStartsAndFreesThem) {
+  options_.capacity_bytes = 64 * kMiB;
+  open_store();
+  const Bytes data = make_random_bytes(16 * kBlockSize);
+  const std::uint64_t initial_free_bytes = store_->get_usage().free_bytes;
+  std::uint64_t kept_end = data.size();
+  while (store_->get_usage().free_bytes > 0) {
+    commit(
+        {make_write(0, data), make_write(std::exchange(kept_end, kept_end + kBlockSize), data.slice(0, kBlockSize))});
+    add_snapshot();
+    sync_store();
+  }
+  open_store();
+  ASSERT_LT(store_->get_usage().free_bytes, initial_free_bytes / 8);
+  commit({make_snapshot_set_operation({})});
+  sync_store();
+  EXPECT_TRUE(wait_until([&] { return get_disk_bytes(get_segment_directory()) < initial_free_bytes / 4; }));
+  EXPECT_GT(store_->get_usage().free_bytes, initial_free_bytes * 3 / 4);
+  EXPECT_EQ(get_copy().snapshot_bytes, 0);
+  EXPECT_TRUE(read_extent({0, 0, data.size()}).value() == data);
+}
+
 TEST_F(SnapshotTest, HoldsTheMaximumCount) {
   open_store();
   std::map<Sequence, Bytes> contents;
