@@ -39,8 +39,6 @@ SubscriptionEffects MoveMachine::handle_subscription(const SubscribeRequest& req
   using Verdict = SubscriptionEffects::Verdict;
   const MovePlan& plan = request.move.plan;
   const bool is_handing_off = std::holds_alternative<HandingOff>(state_);
-  if (!context.are_hosts_separate && !is_handing_off) return {.verdict = Verdict::shared_host};
-
   SubscriptionEffects effects;
   const auto conclude = [&](Verdict verdict) {
     effects.verdict = verdict;
@@ -49,6 +47,14 @@ SubscriptionEffects MoveMachine::handle_subscription(const SubscribeRequest& req
   const OutgoingMove* current = get_move();
   const bool is_current =
       current != nullptr && current->status.plan.id == plan.id && current->destination.id == request.destination.id;
+  if (!context.are_hosts_separate && !is_handing_off) {
+    // The destination ends its move on this verdict, and the volume could get no other one until the watch noticed.
+    if (is_current && !context.is_operation_running) {
+      effects.aborted_move = abort_move().status.plan.id;
+      effects.rolls_back_detach = context.detaching_move == plan.id;
+    }
+    return conclude(Verdict::shared_host);
+  }
   if (current != nullptr && !is_current) {
     const bool is_abandoned =
         context.time - current->last_contact > kAbandonedMoveAge || context.stream == Stream::rejected;

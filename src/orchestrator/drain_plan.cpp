@@ -141,7 +141,8 @@ bool plan_unreachable_copy(Planner& planner, const VolumeView& volume) {
 }
 
 bool has_outlasted_brief_outage(const Planner& planner, const Member& member) {
-  return planner.get_unresponsive_duration(member) >= std::min(kBriefOutageDuration, planner.get_input().grace);
+  return planner.is_unresponsive(member) &&
+         planner.get_unresponsive_duration(member) >= planner.get_copy_timeout(member.name);
 }
 
 // A move continues from one copy, and a volume with I/O fails over by itself.
@@ -153,7 +154,9 @@ bool is_failover_due(const Planner& planner, const VolumeView& volume) {
 // The replacement of a displaced witness starts a backfill of the whole volume.
 bool is_witness_overdue(const Planner& planner, const VolumeView& volume) {
   const Member& witness = volume.configuration.witness;
-  if (planner.get_unresponsive_duration(witness) < kWitnessTimeout || planner.is_in_maintenance(witness)) return false;
+  const bool has_failed = planner.get_unresponsive_duration(witness) >= kWitnessTimeout ||
+                          (planner.is_unresponsive(witness) && planner.has_crashed(witness.name));
+  if (!has_failed || planner.is_in_maintenance(witness)) return false;
   if (!is_witness_displaced(volume.configuration)) return true;
   // The move of the copy that it held replaces the incomplete mirror instead.
   if (planner.is_draining(witness.name)) return !volume.move || volume.move->plan.source != witness.id;

@@ -38,6 +38,7 @@ void LinkRateMeter::add_sample(const NodeStatus& status, Instant time) {
     return static_cast<double>(current - std::exchange(previous, current)) / std::max(seconds, 1e-3);
   };
   const double transfer = get_rate(transfer_bytes_, status.bulk_bytes_received);
+  const double stored = get_rate(stored_bytes_, status.transfer_bytes_received);
   const double foreground = get_rate(foreground_bytes_, status.foreground_bytes_received);
   receiving_sample_count_ =
       is_same_boot && status.incoming_move_count > 0 && transfer > 0 ? receiving_sample_count_ + 1 : 0;
@@ -48,7 +49,8 @@ void LinkRateMeter::add_sample(const NodeStatus& status, Instant time) {
   const double weight = get_sample_weight(receiving_sample_count_);
   rates_ = {.transfer = std::lerp(rates_.transfer, transfer, weight),
             .foreground = std::lerp(rates_.foreground, foreground, weight),
-            .is_measured = receiving_sample_count_ >= kMinSampleCount};
+            .is_measured = receiving_sample_count_ >= kMinSampleCount,
+            .peak_transfer = std::max(rates_.peak_transfer, stored)};
 }
 
 std::optional<double> estimate_receive_rates(Placement& placement, const std::map<std::string, LinkRates>& rates) {

@@ -14,6 +14,7 @@ struct LinkRates {
   double transfer = 0;       // Received.
   double foreground = 0;     // Received: tenants' writes, and requests of every other kind.
   bool is_measured = false;  // Transfers have arrived for long enough that `transfer` excludes their start.
+  double peak_transfer = 0;  // Stored, in the best sample of this boot. It is known after one second.
 };
 
 // Averages one node's counters. The averaging time grows with the duration of its transfers, as does the cost of a
@@ -27,6 +28,7 @@ class LinkRateMeter {
   Member node_;
   Instant time_;
   std::uint64_t transfer_bytes_ = 0;
+  std::uint64_t stored_bytes_ = 0;
   std::uint64_t foreground_bytes_ = 0;
   int receiving_sample_count_ = 0;  // Consecutive samples with incoming transfers.
   LinkRates rates_;

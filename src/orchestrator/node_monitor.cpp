@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kOutageSpread = 5s;
 constexpr Duration kProbeTimeout = 2500ms;
+// A connection to a host that is down or cut off fails later, after a retransmission or an address resolution.
+constexpr Duration kMaxRefusalTime = 500ms;
 constexpr Duration kHandshakeTime = 2ms;  // This process's share of each new connection.
 
 }  // namespace
@@ -59,6 +61,8 @@ Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
   Result<NodeStatus> status = co_await transport_.call(name, GetNodeRequest{}, {.timeout = timeout});
   NodeHealth& health = nodes_.at(name);
   health.is_probing = false;
+  health.has_crashed =
+      !status && status.error().code == ErrorCode::unreachable && get_time() < start_time + kMaxRefusalTime;
   if (status && status->node.name == name) {
     if (status->intent.banned_nodes.size() + banned_nodes_.size() > 0) tasks_.spawn(spread_bans(*status));
     health.link_meter.add_sample(*status, get_time());

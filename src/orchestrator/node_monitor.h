@@ -12,6 +12,7 @@ struct NodeHealth {
   std::optional<Instant> unresponsive_since;  // When the first of the consecutive probes failed or found a hung disk.
   Instant return_time;                        // When the node last began to answer.
   std::string failure;                        // Why it counts as unresponsive.
+  bool has_crashed = false;                   // Its last probe was refused at once.
   LinkRateMeter link_meter;
   bool is_probing = false;
 };

@@ -12,6 +12,9 @@ namespace {
 // A restarted destination resumes from its cursor, so the wait for it grows with what an abort would discard.
 constexpr Duration kUrgentDestinationTimeout = 1500ms;
 constexpr std::uint64_t kCopiedBytesPerTimeoutSecond = 256 * kMiB;
+// A crashed node gets this multiple of the time that the fleet needs to copy its data again. The factor is above 1
+// because a second copy costs bytes as well as time (journal/drain-outages.md).
+constexpr double kRecopyTimeFactor = 3;
 constexpr Duration kRebootTimeout = 15min;
 constexpr std::uint64_t kReadyTimeoutMs = 10'000;
 
@@ -43,6 +46,7 @@ Planner::Planner(const PlanInput& input)
     }
   }
   count_copies();
+  if (!input.crashed_nodes.empty()) count_recopied_bytes();
   typical_rate_ = estimate_receive_rates(placement_, input.link_rates);
 }
 
@@ -73,6 +77,36 @@ void Planner::count_copies() {
   }
   for (std::size_t index = 0; index < candidates.size(); ++index)
     placement_.raise_load(candidates[index], loads[index]);
+}
+
+void Planner::count_recopied_bytes() {
+  for (const auto& [name, rates] : input_.link_rates) peak_fleet_rate_ += rates.peak_transfer;
+  for (const std::string& name : input_.crashed_nodes) recopied_bytes_[name];
+  const auto add_bytes = [&](const std::string& name, std::uint64_t RecopiedBytes::* kind, std::uint64_t byte_count) {
+    if (const auto found = recopied_bytes_.find(name); found != recopied_bytes_.end())
+      found->second.*kind += byte_count;
+  };
+  for (const auto& [id, volume] : input_.view.volumes) {
+    if (!is_live(volume)) continue;
+    const Configuration& configuration = volume.configuration;
+    // The owner's report of a seed can be two seconds old, so the seed counts as complete.
+    if (volume.move) add_bytes(volume.move->plan.destination_name, &RecopiedBytes::seeds, volume.allocated_bytes);
+    for (const Member* copy : {&configuration.owner, &configuration.mirror})
+      add_bytes(copy->name, &RecopiedBytes::copies, volume.allocated_bytes);
+    if (is_witness_displaced(configuration))
+      add_bytes(configuration.witness.name, &RecopiedBytes::copies, volume.allocated_bytes);
+  }
+}
+
+// A freeze or a partition usually ends within kBriefOutageDuration. A crashed process is known to have stopped, and
+// nothing tells when it restarts, so it is awaited only for as long as its data is worth.
+Duration Planner::get_outage_timeout(const std::string& node_name, std::uint64_t RecopiedBytes::* kind) const {
+  const Duration limit = std::min(kBriefOutageDuration, input_.grace);
+  const auto found = recopied_bytes_.find(node_name);
+  if (found == recopied_bytes_.end() || peak_fleet_rate_ == 0) return limit;
+  const std::chrono::duration<double> timeout(kRecopyTimeFactor * static_cast<double>(found->second.*kind) /
+                                              peak_fleet_rate_);
+  return timeout < limit ? std::chrono::duration_cast<Duration>(timeout) : limit;
 }
 
 void Planner::limit_move_rates(std::uint64_t bytes_per_second) {
@@ -325,9 +359,10 @@ Duration Planner::get_destination_timeout(const VolumeView& volume) const {
   // Nobody would start a user's move again, so it outlasts a reboot unless something else waits for its end.
   if (!is_planned_move(plan))
     return is_urgent || has_draining_member(volume) ? input_.grace : std::max(input_.grace, kRebootTimeout);
-  const Duration base = is_urgent ? kUrgentDestinationTimeout : kBriefOutageDuration;
+  Duration base = get_outage_timeout(plan.destination_name, &RecopiedBytes::seeds);
+  if (is_urgent) base = std::min(base, kUrgentDestinationTimeout);
   const Duration copy_time = static_cast<std::int64_t>(move.copied_bytes / kCopiedBytesPerTimeoutSecond) * 1s;
-  return std::min(std::min(base, input_.grace) + copy_time, kRebootTimeout);
+  return std::min(base + copy_time, kRebootTimeout);
 }
 
 std::string Planner::supervise_move(const VolumeView& volume) {

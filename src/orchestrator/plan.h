@@ -62,8 +62,9 @@ struct PlanInput {
   std::set<MoveId> own_moves;                   // The moves that this planner started.
   // By an owner's name, the nodes that it cannot reach. They get a role in its volumes only if no other node qualifies.
   std::map<std::string, std::set<std::string>> unreachable_peers;
-  std::set<MoveId> cut_off_moves;  // Their destinations and owners run, but do not reach each other.
-  Duration grace = 60s;            // How long an unresponsive node may take to return before it loses its roles.
+  std::set<MoveId> cut_off_moves;       // Their destinations and owners run, but do not reach each other.
+  Duration grace = 60s;                 // How long an unresponsive node may take to return before it loses its roles.
+  std::set<std::string> crashed_nodes;  // The unreachable nodes that refuse connections.
 };
 
 // A new node for one member of a volume.
@@ -97,6 +98,11 @@ class Planner {
     return maintenance_nodes_.contains(member.name) &&
            get_unresponsive_duration(member) < kMaintenanceGraceFactor * std::max<Duration>(input_.grace, 1s);
   }
+  // How long a drain waits for the unresponsive node before it gives up the copies that the node has held.
+  Duration get_copy_timeout(const std::string& node_name) const {
+    return get_outage_timeout(node_name, &RecopiedBytes::copies);
+  }
+  bool has_crashed(const std::string& node_name) const { return input_.crashed_nodes.contains(node_name); }
   bool is_draining(const std::string& node_name) const { return input_.draining_nodes.contains(node_name); }
   // For the drain of nodes that cannot store NodeIntent::keeps_racks_apart, because they are unresponsive or too old.
   void keep_racks_apart() { keeps_racks_apart_ = true; }
@@ -142,7 +148,15 @@ class Planner {
   void add_pending(const VolumeView& volume, std::string cause = {}, bool is_permanent = false);
 
  private:
+  // What must be copied again if a node does not return.
+  struct RecopiedBytes {
+    std::uint64_t seeds = 0;
+    std::uint64_t copies = 0;
+  };
+
   void count_copies();
+  void count_recopied_bytes();
+  Duration get_outage_timeout(const std::string& node_name, std::uint64_t RecopiedBytes::* kind) const;
   Duration get_destination_timeout(const VolumeView& volume) const;
   bool has_draining_member(const VolumeView& volume) const;
   PlacementRequest make_request(const VolumeView& volume, Purpose purpose) const;
@@ -156,6 +170,8 @@ class Planner {
   std::set<std::string> maintenance_nodes_;
   std::set<NodeId> retired_nodes_;
   std::map<std::string_view, std::uint64_t> backfill_bytes_;  // By the mirror's name.
+  std::map<std::string, RecopiedBytes> recopied_bytes_;       // By the name of each crashed node.
+  double peak_fleet_rate_ = 0;                                // Bytes per second that all transfers have received.
   std::optional<double> typical_rate_;
   bool keeps_racks_apart_ = false;
   Plan plan_;

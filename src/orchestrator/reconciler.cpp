@@ -259,6 +259,7 @@ PlanInput Reconciler::make_input() {
     if (status && status->intent.is_in_maintenance) input.maintenance_nodes.insert(name);
     if (status && status->intent.is_draining && options_.draining_nodes.empty()) input.draining_nodes.insert(name);
     if (health.unresponsive_since) input.unresponsive_durations[name] = get_time() - *health.unresponsive_since;
+    if (health.has_crashed) input.crashed_nodes.insert(name);
     input.link_rates[name] = health.link_meter.get_rates();
   }
   for (auto entry = attempts_.begin(); entry != attempts_.end();) {
