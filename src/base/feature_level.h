@@ -10,8 +10,9 @@ enum class FeatureLevel : std::uint8_t {
   base,                  // Up to version 0.2.0.
   exact_configurations,  // Never drops a field of a configuration.
   shards,
+  snapshots,
 };
-inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::shards;
+inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::snapshots;
 
 // A program below kFeatureLevel that has a connection to this process.
 struct OutdatedCaller {

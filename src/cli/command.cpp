@@ -105,6 +105,7 @@ std::string get_group_summary(const std::string& group) {
       {"gateway", "Serve volumes over NBD, NFS or S3"},
       {"generate", "Print the manual page or the bash completion"},
       {"key", "Create, list and revoke S3 access keys"},
+      {"snapshot", "Create, list, delete and restore snapshots of disks and file trees"},
       {"tenant", "Limit the space of a tenant's buckets"},
       {"node", "Run and list nodes, and take them out of service"},
       {"orchestrator", "Run an orchestrator, and manage the tokens of its HTTP API"},

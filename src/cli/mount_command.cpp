@@ -37,7 +37,9 @@ Task<Status> run_mount(const Arguments& arguments, Transport& transport) {
 const CommandRegistration kMount({
     .name = "mount",
     .summary = "Mount a file tree through FUSE, in the foreground",
-    .parameters = {{.name = "NAME", .help = "The file tree", .is_required = true},
+    .parameters = {{.name = "NAME",
+                    .help = "The file tree, or NAME@SNAPSHOT to mount a snapshot read-only",
+                    .is_required = true},
                    {.name = "MOUNTPOINT", .help = "A directory", .type = ValueType::path, .is_required = true},
                    make_retry_parameter("failing them with EAGAIN"),
                    {.name = "--session-timeout",

@@ -184,7 +184,9 @@ const CommandRegistration kDelete({
     .name = "volume delete",
     .summary = "Delete volumes and their data, stopping at the first failure",
     .parameters = {{.name = "NAME", .help = "The volumes", .is_required = true, .is_repeated = true},
-                   {.name = "--force", .help = "Also if a client has the volume open", .type = ValueType::flag}},
+                   {.name = "--force",
+                    .help = "Also if a client has it open, or it has snapshots",
+                    .type = ValueType::flag}},
     .run = run_with_transport<run_delete>,
 });
 

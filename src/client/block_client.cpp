@@ -1,6 +1,7 @@
 #include "client/block_client.h"
 
 #include "base/try.h"
+#include "client/snapshot_client.h"
 #include "io/task_pool.h"
 
 namespace fhv::block {
@@ -8,12 +9,19 @@ namespace {
 
 // Bounds the index changes that one command makes between two checkpoints.
 constexpr std::uint64_t kMaxZeroLength = 256 * kMiB;
+constexpr Duration kBusyRetryInterval = 20ms;
 
 template <typename Reply>
 Task<Result<Reply>> execute_command(VolumeClient& volume, Command command, bool is_mutation = false) {
   const Result<IoReply> reply = co_await volume.execute({.command = encode(command), .is_mutation = is_mutation});
   if (!reply) co_return std::unexpected(reply.error());
   co_return decode<Reply>(reply->result);
+}
+
+Status check_kind(const VolumeProperties& properties) {
+  if (properties.kind == VolumeKind::block) return {};
+  return make_error(ErrorCode::invalid_argument, "volume '{}' has kind {}, not block", properties.name,
+                    get_kind_name(properties.kind));
 }
 
 Task<Result<DiskDescription>> describe_disk(VolumeClient& volume, Duration attach_timeout) {
@@ -28,11 +36,7 @@ Task<Result<DiskDescription>> describe_disk(VolumeClient& volume, Duration attac
   if (Status status = co_await volume.wait_until_attached(attach_timeout); !status) {
     co_return std::unexpected(std::move(status.error()));
   }
-  const VolumeProperties& properties = volume.get_configuration().properties;
-  if (properties.kind != VolumeKind::block) {
-    co_return make_error(ErrorCode::invalid_argument, "volume '{}' has kind {}, not block", properties.name,
-                         get_kind_name(properties.kind));
-  }
+  FHV_TRY(co_return, check_kind(volume.get_configuration().properties));
   co_return co_await execute_command<DiskDescription>(volume, Describe{});
 }
 
@@ -56,12 +60,14 @@ Task<Status> fence_shard(VolumeClient& root, VolumeId id, const Attachment& atta
 
 }  // namespace
 
-DiskClient::DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder, DiskDescription description)
+DiskClient::DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder, DiskDescription description,
+                       std::optional<snapshot::SnapshotInfo> snapshot)
     : volume_(std::move(volume)),
       holder_(std::move(holder)),
+      snapshot_(std::move(snapshot)),
       description_(std::move(description)),
       properties_(volume_->get_configuration().properties),
-      shards_(count_shards(properties_)),
+      shards_(snapshot_ ? snapshot_->shard_count : count_shards(properties_)),
       open_epoch_(description_.attachment.epoch) {
   shards_.front().volume = volume_;
 }
@@ -69,6 +75,17 @@ DiskClient::DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder,
 Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, std::string name, std::string holder,
                                                                 Duration attach_timeout) {
   const Instant deadline = get_time() + attach_timeout;
+  if (snapshot::is_snapshot_path(name)) {
+    FHV_TRY_VALUE(co_return, path, snapshot::parse_snapshot_path(name));
+    for (bool is_first_attempt = true;; is_first_attempt = false) {
+      FHV_TRY_VALUE(co_return, root, co_await client.open_volume(path.volume_name));
+      Result<std::unique_ptr<DiskClient>> disk = co_await open_snapshot(root, path.snapshot_name);
+      // The name of a cached volume that was deleted may have a new one.
+      if (!disk && root->get_configuration().is_deleted && is_first_attempt) continue;
+      if (disk || !is_retryable(disk.error()) || get_time() >= deadline) co_return disk;
+      if (!co_await root->wait_until_attached(deadline - get_time())) co_return disk;
+    }
+  }
   while (true) {
     Result<std::shared_ptr<VolumeClient>> volume = co_await client.open_volume(name);
     if (!volume) co_return std::unexpected(std::move(volume.error()));
@@ -81,6 +98,7 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, 
     // Either the cached volume was deleted and the name may have a new one, or a handoff began just now.
     const bool is_transient = description.error().code == ErrorCode::not_found || is_retryable(description.error());
     if (!is_transient || get_time() >= deadline) co_return std::unexpected(std::move(description.error()));
+    if (description.error().code == ErrorCode::busy) co_await sleep_for(kBusyRetryInterval);
   }
 }
 
@@ -88,6 +106,15 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(std::shared_ptr<
                                                                 std::string holder) {
   FHV_TRY_VALUE(co_return, description, co_await execute_command<DiskDescription>(*volume, Describe{}));
   co_return std::unique_ptr<DiskClient>(new DiskClient(std::move(volume), std::move(holder), std::move(description)));
+}
+
+Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_snapshot(std::shared_ptr<VolumeClient> root,
+                                                                    std::string name) {
+  FHV_TRY_VALUE(co_return, snapshot, co_await snapshot::find_snapshot(*root, std::move(name)));
+  FHV_TRY(co_return, check_kind(root->get_configuration().properties));
+  const DiskDescription description{.size_bytes = snapshot.size_bytes, .tracks_admission = true};
+  co_return std::unique_ptr<DiskClient>(
+      new DiskClient(snapshot::make_snapshot_view(std::move(root), snapshot.cut), {}, description, snapshot));
 }
 
 Task<> DiskClient::prepare_shards(Duration timeout) {
@@ -112,10 +139,10 @@ Task<Status> DiskClient::open_shard(std::uint32_t index) {
   co_return Status();
 }
 
-// The owner checks the range of a whole disk.
+// The owner checks the range of a whole disk, except against a snapshot's size.
 Result<ShardRange> DiskClient::find_range(std::uint64_t offset, std::uint64_t length) const {
-  const std::uint64_t size = properties_.size_bytes;
-  if (shards_.size() > 1 && (offset >= size || length > size - offset)) {
+  const std::uint64_t size = snapshot_ ? snapshot_->size_bytes : properties_.size_bytes;
+  if ((shards_.size() > 1 || snapshot_) && (offset >= size || length > size - offset)) {
     return make_error(ErrorCode::invalid_argument, "offset {} and length {} exceed the volume size {}", offset, length,
                       size);
   }
@@ -271,12 +298,27 @@ Task<Result<std::vector<Extent>>> DiskClient::map_extents(MapExtents command) {
                                                           MapExtents{range.offset, range.length, command.max_count});
 }
 
+Task<Result<std::vector<snapshot::ChangedExtent>>> DiskClient::map_changes(snapshot::SnapshotInfo earlier,
+                                                                           MapExtents command) {
+  FHV_TRY_VALUE(co_return, range, find_range(command.offset, command.length));
+  FHV_TRY(co_return, co_await open_shard(range.index));
+  if (!is_complete(earlier) || (snapshot_ && earlier.cut > snapshot_->cut)) {
+    co_return make_error(ErrorCode::invalid_argument, "snapshot '{}' of volume '{}' is not an earlier one",
+                         earlier.name, properties_.name);
+  }
+  const snapshot::MapChanges request{range.index < earlier.shard_count ? earlier.cut : 0,
+                                     snapshot_ ? snapshot_->cut : 0,
+                                     {range.offset, range.length, command.max_count}};
+  co_return co_await snapshot::execute_command(*shards_[range.index].volume, request);
+}
+
 void DiskClient::adopt_attachment(Attachment attachment) {
   if (attachment.epoch > description_.attachment.epoch) description_.attachment = std::move(attachment);
 }
 
 std::unexpected<Error> DiskClient::make_fenced_error() const {
   const std::string& name = volume_->get_configuration().properties.name;
+  if (snapshot_) return make_error(ErrorCode::fenced, "snapshot '{}@{}' is read-only", name, snapshot_->name);
   const std::string& holder = description_.attachment.holder;
   if (std::ranges::count(description_.attachment.fenced_holders, holder_) != 0) {
     return make_error(ErrorCode::fenced,
@@ -284,7 +326,8 @@ std::unexpected<Error> DiskClient::make_fenced_error() const {
                       name);
   }
   if (holder.empty() || holder == holder_) {
-    return make_error(ErrorCode::fenced, "the holder of volume '{}' changed after this client opened it", name);
+    return make_error(ErrorCode::fenced, "volume '{}' was restored, or its holder changed, after this client opened it",
+                      name);
   }
   return make_error(ErrorCode::fenced, "volume '{}' is attached exclusively by '{}'", name, holder);
 }

@@ -2,7 +2,7 @@
 
 #include "client/client.h"
 #include "ownership/shards.h"
-#include "volume/block/commands.h"
+#include "volume/snapshot/commands.h"
 
 namespace fhv::block {
 
@@ -12,7 +12,8 @@ namespace fhv::block {
 class DiskClient {
  public:
   // Fails with `invalid_argument` if `name` is not a block volume, and with `wrong_state` if it is not attached within
-  // `attach_timeout`. `holder` is empty for shared access. Opening changes nothing on the volume.
+  // `attach_timeout`. `holder` is empty for shared access. Opening changes nothing on the volume. `name` can be
+  // NAME@SNAPSHOT, which opens that snapshot for reading.
   static Task<Result<std::unique_ptr<DiskClient>>> open_disk(Client& client, std::string name, std::string holder,
                                                              Duration attach_timeout);
 
@@ -20,10 +21,15 @@ class DiskClient {
   static Task<Result<std::unique_ptr<DiskClient>>> open_disk(std::shared_ptr<VolumeClient> volume, std::string holder);
 
   VolumeId get_volume_id() const { return volume_->get_configuration().volume; }
+  // The handle of the root, for commands such as snapshot::fetch_catalog.
+  VolumeClient& get_root() const { return *volume_; }
+  const std::optional<snapshot::SnapshotInfo>& get_snapshot() const { return snapshot_; }
   // The size is the one seen when the disk was opened.
   const DiskDescription& get_description() const { return description_; }
   // False if the holder's name is not admitted, or has not been at some time since the disk was opened.
-  bool is_writable() const { return admits_writer(description_.attachment, holder_, process_, open_epoch_); }
+  bool is_writable() const {
+    return !snapshot_ && admits_writer(description_.attachment, holder_, process_, open_epoch_);
+  }
   // Asks every further shard for its position, so that bind_connection can give the connection a base in each. Yields
   // after `timeout` at the latest, and continues in the background.
   Task<> prepare_shards(Duration timeout);
@@ -43,9 +49,13 @@ class DiskClient {
   // A long range is zeroed in parts, so a failure can leave a prefix zeroed.
   Task<Status> zero_range(std::uint64_t offset, std::uint64_t length);
   Task<Result<std::vector<Extent>>> map_extents(MapExtents command);
+  // Like map_extents, for what was written or discarded since the snapshot `earlier`.
+  Task<Result<std::vector<snapshot::ChangedExtent>>> map_changes(snapshot::SnapshotInfo earlier, MapExtents command);
 
  private:
-  DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder, DiskDescription description);
+  DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder, DiskDescription description,
+             std::optional<snapshot::SnapshotInfo> snapshot = std::nullopt);
+  static Task<Result<std::unique_ptr<DiskClient>>> open_snapshot(std::shared_ptr<VolumeClient> root, std::string name);
 
   struct Shard {
     std::shared_ptr<VolumeClient> volume;  // Null until it has been located.
@@ -65,6 +75,7 @@ class DiskClient {
 
   const std::shared_ptr<VolumeClient> volume_;
   const std::string holder_;
+  const std::optional<snapshot::SnapshotInfo> snapshot_;
   DiskDescription description_;
   // As of the opening. A shard that is added later gets no attachment from this client, which a takeover before that
   // growth may have fenced.

@@ -1,6 +1,7 @@
 #include "client/file_client.h"
 
 #include "base/log.h"
+#include "client/snapshot_client.h"
 
 namespace fhv::file {
 
@@ -11,6 +12,18 @@ Task<FileResult<HistoryPosition>> FileClient::fetch_position() const {
   const Result<IoReply> reply = co_await volume_->execute(std::move(call));
   if (!reply) co_return std::unexpected(convert_error(*volume_, reply.error(), /*is_mutation=*/false));
   co_return HistoryPosition{volume_->get_configuration().generation, reply->committed};
+}
+
+std::string FileClient::get_name() const {
+  const std::string& name = volume_->get_configuration().properties.name;
+  return is_snapshot() ? snapshot::format_snapshot_path({name, snapshot_name_}) : name;
+}
+
+Task<Result<FileClient>> FileClient::open_snapshot(std::string snapshot_name) const {
+  FHV_TRY_VALUE(co_return, info, co_await snapshot::find_snapshot(*volume_, std::move(snapshot_name)));
+  FileClient view(snapshot::make_snapshot_view(volume_, info.cut));
+  view.snapshot_name_ = std::move(info.name);
+  co_return view;
 }
 
 int FileClient::convert_error(const VolumeClient& volume, const Error& error, bool is_mutation) {
@@ -25,7 +38,7 @@ int FileClient::convert_error(const VolumeClient& volume, const Error& error, bo
 std::unexpected<Error> describe_failure(const std::string& name, int error_number) {
   switch (error_number) {
     case kRefused:
-      return make_error(ErrorCode::wrong_state, "file tree '{}' is not attached", name);
+      return make_error(ErrorCode::wrong_state, "file tree '{}' is not attached, or is being restored", name);
     case kOutcomeUnknown:
       return make_error(ErrorCode::unknown, "file tree '{}' did not answer; the request may have taken effect", name);
     case kExportDenied:
@@ -38,6 +51,11 @@ std::unexpected<Error> describe_failure(const std::string& name, int error_numbe
 }
 
 Task<Result<FileClient>> open_file_tree(Client& client, std::string name) {
+  if (snapshot::is_snapshot_path(name)) {
+    FHV_TRY_VALUE(co_return, path, snapshot::parse_snapshot_path(name));
+    FHV_TRY_VALUE(co_return, tree, co_await open_file_tree(client, path.volume_name));
+    co_return co_await tree.open_snapshot(path.snapshot_name);
+  }
   Result<std::shared_ptr<VolumeClient>> volume = co_await client.open_volume(name);
   if (!volume) co_return std::unexpected(std::move(volume.error()));
   if (const VolumeKind kind = (*volume)->get_configuration().properties.kind; kind != VolumeKind::file) {

@@ -33,6 +33,11 @@ class FileClient {
   Task<FileResult<HistoryPosition>> fetch_position() const;
 
   VolumeClient& get_volume() const { return *volume_; }
+  // NAME or NAME@SNAPSHOT.
+  std::string get_name() const;
+  // A snapshot is read-only, and has neither sessions nor locks.
+  bool is_snapshot() const { return !snapshot_name_.empty(); }
+  Task<Result<FileClient>> open_snapshot(std::string snapshot_name) const;
 
  private:
   template <typename Reply>
@@ -57,12 +62,13 @@ class FileClient {
 
   std::shared_ptr<VolumeClient> volume_;
   CallerConnection* connection_;
+  std::string snapshot_name_;
 };
 
 // Converts the errno value of a command in the tree `name`, for a message to the operator.
 std::unexpected<Error> describe_failure(const std::string& name, int error_number);
 
-// Fails with `invalid_argument` if the volume is not a file tree.
+// Fails with `invalid_argument` if the volume is not a file tree. `name` can be NAME@SNAPSHOT.
 Task<Result<FileClient>> open_file_tree(Client& client, std::string name);
 
 }  // namespace fhv::file

@@ -81,12 +81,14 @@ Task<Status> delete_lost_volume(Transport& transport, LocatedVolume located, std
   co_return Status();
 }
 
-Task<Status> delete_located_volume(Transport& transport, LocatedVolume located, std::string initiator) {
+Task<Status> delete_located_volume(Transport& transport, LocatedVolume located, std::string initiator,
+                                   bool deletes_snapshots = false) {
   if (find_lost_volume_record(located) != nullptr) {
     co_return co_await delete_lost_volume(transport, std::move(located), std::move(initiator));
   }
   FHV_TRY(co_return, co_await send_owner_verb(transport, std::move(located), [&](VerbRequest& request) {
             request.verb = Verb::erase;
+            request.deletes_snapshots = deletes_snapshots;
             request.initiator = initiator;
           }));
   co_return Status();
@@ -342,7 +344,8 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
                        configuration.generation, configuration.properties.name);
 }
 
-Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id) {
+Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id,
+                           bool deletes_snapshots) {
   Result<LocatedVolume> located = co_await find_volume(transport, name);
   if (!located && located.error().code == ErrorCode::not_found && !expected_id) {
     FHV_TRY_VALUE(co_return, is_released, co_await release_lost_name(transport, name));
@@ -356,7 +359,7 @@ Task<Status> delete_volume(Transport& transport, std::string name, std::string i
     return is_live(entry.second) && is_sharded(entry.second.configuration.properties);
   });
   co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleting);
-  FHV_TRY(co_return, co_await delete_located_volume(transport, *located, initiator));
+  FHV_TRY(co_return, co_await delete_located_volume(transport, *located, initiator, deletes_snapshots));
   co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleted);
   if (!has_shards) co_return Status();
   if (const Status status = co_await correct_shards(transport, properties.name, initiator); !status) {

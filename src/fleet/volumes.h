@@ -73,8 +73,10 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
 // A volume whose copies are both retired can be deleted too, if every node other than its copies answers.
 // So can the shards of a root of which no record is left, if every node answers.
 // The root is deleted first, and an orchestrator deletes the shards that this call does not reach.
-// With `expected_id`, deletion fails with `not_found` if the name now belongs to another volume.
-Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id = {});
+// With `expected_id`, deletion fails with `not_found` if the name now belongs to another volume. Without
+// `deletes_snapshots`, it fails with `busy` if the volume has any.
+Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id = {},
+                           bool deletes_snapshots = false);
 
 struct PropertyChange {
   std::optional<std::uint64_t> size_bytes;

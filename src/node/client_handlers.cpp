@@ -31,6 +31,15 @@ Result<Volume*> find_accessible_volume(HandlerContext& context, const Target& ta
   return volume;
 }
 
+// A tenant reads snapshots and cannot change them, so a compromised gateway cannot destroy them.
+Status authorize_snapshot_command(const IoRequest& request, const Identity& identity) {
+  if (request.snapshot_command.empty() || identity.role == Identity::Role::administrator) return {};
+  FHV_TRY_VALUE(return, command, snapshot::decode_command(request.snapshot_command));
+  if (snapshot::get_access(command) == snapshot::Access::tenant_read) return {};
+  return make_error(ErrorCode::permission_denied, "credential '{}' may read snapshots, but not change them",
+                    identity.name);
+}
+
 std::uint64_t count_data_bytes(const IoReply& reply) {
   std::uint64_t byte_count = 0;
   for (const Bytes& data : reply.data) byte_count += data.size();
@@ -45,6 +54,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
   request_count.fetch_add(1, std::memory_order_relaxed);
   const Result<Volume*> found = find_accessible_volume(context, request.target, identity);
   if (!found) co_return std::unexpected(found.error());
+  FHV_TRY(co_return, authorize_snapshot_command(request, identity));
   Volume& volume = **found;
   Result<IoReply> reply;
   if (Status checked = volume.check_generation(request.target.generation); !checked) {
@@ -166,8 +176,9 @@ Task<Result<typename Request::Reply>> relay_request(HandlerContext& context, Vol
 }
 
 Task<Result<IoReply>> handle_relay_io(HandlerContext& context, RelayIoRequest relay, const Identity& identity) {
+  FHV_TRY(co_return, authorize_snapshot_command(relay.request, identity));
   const VolumeId id = relay.request.target.volume;
-  return relay_request(context, id, std::move(relay.request), {Channel::data, Duration::max()}, identity);
+  co_return co_await relay_request(context, id, std::move(relay.request), {Channel::data, Duration::max()}, identity);
 }
 
 Task<Result<VolumeStatus>> handle_relay_locate(HandlerContext& context, RelayLocateRequest relay,

@@ -34,7 +34,8 @@ OwnerPipelineEvents OwnerRole::make_pipeline_events() {
           .on_failure = [this](const Error& error) { handle_pipeline_failure(error); },
           .on_unrepairable_corruption =
               [this] { evacuation_.spawn_unless_running(volume_, [this] { return evacuate_copy(volume_, false); }); },
-          .on_charge = [this](std::size_t byte_count) { limit_reporter_.record_request(byte_count); }};
+          .on_charge = [this](std::size_t byte_count) { limit_reporter_.record_request(byte_count); },
+          .on_snapshot_work = [this] { snapshot_work_.notify_change(); }};
 }
 
 void OwnerRole::start() {
@@ -82,6 +83,7 @@ void OwnerRole::handle_activation() {
   if (volume_.get_configuration().history.back().move) node_.observe_step("activate");
   volume_.get_change_signal().notify_all();
   changer_.update_witness_boot();
+  snapshot_work_.resume();
 }
 
 void OwnerRole::handle_pipeline_failure(const Error& error) {

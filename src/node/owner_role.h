@@ -2,6 +2,7 @@
 
 #include "node/owner_verbs.h"
 #include "node/shared_limits.h"
+#include "node/snapshot_work.h"
 
 namespace fhv {
 
@@ -66,6 +67,7 @@ class OwnerRole {
   MoveSource moves_;
   OwnerVerbs verbs_;
   LimitReporter limit_reporter_{volume_, *pipeline_};
+  SnapshotWork snapshot_work_{volume_};
   SingletonTask evacuation_;
   SingletonTask commit_reports_;
   SingletonTask successor_check_;

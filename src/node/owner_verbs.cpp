@@ -1,9 +1,26 @@
 #include "node/owner_verbs.h"
 
+#include "base/try.h"
 #include "ownership/shards.h"
 #include "placement/topology.h"
+#include "store/cached_reads.h"
+#include "volume/snapshot/records.h"
 
 namespace fhv {
+namespace {
+
+// It reads the store, since a detached volume can be deleted too.
+Task<Status> check_no_snapshots(Volume& volume) {
+  Store& store = volume.get_node().store;
+  const VolumeId id = volume.get_configuration().volume;
+  const auto name = co_await run_cached_read(store, [&] { return snapshot::find_any_snapshot_name(store, id); });
+  if (!name) co_return volume.attach_status(name.error());
+  if (!*name) co_return Status();
+  co_return volume.refuse(ErrorCode::busy, "volume '{}' has snapshots, such as '{}'; delete them, or pass --force",
+                          volume.get_name(), **name);
+}
+
+}  // namespace
 
 Future<Status> OwnerVerbs::start_verb(const VerbRequest& request) {
   // An owner never becomes active if the data that it lacks is lost, and a deletion needs none of it.
@@ -53,6 +70,7 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
     case Verb::update:
       co_return co_await run_update(request.properties, with_cause(Cause::update));
     case Verb::erase:
+      FHV_TRY(co_return, request.deletes_snapshots ? Status() : co_await check_no_snapshots(volume_));
       if (pipeline_.is_active() && !co_await changer_.detach_pipeline()) co_return volume_.refuse_in_state("delete");
       co_return co_await changer_.propose_successor(with_cause(Cause::deletion),
                                                     [](Configuration& next) { next.is_deleted = true; });

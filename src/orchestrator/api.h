@@ -40,6 +40,12 @@ class ApiHandler {
   Response get_history(ApiRequest& request);
   Response post_verb(ApiRequest& request);
 
+  // In api_snapshots.cpp.
+  Response get_snapshots(ApiRequest& request);
+  Response post_snapshot(ApiRequest& request);
+  Response delete_snapshot(ApiRequest& request);
+  Response post_restore(ApiRequest& request);
+
   // In api_drains.cpp.
   Response put_drain(ApiRequest& request);
   Response get_drain(ApiRequest& request);

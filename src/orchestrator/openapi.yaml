@@ -3,7 +3,7 @@ info:
   title: fhv
   version: "1"
   description: >-
-    Volumes, drains and raw verbs of an fhv cluster. Any orchestrator of the cluster serves it. Documents may gain keys.
+    Volumes, snapshots, drains and raw verbs of an fhv cluster. Any orchestrator serves it. Documents may gain keys.
     A request body has at most 4 KiB. An unknown key in it, or an unknown query parameter of a change, is refused.
 servers: [{url: /api/v1}]
 security: [{token: []}]
@@ -113,14 +113,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteVolume
-      summary: Deletes a volume and its data. While a client has it open, this gets 409 `busy` without `force`.
+      summary: Deletes a volume and its data. Without `force`, an open client or a snapshot gets 409 `busy`.
       parameters: [{name: force, in: query, schema: {type: boolean}}]
       responses:
-        "200":
-          description: The volume is deleted.
-          content:
-            application/json:
-              schema: {type: object, required: [deleted], properties: {deleted: {$ref: "#/components/schemas/Names"}}}
+        "200": {$ref: "#/components/responses/Deleted"}
         default: {$ref: "#/components/responses/Error"}
   /volumes/{name}/history:
     parameters: [{$ref: "#/components/parameters/name"}]
@@ -139,6 +135,63 @@ paths:
                   name: {type: string}
                   shard: {type: integer}
                   history: {type: array, items: {$ref: "#/components/schemas/HistoryEntry"}}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/snapshots:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: listSnapshots
+      responses:
+        "200":
+          description: The snapshots, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [volume, snapshots, restore]
+                properties:
+                  volume: {type: string}
+                  snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
+                  restore:
+                    description: The restore in progress. The volume serves again once this is null.
+                    type: [object, "null"]
+                    required: [snapshot, blocked_by]
+                    properties:
+                      snapshot: {type: string}
+                      blocked_by: {type: [string, "null"], description: Why it makes no progress.}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createSnapshot
+      summary: Takes a snapshot of a disk or a file tree, and answers once it is ready. A name in use gets 409 `exists`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [name], additionalProperties: false, properties: {name: {type: string}}}
+      responses:
+        "201":
+          description: The snapshot.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/snapshots/{snapshot}:
+    parameters: [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/snapshot"}]
+    delete:
+      operationId: deleteSnapshot
+      summary: Deletes a snapshot. While a client has it open, this gets 409 `busy` without `force`.
+      parameters: [{name: force, in: query, schema: {type: boolean}}]
+      responses:
+        "200": {$ref: "#/components/responses/Deleted"}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/snapshots/{snapshot}/restore:
+    parameters: [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/snapshot"}]
+    post:
+      operationId: restoreSnapshot
+      summary: Starts to replace the volume's content. While a client has the volume open, this gets 409 `busy`.
+      responses:
+        "202":
+          description: The restore has begun. It has ended when `restore` in the list of snapshots is null.
+          content:
+            application/json:
+              schema: {type: object, required: [restoring], properties: {restoring: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /volumes/{name}/verbs/{verb}:
     parameters:
@@ -227,7 +280,13 @@ components:
     token: {type: http, scheme: bearer, description: From `fhv orchestrator token`. A read-only one allows only GET.}
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}}
+    snapshot: {name: snapshot, in: path, required: true, schema: {type: string}}
   responses:
+    Deleted:
+      description: What was deleted.
+      content:
+        application/json:
+          schema: {type: object, required: [deleted], properties: {deleted: {$ref: "#/components/schemas/Names"}}}
     Error:
       description: After status 504 the request may have taken effect. After any other, it has not.
       content:
@@ -259,6 +318,15 @@ components:
     Names: {type: array, items: {type: string}}
     Kind: {enum: [block, file, bucket]}
     Size: {type: [integer, string], minimum: 0, description: 'Bytes, or a text such as "10G" (powers of 1024).'}
+    Snapshot:
+      type: object
+      required: [name, id, state, size, created_unix_ms]
+      properties:
+        name: {type: string}
+        id: {type: string}
+        state: {enum: [creating, ready, restoring]}
+        size: {type: integer, description: The volume's size or quota at the time; 0 while it is being created.}
+        created_unix_ms: {type: integer}
     Problems:
       type: array
       items: {type: object, required: [name, cause], properties: {name: {type: string}, cause: {type: string}}}

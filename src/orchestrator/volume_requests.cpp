@@ -93,7 +93,8 @@ Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_
     FHV_TRY(co_return, co_await check_volume_unused(transport, located.get_volume()));
     checked_id = located.id;
   }
-  co_return co_await delete_volume(transport, std::move(name), std::move(initiator), checked_id);
+  co_return co_await delete_volume(transport, std::move(name), std::move(initiator), checked_id,
+                                   /*deletes_snapshots=*/is_forced);
 }
 
 }  // namespace fhv

@@ -114,7 +114,8 @@ struct VerbRequest {
   std::string node_name;
   VolumeProperties properties;
   std::string initiator;
-  bool is_planned = false;  // For failover: the other copy is in maintenance and takes its role back afterwards.
+  bool is_planned = false;         // For failover: the other copy is in maintenance and takes its role back afterwards.
+  bool deletes_snapshots = false;  // For erase, which is otherwise refused for a root with snapshots.
 };
 
 struct VerifyReply {

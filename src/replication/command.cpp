@@ -1,6 +1,7 @@
 #include "replication/command.h"
 
 #include "base/codec.h"
+#include "volume/snapshot/executor.h"
 
 namespace fhv {
 namespace {
@@ -22,12 +23,20 @@ CommandExecutor get_executor(VolumeKind kind) {
   return kind == VolumeKind::file ? execute_file_command : execute_bucket_command;
 }
 
+Result<Bytes> execute_request(Transaction& transaction, const IoRequest& request) {
+  const CommandExecutor execute = get_executor(transaction.get_properties().kind);
+  if (!request.snapshot_command.empty())
+    return snapshot::execute_snapshot_command(transaction, request.snapshot_command, request.data, execute);
+  FHV_TRY(return, snapshot::check_not_restoring(transaction));
+  return execute(transaction, request.command, request.data);
+}
+
 bool is_repeat(const RequestId& id, const SlotValue& slot, std::uint64_t unix_seconds) {
   if (slot.number != id.number || (slot.position && *slot.position <= id.first_use_bound)) return false;
   return id.max_age_seconds == 0 || unix_seconds <= slot.unix_seconds + id.max_age_seconds;
 }
 
-Result<Bytes> run_mutation(Transaction& transaction, const IoRequest& request, CommandExecutor execute) {
+Result<Bytes> run_mutation(Transaction& transaction, const IoRequest& request) {
   const RequestId& id = *request.request_id;
   if (id.slot >= kMaxSlotCount) {
     return make_error(ErrorCode::invalid_argument, "slot {} must be below {}", id.slot, kMaxSlotCount);
@@ -44,7 +53,7 @@ Result<Bytes> run_mutation(Transaction& transaction, const IoRequest& request, C
                         slot->number);
     }
   }
-  Result<Bytes> result = execute(transaction, request.command, request.data);
+  Result<Bytes> result = execute_request(transaction, request);
   if (!result) return result;
   if (!stored) expire_slots(transaction, unix_seconds);
   SlotValue slot{id.number, unix_seconds, *result};
@@ -63,9 +72,8 @@ std::string make_slot_key(ClientId client, std::uint32_t slot) {
 }
 
 Result<Bytes> run_command(OwnerTransaction& transaction, const IoRequest& request) {
-  const CommandExecutor execute = get_executor(transaction.get_properties().kind);
-  Result<Bytes> result = request.request_id ? run_mutation(transaction, request, execute)
-                                            : execute(transaction, request.command, request.data);
+  Result<Bytes> result =
+      request.request_id ? run_mutation(transaction, request) : execute_request(transaction, request);
   if (transaction.get_error()) return std::unexpected(*transaction.get_error());
   return result;
 }

@@ -7,6 +7,7 @@
 
 #include "ownership/shards.h"
 #include "protocol/client_messages.h"
+#include "replication/cut_hold.h"
 #include "replication/fair_share.h"
 #include "replication/owner_transaction.h"
 #include "replication/rate_limiter.h"
@@ -27,6 +28,7 @@ struct OwnerPipelineEvents {
   std::function<void(const Error&)> on_failure;  // The mirror refused or is unreachable, so the generation must end.
   std::function<void()> on_unrepairable_corruption;
   std::function<void(std::size_t byte_count)> on_charge;  // For each request that counts towards the limits.
+  std::function<void()> on_snapshot_work;  // After the commit of a command for which snapshot::starts_work holds.
 };
 
 // The owner's read and write path for one generation (R7 to R11). Precondition: the local copy has no gaps.
@@ -72,13 +74,22 @@ class OwnerPipeline {
   Task<bool> converge_seed_stream();
 
  private:
+  enum class Priority : std::uint8_t {
+    tenant,
+    maintenance,  // Exempt from the volume's limits.
+    cut,          // Never waits.
+  };
+
+  Result<Priority> observe_snapshot_command(const IoRequest& request);
+  Task<> report_snapshot_work(Sequence sequence);
   bool must_wait(bool is_mutation) const;
   bool exceeds_fair_share(bool is_mutation) const;
   Status check_admission(const IoRequest& request);
   // Yields nullopt after it has waited for the index or another connection's reservation. The request must then be
   // admitted again.
-  Task<std::optional<Result<IoReply>>> execute_mutation(const IoRequest& request, CachedReads& index_reads);
-  Task<Result<IoReply>> execute_read(const IoRequest& request);
+  Task<std::optional<Result<IoReply>>> execute_mutation(const IoRequest& request, Priority priority,
+                                                        CachedReads& index_reads);
+  Task<Result<IoReply>> execute_read(const IoRequest& request, Priority priority);
   // Yields true if the read now succeeds.
   Task<bool> repair_index(DamagedRead read);
   // Yields true if the mirror supplied every byte.
@@ -138,6 +149,7 @@ class OwnerPipeline {
 
   // Requests of earlier generations are refused anyway, so epochs need not outlive this one.
   std::unordered_map<ClientId, std::uint64_t> client_epochs_;
+  CutHold cut_hold_;
   WriteQueue write_queue_;
   SharedWindow shared_window_;
   bool has_mirror_neighbour_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/try.h"
 #include "io/scoped_amount.h"
 #include "replication/command.h"
 #include "replication/owner_pipeline.h"
@@ -30,24 +31,43 @@ bool is_corrupt(const Result<IoReply>& reply) { return !reply && reply.error().c
 Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
   const bool is_mutation = request.request_id.has_value();
   neighbours_.record_request(configuration_.volume, get_copy().tail.size());
-  const WriteQueue::Write write{configuration_.volume, request.command.size() + request.data.size()};
+  const WriteQueue::Write write{configuration_.volume,
+                                request.command.size() + request.snapshot_command.size() + request.data.size()};
+  FHV_TRY_VALUE(co_return, priority, observe_snapshot_command(request));
   CachedReads index_reads(store_);
   for (bool needs_space = is_mutation;;) {
-    const Instant start = get_next_start();
-    if (is_serving() && start != Instant::min() && start > get_time()) {
+    const bool may_wait = is_serving() && priority != Priority::cut;
+    Instant start = priority == Priority::tenant ? get_next_start() : Instant::min();
+    if (is_mutation) start = std::max(start, cut_hold_.find_deadline().value_or(start));
+    if (may_wait && start != Instant::min() && start > get_time()) {
       co_await progress_.wait_until(start);
-    } else if (is_serving() && (must_wait(is_mutation) || exceeds_fair_share(is_mutation))) {
+    } else if (may_wait && (must_wait(is_mutation) || exceeds_fair_share(is_mutation))) {
       co_await progress_.wait();
-    } else if (is_serving() && std::exchange(needs_space, false) && !write_queue_.try_admit(store_, write)) {
+    } else if (may_wait && std::exchange(needs_space, false) && !write_queue_.try_admit(store_, write)) {
       co_await write_queue_.wait_for_admission(store_, write, [this] { return !is_serving(); });
     } else if (Status admitted = check_admission(request); !admitted) {
       co_return std::unexpected(std::move(admitted.error()));
     } else if (!is_mutation) {
-      co_return co_await execute_read(request);
-    } else if (std::optional<Result<IoReply>> reply = co_await execute_mutation(request, index_reads)) {
+      co_return co_await execute_read(request, priority);
+    } else if (std::optional<Result<IoReply>> reply = co_await execute_mutation(request, priority, index_reads)) {
       co_return std::move(*reply);
     }
   }
+}
+
+Result<OwnerPipeline::Priority> OwnerPipeline::observe_snapshot_command(const IoRequest& request) {
+  if (request.snapshot_command.empty()) return Priority::tenant;
+  FHV_TRY_VALUE(return, command, snapshot::decode_command(request.snapshot_command));
+  if (std::holds_alternative<snapshot::ReadAt>(command) || std::holds_alternative<snapshot::MapChanges>(command))
+    return Priority::tenant;
+  const bool is_part_of_cut = cut_hold_.observe_command(command, get_time());
+  if (!cut_hold_.find_deadline()) progress_.notify_all();
+  return is_part_of_cut ? Priority::cut : Priority::maintenance;
+}
+
+// It is a task of its own, since the request's is cancelled if the connection closes.
+Task<> OwnerPipeline::report_snapshot_work(Sequence sequence) {
+  if (co_await wait_for_commit(sequence) && !is_stopped_ && events_.on_snapshot_work) events_.on_snapshot_work();
 }
 
 bool OwnerPipeline::must_wait(bool is_mutation) const {
@@ -73,7 +93,7 @@ Status OwnerPipeline::check_admission(const IoRequest& request) {
   return {};
 }
 
-Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoRequest& request,
+Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoRequest& request, Priority priority,
                                                                      CachedReads& index_reads) {
   const StoreUsage usage = get_usage();
   OwnerTransaction transaction(store_, configuration_, &pending_keys_, usage.free_bytes);
@@ -113,13 +133,15 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
   }
   const bool has_punch = std::ranges::count(mutation.operations, Operation::Type::punch_extent, &Operation::type) > 0;
   if (!mutation.operations.empty()) {
-    charge_limits(request.data.size());
+    if (priority == Priority::tenant) charge_limits(request.data.size());
     uncommitted_bytes_ += payload_bytes;
     written_bytes_ += payload_bytes;
     mutation.changes_snapshots = std::ranges::any_of(mutation.operations, is_snapshot_set_operation);
     pending_keys_.add_mutation(mutation);
     store_.append(configuration_.volume, std::move(mutation));
     schedule_flush();
+    if (priority == Priority::maintenance && snapshot::starts_work(*snapshot::decode_command(request.snapshot_command)))
+      scope_.spawn(report_snapshot_work(get_copy().get_last_sequence()));
   }
   if (!co_await wait_for_commit(get_copy().get_last_sequence())) {
     co_return make_error(ErrorCode::unknown, "generation {} of volume '{}' ended before the write was on both copies",
@@ -131,7 +153,7 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
                     .next_base = request.base ? recent_writes_.advance_base(*request.base, committed_) : 0};
 }
 
-Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request) {
+Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request, Priority priority) {
   const Future<bool> confirmation = confirm_generation();
   Result<IoReply> reply;
   CachedReads index_reads(store_);
@@ -159,7 +181,7 @@ Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request) {
       break;
     }
     byte_count += result->size();
-    charge_limits(byte_count + transaction.get_charged_bytes());
+    if (priority == Priority::tenant) charge_limits(byte_count + transaction.get_charged_bytes());
     const ScopedAmount reading(reading_bytes_, byte_count, progress_), counted(reading_count_, 1, progress_);
     reply = IoReply{.result = std::move(*result)};
     for (const Future<Result<Bytes>>& read : reads) {

@@ -14,6 +14,8 @@ from harness.block_writer import BlockWriter, connect_nbd
 
 METHODS = ("get", "post", "put", "patch", "delete")
 VOLUME = "/volumes/{name}"
+SNAPSHOTS = VOLUME + "/snapshots"
+SNAPSHOT = SNAPSHOTS + "/{snapshot}"
 DRAIN = "/drains/{scope}/{name}"
 
 
@@ -80,6 +82,22 @@ def idle_api(create_module_cluster):
     return DescribedApi(cluster)
 
 
+def restore_snapshot_through_api(api, gateway, name):
+    snapshot = {"name": name, "snapshot": "2027-01-01T00:00"}
+    handle = connect_nbd(gateway, name)
+    handle.pwrite(b"old", 2 << 20)
+    created = api.call("post", SNAPSHOTS, {"name": snapshot["snapshot"]}, expected_status=201, name=name)
+    assert api.call("get", SNAPSHOTS, name=name)["snapshots"] == [created]
+    handle.pwrite(b"new", 2 << 20)
+    assert api.call("post", SNAPSHOT + "/restore", expected_status=409, **snapshot)["error"] == "busy"
+    handle.shutdown()
+    api.call("post", SNAPSHOT + "/restore", expected_status=202, **snapshot)
+    wait_until(lambda: api.call("get", SNAPSHOTS, name=name)["restore"] is None, "the end of the restore")
+    assert connect_nbd(gateway, name).pread(3, 2 << 20) == b"old"
+    assert "snapshot" in api.call("delete", VOLUME, name=name, expected_status=409)["message"]
+    api.call("delete", SNAPSHOT, query="?force=false", **snapshot)
+
+
 def test_provisioning_uses_every_described_operation(create_cluster):
     cluster = create_cluster(8, racks=4, orchestrator=True)
     api = DescribedApi(cluster)
@@ -100,6 +118,7 @@ def test_provisioning_uses_every_described_operation(create_cluster):
 
     rack = {"scope": "rack", "name": "r0"}
     gateway = cluster.start_gateway("nbd", "--retry-timeout", "60s")
+    restore_snapshot_through_api(api, gateway, "large")
     with BlockWriter(gateway, "disk", 16 << 20) as writer:
         preview = api.call("get", DRAIN, **rack)
         assert (preview["state"], preview["remaining_bytes"] >> 20, preview["obstacle"]) == ("none", 16, None)
@@ -155,7 +174,7 @@ def test_changes_need_the_write_token_even_on_loopback(idle_api):
     read_token = idle_api.cluster.run("orchestrator", "token", "--read-only").stdout.strip()
     form_headers = {"Origin": "http://other.example", "Content-Type": "text/plain", "Cookie": f"token={idle_api.token}"}
     for method, template in idle_api.list_operations():
-        path = template.format(name="n0" if template == DRAIN else "idle", scope="node", verb="detach")
+        path = template.format(name="n0" if template == DRAIN else "idle", scope="node", verb="detach", snapshot="s")
         for headers, expected_status in [(form_headers, 401), ({"Authorization": f"Bearer {read_token}"}, 403)]:
             if method != "get":
                 response, _ = idle_api.send_request(method, path, {"name": "new", "kind": "file"}, headers)
@@ -177,6 +196,13 @@ def test_changes_need_the_write_token_even_on_loopback(idle_api):
     ("delete", VOLUME, None, {"query": "?dry_run=true"}, 400, "dry_run"),
     ("delete", VOLUME, {"dry_run": True}, {}, 400, "dry_run"),
     ("delete", VOLUME, None, {"name": "absent"}, 404, "absent"),
+    ("post", SNAPSHOTS, {"name": "a/b"}, {}, 400, "a/b"),
+    ("post", SNAPSHOTS, None, {}, 400, "snapshot name"),
+    ("post", SNAPSHOTS, {"name": "a", "dry_run": True}, {}, 400, "dry_run"),
+    ("get", SNAPSHOTS, None, {"name": "absent"}, 404, "absent"),
+    ("delete", SNAPSHOT, None, {"snapshot": "absent"}, 404, "absent"),
+    ("post", SNAPSHOT + "/restore", None, {"snapshot": "absent"}, 404, "absent"),
+    ("post", SNAPSHOT + "/restore", {"dry_run": True}, {"snapshot": "absent"}, 400, "dry_run"),
     ("put", DRAIN, {"dry_run": True}, {"name": "n0"}, 400, "dry_run"),
     ("put", DRAIN, None, {"name": "n0", "query": "?dry_run=true"}, 400, "dry_run"),
     ("put", DRAIN, None, {"name": "n0"}, 503, "host"),

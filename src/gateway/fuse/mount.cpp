@@ -77,9 +77,7 @@ class KernelMount final : public FuseMount {
   }
 
  private:
-  std::string get_volume_name() const {
-    return state_.session.get_client().get_volume().get_configuration().properties.name;
-  }
+  std::string get_volume_name() const { return state_.session.get_client().get_name(); }
 
   Status mount_in_kernel() {
     fuse_lowlevel_ops operations{.init = configure_connection};
@@ -87,11 +85,17 @@ class KernelMount final : public FuseMount {
     add_data_handlers(operations);
     add_directory_handlers(operations);
     add_file_handlers(operations);
+    const bool is_snapshot = state_.session.get_client().is_snapshot();
+    if (is_snapshot) {  // The kernel then keeps the locks.
+      operations.getlk = nullptr;
+      operations.setlk = nullptr;
+      operations.flock = nullptr;
+    }
     // Without default_permissions the kernel skips the checks that send no request, such as those of "..", of a FIFO's
     // open and of inotify.
     std::string program = "fhv";
-    std::string options = fmt::format("-osubtype=fhv,noatime,default_permissions,fsname={}{}", get_volume_name(),
-                                      ::geteuid() == 0 ? ",allow_other" : "");
+    std::string options = fmt::format("-osubtype=fhv,noatime,default_permissions,fsname={}{}{}", get_volume_name(),
+                                      is_snapshot ? ",ro" : "", ::geteuid() == 0 ? ",allow_other" : "");
     std::array<char*, 2> words{program.data(), options.data()};
     fuse_args arguments{static_cast<int>(words.size()), words.data(), 0};
     session_ = fuse_session_new(&arguments, &operations, sizeof operations, &state_);

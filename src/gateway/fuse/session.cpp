@@ -27,7 +27,7 @@ Task<> MountSession::close() {
 }
 
 Task<FileResult<void>> MountSession::ensure_open() {
-  if (id_ != 0) co_return FileResult<void>{};
+  if (id_ != 0 || client_.is_snapshot()) co_return FileResult<void>{};
   if (!opening_ || opening_->is_ready()) opening_ = start_task(scope_, open_session());
   co_await *opening_;
   co_return id_ != 0 ? FileResult<void>{} : std::unexpected(open_error_);
@@ -43,7 +43,8 @@ Task<Done> MountSession::open_session() {
 
 void MountSession::record_fence(SessionId session) {
   if (session != id_) return;
-  log_message(LogLevel::warning, "mount session {} was fenced after {} ms without a renewal; starting a new session",
+  log_message(LogLevel::warning,
+              "mount session {} was fenced by a restore, or after {} ms without a renewal; starting a new session",
               session, timeout_ / 1ms);
   id_ = 0;
   handle_fence_();
@@ -62,6 +63,7 @@ Task<> MountSession::run_renewals() {
 Task<> MountSession::renew() {
   const Caller caller{.session = id_};
   invalidate_lookups();
+  if (client_.is_snapshot()) co_return;
   const auto reply =
       co_await client_.execute(caller, RenewSession{list_open_inodes(), observed_sequence_, next_orphan_});
   if (!reply) {

@@ -18,6 +18,7 @@ struct ThreadReply {
 };
 
 // A mount's session in the volume. It renews the session, reports the open files, and replaces a fenced session.
+// The mount of a snapshot has none.
 class MountSession {
  public:
   // `handle_fence` is called when the session turns out to have ended, and with it all of its locks.

@@ -170,7 +170,8 @@ class Handshake {
   // Yields the export's size and transmission flags in wire format. With `is_selected`, it ends the handshake.
   Task<Result<std::string>> open_export(std::string name, bool is_selected) {
     const ExportOptions& options = context_.options;
-    if (Status status = check_export_name(name); !status) co_return std::unexpected(std::move(status.error()));
+    if (Status status = check_export_name(name.substr(0, name.find('@'))); !status)
+      co_return std::unexpected(std::move(status.error()));
     auto disk = co_await block::DiskClient::open_disk(context_.client, name, options.holder, options.attach_timeout);
     if (!disk) co_return std::unexpected(std::move(disk.error()));
     // Only a write claims a volume, unless its owner could then not admit the claimant's other connections.
@@ -181,7 +182,7 @@ class Handshake {
     }
     const block::DiskDescription description = (*disk)->get_description();
     // A fenced writer's export stays writable: QEMU would reject a read-only one and reconnect, and never see EPERM.
-    negotiation_.is_read_only = options.is_read_only;
+    negotiation_.is_read_only = options.is_read_only || (*disk)->get_snapshot().has_value();
     if (is_selected) {
       co_await (*disk)->prepare_shards(kShardPreparationTimeout);
       negotiation_.connection = std::make_unique<SocketConnection>(stream_.watch_peer(), /*is_pipelined=*/true);

@@ -5,8 +5,7 @@
 #include "base/try.h"
 #include "ownership/shards.h"
 #include "protocol/client_messages.h"
-#include "volume/block/commands.h"
-#include "volume/transaction.h"
+#include "volume/block/snapshot_support.h"
 
 namespace fhv::block {
 namespace {
@@ -28,6 +27,28 @@ void append_extent(std::vector<Extent>& extents, std::uint64_t length, bool is_a
   if (length == 0) return;
   if (extents.empty() || extents.back().is_allocated != is_allocated) extents.push_back({0, is_allocated});
   extents.back().length += length;
+}
+
+std::uint64_t round_up_to_sector(std::uint64_t offset) {
+  return (offset + kSectorSize - 1) / kSectorSize * kSectorSize;
+}
+
+// Describes a prefix of [start, end), of which `ranges` are the first `max_count` allocated ones.
+std::vector<Extent> convert_ranges(const std::vector<ExtentRange>& ranges, std::uint64_t start, std::uint64_t end,
+                                   std::size_t max_count) {
+  std::vector<Extent> extents;
+  std::uint64_t position = start;
+  for (const ExtentRange& range : ranges) {
+    // NBD clients expect sector-aligned extents, so a partly written sector counts as allocated.
+    const std::uint64_t range_start = std::max(position, range.offset / kSectorSize * kSectorSize);
+    const std::uint64_t range_end = std::min(end, round_up_to_sector(range.offset + range.length));
+    append_extent(extents, range_start - position, false);
+    append_extent(extents, range_end - range_start, true);
+    position = range_end;
+  }
+  if (ranges.size() < max_count) append_extent(extents, end - position, false);
+  extents.resize(std::min(extents.size(), max_count));
+  return extents;
 }
 
 template <typename T>
@@ -67,7 +88,7 @@ class Executor {
   Executor(Transaction& transaction, const Bytes& data) : transaction_(transaction), data_(data) {}
 
   Result<Bytes> operator()(const Describe&) {
-    const Result<Attachment> attachment = load_attachment();
+    const Result<Attachment> attachment = load_attachment(transaction_);
     if (!attachment) return std::unexpected(attachment.error());
     return encode_description(*attachment);
   }
@@ -77,7 +98,7 @@ class Executor {
     if (Status status = validate_holder(command.holder); !status && !command.holder.empty()) {
       return std::unexpected(status.error());
     }
-    Result<Attachment> attachment = load_attachment();
+    Result<Attachment> attachment = load_attachment(transaction_);
     if (!attachment) return std::unexpected(attachment.error());
     if (!command.takes_over &&
         !admits_writer(*attachment, command.holder, command.process, command.open_epoch.value_or(attachment->epoch))) {
@@ -95,7 +116,7 @@ class Executor {
   Result<Bytes> operator()(const Share& command) {
     FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
     FHV_TRY(return, validate_holder(command.holder));
-    FHV_TRY_VALUE(return, attachment, load_attachment());
+    FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
     if (command.holder == attachment.holder || command.holder == attachment.second_holder) {
       return encode_description(attachment);
     }
@@ -126,7 +147,7 @@ class Executor {
 
   Result<Bytes> operator()(const ConfirmFence& command) {
     FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
-    FHV_TRY_VALUE(return, attachment, load_attachment());
+    FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
     if (attachment.unspread_epoch <= command.epoch) attachment.unspread_epoch = 0;
     return store_attachment(attachment);
   }
@@ -166,20 +187,43 @@ class Executor {
     }
     const std::size_t max_count = std::clamp(command.max_count, 1U, kMaxExtentCount);
     const auto [ranges, end] = list_allocated_ranges(command, max_count);
-    std::vector<Extent> extents;
-    std::uint64_t position = command.offset;
-    for (const ExtentRange& range : ranges) {
-      // NBD clients expect sector-aligned extents, so a partly written sector counts as allocated.
-      const std::uint64_t range_start = std::max(position, range.offset / kSectorSize * kSectorSize);
-      const std::uint64_t range_end =
-          std::min(end, (range.offset + range.length + kSectorSize - 1) / kSectorSize * kSectorSize);
-      append_extent(extents, range_start - position, false);
-      append_extent(extents, range_end - range_start, true);
-      position = range_end;
+    return encode(convert_ranges(ranges, command.offset, end, max_count));
+  }
+
+  Result<std::vector<Extent>> map_changed_extents(const MapExtents& command, Sequence after) {
+    FHV_TRY(return, check_request(false, command.offset, command.length, kMaxVolumeSize));
+    const std::size_t max_count = std::clamp(command.max_count, 1U, kMaxExtentCount);
+    std::vector<ExtentRange> ranges =
+        transaction_.list_changed_extents({kDiskObject, command.offset, command.length}, after, max_count);
+    std::uint64_t end = command.offset + command.length;
+    if (!ranges.empty() && ranges.back().length == 0) {
+      // The listing stopped there. The rest of a sector that it has examined in part counts as changed.
+      const std::uint64_t stop = ranges.back().offset;
+      end = std::min(end, round_up_to_sector(stop));
+      ranges.back().length = end - stop;
+      if (end == stop) ranges.pop_back();
     }
-    if (ranges.size() < max_count) append_extent(extents, end - position, false);
-    extents.resize(std::min(extents.size(), max_count));
-    return encode(extents);
+    return convert_ranges(ranges, command.offset, end, max_count);
+  }
+
+  Status fence_open_writers() {
+    FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
+    raise_epoch(attachment);
+    attachment.holder_epoch = attachment.second_admission_epoch = attachment.epoch;
+    attachment.admission_epoch.reset();
+    store_attachment(attachment);
+    return {};
+  }
+
+  // Returns the shard's attachment after the change.
+  Result<Attachment> adopt_attachment(const Attachment& issued) {
+    FHV_TRY(return, check_attachment_change(/*is_for_root=*/false));
+    if (issued.format_version != Attachment{}.format_version || encode(issued).size() > kMaxAttachmentSize)
+      return make_error(ErrorCode::invalid_argument, "the attachment with epoch {} is malformed", issued.epoch);
+    Result<Attachment> stored = load_attachment(transaction_);
+    if (!stored || stored->epoch >= issued.epoch) return stored;
+    store_attachment(issued);
+    return issued;
   }
 
  private:
@@ -201,30 +245,10 @@ class Executor {
     return {std::move(ranges), end};
   }
 
-  Result<Attachment> load_attachment() {
-    const std::optional<Bytes> value = transaction_.get_value(kAttachmentKey);
-    Result<Attachment> attachment = value ? decode<Attachment>(*value) : Attachment{};
-    if (attachment && attachment->format_version != Attachment{}.format_version) {
-      return make_error(ErrorCode::unsupported, "unknown attachment format version {}", attachment->format_version);
-    }
-    return attachment;
-  }
-
   // An accepted loss can return the root to an epoch that its shards have passed, but it starts a new generation.
   void raise_epoch(Attachment& attachment) const {
     const bool has_shards = is_sharded(transaction_.get_properties());
     attachment.epoch = std::max(attachment.epoch + 1, has_shards ? transaction_.get_generation() << 32 : 0);
-  }
-
-  // Returns the shard's attachment after the change.
-  Result<Attachment> adopt_attachment(const Attachment& issued) {
-    FHV_TRY(return, check_attachment_change(/*is_for_root=*/false));
-    if (issued.format_version != Attachment{}.format_version || encode(issued).size() > kMaxAttachmentSize)
-      return make_error(ErrorCode::invalid_argument, "the attachment with epoch {} is malformed", issued.epoch);
-    Result<Attachment> stored = load_attachment();
-    if (!stored || stored->epoch >= issued.epoch) return stored;
-    store_attachment(issued);
-    return issued;
   }
 
   Status check_attachment_change(bool is_for_root) const {
@@ -266,7 +290,8 @@ class Executor {
   template <typename Modification>
   Result<Bytes> check_modification(const Modification& command, std::uint64_t length, std::uint64_t max_length) {
     FHV_TRY(return, check_request(true, command.offset, length, max_length));
-    FHV_TRY_VALUE(return, attachment, command.attachment ? adopt_attachment(*command.attachment) : load_attachment());
+    FHV_TRY_VALUE(return, attachment,
+                        command.attachment ? adopt_attachment(*command.attachment) : load_attachment(transaction_));
     const bool is_unattached_shard = attachment.epoch == 0 && has_parent(transaction_.get_properties());
     return attachment.epoch == command.epoch && !is_unattached_shard ? Bytes{} : encode(attachment);
   }
@@ -287,6 +312,26 @@ class Executor {
 };
 
 }  // namespace
+
+Result<Attachment> load_attachment(Transaction& transaction) {
+  const std::optional<Bytes> value = transaction.get_value(kAttachmentKey);
+  Result<Attachment> attachment = value ? decode<Attachment>(*value) : Attachment{};
+  if (attachment && attachment->format_version != Attachment{}.format_version) {
+    return make_error(ErrorCode::unsupported, "unknown attachment format version {}", attachment->format_version);
+  }
+  return attachment;
+}
+
+Status adopt_attachment(Transaction& transaction, const Attachment& issued) {
+  FHV_TRY(return, Executor(transaction, {}).adopt_attachment(issued));
+  return {};
+}
+
+Status fence_open_writers(Transaction& transaction) { return Executor(transaction, {}).fence_open_writers(); }
+
+Result<std::vector<Extent>> map_changed_extents(Transaction& transaction, const MapExtents& command, Sequence after) {
+  return Executor(transaction, {}).map_changed_extents(command, after);
+}
 
 bool admits_writer(const Attachment& attachment, const std::string& holder, ProcessId process,
                    std::uint64_t open_epoch) {

@@ -22,9 +22,9 @@ class ShardFixture : public SimulatedFleet {
   }
 
   // Each has a client of its own, like a connection to a separate gateway.
-  Result<block::DiskClient*> try_open_disk(std::string holder = {}) {
+  Result<block::DiskClient*> try_open_disk(std::string holder = {}, std::string name = "disk") {
     clients_.push_back(create_client(get_transport(), {10s}));
-    auto disk = caller->run_task(block::DiskClient::open_disk(*clients_.back(), "disk", std::move(holder), 10s));
+    auto disk = caller->run_task(block::DiskClient::open_disk(*clients_.back(), name, std::move(holder), 10s));
     if (!disk) return std::unexpected(disk.error());
     return disks_.emplace_back(std::move(*disk)).get();
   }

@@ -1,0 +1,170 @@
+#include "fleet/snapshots.h"
+
+#include "client/snapshot_client.h"
+#include "fleet/feature_level.h"
+#include "fleet/scan.h"
+#include "fleet/usage.h"
+#include "io/task_pool.h"
+#include "ownership/shards.h"
+
+namespace fhv::snapshot {
+namespace {
+
+// Outlasts a failover, and bounds the wait for a detached volume.
+constexpr Duration kRetryTimeout = 10s;
+constexpr Duration kMaxPollInterval = 100ms;
+// A restore that reports a failure for this long is left to the background.
+constexpr Duration kRestoreFailureTimeout = 3s;
+
+// A root, with the client that its handle needs.
+struct OpenRoot {
+  std::unique_ptr<Client> client;
+  std::shared_ptr<VolumeClient> volume;
+};
+
+Task<Result<OpenRoot>> open_root(Transport& transport, std::string name) {
+  OpenRoot root{create_client(transport, {kRetryTimeout})};
+  FHV_TRY_VALUE(co_return, volume, co_await root.client->open_volume(std::move(name)));
+  root.volume = std::move(volume);
+  co_return root;
+}
+
+// An owner of an earlier version cannot parse the command.
+Task<Result<Catalog>> fetch_catalog_from_any_version(Transport& transport, VolumeClient& root) {
+  Result<Catalog> catalog = co_await fetch_catalog(root);
+  if (!catalog && catalog.error().code == ErrorCode::invalid_argument) {
+    const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+    const Status supported = require_feature_level(nodes, FeatureLevel::snapshots, "a snapshot");
+    if (!supported && supported.error().code == ErrorCode::unsupported) co_return std::unexpected(supported.error());
+  }
+  co_return catalog;
+}
+
+// Yields the first catalog that `is_final` accepts. `subject` continues if the root stops answering.
+template <typename Predicate>
+Task<Result<Catalog>> poll_catalog(VolumeClient& root, std::string subject, Predicate is_final) {
+  for (Duration interval = 1ms;; interval = std::min(interval * 3 / 2, kMaxPollInterval)) {
+    co_await sleep_for(interval);
+    Result<Catalog> catalog = co_await fetch_catalog(root);
+    if (!catalog && !root.get_configuration().is_deleted) {
+      co_return make_error(ErrorCode::unknown, "{} continues once the volume is available: {}", subject,
+                           catalog.error().message);
+    }
+    if (!catalog || is_final(*catalog)) co_return catalog;
+  }
+}
+
+Task<Status> check_unused(Transport& transport, const VolumeClient& root, LeaseScope scope, std::string subject) {
+  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, root.get_configuration().properties.name));
+  const std::optional<std::string> user_name = co_await find_lease_user(transport, located.get_volume(), scope);
+  if (!user_name) co_return Status();
+  co_return make_refusal(ErrorCode::busy, located.get_volume(),
+                         fmt::format("{} is open in a gateway or a mount with the credential '{}'; stop its client{}",
+                                     subject, *user_name, scope.cut != 0 ? ", or pass --force" : ""));
+}
+
+Task<Status> check_shard_restorable(VolumeClient& root, std::uint32_t index, const SnapshotInfo& source) {
+  const Configuration& configuration = root.get_configuration();
+  const auto shard = co_await root.open_shard(get_shard_id(configuration.volume, configuration.properties, index));
+  const IoCall call = make_call(DescribeShard{index < source.shard_count ? source.cut : 0});
+  const Result<IoReply> reply = shard ? co_await (*shard)->execute(call) : std::unexpected(shard.error());
+  if (reply) co_return Status();
+  co_return make_error(is_outcome_unknown(reply.error().code) ? ErrorCode::unreachable : reply.error().code,
+                       "shard {} cannot be restored: {}", index, reply.error().message);
+}
+
+// The volume serves nothing during a restore, so none begins that is known not to finish.
+Task<Status> check_shards_restorable(VolumeClient& root, const SnapshotInfo& source) {
+  std::vector<Task<Status>> checks;
+  for (std::uint32_t index = 1; index < count_shards(root.get_configuration().properties); ++index)
+    checks.push_back(check_shard_restorable(root, index, source));
+  return await_first_failure(std::move(checks), kMaxConcurrentShardCount);
+}
+
+Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, const SnapshotPath& path) {
+  FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog_from_any_version(transport, root));
+  FHV_TRY_VALUE(co_return, source, select_snapshot(catalog, path));
+  // The clients of a restore in progress are fenced already.
+  if (!catalog.state.restore) {
+    FHV_TRY(co_return, co_await check_shards_restorable(root, source));
+    for (const bool is_stateless : {false, true}) {
+      FHV_TRY(co_return, co_await check_unused(transport, root, {.is_stateless = is_stateless},
+                                               fmt::format("volume '{}'", path.volume_name)));
+    }
+  }
+  co_return co_await execute_command(root, Restore{source.name, source.id});
+}
+
+}  // namespace
+
+Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_name) {
+  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, std::move(volume_name)));
+  co_return co_await fetch_catalog_from_any_version(transport, *root.volume);
+}
+
+Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath path, SnapshotId id) {
+  FHV_TRY(co_return, validate_snapshot_name(path.snapshot_name));
+  if (!id) id = draw_id<SnapshotId>();
+  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
+  FHV_TRY_VALUE(co_return, initial_catalog, co_await fetch_catalog_from_any_version(transport, *root.volume));
+  // Only a volume's first snapshot waits for the whole fleet.
+  if (initial_catalog.state.last_number == 0) {
+    const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+    FHV_TRY(co_return, require_feature_level(nodes, FeatureLevel::snapshots, "a snapshot"));
+  }
+  FHV_TRY(co_return, co_await execute_command(*root.volume, Create{path.snapshot_name, id}));
+
+  const std::string text = format_snapshot_path(path);
+  const auto has_ended = [&](const Catalog& catalog) {
+    const auto found = std::ranges::find(catalog.snapshots, id, &SnapshotInfo::id);
+    return found == catalog.snapshots.end() || is_complete(*found);
+  };
+  FHV_TRY_VALUE(co_return, catalog,
+                co_await poll_catalog(*root.volume, fmt::format("the creation of '{}'", text), has_ended));
+  const auto created = std::ranges::find(catalog.snapshots, id, &SnapshotInfo::id);
+  if (created != catalog.snapshots.end()) co_return *created;
+  if (catalog.state.failed_creation != id)
+    co_return make_error(ErrorCode::not_found, "snapshot '{}' failed or was deleted while it was being created", text);
+  const Failure& failure = catalog.state.creation_failure;
+  co_return make_error(is_outcome_unknown(failure.code) ? ErrorCode::unreachable : failure.code,
+                       "snapshot '{}' was not created: {}", text, failure.message);
+}
+
+Task<Status> delete_snapshot(Transport& transport, SnapshotPath path, bool is_forced) {
+  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
+  FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog_from_any_version(transport, *root.volume));
+  FHV_TRY_VALUE(co_return, snapshot, select_snapshot(catalog, path));
+  if (!is_forced && is_complete(snapshot)) {
+    FHV_TRY(co_return, co_await check_unused(transport, *root.volume, {.cut = snapshot.cut},
+                                             fmt::format("snapshot '{}'", format_snapshot_path(path))));
+  }
+  FHV_TRY(co_return, co_await execute_command(*root.volume, Delete{snapshot.name, snapshot.id}));
+  co_return Status();
+}
+
+Task<Result<CutNumber>> begin_restore(Transport& transport, SnapshotPath path) {
+  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
+  co_return co_await send_restore(transport, *root.volume, path);
+}
+
+Task<Status> restore_snapshot(Transport& transport, SnapshotPath path) {
+  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
+  FHV_TRY_VALUE(co_return, number, co_await send_restore(transport, *root.volume, path));
+  const std::string subject = fmt::format("the restore of '{}'", format_snapshot_path(path));
+  Instant last_progress_time = get_time();
+  const auto has_ended_or_stalled = [&](const Catalog& catalog) {
+    const std::optional<PendingRestore>& restore = catalog.state.restore;
+    if (!restore || restore->number != number) return true;
+    if (!restore->failure) last_progress_time = get_time();
+    return get_time() - last_progress_time >= kRestoreFailureTimeout;
+  };
+  FHV_TRY_VALUE(co_return, catalog, co_await poll_catalog(*root.volume, subject, has_ended_or_stalled));
+  const CatalogState& state = catalog.state;
+  if (state.superseded_restore == number)
+    co_return make_error(ErrorCode::fenced, "{} was replaced by that of another snapshot", subject);
+  if (!state.restore || state.restore->number != number) co_return Status();
+  co_return make_error(ErrorCode::unknown, "{} continues, and the volume serves, once this is resolved: {}", subject,
+                       state.restore->failure->message);
+}
+
+}  // namespace fhv::snapshot

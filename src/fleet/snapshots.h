@@ -1,0 +1,27 @@
+#pragma once
+
+// Operations on snapshots by name. They need no orchestrator, and the root's owner completes one whose caller has gone.
+// `transport` must outlive each task.
+
+#include "rpc/transport.h"
+#include "volume/snapshot/commands.h"
+#include "volume/snapshot/path.h"
+
+namespace fhv::snapshot {
+
+Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_name);
+
+// Yields once the snapshot is complete. Without `id`, it draws one. Fails with `unsupported` until every node is
+// upgraded.
+Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath path, SnapshotId id = {});
+
+// The copies free the space in the background. Unless `is_forced`, it fails with `busy` if a client has the snapshot
+// open.
+Task<Status> delete_snapshot(Transport& transport, SnapshotPath path, bool is_forced = false);
+
+// Fails with `busy` if a client has the volume open. Yields the number of the restore, which has begun.
+Task<Result<CutNumber>> begin_restore(Transport& transport, SnapshotPath path);
+// The same, and yields once the volume serves again. Fails with `unknown` if the restore waits for an operator.
+Task<Status> restore_snapshot(Transport& transport, SnapshotPath path);
+
+}  // namespace fhv::snapshot

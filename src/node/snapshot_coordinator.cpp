@@ -1,0 +1,148 @@
+#include "node/snapshot_coordinator.h"
+
+#include "io/task_pool.h"
+#include "ownership/shards.h"
+
+namespace fhv::snapshot {
+namespace {
+
+// A shard holds this long at most, so it bounds the stall if another shard or the coordinator fails during a cut. It
+// doubles with each attempt, for shards with slow disks.
+constexpr Duration kInitialHoldTime = 250ms;
+constexpr Duration kMaxHoldTime = 2s;
+// Outlasts several failovers.
+constexpr Duration kCreationTimeout = 30s;
+
+template <typename Reply>
+Task<Status> discard_reply(Task<Result<Reply>> task) {
+  FHV_TRY(co_return, co_await task);
+  co_return Status();
+}
+
+Task<Status> require_unbroken_hold(Task<Result<bool>> check, std::uint32_t index) {
+  FHV_TRY_VALUE(co_return, is_unbroken, co_await check);
+  if (is_unbroken) co_return Status();
+  co_return make_error(ErrorCode::busy, "shard {} resumed writes before every shard had cut", index);
+}
+
+}  // namespace
+
+std::uint32_t Coordinator::get_shard_count() const { return count_shards(root_.get_configuration().properties); }
+
+template <typename Request>
+Task<Result<typename Request::Reply>> Coordinator::execute_on_shard(std::uint32_t index, Request command) {
+  if (index == 0) co_return co_await execute_command(root_, std::move(command));
+  const Configuration& root = root_.get_configuration();
+  const auto shard = co_await root_.open_shard(get_shard_id(root.volume, root.properties, index));
+  Result<typename Request::Reply> reply =
+      shard ? co_await execute_command(**shard, std::move(command)) : std::unexpected(shard.error());
+  if (!reply) reply.error().message = fmt::format("shard {}: {}", index, reply.error().message);
+  co_return reply;
+}
+
+template <typename Request>
+Task<Status> Coordinator::execute_on_shards(Request command, std::uint32_t first_index, std::size_t max_running_count) {
+  std::vector<Task<Status>> tasks;
+  for (std::uint32_t index = first_index; index < get_shard_count(); ++index)
+    tasks.push_back(discard_reply(execute_on_shard(index, command)));
+  return await_first_failure(std::move(tasks), max_running_count);
+}
+
+Task<Result<Coordinator::Progress>> Coordinator::run_step() {
+  FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(root_));
+  if (const auto next = std::ranges::find_if_not(catalog.snapshots, is_complete); next != catalog.snapshots.end()) {
+    FHV_TRY(co_return, co_await create_snapshot(catalog, *next));
+    co_return Progress::advanced;
+  }
+  // A restore can wait for the space that a deletion frees, and a deletion for a shard that the restore reports.
+  Result<Progress> progress = Progress::idle;
+  if (catalog.state.restore) progress = co_await advance_restore(catalog);
+  if (catalog.state.synchronized_version != catalog.state.version) {
+    FHV_TRY(co_return, co_await synchronize_shards(catalog));
+    FHV_TRY(co_return, co_await execute_command(root_, ConfirmSynchronization{catalog.state.version}));
+  }
+  co_return progress;
+}
+
+// No cut is in progress, so each one up to the last number is either in the catalog or never will be.
+Task<Status> Coordinator::synchronize_shards(const Catalog& catalog) {
+  Synchronize command{catalog.state.last_number};
+  for (const SnapshotInfo& snapshot : catalog.snapshots) {
+    if (is_complete(snapshot)) command.retained_cuts.push_back(snapshot.cut);
+  }
+  return execute_on_shards(std::move(command), 0, kMaxConcurrentShardCount);
+}
+
+Task<Status> Coordinator::create_snapshot(const Catalog& catalog, const SnapshotInfo& snapshot) {
+  if (creation_.id != snapshot.id) creation_ = {snapshot.id, get_time() + kCreationTimeout, kInitialHoldTime};
+  const Status status = co_await attempt_cut(catalog, snapshot);
+  if (status || (is_retryable(status.error()) && get_time() < creation_.deadline)) co_return status;
+  creation_ = {};
+  const FailCreation failure{snapshot.name, snapshot.id, make_stored_failure(status.error())};
+  co_return co_await discard_reply(execute_command(root_, failure));
+}
+
+// If no shard has committed a mutation after its cut by the time that all have cut, then every write in the snapshot
+// began before any write outside it was acknowledged or read (R26).
+Task<Status> Coordinator::attempt_cut(const Catalog& catalog, const SnapshotInfo& snapshot) {
+  // This also opens the connections, and keeps the other shards from holding for one that cannot commit.
+  FHV_TRY(co_return, co_await synchronize_shards(catalog));
+  FHV_TRY_VALUE(co_return, cut, co_await execute_command(root_, IssueCut{}));
+  const std::uint32_t shard_count = get_shard_count();
+  if (shard_count == 1) {
+    FHV_TRY(co_return, co_await execute_command(root_, Cut{cut}));
+  } else {
+    const auto hold_ms = static_cast<std::uint32_t>(creation_.hold_time / 1ms);
+    creation_.hold_time = std::min(2 * creation_.hold_time, kMaxHoldTime);
+    const Status cut_status = co_await execute_on_shards(Cut{cut, hold_ms}, 0, shard_count);
+    std::vector<Task<Status>> checks;
+    checks.reserve(shard_count);
+    for (std::uint32_t index = 0; index < shard_count; ++index)
+      checks.push_back(require_unbroken_hold(execute_on_shard(index, CheckCut{cut}), index));
+    const Status check_status = co_await await_first_failure(std::move(checks), shard_count);
+    if (!cut_status || !check_status) co_return cut_status ? check_status : cut_status;
+  }
+  co_return co_await discard_reply(
+      execute_command(root_, CommitCut{snapshot.name, snapshot.id, cut, catalog.state.version}));
+}
+
+Task<Result<Coordinator::Progress>> Coordinator::advance_restore(const Catalog& catalog) {
+  const PendingRestore& restore = *catalog.state.restore;
+  bool are_all_copied = true;
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(get_shard_count());
+  for (std::uint32_t index = 0; index < get_shard_count(); ++index)
+    tasks.push_back(advance_shard_restore(index, catalog, are_all_copied));
+  Status status = co_await await_first_failure(std::move(tasks), kMaxConcurrentShardCount);
+  if (status && are_all_copied) {
+    status = co_await execute_on_shards(EndRestore{restore.number}, 1, kMaxConcurrentShardCount);
+    if (status) status = co_await discard_reply(execute_command(root_, EndRestore{restore.number}));
+    if (status) co_return Progress::advanced;
+  }
+  if (status.has_value() == restore.failure.has_value()) {
+    ReportRestoreFailure report{restore.number};
+    if (!status) report.failure = make_stored_failure(status.error());
+    FHV_TRY(co_return, co_await execute_command(root_, report));
+  }
+  FHV_TRY(co_return, status);
+  co_return Progress::waiting;
+}
+
+Task<Status> Coordinator::advance_shard_restore(std::uint32_t index, const Catalog& catalog, bool& are_all_copied) {
+  const PendingRestore& restore = *catalog.state.restore;
+  FHV_TRY_VALUE(co_return, shard, co_await execute_on_shard(index, DescribeShard{}));
+  if (shard.last_restore < restore.number) {
+    are_all_copied = false;
+    const BeginRestore command{restore.number, index < restore.source.shard_count ? restore.source.cut : 0,
+                               catalog.attachment.value_or(block::Attachment{})};
+    co_return co_await discard_reply(execute_on_shard(index, command));
+  }
+  // Without the record, an earlier owner has ended the restore there.
+  if (!shard.restore || is_copied(*shard.restore)) co_return Status();
+  are_all_copied = false;
+  if (const std::optional<Failure>& failure = shard.restore->failure)
+    co_return make_error(failure->code, "{}", failure->message);
+  co_return Status();
+}
+
+}  // namespace fhv::snapshot

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "client/snapshot_client.h"
+
+namespace fhv::snapshot {
+
+// Brings the shards of a volume in line with its catalog: it cuts the incomplete snapshots, drops unused cuts and leads
+// a restore. It runs on the root's owner, for one generation, so the shard map is constant and it has no competitor
+// that could change the catalog. All progress is stored in the volume, and the next owner continues from there.
+class Coordinator {
+ public:
+  // `root` must outlive it.
+  explicit Coordinator(VolumeClient& root) : root_(root) {}
+
+  enum class Progress : std::uint8_t { idle, advanced, waiting };
+  // Does the next part of the work. The caller repeats it, also after a failure, until it yields `idle`.
+  Task<Result<Progress>> run_step();
+
+ private:
+  struct Creation {
+    SnapshotId id;
+    Instant deadline;
+    Duration hold_time{};
+  };
+
+  Task<Status> synchronize_shards(const Catalog& catalog);
+  Task<Status> create_snapshot(const Catalog& catalog, const SnapshotInfo& snapshot);
+  Task<Status> attempt_cut(const Catalog& catalog, const SnapshotInfo& snapshot);
+  Task<Result<Progress>> advance_restore(const Catalog& catalog);
+  // Clears `are_all_copied` unless shard `index` has finished its copy.
+  Task<Status> advance_shard_restore(std::uint32_t index, const Catalog& catalog, bool& are_all_copied);
+
+  std::uint32_t get_shard_count() const;
+  // A failure names the shard.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> execute_on_shard(std::uint32_t index, Request command);
+  template <typename Request>
+  Task<Status> execute_on_shards(Request command, std::uint32_t first_index, std::size_t max_running_count);
+
+  VolumeClient& root_;
+  Creation creation_;
+};
+
+}  // namespace fhv::snapshot

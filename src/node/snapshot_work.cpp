@@ -1,0 +1,163 @@
+#include "node/snapshot_work.h"
+
+#include "base/log.h"
+#include "client/routed_volume.h"
+#include "node/owner_role.h"
+#include "node/snapshot_coordinator.h"
+#include "store/cached_reads.h"
+#include "volume/snapshot/records.h"
+
+namespace fhv {
+namespace {
+
+using namespace snapshot;
+using Progress = Coordinator::Progress;
+
+// Outlasts a failover of a shard.
+constexpr Duration kShardRetryTimeout = 10s;
+constexpr Duration kMaxPollInterval = 100ms;
+
+// Sends requests to this generation's pipeline, so none can take effect in a later one.
+class LocalVolume final : public VolumeClient {
+ public:
+  explicit LocalVolume(Volume& volume) : volume_(volume) {}
+
+  // One mutation runs at a time.
+  Task<Result<IoReply>> execute(IoCall call) override {
+    const Configuration& configuration = get_configuration();
+    IoRequest request{.target = {configuration.volume, configuration.owner.id, configuration.generation},
+                      .client = id_,
+                      .data = std::move(call.data),
+                      .snapshot_command = std::move(call.snapshot_command)};
+    if (call.is_mutation) request.request_id = RequestId{id_, 0, ++last_request_number_};
+    Result<IoReply> reply = co_await volume_.get_owner()->get_pipeline()->execute(std::move(request));
+    if (call.is_mutation) volume_.get_owner()->schedule_commit_report();
+    co_return reply;
+  }
+  Task<Status> wait_until_attached(Duration) override {
+    co_return volume_.get_owner()->is_serving() ? Status() : volume_.refuse_in_state("serve");
+  }
+  const Configuration& get_configuration() const override { return volume_.get_configuration(); }
+  Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId shard) override {
+    if (!routed_root_) routed_root_.emplace(volume_.get_node().transport, get_configuration());
+    return routed_root_->volume.open_shard(shard);
+  }
+
+ private:
+  struct RoutedRoot {
+    RoutedRoot(Transport& transport, const Configuration& configuration)
+        : locator(transport), volume(transport, locator, {kShardRetryTimeout}, configuration) {}
+    Locator locator;
+    RoutedVolume volume;
+  };
+
+  Volume& volume_;
+  const ClientId id_ = draw_id<ClientId>();
+  std::uint64_t last_request_number_ = 0;
+  std::optional<RoutedRoot> routed_root_;
+};
+
+Task<Status> copy_difference(VolumeClient& shard, CutNumber number) {
+  for (Address cursor; cursor.space != Address::Space::end;) {
+    FHV_TRY_VALUE(co_return, reply, co_await shard.execute(make_call(ReadDifference{number})));
+    FHV_TRY_VALUE(co_return, difference, decode<Difference>(reply.result));
+    cursor = difference.next;
+    IoCall call = make_call(WriteDifference{number, std::move(difference)});
+    call.data = Bytes::concatenate(reply.data);
+    FHV_TRY(co_return, co_await shard.execute(std::move(call)));
+  }
+  co_return Status();
+}
+
+Task<Result<Progress>> run_restore_step(VolumeClient& shard) {
+  FHV_TRY_VALUE(co_return, shard_status, co_await execute_command(shard, DescribeShard{}));
+  const std::optional<ShardRestore>& restore = shard_status.restore;
+  if (!restore || is_copied(*restore)) co_return Progress::idle;
+  const Status status = co_await copy_difference(shard, restore->number);
+  if (status) co_return Progress::advanced;
+  if (!is_retryable(status.error()) && !restore->failure)
+    co_await execute_command(shard, ReportShardFailure{restore->number, make_stored_failure(status.error())});
+  co_return std::unexpected(status.error());
+}
+
+// Repeats a step until it finds no work, and again after each notification.
+class StepLoop {
+ public:
+  StepLoop(Volume& volume, std::function<Task<Result<Progress>>()> run_step)
+      : volume_(volume), run_step_(std::move(run_step)) {}
+
+  void notify() {
+    is_notified_ = true;
+    notified_.notify_all();
+    if (!std::exchange(is_running_, true)) volume_.spawn(run_steps());
+  }
+
+ private:
+  static Backoff make_backoff() { return {1ms, 1s}; }
+
+  Task<> run_steps() {
+    std::string last_message;
+    for (Backoff backoff = make_backoff(); volume_.get_owner()->is_active();) {
+      is_notified_ = false;
+      const Result<Progress> progress = co_await run_step_();
+      if (progress == Progress::idle && !is_notified_) break;
+      // A paused pipeline never resumes in this generation.
+      if (!volume_.get_owner()->is_serving()) break;
+      if (!progress && std::exchange(last_message, progress.error().message) != progress.error().message)
+        log_message(LogLevel::info, "volume '{}': snapshot work is retried: {}", volume_.get_name(), last_message);
+      if (is_notified_ || progress == Progress::advanced) {
+        backoff = make_backoff();
+      } else {
+        co_await notified_.wait_for(std::min(backoff.draw_delay(), progress ? kMaxPollInterval : Duration::max()));
+      }
+    }
+    is_running_ = false;
+  }
+
+  Volume& volume_;
+  const std::function<Task<Result<Progress>>()> run_step_;
+  bool is_running_ = false;
+  bool is_notified_ = false;
+  Signal notified_;
+};
+
+}  // namespace
+
+class SnapshotWork::Workers {
+ public:
+  explicit Workers(Volume& volume) : volume_(volume) {}
+
+  void notify() {
+    restore_loop_.notify();
+    if (!has_parent(volume_.get_configuration().properties)) coordinator_loop_.notify();
+  }
+
+ private:
+  Volume& volume_;
+  LocalVolume restored_shard_{volume_};
+  LocalVolume root_{volume_};
+  Coordinator coordinator_{root_};
+  StepLoop restore_loop_{volume_, [this] { return run_restore_step(restored_shard_); }};
+  StepLoop coordinator_loop_{volume_, [this] { return coordinator_.run_step(); }};
+};
+
+SnapshotWork::SnapshotWork(Volume& volume) : volume_(volume) {}
+SnapshotWork::~SnapshotWork() = default;
+
+void SnapshotWork::resume() {
+  if (volume_.get_configuration().properties.kind != VolumeKind::bucket) volume_.spawn(find_pending_work());
+}
+
+void SnapshotWork::notify_change() {
+  if (!workers_) workers_ = std::make_unique<Workers>(volume_);
+  workers_->notify();
+}
+
+// The workers' own reads repair a damaged index.
+Task<> SnapshotWork::find_pending_work() {
+  Store& store = volume_.get_node().store;
+  const VolumeId id = volume_.get_configuration().volume;
+  if (co_await run_cached_read(store, [&] { return may_have_pending_work(store, id).value_or(true); })) notify_change();
+}
+
+}  // namespace fhv

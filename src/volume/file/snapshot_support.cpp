@@ -1,0 +1,55 @@
+#include "volume/file/snapshot_support.h"
+
+#include <bit>
+
+#include "volume/file/tree.h"
+
+namespace fhv::file {
+namespace {
+
+// Further lock records stay. They have no effect without their sessions.
+constexpr std::size_t kMaxDeletedKeyCount = 4096;
+
+}  // namespace
+
+bool is_restored_key(std::string_view key) {
+  if (key.empty()) return false;
+  const auto type = static_cast<KeyType>(key.front());
+  return type != KeyType::session && type != KeyType::service_clock && type != KeyType::locks &&
+         type != KeyType::export_rules;
+}
+
+Status restore_key(Transaction& transaction, const std::string& key, std::optional<Bytes> value) {
+  const Bytes payload;
+  Tree tree(transaction, {}, payload);
+  InodeNumber number = 0;
+  if (static_cast<KeyType>(key.front()) == KeyType::inode && key.size() == 1 + sizeof number) {
+    std::memcpy(&number, &key[1], sizeof number);
+    number = std::byteswap(number);
+  }
+  const auto load_inode = [&] { return number != 0 ? tree.load_inode(number) : std::unexpected(ESTALE); };
+  const FileResult<Inode> replaced = load_inode();
+  if (value) {
+    transaction.put_value(key, std::move(*value));
+  } else {
+    transaction.delete_key(key);
+  }
+  // The root directory exists without a key too.
+  if (FileResult<Inode> inode = load_inode()) {
+    if (replaced) inode->attributes.change_time = replaced->attributes.change_time;
+    tree.update_change_time(*inode);
+    tree.store_inode(*inode);
+  }
+  if (tree.format_error) return std::unexpected(std::move(*tree.format_error));
+  return {};
+}
+
+void end_all_sessions(Transaction& transaction) {
+  for (const KeyType type : {KeyType::session, KeyType::locks}) {
+    const std::string end = make_key(type, std::numeric_limits<std::uint64_t>::max());
+    for (KeyValue& row : transaction.scan_keys(make_key(type), end, kMaxDeletedKeyCount))
+      transaction.delete_key(std::move(row.key));
+  }
+}
+
+}  // namespace fhv::file

@@ -1,0 +1,174 @@
+// The commands that read and change the catalog on a volume's root.
+
+#include <algorithm>
+
+#include "ownership/shards.h"
+#include "volume/block/snapshot_support.h"
+#include "volume/file/snapshot_support.h"
+#include "volume/snapshot/executor.h"
+#include "volume/snapshot/path.h"
+
+namespace fhv::snapshot {
+namespace {
+
+Result<CatalogState> load_catalog_state(Transaction& transaction) {
+  if (has_parent(transaction.get_properties())) {
+    return make_error(ErrorCode::invalid_argument, "the snapshot command needs the root of a volume, not '{}'",
+                      get_display_name(transaction.get_properties()));
+  }
+  return load_state<CatalogState>(transaction, KeyType::catalog_state);
+}
+
+EmptyReply store_catalog_state(Transaction& transaction, const CatalogState& state) {
+  transaction.put_value(make_key(KeyType::catalog_state), encode(state));
+  return {};
+}
+
+std::string format_path(const Transaction& transaction, const std::string& name) {
+  return format_snapshot_path({transaction.get_properties().name, name});
+}
+
+Result<SnapshotInfo> load_snapshot(Transaction& transaction, const std::string& name, SnapshotId id) {
+  FHV_TRY(return, validate_snapshot_name(name));
+  FHV_TRY_VALUE(return, snapshot, find_record<SnapshotInfo>(transaction, make_key(KeyType::name, name)));
+  if (snapshot && snapshot->id == id) return std::move(*snapshot);
+  return make_error(ErrorCode::not_found, "snapshot '{}' was deleted", format_path(transaction, name));
+}
+
+std::unexpected<Error> make_restoring_error(const Transaction& transaction, const PendingRestore& restore) {
+  return make_error(ErrorCode::wrong_state, "the restore of '{}' has not finished",
+                    format_path(transaction, restore.source.name));
+}
+
+// An accepted loss can return the root to a number that its shards have passed, but it starts a new generation.
+CutNumber issue_number(const Transaction& transaction, CatalogState& state) {
+  return state.last_number = std::max(state.last_number + 1, transaction.get_generation() << 32);
+}
+
+std::uint64_t get_unix_ms(const Transaction& transaction) { return transaction.get_unix_nanoseconds() / 1'000'000; }
+
+}  // namespace
+
+Result<Catalog> run_command(Transaction& transaction, const List&) {
+  FHV_TRY_VALUE(return, state, load_catalog_state(transaction));
+  FHV_TRY_VALUE(return, snapshots, list_records<SnapshotInfo>(transaction, KeyType::name));
+  std::ranges::sort(snapshots, {}, [](const SnapshotInfo& snapshot) {
+    return std::tuple(!is_complete(snapshot), snapshot.cut, snapshot.created_unix_ms, snapshot.id);
+  });
+  Catalog catalog{std::move(snapshots), std::move(state)};
+  if (catalog.state.restore && transaction.get_properties().kind == VolumeKind::block) {
+    FHV_TRY_VALUE(return, attachment, block::load_attachment(transaction));
+    catalog.attachment = std::move(attachment);
+  }
+  return catalog;
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const Create& command) {
+  FHV_TRY(return, validate_snapshot_name(command.name));
+  FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
+  if (catalog.state.restore) return make_restoring_error(transaction, *catalog.state.restore);
+  if (!command.id) return make_error(ErrorCode::invalid_argument, "the id of snapshot '{}' is 0", command.name);
+  for (const SnapshotInfo& snapshot : catalog.snapshots) {
+    if (snapshot.name != command.name && snapshot.id != command.id) continue;
+    return make_error(ErrorCode::exists, "snapshot '{}' exists", format_path(transaction, snapshot.name));
+  }
+  if (catalog.snapshots.size() >= kMaxCatalogSize) {
+    return make_error(ErrorCode::no_space, "volume '{}' has {} snapshots, which is the limit; delete one first",
+                      transaction.get_properties().name, kMaxCatalogSize);
+  }
+  const SnapshotInfo snapshot{.name = command.name, .id = command.id, .created_unix_ms = get_unix_ms(transaction)};
+  transaction.put_value(make_key(KeyType::name, command.name), encode(snapshot));
+  // The record also makes the next owner look for incomplete snapshots.
+  return store_catalog_state(transaction, catalog.state);
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const Delete& command) {
+  FHV_TRY_VALUE(return, state, load_catalog_state(transaction));
+  FHV_TRY_VALUE(return, snapshot, load_snapshot(transaction, command.name, command.id));
+  if (state.restore && state.restore->source.id == snapshot.id)
+    return make_restoring_error(transaction, *state.restore);
+  transaction.delete_key(make_key(KeyType::name, command.name));
+  FHV_TRY(return, drop_cut(transaction, snapshot.cut));
+  if (!is_complete(snapshot)) issue_number(transaction, state);  // Abandons the cut in progress.
+  ++state.version;
+  return store_catalog_state(transaction, state);
+}
+
+Result<CutNumber> run_command(Transaction& transaction, const Restore& command) {
+  FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
+  FHV_TRY_VALUE(return, source, load_snapshot(transaction, command.name, command.id));
+  // Its cut would otherwise hold half-restored content.
+  if (const auto other = std::ranges::find_if_not(catalog.snapshots, is_complete); other != catalog.snapshots.end()) {
+    return make_error(ErrorCode::wrong_state, "snapshot '{}' is being created", format_path(transaction, other->name));
+  }
+  CatalogState& state = catalog.state;
+  if (state.restore && state.restore->source.id == source.id) return state.restore->number;
+  if (state.restore && !state.restore->failure) return make_restoring_error(transaction, *state.restore);
+  if (state.restore) state.superseded_restore = state.restore->number;
+  state.restore = {issue_number(transaction, state), source};
+  if (transaction.get_properties().kind == VolumeKind::block) {
+    FHV_TRY(return, block::fence_open_writers(transaction));
+  } else {
+    file::end_all_sessions(transaction);
+  }
+  FHV_TRY(return, run_command(transaction, BeginRestore{state.restore->number, source.cut}));
+  store_catalog_state(transaction, state);
+  return state.restore->number;
+}
+
+Result<CutNumber> run_command(Transaction& transaction, const IssueCut&) {
+  FHV_TRY_VALUE(return, state, load_catalog_state(transaction));
+  issue_number(transaction, state);
+  ++state.version;
+  store_catalog_state(transaction, state);
+  return state.last_number;
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const CommitCut& command) {
+  FHV_TRY_VALUE(return, state, load_catalog_state(transaction));
+  FHV_TRY_VALUE(return, snapshot, load_snapshot(transaction, command.name, command.id));
+  if (is_complete(snapshot) || command.cut != state.last_number) {
+    return make_error(ErrorCode::fenced, "cut {} of '{}' was abandoned", command.cut,
+                      format_path(transaction, command.name));
+  }
+  snapshot.cut = command.cut;
+  snapshot.size_bytes = transaction.get_properties().size_bytes;
+  snapshot.shard_count = count_shards(transaction.get_properties());
+  snapshot.created_unix_ms = get_unix_ms(transaction);
+  transaction.put_value(make_key(KeyType::name, command.name), encode(snapshot));
+  // Only IssueCut has raised the version since, and its cut is now in use.
+  if (state.version == command.version + 1) state.synchronized_version = state.version;
+  return store_catalog_state(transaction, state);
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const FailCreation& command) {
+  FHV_TRY_VALUE(return, state, load_catalog_state(transaction));
+  FHV_TRY_VALUE(return, snapshot, load_snapshot(transaction, command.name, command.id));
+  if (is_complete(snapshot)) return EmptyReply{};
+  transaction.delete_key(make_key(KeyType::name, command.name));
+  state.failed_creation = command.id;
+  state.creation_failure = command.failure;
+  return store_catalog_state(transaction, state);
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const ConfirmSynchronization& command) {
+  FHV_TRY_VALUE(return, state, load_catalog_state(transaction));
+  state.synchronized_version = std::max(state.synchronized_version, command.version);
+  return store_catalog_state(transaction, state);
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const ReportRestoreFailure& command) {
+  FHV_TRY_VALUE(return, state, load_catalog_state(transaction));
+  if (!state.restore || state.restore->number != command.number) return EmptyReply{};
+  state.restore->failure = command.failure;
+  return store_catalog_state(transaction, state);
+}
+
+Status end_catalog_restore(Transaction& transaction) {
+  FHV_TRY_VALUE(return, state, load_catalog_state(transaction));
+  state.restore.reset();
+  store_catalog_state(transaction, state);
+  return {};
+}
+
+}  // namespace fhv::snapshot

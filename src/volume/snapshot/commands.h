@@ -1,0 +1,274 @@
+#pragma once
+
+// The commands that manage and read snapshots, carried in IoRequest::snapshot_command. Fields and alternatives are part
+// of the wire format and of stored records: append only.
+//
+// The root of a volume holds the catalog. Each shard, the root included, holds its cuts: the sequence that each
+// snapshot sees there. Users change only the catalog, and the root's owner brings the shards in line with it
+// (journal/snapshot-cut.md).
+
+#include <variant>
+
+#include "store/store.h"
+#include "volume/block/commands.h"
+
+namespace fhv::snapshot {
+
+using SnapshotId = StrongId<struct SnapshotIdTag>;
+// Numbers the cuts and the restores of a volume in their order. 0 means none.
+using CutNumber = std::uint64_t;
+
+inline constexpr std::size_t kMaxCatalogSize = 512;
+
+enum class Access : std::uint8_t { tenant_read, administrator_read, administrator_write };
+
+struct SnapshotInfo {
+  std::string name;
+  SnapshotId id;
+  CutNumber cut = 0;  // 0 while the snapshot is being created.
+  std::uint64_t size_bytes = 0;
+  std::uint32_t shard_count = 0;  // A shard with a higher index was added later, and has no cut.
+  std::uint64_t created_unix_ms = 0;
+};
+
+inline bool is_complete(const SnapshotInfo& snapshot) { return snapshot.cut != 0; }
+
+struct Failure {
+  ErrorCode code = ErrorCode::unknown;
+  std::string message;
+};
+
+struct PendingRestore {
+  CutNumber number = 0;
+  SnapshotInfo source;
+  std::optional<Failure> failure;  // Why it makes no progress. It is retried.
+};
+
+struct CatalogState {
+  CutNumber last_number = 0;
+  // `version` rises whenever a shard may get a cut that no snapshot uses. None has one if the two are equal.
+  std::uint64_t version = 0;
+  std::uint64_t synchronized_version = 0;
+  std::optional<PendingRestore> restore;
+  CutNumber superseded_restore = 0;  // The latest one that another replaced before it had finished.
+  SnapshotId failed_creation;        // The latest, and its cause.
+  Failure creation_failure;
+};
+
+struct Catalog {
+  std::vector<SnapshotInfo> snapshots;  // The oldest first.
+  CatalogState state;
+  std::optional<block::Attachment> attachment;  // During the restore of a disk.
+};
+
+struct EmptyReply {};
+
+// Users' commands to the root.
+
+struct List {
+  static constexpr Access kAccess = Access::tenant_read;
+  using Reply = Catalog;
+};
+
+// Adds an incomplete snapshot. The root's owner completes or removes it.
+struct Create {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  std::string name;
+  SnapshotId id;
+};
+
+// Fails with `not_found` unless the snapshot with `name` has `id`, as do the other commands with both.
+struct Delete {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  std::string name;
+  SnapshotId id;
+};
+
+// Fences the volume's clients and starts a restore, or joins that of the same snapshot. It replaces a restore of
+// another snapshot only if that has a failure.
+struct Restore {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = CutNumber;
+  std::string name;
+  SnapshotId id;
+};
+
+// Users' commands to any shard. Both fail with `not_found` if the shard lacks a cut that they name.
+
+// Runs a read-only command of the volume's kind on a snapshot. The reply is that command's.
+struct ReadAt {
+  static constexpr Access kAccess = Access::tenant_read;
+  using Reply = Bytes;
+  CutNumber cut = 0;
+  Bytes command;
+};
+
+struct ChangedExtent {
+  std::uint64_t length = 0;
+  bool is_changed = false;
+};
+
+// Like block::MapExtents, for the ranges that were written or discarded between two cuts.
+struct MapChanges {
+  static constexpr Access kAccess = Access::tenant_read;
+  using Reply = std::vector<ChangedExtent>;
+  CutNumber earlier_cut = 0;  // 0 is the empty shard.
+  CutNumber later_cut = 0;    // 0 is the current content.
+  block::MapExtents range;
+};
+
+// The commands of the root's owner to the root.
+
+// Issues the number of a cut. An earlier one that was not committed is abandoned.
+struct IssueCut {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = CutNumber;
+};
+
+struct CommitCut {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  std::string name;
+  SnapshotId id;
+  CutNumber cut = 0;
+  std::uint64_t version = 0;  // Of the catalog that every shard was synchronized with just before IssueCut.
+};
+
+struct FailCreation {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  std::string name;
+  SnapshotId id;
+  Failure failure;
+};
+
+struct ConfirmSynchronization {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  std::uint64_t version = 0;
+};
+
+struct ReportRestoreFailure {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  CutNumber number = 0;
+  std::optional<Failure> failure;
+};
+
+// The commands of the root's owner to any shard. Each can be repeated, and can arrive late.
+
+// Drops the cuts up to `horizon` that are not retained, and refuses further ones up to there.
+struct Synchronize {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  CutNumber horizon = 0;
+  std::vector<CutNumber> retained_cuts;  // Ascending.
+};
+
+// Other mutations then wait until CheckCut, or for `hold_ms`.
+struct Cut {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  CutNumber cut = 0;
+  std::uint32_t hold_ms = 0;
+};
+
+// Ends the hold. The reply is true if the cut is still the shard's last committed mutation.
+struct CheckCut {
+  static constexpr Access kAccess = Access::administrator_read;
+  using Reply = bool;
+  CutNumber cut = 0;
+};
+
+// A shard refuses I/O of its current content while it has this record.
+struct ShardRestore {
+  CutNumber number = 0;
+  CutNumber source_cut = 0;  // 0 is the empty shard.
+  Address cursor;            // The content before it equals the source's.
+  std::optional<Failure> failure;
+};
+
+inline bool is_copied(const ShardRestore& restore) { return restore.cursor.space == Address::Space::end; }
+
+struct ShardStatus {
+  CutNumber last_restore = 0;  // The latest that has begun.
+  std::optional<ShardRestore> restore;
+};
+
+struct DescribeShard {
+  static constexpr Access kAccess = Access::administrator_read;
+  using Reply = ShardStatus;
+  CutNumber required_cut = 0;  // If not 0, the command fails with `not_found` unless the shard has it.
+};
+
+// Has no effect unless `number` is above ShardStatus::last_restore.
+struct BeginRestore {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  CutNumber number = 0;
+  CutNumber source_cut = 0;
+  block::Attachment attachment;
+};
+
+// Sent once every shard is copied, and to the root last.
+struct EndRestore {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  CutNumber number = 0;
+};
+
+// The commands of a shard's owner to that shard. They fail with `fenced` unless restore `number` is in progress.
+
+// What turns the current content of [start, next) into that of the restore's source.
+struct Difference {
+  Address start;
+  Address next;
+  std::vector<Operation> operations;
+};
+
+// Starts at ShardRestore::cursor. IoReply::data has the bytes of each write_extent.
+struct ReadDifference {
+  static constexpr Access kAccess = Access::administrator_read;
+  using Reply = Difference;
+  CutNumber number = 0;
+};
+
+// IoRequest::data is the concatenated bytes of each write_extent.
+struct WriteDifference {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  CutNumber number = 0;
+  Difference difference;
+};
+
+struct ReportShardFailure {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  CutNumber number = 0;
+  Failure failure;
+};
+
+using Command = std::variant<List, Create, Delete, Restore, ReadAt, MapChanges, IssueCut, CommitCut, FailCreation,
+                             ConfirmSynchronization, ReportRestoreFailure, Synchronize, Cut, CheckCut, DescribeShard,
+                             BeginRestore, EndRestore, ReadDifference, WriteDifference, ReportShardFailure>;
+
+// The codec is instantiated once, here.
+Bytes encode_command(const Command& command);
+Result<Command> decode_command(const Bytes& encoded);
+
+inline Access get_access(const Command& command) {
+  return std::visit([](const auto& alternative) { return alternative.kAccess; }, command);
+}
+
+// True for the commands that leave background work to the owner.
+inline bool starts_work(const Command& command) {
+  return std::holds_alternative<Create>(command) || std::holds_alternative<Delete>(command) ||
+         std::holds_alternative<Restore>(command) || std::holds_alternative<BeginRestore>(command);
+}
+
+// Truncates the message, since a small record can be stored on a full disk.
+Failure make_stored_failure(const Error& error);
+
+}  // namespace fhv::snapshot

@@ -1,0 +1,62 @@
+#include "volume/snapshot/executor.h"
+
+#include "ownership/shards.h"
+
+namespace fhv::snapshot {
+namespace {
+
+constexpr std::size_t kMaxFailureLength = 200;
+
+template <typename Request>
+Result<Bytes> execute_request(Transaction& transaction, const Request& command, const Bytes& data,
+                              CommandExecutor execute_content_command) {
+  if constexpr (std::is_same_v<Request, ReadAt>) {
+    FHV_TRY_VALUE(return, sequence, load_cut_sequence(transaction, command.cut));
+    transaction.select_snapshot(sequence);
+    return execute_content_command(transaction, command.command, data);
+  } else if constexpr (std::is_same_v<Request, WriteDifference>) {
+    FHV_TRY_VALUE(return, reply, run_command(transaction, command, data));
+    return encode(reply);
+  } else {
+    FHV_TRY_VALUE(return, reply, run_command(transaction, command));
+    return encode(reply);
+  }
+}
+
+}  // namespace
+
+Bytes encode_command(const Command& command) { return encode(command); }
+
+Result<Command> decode_command(const Bytes& encoded) {
+  Result<Command> command = decode<Command>(encoded);
+  if (!command)
+    return make_error(ErrorCode::invalid_argument, "malformed snapshot command of {} bytes", encoded.size());
+  return command;
+}
+
+Failure make_stored_failure(const Error& error) { return {error.code, error.message.substr(0, kMaxFailureLength)}; }
+
+Result<Bytes> execute_snapshot_command(Transaction& transaction, const Bytes& command, const Bytes& data,
+                                       CommandExecutor execute_content_command) {
+  FHV_TRY_VALUE(return, decoded, decode_command(command));
+  if (transaction.get_properties().kind == VolumeKind::bucket) {
+    return make_error(ErrorCode::invalid_argument, "volume '{}' is a bucket; only disks and file trees have snapshots",
+                      transaction.get_properties().name);
+  }
+  if (const bool is_mutation = get_access(decoded) == Access::administrator_write;
+      is_mutation == transaction.is_read_only()) {
+    return make_error(ErrorCode::invalid_argument, "the snapshot command {} a request id",
+                      is_mutation ? "requires" : "must not have");
+  }
+  return std::visit(
+      [&](const auto& request) { return execute_request(transaction, request, data, execute_content_command); },
+      decoded);
+}
+
+Status check_not_restoring(Transaction& transaction) {
+  if (!transaction.get_value(make_key(KeyType::restore))) return {};
+  return make_error(ErrorCode::busy, "volume '{}' is being restored from a snapshot",
+                    transaction.get_properties().name);
+}
+
+}  // namespace fhv::snapshot

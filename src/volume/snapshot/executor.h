@@ -1,0 +1,44 @@
+#pragma once
+
+#include "volume/snapshot/records.h"
+
+namespace fhv::snapshot {
+
+// Like a CommandExecutor. `execute_content_command` is the one of the volume's kind.
+Result<Bytes> execute_snapshot_command(Transaction& transaction, const Bytes& command, const Bytes& data,
+                                       CommandExecutor execute_content_command);
+
+// Fails with `busy` while the shard is being restored. Every command of the volume's kind must pass it, unless it reads
+// a snapshot.
+Status check_not_restoring(Transaction& transaction);
+
+// In catalog_commands.cpp.
+Result<Catalog> run_command(Transaction& transaction, const List& command);
+Result<EmptyReply> run_command(Transaction& transaction, const Create& command);
+Result<EmptyReply> run_command(Transaction& transaction, const Delete& command);
+Result<CutNumber> run_command(Transaction& transaction, const Restore& command);
+Result<CutNumber> run_command(Transaction& transaction, const IssueCut& command);
+Result<EmptyReply> run_command(Transaction& transaction, const CommitCut& command);
+Result<EmptyReply> run_command(Transaction& transaction, const FailCreation& command);
+Result<EmptyReply> run_command(Transaction& transaction, const ConfirmSynchronization& command);
+Result<EmptyReply> run_command(Transaction& transaction, const ReportRestoreFailure& command);
+// Removes CatalogState::restore.
+Status end_catalog_restore(Transaction& transaction);
+
+// In cut_commands.cpp.
+Result<std::vector<ChangedExtent>> run_command(Transaction& transaction, const MapChanges& command);
+Result<EmptyReply> run_command(Transaction& transaction, const Synchronize& command);
+Result<EmptyReply> run_command(Transaction& transaction, const Cut& command);
+Result<bool> run_command(Transaction& transaction, const CheckCut& command);
+// Has no effect if the shard lacks `cut`.
+Status drop_cut(Transaction& transaction, CutNumber cut);
+
+// In restore_commands.cpp.
+Result<ShardStatus> run_command(Transaction& transaction, const DescribeShard& command);
+Result<EmptyReply> run_command(Transaction& transaction, const BeginRestore& command);
+Result<EmptyReply> run_command(Transaction& transaction, const EndRestore& command);
+Result<Difference> run_command(Transaction& transaction, const ReadDifference& command);
+Result<EmptyReply> run_command(Transaction& transaction, const WriteDifference& command, const Bytes& data);
+Result<EmptyReply> run_command(Transaction& transaction, const ReportShardFailure& command);
+
+}  // namespace fhv::snapshot

@@ -1,0 +1,193 @@
+// The commands that return one shard to a cut. They rewrite what has changed since, in address order, so the later
+// snapshots keep their content.
+
+#include "ownership/shards.h"
+#include "volume/block/snapshot_support.h"
+#include "volume/file/snapshot_support.h"
+#include "volume/snapshot/executor.h"
+
+namespace fhv::snapshot {
+namespace {
+
+// One step takes the event loop about as long as a tenant's large write.
+constexpr std::uint64_t kMaxStepBytes = 2 * kMiB;
+constexpr std::size_t kMaxStepOperationCount = 256;
+constexpr std::size_t kMaxListedKeyBytes = 64 * kKiB;
+
+void store_restore(Transaction& transaction, const ShardRestore& restore) {
+  transaction.put_value(make_key(KeyType::restore), encode(restore));
+}
+
+Result<ShardRestore> load_restore(Transaction& transaction, CutNumber number) {
+  FHV_TRY_VALUE(return, restore, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
+  if (restore && restore->number == number) return std::move(*restore);
+  return make_error(ErrorCode::fenced, "restore {} of volume '{}' has ended", number,
+                    get_display_name(transaction.get_properties()));
+}
+
+bool is_restored_key(const Transaction& transaction, std::string_view key) {
+  return transaction.get_properties().kind == VolumeKind::file && !key.starts_with(kReservedKeyPrefix) &&
+         file::is_restored_key(key);
+}
+
+// Collects one step's operations from the selected snapshot.
+class DifferenceBuilder {
+ public:
+  DifferenceBuilder(Transaction& transaction, bool is_source_empty)
+      : transaction_(transaction), is_source_empty_(is_source_empty) {}
+
+  // Each returns the address at which the step became full, or nullopt if it took all of the change.
+
+  std::optional<Address> add_key(const std::string& key) {
+    if (!is_restored_key(transaction_, key)) return std::nullopt;
+    if (is_full()) return Address{.key = key};
+    ++lookup_count_;
+    const std::optional<Bytes> value = transaction_.get_value(key);
+    const Operation::Type type = value ? Operation::Type::put_key : Operation::Type::delete_key;
+    byte_count_ += get_payload_size(operations_.emplace_back(Operation{type, key, 0, 0, 0, value.value_or(Bytes())}));
+    return std::nullopt;
+  }
+
+  std::optional<Address> add_range(const Operation& change) {
+    const std::uint64_t end = change.offset + change.length;
+    const auto make_address = [&](std::uint64_t offset) {
+      return Address{.space = Address::Space::extents, .object = change.object, .offset = offset};
+    };
+    if (is_full()) return make_address(change.offset);
+    std::vector<ExtentRange> extents;
+    if (!is_source_empty_)
+      extents = transaction_.list_extents({change.object, change.offset, change.length}, kMaxStepOperationCount);
+    lookup_count_ += std::max<std::size_t>(extents.size(), 1);
+    std::uint64_t position = change.offset;
+    for (const ExtentRange& extent : extents) {
+      add_hole(change, position, extent.offset);
+      const std::uint64_t length = std::min(extent.length, kMaxStepBytes - byte_count_);
+      append_extent(Operation::Type::write_extent, {change.object, extent.offset, length});
+      byte_count_ += length;
+      position = extent.offset + length;
+      // An empty extent marks where the listing stopped.
+      if (length < extent.length || extent.length == 0) return make_address(position);
+    }
+    if (extents.size() == kMaxStepOperationCount) return make_address(position);
+    add_hole(change, position, end);
+    return std::nullopt;
+  }
+
+  std::vector<Operation> take_operations() { return std::move(operations_); }
+
+ private:
+  bool is_full() const { return byte_count_ >= kMaxStepBytes || lookup_count_ >= kMaxStepOperationCount; }
+
+  void add_hole(const Operation& change, std::uint64_t start, std::uint64_t end) {
+    if (change.type != Operation::Type::punch_extent)
+      append_extent(Operation::Type::punch_extent, {change.object, start, end - start});
+  }
+
+  void append_extent(Operation::Type type, ExtentRange range) {
+    if (range.length == 0) return;
+    Operation* last = operations_.empty() ? nullptr : &operations_.back();
+    if (last != nullptr && last->type == type && last->object == range.object &&
+        last->offset + last->length == range.offset) {
+      last->length += range.length;
+    } else {
+      operations_.push_back({.type = type, .object = range.object, .offset = range.offset, .length = range.length});
+    }
+  }
+
+  Transaction& transaction_;
+  const bool is_source_empty_;
+  std::vector<Operation> operations_;
+  std::uint64_t byte_count_ = 0;
+  std::size_t lookup_count_ = 0;
+};
+
+}  // namespace
+
+Result<ShardStatus> run_command(Transaction& transaction, const DescribeShard& command) {
+  if (command.required_cut != 0) {
+    FHV_TRY(return, load_cut_sequence(transaction, command.required_cut));
+  }
+  FHV_TRY_VALUE(return, state, load_state<ShardState>(transaction, KeyType::shard_state));
+  FHV_TRY_VALUE(return, restore, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
+  return ShardStatus{state.last_restore, std::move(restore)};
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const BeginRestore& command) {
+  FHV_TRY_VALUE(return, state, load_state<ShardState>(transaction, KeyType::shard_state));
+  if (command.number <= state.last_restore) return EmptyReply{};
+  if (has_parent(transaction.get_properties())) {
+    FHV_TRY(return, block::adopt_attachment(transaction, command.attachment));
+  }
+  state.last_restore = command.number;
+  transaction.put_value(make_key(KeyType::shard_state), encode(state));
+  store_restore(transaction, {command.number, command.source_cut});
+  return EmptyReply{};
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const EndRestore& command) {
+  FHV_TRY_VALUE(return, restore, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
+  if (!restore || restore->number != command.number) return EmptyReply{};
+  if (!is_copied(*restore)) {
+    return make_error(ErrorCode::fenced, "restore {} of volume '{}' has not copied everything", command.number,
+                      get_display_name(transaction.get_properties()));
+  }
+  transaction.delete_key(make_key(KeyType::restore));
+  if (!has_parent(transaction.get_properties())) {
+    FHV_TRY(return, end_catalog_restore(transaction));
+  }
+  return EmptyReply{};
+}
+
+Result<Difference> run_command(Transaction& transaction, const ReadDifference& command) {
+  FHV_TRY_VALUE(return, restore, load_restore(transaction, command.number));
+  FHV_TRY_VALUE(return, source, restore.source_cut != 0 ? load_cut_sequence(transaction, restore.source_cut) : 0);
+  const ChangeBatch batch = transaction.list_changes(source, restore.cursor, kMaxListedKeyBytes);
+  if (source != 0) transaction.select_snapshot(source);
+  DifferenceBuilder builder(transaction, /*is_source_empty=*/source == 0);
+  std::optional<Address> stop;
+  for (auto change = batch.changes.begin(); change != batch.changes.end() && !stop; ++change) {
+    const Operation& operation = change->operation;
+    const bool is_key = operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key;
+    stop = is_key ? builder.add_key(operation.key) : builder.add_range(operation);
+  }
+  Difference difference{restore.cursor, stop.value_or(batch.next), builder.take_operations()};
+  for (const Operation& operation : difference.operations) {
+    if (operation.type == Operation::Type::write_extent)
+      transaction.attach_extent({operation.object, operation.offset, operation.length});
+  }
+  return difference;
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const WriteDifference& command, const Bytes& data) {
+  FHV_TRY_VALUE(return, restore, load_restore(transaction, command.number));
+  if (command.difference.start != restore.cursor)
+    return make_error(ErrorCode::fenced, "the difference does not start at the cursor of restore {}", command.number);
+  std::size_t position = 0;
+  for (const Operation& operation : command.difference.operations) {
+    const bool is_put = operation.type == Operation::Type::put_key;
+    if (operation.type == Operation::Type::write_extent && operation.length <= data.size() - position) {
+      transaction.write_extent(operation.object, operation.offset, data.slice(position, operation.length));
+      position += operation.length;
+    } else if (operation.type == Operation::Type::punch_extent) {
+      transaction.punch_extent({operation.object, operation.offset, operation.length});
+    } else if ((is_put || operation.type == Operation::Type::delete_key) &&
+               is_restored_key(transaction, operation.key)) {
+      FHV_TRY(
+          return, file::restore_key(transaction, operation.key, is_put ? std::optional(operation.data) : std::nullopt));
+    } else {
+      return make_error(ErrorCode::invalid_argument, "the difference has an invalid operation of type {}",
+                        std::to_underlying(operation.type));
+    }
+  }
+  store_restore(transaction, {restore.number, restore.source_cut, command.difference.next});
+  return EmptyReply{};
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const ReportShardFailure& command) {
+  FHV_TRY_VALUE(return, restore, load_restore(transaction, command.number));
+  restore.failure = command.failure;
+  store_restore(transaction, restore);
+  return EmptyReply{};
+}
+
+}  // namespace fhv::snapshot
