@@ -76,6 +76,15 @@ def test_scenario_with_sharded_volumes(run_scenario, arguments):
     assert report["generation_changes"] >= 6 and report["shard_counts"]["bucket"] > 2
 
 
+@pytest.mark.parametrize("arguments", [
+    pytest.param("--rounds 1 --faults kill freeze full_disk empty_disk total_power_loss", id="small"),
+    pytest.param("--rounds 2 --heavy", id="large", marks=pytest.mark.large)])
+def test_campaign_with_snapshots(run_scenario, arguments):
+    report = run_scenario(f"campaign --nodes 5 --volumes 2 --sharded-disks 1 --snapshots {arguments}")
+    assert len(report["snapshot_reads"]) == 3
+    assert {"snapshot_delete_done", "restore", "move_done"} <= set(report["events"])
+
+
 def test_compound_faults_with_abandoned_writes(run_scenario):
     report = run_scenario("campaign --nodes 5 --volumes 1 --sharded-disks 1 --rounds 2 --compound --abandoned-writes "
                           "--faults gateway_freeze power_loss")

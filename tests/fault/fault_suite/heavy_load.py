@@ -14,6 +14,7 @@ from fault_suite.extended_load import ExtendedLoad
 from fault_suite.history import FAILED, OK, REFUSED, UNKNOWN, Operation
 from fault_suite.operator_load import start_operators
 from fault_suite.sharded_disks import list_sharded_specs
+from fault_suite.snapshot_load import start_snapshot_load
 from fault_suite.workload import RETRY_TIMEOUTS, Workload, list_volume_specs, log_progress, repeat_until_success
 
 LARGE_KEY_COUNT = 16
@@ -32,6 +33,8 @@ def add_load_options(parser):
     parser.add_argument("--abandoned-writes", action="store_true",
                         help="add NBD clients that close their connection with a write in progress, and then overwrite "
                         "its range through another gateway")
+    parser.add_argument("--snapshots", action="store_true",
+                        help="create, read and delete snapshots of the disks and file trees, and restore a sharded disk")
     parser.add_argument("--bucket-shard-size", help="give the buckets shards of this size, such as 2M, and values of "
                         "up to 3 MB; at the end, wait until the shards hold no more than the objects")
     parser.add_argument("--offline-probability", type=float, default=0.1,
@@ -150,6 +153,8 @@ def create_workload(cluster, specs, options, history, key_count, interval):
 def start_load(workload, options, operator_count):
     if options.all_operations or options.linux_nfs:
         ExtendedLoad(workload, options.linux_nfs).start()
+    if options.snapshots:
+        start_snapshot_load(workload)
     start_operators(workload, operator_count, options.heavy, options.offline_probability)
     if options.drain_rack:
         workload.start_thread(drain_racks, workload, options)
