@@ -20,12 +20,16 @@ BLOCK_COUNT = 2048
 
 
 class Writer:
-    """Writes 4 KiB at depth 1, and records the gaps between the acknowledgements."""
+    """Writes 4 KiB at depth 1, and records the gaps between the acknowledgements.
 
-    def __init__(self, uri: str) -> None:
+    Its blocks are `stride` bytes apart.
+    """
+
+    def __init__(self, uri: str, stride: int = BLOCK_SIZE) -> None:
+        self.offsets = range(0, BLOCK_COUNT * stride, stride)
         self.handle = nbd.NBD()
         self.handle.connect_uri(uri)
-        self.expected = bytearray(BLOCK_COUNT * BLOCK_SIZE)
+        self.expected = {offset: self.handle.pread(BLOCK_SIZE, offset) for offset in self.offsets}
         self.gaps: list[float] = []
         self.is_stopping = False
         self.thread = threading.Thread(target=self.write_blocks, daemon=True)
@@ -33,10 +37,10 @@ class Writer:
 
     def write_blocks(self) -> None:
         last_time = time.monotonic()
-        for offset in itertools.cycle(range(0, len(self.expected), BLOCK_SIZE)):
+        for offset in itertools.cycle(self.offsets):
             if self.is_stopping:
                 return
-            block = self.expected[offset:offset + BLOCK_SIZE] = os.urandom(BLOCK_SIZE)
+            block = self.expected[offset] = os.urandom(BLOCK_SIZE)
             self.handle.pwrite(block, offset)
             now = time.monotonic()
             self.gaps.append(now - last_time)
@@ -55,7 +59,7 @@ class Writer:
     def stop_and_verify(self) -> None:
         self.is_stopping = True
         self.thread.join()
-        if self.handle.pread(len(self.expected), 0) != self.expected:
+        if any(self.handle.pread(BLOCK_SIZE, offset) != block for offset, block in self.expected.items()):
             raise BenchmarkError("the volume differs from the acknowledged writes")
 
 
