@@ -34,7 +34,7 @@ def add_load_options(parser):
                         help="add NBD clients that close their connection with a write in progress, and then overwrite "
                         "its range through another gateway")
     parser.add_argument("--snapshots", action="store_true",
-                        help="create, read and delete snapshots of the disks and file trees, and restore a sharded disk")
+                        help="create, read and delete snapshots of disks and file trees, and restore a sharded disk")
     parser.add_argument("--bucket-shard-size", help="give the buckets shards of this size, such as 2M, and values of "
                         "up to 3 MB; at the end, wait until the shards hold no more than the objects")
     parser.add_argument("--offline-probability", type=float, default=0.1,
