@@ -60,3 +60,23 @@ copy. That copy instead asks both current ones before it deletes itself, and the
 A request that met a damaged key gave up the owner's copy at once. If the mirror was damaged elsewhere, the volume lost both
 copies in turn. A key range is now repaired like an extent, and where the source's index is damaged too, the repair skips
 what is readable locally. A copy is given up only if it stays unreadable after the other one has supplied the range.
+
+## Stale copies that are rebuilt
+
+**Problem.** Eight places dropped a copy, and three of them first let the owner take its lost sectors. An owner's own backfill, a
+divergence and a discard did not. Asking first also covers only the damage that the owner knows of, and it is the rebuild that reads
+everything: with one unnoticed bad sector on the owner, a mirror that returned from an old disk dropped the last intact version.
+
+| option | verdict |
+|---|---|
+| Ask first in the other places too | An install cannot wait, and unnoticed damage stays uncovered |
+| Mark the copy in the record, and drop it later | Every reader of the copy would have to honour the mark, and one that forgot would serve diverged data |
+| Rebuild in place, chunk by chunk | Needs no space, but a deletion without a tombstone, and a copy that is wrong beyond its cursor |
+| Rename the copy in the store, and delete it like a superseded one | Chosen: the volume's own copy is empty exactly as before, and both requests that preceded drops are gone |
+
+A quarantined copy answers only pulls for its own id, which only the salvage of a lost extent sends. The limit of its valid stamps is
+stored as a gap, and every install lowers it by the branch points and discards since the last one. Without that, `stale_copy_test.cpp` reads
+a write of the lost branch.
+
+The cost is space for a second copy until the rebuild ends. A node that lacks it drops the quarantined copy once the owner has answered, so it
+supplies the known lost sectors only. Freeing it behind the rebuild's cursor would close that; it was not built.

@@ -39,5 +39,32 @@ What remains is the chunks in flight at each generation change, which are sixtee
 
 ## Cost
 
-A node that is really dead delays its part of the drain by 10 s instead of 1.5 s. A destination in maintenance that holds part of a
+A host that is really dead delays its part of the drain by 10 s instead of 1.5 s. A destination in maintenance that holds part of a
 copy delays it for as long as the maintenance may last. An outage of more than 10 s still costs a second copy.
+
+## Crashed processes
+
+`bench/drain --kinds block --fault kill-node --data-size 4G` took 17.5 s, of which copying was under 3. There were two waits.
+
+- 5 s, the benchmark's grace period, for the node. A refused connection proves that the process has stopped, and says nothing about its return,
+  so the best wait is what giving up would cost. It is now three times the node's data divided by the fleet's best measured rate, up to 10 s. The
+  factor pays for the bytes: a drain that is long enough for 10 s to be a small part of it still waits out a restart.
+- 10 s for three volumes. Their failover made the witness a mirror on the host of the move's destination. The owner refused the next subscription,
+  which ended the move on the destination, and kept the move itself until its watch asked. It now aborts it with the refusal.
+
+The drain then took 3.5 s, and sent 1.13 bytes per byte instead of 1.09 (one run each, on a loaded machine). On the virtual clock, where only the first
+applies, a drain of 1.2 s took 12.7 s before and 3.1 s after. The probes' interval of 1 s is most of the rest.
+
+## The bytes that are sent twice
+
+Counters in the transfer, for the variant with failovers, in MiB beside 80 that must move:
+
+| variant | taken over | cancelled in flight | beyond the cursor | failed | bytes per byte |
+|---|---|---|---|---|---|
+| Chunks of a sixteenth of the volume | 4.0 | 3.5 | 3.3 | 1.0 | 1.143 |
+| A stalled source's chunk is taken over before any new one | 4.0 | 3.5 | 3.3 | 1.0 | 1.143 |
+| Chunks of at most 0.2 s of the link, and at least 32 KiB | 0.3 | 0.9 | 1.9 | 0.3 | 1.069 |
+| The same with 0.1 s | 0.3 | 0.8 | 1.7 | 0.3 | 1.066 |
+
+The guess was that a chunk on a frozen source holds the cursor back. That rule never applied. All four losses follow the size of a chunk, whose lower
+bound was 0.6 s of these links.

@@ -62,3 +62,30 @@ Votes that ran during a checkpoint took the space that was released for it. It f
 the other program. The log now waits for such a checkpoint. With 512 KiB released, and the log resuming after a failed attempt,
 2 of about 22 runs of the test still failed; with 256 KiB and no resumption, none of 24. RocksDB cannot write into blocks that
 we already own, so a program that takes each free block at once still wears the reserve down.
+
+## A flush that cannot be resumed
+
+One in about 600 disks that another program filled ended its node. RocksDB 7.8 rolls back a flush whose table fails, but not always one
+that fails later, or while a compaction's manifest has failed. `full_index_test.cpp` fails each later step. The directory's sync gave the
+audit's message at once. The other steps never finished when two attempts in three failed, probably because a resumption needs two manifests
+in a row. Which step failed in the audit is unknown.
+
+| option | verdict |
+|---|---|
+| Reopen the database in the process | Not tried: opening needs space too, and readers on other threads would need a read-only instance meanwhile |
+| Let those steps wait below RocksDB, while the checkpointer releases the reserve | Chosen: RocksDB sees no error there, and the table that is already written is kept |
+
+## The light volume's tail
+
+The guess was that a checkpoint encoded all its pages in one step. It did not: the steps had 128 pages, and took 0.25 to 0.5 ms instead of the
+assumed 0.13. Those of collection came on top. A write takes about four passes of the loop on each copy, and met such steps in each of them,
+so timers in the owner showed a p99 of 2.2 ms beside a median of 0.23 ms. A profile hides this, since a poll between two steps takes 2 µs.
+
+These tasks now yield after 20 µs, or a quarter of the loop's other work if that is more. One run of 24 s each, on a 32-vCPU VM with other load:
+
+| steps | heavy volume's writes/s | light volume's p50; p99 in ms | its p99 within the owner | its p99 alone |
+|---|---|---|---|---|
+| By count | 6,655 | 0.73; 2.87 | 2.16 | 2.34 |
+| By time | 6,595 | 0.49; 1.07 | 0.41 | 2.02 |
+
+Alone it is slower, since every thread on its path has to be woken.
