@@ -14,7 +14,7 @@
 
 namespace fhv::file {
 
-// Writes the replies for a mount's only caller on that caller's own CPU, which is idle while the caller waits. The
+// Writes the replies for one caller at a time on that caller's own CPU, which is idle while the caller waits. The
 // wake-up then needs no interrupt between CPUs.
 //
 // Its thread has the policy SCHED_IDLE, since Linux would otherwise move the woken caller to another CPU. Any other

@@ -2,6 +2,8 @@
 
 #include <linux/fuse.h>
 
+#include <list>
+
 #include "gateway/fuse/affine_reply_writer.h"
 #include "gateway/fuse/reply_writer.h"
 #include "io/poll_policy.h"
@@ -28,19 +30,30 @@ class ReplyRouter {
   void stop();
 
  private:
+  // One of the threads that sent the latest requests.
+  struct RecentCaller {
+    explicit RecentCaller(int descriptor) : writer(descriptor) {}
+
+    std::uint32_t thread = 0;
+    std::uint64_t last_request_id = 0;
+    bool is_waiting = false;  // For the reply to that request.
+    AffineReplyWriter writer;
+  };
+
+  void record_caller(const fuse_in_header& request);
   bool may_poll();
 
   const int descriptor_;
   PollPolicy poll_policy_;
   Instant last_reply_time_;
-  std::optional<ReplyWriter> shared_writer_;  // Empty after stop, and with too few CPUs for either writer.
-  AffineReplyWriter affine_writer_;
+  std::optional<ReplyWriter> shared_writer_;  // Empty after stop, and with too few CPUs for any writer.
+  std::list<RecentCaller> callers_;           // The most recent is first.
+  // The number of consecutive requests from `callers_`, none of which had another request in progress.
+  std::uint64_t synchronous_request_count_ = 0;
 
   std::uint32_t last_sender_ = 0;
   int sender_change_count_ = 0;      // Since the kernel's queue was last empty.
   int contended_request_count_ = 0;  // Positive while several threads have recently waited for this mount's loop.
-  std::uint64_t consecutive_request_count_ = 0;  // Of `last_sender_`.
-  std::uint64_t last_request_id_ = 0;            // Of `last_sender_`.
 };
 
 }  // namespace fhv::file

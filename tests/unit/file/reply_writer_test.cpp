@@ -71,9 +71,9 @@ TEST(ReplyRouterTest, UsesNoThreadWithoutSpareCpusOrAfterStop) {
   const EventLoop loop;
   ReplyRouter busy_router(-1, kCpuCount, {kCpuCount, [] { return kCpuCount; }});
   ReplyRouter idle_router(-1, kCpuCount, {kCpuCount, [] { return std::size_t{1}; }});
-  EXPECT_GT(count_delegated_replies(idle_router, 4), 0);
+  EXPECT_GT(count_delegated_replies(idle_router, 16), 0);
   idle_router.stop();
-  for (const std::uint32_t caller_count : {1, 4}) {
+  for (const std::uint32_t caller_count : {1, 16}) {
     EXPECT_EQ(count_delegated_replies(busy_router, caller_count), 0);
     EXPECT_EQ(count_delegated_replies(idle_router, caller_count), 0);
   }
