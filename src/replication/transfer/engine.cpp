@@ -34,11 +34,13 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
     }
   };
   const Registration registration{*this, jobs_.insert(jobs_.end(), &job)};
+  update_remaining_bytes(job);
   if (jobs_.size() == 1) {
     if (get_time() - idle_start_ > kRestartIdleTime) window_.restart();
     host_share_.spawn(run_host_share(transport_, node_name_, window_, [this] { return get_window_state(); }));
   }
   while (!store_.get_copy(job.volume).gaps.empty()) {
+    update_remaining_bytes(job);
     job.is_running = may_run(job);
     if (!job.is_running) {
       co_await jobs_changed_.wait_for(kPausePollInterval);
@@ -72,7 +74,7 @@ WindowState TransferEngine::get_window_state() const {
     if (job->is_paused) continue;
     state.window_bytes = window_.get_window_bytes();
     state.rate = window_.get_rate();
-    state.remaining_bytes += get_remaining_bytes(*job);
+    state.remaining_bytes += job->remaining_bytes;
     state.has_repair |= job->is_repair;
   }
   return state;
@@ -97,8 +99,8 @@ bool TransferEngine::may_run(const TransferJob& job) const {
   return !job.is_paused && (preceding_count < kMaxRunningJobs || job.total_bytes > total_bytes / kMaxRunningJobs);
 }
 
-std::uint64_t TransferEngine::get_remaining_bytes(const TransferJob& job) const {
-  return job.total_bytes - std::min(job.total_bytes, store_.get_copy(job.volume).allocated_bytes);
+void TransferEngine::update_remaining_bytes(TransferJob& job) const {
+  job.remaining_bytes = job.total_bytes - std::min(job.total_bytes, store_.get_copy(job.volume).allocated_bytes);
 }
 
 // In proportion to their remaining bytes, all transfers of a link would end together. Each running job also stands for
@@ -108,12 +110,12 @@ double TransferEngine::compute_weight(const TransferJob& job) const {
   double queued_bytes = 0;
   double running_count = 0;
   for (const TransferJob* other : jobs_) {
-    const auto byte_count = static_cast<double>(other->is_paused ? 0 : get_remaining_bytes(*other));
+    const auto byte_count = static_cast<double>(other->is_paused ? 0 : other->remaining_bytes);
     total_bytes += byte_count;
     queued_bytes += other->is_running ? 0 : byte_count;
     running_count += other->is_running;
   }
-  const double own_bytes = static_cast<double>(get_remaining_bytes(job)) + queued_bytes / std::max(running_count, 1.0);
+  const double own_bytes = static_cast<double>(job.remaining_bytes) + queued_bytes / std::max(running_count, 1.0);
   // Every write is forwarded until a job has caught up.
   return own_bytes / total_bytes + kMinimumWeightShare + job.is_catching_up + kRepairWeight * job.is_repair;
 }

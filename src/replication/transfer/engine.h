@@ -43,6 +43,7 @@ struct TransferJob {
   std::uint64_t rate_limit = 0;  // Bytes per second; 0 is unlimited.
 
   bool is_running = false;
+  std::uint64_t remaining_bytes = 0;
   Instant last_progress;
 };
 
@@ -70,7 +71,7 @@ class TransferEngine {
   Task<Result<WindowState>> serve_window_state() const;
   WindowState get_window_state() const;
   bool may_run(const TransferJob& job) const;
-  std::uint64_t get_remaining_bytes(const TransferJob& job) const;
+  void update_remaining_bytes(TransferJob& job) const;
   double compute_weight(const TransferJob& job) const;
 
   Store& store_;

@@ -6,13 +6,19 @@ namespace fhv {
 namespace {
 
 constexpr CallOptions kFragmentOptions{Channel::bulk, 30s};
-// A reply is overdue after this time plus so many times its source's last latency. The window then serves the others.
-constexpr Duration kOverdueTime = 20ms;
-constexpr int kOverdueFactor = 4;
-// Bounds how much less a source is asked for its latency, so that one that has recovered is noticed.
-constexpr int kMaxLatencyRatio = 16;
-// If no reply was on time for this long, the routes may have changed, and the base latencies are measured anew.
-constexpr Duration kBaseLifetime = 2s;
+// A reply is overdue after this time plus so many typical latencies. It waits at a slow source, so the window serves
+// the others until it has arrived. A source that is usually that slow gets one request at a time, outside the window.
+constexpr Duration kOverdueTime = 10ms;
+constexpr int kOverdueFactor = 3;
+// If the queue seems too long for this time, the routes may have changed, and the base delays are measured anew.
+constexpr Duration kBaseLifetime = 5s;
+// Without a probe's reply for this long, the fragments stand in for the probes: UDP may be blocked.
+constexpr Duration kProbeLifetime = 2s;
+
+// One outlier at most doubles the average.
+void update_average(Duration& average, Duration sample) {
+  average += average == Duration() ? sample : std::min((sample - average) / 4, average);
+}
 
 }  // namespace
 
@@ -51,6 +57,11 @@ Task<Result<ByteChain>> Fetcher::fetch_staged(std::string source_name, std::uint
   co_return std::move(fetch->fragments);
 }
 
+Duration Fetcher::get_latency(const std::string& source_name) const {
+  const auto path = paths_.find(source_name);
+  return path == paths_.end() || path->second.latency == Duration() ? typical_latency_ : path->second.latency;
+}
+
 void Fetcher::stop_requests(Fetch& fetch) {
   if (fetch.flow == nullptr) return;
   --std::exchange(fetch.flow, nullptr)->fetch_count;
@@ -67,13 +78,10 @@ void Fetcher::request_fragments() {
   is_requesting_ = false;
 }
 
-// A lottery. Each flow occupies the window in proportion to its weight, so a source with twice the latency supplies
-// half the bytes, and a busy one leaves the chunks to the volume's other copy.
+// A lottery, in which the flows share the bytes by their weights.
 std::shared_ptr<Fetcher::Fetch> Fetcher::choose_fetch() const {
-  const auto count_tickets = [&](const Fetch& fetch) {
-    if (fetch.path.overdue_count > 0) return 0.0;
-    const Duration latency = std::clamp(fetch.path.latency, typical_latency_ / 2, typical_latency_ * kMaxLatencyRatio);
-    return fetch.flow->weight / fetch.flow->fetch_count / static_cast<double>(latency.count() + 1);
+  const auto count_tickets = [](const Fetch& fetch) {
+    return fetch.path.overdue_count > 0 ? 0 : fetch.flow->weight / fetch.flow->fetch_count;
   };
   double ticket = 0;
   for (const auto& fetch : fetches_) ticket += count_tickets(*fetch);
@@ -101,9 +109,10 @@ Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragmen
   Path& path = fetch->path;
   const Instant start = get_time();
   const PullWindow::Request slot = window_.start_request(length);
+  send_probe(fetch->source_name, path);
   const Future<Result<Bytes>> pending = transport_.start_request(fetch->source_name, request, kFragmentOptions);
-  const bool is_overdue =
-      !co_await pending.wait_for(kOverdueTime + kOverdueFactor * std::max(path.latency, typical_latency_));
+  const Duration timeout = kOverdueTime + kOverdueFactor * typical_latency_;
+  const bool is_overdue = path.latency > timeout || !co_await pending.wait_for(timeout);
   if (is_overdue) {
     ++path.overdue_count;
     window_.release_request(slot);
@@ -113,7 +122,7 @@ Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragmen
   if (reply && reply->data.size() != length) {
     reply = make_error(ErrorCode::corrupt, "a fragment has {} bytes, not {}", reply->data.size(), length);
   }
-  if (reply) record_latency(path, slot, get_time() - start);
+  if (reply) record_latency(path, slot, get_time() - start, is_overdue);
   if (is_overdue) {
     --path.overdue_count;
   } else {
@@ -134,21 +143,43 @@ Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragmen
   request_fragments();
 }
 
-void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Duration latency) {
-  if (get_time() - typical_arrival_ > kBaseLifetime) {
-    for (auto& [source_name, other] : paths_) other.base_latency = {};
-    typical_delay_ = {};
-    least_latency_ = latency;
+void Fetcher::send_probe(const std::string& source_name, Path& path) {
+  const Instant now = get_time();
+  if (now < next_probe_time_ || (path.pending_probe && path.pending_probe->is_ready())) return;
+  next_probe_time_ = now + window_.get_probe_interval();
+  // A further request for the same answer replaces one that was lost.
+  if (!path.pending_probe) path.pending_probe.emplace();
+  transport_.send_timed_echo_request(source_name, *path.pending_probe);
+}
+
+// A new source's first sample has waited in the same queue as the others.
+Duration Fetcher::measure_delay(PathDelay& path_delay, const TransitTimes& times) {
+  const Duration round_trip = times.outbound + times.inbound;
+  least_round_trip_ = std::min(least_round_trip_, round_trip);
+  return path_delay.record_sample(times, std::min(queue_delay_, round_trip - least_round_trip_));
+}
+
+void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Duration latency, bool is_overdue) {
+  const Instant now = get_time();
+  if (now - short_queue_time_ > kBaseLifetime) {
+    for (auto& [source_name, other] : paths_) other.probes = other.replies = {};
+    least_round_trip_ = Duration::max();
+    queue_delay_ = {};
   }
-  least_latency_ = std::min(least_latency_, latency);
-  // A new source's first reply has waited in the same queue as the others.
-  if (path.base_latency == Duration()) path.base_latency = std::max(latency - typical_delay_, least_latency_);
-  path.base_latency = std::min(path.base_latency, latency);
-  path.latency = latency;
-  if (!window_.record_reply(request, latency, latency - path.base_latency)) return;
-  typical_arrival_ = get_time();
-  typical_latency_ = latency;
-  typical_delay_ = latency - path.base_latency;
+  Duration reply_delay = measure_delay(path.replies, {.inbound = latency});
+  if (path.pending_probe && path.pending_probe->is_ready()) {
+    queue_delay_ = measure_delay(path.probes, std::exchange(path.pending_probe, {})->get_value());
+    probe_expiry_time_ = now + kProbeLifetime;
+  } else if (now >= probe_expiry_time_) {
+    // A queue delays every reply, and a late thread only some.
+    queue_delay_ = std::min(reply_delay, queue_delay_ + (reply_delay - queue_delay_) / 8);
+  }
+  reply_delay = std::max(reply_delay, latency - path.probes.get_base_round_trip());
+  update_average(path.latency, latency);
+  update_average(typical_latency_, latency);
+  if (queue_delay_ <= window_.get_queue_target()) short_queue_time_ = now;
+  const Duration queue_delay = std::min(queue_delay_, reply_delay);
+  window_.record_reply(request, {latency, is_overdue ? queue_delay : reply_delay, queue_delay});
 }
 
 }  // namespace fhv

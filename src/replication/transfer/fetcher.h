@@ -3,8 +3,9 @@
 #include <list>
 #include <map>
 
+#include "protocol/peer_messages.h"
+#include "replication/transfer/path_delay.h"
 #include "replication/transfer/pull_window.h"
-#include "rpc/transport.h"
 
 namespace fhv {
 
@@ -25,12 +26,16 @@ class Fetcher {
   // Yields the fragments in order.
   Task<Result<ByteChain>> fetch_staged(std::string source_name, std::uint64_t staged_id, std::size_t size, Flow& flow,
                                        FragmentObserver observer);
+  // The recent latency of a source's fragments, or a typical one.
+  Duration get_latency(const std::string& source_name) const;
 
  private:
   struct Path {
-    Duration base_latency{};  // Without any queue; zero until it is measured.
-    Duration latency{};       // Of the last fragment.
-    int overdue_count = 0;    // Requests that no longer count towards the window.
+    PathDelay probes;
+    PathDelay replies;  // Includes the processes' delays.
+    std::optional<Future<TransitTimes>> pending_probe;
+    Duration latency{};     // A moving average of its fragments.
+    int overdue_count = 0;  // Requests that no longer count towards the window.
   };
   struct Fetch;
 
@@ -38,17 +43,20 @@ class Fetcher {
   std::shared_ptr<Fetch> choose_fetch() const;
   void stop_requests(Fetch& fetch);
   Task<> fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragment_size);
-  void record_latency(Path& path, const PullWindow::Request& request, Duration latency);
+  void send_probe(const std::string& source_name, Path& path);
+  Duration measure_delay(PathDelay& path_delay, const TransitTimes& times);
+  void record_latency(Path& path, const PullWindow::Request& request, Duration latency, bool is_overdue);
 
   Transport& transport_;
   PullWindow& window_;
   std::map<std::string, Path> paths_;
   std::list<std::shared_ptr<Fetch>> fetches_;  // With bytes left to request, oldest first.
-  Duration least_latency_ = Duration::max();   // Of all sources.
-  // Of the last reply that was on time.
-  Instant typical_arrival_;
-  Duration typical_latency_{};
-  Duration typical_delay_{};
+  Instant next_probe_time_;
+  Instant probe_expiry_time_;                    // Until then, the last probe's result applies.
+  Duration least_round_trip_ = Duration::max();  // Of all sources.
+  Duration queue_delay_{};                       // The latest estimate, from any source.
+  Instant short_queue_time_;                     // When that was last within its target.
+  Duration typical_latency_{};                   // A moving average of all fragments.
   bool is_requesting_ = false;
   TaskScope scope_;
 };

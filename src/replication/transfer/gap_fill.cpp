@@ -1,6 +1,7 @@
 #include "replication/transfer/gap_fill.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/log.h"
 #include "base/try.h"
@@ -15,24 +16,32 @@
 namespace fhv {
 namespace {
 
-// A chunk is one read at the source: about 20 ms of the link, within these bounds.
+// A chunk is one read at the source: about 20 ms of the host's link, within these bounds.
 constexpr std::size_t kMinChunkBytes = 256 * kKiB;
 constexpr std::size_t kMaxChunkBytes = kMiB;
 constexpr std::size_t kMaxPullBytes = 2 * kMaxChunkBytes;
 constexpr std::size_t kMaxMergingBytes = 64 * kMiB;  // Per node. It bounds the memory behind a slow disk.
-// A takeover discards part of a chunk, so a small volume has small ones.
+// A takeover discards part of a chunk, as does a generation change, so a very slow link has small ones,
+// and a slow one has them for a small volume.
 constexpr std::uint64_t kMinChunkCount = 16;
 constexpr std::uint64_t kMinSmallChunkBytes = 32 * kKiB;
 constexpr double kChunkSeconds = 0.02;
-constexpr std::size_t kPlannedChunkCount = 48;
-// Further workers overlap the source's disk reads. They run only for a fast source, so that a slow one holds one chunk,
-// and only while few chunks wait for the window. A flow gets a part of them that follows its weight.
-constexpr int kWorkersPerSource = 24;
+constexpr double kMaxChunkSeconds = 0.1;
+// The chunks of about a second are planned at a time, since their size follows the rate.
+constexpr std::size_t kMinPlannedChunkCount = 4;
+constexpr std::size_t kMaxPlannedChunkCount = 48;
+// Further pulls overlap the source's disk reads. They run only for a fast source, so that a slow one holds one chunk,
+// and only as many as keep a chunk or two waiting for the window. A flow's weight bounds its part of them.
+constexpr int kMaxPipelineDepth = 32;
+constexpr int kMaxWaitingChunkCount = 2;
 constexpr Duration kFastChunkTime = 150ms;
-constexpr int kReadAheadChunkCount = 2;
-// A worker with nothing to do takes over a chunk that another source has held for this long.
+// A source with nothing to do takes over a chunk that another source has held for this long.
 constexpr Duration kTakeoverAge = 1s;
-constexpr double kMinimumLeavingShare = 1.0 / 8;
+// Every move of a drain can pull from the few hosts that leave.
+constexpr double kLeavingWeight = 0.25;
+// A source's part of a job is inversely proportional to its latency to this power.
+constexpr double kLatencyExponent = 3;
+constexpr double kMinimumSourceShare = 1.0 / 32;
 constexpr Duration kStallTime = 2s;
 constexpr Duration kSourceRetryDelay = 3s;
 constexpr Duration kPollInterval = 250ms;
@@ -57,6 +66,12 @@ Target get_target(const TransferJob& job, const JobSource& source) {
   return source.origin.value_or(Target{job.volume, source.member.id, job.generation});
 }
 
+// A clone receives what one snapshot sees, without the other layers.
+ChangeRange get_source_range(ChangeRange range, const JobSource& source) {
+  range.is_flattened = source.origin && source.origin->generation != 0;
+  return range;
+}
+
 }  // namespace
 
 GapFill::GapFill(TransferEngine& engine, TransferJob& job)
@@ -68,10 +83,8 @@ GapFill::GapFill(TransferEngine& engine, TransferJob& job)
       last_staying_time_(get_time()) {}
 
 Task<Status> GapFill::run() {
-  for (auto flow = flows_.begin(); JobSource & source : job_.sources) {
-    for (int index = 0; index < kWorkersPerSource; ++index) scope_.spawn(run_worker(source, *flow, index));
-    ++flow;
-  }
+  for (JobSource& source : job_.sources) pipelines_.push_back({source});
+  scope_.spawn(start_pulls());
   const auto is_unclaimed = [](const auto& chunk) { return chunk->worker == nullptr && !chunk->is_received(); };
   const auto is_merging = [](const auto& chunk) { return chunk->merge_count > 0; };
   while (!is_finished_ && !job_.is_paused) {
@@ -79,7 +92,7 @@ Task<Status> GapFill::run() {
         std::ranges::none_of(job_.sources, [&](const JobSource& source) { return is_usable(source); });
     if (has_failed && std::ranges::none_of(chunks_, is_merging)) co_return std::unexpected(last_error_);
     const std::size_t unclaimed_count = std::ranges::count_if(chunks_, is_unclaimed);
-    if (has_failed || planned_end_.space == Address::Space::end || unclaimed_count >= kPlannedChunkCount / 2) {
+    if (has_failed || planned_end_.space == Address::Space::end || unclaimed_count >= count_planned_chunks() / 2) {
       co_await changed_.wait_for(kPollInterval);
     } else if (Status planned = co_await plan_chunks(); !planned) {
       co_return planned;
@@ -88,16 +101,25 @@ Task<Status> GapFill::run() {
   co_return Status{};
 }
 
+std::uint32_t GapFill::count_planned_chunks() const {
+  return std::clamp(engine_.window_.get_host_rate() / kMinChunkBytes, kMinPlannedChunkCount, kMaxPlannedChunkCount);
+}
+
 Task<Status> GapFill::plan_chunks() {
-  const double rate = static_cast<double>(job_.rate_limit > 0 ? job_.rate_limit : engine_.window_.get_rate());
-  auto chunk_bytes = std::clamp(static_cast<std::size_t>(rate * kChunkSeconds), kMinChunkBytes, kMaxChunkBytes);
-  if (job_.total_bytes > 0)
-    chunk_bytes = std::clamp(job_.total_bytes / kMinChunkCount, kMinSmallChunkBytes, chunk_bytes);
+  const double rate = static_cast<double>(job_.rate_limit > 0 ? job_.rate_limit : engine_.window_.get_host_rate());
+  const std::size_t min_bytes =
+      job_.total_bytes == 0 ? kMinChunkBytes
+                            : std::clamp(job_.total_bytes / kMinChunkCount, kMinSmallChunkBytes, kMinChunkBytes);
+  const std::size_t max_bytes =
+      std::clamp(static_cast<std::size_t>(rate * kMaxChunkSeconds), kMinSmallChunkBytes, kMaxChunkBytes);
+  const std::size_t chunk_bytes =
+      std::min(std::max(static_cast<std::size_t>(rate * kChunkSeconds), min_bytes), max_bytes);
   Sequence best_covered = gap_.after;
   for (JobSource& source : job_.sources) {
     if (!is_usable(source)) continue;
-    const SplitChangesRequest request{
-        get_target(job_, source), {gap_.after, gap_.through, planned_end_}, chunk_bytes, kPlannedChunkCount};
+    const SplitChangesRequest request{get_target(job_, source),
+                                      get_source_range({gap_.after, gap_.through, planned_end_}, source), chunk_bytes,
+                                      count_planned_chunks()};
     Result<SplitChangesReply> reply = co_await engine_.transport_.call(source.member.name, request, kSplitOptions);
     if (reply && !reply->is_backfilling && source.state == JobSource::State::backfilling) {
       source.state = JobSource::State::working;
@@ -150,65 +172,73 @@ void GapFill::record_progress(const JobSource& source) {
   if (source.kind == JobSource::Kind::staying) last_staying_time_ = job_.last_progress;
 }
 
-Task<> GapFill::run_worker(JobSource& source, Flow& flow, int index) {
-  Worker worker{source, flow};
-  while (true) {
+Task<> GapFill::start_pulls() {
+  for (std::size_t turn = 0;;) {
     limiter_.set_rate(job_.rate_limit);
     if (limiter_.get_next_start() > get_time()) {
       co_await sleep_until(std::min(limiter_.get_next_start(), get_time() + kPollInterval));
       last_staying_time_ = get_time();
       continue;
     }
-    const bool may_read_ahead = index < 1 + flow.weight * kWorkersPerSource && source.chunk_time < kFastChunkTime &&
-                                flow.fetch_count < kReadAheadChunkCount;
-    const bool may_pull = is_usable(source) && is_preferred(source) && (index == 0 || may_read_ahead);
-    const std::shared_ptr<Chunk> chunk = may_pull ? claim_chunk(worker) : nullptr;
-    if (!chunk) {
-      co_await (index == 0 ? changed_.wait_for(kPollInterval) : changed_.wait());
-      continue;
+    std::shared_ptr<Chunk> chunk;
+    for (std::size_t count = 0; count < pipelines_.size() && !chunk; ++count) {
+      Pipeline& pipeline = pipelines_[turn++ % pipelines_.size()];
+      if (may_start_pull(pipeline)) chunk = choose_chunk(pipeline.source);
+      if (chunk) scope_.spawn(run_pull(pipeline, chunk));
     }
-    const Instant start = get_time();
-    limiter_.charge(chunk->byte_count);
-    changed_.notify_all();
-    Status pulled = co_await pull_chunk(worker, chunk);
-    worker.fetched_bytes = 0;
-    source.chunk_time = get_time() - start;
-    if (chunk->worker != &worker) continue;
-    chunk->worker = nullptr;
-    if (!pulled) {
-      source.state = JobSource::State::failed;
-      handle_failure(source, std::move(pulled.error()));
-    } else if (source.state == JobSource::State::failed) {
-      source.state = JobSource::State::working;
-    }
+    if (!chunk) co_await changed_.wait_for(kPollInterval);
   }
 }
 
-std::shared_ptr<GapFill::Chunk> GapFill::claim_chunk(const Worker& worker) {
+bool GapFill::may_start_pull(const Pipeline& pipeline) const {
+  const int depth = pipeline.source.chunk_time < kFastChunkTime ? pipeline.depth : 1;
+  const bool is_within_share = pipeline.pull_count < 1 + std::floor(pipeline.flow.weight * kMaxPipelineDepth);
+  return pipeline.pull_count < depth && is_within_share && is_usable(pipeline.source) && is_preferred(pipeline.source);
+}
+
+std::shared_ptr<GapFill::Chunk> GapFill::choose_chunk(const JobSource& source) const {
   auto chunk = std::ranges::find_if(chunks_, [](const auto& other) { return !other->worker && !other->is_received(); });
   // A takeover discards what was fetched, so a source that lacks the data could keep a slow one from ever finishing.
-  if (chunk == chunks_.end() && planned_end_.space == Address::Space::end &&
-      worker.source.state != JobSource::State::failed) {
+  if (chunk == chunks_.end() && planned_end_.space == Address::Space::end && source.state != JobSource::State::failed) {
     chunk = std::ranges::find_if(chunks_, [&](const auto& other) {
-      if (other->worker == nullptr || &other->worker->source == &worker.source) return false;
+      if (other->worker == nullptr || &other->worker->source == &source) return false;
       // A chunk whose source would finish sooner than a new start stays where it is.
       const Duration age = get_time() - other->claim_time;
       const bool is_half_done = other->worker->fetched_bytes > other->byte_count / 2;
-      const Duration expected = worker.source.chunk_time == Duration::max() ? Duration() : worker.source.chunk_time;
+      const Duration expected = source.chunk_time == Duration::max() ? Duration() : source.chunk_time;
       return age > std::max(kTakeoverAge, 2 * expected) * (is_half_done ? 3 : 1);
     });
   }
-  if (chunk == chunks_.end()) return nullptr;
-  (*chunk)->worker = &worker;
-  (*chunk)->claim_time = get_time();
-  return *chunk;
+  return chunk == chunks_.end() ? nullptr : *chunk;
+}
+
+Task<> GapFill::run_pull(Pipeline& pipeline, std::shared_ptr<Chunk> chunk) {
+  JobSource& source = pipeline.source;
+  Worker worker{source, pipeline};
+  const Instant start = get_time();
+  chunk->worker = &worker;
+  chunk->claim_time = start;
+  ++pipeline.pull_count;
+  limiter_.charge(chunk->byte_count);
+  Status pulled = co_await pull_chunk(worker, chunk);
+  --pipeline.pull_count;
+  source.chunk_time = get_time() - start;
+  changed_.notify_all();
+  if (chunk->worker != &worker) co_return;
+  chunk->worker = nullptr;
+  if (!pulled) {
+    source.state = JobSource::State::failed;
+    handle_failure(source, std::move(pulled.error()));
+  } else if (source.state == JobSource::State::failed) {
+    source.state = JobSource::State::working;
+  }
 }
 
 Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
   const Member& source = worker.source.member;
   while (!chunk->is_received() && chunk->worker == &worker) {
     const PullChangesRequest request{.target = get_target(job_, worker.source),
-                                     .range = chunk->range,
+                                     .range = get_source_range(chunk->range, worker.source),
                                      .max_bytes = kMaxPullBytes,
                                      .may_stage = true,
                                      .accepts_lost_extents = !worker.source.origin,
@@ -259,6 +289,21 @@ Status GapFill::check_merge_space(const PackedChanges& changes, std::size_t byte
   return make_error(ErrorCode::no_space, "the destination has no space for {} more bytes", byte_count);
 }
 
+// Divides the job's weight. A source's link serves its connections equally, however much each has left, so the jobs
+// that have a choice must leave a busy source before a queue forms there.
+void GapFill::update_weights() {
+  double total = 0;
+  for (Pipeline& pipeline : pipelines_) {
+    const double latency = static_cast<double>(engine_.fetcher_.get_latency(pipeline.source.member.name).count() + 1);
+    const double preference = pipeline.source.kind == JobSource::Kind::leaving ? kLeavingWeight : 1;
+    pipeline.flow.weight = preference / std::pow(latency, kLatencyExponent);
+    total += pipeline.pull_count > 0 ? pipeline.flow.weight : 0;
+  }
+  const double job_weight = engine_.compute_weight(job_);
+  for (Pipeline& pipeline : pipelines_)
+    pipeline.flow.weight = job_weight * std::clamp(pipeline.flow.weight / total, kMinimumSourceShare, 1.0);
+}
+
 // Yields the extent bytes of packed changes. Anything else that is staged goes into `reply`.
 Task<Result<ByteChain>> GapFill::fetch_payload(Worker& worker, const Chunk& chunk, PullChangesReply& reply) {
   if (reply.staged_id == 0) co_return ByteChain{};
@@ -269,13 +314,13 @@ Task<Result<ByteChain>> GapFill::fetch_payload(Worker& worker, const Chunk& chun
     record_progress(worker.source);
     return chunk.worker == &worker;
   };
-  worker.flow.weight = engine_.compute_weight(job_);
-  // Every move of a drain can pull from the few hosts that leave, so their links go to the moves that end last.
-  if (const JobSource& staying = job_.sources.front(); worker.source.kind == JobSource::Kind::leaving &&
-                                                       is_usable(staying) && staying.state == JobSource::State::working)
-    worker.flow.weight *= std::clamp(worker.flow.weight, kMinimumLeavingShare, 1.0);
+  Flow& flow = worker.pipeline.flow;
+  int& depth = worker.pipeline.depth;
+  if (flow.fetch_count == 0 && worker.pipeline.pull_count >= depth) depth = std::min(depth + 1, kMaxPipelineDepth);
+  if (flow.fetch_count > kMaxWaitingChunkCount) depth = std::max(depth - 1, 1);
+  update_weights();
   Result<ByteChain> payload = co_await engine_.fetcher_.fetch_staged(worker.source.member.name, reply.staged_id,
-                                                                     reply.staged_size, worker.flow, count_fragment);
+                                                                     reply.staged_size, flow, count_fragment);
   if (!payload || reply.payload_checksum) co_return payload;
   FHV_TRY_VALUE(co_return, changes, decode_changes(Bytes::concatenate(*payload)));
   reply.batch.changes = std::move(changes);
@@ -317,6 +362,7 @@ Task<> GapFill::merge_changes(JobSource& source, std::shared_ptr<Chunk> chunk, P
   if (merged) {
     if (!lost_ranges.empty() && engine_.loss_observer_) engine_.loss_observer_(job_.volume, lost_ranges);
     engine_.received_bytes_ += byte_count;
+    engine_.update_remaining_bytes(job_);
   } else {
     chunk->range.start = std::min(chunk->range.start, start);
     chunk->worker = nullptr;

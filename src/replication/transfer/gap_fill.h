@@ -7,7 +7,7 @@
 
 namespace fhv {
 
-// Transfers the first gap of a job's copy. One source splits the gap into chunks, and workers for all sources take them
+// Transfers the first gap of a job's copy. One source splits the gap into chunks, and all sources take them
 // from one queue. The gap's cursor follows the chunks that are merged.
 class GapFill {
  public:
@@ -17,10 +17,18 @@ class GapFill {
   Task<Status> run();
 
  private:
+  // The pulls from one source.
+  struct Pipeline {
+    JobSource& source;
+    Flow flow;
+    int pull_count = 0;
+    int depth = 1;  // The limit of pull_count.
+  };
+  // The pull of one chunk.
   struct Worker {
     JobSource& source;
-    Flow& flow;
-    std::size_t fetched_bytes = 0;  // Of the pull in progress.
+    Pipeline& pipeline;
+    std::size_t fetched_bytes = 0;  // Of the reply in progress.
   };
   struct Chunk {
     ChangeRange range;  // The part that has not been received.
@@ -32,14 +40,18 @@ class GapFill {
   };
 
   Task<Status> plan_chunks();
-  Task<> run_worker(JobSource& source, Flow& flow, int index);
+  std::uint32_t count_planned_chunks() const;
+  Task<> start_pulls();
+  bool may_start_pull(const Pipeline& pipeline) const;
+  Task<> run_pull(Pipeline& pipeline, std::shared_ptr<Chunk> chunk);
   bool is_usable(const JobSource& source) const;
   bool is_preferred(const JobSource& source) const;
   bool may_follow_backfill(const JobSource& source) const;
   void record_progress(const JobSource& source);
-  std::shared_ptr<Chunk> claim_chunk(const Worker& worker);
+  std::shared_ptr<Chunk> choose_chunk(const JobSource& source) const;
   Task<Status> pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk);
   Status check_merge_space(const PackedChanges& changes, std::size_t byte_count) const;
+  void update_weights();
   Task<Result<ByteChain>> fetch_payload(Worker& worker, const Chunk& chunk, PullChangesReply& reply);
   Task<Result<std::vector<Change>>> fetch_lost_extents(const JobSource& damaged, const std::vector<Change>& changes);
   Task<> merge_changes(JobSource& source, std::shared_ptr<Chunk> chunk, PackedChanges changes, std::size_t byte_count);
@@ -54,7 +66,7 @@ class GapFill {
   Address planned_end_;
   std::deque<std::shared_ptr<Chunk>> chunks_;  // From the cursor on.
   bool is_finished_ = false;
-  std::vector<Flow> flows_{job_.sources.size()};
+  std::deque<Pipeline> pipelines_;
   Instant last_staying_time_;  // When a staying source last made progress.
   RateLimiter limiter_;
   Error last_error_{ErrorCode::wrong_state, "no reachable node holds the missing data"};

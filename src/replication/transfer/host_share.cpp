@@ -48,7 +48,6 @@ Task<> run_host_share(Transport& transport, std::string node_name, PullWindow& w
     WindowState siblings;
     for (Result<WindowState>& state : co_await await_all(std::move(polls))) {
       if (!state) continue;
-      siblings.window_bytes += state->window_bytes;
       siblings.rate += state->rate;
       siblings.foreground_bytes += state->foreground_bytes;
       states.push_back(*state);
@@ -59,7 +58,7 @@ Task<> run_host_share(Transport& transport, std::string node_name, PullWindow& w
     const bool is_starved = std::exchange(previous_count, states.size()) == states.size() &&
                             foreground_bytes > previous_foreground_bytes + kStarvationRatio * bulk_bytes;
     previous_foreground_bytes = foreground_bytes;
-    window.set_share(compute_share(states), siblings, is_starved);
+    window.set_share(compute_share(states), siblings.rate, is_starved);
     // The nodes of a host read one clock, so they poll together.
     co_await sleep_until(start + kPollInterval - start.time_since_epoch() % kPollInterval);
   }

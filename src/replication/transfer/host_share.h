@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/peer_messages.h"
 #include "replication/transfer/pull_window.h"
 #include "rpc/transport.h"
 
@@ -9,7 +10,7 @@ namespace fhv {
 inline constexpr double kRepairWeight = 16;
 
 // The nodes of a host are processes that share one link. While this runs, it polls the host's other nodes, and gives
-// `window` this node's share of the sum of their windows. `get_state` describes this node.
+// `window` this node's share of the link. `get_state` describes this node.
 Task<> run_host_share(Transport& transport, std::string node_name, PullWindow& window,
                       std::function<WindowState()> get_state);
 

@@ -6,28 +6,49 @@
 namespace fhv {
 namespace {
 
-// A reply is on time if it is delayed by less than this plus the time for which so many fragments occupy the link.
-constexpr double kTargetDelaySeconds = 300e-6;
-constexpr double kTargetFragmentCount = 2;
-// Per byte received. Busy sources and late threads delay only some replies, and a queue at this link delays all. So the
-// window is stable when one in twelve is on time, and closes quickly only after a run of late ones.
-constexpr double kIncrease = 1.0 / 6;
-constexpr double kDecrease = 1.0 / 64;
-constexpr double kFastDecrease = 1.0 / 8;
-constexpr std::uint64_t kMaxLateCount = 16;
-// Tenants wait behind long fragments, and short ones cost CPU. The rate to this power gives 10 kB (2 ms) at
-// 35 Mbit/s, and 290 kB (0.2 ms) at 10 Gbit/s.
-constexpr double kFragmentExponent = 0.6;
+// The target for the network's queue is this plus the time for which so many fragments occupy the link.
+constexpr double kQueueSeconds = 150e-6;
+constexpr double kQueueFragmentCount = 0.5;
+// The same for a reply's whole delay. It includes threads and the source's own queue, where no tenant waits.
+constexpr double kReplySeconds = 10e-3;
+constexpr double kReplyFragmentCount = 8;
+// The parts of the two errors that one round trip corrects.
+constexpr double kQueueGain = 0.5;
+constexpr double kReplyGain = 0.125;
+// Per round trip. A window that meets no queue grows by this much more in each, since its distance is unknown.
+constexpr double kAcceleration = 1.0 / 32;
+// Probes follow each other after this time, or after so many times the queue's target.
+constexpr Duration kProbeInterval = 4ms;
+constexpr int kProbeIntervalFactor = 2;
+constexpr double kMaximumStep = 0.5;
+// Tenants wait behind long fragments, and short ones cost CPU. The rate to this power gives 14 kB (3 ms) at
+// 35 Mbit/s, and 480 kB (0.4 ms) at 10 Gbit/s.
+constexpr double kFragmentExponent = 0.625;
 constexpr double kMinimumFragmentBytes = 1300;
 constexpr double kMaximumWindowBytes = 64 * kMiB;
-constexpr double kMaximumScale = 2;
-constexpr double kRetainedPart = 0.85;
+constexpr double kMaximumScale = 4;
 constexpr double kRateGain = 0.125;
 constexpr double kStarvationFactor = 1.25;
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
 
 double PullWindow::get_fragment_size() const { return std::pow(rate_ + sibling_rate_, kFragmentExponent); }
+
+double PullWindow::get_fragment_seconds() const { return get_fragment_size() / (rate_ + sibling_rate_); }
+
+Duration PullWindow::get_queue_target() const {
+  return std::chrono::duration_cast<Duration>(1s * (kQueueSeconds + kQueueFragmentCount * get_fragment_seconds()));
+}
+
+Duration PullWindow::get_reply_target() const {
+  return std::chrono::duration_cast<Duration>(1s * (kReplySeconds + kReplyFragmentCount * get_fragment_seconds()));
+}
+
+Duration PullWindow::get_probe_interval() const {
+  return std::max(kProbeInterval, kProbeIntervalFactor * get_queue_target());
+}
 
 std::size_t PullWindow::get_request_size() const {
   const double size = std::max(kMinimumFragmentBytes, std::min(get_fragment_size(), window_bytes_));
@@ -40,44 +61,47 @@ PullWindow::Request PullWindow::start_request(std::size_t byte_count) {
   return {byte_count, received_bytes_};
 }
 
-bool PullWindow::record_reply(const Request& request, Duration latency, Duration delay) {
-  using Seconds = std::chrono::duration<double>;
+void PullWindow::record_reply(const Request& request, const Delays& delays) {
   received_bytes_ += request.byte_count;
-  const auto delivered_bytes = static_cast<double>(received_bytes_ - request.prior_received_bytes);
-  rate_ += kRateGain * (delivered_bytes / Seconds(std::max<Duration>(latency, 1us)).count() - rate_);
-  const double fragment_size = get_fragment_size();
+  const double latency = to_seconds(std::max<Duration>(delays.latency, 1us));
+  rate_ += kRateGain * (static_cast<double>(received_bytes_ - request.prior_received_bytes) / latency - rate_);
   const auto byte_count = static_cast<double>(request.byte_count);
-  const double target = kTargetDelaySeconds + kTargetFragmentCount * fragment_size / (rate_ + sibling_rate_);
-  // Between two divisions, this keeps a node from drifting away from its share.
-  const double scale = share_ < 1 ? std::clamp(assigned_bytes_ / window_bytes_, 1 / kMaximumScale, kMaximumScale) : 1;
-  const bool is_on_time = Seconds(delay).count() <= target * scale;
-  late_count_ = is_on_time ? 0 : late_count_ + 1;
-  if (!is_on_time) {
-    window_bytes_ -= (late_count_ > kMaxLateCount ? kFastDecrease : kDecrease) * byte_count;
-  } else if (get_request_size() == 0) {
-    window_bytes_ += kIncrease * byte_count;
+
+  // All nodes of a host see one queue. Each aims higher while it has less than its share of the rate.
+  const double scale = std::min(share_ * (rate_ + sibling_rate_) / rate_, kMaximumScale);
+  const double queue_target = scale * to_seconds(get_queue_target());
+  const double queue_delay = to_seconds(delays.queue_delay);
+  const double reply_error = scale * to_seconds(get_reply_target()) - to_seconds(delays.reply_delay);
+  const bool is_full = get_request_size() == 0;
+  // A correction shows after one round trip, and no sooner than the next probe.
+  const double period = std::max(latency, to_seconds(get_probe_interval()));
+  if (queue_delay > queue_target / 2 || reply_error < 0) {
+    acceleration_ = 0;
+  } else if (is_full) {
+    acceleration_ =
+        std::min(acceleration_ + kAcceleration * byte_count / window_bytes_ * latency / period, kMaximumAcceleration);
   }
-  // If only this node's sources are busy, the others' growth makes up for its loss, and it keeps its share.
-  const double retained_bytes = share_ < 1 ? kRetainedPart * assigned_bytes_ : 0;
-  const double minimum =
-      std::max({kMinimumFragmentBytes, 2 * fragment_size * share_, starvation_floor_bytes_, retained_bytes});
+  const double step =
+      (std::min(kQueueGain * (queue_target - queue_delay), kReplyGain * reply_error) + acceleration_ * latency) /
+      period;
+  window_bytes_ += byte_count * std::clamp(step, -kMaximumStep, is_full ? kMaximumAcceleration : 0);
+  const double minimum = std::max({kMinimumFragmentBytes, get_fragment_size() * share_, starvation_floor_bytes_});
   window_bytes_ = std::min(std::max(window_bytes_, minimum), kMaximumWindowBytes);
-  return is_on_time;
 }
 
-void PullWindow::set_share(double share, const WindowState& siblings, bool is_starved) {
+void PullWindow::set_share(double share, std::uint64_t sibling_rate, bool is_starved) {
   const bool needs_floor = is_starved && get_request_size() == 0;
   starvation_floor_bytes_ =
       needs_floor ? window_bytes_ * kStarvationFactor : starvation_floor_bytes_ / kStarvationFactor;
   share_ = share;
-  sibling_rate_ = static_cast<double>(siblings.rate);
-  window_bytes_ = assigned_bytes_ = share * (window_bytes_ + static_cast<double>(siblings.window_bytes));
+  sibling_rate_ = static_cast<double>(sibling_rate);
 }
 
 void PullWindow::restart() {
-  window_bytes_ = kMinimumWindowBytes;
+  window_bytes_ = kInitialWindowBytes;
   rate_ = kInitialRate;
-  starvation_floor_bytes_ = assigned_bytes_ = sibling_rate_ = 0;
+  acceleration_ = kMaximumAcceleration;
+  starvation_floor_bytes_ = sibling_rate_ = 0;
 }
 
 }  // namespace fhv

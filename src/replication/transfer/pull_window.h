@@ -1,17 +1,22 @@
 #pragma once
 
+#include "base/bytes.h"
 #include "io/scheduler.h"
-#include "protocol/peer_messages.h"
 
 namespace fhv {
 
-// One node's part of the bytes that its host may have requested and not yet received. It grows while replies meet no
-// queue and shrinks otherwise, so bulk data waits in the sources' memory and not in a switch. Performs no I/O.
+// One node's part of the bytes that its host may have requested and not yet received. It holds the queue in front of
+// the host's link at a short target, so bulk data waits in the sources' memory and not in a switch. Performs no I/O.
 class PullWindow {
  public:
   struct Request {
     std::size_t byte_count = 0;
     std::uint64_t prior_received_bytes = 0;
+  };
+  struct Delays {
+    Duration latency;      // From the request to its reply.
+    Duration reply_delay;  // The part of that beyond an idle round trip.
+    Duration queue_delay;  // The part of that in the network's queues towards this host.
   };
 
   // The size of the next request, or 0 if the window is full.
@@ -19,34 +24,40 @@ class PullWindow {
   Request start_request(std::size_t byte_count);
   // Returns the bytes of a request to the window, whether or not its reply has arrived.
   void release_request(const Request& request) { outstanding_bytes_ -= request.byte_count; }
-  // Precedes release_request. `delay` is the part of `latency` that exceeds its source's least. Returns true if the
-  // reply was on time.
-  bool record_reply(const Request& request, Duration latency, Duration delay);
+  // Precedes release_request.
+  void record_reply(const Request& request, const Delays& delays);
 
-  // Divides the host's window anew. `share` is this node's part of it, and `siblings` the sum of the host's other
-  // nodes. If `is_starved`, tenants leave transfers too little of the link, and the window grows despite the queue.
-  void set_share(double share, const WindowState& siblings, bool is_starved);
+  // `share` is this node's part of the host's rate, and `sibling_rate` what the host's other nodes receive. If
+  // `is_starved`, tenants leave transfers too little of the link, and the window grows despite the queue.
+  void set_share(double share, std::uint64_t sibling_rate, bool is_starved);
   // Forgets the rate, which may change while the link is idle.
   void restart();
 
+  // The values of Delays::queue_delay and Delays::reply_delay above which the window shrinks.
+  Duration get_queue_target() const;
+  Duration get_reply_target() const;
+  // How often Delays::queue_delay must be measured.
+  Duration get_probe_interval() const;
   std::uint64_t get_window_bytes() const { return static_cast<std::uint64_t>(window_bytes_); }
   std::uint64_t get_rate() const { return static_cast<std::uint64_t>(rate_); }  // Bytes per second.
+  std::uint64_t get_host_rate() const { return static_cast<std::uint64_t>(rate_ + sibling_rate_); }
 
  private:
   static constexpr double kInitialRate = 200e3;
-  static constexpr double kMinimumWindowBytes = 4 * kKiB;
+  static constexpr double kInitialWindowBytes = 4 * kKiB;
+  static constexpr double kMaximumAcceleration = 1;
 
   double get_fragment_size() const;
+  double get_fragment_seconds() const;
 
-  double window_bytes_ = kMinimumWindowBytes;
+  double window_bytes_ = kInitialWindowBytes;
+  double acceleration_ = kMaximumAcceleration;  // Growth per round trip.
   double starvation_floor_bytes_ = 0;
   double share_ = 1;
-  double assigned_bytes_ = 0;  // By the last division.
   double rate_ = kInitialRate;
   double sibling_rate_ = 0;
   std::size_t outstanding_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
-  std::uint64_t late_count_ = 0;  // Consecutive replies.
 };
 
 }  // namespace fhv

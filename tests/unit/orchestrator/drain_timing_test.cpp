@@ -109,8 +109,7 @@ TEST_P(DrainOutages, CostAtMostTheirDurationAndCopyNoVolumeAgain) {
   const double sent_ratio = static_cast<double>(count_sent_bytes()) / static_cast<double>(rack_bytes);
   fmt::print("{} ms instead of {} ms, {:.3f} bytes per byte\n", duration / 1ms, undisturbed_duration / 1ms, sent_ratio);
   EXPECT_LT(duration, undisturbed_duration + 4 * kOutageDuration);
-  // With failovers it sends 1.11, which misses the target of 1.1 (journal/drain-outages.md).
-  EXPECT_LT(sent_ratio, GetParam() ? 1.15 : 1.1);
+  EXPECT_LT(sent_ratio, 1.1);
   for (const SimulatedHost& host : cluster->hosts) cluster->network.set_link_rate(host.get_name(), kGiB);
   expect_drained("r0");
 }
