@@ -16,6 +16,10 @@ def read_machine_seconds() -> float:
     return (user + nice + system + interrupt + soft_interrupt + steal) / TICKS_PER_SECOND
 
 
+def read_cpu_nanoseconds(pid: int) -> int:
+    return sum(int((task / "schedstat").read_text().split()[0]) for task in Path(f"/proc/{pid}/task").iterdir())
+
+
 class CpuMeter:
     """Measures from its construction. Processes that start or exit meanwhile count only as commands or not at all."""
 

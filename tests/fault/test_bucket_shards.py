@@ -153,6 +153,25 @@ def test_frozen_reader_gets_the_new_version_after_the_old_one_is_freed(endpoint)
     assert future.result() == bucket.objects["a"]
 
 
+def test_gateway_that_was_frozen_during_a_growth_uses_the_new_shards(endpoint):
+    bucket = ShardedBucket(endpoint, "grown", OBJECT_SIZE)
+    frozen_endpoint = S3Endpoint(endpoint.cluster, "--retry-timeout", "60s")
+    frozen_client = frozen_endpoint.create_client(bucket.key)
+    assert frozen_client.get_object(Bucket=bucket.name, Key="filler")["Body"].read() == bucket.objects["filler"]
+    frozen_endpoint.gateway.process.send_signal(signal.SIGSTOP)
+    for key in ("a", "b", "filler"):
+        bucket.put_object(key, OBJECT_SIZE)
+    assert len(bucket.list_shards()) == 4
+    frozen_endpoint.gateway.process.send_signal(signal.SIGCONT)
+    active_client, bucket.client = bucket.client, frozen_client
+    bucket.verify_objects()
+    bucket.put_object("a", OBJECT_SIZE)
+    bucket.delete_object("b")
+    bucket.client = active_client
+    bucket.verify_objects()
+    bucket.wait_for_reclamation()
+
+
 def test_put_of_a_closed_connection_never_overwrites_a_later_one(endpoint):
     bucket = ShardedBucket(endpoint, "closed")
     other_client = S3Endpoint(endpoint.cluster, "--retry-timeout", "60s").create_client(bucket.key)
