@@ -5,6 +5,8 @@
 namespace fhv {
 namespace {
 
+// After this long without a request, a volume's nodes have probably stopped polling (journal/shards.md).
+constexpr Duration kIdleDuration = 1ms;
 // A failover is awaited for at least this long, even without a retry timeout. It exceeds the 3 s that a freeze takes.
 constexpr Duration kMinFailoverTimeout = 5s;
 constexpr int kImmediateResendCount = 4;  // Covers a handoff: a refusal, a redirect and a refusal by the new owner.
@@ -192,10 +194,13 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
                   .owner_id = configuration.owner.id,
                   .owner_boot = configuration.owner.boot,
                   .route_name = tracker_.get_route_name()};
+  const Instant send_time = get_time();
+  // Every request involves the mirror. This way it wakes up at the same time as the owner, not after it.
+  if (send_time - std::exchange(last_send_time_, send_time) >= kIdleDuration && attempts_.empty())
+    transport_.send_wakeup(configuration.mirror.name);
   attempts_.push_back(attempt);
 
   // There is no deadline while the owner answers polls as attached, since it is then slow rather than dead.
-  const Instant send_time = get_time();
   while (!co_await attempt.reply.wait_for(kUnresponsiveTimeout)) {
     const Duration unresponsive_duration = get_time() - std::max(send_time, tracker_.get_serving_time());
     if (unresponsive_duration >= get_failover_timeout()) {

@@ -49,6 +49,7 @@ class RoutedVolume final : public VolumeClient {
   const ClientId client_id_ = draw_id<ClientId>();
   std::uint64_t epoch_ = 1;
   std::uint64_t last_request_number_ = 0;
+  Instant last_send_time_;
   bool does_owner_check_bases_ = true;  // As of the latest reply.
   // The volume stores one result per slot, so the most recently freed slot is reused first.
   std::vector<std::uint32_t> free_slots_;

@@ -87,6 +87,12 @@ Future<Result<Bytes>> ClientConnection::start_call(std::uint16_t method, ByteCha
   return result;
 }
 
+void ClientConnection::send_wakeup(Instant now) {
+  if (link_ != nullptr && link_->get_backlog_size() == 0)
+    send_frame(make_frame({.kind = FrameKind::request, .channel = channel_, .method = kWakeupMethod}, {}));
+  std::ignore = start_use(now);
+}
+
 void ClientConnection::close_connection(const std::string& reason) {
   scope_.cancel();
   fail_calls({ErrorCode::unreachable, reason});

@@ -20,6 +20,8 @@ class ClientConnection {
   // Precondition, also of start_call: !is_closed().
   const Future<Done>& start_use(Instant now);
   Future<Result<Bytes>> start_call(std::uint16_t method, ByteChain body, Instant now, CallOptions options);
+  // Only connects, unless the connection is ready and has no backlog.
+  void send_wakeup(Instant now);
   // Fails the calls in progress. Must not be called from one of the connection's own coroutines.
   void close_connection(const std::string& reason);
 

@@ -17,6 +17,9 @@ enum class FrameKind : std::uint8_t {
   rejection,  // The same, for a request that was refused because the connection's credential is no longer valid.
 };
 
+// A request with this method is a wake-up, and gets no reply. Version 0.2.0 answers `unsupported`, to no pending call.
+inline constexpr std::uint16_t kWakeupMethod = 0;
+
 // Little endian.
 struct FrameHeader {
   std::uint32_t body_size = 0;

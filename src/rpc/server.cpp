@@ -101,6 +101,7 @@ class ServerConnection {
 
   void start_request(Frame request) {
     report_frame(request.header.channel, MessageEvent::request_received);
+    if (request.header.method == kWakeupMethod) return;
     files_.refresh_files_if_due(get_time());
     if (checked_credential_ != files_.get_credential()) {
       if (const Status status = check_validity(*authentication_, *files_.get_credential()); !status) {

@@ -12,6 +12,8 @@ constexpr std::size_t kChannelCount = std::to_underlying(Channel::bulk) + 1;
 constexpr std::size_t kRandomInformantCount = 16;
 // Longer than the resolver's default of two attempts of 5 s.
 constexpr Duration kInitialLookupTimeout = 12s;
+// Requests that follow each other more closely overlap, so the CPU time of this thread limits them, not their latency.
+constexpr Duration kMinWakeupInterval = 100us;
 
 class SocketTransport final : public Transport {
  public:
@@ -33,6 +35,12 @@ class SocketTransport final : public Transport {
 
   Future<Done> open_channel(const std::string& node_name, Channel channel) override {
     return open_connection(node_name, channel).start_use(get_time());
+  }
+
+  void send_wakeup(const std::string& node_name) override {
+    const Instant now = get_time();
+    if (now - std::exchange(last_wakeup_time_, now) >= kMinWakeupInterval)
+      open_connection(node_name, Channel::data).send_wakeup(now);
   }
 
   void send_echo_request(const std::string& node_name, const Future<Done>& answered) override {
@@ -130,6 +138,7 @@ class SocketTransport final : public Transport {
   }
 
   ClusterFiles files_;
+  Instant last_wakeup_time_;
   EchoClient echo_client_{files_};
   std::unordered_map<std::string, std::array<std::unique_ptr<ClientConnection>, kChannelCount>> connections_;
   NodeDirectory directory_{*this, [this] { return list_informants(); }};

@@ -78,6 +78,9 @@ class Transport {
                                            CallOptions options) = 0;
   // Connects ahead of a call that must not wait for a handshake. Yields once the attempt has succeeded or failed.
   virtual Future<Done> open_channel(const std::string& /*node_name*/, Channel) { return Future<Done>::make_ready({}); }
+  // Wakes the node's thread ahead of a request that another node is about to send it. It has no reply, and may be
+  // omitted.
+  virtual void send_wakeup(const std::string& /*node_name*/) {}
   // Sends one datagram, and completes `answered` if the process at the node's address replies. Either may be lost.
   virtual void send_echo_request(const std::string& /*node_name*/, const Future<Done>& /*answered*/) {}
   // The same, with the datagrams' times. Nodes of version 0.2 do not reply.

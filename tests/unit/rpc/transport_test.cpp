@@ -35,6 +35,22 @@ TEST_P(TransportTest, DeliversCallsInOrderAndMatchesReplies) {
   }
 }
 
+TEST_P(TransportTest, WakeupIsOneFrameWithoutAReply) {
+  const auto measure_bytes = [&](bool sends_wakeup) {
+    run_for(1ms);
+    const std::uint64_t initial_bytes = get_thread_foreground_traffic().received_bytes;
+    if (sends_wakeup) transport_->send_wakeup("n0");
+    EXPECT_TRUE(call_echo(*transport_, {}, {Channel::data}));
+    return get_thread_foreground_traffic().received_bytes - initial_bytes;
+  };
+  measure_bytes(true);  // Opens the connection.
+  const std::uint64_t call_bytes = measure_bytes(false);
+  const std::uint64_t initial_bytes = get_thread_foreground_traffic().sent_bytes;
+  make_frame({}, {});
+  const std::uint64_t empty_frame_bytes = get_thread_foreground_traffic().sent_bytes - initial_bytes;
+  EXPECT_EQ(measure_bytes(true), call_bytes + empty_frame_bytes);
+}
+
 TEST_P(TransportTest, CarriesErrorDetail) {
   const auto reply = loop_.run(transport_->call("n0", RefuseRequest{Bytes::copy_from("record")}));
   EXPECT_EQ(reply.error().code, ErrorCode::stale_generation);
