@@ -71,8 +71,8 @@ Task<Result<std::uint64_t>> free_unreferenced_blobs(VolumeClient& root, Candidat
 }  // namespace
 
 Task<Result<std::uint64_t>> sweep_data_shards(VolumeClient& root, std::size_t batch_size) {
-  // The reply makes the root's map and generation current.
-  FHV_TRY(co_return, co_await bucket::execute_operation(root, bucket::GetBucket{}));
+  // Corrects the root's count of releases. The reply also makes its map and generation current.
+  FHV_TRY(co_return, co_await bucket::execute_operation(root, bucket::ConfirmReleases{}));
   const std::uint32_t shard_count = count_shards(root.get_configuration().properties);
   std::uint64_t freed_count = 0;
   Status shard_status;  // An unavailable shard does not keep the others from being swept.

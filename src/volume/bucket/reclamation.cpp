@@ -86,8 +86,12 @@ void reclaim_expired_blobs(Bucket& bucket) {
     if (entries.empty() || next_expiry_ms > now_ms || budget <= 0 || blob_count == kMaxBlobsPerStep) return;
     const BlobId id = parse_number(key.substr(sizeof next_expiry_ms));
     auto blob = bucket.load<BlobRecord>(make_key(Table::blobs, id));
-    if (!blob) return;  // Only after a store error, which discards the transaction.
-    reclaim_blob(bucket, id, *blob, budget);
+    if (blob && blob->expiry_ms == next_expiry_ms) {
+      reclaim_blob(bucket, id, *blob, budget);
+    } else {
+      // An accepted loss can omit the mutation that deleted the entry, and keep later ones.
+      bucket.get_transaction().delete_key(entries.front().key);
+    }
   }
 }
 

@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMaxCandidateCount = 64;
 // Shards that have room by their size can lack it on their nodes. If this many do, a further one would lack it too.
 constexpr std::size_t kMaxUnusableCount = 8;
+// A count that is too low is harmless unless it is 0, since a gateway then lists and frees all releases.
+constexpr std::size_t kMaxRecountedReleases = kMaxPageSize;
 
 std::string make_release_key(std::uint32_t shard, ShardBlobId id) {
   return make_key(Table::releases, shard, id.generation) + format_number(id.sequence);
@@ -141,15 +143,21 @@ Handled<NoReply> handle_command(Bucket& bucket, ConfirmReleases& command) {
   if (ids.size() > kMaxReleaseCount) {
     return bucket.reject("cannot confirm {} releases at once; the limit is {}", ids.size(), kMaxReleaseCount);
   }
+  std::uint64_t& release_count = bucket.get_state().release_count;
   std::uint64_t freed_bytes = 0;
   for (const ShardBlobId id : ids) {
     const auto release = bucket.load<LocationRecord>(make_release_key(shard, id));
     if (!release) continue;
     bucket.get_transaction().delete_key(make_release_key(shard, id));
-    bucket.get_state().release_count -= 1;
+    release_count -= std::min<std::uint64_t>(release_count, 1);
     freed_bytes += release->length;
   }
   if (freed_bytes != 0) change_usage(bucket, shard, 0, freed_bytes);
+  if (ids.empty()) {
+    // An accepted loss can leave a count that differs from the table.
+    const std::string table = make_key(Table::releases);
+    release_count = bucket.get_transaction().scan_keys(table, get_prefix_end(table), kMaxRecountedReleases).size();
+  }
   return {};
 }
 
