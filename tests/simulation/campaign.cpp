@@ -51,16 +51,17 @@ void collect_result(const Child& child, int wait_status, CampaignResult& result)
 CampaignResult run_campaign(const CampaignOptions& options, const SeedObserver& observer) {
   CampaignResult result;
   std::map<pid_t, Child> children;
-  for (std::uint64_t seed = options.first_seed;;) {
-    const bool is_finished = seed - options.first_seed >= options.seed_count ||
-                             result.violations.size() >= options.failure_count ||
+  for (std::uint64_t run_count = 0;;) {
+    const std::uint64_t seed = options.first_seed + run_count * options.seed_step;
+    const bool is_finished = run_count >= options.seed_count || result.violations.size() >= options.failure_count ||
                              result.counters["interrupted_moves"] >= options.interrupted_move_count;
     if (!is_finished && children.size() < options.job_count) {
       UniqueDescriptor output(memfd_create("report", 0));
       const pid_t pid = fork();
       FHV_CHECK(output.get() >= 0 && pid >= 0);
       if (pid == 0) run_child(seed, output.get());
-      children.emplace(pid, Child{seed++, std::move(output)});
+      children.emplace(pid, Child{seed, std::move(output)});
+      ++run_count;
       continue;
     }
     if (children.empty()) return result;

@@ -10,6 +10,7 @@ inline constexpr std::uint64_t kUnlimited = ~0ULL;
 
 struct CampaignOptions {
   std::uint64_t first_seed = 1;
+  std::uint64_t seed_step = 1;
   // The campaign ends when it reaches any of these.
   std::uint64_t seed_count = 1000;
   std::uint64_t interrupted_move_count = kUnlimited;

@@ -15,13 +15,6 @@ namespace {
 using Type = RegisterOperation::Type;
 using CellResults = Result<std::vector<std::uint64_t>>;
 
-// The bytes depend on the cell, so data at a wrong address is malformed.
-Bytes encode_cell(std::uint64_t value, std::size_t cell, std::size_t cell_size) {
-  std::vector<std::uint64_t> words(cell_size / sizeof value, value * (cell + 1));
-  words.front() = value;
-  return Bytes::copy_from({reinterpret_cast<const char*>(words.data()), cell_size});
-}
-
 std::uint64_t decode_cell(const Bytes& bytes, std::size_t cell, std::size_t cell_size) {
   if (bytes.size() != cell_size) return kMalformedValue;
   std::uint64_t value = 0;
@@ -73,7 +66,7 @@ Task<CellResults> write_blocks(VolumeClient& volume, CellRequest request) {
 
 Task<CellResults> access_object(VolumeClient& volume, const CellRequest& request) {
   const RegisterOperation& operation = request.operation;
-  const std::string key = fmt::format("object{}", request.first_cell);
+  const std::string key = get_object_key(request.first_cell);
   if (operation.type == Type::read) {
     const auto reply = co_await bucket::execute_operation(volume, bucket::GetObject{key});
     if (!reply) co_return std::unexpected(reply.error());
@@ -85,13 +78,9 @@ Task<CellResults> access_object(VolumeClient& volume, const CellRequest& request
         co_await bucket::execute_operation(volume, bucket::DeleteObjects{{key}}, {}, {}, request.connection);
     co_return reply ? CellResults(std::vector{0UL}) : std::unexpected(reply.error());
   }
-  bucket::PutObject put{key, {.etag = fmt::to_string(operation.value)}};
-  if (operation.type == Type::compare_and_set) {
-    put.condition.requires_absence = operation.expected_value == 0;
-    if (operation.expected_value != 0) put.condition.if_match = fmt::to_string(operation.expected_value);
-  }
   const auto reply = co_await bucket::execute_operation(
-      volume, put, encode_cell(operation.value, request.first_cell, request.cell_size), {}, request.connection);
+      volume, make_put(key, operation), encode_cell(operation.value, request.first_cell, request.cell_size), {},
+      request.connection);
   if (!reply) co_return std::unexpected(reply.error());
   co_return std::vector<std::uint64_t>{reply->outcome == bucket::Outcome::ok};
 }
@@ -127,6 +116,21 @@ Task<CellResults> access_file(VolumeClient& volume, const CellRequest& request) 
 }
 
 }  // namespace
+
+Bytes encode_cell(std::uint64_t value, std::size_t cell, std::size_t cell_size) {
+  std::vector<std::uint64_t> words(cell_size / sizeof value, value * (cell + 1));
+  words.front() = value;
+  return Bytes::copy_from({reinterpret_cast<const char*>(words.data()), cell_size});
+}
+
+bucket::PutObject make_put(std::string key, const RegisterOperation& operation) {
+  bucket::PutObject put{std::move(key), {.etag = fmt::to_string(operation.value)}};
+  if (operation.type == Type::compare_and_set) {
+    put.condition.requires_absence = operation.expected_value == 0;
+    if (operation.expected_value != 0) put.condition.if_match = fmt::to_string(operation.expected_value);
+  }
+  return put;
+}
 
 Task<Result<std::unique_ptr<block::DiskClient>>> open_shared_disk(VolumeClient& volume) {
   while (true) {

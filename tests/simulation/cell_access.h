@@ -5,6 +5,7 @@
 
 #include "client/block_client.h"
 #include "simulation/linearizability.h"
+#include "volume/bucket/commands.h"
 
 namespace fhv::simulation {
 
@@ -19,6 +20,12 @@ struct CellRequest {
   // For a modification of blocks. Without it, the request opens the disk itself, and removes any holder.
   block::DiskClient* disk = nullptr;
 };
+
+// The bytes depend on the cell, so data at a wrong address is malformed.
+Bytes encode_cell(std::uint64_t value, std::size_t cell, std::size_t cell_size);
+inline std::string get_object_key(std::size_t cell) { return fmt::format("object{}", cell); }
+// The ETag is the value, and the condition that of a compare-and-set.
+bucket::PutObject make_put(std::string key, const RegisterOperation& operation);
 
 // Opens the disk for shared access, after removing its holder if it has one.
 Task<Result<std::unique_ptr<block::DiskClient>>> open_shared_disk(VolumeClient& volume);

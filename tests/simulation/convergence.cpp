@@ -7,6 +7,7 @@
 #include "simulation/frozen_retirement.h"
 #include "simulation/operators.h"
 #include "simulation/reconciler.h"
+#include "simulation/sharded_bucket.h"
 #include "simulation/sharding.h"
 #include "simulation/unnoticed_loss.h"
 
@@ -190,8 +191,8 @@ void check_accepted_loss(SimulatedCluster& cluster, Oracle& oracle, Report& repo
 
 // Both copies of a volume return with old disks, or one with an empty disk, which exceeds the fault budget. Each volume
 // must then serve all its acknowledged writes or report their loss (R18).
-void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& report, Workload& workload,
-                           DiskLoss& disk_loss) {
+void check_double_rollback(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
+                           Workload& workload, DiskLoss& disk_loss) {
   const Configuration latest = cluster.simulator.draw_element(oracle.get_volumes()).second.get_latest();
   log_message(LogLevel::info, "PHASE rollback of {} and {}", latest.owner.name, latest.mirror.name);
   const Member* erased_copy = cluster.simulator.draw_chance(0.5) ? &latest.owner : &latest.mirror;
@@ -219,6 +220,10 @@ void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& re
   // One command accepts the losses of all shards of a volume.
   for (const VolumeId id : stopped_volumes) oracle.get_volumes().at(id).is_loss_accepted = true;
   for (const VolumeId id : stopped_volumes) check_accepted_loss(cluster, oracle, report, *caller, id);
+  std::set<VolumeId> root_ids;
+  for (const VolumeId id : stopped_volumes) root_ids.insert(get_root_id(oracle.get_volumes().at(id).get_latest()));
+  for (const VolumeId id : root_ids)
+    check_shard_blobs(cluster, scenario, oracle.get_volumes().at(id).get_latest(), /*has_lost_writes=*/true, report);
 }
 
 }  // namespace
@@ -241,10 +246,15 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
 
   log_message(LogLevel::info, "PHASE quiescence");
   caller.reset();
+  for (const auto& [id, history] : oracle.get_volumes()) {
+    if (report.violation.empty() && history.is_live())
+      check_shard_blobs(cluster, scenario, history.get_latest(), /*has_lost_writes=*/false, report);
+  }
   check_quiescence(cluster, report);
   check_scan(cluster, oracle, report);
   if (!report.violation.empty()) return;
-  if (cluster.simulator.draw_chance(0.25)) return check_double_rollback(cluster, oracle, report, workload, disk_loss);
+  if (cluster.simulator.draw_chance(0.25))
+    return check_double_rollback(cluster, scenario, oracle, report, workload, disk_loss);
   if (cluster.simulator.draw_chance(0.2)) return check_unnoticed_loss(cluster, scenario, oracle, report);
   if (cluster.hosts.size() >= 5 && has_recorder_for_any_volume(cluster.network.get_inventory()) &&
       cluster.simulator.draw_chance(0.4))

@@ -43,7 +43,8 @@ int main(int argument_count, char** arguments) {
   std::uint64_t replayed_seed = 0;
   CLI::App app("Runs the production nodes and clients on a simulated network, disk and clock, and checks P1 to P5.");
   const auto* replay = app.add_option("--replay", replayed_seed, "Run this seed alone, with a trace on standard error");
-  app.add_option("--first-seed", options.first_seed, "The first of the consecutive seeds")->capture_default_str();
+  app.add_option("--first-seed", options.first_seed, "The first seed")->capture_default_str();
+  app.add_option("--seed-step", options.seed_step, "The difference between seeds")->capture_default_str();
   const auto* seeds =
       app.add_option("--seeds", options.seed_count, "Stop after this many seeds")->capture_default_str();
   const auto* moves = app.add_option("--interrupted-moves", options.interrupted_move_count,

@@ -4,6 +4,7 @@
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "simulation/reconciler.h"
+#include "simulation/sharded_bucket.h"
 #include "simulation/sharding.h"
 
 namespace fhv::simulation {
@@ -106,6 +107,8 @@ Task<> Operators::run_action(Transport& transport, OperatorAction action, Config
       co_await scan_fleet(transport, {.confirms_authority = true});
       co_return;
     case OperatorAction::verify:
+      if (scenario_.sweeps_buckets && is_sharded_bucket(configuration.properties))
+        co_await sweep_bucket(transport, get_root_id(configuration), report_);
       if (const auto verified = co_await verify_volume(transport, configuration);
           verified && !verified->difference.empty() && !report_.counters.contains("disk_loss.corruption")) {
         report_.record_violation("verify finds a difference: {}", verified->difference);
@@ -129,6 +132,8 @@ Task<> Operators::run_action(Transport& transport, OperatorAction action, Config
     case OperatorAction::update:
       if (may_have_shards(configuration.properties) && random_.draw_chance(0.7))
         co_return co_await grow_disk(transport, configuration.properties, report_);
+      if (is_sharded_bucket(configuration.properties) && random_.draw_chance(0.7))
+        co_return co_await grow_bucket(transport, configuration, report_);
       break;
     default:
       break;

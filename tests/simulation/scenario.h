@@ -77,6 +77,7 @@ struct Scenario {
 
   std::vector<VolumeProperties> volumes;
   std::vector<VolumeProperties> temporary_volumes;  // The operators create and delete these.
+  bool sweeps_buckets = false;                      // During the faults.
   std::size_t client_count = 0;
   std::size_t workers_per_client = 0;
   Duration think_time{};

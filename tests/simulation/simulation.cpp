@@ -6,6 +6,7 @@
 #include "simulation/convergence.h"
 #include "simulation/fault_injector.h"
 #include "simulation/released_nodes.h"
+#include "simulation/sharded_bucket.h"
 #include "simulation/sharding.h"
 
 namespace fhv::simulation {
@@ -35,6 +36,7 @@ std::int64_t count_detected_differences() {
 Report run_simulation(std::uint64_t seed) {
   Scenario scenario = draw_scenario(seed);
   add_sharded_disks(scenario, seed);
+  add_sharded_buckets(scenario, seed);
   Report report;
   const std::int64_t difference_count = count_detected_differences();
   SimulatedCluster cluster(scenario.cluster);

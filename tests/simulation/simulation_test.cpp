@@ -38,6 +38,8 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
                               "write.conflict",
                               "write.fenced",
                               "compared_copies",
+                              "compared_shard_blobs",
+                              "sweeps.during_faults",
                               "frozen_retirements.survivor_serves",
                               "growths.ok",
                               "requests_across_shards",

@@ -2,6 +2,7 @@
 
 #include "fleet/volumes.h"
 #include "simulation/cell_access.h"
+#include "simulation/sharded_bucket.h"
 #include "simulation/sharding.h"
 
 namespace fhv::simulation {
@@ -140,12 +141,13 @@ class UnnoticedLoss {
 void check_unnoticed_loss(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report) {
   const VolumeId id = cluster.simulator.draw_element(oracle.get_volumes()).first;
   VolumeHistory& history = oracle.get_volumes().at(id);
-  if (!history.is_live() || may_have_shards(history.get_latest().properties)) return;
+  const VolumeProperties properties = history.get_latest().properties;
+  if (!history.is_live() || may_have_shards(properties) || is_sharded_bucket(properties)) return;
   log_message(LogLevel::info, "PHASE unnoticed loss in {}", format_configuration(history.get_latest()));
   cluster.network.set_call_observer({});
   // A disk of a sharded scenario is whole if its creator named an owner, and can then be smaller than all cells.
   Scenario bounded = scenario;
-  if (const VolumeProperties& properties = history.get_latest().properties; properties.kind == VolumeKind::block)
+  if (properties.kind == VolumeKind::block)
     bounded.cell_count = std::min(scenario.cell_count, properties.size_bytes / scenario.cell_size);
   UnnoticedLoss(cluster, bounded, history, report).run_check();
 }

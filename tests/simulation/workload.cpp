@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "simulation/sharded_bucket.h"
 #include "simulation/sharding.h"
 #include "support/manual_connection.h"
 
@@ -28,15 +29,20 @@ std::uint64_t find_last_known_value(const std::vector<RegisterOperation>& histor
 struct Workload::ClientProcess {
   ClientProcess(SimulatedCluster& cluster, std::string name, Duration retry_timeout)
       : caller(cluster.create_caller(std::move(name))),
-        client(create_client(caller->get_transport(), {retry_timeout})) {}
+        client(create_client(caller->get_transport(), {retry_timeout})) {
+    const ProcessContext context(caller->get_process());
+    s3.emplace(caller->get_transport(), *client);
+  }
   ~ClientProcess() {
     const ProcessContext context(caller->get_process());
     caller->cancel_tasks();
+    s3.reset();
     client.reset();
   }
 
   std::unique_ptr<SimulatedCaller> caller;
   std::unique_ptr<Client> client;
+  std::optional<S3Process> s3;
   // The mutations that ended with an unknown outcome, as indexes into their histories.
   std::map<VolumeId, std::vector<std::pair<CellKey, std::size_t>>> unknown_mutations;
 };
@@ -196,8 +202,10 @@ Task<bool> Workload::run_request(ClientProcess& process, VolumeClient& volume, C
   const auto earlier_unknown_mutations = process.unknown_mutations[id];
   // A gateway cancels a request when its own caller disconnects.
   const Duration timeout = cluster_.simulator.draw_chance(0.05) ? cluster_.simulator.draw_duration(10us, 100ms) : 24h;
-  const auto results = (co_await await_with_timeout(access_cells(volume, request), timeout))
-                           .value_or(make_error(ErrorCode::unknown, "cancelled"));
+  auto access = is_sharded_bucket(volume.get_configuration().properties) ? process.s3->access_object(volume, request)
+                                                                         : access_cells(volume, request);
+  const auto results =
+      (co_await await_with_timeout(std::move(access), timeout)).value_or(make_error(ErrorCode::unknown, "cancelled"));
   const std::uint64_t end_time = ++event_count_;
   const std::string_view outcome = results ? "ok" : get_error_name(results.error().code);
   log_message(LogLevel::debug, "{} cells {}+{} operation {} value {} in [{}, {}]: {} {}",
@@ -207,7 +215,8 @@ Task<bool> Workload::run_request(ClientProcess& process, VolumeClient& volume, C
   report_.increment_counter(fmt::format("{}.{}", is_mutation ? "write" : "read", outcome));
 
   const auto find_shard = [&](std::size_t cell) {
-    return find_shard_range(oracle_.get_volumes().at(id).get_latest().properties, cell * request.cell_size, 1).index;
+    const VolumeProperties& properties = oracle_.get_volumes().at(id).get_latest().properties;
+    return properties.kind == VolumeKind::block ? find_shard_range(properties, cell * request.cell_size, 1).index : 0;
   };
   // One shard's refusal says nothing about the other parts.
   const bool spans_shards = find_shard(request.first_cell) != find_shard(request.first_cell + request.cell_count - 1);
