@@ -254,7 +254,11 @@ Task<bool> RoutedVolume::wait_before_resend(Reaction reaction, std::uint64_t rep
       first_failure_time + (reaction == Reaction::wait_for_failover ? get_failover_timeout() : options_.retry_timeout);
   const bool has_expired = get_time() >= deadline;
   // Even an expired request starts the polls, so that the caller's own retry finds the cache up to date.
-  if (reaction != Reaction::back_off && !co_await tracker_.wait_for_report(report_count, deadline)) co_return false;
+  if (reaction == Reaction::wait_for_failover && !co_await tracker_.wait_for_report(report_count, deadline))
+    co_return false;
+  // Data that is resent any earlier is refused again, and delays the handoff's messages on the owner's link.
+  if (reaction == Reaction::wait_for_attachment && !co_await wait_until_attached(deadline - get_time()))
+    co_return false;
   if (has_expired) co_return false;
   if (reaction == Reaction::back_off || failure_count > kImmediateResendCount) {
     co_await sleep_until(
