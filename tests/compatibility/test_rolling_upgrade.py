@@ -13,7 +13,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from harness import BINARY, REPOSITORY
+from harness import BINARY, REPOSITORY, dead_hosts
 from harness.block_writer import BlockWriter, connect_nbd
 from harness.environment import accepts_connections, reserve_port, wait_until
 from harness.files import RETRY_OPTIONS
@@ -124,6 +124,25 @@ def test_bucket_of_the_previous_release_grows_shards_once_every_node_is_upgraded
             response = old_endpoint.send_signed(key, method, f"/bucket/{name}")
             assert response.status == 500 and UPGRADE_MESSAGE.encode() in response.body
         assert endpoint.send_signed(key, "GET", f"/bucket/{name}").body == data
+
+
+def test_names_of_the_previous_release_survive_six_dead_hosts(create_cluster, previous_binary):
+    cluster = create_cluster(dead_hosts.NODE_COUNT, racks=dead_hosts.RACK_COUNT, binary=previous_binary)
+    old_endpoint, key = dead_hosts.create_tenant(cluster)
+    old_aws = dead_hosts.AwsCli(old_endpoint, key)
+    cluster.binary = BINARY
+    for index in range(dead_hosts.NODE_COUNT):
+        cluster.restart(f"n{index}")
+        if index % 8 == 7:  # The last of these creations builds the name index.
+            cluster.run("volume", "create", "temporary", "--kind", "file")
+            cluster.run("volume", "delete", "temporary")
+    endpoint = S3Endpoint(cluster, *RETRY_OPTIONS)
+    aws = dead_hosts.AwsCli(endpoint, key)
+    # The nodes register the names of a creator that knows no index.
+    old_aws.run("mb", "s3://late")
+    assert aws.list_buckets() == ["late", "old"]
+    aws.run("rb", "s3://late")
+    dead_hosts.check_operations_with_dead_hosts(cluster, endpoint, key, cluster.kill)
 
 
 def test_orchestrator_of_the_previous_release_prevents_sharding_or_is_refused(create_cluster, previous_binary):

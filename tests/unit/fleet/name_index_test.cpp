@@ -168,6 +168,34 @@ TEST_F(NameIndex, AnyNumberOfRetiredNodesLeavesRoomForSixDeadHosts) {
   EXPECT_EQ(list_buckets(), (Names{"bucket", "second", "third"}));
 }
 
+TEST_F(NameIndex, RebuildCopiesALargeIndexInSeveralRequests) {
+  constexpr std::size_t kBucketCount = 7000;
+  start_cluster(28, 7, 0);
+  std::vector<VolumeSpec> buckets;
+  for (std::size_t index = 0; index < kBucketCount; ++index)
+    buckets.push_back(make_bucket_spec(fmt::format("b{}", index)));
+  for (const Status& status : caller->run_task(create_volumes(get_transport(), buckets, "test"))) ASSERT_TRUE(status);
+  for (int round = 0; round < 3; ++round) {
+    Names names = list_registrars();
+    names.resize(4);
+    cut_power(names);
+    const NodeTable nodes = scan().nodes;
+    ASSERT_TRUE(caller->run_task(update_name_index(get_transport(), nodes, {.may_shrink = true})));
+    ASSERT_EQ(std::ranges::count(list_registrars(), names.front()), 0);
+  }
+  EXPECT_EQ(list_buckets().size(), kBucketCount);
+}
+
+TEST_F(NameIndex, OrchestratorRemovesTheEntryOfADeletionThatMissedTheIndex) {
+  start_cluster(6, 6, 0);
+  ASSERT_TRUE(create_bucket("bucket"));
+  const Configuration bucket = scan().volumes.begin()->second.configuration;
+  const auto orchestrator = start_orchestrator("orchestrator");
+  ASSERT_TRUE(caller->call_node(bucket.owner.name, VerbRequest{get_owner_target(bucket), Verb::erase}));
+  cluster->simulator.run_for(62min);
+  EXPECT_EQ(list_buckets(), Names{});
+}
+
 TEST_F(NameIndex, DrainMovesAMajorityOfRegistrars) {
   start_cluster(8, 8, 0);
   ASSERT_TRUE(create_bucket("bucket"));
