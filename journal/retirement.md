@@ -48,3 +48,22 @@ After a failover of the mirror, the loss of the owner's disk and a restart of th
 for good (R13). Retiring erased ids automatically was rejected: a node whose disk was merely not mounted would be banned, and
 with it perhaps the only copy. But if the third member is a copy that has not restarted, it holds every acknowledged write, and
 any successor that served without its vote now has a third record. The restarted member therefore asks the fleet instead.
+
+## Retirement while other nodes are down
+
+`retire` needed an answer from every other node, which a fleet of 600 hosts never gives.
+
+| option | result |
+|---|---|
+| Ignore the missed nodes (`trusts_partial_scan`) | A fork in 10 steps: the pair's only third record is on one of them |
+| Refuse if the scan shows a volume with fewer than two survivors (`only_operator_checks`) | A fork in 15 steps: a survivor learns of a generation with both retired members after the scan, from a missed node |
+| Seven recorders for each generation that a copy has not seen | Not built: every failover would wait for seven hosts, and existing generations have one |
+| Store the ids in a list that skips a catch-up but never makes a majority | No violation in 10,585,091 states. Chosen, with the refusal of the second option as a message |
+
+So a lone survivor still needs every node that is not retired. The next retirement that reaches all of them completes the earlier ones.
+
+## A claim with an erased member
+
+A claim whose other members restarted waited for the erased one for good, and kept its name. Cancelling it as soon as a member has a new
+id would only have shortened that window. A claim holds no acknowledged write, so its members now skip an erased peer even if both have
+restarted, and ask the fleet for a successor as above.
