@@ -32,7 +32,8 @@ class CachingClient final : public Client {
   std::shared_ptr<VolumeClient> find_live_handle(const std::string& name) {
     const auto entry = handles_.find(name);
     if (entry == handles_.end()) return nullptr;
-    if (!entry->second->get_configuration().is_deleted) return entry->second;
+    const Configuration& configuration = entry->second->get_configuration();
+    if (!configuration.is_deleted && configuration.properties.name == name) return entry->second;
     handles_.erase(entry);
     return nullptr;
   }

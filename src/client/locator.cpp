@@ -3,6 +3,7 @@
 #include <set>
 
 #include "naming/name_index.h"
+#include "ownership/bucket_names.h"
 #include "ownership/shards.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
@@ -41,11 +42,14 @@ struct Locator::Search {
   std::optional<NameEntries> registered;  // The volumes that have the name according to the name index.
   Signal changed;
 
+  // An outdated record can lead to a bucket that has been displaced from the name.
+  bool is_match(const Configuration& configuration) const { return volume || configuration.properties.name == name; }
+
   const VolumeStatus* find_live_status() const {
     const VolumeStatus* best = nullptr;
     for (const auto& [id, status] : latest) {
       const Configuration& configuration = status.configuration;
-      if (configuration.is_deleted || configuration.generation == 0) continue;
+      if (configuration.is_deleted || configuration.generation == 0 || !is_match(configuration)) continue;
       if (best == nullptr ||
           configuration.properties.created_unix_ms > best->configuration.properties.created_unix_ms) {
         best = &status;
@@ -183,11 +187,11 @@ Task<Done> Locator::query_node(NodeEntry node, Searches searches) {
       std::multimap<std::string_view, const VolumeStatus*> statuses;
       if (reply) {
         for (const VolumeStatus& status : reply->volumes)
-          statuses.emplace(status.configuration.properties.name, &status);
+          statuses.emplace(get_original_name(status.configuration.properties.name), &status);
       }
       for (const auto& search : searches) {
         search->may_lack_records |= reply && reply->node.may_lack_records;
-        for (auto [entry, end] = statuses.equal_range(search->name); entry != end; ++entry) {
+        for (auto [entry, end] = statuses.equal_range(get_original_name(search->name)); entry != end; ++entry) {
           record_status(search, *entry->second);
         }
         search->finish_request(node.name, reply ? nullptr : &reply.error());
@@ -223,6 +227,7 @@ void Locator::record_status(const std::shared_ptr<Search>& search, const VolumeS
   const Generation known_generation = entry->second.configuration.generation;
   if (configuration.generation < known_generation) return;
   entry->second = status;
+  if (!search->is_match(configuration)) return;
   if (configuration.is_deleted ? static_cast<bool>(search->volume) : is_confirmed_owner(status)) {
     search->result = status;
     search->changed.notify_all();
@@ -239,8 +244,9 @@ bool Locator::can_hide_volume(const Search& search) const {
   if (search.registered) {
     return !search.unanswered.empty() && std::ranges::any_of(*search.registered, [&](const auto& entry) {
       const auto reported = search.latest.find(entry.first);
-      if (reported == search.latest.end()) return true;
+      if (reported == search.latest.end()) return may_have_name(entry.second, search.name);
       const Configuration& configuration = reported->second.configuration;
+      if (!may_have_name(make_name_entry(configuration, entry.second.state), search.name)) return false;
       return !configuration.is_deleted && (search.unanswered.contains(configuration.owner.name) ||
                                            search.unanswered.contains(configuration.mirror.name));
     });

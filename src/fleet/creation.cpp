@@ -20,6 +20,7 @@
 #include "fleet/scan.h"
 #include "fleet/shards.h"
 #include "fleet/volumes.h"
+#include "ownership/bucket_names.h"
 #include "placement/placement.h"
 #include "protocol/claim_messages.h"
 #include "protocol/client_messages.h"
@@ -265,8 +266,9 @@ class BatchCreator {
   using ShardsByRoot = std::map<VolumeId, NewShards>;
 
   Task<> run_attempt(Items items) {
-    const NodeTable nodes =
-        (co_await find_conflicts(items, {.includes_rack_shares = true, .relies_on_name_index = true})).nodes;
+    FleetView view = co_await find_conflicts(items, {.includes_rack_shares = true, .relies_on_name_index = true});
+    co_await displace_buckets(items, view);
+    const NodeTable nodes = std::move(view.nodes);
     if (!std::exchange(has_audited_, true)) co_await audit_records(transport_, nodes);
     co_await open_name_index(select_items(items, true), nodes);
     Status shard_support;
@@ -365,6 +367,28 @@ class BatchCreator {
     for (Item* item : items) refuse_hidden_name(*item, nodes.list_unreachable());
   }
 
+  // Frees the names that tenants' buckets hold for the next attempt of those `items` that are no buckets. A shard
+  // counts too, since the name also authorizes access to it.
+  Task<> displace_buckets(Items items, const FleetView& view) {
+    std::unordered_map<std::string_view, Item*> items_by_name;
+    for (Item* item : items) {
+      if (item->spec->properties.kind != VolumeKind::bucket) items_by_name.emplace(item->spec->properties.name, item);
+    }
+    for (const auto& [id, volume] : view.volumes) {
+      const auto found = items_by_name.find(volume.configuration.properties.name);
+      const auto root = view.volumes.find(get_root_id(volume.configuration));
+      if (found == items_by_name.end() || !is_live(volume) || root == view.volumes.end()) continue;
+      const Configuration& bucket = root->second.configuration;
+      const bool is_in_use = bucket.generation > 0 && !bucket.is_deleted && root->second.state != VolumeState::unknown;
+      if (!is_in_use || !(can_displace(bucket.properties) || is_displaced_name(bucket.properties.name))) continue;
+      const Status displaced = co_await displace_bucket(transport_, view, bucket.volume, initiator_);
+      *found->second->result =
+          displaced ? make_error(ErrorCode::busy, "a tenant's bucket still has the name '{}'", found->first)
+                    : displaced;
+      items_by_name.erase(found);
+    }
+  }
+
   Task<> open_name_index(Items items, const NodeTable& nodes) {
     if (items.empty()) co_return;
     Result<NameRoster> roster = co_await update_name_index(transport_, nodes);
@@ -410,7 +434,8 @@ class BatchCreator {
     }
     for (Item* item : items) {
       const std::string& name = item->claim.properties.name;
-      if (!hidden_names.contains(name)) continue;
+      const bool is_bucket = item->claim.properties.kind == VolumeKind::bucket;
+      if (!hidden_names.contains(name) && !(is_bucket && hidden_names.contains(make_displaced_name(name)))) continue;
       if (const std::vector<std::string> missing_names = view.nodes.list_missing_names(); !missing_names.empty()) {
         refuse_hidden_name(*item, missing_names);
       } else {
@@ -446,9 +471,11 @@ class BatchCreator {
     }
     FleetView view = co_await scan_fleet(transport_, std::move(options));
     for (const auto& [id, volume] : view.volumes) {
-      const auto found = items_by_name.find(volume.configuration.properties.name);
+      const auto found = items_by_name.find(get_original_name(volume.configuration.properties.name));
       if (found == items_by_name.end() || volume.configuration.is_deleted) continue;
-      if (has_parent(volume.configuration.properties)) continue;
+      if (has_parent(volume.configuration.properties) ||
+          !is_name_conflict(found->second->spec->properties, volume.configuration.properties.name))
+        continue;
       if (volume.configuration.generation == 0 && own_claims_.contains(id)) continue;
       Status& result = *found->second->result;
       if (result || result.error().code != ErrorCode::exists) result = report_conflict(volume);
@@ -600,6 +627,11 @@ Status validate_spec(const VolumeSpec& spec) {
   if (!spec.shard_nodes.empty() && !(spec.owner_name.empty() && spec.mirror_name.empty())) {
     return make_error(ErrorCode::invalid_argument, "volume {:?} names nodes both for its shards and for itself",
                       spec.properties.name);
+  }
+  if (is_displaced_name(spec.properties.name)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "name {:?} has the prefix '{}', which is reserved for tenants' buckets", spec.properties.name,
+                      kDisplacedNamePrefix);
   }
   FHV_TRY(return, validate_properties(spec.properties));
   return check_shard_count(spec.properties, count_requested_shards(spec));

@@ -8,6 +8,7 @@
 #include "base/try.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/scan.h"
+#include "ownership/bucket_names.h"
 #include "ownership/shards.h"
 
 namespace fhv {
@@ -81,11 +82,13 @@ Task<> record_name_state(Transport& transport, const NodeTable& nodes, Configura
 
 Task<bool> can_hide_named_volume(Transport& transport, const FleetView& view, std::string name) {
   if (view.nodes.list_missing_names().empty()) co_return false;
-  QueryNamesRequest request{.names = {std::move(name)}};
+  QueryNamesRequest request{.names = {name}};
   request.roster = co_await fetch_roster(transport, view.nodes);
   const Result<NameEntries> entries = co_await query_names(transport, std::move(request));
   if (!entries) co_return view.nodes.can_hide_volume();
-  co_return std::ranges::any_of(*entries, [&](const auto& entry) { return !view.volumes.contains(entry.first); });
+  co_return std::ranges::any_of(*entries, [&](const auto& entry) {
+    return may_have_name(entry.second, name) && !view.volumes.contains(entry.first);
+  });
 }
 
 Task<Result<bool>> release_lost_name(Transport& transport, std::string name) {
@@ -96,7 +99,8 @@ Task<Result<bool>> release_lost_name(Transport& transport, std::string name) {
   if (!entries || entries->empty()) co_return false;
   const FleetView view = co_await scan_fleet(transport, {.names = {name}, .waits_for_all = true});
   for (const auto& [id, entry] : *entries) {
-    if (!view.volumes.contains(id)) request.updates.emplace_back(entry).state = NameState::deleted;
+    if (may_have_name(entry, name) && !view.volumes.contains(id))
+      request.updates.emplace_back(entry).state = NameState::deleted;
   }
   if (request.updates.empty()) co_return false;
   if (const std::vector<std::string> missing_names = view.nodes.list_missing_names(); !missing_names.empty()) {
@@ -145,6 +149,7 @@ Task<Result<std::vector<NameEntry>>> list_tenant_buckets(Transport& transport, s
     FHV_TRY_VALUE(co_return, scanned, co_await scan_buckets(transport, tenant));
     buckets = std::move(scanned);
   }
+  for (NameEntry& bucket : buckets) bucket.name = std::string(get_original_name(bucket.name));
   std::ranges::sort(buckets, [](const NameEntry& first, const NameEntry& second) {
     return std::tie(first.name, second.created_unix_ms) < std::tie(second.name, first.created_unix_ms);
   });

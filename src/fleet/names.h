@@ -29,8 +29,9 @@ Task<Result<bool>> release_lost_name(Transport& transport, std::string name);
 Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes,
                                 bool keeps_minority);
 
-// Yields the buckets of `tenant`, sorted by name. It includes each that may exist, and fails rather than omit one.
-// It asks the registrars, and the other nodes only about an unfinished creation or deletion. Without an index it scans.
+// Yields the buckets of `tenant`, sorted by their names in S3. It includes each that may exist, and fails rather than
+// omit one. It asks the registrars, and the other nodes only about an unfinished creation or deletion. Without an index
+// it scans.
 Task<Result<std::vector<NameEntry>>> list_tenant_buckets(Transport& transport, std::string tenant);
 
 }  // namespace fhv

@@ -364,6 +364,7 @@ class RecordQuery {
     return std::ranges::any_of(reports_, [&](const auto& entry) {
       if (is_further_shard(entry.second) || !is_generation_found(entry.first, needs_all_members)) return false;
       const VolumeProperties& root = view_.volumes.at(entry.first).configuration.properties;
+      if (root.name != options_.names.front()) return false;
       for (std::uint32_t index = 1; index < count_shards(root); ++index) {
         if (!is_generation_found(get_shard_id(entry.first, root, index), needs_all_members)) return false;
       }

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "fleet/volumes.h"
+#include "ownership/bucket_names.h"
 
 namespace fhv {
 namespace {
@@ -120,9 +121,12 @@ std::optional<VerbRequest> find_shard_correction(const FleetView& view, const Vo
   VerbRequest request{.target = get_owner_target(configuration), .verb = Verb::erase};
   if (adoption == Adoption::orphaned) return request;
   const RateLimits limits = get_limit_share(root.properties);
-  if (limits == get_limits(configuration.properties)) return std::nullopt;
+  const bool needs_name =
+      is_displaced_name(root.properties.name) && configuration.properties.name != root.properties.name;
+  if (limits == get_limits(configuration.properties) && !needs_name) return std::nullopt;
   request.verb = Verb::update;
   request.properties = configuration.properties;
+  request.properties.name = root.properties.name;
   request.properties.iops_limit = limits.iops;
   request.properties.bandwidth_limit = limits.bandwidth;
   return request;

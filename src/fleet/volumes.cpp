@@ -10,6 +10,7 @@
 #include "fleet/scan.h"
 #include "fleet/shards.h"
 #include "io/task_pool.h"
+#include "ownership/bucket_names.h"
 #include "ownership/feature_level.h"
 #include "protocol/client_messages.h"
 
@@ -241,7 +242,7 @@ Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, 
   LocatedVolume located{co_await scan_fleet(transport, {.names = {name}, .required_nodes = {required_node}})};
   FHV_TRY(co_return, located.view.nodes.check_access());
   for (const VolumeView* volume : list_live_volumes(located.view)) {
-    if (has_parent(volume->configuration.properties)) continue;
+    if (has_parent(volume->configuration.properties) || volume->configuration.properties.name != name) continue;
     // An outdated record of a deleted volume can share the name, and is then `unknown`.
     if (!located.id || volume->state != VolumeState::unknown) located.id = volume->configuration.volume;
   }
@@ -401,6 +402,25 @@ Task<Status> correct_shards(Transport& transport, std::string name, std::string 
     corrections.push_back(send_correction(transport, view, std::move(*correction)));
   }
   co_return co_await await_first_failure(std::move(corrections), kMaxConcurrentShardCount);
+}
+
+Task<Status> displace_bucket(Transport& transport, const FleetView& view, VolumeId id, std::string initiator) {
+  const VolumeProperties properties = view.volumes.at(id).configuration.properties;
+  const std::string name = make_displaced_name(get_original_name(properties.name));
+  if (properties.name != name) {
+    FHV_TRY(co_return, co_await enable_feature(transport, view.nodes, FeatureLevel::shards,
+                                               fmt::format("taking the name of the bucket '{}'", properties.name)));
+    FHV_TRY_VALUE(co_return, status,
+                  co_await send_owner_verb(transport, select_volume(view, id), [&](VerbRequest& request) {
+                    request.verb = Verb::update;
+                    request.initiator = initiator;
+                    request.properties.name = name;
+                  }));
+    log_message(LogLevel::warning, "the bucket '{}' of tenant '{}' is now the volume '{}'; its name in S3 is unchanged",
+                properties.name, properties.tenant, name);
+    co_await record_name_state(transport, view.nodes, status.configuration, NameState::active);
+  }
+  co_return is_sharded(properties) ? co_await correct_shards(transport, name, initiator) : Status();
 }
 
 Task<> correct_volumes(Transport& transport, std::set<std::string> names, std::string initiator) {

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "ownership/bucket_names.h"
+
 namespace fhv {
 namespace {
 
@@ -53,7 +55,14 @@ NameEntry make_name_entry(const Configuration& configuration, NameState state) {
           properties.created_unix_ms, state};
 }
 
-void advance_entry(NameEntry& entry, const NameEntry& update) { entry.state = std::max(entry.state, update.state); }
+bool may_have_name(const NameEntry& entry, std::string_view name) {
+  return entry.name == name || (!entry.tenant.empty() && entry.name == get_original_name(name));
+}
+
+void advance_entry(NameEntry& entry, const NameEntry& update) {
+  entry.state = std::max(entry.state, update.state);
+  if (is_displaced_name(update.name)) entry.name = update.name;
+}
 
 void merge_entries(NameEntries& entries, const std::vector<NameEntry>& updates) {
   for (const NameEntry& update : updates)

@@ -13,6 +13,8 @@ using NameEntries = std::map<VolumeId, NameEntry>;
 
 // Precondition: `configuration` is not that of a shard with a parent.
 NameEntry make_name_entry(const Configuration& configuration, NameState state);
+// An entry learns of a displacement only after it has happened.
+bool may_have_name(const NameEntry& entry, std::string_view name);
 // Adds what `update` knows to `entry`, which is for the same volume.
 void advance_entry(NameEntry& entry, const NameEntry& update);
 void merge_entries(NameEntries& entries, const std::vector<NameEntry>& updates);

@@ -90,7 +90,9 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
 // Among records with one name, a live one is preferred, then one of which this node is a member, then the newest.
 Volume* find_best_record(HandlerContext& context, const std::string& name) {
   std::vector<VolumeStatus> matches = context.volumes.list_by_name(name);
-  std::erase_if(matches, [](const VolumeStatus& status) { return has_parent(status.configuration.properties); });
+  std::erase_if(matches, [&](const VolumeStatus& status) {
+    return has_parent(status.configuration.properties) || status.configuration.properties.name != name;
+  });
   const auto best = std::ranges::max_element(matches, {}, [](const VolumeStatus& status) {
     const Configuration& configuration = status.configuration;
     return std::tuple(!configuration.is_deleted, configuration.generation > 0, status.state != LocalState::superseded,

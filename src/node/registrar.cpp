@@ -4,6 +4,7 @@
 
 #include "base/try.h"
 #include "node/metadata.h"
+#include "ownership/bucket_names.h"
 #include "ownership/shards.h"
 
 namespace fhv {
@@ -82,8 +83,15 @@ Task<Result<NameIndexReply>> Registrar::handle_query(QueryNamesRequest request, 
     put_entry(entry);
   }
   save_changed_pages();
-  for (const std::string& name : request.names) select_entries(name_hashes_, &NameEntry::name, name, reply.entries);
-  select_entries(tenant_hashes_, &NameEntry::tenant, request.tenant, reply.entries);
+  for (const std::string& name : request.names) {
+    const std::string_view original_name = get_original_name(name);
+    for (const NameEntry* entry : list_hash_matches(name_hashes_, original_name)) {
+      if (get_original_name(entry->name) == original_name) reply.entries.push_back(*entry);
+    }
+  }
+  for (const NameEntry* entry : list_hash_matches(tenant_hashes_, request.tenant)) {
+    if (entry->tenant == request.tenant) reply.entries.push_back(*entry);
+  }
   std::erase_if(reply.entries, [&](const NameEntry& entry) { return updated_ids.contains(entry.volume); });
   if (!request.updates.empty()) co_await store_.sync();
   co_return reply;
@@ -145,12 +153,12 @@ bool Registrar::is_registrar(const NameRoster& roster) const {
   return std::ranges::count(roster.registrars, self_.id, &Member::id) > 0;
 }
 
-void Registrar::select_entries(const HashIndex& index, std::string NameEntry::* field, const std::string& value,
-                               std::vector<NameEntry>& selected) const {
-  const std::size_t hash = hash_text(value);
-  for (auto match = index.lower_bound({hash, {}}); match != index.end() && match->first == hash; ++match) {
-    if (const NameEntry& entry = entries_.at(match->second); entry.*field == value) selected.push_back(entry);
-  }
+std::vector<const NameEntry*> Registrar::list_hash_matches(const HashIndex& index, std::string_view text) const {
+  std::vector<const NameEntry*> matches;
+  const std::size_t hash = hash_text(text);
+  for (auto match = index.lower_bound({hash, {}}); match != index.end() && match->first == hash; ++match)
+    matches.push_back(&entries_.at(match->second));
+  return matches;
 }
 
 std::vector<NameEntry> Registrar::list_entries(std::uint32_t first_page, std::uint32_t end_page) const {
@@ -177,14 +185,14 @@ void Registrar::put_entry(const NameEntry& entry) {
     erase_entry(entry.volume);
   }
   entries_.emplace(entry.volume, entry);
-  name_hashes_.emplace(hash_text(entry.name), entry.volume);
+  name_hashes_.emplace(hash_text(get_original_name(entry.name)), entry.volume);
   if (!entry.tenant.empty()) tenant_hashes_.emplace(hash_text(entry.tenant), entry.volume);
   changed_pages_.insert(get_name_page(entry.volume));
 }
 
 void Registrar::erase_entry(VolumeId id) {
   const auto erased = entries_.extract(id);
-  name_hashes_.erase({hash_text(erased.mapped().name), id});
+  name_hashes_.erase({hash_text(get_original_name(erased.mapped().name)), id});
   tenant_hashes_.erase({hash_text(erased.mapped().tenant), id});
   changed_pages_.insert(get_name_page(id));
 }

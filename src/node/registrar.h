@@ -30,8 +30,7 @@ class Registrar {
   Task<Result<NameIndexReply>> handle_rebuild(RebuildNamesRequest request);
   void adopt_roster(const NameRoster& roster);
   bool is_registrar(const NameRoster& roster) const;
-  void select_entries(const HashIndex& index, std::string NameEntry::* field, const std::string& value,
-                      std::vector<NameEntry>& selected) const;
+  std::vector<const NameEntry*> list_hash_matches(const HashIndex& index, std::string_view text) const;
   std::vector<NameEntry> list_entries(std::uint32_t first_page, std::uint32_t end_page) const;
   void replace_entries(std::uint32_t first_page, std::uint32_t end_page, const std::vector<NameEntry>& entries);
   void put_entry(const NameEntry& entry);

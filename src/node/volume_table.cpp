@@ -2,12 +2,13 @@
 
 #include "node/destination.h"
 #include "node/metadata.h"
+#include "ownership/bucket_names.h"
 #include "placement/placement.h"
 
 namespace fhv {
 namespace {
 
-std::size_t hash_name(const std::string& name) { return std::hash<std::string>{}(name); }
+std::size_t hash_name(const std::string& name) { return std::hash<std::string_view>{}(get_original_name(name)); }
 
 }  // namespace
 
@@ -79,7 +80,8 @@ std::vector<VolumeStatus> VolumeTable::list_by_name(const std::string& name) con
   for (auto entry = name_hashes_.lower_bound({hash, {}}); entry != name_hashes_.end() && entry->first == hash;
        ++entry) {
     std::optional<VolumeStatus> status = find_status(entry->second);
-    if (status && status->configuration.properties.name == name) matches.push_back(std::move(*status));
+    if (status && get_original_name(status->configuration.properties.name) == get_original_name(name))
+      matches.push_back(std::move(*status));
   }
   return matches;
 }

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/try.h"
+#include "ownership/bucket_names.h"
 
 namespace fhv {
 namespace {
@@ -154,6 +155,9 @@ Result<VolumeProperties> apply_update(const Configuration& current, const Volume
                       "the shard map for volume '{}' does not extend that of generation {}", stored.name,
                       current.generation);
   }
+  if (stored.kind == VolumeKind::bucket && !is_displaced_name(stored.name) &&
+      requested.name == make_displaced_name(stored.name))
+    properties.name = requested.name;
   properties.size_bytes = requested.size_bytes;
   properties.iops_limit = requested.iops_limit;
   properties.bandwidth_limit = requested.bandwidth_limit;

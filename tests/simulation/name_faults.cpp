@@ -6,6 +6,7 @@
 #include "fleet/names.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
+#include "ownership/bucket_names.h"
 #include "simulation/oracle.h"
 #include "simulation/reconciler.h"
 #include "support/partial_inventory.h"
@@ -82,6 +83,7 @@ class NameFaults {
       report_.record_violation("six dead hosts stop the names: {}", (listed ? created : listed).error().message);
     for (const auto& [id, name] : list_live_buckets())
       std::ignore = caller->run_task(create_volume(transport, make_bucket_spec(name), "operator"));
+    check_bucket_names();
     report_.increment_counter("names.runs");
   }
 
@@ -121,16 +123,20 @@ class NameFaults {
       const std::uint64_t action = random_.draw_below(8);
       if (action < 4) {
         const bool has_dead_hosts = count_stopped_hosts() >= 3;
-        if (co_await create_volume(transport, make_bucket_spec(name), "operator"))
-          report_.increment_counter(has_dead_hosts ? "names.creations_with_dead_hosts" : "names.creations");
+        const VolumeSpec spec = action == 0 ? VolumeSpec{{name, VolumeKind::block, kMiB}} : make_bucket_spec(name);
+        const Status created = co_await create_volume(transport, spec, "operator");
+        check_bucket_names();
+        if (created) report_.increment_counter(has_dead_hosts ? "names.creations_with_dead_hosts" : "names.creations");
       } else if (action == 4) {
         if (co_await update_name_index(transport, co_await query_nodes(transport, transport.list_nodes()),
                                        {.may_shrink = true, .scanned_entries = std::vector<NameEntry>()}))
           report_.increment_counter("names.forced_rebuilds");
       } else if (action == 5) {
         if (has_whole_inventory) std::ignore = co_await check_listing(transport);
-      } else if (const Result<LocatedVolume> located = co_await find_volume(transport, name)) {
-        std::ignore = co_await delete_volume(transport, name, "operator", located->id);
+      } else {
+        const std::string deleted_name = random_.draw_chance(0.3) ? make_displaced_name(name) : name;
+        const Result<LocatedVolume> located = co_await find_volume(transport, deleted_name);
+        if (located) std::ignore = co_await delete_volume(transport, deleted_name, "operator", located->id);
       }
     }
   }
@@ -138,9 +144,18 @@ class NameFaults {
   std::map<VolumeId, std::string> list_live_buckets() {
     std::map<VolumeId, std::string> names;
     for (const auto& [id, history] : oracle_.get_volumes()) {
-      if (history.is_live()) names[id] = history.get_latest().properties.name;
+      const VolumeProperties& properties = history.get_latest().properties;
+      if (history.is_live() && properties.kind == VolumeKind::bucket) names[id] = get_original_name(properties.name);
     }
     return names;
+  }
+
+  // The oracle compares the names of volumes, which differ for a displaced bucket.
+  void check_bucket_names() {
+    std::set<std::string> names;
+    for (const auto& [id, name] : list_live_buckets()) {
+      if (!names.insert(name).second) report_.record_violation("bucket name owned twice: {}", name);
+    }
   }
 
   Task<Status> check_listing(Transport& transport) {

@@ -1,5 +1,6 @@
 #include "gateway/s3/bucket_handle.h"
 
+#include "gateway/s3/bucket_lookup.h"
 #include "gateway/s3/tenant_quota.h"
 
 namespace fhv::s3 {
@@ -11,17 +12,6 @@ constexpr Duration kContinuationTimeout = 15s;
 constexpr Duration kRetryDelay = 2ms;
 constexpr Duration kLocateDelay = 100ms;
 constexpr int kMaxExtensionCount = 16;
-
-bool is_bucket(const VolumeClient& volume) { return volume.get_configuration().properties.kind == VolumeKind::bucket; }
-
-// The result may be a volume of another kind, which would misread a bucket command.
-Task<Result<std::shared_ptr<VolumeClient>>> open_current_volume(Client& client, const std::string& name) {
-  auto volume = co_await client.open_volume(name);
-  if (!volume || is_bucket(**volume)) co_return volume;
-  // The cached handle may be that of a deleted volume, which asking its owner reveals.
-  static_cast<void>(co_await (*volume)->wait_until_attached(1s));
-  co_return co_await client.open_volume(name);
-}
 
 }  // namespace
 
@@ -43,7 +33,7 @@ Task<S3Status> BucketHandle::open_volume() {
   if (const Status valid = validate_properties({.name = name_, .kind = VolumeKind::bucket}); !valid) {
     co_return make_s3_error(kInvalidBucketName, "{}", valid.error().message);
   }
-  auto volume = co_await open_current_volume(gateway_.client, name_);
+  auto volume = co_await open_bucket_volume(gateway_.client, name_, gateway_.displaced_names);
   if (volume && is_bucket(**volume)) {
     volume_ = std::move(*volume);
     co_return S3Status();

@@ -43,9 +43,9 @@ Task<S3Status> check_bucket_configuration(Context& context) {
 // Erases the volume of a bucket if it is empty or already closed.
 Task<S3Status> close_and_erase(Context& context) {
   FHV_TRY(co_return, co_await context.bucket.execute(bucket::CloseBucket{}));
+  const Configuration& closed = context.bucket.get_volume()->get_configuration();
   const Status erased =
-      co_await delete_volume(context.gateway.transport, context.request.bucket, get_initiator(context),
-                             context.bucket.get_volume()->get_configuration().volume);
+      co_await delete_volume(context.gateway.transport, closed.properties.name, get_initiator(context), closed.volume);
   if (erased || erased.error().code == ErrorCode::not_found) co_return S3Status();
   co_return make_s3_error(kInternalError, "The bucket is closed, but its volume is not yet erased: {}",
                           erased.error().message);
@@ -73,7 +73,9 @@ Task<S3Result<std::vector<NameEntry>>> find_own_buckets(Context& context) {
   if (!is_tenant_key(context)) {
     BucketHandle bucket(context.gateway, key, key.name);
     FHV_TRY(co_return, co_await bucket.execute(bucket::GetBucket{}));
-    co_return std::vector(1, make_name_entry(bucket.get_volume()->get_configuration(), NameState::active));
+    NameEntry entry = make_name_entry(bucket.get_volume()->get_configuration(), NameState::active);
+    entry.name = key.name;
+    co_return std::vector(1, std::move(entry));
   }
   FHV_TRY(co_return, co_await check_tenant_key(context.gateway, key));
   auto buckets = co_await list_tenant_buckets(context.gateway.transport, key.name);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "gateway/s3/object_cache.h"
 #include "gateway/s3/reclaimer.h"
 #include "gateway/s3/shard_grower.h"
@@ -29,6 +31,7 @@ struct Gateway {
   Reclaimer reclaimer{options.step_observer};
   ShardGrower grower{transport, options.step_observer};
   VersionChecker version_checker;
+  std::set<std::string> displaced_names;  // For open_bucket_volume.
 };
 
 Task<> serve_request(Gateway& gateway, HttpExchange& exchange);

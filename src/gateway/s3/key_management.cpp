@@ -5,8 +5,10 @@
 #include "fleet/names.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
+#include "gateway/s3/bucket_lookup.h"
 #include "gateway/s3/s3_error.h"
 #include "gateway/s3/tenant_quota.h"
+#include "ownership/bucket_names.h"
 
 namespace fhv::s3 {
 namespace {
@@ -17,7 +19,8 @@ using bucket::KeyState;
 constexpr std::size_t kConcurrentBucketCount = 64;
 
 Task<Result<std::shared_ptr<VolumeClient>>> open_bucket(Client& client, std::string name) {
-  FHV_TRY_VALUE(co_return, volume, co_await client.open_volume(name));
+  std::set<std::string> displaced_names;
+  FHV_TRY_VALUE(co_return, volume, co_await open_bucket_volume(client, name, displaced_names));
   if (const VolumeKind kind = volume->get_configuration().properties.kind; kind != VolumeKind::bucket) {
     co_return make_error(ErrorCode::invalid_argument, "volume '{}' has kind {}, but access keys are for buckets", name,
                          get_kind_name(kind));
@@ -88,7 +91,7 @@ Task<Result<std::vector<KeyEntry>>> read_home_keys(Client& client, std::string v
   FHV_TRY_VALUE(co_return, keys, co_await read_keys(client, volume_name));
   std::erase_if(keys, [&](const KeyEntry& entry) {
     const auto key = parse_access_key(entry.access_key);
-    return !key || get_home_volume(*key) != volume_name;
+    return !key || get_home_volume(*key) != get_original_name(volume_name);
   });
   co_return std::move(keys);
 }
@@ -125,6 +128,7 @@ Task<Result<bucket::NoReply>> return_named_allowance(Client& client, VolumeClien
 }  // namespace
 
 Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, AccessKey key) {
+  if (key.scope == AccessKey::Scope::bucket) key.name = std::string(get_original_name(key.name));
   const VolumeSpec home{{.name = get_home_volume(key), .kind = VolumeKind::bucket}};
   FHV_TRY(co_return, validate_properties({.name = key.name, .kind = VolumeKind::bucket}));
   FHV_TRY(co_return, check_unreserved_name(key.name));

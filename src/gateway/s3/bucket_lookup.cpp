@@ -1,0 +1,37 @@
+#include "gateway/s3/bucket_lookup.h"
+
+#include "ownership/bucket_names.h"
+
+namespace fhv::s3 {
+namespace {
+
+Task<Result<std::shared_ptr<VolumeClient>>> open_current_volume(Client& client, const std::string& name) {
+  auto volume = co_await client.open_volume(name);
+  if (!volume || is_bucket(**volume)) co_return volume;
+  // The cached handle may be that of a deleted volume, which asking its owner reveals.
+  static_cast<void>(co_await (*volume)->wait_until_attached(1s));
+  co_return co_await client.open_volume(name);
+}
+
+}  // namespace
+
+Task<Result<std::shared_ptr<VolumeClient>>> open_bucket_volume(Client& client, std::string name,
+                                                               std::set<std::string>& displaced_names) {
+  const std::string displaced_name = make_displaced_name(name);
+  if (displaced_names.contains(name)) {
+    auto displaced = co_await client.open_volume(displaced_name);
+    if (displaced || displaced.error().code != ErrorCode::not_found) co_return displaced;
+    displaced_names.erase(name);
+  }
+  // A displacement is permanent, so in this order one of the two lookups finds the bucket.
+  auto volume = co_await open_current_volume(client, name);
+  if ((volume && is_bucket(**volume)) || is_displaced_name(name)) co_return volume;
+  auto displaced = co_await client.open_volume(displaced_name);
+  if (displaced && is_bucket(**displaced)) {
+    displaced_names.insert(name);
+    co_return displaced;
+  }
+  co_return displaced || displaced.error().code == ErrorCode::not_found ? volume : displaced;
+}
+
+}  // namespace fhv::s3
