@@ -44,7 +44,7 @@ Status run_nbd_gateway(const Arguments& arguments) {
 
 const CommandRegistration kNbdGateway({
     .name = "gateway nbd",
-    .summary = "Serve block volumes over NBD; the export name is the volume name",
+    .summary = "Serve block volumes over NBD; the export name is NAME or NAME@SNAPSHOT",
     .parameters =
         {{.name = "--listen", .help = "HOST:PORT or unix:PATH", .type = ValueType::address, .is_required = true},
          make_retry_parameter("closing the connection"),
@@ -52,7 +52,7 @@ const CommandRegistration kNbdGateway({
           .help = "An address or network, such as 10.1.0.0/16, that may connect; required beyond loopback",
           .type = ValueType::address,
           .is_repeated = true},
-         {.name = "--export", .help = "Serve only this volume (default: all)", .is_repeated = true},
+         {.name = "--export", .help = "Serve only this volume and its snapshots (default: all)", .is_repeated = true},
          {.name = "--exclusive", .help = "Attach volumes exclusively under this holder name, such as the host name"},
          {.name = "--read-only", .help = "Refuse all modifications", .type = ValueType::flag},
          make_threads_parameter(kMaxDefaultThreadCount),

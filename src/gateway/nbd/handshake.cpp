@@ -1,4 +1,7 @@
+#include <set>
+
 #include "base/metrics.h"
+#include "client/snapshot_client.h"
 #include "gateway/nbd/peer_process.h"
 #include "gateway/nbd/session.h"
 #include "gateway/nbd/wire.h"
@@ -96,7 +99,7 @@ class Handshake {
         break;
       case Option::list_meta_context:
       case Option::set_meta_context:
-        handle_meta_context();
+        co_await handle_meta_context();
         break;
       default:
         append_reply(OptionReply::error_unsupported, fmt::format("unsupported option {}", std::to_underlying(option_)));
@@ -136,43 +139,64 @@ class Handshake {
     append_reply(OptionReply::ack);
   }
 
-  void handle_meta_context() {
+  Task<> handle_meta_context() {
     const bool is_listing = option_ == Option::list_meta_context;
-    if (!is_listing) context_export_name_.reset();
+    if (!is_listing) selected_contexts_.clear();
     FieldReader fields(payload_.view());
-    const std::string_view name = fields.read_string();
-    std::uint32_t query_count = fields.read_integer<std::uint32_t>();
-    bool matches = is_listing && query_count == 0;
-    for (; query_count > 0 && !fields.has_failed(); --query_count) {
-      const std::string_view query = fields.read_string();
-      matches |= query == kAllocationContext || (is_listing && query == "base:");
-    }
-    if (!fields.is_complete()) return append_reply(OptionReply::error_invalid, "malformed metadata context request");
+    const std::string name(fields.read_string());
+    std::set<std::string_view> queries;
+    for (auto count = fields.read_integer<std::uint32_t>(); count > 0 && !fields.has_failed(); --count)
+      queries.insert(fields.read_string());
+    if (!fields.is_complete()) co_return append_reply(OptionReply::error_invalid, "malformed metadata context request");
     if (!is_listing && !negotiation_.uses_structured_replies) {
-      return append_reply(OptionReply::error_invalid, "metadata contexts require structured replies");
+      co_return append_reply(OptionReply::error_invalid, "metadata contexts require structured replies");
     }
-    if (matches) {
-      append_reply(OptionReply::meta_context, pack_fields(is_listing ? 0 : kAllocationContextId, kAllocationContext));
-      if (!is_listing) context_export_name_ = name;
-    }
+    Result<std::vector<MetaContext>> contexts = co_await list_contexts(name);
+    if (!contexts) co_return append_error(contexts.error());
+    // A listing also takes no query, or a prefix that ends with a namespace or a type of context.
+    std::erase_if(*contexts, [&](const MetaContext& context) {
+      const std::string_view full_name = context.name;
+      const bool has_prefix = queries.empty() || queries.contains(full_name.substr(0, full_name.find(':') + 1)) ||
+                              (context.earlier_snapshot && queries.contains(kDirtyBitmapPrefix));
+      return !queries.contains(full_name) && !(is_listing && has_prefix);
+    });
+    for (std::uint32_t id = 0; const MetaContext& context : *contexts)
+      append_reply(OptionReply::meta_context, pack_fields(is_listing ? 0 : ++id, context.name));
     append_reply(OptionReply::ack);
+    if (is_listing) co_return;
+    context_export_name_ = name;
+    selected_contexts_ = std::move(*contexts);
   }
 
-  Status check_export_name(const std::string& name) const {
-    const std::vector<std::string>& exported_names = context_.options.volume_names;
-    if (name.empty()) return make_error(ErrorCode::not_found, "the export name is empty; it must be a volume name");
-    if (!exported_names.empty() && std::ranges::find(exported_names, name) == exported_names.end()) {
-      return make_error(ErrorCode::not_found, "volume '{}' is not exported by this gateway", name);
+  // A snapshot has one dirty bitmap for each earlier snapshot.
+  Task<Result<std::vector<MetaContext>>> list_contexts(std::string export_name) {
+    std::vector<MetaContext> contexts{{std::string(kAllocationContext)}};
+    if (!snapshot::is_snapshot_path(export_name)) co_return contexts;
+    FHV_TRY_VALUE(co_return, disk, co_await open_disk(export_name));
+    FHV_TRY_VALUE(co_return, catalog, co_await snapshot::fetch_catalog(disk->get_root()));
+    for (const snapshot::SnapshotInfo& earlier : catalog.snapshots) {
+      if (is_complete(earlier) && earlier.cut < disk->get_snapshot()->cut)
+        contexts.push_back({std::string(kDirtyBitmapPrefix) + earlier.name, earlier});
     }
-    return validate_properties({.name = name, .size_bytes = kSectorSize});
+    co_return contexts;
+  }
+
+  Task<Result<std::unique_ptr<block::DiskClient>>> open_disk(std::string name) {
+    const ExportOptions& options = context_.options;
+    if (name.empty()) co_return make_error(ErrorCode::not_found, "the export name is empty; it must be a volume name");
+    const std::string volume_name = name.substr(0, name.find('@'));
+    const auto is_listed = [&](const std::string& listed) { return listed == name || listed == volume_name; };
+    if (!options.volume_names.empty() && std::ranges::none_of(options.volume_names, is_listed)) {
+      co_return make_error(ErrorCode::not_found, "volume '{}' is not exported by this gateway", name);
+    }
+    FHV_TRY(co_return, validate_properties({.name = volume_name, .size_bytes = kSectorSize}));
+    co_return co_await block::DiskClient::open_disk(context_.client, name, options.holder, options.attach_timeout);
   }
 
   // Yields the export's size and transmission flags in wire format. With `is_selected`, it ends the handshake.
   Task<Result<std::string>> open_export(std::string name, bool is_selected) {
     const ExportOptions& options = context_.options;
-    if (Status status = check_export_name(name.substr(0, name.find('@'))); !status)
-      co_return std::unexpected(std::move(status.error()));
-    auto disk = co_await block::DiskClient::open_disk(context_.client, name, options.holder, options.attach_timeout);
+    auto disk = co_await open_disk(name);
     if (!disk) co_return std::unexpected(std::move(disk.error()));
     // Only a write claims a volume, unless its owner could then not admit the claimant's other connections.
     if (is_selected && !(*disk)->get_description().tracks_admission && !options.holder.empty() &&
@@ -188,7 +212,7 @@ class Handshake {
       negotiation_.connection = std::make_unique<SocketConnection>(stream_.watch_peer(), /*is_pipelined=*/true);
       (*disk)->bind_connection(*negotiation_.connection, identify_peer_process(stream_));
       negotiation_.disk = std::move(*disk);
-      negotiation_.has_allocation_context = context_export_name_ == name;
+      if (context_export_name_ == name) negotiation_.meta_contexts = std::move(selected_contexts_);
       is_finished_ = true;
     }
     co_return pack_fields(description.size_bytes, get_transmission_flags());
@@ -218,7 +242,8 @@ class Handshake {
   Option option_ = Option::abort;
   Bytes payload_;
   std::string output_;
-  std::optional<std::string> context_export_name_;  // The export for which base:allocation was selected.
+  std::vector<MetaContext> selected_contexts_;
+  std::string context_export_name_;  // The export for which they were selected.
   Negotiation negotiation_;
   bool is_finished_ = false;
 };

@@ -6,11 +6,12 @@
 #include "client/block_client.h"
 #include "client/caller_connection.h"
 #include "io/stream.h"
+#include "volume/snapshot/commands.h"
 
 namespace fhv::nbd {
 
 struct ExportOptions {
-  std::vector<std::string> volume_names;  // The volumes to serve; empty serves all.
+  std::vector<std::string> volume_names;  // The volumes to serve, with their snapshots; empty serves all.
   std::string holder;                     // If not empty, writers attach exclusively under this name.
   bool is_read_only = false;
   Duration attach_timeout = 1s;  // How long a handshake waits for a volume that is not attached.
@@ -26,13 +27,19 @@ struct SessionContext {
   Signal buffer_released;
 };
 
+// What a block status request reports.
+struct MetaContext {
+  std::string name;
+  std::optional<snapshot::SnapshotInfo> earlier_snapshot;  // For a dirty bitmap. Otherwise this is base:allocation.
+};
+
 // The outcome of a handshake.
 struct Negotiation {
   std::unique_ptr<CallerConnection> connection;
   std::unique_ptr<block::DiskClient> disk;
   bool is_read_only = false;
   bool uses_structured_replies = false;
-  bool has_allocation_context = false;
+  std::vector<MetaContext> meta_contexts;  // The id of each is its index plus 1.
 };
 
 // Runs the fixed newstyle handshake. The result has no disk if the client left without selecting an export.

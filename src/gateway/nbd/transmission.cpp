@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/metric_collector.h"
 #include "base/metrics.h"
+#include "base/try.h"
 #include "gateway/nbd/session.h"
 #include "gateway/nbd/wire.h"
 #include "io/poll_policy.h"
@@ -192,9 +193,9 @@ class Transmission {
     co_return Status{};
   }
 
-  static std::size_t get_buffer_size(const Request& request) {
+  std::size_t get_buffer_size(const Request& request) const {
     if (request.type == CommandType::block_status)
-      return kRequestOverhead + block::kMaxExtentCount * sizeof(block::Extent);
+      return kRequestOverhead + negotiation_.meta_contexts.size() * block::kMaxExtentCount * sizeof(block::Extent);
     const bool has_data = kCommandTraits[get_command_index(request.type)].has_data && request.length <= kMaxIoSize;
     return kRequestOverhead + (has_data ? request.length : 0);
   }
@@ -249,8 +250,8 @@ class Transmission {
       return make_error(ErrorCode::invalid_argument, "unsupported command {} with flags {:#x}",
                         std::to_underlying(request.type), request.flags);
     }
-    if (request.type == CommandType::block_status && !negotiation_.has_allocation_context) {
-      return make_error(ErrorCode::invalid_argument, "block status requires the context {}", kAllocationContext);
+    if (request.type == CommandType::block_status && negotiation_.meta_contexts.empty()) {
+      return make_error(ErrorCode::invalid_argument, "block status requires a context, such as {}", kAllocationContext);
     }
     if (traits.is_modification && negotiation_.is_read_only) {
       return make_error(ErrorCode::permission_denied, "the export is read-only");
@@ -271,12 +272,7 @@ class Transmission {
       if (data) send_data(request, std::move(*data));
       co_return data ? Status{} : std::unexpected(std::move(data.error()));
     }
-    if (request.type == CommandType::block_status) {
-      const std::uint32_t max_count = (request.flags & kRequestOne) != 0 ? 1 : block::kMaxExtentCount;
-      auto extents = co_await disk.map_extents({request.offset, request.length, max_count});
-      if (extents) send_extents(request, *extents);
-      co_return extents ? Status{} : std::unexpected(std::move(extents.error()));
-    }
+    if (request.type == CommandType::block_status) co_return co_await send_block_status(request);
     // A flush has nothing to do, since every answered write is already durable on both copies.
     Status status;
     if (request.type == CommandType::write) {
@@ -311,24 +307,42 @@ class Transmission {
     writer_.enqueue({std::move(header), std::move(data)});
   }
 
-  void send_extents(const Request& request, const std::vector<block::Extent>& extents) {
-    std::string fields = pack_fields(kAllocationContextId);
-    for (const block::Extent& extent : extents) {
-      append_fields(fields, static_cast<std::uint32_t>(extent.length),
-                    extent.is_allocated ? 0 : kStateHole | kStateZero);
+  // Sends one chunk for each context, or none if any fails.
+  Task<Status> send_block_status(const Request& request) {
+    block::DiskClient& disk = *negotiation_.disk;
+    const block::MapExtents range{request.offset, request.length,
+                                  (request.flags & kRequestOne) != 0 ? 1 : block::kMaxExtentCount};
+    ByteChain chunks;
+    for (const MetaContext& context : negotiation_.meta_contexts) {
+      const auto id = static_cast<std::uint32_t>(chunks.size() + 1);
+      std::string fields = pack_fields(id);
+      if (context.earlier_snapshot) {
+        FHV_TRY_VALUE(co_return, extents, co_await disk.map_changes(*context.earlier_snapshot, range));
+        for (const snapshot::ChangedExtent& extent : extents)
+          append_fields(fields, static_cast<std::uint32_t>(extent.length), extent.is_changed ? kStateDirty : 0);
+      } else {
+        FHV_TRY_VALUE(co_return, extents, co_await disk.map_extents(range));
+        for (const block::Extent& extent : extents) {
+          append_fields(fields, static_cast<std::uint32_t>(extent.length),
+                        extent.is_allocated ? 0 : kStateHole | kStateZero);
+        }
+      }
+      const bool is_last = id == negotiation_.meta_contexts.size();
+      chunks.push_back(format_chunk(request, ChunkType::block_status, fields, 0, is_last ? kChunkDone : 0));
     }
-    writer_.enqueue({format_chunk(request, ChunkType::block_status, fields)});
+    writer_.enqueue(std::move(chunks));
+    co_return Status{};
   }
 
   static Bytes format_simple_reply(const Request& request, ErrorValue value) {
     return Bytes::copy_from(pack_fields(kSimpleReplyMagic, value, request.cookie));
   }
 
-  // Formats the only chunk of a reply. The caller sends `data_size` more bytes after it.
-  static Bytes format_chunk(const Request& request, ChunkType type, std::string_view fields,
-                            std::size_t data_size = 0) {
+  // By default the chunk ends its reply. The caller sends `data_size` more bytes after it.
+  static Bytes format_chunk(const Request& request, ChunkType type, std::string_view fields, std::size_t data_size = 0,
+                            std::uint16_t flags = kChunkDone) {
     const auto length = static_cast<std::uint32_t>(fields.size() + data_size);
-    return Bytes::copy_from(pack_fields(kStructuredReplyMagic, kChunkDone, type, request.cookie, length, fields));
+    return Bytes::copy_from(pack_fields(kStructuredReplyMagic, flags, type, request.cookie, length, fields));
   }
 
   // Asks the kernel, since the receiver may not have reached the end of the stream yet.

@@ -34,8 +34,10 @@ inline constexpr std::uint16_t kFua = 1 << 0, kNoHole = 1 << 1, kDontFragment = 
 inline constexpr std::uint16_t kChunkDone = 1 << 0;
 
 inline constexpr std::string_view kAllocationContext = "base:allocation";
-inline constexpr std::uint32_t kAllocationContextId = 1;  // Chosen by the server.
 inline constexpr std::uint32_t kStateHole = 1 << 0, kStateZero = 1 << 1;
+// From docs/interop/nbd.txt of QEMU. The name of a bitmap follows the prefix.
+inline constexpr std::string_view kDirtyBitmapPrefix = "qemu:dirty-bitmap:";
+inline constexpr std::uint32_t kStateDirty = 1 << 0;
 
 enum class Option : std::uint32_t {
   export_name = 1,
