@@ -52,4 +52,11 @@ std::shared_ptr<VolumeClient> make_snapshot_view(std::shared_ptr<VolumeClient> r
   return std::make_shared<SnapshotView>(std::move(root), cut);
 }
 
+Task<> OpenHold::release() {
+  hold_.reset();
+  co_await defer_until_idle();
+  // This request follows the lease's end on the same connection.
+  std::ignore = co_await view_->wait_until_attached(1s);
+}
+
 }  // namespace fhv::snapshot

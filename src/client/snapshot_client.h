@@ -30,4 +30,17 @@ Task<Result<SnapshotInfo>> find_snapshot(VolumeClient& root, std::string name);
 // with `permission_denied`. Its hold_open marks the snapshot as open, and not the volume.
 std::shared_ptr<VolumeClient> make_snapshot_view(std::shared_ptr<VolumeClient> root, CutNumber cut);
 
+// Marks a snapshot as open, for a command that reads it and then exits.
+class OpenHold {
+ public:
+  OpenHold(std::shared_ptr<VolumeClient> root, CutNumber cut)
+      : view_(make_snapshot_view(std::move(root), cut)), hold_(view_->hold_open()) {}
+  // Otherwise a deletion would wait for the lease of the exited process to expire.
+  Task<> release();
+
+ private:
+  std::shared_ptr<VolumeClient> view_;
+  std::shared_ptr<void> hold_;
+};
+
 }  // namespace fhv::snapshot

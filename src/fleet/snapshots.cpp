@@ -86,11 +86,7 @@ Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, c
   FHV_TRY_VALUE(co_return, source, select_snapshot(catalog, path));
   // The clients of a restore in progress are fenced already.
   if (!catalog.state.restore) {
-    FHV_TRY(co_return, co_await check_shards_restorable(root, source));
-    for (const bool is_stateless : {false, true}) {
-      FHV_TRY(co_return, co_await check_unused(transport, root, {.is_stateless = is_stateless},
-                                               fmt::format("volume '{}'", path.volume_name)));
-    }
+    FHV_TRY(co_return, co_await check_restorable(transport, root, source));
   }
   co_return co_await execute_command(root, Restore{source.name, source.id});
 }
@@ -139,6 +135,15 @@ Task<Status> delete_snapshot(Transport& transport, SnapshotPath path, bool is_fo
                                              fmt::format("snapshot '{}'", format_snapshot_path(path))));
   }
   FHV_TRY(co_return, co_await execute_command(*root.volume, Delete{snapshot.name, snapshot.id}));
+  co_return Status();
+}
+
+Task<Status> check_restorable(Transport& transport, VolumeClient& root, SnapshotInfo source) {
+  FHV_TRY(co_return, co_await check_shards_restorable(root, source));
+  for (const bool is_stateless : {false, true}) {
+    FHV_TRY(co_return, co_await check_unused(transport, root, {.is_stateless = is_stateless},
+                                             fmt::format("volume '{}'", root.get_configuration().properties.name)));
+  }
   co_return Status();
 }
 

@@ -3,7 +3,7 @@
 // Operations on snapshots by name. They need no orchestrator, and the root's owner completes one whose caller has gone.
 // `transport` must outlive each task.
 
-#include "rpc/transport.h"
+#include "client/client.h"
 #include "volume/snapshot/commands.h"
 #include "volume/snapshot/path.h"
 
@@ -19,6 +19,8 @@ Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath pa
 // open.
 Task<Status> delete_snapshot(Transport& transport, SnapshotPath path, bool is_forced = false);
 
+// Fails with `busy` if a client has the volume open, and if a shard is unavailable.
+Task<Status> check_restorable(Transport& transport, VolumeClient& root, SnapshotInfo source);
 // Fails with `busy` if a client has the volume open. Yields the number of the restore, which has begun.
 Task<Result<CutNumber>> begin_restore(Transport& transport, SnapshotPath path);
 // The same, and yields once the volume serves again. Fails with `unknown` if the restore waits for an operator.

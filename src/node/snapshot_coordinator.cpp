@@ -12,6 +12,8 @@ constexpr Duration kInitialHoldTime = 250ms;
 constexpr Duration kMaxHoldTime = 2s;
 // Outlasts several failovers.
 constexpr Duration kCreationTimeout = 30s;
+// An importer renews every second. It also bounds how long a disk refuses I/O after its importer was killed.
+constexpr Duration kImportTimeout = 10s;
 
 template <typename Reply>
 Task<Status> discard_reply(Task<Result<Reply>> task) {
@@ -70,6 +72,8 @@ Task<Status> Coordinator::synchronize_shards(const Catalog& catalog) {
   for (const SnapshotInfo& snapshot : catalog.snapshots) {
     if (is_complete(snapshot)) command.retained_cuts.push_back(snapshot.cut);
   }
+  if (const std::optional<PendingRestore>& restore = catalog.state.restore; restore && restore->pending_import)
+    command.retained_cuts.push_back(restore->number);
   return execute_on_shards(std::move(command), 0, kMaxConcurrentShardCount);
 }
 
@@ -106,8 +110,18 @@ Task<Status> Coordinator::attempt_cut(const Catalog& catalog, const SnapshotInfo
       execute_command(root_, CommitCut{snapshot.name, snapshot.id, cut, catalog.state.version}));
 }
 
+Task<Result<Coordinator::Progress>> Coordinator::watch_import(const PendingRestore& restore) {
+  const std::uint64_t count = restore.pending_import->renewal_count;
+  if (import_renewal_.number != restore.number || import_renewal_.count != count)
+    import_renewal_ = {restore.number, count, get_time()};
+  if (get_time() < import_renewal_.time + kImportTimeout) co_return Progress::waiting;
+  FHV_TRY(co_return, co_await execute_command(root_, AdvanceImport{restore.number, ImportStage::aborted}));
+  co_return Progress::advanced;
+}
+
 Task<Result<Coordinator::Progress>> Coordinator::advance_restore(const Catalog& catalog) {
   const PendingRestore& restore = *catalog.state.restore;
+  if (is_open_import(restore)) co_return co_await watch_import(restore);
   bool are_all_copied = true;
   std::vector<Task<Status>> tasks;
   tasks.reserve(get_shard_count());
@@ -115,8 +129,10 @@ Task<Result<Coordinator::Progress>> Coordinator::advance_restore(const Catalog& 
     tasks.push_back(advance_shard_restore(index, catalog, are_all_copied));
   Status status = co_await await_first_failure(std::move(tasks), kMaxConcurrentShardCount);
   if (status && are_all_copied) {
-    status = co_await execute_on_shards(EndRestore{restore.number}, 1, kMaxConcurrentShardCount);
-    if (status) status = co_await discard_reply(execute_command(root_, EndRestore{restore.number}));
+    const EndRestore end{restore.number,
+                         restore.pending_import && restore.pending_import->stage == ImportStage::committed};
+    status = co_await execute_on_shards(end, 1, kMaxConcurrentShardCount);
+    if (status) status = co_await discard_reply(execute_command(root_, end));
     if (status) co_return Progress::advanced;
   }
   if (status.has_value() == restore.failure.has_value()) {
@@ -133,9 +149,7 @@ Task<Status> Coordinator::advance_shard_restore(std::uint32_t index, const Catal
   FHV_TRY_VALUE(co_return, shard, co_await execute_on_shard(index, DescribeShard{}));
   if (shard.last_restore < restore.number) {
     are_all_copied = false;
-    const BeginRestore command{restore.number, index < restore.source.shard_count ? restore.source.cut : 0,
-                               catalog.attachment.value_or(block::Attachment{})};
-    co_return co_await discard_reply(execute_on_shard(index, command));
+    co_return co_await discard_reply(execute_on_shard(index, make_shard_restore(catalog, index)));
   }
   // Without the record, an earlier owner has ended the restore there.
   if (!shard.restore || is_copied(*shard.restore)) co_return Status();

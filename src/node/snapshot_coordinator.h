@@ -23,9 +23,17 @@ class Coordinator {
     Duration hold_time{};
   };
 
+  // The latest sign of an importer.
+  struct ImportRenewal {
+    CutNumber number = 0;
+    std::uint64_t count = 0;
+    Instant time;
+  };
+
   Task<Status> synchronize_shards(const Catalog& catalog);
   Task<Status> create_snapshot(const Catalog& catalog, const SnapshotInfo& snapshot);
   Task<Status> attempt_cut(const Catalog& catalog, const SnapshotInfo& snapshot);
+  Task<Result<Progress>> watch_import(const PendingRestore& restore);
   Task<Result<Progress>> advance_restore(const Catalog& catalog);
   // Clears `are_all_copied` unless shard `index` has finished its copy.
   Task<Status> advance_shard_restore(std::uint32_t index, const Catalog& catalog, bool& are_all_copied);
@@ -39,6 +47,7 @@ class Coordinator {
 
   VolumeClient& root_;
   Creation creation_;
+  ImportRenewal import_renewal_;
 };
 
 }  // namespace fhv::snapshot

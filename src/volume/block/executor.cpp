@@ -1,33 +1,20 @@
 #include <algorithm>
-#include <cstring>
 
 #include "base/codec.h"
 #include "base/try.h"
 #include "ownership/shards.h"
 #include "protocol/client_messages.h"
 #include "volume/block/snapshot_support.h"
+#include "volume/block/zero_runs.h"
 
 namespace fhv::block {
 namespace {
 
 constexpr std::uint64_t kDiskObject = 0;
 constexpr std::string_view kAttachmentKey = "attachment";
-// A write is checked for zeros in aligned units of this size, the block size of common guest file systems.
-constexpr std::uint64_t kSparseUnitSize = 4 * kKiB;
 constexpr std::uint64_t kMapWindowSize = 16 * kMiB;
 constexpr std::uint64_t kMaxMapLength = kGiB;
 constexpr std::size_t kMaxAttachmentSize = 32 * kKiB;  // Above that of full lists.
-
-bool is_all_zero(std::string_view bytes) {
-  return bytes.empty() || (bytes.front() == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
-}
-
-// Appends `length` bytes to `extents`, merging them with the last extent if that is of the same kind.
-void append_extent(std::vector<Extent>& extents, std::uint64_t length, bool is_allocated) {
-  if (length == 0) return;
-  if (extents.empty() || extents.back().is_allocated != is_allocated) extents.push_back({0, is_allocated});
-  extents.back().length += length;
-}
 
 std::uint64_t round_up_to_sector(std::uint64_t offset) {
   return (offset + kSectorSize - 1) / kSectorSize * kSectorSize;
@@ -164,7 +151,7 @@ class Executor {
     Result<Bytes> rejection = check_modification(command, data_.size(), kMaxIoSize);
     if (!rejection || !rejection->empty()) return rejection;
     std::uint64_t position = 0;
-    for (const Extent& run : split_zero_runs(command.offset)) {
+    for (const Extent& run : split_zero_runs(command.offset, data_.view())) {
       if (run.is_allocated) {
         transaction_.write_extent(kDiskObject, command.offset + position, data_.slice(position, run.length));
       } else {
@@ -294,17 +281,6 @@ class Executor {
                         command.attachment ? adopt_attachment(*command.attachment) : load_attachment(transaction_));
     const bool is_unattached_shard = attachment.epoch == 0 && has_parent(transaction_.get_properties());
     return attachment.epoch == command.epoch && !is_unattached_shard ? Bytes{} : encode(attachment);
-  }
-
-  std::vector<Extent> split_zero_runs(std::uint64_t offset) const {
-    std::vector<Extent> runs;
-    for (std::uint64_t position = 0; position < data_.size();) {
-      const std::string_view unit =
-          data_.view().substr(position, kSparseUnitSize - (offset + position) % kSparseUnitSize);
-      append_extent(runs, unit.size(), !is_all_zero(unit));
-      position += unit.size();
-    }
-    return runs;
   }
 
   Transaction& transaction_;

@@ -36,8 +36,9 @@ Result<SnapshotInfo> load_snapshot(Transaction& transaction, const std::string& 
 }
 
 std::unexpected<Error> make_restoring_error(const Transaction& transaction, const PendingRestore& restore) {
-  return make_error(ErrorCode::wrong_state, "the restore of '{}' has not finished",
-                    format_path(transaction, restore.source.name));
+  const std::optional<PendingImport>& pending = restore.pending_import;
+  return make_error(ErrorCode::wrong_state, "the {} of '{}' has not finished", pending ? "import" : "restore",
+                    format_path(transaction, pending ? pending->snapshot.name : restore.source.name));
 }
 
 // An accepted loss can return the root to a number that its shards have passed, but it starts a new generation.
@@ -63,19 +64,24 @@ Result<Catalog> run_command(Transaction& transaction, const List&) {
   return catalog;
 }
 
-Result<EmptyReply> run_command(Transaction& transaction, const Create& command) {
-  FHV_TRY(return, validate_snapshot_name(command.name));
-  FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
+Status check_creation(const Transaction& transaction, const Catalog& catalog, const std::string& name, SnapshotId id) {
+  FHV_TRY(return, validate_snapshot_name(name));
   if (catalog.state.restore) return make_restoring_error(transaction, *catalog.state.restore);
-  if (!command.id) return make_error(ErrorCode::invalid_argument, "the id of snapshot '{}' is 0", command.name);
+  if (!id) return make_error(ErrorCode::invalid_argument, "the id of snapshot '{}' is 0", name);
   for (const SnapshotInfo& snapshot : catalog.snapshots) {
-    if (snapshot.name != command.name && snapshot.id != command.id) continue;
+    if (snapshot.name != name && snapshot.id != id) continue;
     return make_error(ErrorCode::exists, "snapshot '{}' exists", format_path(transaction, snapshot.name));
   }
   if (catalog.snapshots.size() >= kMaxCatalogSize) {
     return make_error(ErrorCode::no_space, "volume '{}' has {} snapshots, which is the limit; delete one first",
                       transaction.get_properties().name, kMaxCatalogSize);
   }
+  return {};
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const Create& command) {
+  FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
+  FHV_TRY(return, check_creation(transaction, catalog, command.name, command.id));
   const SnapshotInfo snapshot{.name = command.name, .id = command.id, .created_unix_ms = get_unix_ms(transaction)};
   transaction.put_value(make_key(KeyType::name, command.name), encode(snapshot));
   // The record also makes the next owner look for incomplete snapshots.
@@ -96,22 +102,29 @@ Result<EmptyReply> run_command(Transaction& transaction, const Delete& command) 
 
 Result<CutNumber> run_command(Transaction& transaction, const Restore& command) {
   FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
+  const std::optional<PendingRestore>& restore = catalog.state.restore;
+  if (restore && !restore->pending_import && restore->source.id == command.id) return restore->number;
+  if (restore && !restore->failure) return make_restoring_error(transaction, *restore);
+  return begin_catalog_restore(transaction, catalog, command);
+}
+
+Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catalog, const Restore& command,
+                                        std::optional<PendingImport> pending_import) {
   FHV_TRY_VALUE(return, source, load_snapshot(transaction, command.name, command.id));
   // Its cut would otherwise hold half-restored content.
   if (const auto other = std::ranges::find_if_not(catalog.snapshots, is_complete); other != catalog.snapshots.end()) {
     return make_error(ErrorCode::wrong_state, "snapshot '{}' is being created", format_path(transaction, other->name));
   }
   CatalogState& state = catalog.state;
-  if (state.restore && state.restore->source.id == source.id) return state.restore->number;
-  if (state.restore && !state.restore->failure) return make_restoring_error(transaction, *state.restore);
+  if (state.restore && state.restore->pending_import) ++state.version;  // Some shards may have made its cut.
   if (state.restore) state.superseded_restore = state.restore->number;
-  state.restore = {issue_number(transaction, state), source};
+  state.restore = {issue_number(transaction, state), source, std::nullopt, std::move(pending_import)};
   if (transaction.get_properties().kind == VolumeKind::block) {
     FHV_TRY(return, block::fence_open_writers(transaction));
   } else {
     file::end_all_sessions(transaction);
   }
-  FHV_TRY(return, run_command(transaction, BeginRestore{state.restore->number, source.cut}));
+  FHV_TRY(return, run_command(transaction, make_shard_restore(catalog, 0)));
   store_catalog_state(transaction, state);
   return state.restore->number;
 }
@@ -166,6 +179,10 @@ Result<EmptyReply> run_command(Transaction& transaction, const ReportRestoreFail
 
 Status end_catalog_restore(Transaction& transaction) {
   FHV_TRY_VALUE(return, state, load_catalog_state(transaction));
+  if (auto& pending = state.restore->pending_import; pending && pending->stage == ImportStage::committed) {
+    pending->snapshot.cut = state.restore->number;
+    transaction.put_value(make_key(KeyType::name, pending->snapshot.name), encode(pending->snapshot));
+  }
   state.restore.reset();
   store_catalog_state(transaction, state);
   return {};

@@ -38,11 +38,26 @@ struct Failure {
   std::string message;
 };
 
+// See import_commands.cpp.
+enum class ImportStage : std::uint8_t { checking, writing, committed, aborted };
+
+struct PendingImport {
+  SnapshotInfo snapshot;  // Its cut will be the number of the restore.
+  ImportStage stage = ImportStage::checking;
+  std::uint64_t renewal_count = 0;
+};
+
 struct PendingRestore {
   CutNumber number = 0;
   SnapshotInfo source;
-  std::optional<Failure> failure;  // Why it makes no progress. It is retried.
+  std::optional<Failure> failure;               // Why it makes no progress. It is retried.
+  std::optional<PendingImport> pending_import;  // The shards then copy nothing, and an importer writes them.
 };
+
+// True while the outcome depends on the importer.
+inline bool is_open_import(const PendingRestore& restore) {
+  return restore.pending_import && restore.pending_import->stage < ImportStage::committed;
+}
 
 struct CatalogState {
   CutNumber last_number = 0;
@@ -188,6 +203,7 @@ struct ShardRestore {
   CutNumber source_cut = 0;  // 0 is the empty shard.
   Address cursor;            // The content before it equals the source's.
   std::optional<Failure> failure;
+  bool is_import = false;  // `number` then also serves as a cut, which shows the current content.
 };
 
 inline bool is_copied(const ShardRestore& restore) { return restore.cursor.space == Address::Space::end; }
@@ -210,13 +226,22 @@ struct BeginRestore {
   CutNumber number = 0;
   CutNumber source_cut = 0;
   block::Attachment attachment;
+  bool is_import = false;
 };
+
+// Precondition: `catalog` has a restore.
+inline BeginRestore make_shard_restore(const Catalog& catalog, std::uint32_t shard_index) {
+  const PendingRestore& restore = *catalog.state.restore;
+  return {restore.number, shard_index < restore.source.shard_count ? restore.source.cut : 0,
+          catalog.attachment.value_or(block::Attachment{}), restore.pending_import.has_value()};
+}
 
 // Sent once every shard is copied, and to the root last.
 struct EndRestore {
   static constexpr Access kAccess = Access::administrator_write;
   using Reply = EmptyReply;
   CutNumber number = 0;
+  bool makes_cut = false;  // With `number`, for a committed import.
 };
 
 // The commands of a shard's owner to that shard. They fail with `fenced` unless restore `number` is in progress.
@@ -250,9 +275,50 @@ struct ReportShardFailure {
   Failure failure;
 };
 
+// The commands of a clone's creator and of an importer.
+
+struct CutDescription {
+  Sequence sequence = 0;
+  std::uint64_t allocated_bytes = 0;  // Of the current content, as an estimate.
+};
+
+struct DescribeCut {
+  static constexpr Access kAccess = Access::administrator_read;
+  using Reply = CutDescription;
+  CutNumber cut = 0;
+};
+
+// To the root. The reply is the number of the restore.
+struct BeginImport {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = CutNumber;
+  std::string base_name;
+  SnapshotId base_id;
+  SnapshotInfo snapshot;
+};
+
+// To the root, whose owner aborts an import that gets none of these for 10 s. An earlier stage only renews it. This and
+// WriteImport fail with `fenced` once it has ended.
+struct AdvanceImport {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  CutNumber number = 0;
+  ImportStage stage = ImportStage::checking;
+};
+
+// To any shard, once the root is in the stage `writing`. IoRequest::data is the concatenated bytes of each
+// write_extent.
+struct WriteImport {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  CutNumber number = 0;
+  std::vector<Operation> operations;
+};
+
 using Command = std::variant<List, Create, Delete, Restore, ReadAt, MapChanges, IssueCut, CommitCut, FailCreation,
                              ConfirmSynchronization, ReportRestoreFailure, Synchronize, Cut, CheckCut, DescribeShard,
-                             BeginRestore, EndRestore, ReadDifference, WriteDifference, ReportShardFailure>;
+                             BeginRestore, EndRestore, ReadDifference, WriteDifference, ReportShardFailure, DescribeCut,
+                             BeginImport, AdvanceImport, WriteImport>;
 
 // The codec is instantiated once, here.
 Bytes encode_command(const Command& command);
@@ -265,7 +331,8 @@ inline Access get_access(const Command& command) {
 // True for the commands that leave background work to the owner.
 inline bool starts_work(const Command& command) {
   return std::holds_alternative<Create>(command) || std::holds_alternative<Delete>(command) ||
-         std::holds_alternative<Restore>(command) || std::holds_alternative<BeginRestore>(command);
+         std::holds_alternative<Restore>(command) || std::holds_alternative<BeginRestore>(command) ||
+         std::holds_alternative<BeginImport>(command) || std::holds_alternative<AdvanceImport>(command);
 }
 
 // Truncates the message, since a small record can be stored on a full disk.

@@ -50,8 +50,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const Cut& command) {
     return make_error(ErrorCode::fenced, "cut {} of volume '{}' was abandoned", command.cut,
                       get_display_name(transaction.get_properties()));
   }
-  FHV_TRY_VALUE(return, sequence, add_snapshot_sequence(transaction));
-  transaction.put_value(make_cut_key(command.cut), encode(CutRecord{command.cut, sequence}));
+  FHV_TRY(return, add_cut(transaction, command.cut));
   state.horizon = command.cut;
   transaction.put_value(make_key(KeyType::shard_state), encode(state));
   return EmptyReply{};
@@ -60,6 +59,17 @@ Result<EmptyReply> run_command(Transaction& transaction, const Cut& command) {
 Result<bool> run_command(Transaction& transaction, const CheckCut& command) {
   FHV_TRY_VALUE(return, record, find_record<CutRecord>(transaction, make_cut_key(command.cut)));
   return record && record->sequence + 1 == transaction.get_sequence();
+}
+
+Result<CutDescription> run_command(Transaction& transaction, const DescribeCut& command) {
+  FHV_TRY_VALUE(return, sequence, load_cut_sequence(transaction, command.cut));
+  return CutDescription{sequence, transaction.get_allocated_bytes()};
+}
+
+Status add_cut(Transaction& transaction, CutNumber cut) {
+  FHV_TRY_VALUE(return, sequence, add_snapshot_sequence(transaction));
+  transaction.put_value(make_cut_key(cut), encode(CutRecord{cut, sequence}));
+  return {};
 }
 
 Status drop_cut(Transaction& transaction, CutNumber cut) {

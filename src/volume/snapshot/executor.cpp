@@ -14,7 +14,7 @@ Result<Bytes> execute_request(Transaction& transaction, const Request& command, 
     FHV_TRY_VALUE(return, sequence, load_cut_sequence(transaction, command.cut));
     transaction.select_snapshot(sequence);
     return execute_content_command(transaction, command.command, data);
-  } else if constexpr (std::is_same_v<Request, WriteDifference>) {
+  } else if constexpr (std::is_same_v<Request, WriteDifference> || std::is_same_v<Request, WriteImport>) {
     FHV_TRY_VALUE(return, reply, run_command(transaction, command, data));
     return encode(reply);
   } else {
@@ -55,7 +55,7 @@ Result<Bytes> execute_snapshot_command(Transaction& transaction, const Bytes& co
 
 Status check_not_restoring(Transaction& transaction) {
   if (!transaction.get_value(make_key(KeyType::restore))) return {};
-  return make_error(ErrorCode::busy, "volume '{}' is being restored from a snapshot",
+  return make_error(ErrorCode::busy, "volume '{}' is being restored from a snapshot or a backup",
                     transaction.get_properties().name);
 }
 

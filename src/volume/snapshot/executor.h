@@ -22,7 +22,12 @@ Result<EmptyReply> run_command(Transaction& transaction, const CommitCut& comman
 Result<EmptyReply> run_command(Transaction& transaction, const FailCreation& command);
 Result<EmptyReply> run_command(Transaction& transaction, const ConfirmSynchronization& command);
 Result<EmptyReply> run_command(Transaction& transaction, const ReportRestoreFailure& command);
-// Removes CatalogState::restore.
+// Fails unless `catalog` can get a snapshot with `name` and `id`.
+Status check_creation(const Transaction& transaction, const Catalog& catalog, const std::string& name, SnapshotId id);
+// Replaces any restore in `catalog`, which is the current one. Returns the number of the new one.
+Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catalog, const Restore& command,
+                                        std::optional<PendingImport> pending_import = std::nullopt);
+// Removes CatalogState::restore, and adds the snapshot of a committed import.
 Status end_catalog_restore(Transaction& transaction);
 
 // In cut_commands.cpp.
@@ -30,6 +35,9 @@ Result<std::vector<ChangedExtent>> run_command(Transaction& transaction, const M
 Result<EmptyReply> run_command(Transaction& transaction, const Synchronize& command);
 Result<EmptyReply> run_command(Transaction& transaction, const Cut& command);
 Result<bool> run_command(Transaction& transaction, const CheckCut& command);
+Result<CutDescription> run_command(Transaction& transaction, const DescribeCut& command);
+// Cuts at this mutation.
+Status add_cut(Transaction& transaction, CutNumber cut);
 // Has no effect if the shard lacks `cut`.
 Status drop_cut(Transaction& transaction, CutNumber cut);
 
@@ -40,5 +48,10 @@ Result<EmptyReply> run_command(Transaction& transaction, const EndRestore& comma
 Result<Difference> run_command(Transaction& transaction, const ReadDifference& command);
 Result<EmptyReply> run_command(Transaction& transaction, const WriteDifference& command, const Bytes& data);
 Result<EmptyReply> run_command(Transaction& transaction, const ReportShardFailure& command);
+
+// In import_commands.cpp.
+Result<CutNumber> run_command(Transaction& transaction, const BeginImport& command);
+Result<EmptyReply> run_command(Transaction& transaction, const AdvanceImport& command);
+Result<EmptyReply> run_command(Transaction& transaction, const WriteImport& command, const Bytes& data);
 
 }  // namespace fhv::snapshot

@@ -15,9 +15,16 @@ std::string make_cut_key(CutNumber cut) {
   return make_key(KeyType::cut, {reinterpret_cast<const char*>(&big_endian), sizeof big_endian});
 }
 
+Result<bool> is_locked_by_import(Transaction& transaction, CutNumber number) {
+  FHV_TRY_VALUE(return, restore, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
+  return restore && restore->is_import && restore->number == number;
+}
+
 Result<Sequence> load_cut_sequence(Transaction& transaction, CutNumber cut) {
   FHV_TRY_VALUE(return, record, find_record<CutRecord>(transaction, make_cut_key(cut)));
   if (record) return record->sequence;
+  FHV_TRY_VALUE(return, is_import, is_locked_by_import(transaction, cut));
+  if (is_import) return kHead;
   return make_error(ErrorCode::not_found, "the snapshot of volume '{}' was deleted",
                     get_display_name(transaction.get_properties()));
 }

@@ -52,7 +52,8 @@ Result<std::vector<Record>> list_records(Transaction& transaction, KeyType type)
   return records;
 }
 
-// Fails with `not_found` if the shard lacks `cut`.
+Result<bool> is_locked_by_import(Transaction& transaction, CutNumber number);
+// Fails with `not_found` if the shard lacks `cut`. The number of the import that has locked it gives kHead.
 Result<Sequence> load_cut_sequence(Transaction& transaction, CutNumber cut);
 
 // The following read any copy's applied state.

@@ -120,7 +120,10 @@ Result<EmptyReply> run_command(Transaction& transaction, const BeginRestore& com
   }
   state.last_restore = command.number;
   transaction.put_value(make_key(KeyType::shard_state), encode(state));
-  store_restore(transaction, {command.number, command.source_cut});
+  store_restore(transaction, {.number = command.number,
+                              .source_cut = command.source_cut,
+                              .cursor = {command.is_import ? Address::Space::end : Address::Space::keys},
+                              .is_import = command.is_import});
   return EmptyReply{};
 }
 
@@ -130,6 +133,9 @@ Result<EmptyReply> run_command(Transaction& transaction, const EndRestore& comma
   if (!is_copied(*restore)) {
     return make_error(ErrorCode::fenced, "restore {} of volume '{}' has not copied everything", command.number,
                       get_display_name(transaction.get_properties()));
+  }
+  if (command.makes_cut) {
+    FHV_TRY(return, add_cut(transaction, command.number));
   }
   transaction.delete_key(make_key(KeyType::restore));
   if (!has_parent(transaction.get_properties())) {

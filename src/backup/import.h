@@ -1,0 +1,28 @@
+#pragma once
+
+// Imports need an EventLoop, and must not be cancelled. One that fails, or whose process ends, takes no effect.
+
+#include "backup/input.h"
+#include "fleet/volumes.h"
+#include "volume/snapshot/commands.h"
+
+namespace fhv::backup {
+
+// Creates the disk `spec` from a full stream, together with the stream's snapshot. The size comes from `header`.
+Task<Status> import_new_disk(Transport& transport, StreamInput& input, const StreamHeader& header, VolumeSpec spec,
+                             std::string initiator);
+
+// Applies an incremental stream to disk `name`, and adds the stream's snapshot. Fails with `wrong_state` unless the
+// disk has the base snapshot and the same content as that, and with `busy` if a client has it open.
+Task<Status> import_increment(Transport& transport, StreamInput& input, const StreamHeader& header, std::string name,
+                              std::string initiator);
+
+// Without `cut` and `shard_count`.
+inline snapshot::SnapshotInfo make_snapshot_info(const StreamHeader& header) {
+  return {.name = header.snapshot.name,
+          .id = {header.snapshot.id},
+          .size_bytes = header.size_bytes,
+          .created_unix_ms = header.created_unix_ms};
+}
+
+}  // namespace fhv::backup

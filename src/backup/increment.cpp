@@ -1,0 +1,254 @@
+// An incremental stream is written into the disk while that is locked as for a restore of the base. Unless the import
+// commits, the root's owner turns it into that restore (volume/snapshot/import_commands.cpp).
+
+#include "backup/import.h"
+#include "client/snapshot_client.h"
+#include "fleet/snapshots.h"
+#include "io/task_pool.h"
+#include "ownership/shards.h"
+
+namespace fhv::backup {
+namespace {
+
+using namespace snapshot;
+
+constexpr Duration kRetryTimeout = 30s;
+constexpr Duration kRenewalInterval = 1s;
+constexpr Duration kMaxPollInterval = 100ms;
+// A shorter stream that is invalid thus never makes the disk unavailable, and leaves nothing to roll back.
+constexpr std::uint64_t kVerifiedPrefixBytes = 16 * kMiB;
+// A renewal waits behind these bytes on the root's connection.
+constexpr std::size_t kWindowBytes = 8 * kMiB;
+constexpr std::uint64_t kComparisonSize = kMiB;
+constexpr std::size_t kMaxComparisonCount = 8;
+
+// Compares one locked shard with the base snapshot. The ranges written since then can be equal, as after a restore.
+class ShardComparison {
+ public:
+  // A `base_cut` of 0 is the empty shard.
+  ShardComparison(VolumeClient& shard, CutNumber base_cut, CutNumber import_number)
+      : shard_(shard), base_cut_(base_cut), import_number_(import_number) {}
+
+  // Stops at the first difference.
+  Task<Status> compare_shard() {
+    const std::uint64_t size = get_local_size(shard_.get_configuration().properties);
+    for (std::uint64_t offset = 0; offset < size;) {
+      FHV_TRY_VALUE(co_return, extents,
+                    co_await execute_command(shard_, MapChanges{base_cut_, import_number_, {offset, size - offset}}));
+      std::vector<Task<Status>> comparisons;
+      for (const ChangedExtent& extent : extents) {
+        if (extent.is_changed) comparisons.push_back(compare_range(offset, offset + extent.length));
+        offset += extent.length;
+      }
+      FHV_TRY(co_return, co_await await_first_failure(std::move(comparisons), kMaxComparisonCount));
+    }
+    co_return Status();
+  }
+
+  bool has_difference() const { return has_difference_; }
+
+ private:
+  Task<Status> compare_range(std::uint64_t offset, std::uint64_t end) {
+    while (offset < end && !has_difference_) {
+      if (end - offset > kComparisonSize) {
+        FHV_TRY_VALUE(co_return, current_hole, co_await measure_hole(import_number_, offset, end));
+        FHV_TRY_VALUE(co_return, base_hole, co_await measure_hole(base_cut_, offset, end));
+        offset += std::min(current_hole, base_hole);
+        if (std::min(current_hole, base_hole) > 0) continue;
+      }
+      const block::Read range{offset, std::min(end - offset, kComparisonSize)};
+      FHV_TRY_VALUE(co_return, current, co_await read_range(import_number_, range));
+      FHV_TRY_VALUE(co_return, base, co_await read_range(base_cut_, range));
+      has_difference_ |= current != base;
+      offset += range.length;
+    }
+    co_return Status();
+  }
+
+  // Yields the length of a hole that starts at `offset`, or 0.
+  Task<Result<std::uint64_t>> measure_hole(CutNumber cut, std::uint64_t offset, std::uint64_t end) {
+    if (cut == 0) co_return end - offset;
+    FHV_TRY_VALUE(co_return, reply, co_await execute_at(cut, block::MapExtents{offset, end - offset, 1}));
+    FHV_TRY_VALUE(co_return, extents, decode<std::vector<block::Extent>>(reply.result));
+    co_return extents.empty() || extents.front().is_allocated ? 0 : extents.front().length;
+  }
+
+  Task<Result<Bytes>> read_range(CutNumber cut, block::Read range) {
+    if (cut == 0) co_return Bytes::allocate_zeroed(range.length);
+    FHV_TRY_VALUE(co_return, reply, co_await execute_at(cut, range));
+    co_return Bytes::concatenate(reply.data);
+  }
+
+  Task<Result<IoReply>> execute_at(CutNumber cut, const block::Command& command) {
+    return shard_.execute(make_call(ReadAt{cut, encode(command)}));
+  }
+
+  VolumeClient& shard_;
+  const CutNumber base_cut_;
+  const CutNumber import_number_;
+  bool has_difference_ = false;
+};
+
+class IncrementImporter {
+ public:
+  IncrementImporter(Transport& transport, std::shared_ptr<VolumeClient> root, const StreamHeader& header)
+      : transport_(transport), root_(std::move(root)), header_(header) {}
+
+  // Checks what needs neither the stream's data nor the lock.
+  Task<Status> check_disk() {
+    FHV_TRY_VALUE(co_return, catalog, co_await wait_until_unlocked(*root_));
+    for (const SnapshotInfo& snapshot : catalog.snapshots) {
+      if (snapshot.id.value == header_.base->id) base_ = snapshot;
+      if (snapshot.name != header_.snapshot.name && snapshot.id.value != header_.snapshot.id) continue;
+      co_return make_error(ErrorCode::exists, "snapshot '{}' {}", format_path(snapshot.name),
+                           snapshot.id.value == header_.snapshot.id ? "is already imported" : "exists");
+    }
+    if (!is_complete(base_)) {
+      co_return make_error(ErrorCode::wrong_state,
+                           "the stream is based on snapshot '{}' with id {:016x}, which disk '{}' lacks; import the "
+                           "earlier streams first",
+                           format_snapshot_path({header_.volume_name, header_.base->name}), header_.base->id,
+                           get_name());
+    }
+    co_return co_await check_restorable(transport_, *root_, base_);
+  }
+
+  // Locks the disk, compares it with the base, and unlocks it. With `input`, it commits the stream in between.
+  Task<Status> run_import(StreamInput* input) {
+    SnapshotInfo snapshot = make_snapshot_info(header_);
+    if (input == nullptr) snapshot.size_bytes = base_.size_bytes;
+    FHV_TRY_VALUE(co_return, number, co_await execute_command(*root_, BeginImport{base_.name, base_.id, snapshot}));
+    number_ = number;
+    TaskScope renewals;
+    renewals.spawn(run_renewals());
+    Status status = co_await lock_shards();
+    if (status && input != nullptr) status = co_await write_stream(*input);
+    const ImportStage outcome = status && input != nullptr ? ImportStage::committed : ImportStage::aborted;
+    const Status decided = co_await advance_stage(outcome);
+    renewals.cancel();
+    if (outcome == ImportStage::committed && !decided) status = decided;
+    if (!status && is_outcome_unknown(status.error().code) && outcome == ImportStage::aborted)
+      status.error().code = ErrorCode::unreachable;
+    const Result<Catalog> catalog = co_await wait_until_unlocked(*root_, number_);
+    if (!status || catalog) co_return status;
+    co_return make_error(ErrorCode::unknown, "the import into disk '{}' ends once this is resolved: {}", get_name(),
+                         catalog.error().message);
+  }
+
+ private:
+  const std::string& get_name() const { return root_->get_configuration().properties.name; }
+  std::string format_path(const std::string& name) const { return format_snapshot_path({get_name(), name}); }
+
+  // Waits for a restore, and for an import until its importer proves to be alive. With `own_number`, an import with
+  // another number is of no concern.
+  static Task<Result<Catalog>> wait_until_unlocked(VolumeClient& root, CutNumber own_number = 0) {
+    std::optional<std::pair<CutNumber, std::uint64_t>> first_renewal;
+    for (Duration interval = 1ms;; interval = std::min(2 * interval, kMaxPollInterval)) {
+      FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(root));
+      const std::optional<PendingRestore>& restore = catalog.state.restore;
+      if (!restore || (own_number != 0 && restore->pending_import && restore->number != own_number)) co_return catalog;
+      const std::string& name = root.get_configuration().properties.name;
+      if (restore->failure)
+        co_return make_error(ErrorCode::wrong_state, "disk '{}' is being restored: {}", name,
+                             restore->failure->message);
+      if (restore->pending_import && own_number == 0) {
+        const std::pair renewal(restore->number, restore->pending_import->renewal_count);
+        if (first_renewal.value_or(renewal) != renewal && is_open_import(*restore))
+          co_return make_error(ErrorCode::busy, "another import into disk '{}' is running", name);
+        first_renewal = renewal;
+      }
+      co_await sleep_for(interval);
+    }
+  }
+
+  Task<Status> advance_stage(ImportStage stage) {
+    FHV_TRY(co_return, co_await execute_command(*root_, AdvanceImport{number_, stage}));
+    co_return Status();
+  }
+
+  Task<> run_renewals() {
+    while (true) {
+      co_await sleep_for(kRenewalInterval);
+      std::ignore = co_await advance_stage(ImportStage::checking);
+    }
+  }
+
+  Task<Status> lock_shards() {
+    FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(*root_));
+    if (!catalog.state.restore || catalog.state.restore->number != number_)
+      co_return make_error(ErrorCode::fenced, "the import into disk '{}' has timed out", get_name());
+    properties_ = root_->get_configuration().properties;
+    shards_.assign(count_shards(properties_), root_);
+    std::vector<Task<Status>> locks;
+    locks.reserve(shards_.size());
+    for (std::uint32_t index = 0; index < shards_.size(); ++index) locks.push_back(lock_shard(index, catalog));
+    co_return co_await await_first_failure(std::move(locks), kMaxComparisonCount);
+  }
+
+  Task<Status> lock_shard(std::uint32_t index, const Catalog& catalog) {
+    const BeginRestore command = make_shard_restore(catalog, index);
+    if (index > 0) {
+      FHV_TRY_VALUE(co_return, shard,
+                    co_await root_->open_shard(get_shard_id(root_->get_configuration().volume, properties_, index)));
+      shards_[index] = shard;
+      FHV_TRY(co_return, co_await execute_command(*shard, command));
+    }
+    ShardComparison comparison(*shards_[index], command.source_cut, number_);
+    FHV_TRY(co_return, co_await comparison.compare_shard());
+    if (!comparison.has_difference()) co_return Status();
+    co_return make_error(
+        ErrorCode::wrong_state,
+        "disk '{}' differs from snapshot '{}', on which the stream is based; `fhv snapshot restore {}` "
+        "returns it to that",
+        get_name(), base_.name, format_path(base_.name));
+  }
+
+  Task<Status> write_stream(StreamInput& input) {
+    FHV_TRY(co_return, co_await advance_stage(ImportStage::writing));
+    co_return co_await input.copy_extents(properties_, kWindowBytes,
+                                          [this](ShardBatch batch) { return write_batch(std::move(batch)); });
+  }
+
+  Task<Status> write_batch(ShardBatch batch) {
+    IoCall call = make_call(WriteImport{number_, std::move(batch.operations)});
+    call.data = Bytes::concatenate(batch.payload);
+    FHV_TRY(co_return, co_await shards_[batch.shard_index]->execute(std::move(call)));
+    co_return Status();
+  }
+
+  Transport& transport_;
+  const std::shared_ptr<VolumeClient> root_;
+  const StreamHeader& header_;
+  SnapshotInfo base_;
+  CutNumber number_ = 0;
+  VolumeProperties properties_;  // As of the lock.
+  std::vector<std::shared_ptr<VolumeClient>> shards_;
+};
+
+}  // namespace
+
+Task<Status> import_increment(Transport& transport, StreamInput& input, const StreamHeader& header, std::string name,
+                              std::string initiator) {
+  const std::unique_ptr<Client> client = create_client(transport, {kRetryTimeout});
+  Result<std::shared_ptr<VolumeClient>> root = co_await client->open_volume(name);
+  if (!root && root.error().code == ErrorCode::not_found) root.error().message += "; import a full stream first";
+  if (!root) co_return std::unexpected(std::move(root.error()));
+  IncrementImporter importer(transport, *root, header);
+  FHV_TRY(co_return, co_await importer.check_disk());
+  const Configuration& configuration = (*root)->get_configuration();
+  if (header.size_bytes <= configuration.properties.size_bytes) {
+    FHV_TRY(co_return, co_await input.verify_ahead(kVerifiedPrefixBytes));
+  } else {
+    // A disk cannot shrink, so everything that could refuse the stream precedes the growth.
+    FHV_TRY(co_return, co_await input.verify_ahead(std::numeric_limits<std::uint64_t>::max()));
+    FHV_TRY(co_return, co_await importer.check_disk());
+    FHV_TRY(co_return, co_await importer.run_import(nullptr));
+    const PropertyChange growth{.size_bytes = header.size_bytes, .expected_id = configuration.volume};
+    FHV_TRY(co_return, co_await update_volume(transport, name, growth, std::move(initiator)));
+  }
+  // A client can have opened the disk while the input was awaited.
+  FHV_TRY(co_return, co_await importer.check_disk());
+  co_return co_await importer.run_import(&input);
+}
+
+}  // namespace fhv::backup

@@ -1,0 +1,130 @@
+#include "backup/input.h"
+
+#include <fcntl.h>
+
+#include <deque>
+
+#include "backup/descriptor_io.h"
+#include "base/try.h"
+#include "io/event_loop.h"
+#include "ownership/shards.h"
+
+namespace fhv::backup {
+namespace {
+
+constexpr std::uint64_t kBatchBytes = kMiB;
+constexpr std::size_t kMaxBatchExtentCount = 256;
+constexpr std::size_t kMaxWriteCount = 64;
+// Bounds the index changes of one mutation.
+constexpr std::uint64_t kMaxPunchLength = 256 * kMiB;
+
+template <typename Function>
+Task<std::invoke_result_t<Function>> run_on_worker(Function function) {
+  std::invoke_result_t<Function> result;
+  co_await EventLoop::get_current().run_blocking([&] { result = function(); });
+  co_return result;
+}
+
+// Removes a prefix of `extents` that lies in one shard and fits one mutation. Precondition: it is not empty.
+ShardBatch take_batch(const VolumeProperties& root, std::span<StreamExtent>& extents) {
+  ShardBatch batch{find_shard_range(root, extents.front().offset, 1).index};
+  for (std::uint64_t punch_length = 0; !extents.empty() && punch_length < kMaxPunchLength;) {
+    StreamExtent& extent = extents.front();
+    const bool is_hole = extent.data.empty();
+    const ShardRange range =
+        find_shard_range(root, extent.offset, is_hole ? std::min(extent.length, kMaxPunchLength) : extent.length);
+    if (range.index != batch.shard_index) break;
+    batch.operations.push_back({.type = is_hole ? Operation::Type::punch_extent : Operation::Type::write_extent,
+                                .offset = range.offset,
+                                .length = range.length});
+    if (is_hole) {
+      punch_length += range.length;
+    } else {
+      batch.payload.push_back(extent.data.slice(0, range.length));
+      extent.data = extent.data.slice(range.length);
+    }
+    extent.offset += range.length;
+    extent.length -= range.length;
+    if (extent.length == 0) extents = extents.subspan(1);
+  }
+  return batch;
+}
+
+}  // namespace
+
+StreamInput::StreamInput(int descriptor, StreamObserver observer)
+    : descriptor_(descriptor), observer_(std::move(observer)) {
+  enlarge_pipe(descriptor);
+}
+
+Task<Result<StreamHeader>> StreamInput::read_header() {
+  return run_on_worker([this] { return decoder_.read_header(); });
+}
+
+Task<Status> StreamInput::verify_ahead(std::uint64_t byte_count) {
+  // Unlike /tmp, /var/tmp is seldom in memory.
+  const char* variable = std::getenv("TMPDIR");  // NOLINT(concurrency-mt-unsafe)
+  const std::string directory = variable != nullptr && *variable != '\0' ? variable : "/var/tmp";
+  temporary_file_ = UniqueDescriptor(::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (!temporary_file_) co_return make_system_error(errno, fmt::format("create a temporary file in {}", directory));
+  const StreamDecoder initial_decoder = decoder_;
+  is_recording_ = true;
+  while (!has_ended_ && recorded_bytes_ < byte_count) {
+    FHV_TRY(co_return, co_await run_on_worker([this] { return read_extents(); }));
+  }
+  is_recording_ = has_ended_ = false;
+  decoder_ = initial_decoder;
+  if (::lseek(temporary_file_.get(), 0, SEEK_SET) != 0) co_return make_system_error(errno, "rewind the temporary file");
+  co_return Status();
+}
+
+Task<Status> StreamInput::copy_extents(const VolumeProperties& root, std::size_t window_bytes,
+                                       BatchWriter write_batch) {
+  std::deque<std::pair<Future<Status>, std::size_t>> writes;  // Each with its size.
+  std::size_t writing_bytes = 0;
+  TaskScope scope;
+  while (!has_ended_) {
+    FHV_TRY_VALUE(co_return, extents, co_await run_on_worker([this] { return read_extents(); }));
+    if (!extents.empty()) observer_(extents.back().offset + extents.back().length, root.size_bytes);
+    for (std::span<StreamExtent> rest = extents; !rest.empty(); writing_bytes += writes.back().second) {
+      for (; writing_bytes >= window_bytes || writes.size() >= kMaxWriteCount; writes.pop_front()) {
+        FHV_TRY(co_return, co_await writes.front().first);
+        writing_bytes -= writes.front().second;
+      }
+      ShardBatch batch = take_batch(root, rest);
+      const std::size_t size = get_total_size(batch.payload);
+      writes.emplace_back(start_task(scope, write_batch(std::move(batch))), size);
+    }
+  }
+  for (const auto& [result, size] : writes) {
+    FHV_TRY(co_return, co_await result);
+  }
+  co_return Status();
+}
+
+// The decoder repeats the same reads, so none spans the end of the temporary file.
+Result<Bytes> StreamInput::read_bytes(std::size_t length) {
+  if (!is_recording_ && recorded_bytes_ > 0) {
+    recorded_bytes_ -= length;
+    return read_fully(temporary_file_.get(), length);
+  }
+  Result<Bytes> bytes = read_fully(descriptor_, length);
+  if (!bytes || !is_recording_) return bytes;
+  recorded_bytes_ += bytes->size();
+  if (Status written = write_fully(temporary_file_.get(), {&*bytes, 1}); !written)
+    return make_error(written.error().code, "{}, in a temporary file; $TMPDIR selects its directory",
+                      written.error().message);
+  return bytes;
+}
+
+Result<std::vector<StreamExtent>> StreamInput::read_extents() {
+  std::vector<StreamExtent> extents;
+  for (std::uint64_t size = 0; !has_ended_ && size < kBatchBytes && extents.size() < kMaxBatchExtentCount;) {
+    FHV_TRY_VALUE(return, extent, decoder_.read_extent());
+    has_ended_ = !extent;
+    if (extent) size += extents.emplace_back(std::move(*extent)).data.size();
+  }
+  return extents;
+}
+
+}  // namespace fhv::backup

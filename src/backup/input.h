@@ -1,0 +1,47 @@
+#pragma once
+
+#include "backup/export.h"
+#include "backup/stream.h"
+#include "io/descriptor.h"
+#include "store/store.h"
+
+namespace fhv::backup {
+
+// Extents of one shard, with offsets within it.
+struct ShardBatch {
+  std::uint32_t shard_index = 0;
+  std::vector<Operation> operations;  // Each write_extent has `length` instead of `data`.
+  ByteChain payload;                  // Their data, in order.
+};
+
+// Reads and verifies a stream on a worker thread. It needs an EventLoop, and its tasks must not be cancelled.
+class StreamInput {
+ public:
+  StreamInput(int descriptor, StreamObserver observer);
+  StreamInput(const StreamInput&) = delete;
+
+  // Call it first, and once.
+  Task<Result<StreamHeader>> read_header();
+  // Verifies the next `byte_count` bytes, or the rest of a shorter stream, and keeps them in a temporary file for
+  // copy_extents. Call it at most once.
+  Task<Status> verify_ahead(std::uint64_t byte_count);
+
+  using BatchWriter = std::function<Task<Status>(ShardBatch)>;
+  // Passes the extents to `write_batch`, split by the shard map of `root`, with about `window_bytes` in progress.
+  // Success means that the stream is complete and every write has succeeded. Call it at most once.
+  Task<Status> copy_extents(const VolumeProperties& root, std::size_t window_bytes, BatchWriter write_batch);
+
+ private:
+  Result<Bytes> read_bytes(std::size_t length);
+  Result<std::vector<StreamExtent>> read_extents();
+
+  const int descriptor_;
+  const StreamObserver observer_;
+  StreamDecoder decoder_{[this](std::size_t length) { return read_bytes(length); }};
+  bool has_ended_ = false;
+  UniqueDescriptor temporary_file_;
+  bool is_recording_ = false;
+  std::uint64_t recorded_bytes_ = 0;  // In the temporary file, and not read from there yet.
+};
+
+}  // namespace fhv::backup

@@ -1,0 +1,85 @@
+// A full stream is written into the claims of a new disk, which is activated only after the stream's end.
+
+#include "backup/import.h"
+#include "base/try.h"
+#include "fleet/feature_level.h"
+#include "fleet/initial_content.h"
+#include "fleet/scan.h"
+#include "io/task_pool.h"
+#include "ownership/shards.h"
+#include "protocol/claim_messages.h"
+#include "store/packed_changes.h"
+#include "volume/snapshot/initial_keys.h"
+
+namespace fhv::backup {
+namespace {
+
+constexpr Sequence kImportSequence = 1;
+constexpr std::size_t kWindowBytes = 24 * kMiB;
+constexpr CallOptions kWriteCall{Channel::bulk, 120s};
+
+class StreamContent final : public InitialContent {
+ public:
+  StreamContent(Transport& transport, StreamInput& input, snapshot::SnapshotInfo snapshot)
+      : transport_(transport), input_(input), snapshot_(std::move(snapshot)) {}
+
+  Task<std::vector<Status>> fill_claims(const std::vector<VolumeClaims>& volumes) override {
+    if (std::exchange(has_read_input_, true)) {
+      co_return std::vector<Status>{make_error(ErrorCode::unreachable, "a node failed before disk '{}' was activated",
+                                               volumes.front().front().properties.name)};
+    }
+    co_return std::vector{co_await fill_disk(volumes.front())};
+  }
+
+ private:
+  Task<Status> fill_disk(const VolumeClaims& claims) {
+    const auto write_batch = [&](ShardBatch batch) {
+      PackedChanges changes{.payload = std::move(batch.payload)};
+      changes.payload_checksum = compute_payload_checksum(changes.payload);
+      for (Operation& operation : batch.operations) {
+        if (operation.type == Operation::Type::write_extent)
+          changes.batch.changes.push_back({kImportSequence, std::move(operation)});
+      }
+      return write_claim(claims[batch.shard_index], std::move(changes), /*is_last=*/false);
+    };
+    FHV_TRY(co_return, co_await input_.copy_extents(claims.front().properties, kWindowBytes, write_batch));
+    snapshot_.shard_count = static_cast<std::uint32_t>(claims.size());
+    std::vector<Task<Status>> completions;
+    for (const Configuration& claim : claims) {
+      ChangeBatch keys = snapshot::make_initial_keys(snapshot_, kImportSequence, !has_parent(claim.properties));
+      completions.push_back(write_claim(claim, pack_changes(std::move(keys)), /*is_last=*/true));
+    }
+    co_return co_await await_first_failure(std::move(completions), kMaxConcurrentShardCount);
+  }
+
+  Task<Status> write_claim(const Configuration& claim, PackedChanges changes, bool is_last) {
+    const WriteClaimRequest request{get_owner_target(claim), kImportSequence, std::move(changes), is_last};
+    const Result<EmptyReply> reply = co_await transport_.call(claim.owner.name, request, kWriteCall);
+    if (reply) co_return Status();
+    // The input cannot be read again for other nodes, and the outcome is known: the claim is never activated.
+    co_return make_error(reply.error().code == ErrorCode::no_space ? ErrorCode::no_space : ErrorCode::unreachable,
+                         "nodes {} and {} cannot store disk '{}': {}", claim.owner.name, claim.mirror.name,
+                         get_display_name(claim.properties), reply.error().message);
+  }
+
+  Transport& transport_;
+  StreamInput& input_;
+  snapshot::SnapshotInfo snapshot_;
+  bool has_read_input_ = false;
+};
+
+}  // namespace
+
+Task<Status> import_new_disk(Transport& transport, StreamInput& input, const StreamHeader& header, VolumeSpec spec,
+                             std::string initiator) {
+  FHV_TRY(co_return, snapshot::validate_snapshot_name(header.snapshot.name));
+  const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+  FHV_TRY(co_return, require_feature_level(nodes, FeatureLevel::snapshots, "an import"));
+  spec.properties.size_bytes = header.size_bytes;
+  if (spec.properties.shard_size == 0 && !spec.properties.is_kept_whole) spec.properties.shard_size = header.shard_size;
+  StreamContent content(transport, input, make_snapshot_info(header));
+  std::vector<VolumeSpec> specs = {std::move(spec)};
+  co_return (co_await create_filled_volumes(transport, std::move(specs), content, std::move(initiator))).front();
+}
+
+}  // namespace fhv::backup

@@ -1,0 +1,82 @@
+// The commands of an incremental import, which is a restore of the stream's base that waits for the importer:
+//
+//   checking   The shards refuse I/O, and the importer compares them with the base.
+//   writing    The importer writes the stream. An abort now starts an ordinary restore of the base.
+//   committed  The root's owner ends the restore, and each shard cuts the new snapshot as it does. No write can come
+//              between those cuts, so they need no hold.
+//   aborted    Nothing was written, and the root's owner ends the restore.
+
+#include "ownership/shards.h"
+#include "volume/snapshot/executor.h"
+#include "volume/snapshot/initial_keys.h"
+#include "volume/snapshot/path.h"
+
+namespace fhv::snapshot {
+
+Result<CutNumber> run_command(Transaction& transaction, const BeginImport& command) {
+  const VolumeProperties& properties = transaction.get_properties();
+  if (properties.kind != VolumeKind::block || command.snapshot.size_bytes > properties.size_bytes) {
+    return make_error(ErrorCode::invalid_argument, "volume '{}' is not a disk of at least {} bytes", properties.name,
+                      command.snapshot.size_bytes);
+  }
+  FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
+  FHV_TRY(return, check_creation(transaction, catalog, command.snapshot.name, command.snapshot.id));
+  PendingImport pending{command.snapshot};
+  pending.snapshot.shard_count = count_shards(properties);
+  return begin_catalog_restore(transaction, catalog, {command.base_name, command.base_id}, std::move(pending));
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const AdvanceImport& command) {
+  FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
+  std::optional<PendingRestore>& restore = catalog.state.restore;
+  if (!restore || restore->number != command.number || !is_open_import(*restore)) {
+    return make_error(ErrorCode::fenced, "the import into disk '{}' has timed out", transaction.get_properties().name);
+  }
+  PendingImport& pending = *restore->pending_import;
+  if (pending.stage == ImportStage::writing && command.stage == ImportStage::aborted) {
+    FHV_TRY(return, begin_catalog_restore(transaction, catalog, {restore->source.name, restore->source.id}));
+    return EmptyReply{};
+  }
+  pending.stage = std::max(pending.stage, command.stage);
+  ++pending.renewal_count;
+  transaction.put_value(make_key(KeyType::catalog_state), encode(catalog.state));
+  return EmptyReply{};
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const WriteImport& command, const Bytes& data) {
+  const VolumeProperties& properties = transaction.get_properties();
+  FHV_TRY_VALUE(return, is_locked, is_locked_by_import(transaction, command.number));
+  if (!is_locked) return make_error(ErrorCode::fenced, "the import into disk '{}' has timed out", properties.name);
+  const std::uint64_t size = get_local_size(properties);
+  std::size_t position = 0;
+  for (const Operation& operation : command.operations) {
+    const bool is_write = operation.type == Operation::Type::write_extent && operation.length <= data.size() - position;
+    if ((!is_write && operation.type != Operation::Type::punch_extent) || operation.length == 0 ||
+        operation.offset > size || operation.length > size - operation.offset) {
+      return make_error(ErrorCode::invalid_argument, "the import has an invalid operation at offset {} of '{}'",
+                        operation.offset, get_display_name(properties));
+    }
+    if (is_write) {
+      transaction.write_extent(0, operation.offset, data.slice(position, operation.length));
+      position += operation.length;
+    } else {
+      transaction.punch_extent({0, operation.offset, operation.length});
+    }
+  }
+  return EmptyReply{};
+}
+
+ChangeBatch make_initial_keys(SnapshotInfo snapshot, Sequence sequence, bool is_root) {
+  snapshot.cut = 1;
+  ChangeBatch batch{.snapshots = SnapshotSet{sequence, {sequence}}};
+  const auto add_key = [&](std::string key, const auto& record) {
+    batch.changes.push_back({sequence, {.key = std::move(key), .data = encode(record)}});
+  };
+  if (is_root) add_key(make_key(KeyType::catalog_state), CatalogState{.last_number = snapshot.cut});
+  add_key(make_cut_key(snapshot.cut), CutRecord{snapshot.cut, sequence});
+  if (is_root) add_key(make_key(KeyType::name, snapshot.name), snapshot);
+  add_key(make_key(KeyType::shard_state), ShardState{.horizon = snapshot.cut});
+  return batch;
+}
+
+}  // namespace fhv::snapshot

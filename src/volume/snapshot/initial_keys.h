@@ -1,0 +1,10 @@
+#pragma once
+
+#include "volume/snapshot/commands.h"
+
+namespace fhv::snapshot {
+
+// Returns the records of a new root or shard whose content, all stamped with `sequence`, is its only snapshot.
+ChangeBatch make_initial_keys(SnapshotInfo snapshot, Sequence sequence, bool is_root);
+
+}  // namespace fhv::snapshot
