@@ -1,6 +1,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/size_format.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/volumes.h"
@@ -11,14 +12,14 @@ namespace {
 
 constexpr std::size_t kMaxPrintedFailureCount = 20;
 
-Status read_specs(const std::string& path, const SpecFields& defaults, std::vector<VolumeSpec>& specs) {
+Status read_specs(const std::string& path, const SpecFields& defaults, std::vector<CreateRequest>& specs) {
   std::ifstream file(path == "-" ? "/dev/stdin" : path);
   if (!file) return make_system_error(errno, fmt::format("open {}", path));
   std::string line;
   for (std::size_t line_number = 1; std::getline(file, line); ++line_number) {
     if (line.starts_with("\xef\xbb\xbf")) line.erase(0, 3);  // A byte order mark, which may precede a blank line.
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
-    Result<VolumeSpec> spec = parse_volume_spec(line, defaults);
+    Result<CreateRequest> spec = parse_create_request(line, defaults);
     if (!spec) return make_error(spec.error().code, "{}, line {}: {}", path, line_number, spec.error().message);
     specs.push_back(std::move(*spec));
   }
@@ -27,14 +28,15 @@ Status read_specs(const std::string& path, const SpecFields& defaults, std::vect
 }
 
 // Validates all input before anything is created.
-Result<std::vector<VolumeSpec>> collect_specs(const Arguments& arguments) {
+Result<std::vector<CreateRequest>> collect_specs(const Arguments& arguments) {
   if (!arguments.has_value("NAME") && !arguments.has_value("--from")) {
     return make_error(ErrorCode::invalid_argument, "give at least one NAME, or --from FILE");
   }
-  SpecFields fields = {{"shard_size", arguments.get_text("--shard-size")}};
+  SpecFields fields = {{"shard_size", arguments.get_text("--shard-size")},
+                       {"from_snapshot", arguments.get_text("--from-snapshot")}};
   for (const std::string key : {"kind", "size", "owner", "mirror", "tenant"})
     fields[key] = arguments.get_text("--" + key);
-  std::vector<VolumeSpec> specs;
+  std::vector<CreateRequest> specs;
   if (arguments.has_value("--from")) {
     if (Status status = read_specs(arguments.get_text("--from"), fields, specs); !status) {
       return std::unexpected(std::move(status.error()));
@@ -42,7 +44,7 @@ Result<std::vector<VolumeSpec>> collect_specs(const Arguments& arguments) {
   }
   for (const std::string& name : arguments.get_list("NAME")) {
     fields["name"] = name;
-    Result<VolumeSpec> spec = make_volume_spec(fields);
+    Result<CreateRequest> spec = make_create_request(fields);
     if (!spec) return std::unexpected(std::move(spec.error()));
     specs.push_back(std::move(*spec));
   }
@@ -51,15 +53,19 @@ Result<std::vector<VolumeSpec>> collect_specs(const Arguments& arguments) {
 }
 
 Task<Status> run_create(const Arguments& arguments, Transport& transport) {
-  const Result<std::vector<VolumeSpec>> specs = collect_specs(arguments);
+  const Result<std::vector<CreateRequest>> specs = collect_specs(arguments);
   if (!specs) co_return std::unexpected(specs.error());
-  const std::vector<Status> results = co_await create_volumes(transport, *specs, get_initiator());
+  ProgressLine notes;
+  const auto show_progress = [&](std::uint64_t copied_bytes, std::uint64_t total_bytes) {
+    if (notes.is_due()) notes.show(fmt::format("Copied {} of {}", format_size(copied_bytes), format_size(total_bytes)));
+  };
+  const std::vector<Status> results = co_await create_user_volumes(transport, *specs, get_initiator(), show_progress);
+  notes.clear();
   Json created = Json::array();
   Json failed = Json::array();
   Status first_failure;
-  ProgressLine notes;
   for (std::size_t index = 0; index < results.size(); ++index) {
-    const std::string& name = (*specs)[index].properties.name;
+    const std::string& name = (*specs)[index].spec.volume.properties.name;
     if (results[index]) {
       created.push_back(name);
       continue;
@@ -81,7 +87,7 @@ Task<Status> run_create(const Arguments& arguments, Transport& transport) {
 
 const CommandRegistration kCreate({
     .name = "volume create",
-    .summary = "Create thin volumes",
+    .summary = "Create thin volumes, or clones of a snapshot",
     .parameters = {{.name = "NAME", .help = "The names", .is_repeated = true},
                    {.name = "--kind", .help = "What the volumes hold", .choices = {"block", "file", "bucket"}},
                    {.name = "--size",
@@ -97,9 +103,10 @@ const CommandRegistration kCreate({
                     .help = "The mirror's node, instead of the emptiest in another rack",
                     .type = ValueType::node},
                    {.name = "--tenant", .help = "The tenant whose keys open a bucket"},
+                   {.name = "--from-snapshot", .help = "SOURCE@SNAPSHOT, of which the volumes are independent copies"},
                    {.name = "--from",
-                    .help = "JSON Lines with the keys name, kind, size, owner, mirror, tenant, shard_size and "
-                            "shard_nodes; - is standard input",
+                    .help = "JSON Lines with the keys name, kind, size, owner, mirror, tenant, shard_size, "
+                            "shard_nodes and from_snapshot; - is standard input",
                     .type = ValueType::path}},
     .run = run_with_transport<run_create>,
 });

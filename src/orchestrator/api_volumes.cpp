@@ -8,8 +8,11 @@
 namespace fhv {
 
 ApiHandler::Response ApiHandler::post_volume(ApiRequest& request) {
-  FHV_TRY_VALUE(co_return, spec, parse_volume_spec(request.body));
-  FHV_TRY(co_return, co_await create_volume(transport_, spec, request.initiator));
+  FHV_TRY_VALUE(co_return, creation, parse_create_request(request.body));
+  const VolumeSpec& spec = creation.spec.volume;
+  const std::vector<Status> results =
+      co_await create_user_volumes(transport_, std::vector{creation}, request.initiator);
+  FHV_TRY(co_return, results.front());
   const Result<LocatedVolume> created = co_await inspect_volume(transport_, spec.properties.name);
   // Any other code would tell the caller that nothing was created.
   if (!created) {

@@ -63,19 +63,24 @@ paths:
     post:
       operationId: createVolume
       summary: Creates a volume, and answers once it serves. A name in use gets 409 `exists`.
+      description: A clone is answered once it has two complete copies. It continues if the caller disconnects.
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [name, kind]
+              required: [name]
+              anyOf: [{required: [kind]}, {required: [from_snapshot]}]
               additionalProperties: false
               properties:
                 name: {type: string}
                 kind: {$ref: "#/components/schemas/Kind"}
                 size: {$ref: "#/components/schemas/Size", description: Required for a disk; otherwise a quota.}
                 shard_size: {$ref: "#/components/schemas/Size", description: 0 keeps the volume whole.}
+                from_snapshot:
+                  description: NAME@SNAPSHOT. The volume is a clone, with the kind and by default the size of that.
+                  type: string
                 tenant: {type: string}
                 owner: {type: string}
                 mirror: {type: string}

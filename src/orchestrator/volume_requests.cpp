@@ -11,7 +11,7 @@
 namespace fhv {
 namespace {
 
-constexpr std::array kSpecKeys = {"name", "kind", "size", "owner", "mirror", "tenant", "shard_size"};
+constexpr std::array kSpecKeys = {"name", "kind", "size", "owner", "mirror", "tenant", "shard_size", "from_snapshot"};
 
 Result<VolumeKind> parse_kind(std::string_view text) {
   for (const VolumeKind kind : {VolumeKind::block, VolumeKind::file, VolumeKind::bucket}) {
@@ -39,39 +39,51 @@ Result<std::vector<RequestedNodes>> parse_shard_nodes(const Json& list) {
 
 }  // namespace
 
-Result<VolumeSpec> make_volume_spec(SpecFields fields, std::vector<RequestedNodes> shard_nodes) {
+Result<CreateRequest> make_create_request(SpecFields fields, std::vector<RequestedNodes> shard_nodes) {
   for (const char* key : kSpecKeys) fields.try_emplace(key);
-  const Result<VolumeKind> kind = parse_kind(fields.at("kind"));
-  if (!kind) return std::unexpected(kind.error());
-  if (*kind == VolumeKind::block && fields.at("size").empty()) {
+  CreateRequest request;
+  if (!fields.at("from_snapshot").empty()) {
+    FHV_TRY_VALUE(return, path, snapshot::parse_snapshot_path(fields.at("from_snapshot")));
+    request.source = std::move(path);
+  }
+  std::optional<VolumeKind>& kind = request.spec.expected_kind;
+  if (!request.source || !fields.at("kind").empty()) {
+    FHV_TRY_VALUE(return, parsed_kind, parse_kind(fields.at("kind")));
+    kind = parsed_kind;
+  }
+  if (!request.source && kind == VolumeKind::block && fields.at("size").empty()) {
     return make_error(ErrorCode::invalid_argument, "block volume {:?} needs a size", fields.at("name"));
   }
   const Result<std::uint64_t> size = fields.at("size").empty() ? 0 : parse_size(fields.at("size"));
   if (!size) return std::unexpected(size.error());
-  VolumeSpec spec{{fields.at("name"), *kind, *size, fields.at("tenant")},
-                  fields.at("owner"),
-                  fields.at("mirror"),
-                  std::move(shard_nodes)};
+  VolumeSpec& spec = request.spec.volume;
+  spec = {{fields.at("name"), kind.value_or(VolumeKind::block), *size, fields.at("tenant")},
+          fields.at("owner"),
+          fields.at("mirror"),
+          std::move(shard_nodes)};
   if (!fields.at("shard_size").empty()) {
     FHV_TRY_VALUE(return, shard_size, parse_size(fields.at("shard_size")));
     spec.properties.shard_size = shard_size;
     spec.properties.is_kept_whole = shard_size == 0;
   }
-  if (const Status status = validate_spec(spec); !status) return std::unexpected(status.error());
+  // The rest of a clone is validated once its source is known.
+  FHV_TRY(return, validate_spec(request.source ? VolumeSpec{{.name = spec.properties.name, .size_bytes = kSectorSize}}
+                                               : spec));
   if (const Status status = check_unreserved_name(spec.properties.name); !status)
     return std::unexpected(status.error());
-  return spec;
+  return request;
 }
 
-Result<VolumeSpec> parse_volume_spec(std::string_view text, SpecFields fields) {
+Result<CreateRequest> parse_create_request(std::string_view text, SpecFields fields) {
   const Json object = Json::parse(text, nullptr, false);
   if (!object.is_object())
     return make_error(ErrorCode::invalid_argument, "{:?} is not a JSON object", text.substr(0, 80));
   for (const auto& [key, value] : object.items()) {
     if (key == "shard_nodes") continue;
     if (std::ranges::count(kSpecKeys, key) == 0) {
-      return make_error(ErrorCode::invalid_argument,
-                        "key {:?} is not name, kind, size, owner, mirror, tenant, shard_size or shard_nodes", key);
+      return make_error(
+          ErrorCode::invalid_argument,
+          "key {:?} is not name, kind, size, owner, mirror, tenant, shard_size, shard_nodes or from_snapshot", key);
     }
     if (value.is_string()) {
       fields[key] = value.get<std::string>();
@@ -82,7 +94,32 @@ Result<VolumeSpec> parse_volume_spec(std::string_view text, SpecFields fields) {
     }
   }
   FHV_TRY_VALUE(return, shard_nodes, parse_shard_nodes(object.value("shard_nodes", Json::array())));
-  return make_volume_spec(std::move(fields), std::move(shard_nodes));
+  return make_create_request(std::move(fields), std::move(shard_nodes));
+}
+
+Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<CreateRequest> requests,
+                                              std::string initiator, CloneObserver observer) {
+  std::map<std::string, std::vector<std::size_t>> indexes_by_source;
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    const std::optional<snapshot::SnapshotPath>& source = requests[index].source;
+    indexes_by_source[source ? format_snapshot_path(*source) : ""].push_back(index);
+  }
+  std::vector<Status> results(requests.size());
+  for (const auto& [text, indexes] : indexes_by_source) {
+    std::vector<Status> created;
+    if (const std::optional<snapshot::SnapshotPath>& source = requests[indexes.front()].source) {
+      std::vector<CloneSpec> specs;
+      for (const std::size_t index : indexes) specs.push_back(std::move(requests[index].spec));
+      created = co_await create_clones(transport, *source, std::move(specs), initiator, observer);
+    } else {
+      std::vector<VolumeSpec> specs;
+      for (const std::size_t index : indexes) specs.push_back(std::move(requests[index].spec.volume));
+      created = co_await create_volumes(transport, std::move(specs), initiator);
+    }
+    for (std::size_t position = 0; position < indexes.size(); ++position)
+      results[indexes[position]] = std::move(created[position]);
+  }
+  co_return results;
 }
 
 Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator) {

@@ -4,16 +4,25 @@
 
 #include <map>
 
-#include "fleet/volumes.h"
+#include "fleet/clones.h"
 
 namespace fhv {
 
-// The text of name, kind, size, owner, mirror, tenant and shard_size. A missing key is empty.
+// The text of name, kind, size, owner, mirror, tenant, shard_size and from_snapshot. A missing key is empty.
 using SpecFields = std::map<std::string, std::string>;
 
-Result<VolumeSpec> make_volume_spec(SpecFields fields, std::vector<RequestedNodes> shard_nodes = {});
+struct CreateRequest {
+  CloneSpec spec;  // Without a source, spec.volume is complete and valid.
+  std::optional<snapshot::SnapshotPath> source;
+};
+
+Result<CreateRequest> make_create_request(SpecFields fields, std::vector<RequestedNodes> shard_nodes = {});
 // `text` is a JSON object with those keys and shard_nodes. `fields` has the defaults.
-Result<VolumeSpec> parse_volume_spec(std::string_view text, SpecFields fields = {});
+Result<CreateRequest> parse_create_request(std::string_view text, SpecFields fields = {});
+
+// Yields one result per request. The clones of one snapshot are made together.
+Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<CreateRequest> requests,
+                                              std::string initiator, CloneObserver observer = {});
 
 // Refuses a reserved name and, unless `is_forced`, a volume that a client has open.
 Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator);

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+
+#include "fleet/volumes.h"
+#include "volume/snapshot/path.h"
+
+namespace fhv {
+
+struct CloneSpec {
+  // The kind comes from the source, and so do a size and a shard size of 0. A larger disk ends with zeros.
+  VolumeSpec volume;
+  std::optional<VolumeKind> expected_kind;
+};
+
+// Gets the bytes that all copies have received, and an estimate of their total.
+using CloneObserver = std::function<void(std::uint64_t copied_bytes, std::uint64_t total_bytes)>;
+
+// Creates independent volumes with the content of the snapshot `source`, which the nodes copy among themselves. Yields
+// one result per element of `specs`, as create_volumes does. A clone appears only once it has two complete copies, and
+// never if the task is cancelled before that.
+Task<std::vector<Status>> create_clones(Transport& transport, snapshot::SnapshotPath source,
+                                        std::vector<CloneSpec> specs, std::string initiator,
+                                        CloneObserver observer = {});
+
+}  // namespace fhv
