@@ -1,6 +1,8 @@
 """A volume whose two copies are rolled back stops until an operator accepts the loss (R18, R20)."""
 
+import contextlib
 import shutil
+from pathlib import Path
 
 import nbd
 import pytest
@@ -69,3 +71,30 @@ def test_gateway_reveals_a_loss_that_the_witness_never_heard_of(cluster, gateway
     with pytest.raises(nbd.Error):
         handle.pread(BLOCK_SIZE, BLOCK_SIZE)
     assert_service_after_acceptance(cluster, gateway)
+
+
+def test_disk_with_discarded_writes_supplies_a_block_that_the_owner_has_lost(cluster, gateway):
+    connect_nbd(gateway, "disk").pwrite(b"b" * BLOCK_SIZE, BLOCK_SIZE)
+    cluster.run("volume", "limit", "disk", "--iops", "10000")
+    directories = {name: Path(cluster.get_process(name)["data_directory"]) for name in COPY_NAMES}
+    cluster.pause("n1")
+    shutil.copytree(directories["n1"], cluster.root / "current")
+    roll_back_copies(cluster)
+    assert_service_after_acceptance(cluster, gateway)
+
+    for name in COPY_NAMES:
+        cluster.run("cluster", "stop", name)
+    segments = [path for path in (directories["n0"] / "segments").iterdir() if b"a" * 256 in path.read_bytes()]
+    assert segments
+    for path in segments:
+        path.write_bytes(path.read_bytes().replace(b"a" * 256, b"c" * 256))
+    cluster.erase("n1")
+    shutil.move(cluster.root / "current", directories["n1"])
+    for name in COPY_NAMES:
+        cluster.start(name)
+
+    def read_blocks():
+        with contextlib.suppress(nbd.Error):
+            return connect_nbd(gateway, "disk").pread(2 * BLOCK_SIZE, 0)
+
+    assert wait_until(read_blocks) == b"a" * BLOCK_SIZE + bytes(BLOCK_SIZE)

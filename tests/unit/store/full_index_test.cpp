@@ -29,7 +29,9 @@ TEST_P(FullIndexCrashTest, StoreKeepsRunningAndLosesNothing) {
         !std::exchange(has_failed_table, true)) {
       return {ENOSPC};
     }
-    return {is_failed_step(request) && ++step_count % 3 != 0 && step_count < 9 ? ENOSPC : 0};
+    if (!is_failed_step(request)) return {};
+    ++step_count;
+    return {step_count % 3 != 0 && step_count < 9 ? ENOSPC : 0};
   });
   ASSERT_EQ(status, EXIT_SUCCESS) << read_worker_log();
   EXPECT_GE(step_count, 3);
