@@ -85,7 +85,6 @@ Task<Result<PullClaimReply>> handle_pull(HandlerContext& context, std::shared_pt
   FHV_TRY(co_return, find_claimed_copy(context, request.target));
   PullClaimReply reply{has_ended && result.get_value(), volume->get_copy().allocated_bytes};
   if (has_ended && !result.get_value()) reply.failure = result.get_value().error();
-  if (reply.is_complete) context.node.observe_step("fill");
   co_return reply;
 }
 
