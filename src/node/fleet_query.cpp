@@ -1,7 +1,5 @@
 #include "node/fleet_query.h"
 
-#include <set>
-
 #include "base/log.h"
 #include "protocol/client_messages.h"
 
@@ -14,14 +12,10 @@ constexpr std::size_t kMaxUnresponsiveNodeCount = 1;
 
 }  // namespace
 
-Task<> query_fleet_for_successor(Volume& volume, std::size_t initial_retired_count) {
+Task<> query_fleet_for_successor(Volume& volume, std::set<std::string> answered_names,
+                                 std::size_t initial_retired_count) {
   NodeContext& node = volume.get_node();
   const LocateRequest request{.volume = volume.get_configuration().volume, .includes_history = true};
-  std::set<std::string> answered_names;  // The catch-up has asked the members that are not retired.
-  for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
-    const Member& member = get_member(volume.get_configuration(), role);
-    if (!node.is_retired(member.id)) answered_names.insert(member.name);
-  }
   for (Backoff backoff(100ms, 10s);;) {
     std::vector<std::pair<std::string, Task<Result<VolumeStatus>>>> calls;
     for (const NodeEntry& entry : node.transport.list_nodes()) {

@@ -78,7 +78,7 @@ Task<> Proposer::run_catch_up() {
                                        (has_retired_peer && original_record_count_ == 2 && listed_peer_count_ == 1);
   // The retirement that excluded a peer has just scanned the nodes that answer, and warned the operator of the rest.
   if (!is_generation_confirmed && count_excluded_peers() == initial_excluded_count)
-    co_await query_fleet_for_successor(volume_, initial_retired_count);
+    co_await query_fleet_for_successor(volume_, answered_names_, initial_retired_count);
   has_caught_up_ = true;
   volume_.get_change_signal().notify_all();
   if (volume_.get_role() == Role::witness) {
@@ -96,6 +96,7 @@ Task<> Proposer::catch_up_from(Member peer) {
     if (reply) {
       volume_.update_record([&](Record& record) { adopt_votes(record, reply->promise, reply->vote); });
       adopt_reply(*reply);
+      answered_names_.insert(peer.name);
       if (!reply->is_relearned) ++original_record_count_;
       if (reply->node == peer) ++listed_peer_count_;
       if (is_copy(find_role(volume_.get_configuration(), peer.id))) {

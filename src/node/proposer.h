@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "node/volume.h"
 
 namespace fhv {
@@ -67,6 +69,7 @@ class Proposer {
   int original_record_count_ = 0;  // The members that the catch-up found with a record that is not relearned.
   int listed_peer_count_ = 0;      // The other members that it found in their listed boots.
   bool has_listed_copy_ = false;   // One of those is a copy.
+  std::set<std::string> answered_names_{node_.self.name};  // The members that the catch-up has heard from.
   Ballot highest_ballot_;
   Instant claim_renewal_time_ = Instant::min();
   std::map<NodeId, Signal> contacts_;

@@ -68,16 +68,41 @@ TEST_F(PartialRetirement, NeedsNoAnswerFromNodesThatWereRetiredEarlier) {
   EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
 }
 
-class AbandonedClaim : public LostDiskFixture, public testing::WithParamInterface<Role> {};
+class AbandonedClaim : public LostDiskFixture, public testing::WithParamInterface<Role> {
+ protected:
+  void SetUp() override {
+    LostDiskFixture::SetUp();
+    claim = {.volume = {1},
+             .properties = make_spec("claimed").properties,
+             .owner = configuration.owner,
+             .mirror = configuration.mirror,
+             .witness = configuration.witness};
+    members = {claim.owner, claim.mirror, claim.witness};
+    for (const Member& member : members) ASSERT_FALSE(caller->call_node(member.name, ClaimRequest{{claim}})->errors[0]);
+  }
+
+  Configuration claim;
+  std::vector<Member> members;
+};
+
+TEST_P(AbandonedClaim, IsNotCancelledIfTheNewNodeOfAnErasedMemberKnowsItsActivation) {
+  std::map<std::string, StoreImage> old_disks = copy_disks();
+  ASSERT_FALSE(caller->call_node(claim.owner.name, ResolveClaimsRequest{{claim.volume}})->errors[0]);
+  cluster->simulator.run_for(1s);
+  const Member erased = get_member(claim, GetParam());
+  std::erase(members, erased);
+  restart_with_disk(erased, {});
+  ASSERT_TRUE(caller->call_node(erased.name, InformRequest{claim.volume, members.front()}));
+  for (const Member& member : members) stop_node(member);
+  for (const Member& member : members) restart_with_disk(member, old_disks[member.name]);
+  cluster->simulator.run_for(2min);
+
+  const FleetView view = scan();
+  for (const RecordSummary& record : view.volumes.at(claim.volume).records)
+    EXPECT_NE(record.state, LocalState::deleted);
+}
 
 TEST_P(AbandonedClaim, FreesItsNameAfterAnErasedMemberAndAPowerLoss) {
-  Configuration claim{.volume = {1},
-                      .properties = make_spec("claimed").properties,
-                      .owner = configuration.owner,
-                      .mirror = configuration.mirror,
-                      .witness = configuration.witness};
-  const std::vector members{claim.owner, claim.mirror, claim.witness};
-  for (const Member& member : members) ASSERT_FALSE(caller->call_node(member.name, ClaimRequest{{claim}})->errors[0]);
   for (const Member& member : members) cluster->get_host(member.name).crash(true);
   cluster->get_host(get_member(claim, GetParam()).name).replace_disk({});
   cluster->start_hosts();
