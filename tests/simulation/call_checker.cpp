@@ -96,7 +96,8 @@ ReplyObserver CallChecker::observe_io(const SimulatedHost& host, const IoRequest
 
 void CallChecker::observe_mutation(VolumeId volume, const Mutation& mutation) {
   for (const Operation& operation : mutation.operations) {
-    if (operation.type != Operation::Type::put_key || !operation.key.starts_with(kReservedKeyPrefix)) continue;
+    if (operation.type != Operation::Type::put_key || !operation.key.starts_with(make_slot_key({}, 0).substr(0, 2)))
+      continue;
     const std::uint64_t number = decode<SlotValue>(operation.data).value().number;
     if (request_sequences_.try_emplace({operation.key, number}, mutation.sequence).second) continue;
     report_.record_violation("request executed twice: sequence {} of {}", mutation.sequence,

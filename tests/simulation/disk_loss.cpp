@@ -5,12 +5,21 @@
 namespace fhv::simulation {
 namespace {
 
-constexpr std::size_t kMaxSnapshotCount = 3;
+constexpr std::size_t kMaxImageCount = 3;
+
+// Returns each entry of the head and of the layers, with its layer.
+std::vector<std::pair<Sequence, const StampedContent::Entry*>> list_entries(const MemoryCopy& copy) {
+  std::vector<std::pair<Sequence, const StampedContent::Entry*>> entries;
+  for (const auto& [address, entry] : copy.content.get_entries()) entries.emplace_back(kHead, &entry);
+  for (const auto& [layer, content] : copy.layers) {
+    for (const auto& [address, entry] : content.get_entries()) entries.emplace_back(layer, &entry);
+  }
+  return entries;
+}
 
 bool has_corrupt_entry(const StoreImage& image) {
   return std::ranges::any_of(image.copies, [](const auto& copy) {
-    return std::ranges::any_of(copy.second.content.get_entries(),
-                               [](const auto& entry) { return entry.second.is_corrupt; });
+    return std::ranges::any_of(list_entries(copy.second), [](const auto& entry) { return entry.second->is_corrupt; });
   });
 }
 
@@ -67,7 +76,7 @@ bool DiskLoss::has_budget() {
 void DiskLoss::take_snapshot(const SimulatedHost& host) {
   if (!host.get_member() || has_corruption()) return;
   std::vector<StoreImage>& snapshots = snapshots_[host.get_name()];
-  if (snapshots.size() == kMaxSnapshotCount) snapshots.erase(snapshots.begin() + cluster_.simulator.draw_below(2));
+  if (snapshots.size() == kMaxImageCount) snapshots.erase(snapshots.begin() + cluster_.simulator.draw_below(2));
   snapshots.push_back(host.get_durable_image());
 }
 
@@ -110,16 +119,17 @@ void DiskLoss::erase_abandoned_disk() {
 }
 
 std::optional<Operation> DiskLoss::corrupt_extent(SimulatedHost& host, VolumeId volume, const Operation& excluded) {
-  std::vector<Operation> extents;
-  for (const auto& [address, entry] : host.get_durable_image().get_copy(volume).content.get_entries()) {
-    const Operation& operation = entry.change.operation;
+  std::vector<std::pair<Sequence, Operation>> extents;
+  for (const auto& [layer, entry] : list_entries(host.get_durable_image().get_copy(volume))) {
+    const Operation& operation = entry->change.operation;
     if (operation.type == Operation::Type::write_extent && !share_sector(operation, excluded))
-      extents.push_back(operation);
+      extents.emplace_back(layer, operation);
   }
   if (extents.empty()) return std::nullopt;
-  Operation extent = cluster_.simulator.draw_element(extents);
+  const auto [layer, extent] = cluster_.simulator.draw_element(extents);
   const ProcessContext context(host.get_process());
-  host.get_store().inject_corruption(volume, get_start_address(extent));
+  host.get_store().inject_corruption(volume, get_start_address(extent), layer);
+  if (layer != kHead) report_.increment_counter("disk_loss.corruption_of_a_snapshot");
   return extent;
 }
 

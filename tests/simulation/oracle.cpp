@@ -1,8 +1,11 @@
 #include "simulation/oracle.h"
 
+#include <ranges>
+
 #include "node/metadata.h"
 #include "ownership/shards.h"
 #include "simulation/sharding.h"
+#include "store/snapshots.h"
 
 namespace fhv::simulation {
 namespace {
@@ -19,17 +22,42 @@ std::optional<VolumeId> parse_record_key(const std::string& key) {
 std::size_t hash_mutation(const Mutation& mutation) { return std::hash<std::string_view>{}(encode(mutation).view()); }
 
 // Independent of tombstones, and of how extents are split.
-std::map<Address, std::string> flatten_content(const StampedContent& content) {
+std::map<Address, std::string> flatten_content(const StampedContent& content, bool omits_reserved_keys) {
   std::map<Address, std::string> values;
   Address previous_end;
   for (const auto& [address, entry] : content.get_entries()) {
     const Operation& operation = entry.change.operation;
-    if (is_tombstone(operation)) continue;
+    if (is_tombstone(operation) || (omits_reserved_keys && is_reserved_key(operation.key))) continue;
     const bool continues_extent = !is_key_operation(operation) && address == previous_end;
     (continues_extent ? values.rbegin()->second : values[address]) += operation.data.view();
     previous_end = get_end_address(operation);
   }
   return values;
+}
+
+// Unreadable bytes have no value, but must have the right stamp. Convergence requires their repair.
+bool has_expected_content(const MemoryCopy& copy, Sequence snapshot, const StampedContent& expected) {
+  const StampedContent stored = copy.flatten_layers(snapshot, {}, {Address::Space::end});
+  StampedContent content = stored;
+  for (const auto& [start, entry] : stored.get_entries()) {
+    if (!entry.is_corrupt) continue;
+    expected.visit_entries(start, get_end_address(entry.change.operation), [&](const auto& intact) {
+      if (intact.change.sequence == entry.change.sequence) content.store_change(intact.change);
+      return true;
+    });
+  }
+  return flatten_content(content, snapshot != kHead) == flatten_content(expected, snapshot != kHead);
+}
+
+void record_mutation(VolumeHistory& history, const Mutation& mutation) {
+  for (const Operation& operation : mutation.operations) history.content.store_change({mutation.sequence, operation});
+  for (const Operation& operation : mutation.operations) {
+    if (!is_snapshot_set_operation(operation)) continue;
+    const std::vector<Sequence> sequences = decode_snapshot_sequences(operation.data).value();
+    history.snapshots[mutation.sequence] = history.content;
+    std::erase_if(history.snapshots,
+                  [&](const auto& entry) { return !std::ranges::binary_search(sequences, entry.first); });
+  }
 }
 
 std::size_t count_machines(const SimulatedCluster& cluster, const Configuration& configuration) {
@@ -255,7 +283,7 @@ void Oracle::extend_history(VolumeId volume, Sequence through) {
     if (history.is_discarded(mutation.sequence)) continue;
     history.mutation_hashes.resize(mutation.sequence - 1);
     history.mutation_hashes.push_back(hash_mutation(mutation));
-    for (const Operation& operation : mutation.operations) history.content.store_change({mutation.sequence, operation});
+    record_mutation(history, mutation);
     if (mutation_listener) mutation_listener(volume, mutation);
   }
 }
@@ -318,16 +346,14 @@ void Oracle::check_content(const SimulatedHost& host, VolumeId volume) {
   if (history.is_loss_accepted || !copy.state.gaps.empty() || copy.state.applied != history.mutation_hashes.size())
     return;
   report_.increment_counter("compared_copies");
-  // Unreadable bytes have no value, but must have the right stamp. Convergence requires their repair.
-  StampedContent content = copy.content;
-  for (const auto& [start, entry] : copy.content.get_entries()) {
-    if (!entry.is_corrupt) continue;
-    history.content.visit_entries(start, get_end_address(entry.change.operation), [&](const auto& expected) {
-      if (expected.change.sequence == entry.change.sequence) content.store_change(expected.change);
-      return true;
-    });
+  if (!history.snapshots.empty()) report_.increment_counter("snapshots.compared", history.snapshots.size());
+  const auto is_equal = [&](const auto& entry) { return has_expected_content(copy, entry.first, entry.second); };
+  if (!std::ranges::equal(copy.state.snapshots.sequences, history.snapshots | std::views::keys) ||
+      !std::ranges::all_of(history.snapshots, is_equal)) {
+    report_.record_violation("wrong snapshot: the copy on {} differs from the history of {} at sequence {}",
+                             host.get_name(), format_configuration(history.get_latest()), copy.state.applied);
   }
-  if (flatten_content(content) == flatten_content(history.content)) return;
+  if (has_expected_content(copy, kHead, history.content)) return;
   report_.record_violation("wrong content: the copy on {} differs from the history of {} at sequence {}",
                            host.get_name(), format_configuration(history.get_latest()), copy.state.applied);
 }

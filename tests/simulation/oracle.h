@@ -11,6 +11,7 @@ struct VolumeHistory {
   std::map<Generation, Configuration> configurations;  // Each that some node has installed.
   std::vector<std::size_t> mutation_hashes;            // Of each mutation that some node has applied, by sequence - 1.
   StampedContent content;                              // The result of those mutations.
+  std::map<Sequence, StampedContent> snapshots;  // What `content` was at each snapshot that those have not deleted.
   // Applied by the only node that holds them, so that a discard can still remove them. They are not part of the above.
   std::map<Sequence, Mutation> undecided_mutations;
   // The hosts that have had a mutation, identified by sequence and hash, in their durable logs.

@@ -83,6 +83,7 @@ struct Scenario {
   Duration think_time{};
   std::size_t cell_count = 0;  // A cell is a block, an object or a file, and is checked as one register.
   std::size_t cell_size = 0;
+  Duration snapshot_interval{};  // Between the operations on snapshots. 0 is none.
 };
 
 Scenario draw_scenario(std::uint64_t seed);

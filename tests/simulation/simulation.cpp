@@ -37,6 +37,7 @@ Report run_simulation(std::uint64_t seed) {
   Scenario scenario = draw_scenario(seed);
   add_sharded_disks(scenario, seed);
   add_sharded_buckets(scenario, seed);
+  enable_snapshots(scenario, seed);
   Report report;
   const std::int64_t difference_count = count_detected_differences();
   SimulatedCluster cluster(scenario.cluster);
@@ -67,6 +68,7 @@ Report run_simulation(std::uint64_t seed) {
   if (count_detected_differences() != difference_count) report.record_violation("a node found that two copies differ");
   injector.get_move_tracker().count_outcomes();
   report.increment_counter("runs");
+  if (scenario.snapshot_interval > 0s) report.increment_counter("snapshots.runs");
   report.increment_counter("steps", cluster.simulator.get_step_count());
   report.trace_hash = cluster.simulator.get_trace_hash();
   for (SimulatedHost& host : cluster.hosts) {

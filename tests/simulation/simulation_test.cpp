@@ -42,6 +42,11 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
                               "sweeps.during_faults",
                               "frozen_retirements.survivor_serves",
                               "growths.ok",
+                              "snapshots.created",
+                              "snapshots.deleted",
+                              "snapshots.read",
+                              "snapshots.compared",
+                              "disk_loss.corruption_of_a_snapshot",
                               "requests_across_shards",
                               "upgrades"}) {
     EXPECT_TRUE(result.counters.contains(counter)) << counter;

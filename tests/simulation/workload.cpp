@@ -69,6 +69,8 @@ void Workload::restart_client(std::size_t index) {
   for (std::size_t count = 0; count < scenario_.workers_per_client; ++count) {
     clients_[index]->caller->spawn(run_worker(*clients_[index]));
   }
+  if (ClientProcess& process = *clients_[index]; index == 0 && scenario_.snapshot_interval > 0s)
+    process.caller->spawn(snapshots_.run_operator(process.caller->get_transport(), *process.client));
 }
 
 void Workload::stop_clients() {
@@ -263,6 +265,7 @@ Task<> Workload::access_all_cells(ClientProcess& process, VolumeId id) {
     while (!co_await run_request(process, *volume, {.first_cell = cell, .cell_size = scenario_.cell_size}))
       co_await sleep_for(1s);
   }
+  co_await snapshots_.read_all_snapshots(volume);
   const Type type = volume->get_configuration().properties.kind == VolumeKind::file ? Type::increment : Type::write;
   const std::size_t cell_step = may_have_shards(properties) ? properties.shard_size / scenario_.cell_size : cell_count;
   for (std::size_t cell = 0; cell < cell_count; cell += cell_step) {
@@ -310,6 +313,7 @@ void Workload::check_abandoned_writes(const CellKey& key, const std::vector<Regi
 }
 
 void Workload::check_histories() {
+  snapshots_.add_reads(histories_);
   for (const auto& [key, history] : histories_) {
     check_abandoned_writes(key, history);
     if (const std::optional<std::size_t> index = find_nonlinearizable_operation(history)) {

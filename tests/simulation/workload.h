@@ -3,6 +3,7 @@
 #include "simulation/cell_access.h"
 #include "simulation/oracle.h"
 #include "simulation/scenario.h"
+#include "simulation/snapshot_workload.h"
 
 namespace fhv::simulation {
 
@@ -19,8 +20,8 @@ class Workload {
   void trigger_burst() { burst_signal_.notify_all(); }
   SimulatedCaller& get_caller(std::size_t index);
 
-  // Reads every cell of every live volume and then writes one in each shard, through a new client. Checks that this
-  // succeeds.
+  // Reads every cell of every live volume and snapshot, and then writes one in each shard, through a new client. Checks
+  // that this succeeds.
   void check_availability(Duration timeout, const std::set<VolumeId>& stopped_volumes = {});
   void check_histories();
 
@@ -49,6 +50,7 @@ class Workload {
   std::map<std::uint64_t, std::uint64_t> close_times_;  // Of each abandoned write's connection, by the written value.
   std::map<VolumeId, std::vector<std::pair<std::uint64_t, std::uint64_t>>> takeover_times_;  // Start and end.
   std::set<VolumeId> unavailable_volumes_;
+  SnapshotWorkload snapshots_{cluster_.simulator, scenario_, report_, event_count_};
   Signal burst_signal_;
   std::vector<std::unique_ptr<ClientProcess>> clients_;
 };
