@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+import threading
 import time
 
 import nbd
@@ -279,3 +280,35 @@ def test_export_and_mount_refuse_what_is_no_snapshot_of_their_kind(idle_cluster)
     for name, expected_text in (("tree@absent", "absent"), ("tree@", "snapshot name"), ("disk@s", "kind block")):
         result = idle_cluster.run("mount", name, idle_cluster.root, expected_status=None)
         assert result.returncode != 0 and expected_text in result.stderr
+
+
+def test_snapshots_of_many_shards_hold_a_prefix_of_dependent_writes(create_cluster):
+    """Each write has the next number and goes to the next shard. Many shards make their cuts milliseconds apart."""
+    cluster = create_cluster(6)
+    create_disk(cluster, "64K", "32M")
+    gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
+    offsets = range(0, 32 * MIB, 37 << 16)
+    acknowledged_numbers, stop_requested = [0], threading.Event()
+
+    def write_numbers():
+        handle = connect_nbd(gateway, "disk")
+        while not stop_requested.is_set():
+            number = acknowledged_numbers[0] + 1
+            handle.pwrite(number.to_bytes(8, "little"), offsets[number % len(offsets)])
+            acknowledged_numbers[0] = number
+
+    minimum_numbers = []
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        writes = executor.submit(write_numbers)
+        try:
+            wait_until(lambda: acknowledged_numbers[0] > len(offsets), "a write to each shard")
+            for index in range(20):
+                minimum_numbers.append(acknowledged_numbers[0])
+                cluster.run("snapshot", "create", f"disk@{index}")
+        finally:
+            stop_requested.set()
+        writes.result()
+    for index, minimum_number in enumerate(minimum_numbers):
+        view = connect_nbd(gateway, f"disk@{index}")
+        numbers = sorted(int.from_bytes(view.pread(8, offset), "little") for offset in offsets)
+        assert numbers == list(range(numbers[0], numbers[0] + len(offsets))) and numbers[-1] >= minimum_number
