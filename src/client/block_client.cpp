@@ -225,10 +225,15 @@ Task<Result<Bytes>> DiskClient::read_range(std::uint64_t offset, std::uint64_t l
   co_return Bytes::concatenate(parts.front());
 }
 
+std::optional<std::uint64_t> DiskClient::get_reader_epoch() const {
+  return snapshot_ ? std::nullopt : std::optional(open_epoch_);
+}
+
 Task<Status> DiskClient::read_part(ShardRange range, ByteChain& data) {
   FHV_TRY(co_return, co_await open_shard(range.index));
   FHV_TRY_VALUE(co_return, reply,
-                co_await shards_[range.index].volume->execute({encode(Command{Read{range.offset, range.length}})}));
+                co_await shards_[range.index].volume->execute(
+                    {encode(Command{Read{range.offset, range.length, get_reader_epoch()}})}));
   if (get_total_size(reply.data) != range.length) {
     co_return make_error(ErrorCode::corrupt, "a read of {} bytes returned {}", range.length,
                          get_total_size(reply.data));
@@ -294,8 +299,8 @@ Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length) 
 Task<Result<std::vector<Extent>>> DiskClient::map_extents(MapExtents command) {
   FHV_TRY_VALUE(co_return, range, find_range(command.offset, command.length));
   FHV_TRY(co_return, co_await open_shard(range.index));
-  co_return co_await execute_command<std::vector<Extent>>(*shards_[range.index].volume,
-                                                          MapExtents{range.offset, range.length, command.max_count});
+  co_return co_await execute_command<std::vector<Extent>>(
+      *shards_[range.index].volume, MapExtents{range.offset, range.length, command.max_count, get_reader_epoch()});
 }
 
 Task<Result<std::vector<snapshot::ChangedExtent>>> DiskClient::map_changes(snapshot::SnapshotInfo earlier,
@@ -308,7 +313,7 @@ Task<Result<std::vector<snapshot::ChangedExtent>>> DiskClient::map_changes(snaps
   }
   const snapshot::MapChanges request{range.index < earlier.shard_count ? earlier.cut : 0,
                                      snapshot_ ? snapshot_->cut : 0,
-                                     {range.offset, range.length, command.max_count}};
+                                     {range.offset, range.length, command.max_count, get_reader_epoch()}};
   co_return co_await snapshot::execute_command(*shards_[range.index].volume, request);
 }
 

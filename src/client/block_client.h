@@ -7,8 +7,8 @@
 namespace fhv::block {
 
 // One writer's access to a block volume, such as one NBD connection. Any number of calls may be in progress. Errors are
-// those of VolumeClient::execute, and `fenced` for a modification while another holder has the volume. A request that
-// spans shards is split, so a failure can leave some of its parts applied.
+// those of VolumeClient::execute, and `fenced` after a restore, or for a modification while another holder has the
+// volume. A request that spans shards is split, so a failure can leave some of its parts applied.
 class DiskClient {
  public:
   // Fails with `invalid_argument` if `name` is not a block volume, and with `wrong_state` if it is not attached within
@@ -65,6 +65,7 @@ class DiskClient {
   Result<ShardRange> find_range(std::uint64_t offset, std::uint64_t length) const;
   Task<Status> open_shard(std::uint32_t index);
   Task<Status> describe_shard(std::uint32_t index);
+  std::optional<std::uint64_t> get_reader_epoch() const;
   Task<Status> read_part(ShardRange range, ByteChain& data);
   template <typename Modification>
   Task<Status> execute_modification(std::uint32_t index, Modification command, Bytes data);

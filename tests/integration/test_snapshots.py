@@ -1,6 +1,7 @@
 """The snapshot commands on disks, with NBD clients."""
 
 import concurrent.futures
+import json
 import os
 import threading
 import time
@@ -282,12 +283,18 @@ def test_export_and_mount_refuse_what_is_no_snapshot_of_their_kind(idle_cluster)
         assert result.returncode != 0 and expected_text in result.stderr
 
 
+@pytest.mark.root
 def test_snapshots_of_many_shards_hold_a_prefix_of_dependent_writes(create_cluster):
-    """Each write has the next number and goes to the next shard. Many shards make their cuts milliseconds apart."""
-    cluster = create_cluster(6)
-    create_disk(cluster, "64K", "32M")
+    """Each write has the next number and goes to the next shard. The root's slow link separates the cuts."""
+    cluster = create_cluster(6, link_rate="10gbit")
+    shard_nodes = [{"owner": f"n{2 + index % 4}", "mirror": f"n{2 + (index + 1) % 4}"} for index in range(31)]
+    specification = cluster.root / "disk.jsonl"
+    specification.write_text(json.dumps({"name": "disk", "kind": "block", "size": "32M", "shard_size": "1M",
+                                         "shard_nodes": [{"owner": "n0", "mirror": "n1"}, *shard_nodes]}))
+    cluster.run("volume", "create", "--from", specification)
+    cluster.run("cluster", "throttle", "n0", "1mbit")
     gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
-    offsets = range(0, 32 * MIB, 37 << 16)
+    offsets = range(MIB, 9 * MIB, MIB)
     acknowledged_numbers, stop_requested = [0], threading.Event()
 
     def write_numbers():
@@ -302,7 +309,7 @@ def test_snapshots_of_many_shards_hold_a_prefix_of_dependent_writes(create_clust
         writes = executor.submit(write_numbers)
         try:
             wait_until(lambda: acknowledged_numbers[0] > len(offsets), "a write to each shard")
-            for index in range(20):
+            for index in range(10):
                 minimum_numbers.append(acknowledged_numbers[0])
                 cluster.run("snapshot", "create", f"disk@{index}")
         finally:

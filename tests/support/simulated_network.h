@@ -53,6 +53,10 @@ class SimulatedNetwork {
   void set_options(NetworkOptions options) { options_ = options; }
   void set_call_observer(CallObserver observer) { call_observer_ = std::move(observer); }
   void set_call_filter(CallFilter* filter) { call_filter_ = filter; }
+  // Every other process is an administrator.
+  void set_identity(const std::string& process_name, Identity identity) {
+    identities_[process_name] = std::move(identity);
+  }
   void add_node(NodeEntry entry);
   // Limits the link that the node's host has, in bytes per second each way. Its outgoing queue lets other messages
   // overtake replies on Channel::bulk. Its incoming queue is FIFO, like a switch's. Neither drops anything.
@@ -99,6 +103,7 @@ class SimulatedNetwork {
   NetworkOptions options_;
   CallObserver call_observer_;
   CallFilter* call_filter_ = nullptr;
+  std::map<std::string, Identity> identities_;
   std::vector<NodeEntry> inventory_;
   std::map<std::string, std::string> host_names_;  // By node name.
   std::map<std::string, Link> links_;              // By host name. A process outside the inventory has its own.

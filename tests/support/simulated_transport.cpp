@@ -160,7 +160,9 @@ Task<> SimulatedTransport::serve_request(std::shared_ptr<Connection> connection,
   if (reply) {
     call.body = *reply;
     const ReplyObserver observe_reply = network_.call_observer_ ? network_.call_observer_(call) : nullptr;
-    const Result<ByteChain> chain = co_await dispatcher_->dispatch(call.method, call.body, identity_);
+    const auto entry = network_.identities_.find(call.client_name);
+    const Identity& identity = entry != network_.identities_.end() ? entry->second : identity_;
+    const Result<ByteChain> chain = co_await dispatcher_->dispatch(call.method, call.body, identity);
     reply = chain ? Result<Bytes>(Bytes::concatenate(*chain)) : std::unexpected(chain.error());
     if (observe_reply) observe_reply(reply);
     if (filter != nullptr) reply = filter->filter_reply(call, std::move(reply));

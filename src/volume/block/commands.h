@@ -78,6 +78,8 @@ struct Share {
 struct Read {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
+  // The epoch at which the reader opened the disk. It fails with `fenced` if a snapshot has been restored since.
+  std::optional<std::uint64_t> open_epoch;
 };
 
 // Writes IoRequest::data. The result is empty, or the current Attachment if `epoch` was rejected.
@@ -116,6 +118,7 @@ struct MapExtents {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   std::uint32_t max_count = kMaxExtentCount;
+  std::optional<std::uint64_t> open_epoch;  // As in Read.
 };
 
 using Command = std::variant<Describe, Attach, Read, Write, Zero, MapExtents, Share, Fence, ConfirmFence>;

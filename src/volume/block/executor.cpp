@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::uint64_t kDiskObject = 0;
 constexpr std::string_view kAttachmentKey = "attachment";
+// The epoch of the latest restore. It is apart from the attachment, so that a read decodes nothing without one.
+constexpr std::string_view kRestoreEpochKey = "attachment_restore";
 constexpr std::uint64_t kMapWindowSize = 16 * kMiB;
 constexpr std::uint64_t kMaxMapLength = kGiB;
 constexpr std::size_t kMaxAttachmentSize = 32 * kKiB;  // Above that of full lists.
@@ -143,6 +145,7 @@ class Executor {
     if (Status status = check_request(false, command.offset, command.length, kMaxIoSize); !status) {
       return std::unexpected(status.error());
     }
+    FHV_TRY(return, check_reader(command.open_epoch));
     transaction_.attach_extent({kDiskObject, command.offset, command.length});
     return Bytes{};
   }
@@ -173,6 +176,7 @@ class Executor {
       return std::unexpected(status.error());
     }
     const std::size_t max_count = std::clamp(command.max_count, 1U, kMaxExtentCount);
+    FHV_TRY(return, check_reader(command.open_epoch));
     const auto [ranges, end] = list_allocated_ranges(command, max_count);
     return encode(convert_ranges(ranges, command.offset, end, max_count));
   }
@@ -180,6 +184,7 @@ class Executor {
   Result<std::vector<Extent>> map_changed_extents(const MapExtents& command, Sequence after) {
     FHV_TRY(return, check_request(false, command.offset, command.length, kMaxVolumeSize));
     const std::size_t max_count = std::clamp(command.max_count, 1U, kMaxExtentCount);
+    FHV_TRY(return, check_reader(command.open_epoch));
     std::vector<ExtentRange> ranges =
         transaction_.list_changed_extents({kDiskObject, command.offset, command.length}, after, max_count);
     std::uint64_t end = command.offset + command.length;
@@ -193,12 +198,13 @@ class Executor {
     return convert_ranges(ranges, command.offset, end, max_count);
   }
 
-  Status fence_open_writers() {
+  Status fence_open_clients() {
     FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
     raise_epoch(attachment);
     attachment.holder_epoch = attachment.second_admission_epoch = attachment.epoch;
     attachment.admission_epoch.reset();
     store_attachment(attachment);
+    transaction_.put_value(std::string(kRestoreEpochKey), encode(attachment.epoch));
     return {};
   }
 
@@ -236,6 +242,16 @@ class Executor {
   void raise_epoch(Attachment& attachment) const {
     const bool has_shards = is_sharded(transaction_.get_properties());
     attachment.epoch = std::max(attachment.epoch + 1, has_shards ? transaction_.get_generation() << 32 : 0);
+  }
+
+  // A reader from before a restore could otherwise combine the old content of one shard with the new one of another.
+  Status check_reader(std::optional<std::uint64_t> open_epoch) {
+    const std::optional<Bytes> value = open_epoch ? transaction_.get_value(kRestoreEpochKey) : std::nullopt;
+    if (!value) return {};
+    FHV_TRY_VALUE(return, restore_epoch, decode<std::uint64_t>(*value));
+    if (*open_epoch >= restore_epoch) return {};
+    return make_error(ErrorCode::fenced, "volume '{}' was restored after this client opened it",
+                      transaction_.get_properties().name);
   }
 
   Status check_attachment_change(bool is_for_root) const {
@@ -298,12 +314,13 @@ Result<Attachment> load_attachment(Transaction& transaction) {
   return attachment;
 }
 
-Status adopt_attachment(Transaction& transaction, const Attachment& issued) {
+Status adopt_restore_fence(Transaction& transaction, const Attachment& issued) {
   FHV_TRY(return, Executor(transaction, {}).adopt_attachment(issued));
+  transaction.put_value(std::string(kRestoreEpochKey), encode(issued.epoch));
   return {};
 }
 
-Status fence_open_writers(Transaction& transaction) { return Executor(transaction, {}).fence_open_writers(); }
+Status fence_open_clients(Transaction& transaction) { return Executor(transaction, {}).fence_open_clients(); }
 
 Result<std::vector<Extent>> map_changed_extents(Transaction& transaction, const MapExtents& command, Sequence after) {
   return Executor(transaction, {}).map_changed_extents(command, after);

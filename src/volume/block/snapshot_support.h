@@ -8,10 +8,10 @@
 namespace fhv::block {
 
 Result<Attachment> load_attachment(Transaction& transaction);
-// Like Fence.
-Status adopt_attachment(Transaction& transaction, const Attachment& issued);
-// For a root. The holders stay, but only the connections that are opened afterwards may write.
-Status fence_open_writers(Transaction& transaction);
+// For a root. The holders stay, but only the connections that are opened afterwards may read or write.
+Status fence_open_clients(Transaction& transaction);
+// The same for a further shard, with the attachment that the root then has.
+Status adopt_restore_fence(Transaction& transaction, const Attachment& issued);
 
 // Like MapExtents, where `is_allocated` marks the ranges that were written or discarded after sequence `after`.
 Result<std::vector<Extent>> map_changed_extents(Transaction& transaction, const MapExtents& command, Sequence after);

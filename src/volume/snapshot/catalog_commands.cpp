@@ -120,7 +120,7 @@ Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catal
   if (state.restore) state.superseded_restore = state.restore->number;
   state.restore = {issue_number(transaction, state), source, std::nullopt, std::move(pending_import)};
   if (transaction.get_properties().kind == VolumeKind::block) {
-    FHV_TRY(return, block::fence_open_writers(transaction));
+    FHV_TRY(return, block::fence_open_clients(transaction));
   } else {
     file::end_all_sessions(transaction);
   }

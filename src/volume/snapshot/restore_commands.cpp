@@ -116,7 +116,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const BeginRestore& com
   FHV_TRY_VALUE(return, state, load_state<ShardState>(transaction, KeyType::shard_state));
   if (command.number <= state.last_restore) return EmptyReply{};
   if (has_parent(transaction.get_properties())) {
-    FHV_TRY(return, block::adopt_attachment(transaction, command.attachment));
+    FHV_TRY(return, block::adopt_restore_fence(transaction, command.attachment));
   }
   state.last_restore = command.number;
   transaction.put_value(make_key(KeyType::shard_state), encode(state));

@@ -28,6 +28,7 @@ class SnapshotCrash : public SnapshotFixture, public testing::WithParamInterface
       std::optional<Status> result;
       has_crashed = run_with_crash(operation, step, result);
       stops_writer = true;
+      cluster->network.set_options({});
       cluster->simulator.run_for(1min);
       check(result);
       expect_no_unused_cuts();
@@ -35,17 +36,19 @@ class SnapshotCrash : public SnapshotFixture, public testing::WithParamInterface
     EXPECT_GT(step, 20);
   }
 
-  // Reads the shards in turn. Once any read has returned restored data, all must.
-  Task<> watch_restore(block::DiskClient& disk) {
-    for (std::uint64_t index = 0; !stops_writer; co_await sleep_for(write_interval)) {
+  // Opens the disk again and again, without a lease. No connection may see both states, nor the old after the new.
+  Task<> watch_restore(Transport& transport) {
+    const std::unique_ptr<Client> client = create_client(transport, {10s});
+    for (; !stops_writer; co_await sleep_for(write_interval)) {
+      const auto disk = co_await block::DiskClient::open_disk(*client, "disk", {}, 10s);
+      std::string states;
       // The first and the last byte of each shard, which different steps restore.
-      const std::uint64_t offset = index / 2 % kShardCount * kShardSize + index % 2 * (kShardSize - 1);
-      ++index;
-      const Result<Bytes> data = co_await disk.read_range(offset, 1);
-      if (!data) continue;
-      const char state = data->view().front();
-      EXPECT_FALSE(has_seen_restored_data && state == 'b') << "at offset " << offset;
-      has_seen_restored_data |= state == 'a';
+      for (std::uint64_t index = 0; disk && index < 2 * kShardCount; ++index) {
+        const auto data = co_await (*disk)->read_range(index / 2 * kShardSize + index % 2 * (kShardSize - 1), 1);
+        if (data) states += data->view();
+      }
+      has_seen_restored_data |= states.contains('a');
+      EXPECT_FALSE(has_seen_restored_data && states.contains('b')) << states;
     }
   }
 
@@ -96,6 +99,8 @@ TEST_P(SnapshotCrash, CreationLeavesAConsistentSnapshotOrNone) {
   std::uint64_t counter_before = 0;
   crash_at_every_step(
       [&] {
+        // The delays let writes pass between the cuts of two shards.
+        cluster->network.set_options({.delay_probability = 0.05, .max_delay = 10ms});
         acknowledged_counter = 0;
         caller->spawn(write_dependent_counters(open_disk(), 1));
         cluster->simulator.run_until([&] { return acknowledged_counter > 2 * kShardCount; }, 1s);
@@ -149,9 +154,8 @@ TEST_P(SnapshotCrash, RestoreIsNeverServedInPart) {
         }
         // Shard 1 then needs several steps.
         for (std::uint64_t index = 0; index < 200; ++index) ASSERT_TRUE(write_text(disk, kShardSize + 2 * index, "b"));
-        // Like a client that is cut off from the leases, it has the disk open unnoticed.
         has_seen_restored_data = false;
-        caller->spawn(watch_restore(disk));
+        caller->spawn(watch_restore(get_transport()));
       },
       [](Transport& transport) { return restore_snapshot(transport, make_path("a")); },
       [&](std::optional<Status> result) {

@@ -185,13 +185,17 @@ TEST_F(DiskSnapshot, ChangesIncludeDiscardsAndEndAtTheLaterSnapshot) {
   EXPECT_EQ(list_changes("disk@second", second), Ranges{});
 }
 
-TEST_F(DiskSnapshot, RestoreFencesAWriterThatNoLeaseRevealed) {
+TEST_F(DiskSnapshot, RestoreFencesAClientThatNoLeaseRevealed) {
   create_separated_disk();
   for (const std::string holder : {"", "host"}) {
     block::DiskClient& stale = open_disk(holder);
     for (std::uint64_t index = 0; index < 3; ++index) ASSERT_TRUE(caller->run_task(write_counter(stale, index, 1)));
     ASSERT_TRUE(create("s" + holder));
     ASSERT_TRUE(restore("s" + holder));
+    for (std::uint64_t index = 0; index < 3; ++index) {
+      EXPECT_EQ(read_text(stale, index * kShardSize, 1), "fenced");
+      EXPECT_FALSE(caller->run_task(stale.map_extents({index * kShardSize, 512})));
+    }
     EXPECT_EQ(caller->run_task(write_counter(stale, 2, 2)).error().code, ErrorCode::fenced);
     EXPECT_EQ(read_counters("disk"), Counters(3, 1));
     block::DiskClient& reopened = open_disk(holder);
@@ -246,6 +250,32 @@ TEST_F(DiskSnapshot, RestoreWaitsForAShardAndRefusesEverythingElse) {
   cluster->start_hosts();
   cluster->simulator.run_for(1min);
   EXPECT_EQ(read_counters("disk"), Counters(3, 1));
+}
+
+TEST_F(DiskSnapshot, TenantCannotChangeSnapshotsDirectlyOrThroughARelay) {
+  create_separated_disk();
+  const SnapshotInfo snapshot = create("s").value();
+  const Configuration root = get_shard(0);
+  const std::unique_ptr<SimulatedCaller> tenant = cluster->create_caller("tenant");
+  cluster->network.set_identity("tenant", {Identity::Role::tenant, "tenant", {"disk"}});
+  const auto send = [&](const Command& command, bool is_relayed) {
+    IoRequest request{.target = get_owner_target(root), .snapshot_command = encode_command(command)};
+    if (get_access(command) == Access::administrator_write) request.request_id = RequestId{{1}, 0, 1};
+    const Result<IoReply> reply = is_relayed ? tenant->call_node(root.mirror.name, RelayIoRequest{request})
+                                             : tenant->call_node(root.owner.name, request);
+    return reply ? "ok" : get_error_name(reply.error().code);
+  };
+  for (const bool is_relayed : {false, true}) {
+    EXPECT_EQ(send(List{}, is_relayed), "ok");
+    for (const Command& command :
+         std::vector<Command>{Create{"t", {1}}, Delete{"s", snapshot.id}, Restore{"s", snapshot.id},
+                              Synchronize{snapshot.cut}, Cut{snapshot.cut + 1, 1000}, CheckCut{snapshot.cut}}) {
+      EXPECT_EQ(send(command, is_relayed), "permission_denied") << "command " << command.index();
+    }
+    EXPECT_EQ(send(ReadAt{snapshot.cut, encode(block::Command(block::Zero{.length = 512}))}, is_relayed),
+              "invalid_argument");
+  }
+  EXPECT_EQ(list().snapshots.size(), 1);
 }
 
 TEST_F(DiskSnapshot, RateLimitDelaysNoSnapshotCommand) {
