@@ -59,6 +59,25 @@ full makes the put ask for another. Unbounded, a full cluster would gain a shard
 - A gateway that is killed during a growth can leave a claim, which expires only after 60 s.
 - The simulated crashes seemed to leak a blob after a failover. The simulated clocks differ by minutes, and the lease had not ended on the new owner's.
 
-## What remains
+## Lost writes
 
-If the root loses writes and an operator accepts that, blobs that the lost history staged stay in their shards. No sweep compares the two.
+A root that loses writes forgets the blobs that they staged, and a shard that loses writes keeps blobs whose release the root has confirmed.
+
+| option | verdict |
+|---|---|
+| Free the ids within the lost range of sequences | Needs no listing, but covers only the root, and deletes by inference |
+| Gateways sweep when a reply reports a loss | Needs a durable marker in every shard, and never reaches an idle one |
+| `accept-loss` lists the shards, then the root, and frees the difference | Built. It has no state, so a repeated command finishes an interrupted one |
+
+The root has no index by blob id, since a part's location is keyed by its upload. So the command holds 4 million ids at a time, and reads the
+locations once per batch. A loss that nobody noticed is swept only if an operator runs the command.
+
+## Random simulation
+
+One seed in ten runs the gateway's code on shards of two objects. Half of them also sweep at random times during the faults.
+
+- Seed 11307 lost mutations 165 to 202 of a root and kept the later ones, and its reclamation never ended. The count of releases is in the state
+  record, which survived, while changes of the table did not. The sweep now recounts. Reading that code showed two more results of such a loss: an
+  expiration entry without its blob stopped all reclamation, and an outdated entry freed a published blob. Both entries are now dropped.
+- Two early reports of a lost write were the check's fault. It wrote just before the phase that rolls back both copies, within the 5 s in which
+  the witness may not know of a write.

@@ -59,6 +59,12 @@ A drain is refused only if it would make a volume share more than it does now. O
 need `--allow-shared-rack` for every node. The nodes store the prohibition rather than the permission, so a drain that began
 before an upgrade still ends.
 
+## Shards on one host
+
+The preference for a host without a shard of the volume ranked below the fill band, and `rebalance` and the sender bound offer few
+destinations or one. So all planners could put two shards on one host. It now ranks directly after the racks. A planner with a
+limited scope gets no such destination while any other host is free, the source's included. A drain can therefore prefer a fuller host.
+
 ## Eviction
 
 Version 0.2.0 moved a mirror when its node had 1% free, which varied with the garbage, and moved it back for the same reason.

@@ -92,7 +92,7 @@ period is 60 s. A pair of copies is lost at the rate 2λ²T, where T is the time
 
 Eighty times the pairs cancel an eightieth of the copy time exactly. What remains is the grace period, which each shard
 pays: some loss becomes twice as likely, and is 80 times smaller. If each repair shares a link with one other, the factor is 3.
-For a fleet of 633 such disks (50,000 further shards) and 99,000 volumes of 5 GB, loss events rise from 9.4e-4 to 1.3e-3 a year,
+For a fleet of 633 such disks (50,000 further shards) and 99,000 volumes of 5 GB, loss events rise from 9.3e-4 to 1.2e-3 a year,
 and the expected bytes fall 36-fold. The real cost is in the last two rows: a guest that touches every shard pauses
 about twice a day.
 
