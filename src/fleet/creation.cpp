@@ -1,7 +1,6 @@
-// Creates volumes in batches: place, claim on all three members, register the names (R24), ask the fleet for them, then
-// activate (R16).
-// The shards of a volume are created just before its activation, which adopts them (R22). Initial content is written
-// while the root and the shards are still claims.
+// Creates volumes in batches: place, claim on all three members, register the names (R24) and ask the fleet for them,
+// then activate (R16). The shards of a volume are created just before its activation, which adopts them (R22). Initial
+// content is written while the root and the shards are still claims.
 
 #include <fmt/ranges.h>
 
@@ -397,27 +396,37 @@ class BatchCreator {
     check_absence_without_index(items, nodes);
   }
 
+  // Yields the entries of other creators with the names of `items`.
+  Task<Result<NameEntries>> register_names(Items items) {
+    if (roster_.epoch == 0) co_return NameEntries();
+    QueryNamesRequest request{roster_};
+    for (const Item* item : items) {
+      request.names.push_back(item->claim.properties.name);
+      request.updates.push_back(make_name_entry(item->claim, NameState::claimed));
+    }
+    FHV_TRY_VALUE(co_return, entries, co_await query_names(transport_, std::move(request)));
+    std::erase_if(entries, [&](const auto& entry) { return own_claims_.contains(entry.first); });
+    co_return std::move(entries);
+  }
+
   // Of two creators of a name, at least one finds the other's entry, or without an index its claim.
   Task<> check_claims(Items items) {
     if (items.empty()) co_return;
-    NameEntries others;
-    if (roster_.epoch != 0) {
-      QueryNamesRequest request{roster_};
-      for (const Item* item : items) {
-        request.names.push_back(item->claim.properties.name);
-        request.updates.push_back(make_name_entry(item->claim, NameState::claimed));
-      }
-      Result<NameEntries> entries = co_await query_names(transport_, std::move(request));
-      if (!entries) co_return fail_items(items, {ErrorCode::busy, entries.error().message});
-      others = std::move(*entries);
-      std::erase_if(others, [&](const auto& entry) { return own_claims_.contains(entry.first); });
-    }
-    ScanOptions options{.relies_on_name_index = roster_.epoch != 0 && others.empty()};
+    TaskScope scope;
+    const Future<Result<NameEntries>> registration = start_task(scope, register_names(items));
+    ScanOptions options{.relies_on_name_index = roster_.epoch != 0};
     for (const Item* item : items)
       options.required_nodes.insert({item->claim.owner.name, item->claim.mirror.name, item->claim.witness.name});
-    const FleetView view = co_await find_conflicts(items, std::move(options));
+    FleetView view = co_await find_conflicts(items, options);
+    const Result<NameEntries> others = co_await registration;
+    if (!others) co_return fail_items(select_items(items, true), {ErrorCode::busy, others.error().message});
+    // A claim precedes its entry, so only a query that follows the registration must find it.
+    if (std::ranges::any_of(*others, [&](const auto& entry) { return !view.volumes.contains(entry.first); })) {
+      options.relies_on_name_index = false;
+      view = co_await find_conflicts(items, std::move(options));
+    }
     check_absence_without_index(select_items(items, true), view.nodes);
-    check_registered_volumes(select_items(items, true), others, view);
+    check_registered_volumes(select_items(items, true), *others, view);
     check_own_claims(select_items(items, true), view);
   }
 
