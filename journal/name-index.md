@@ -45,7 +45,14 @@ anyway, since a chain of three rebuilds over disjoint rosters can hide a chosen 
 
 ## Measurements
 
-@BENCH@
+`bench/fleet --directory /dev/shm --nodes 60 --racks 10 --volumes 20000 --moves 30`, alternately, on a shared 32-core machine under other load. Seconds:
+
+| version | creation | scan, the median of each run | drain of the empty volumes | adoption |
+|---|---|---|---|---|
+| `0462de4` | 1.61, 1.56, 1.27 | 0.72, 0.66, 0.67 | 2.23, 2.27, 2.22 | 0.54, 0.52, 0.58 |
+| Registration, then the query of the fleet | 1.62, 1.74, 1.37 | 0.65, 0.60, 0.62 | 2.20, 2.30, 2.20 | 0.55, 0.56, 0.78 |
+
+The two steps now run at the same time, and the query is repeated only if it missed a registered volume.
 
 ## A wrong guess
 

@@ -67,3 +67,6 @@ So a lone survivor still needs every node that is not retired. The next retireme
 A claim whose other members restarted waited for the erased one for good, and kept its name. Cancelling it as soon as a member has a new
 id would only have shortened that window. A claim holds no acknowledged write, so its members now skip an erased peer even if both have
 restarted, and ask the fleet for a successor as above.
+
+That exposed an older fault, in 1 of 10,000 seeds: the query skipped the names of the members, although a new node under the erased
+member's name held the only later record.

@@ -48,8 +48,8 @@ class NameFaults {
     cluster_.start_hosts();
     {
       const std::unique_ptr<SimulatedCaller> caller = cluster_.create_caller("op");
-      while (!caller->run_task(create_volume(caller->get_transport(), make_bucket_spec("first"), "operator"))) {
-      }
+      while (list_live_buckets().empty())
+        std::ignore = caller->run_task(create_volume(caller->get_transport(), make_bucket_spec("first"), "operator"));
     }
     for (const SimulatedHost& host : cluster_.hosts) old_disks_.push_back(host.get_durable_image());
     if (random_.draw_chance(0.5)) start_orchestrator();

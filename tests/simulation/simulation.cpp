@@ -5,6 +5,7 @@
 #include "simulation/call_checker.h"
 #include "simulation/convergence.h"
 #include "simulation/fault_injector.h"
+#include "simulation/name_faults.h"
 #include "simulation/released_nodes.h"
 #include "simulation/sharded_bucket.h"
 #include "simulation/sharding.h"
@@ -39,6 +40,8 @@ Report run_simulation(std::uint64_t seed) {
   add_sharded_buckets(scenario, seed);
   enable_snapshots(scenario, seed);
   Report report;
+  if (seed % 8 == 0) run_name_faults(seed, report);
+  if (!report.violation.empty()) return report;
   const std::int64_t difference_count = count_detected_differences();
   SimulatedCluster cluster(scenario.cluster);
   cluster.simulator.set_wall_clock_skew(scenario.wall_clock_skew);

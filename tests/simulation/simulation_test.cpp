@@ -48,6 +48,9 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
                               "snapshots.compared",
                               "disk_loss.corruption_of_a_snapshot",
                               "requests_across_shards",
+                              "names.creations_with_dead_hosts",
+                              "names.forced_rebuilds",
+                              "names.listings",
                               "upgrades"}) {
     EXPECT_TRUE(result.counters.contains(counter)) << counter;
   }
