@@ -182,6 +182,25 @@ def test_orchestrator_of_the_previous_release_prevents_sharding_or_is_refused(cr
     assert list_generations() == generations
 
 
+def test_snapshots_wait_for_the_last_node(create_cluster, previous_binary):
+    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
+    connect_nbd(gateway, "disk").pwrite(b"old", 0)
+    cluster.binary = BINARY
+    for name in NODE_NAMES:
+        refusal = cluster.run_json("snapshot", "create", "disk@s", expected_status=None)
+        assert refusal["error"] == "unsupported" and f"node '{name}' runs version" in refusal["message"]
+        cluster.restart(name)
+        cluster.wait_until_healthy("disk")
+    cluster.run("snapshot", "create", "disk@s")
+
+    connect_nbd(gateway, "disk").pwrite(b"new", 0)
+    assert connect_nbd(cluster.start_gateway("nbd"), "disk@s").pread(3, 0) == b"old"
+    with use_binary(cluster, previous_binary):
+        assert "has snapshots" in cluster.run("volume", "delete", "disk", expected_status=3).stderr
+
+
 def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_binary):
     cluster = create_cluster(len(NODE_NAMES), binary=previous_binary, orchestrator=True)
     # Between hosts the two versions speak TLS, each with its own record layer.
