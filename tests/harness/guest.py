@@ -84,6 +84,12 @@ def build_initramfs(directory, kernel_directory, script, modules, files):
     return directory / "initramfs"
 
 
+def format_nbd_drive(gateway, export_name):
+    return (f"driver=raw,file.driver=nbd,file.server.type=inet,file.server.host={gateway.host},"
+            f"file.server.port={gateway.port},file.export={export_name},file.reconnect-delay=120,discard=unmap,"
+            "werror=report,rerror=report")
+
+
 class Guest:
     """Boots at construction, runs `script` with `sh -e`, and powers off. Use it as a context manager.
 

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from harness import wait_until
-from harness.guest import Guest
+from harness.guest import Guest, format_nbd_drive
 from harness.nbd_client import get_export_uri
 
 MOVE_COUNT = 20
@@ -39,12 +39,6 @@ if dmesg | grep -E 'I/O error|EXT4-fs error'; then exit 1; fi
 """
 
 
-def format_drive(gateway):
-    return (f"driver=raw,file.driver=nbd,file.server.type=inet,file.server.host={gateway.host},"
-            f"file.server.port={gateway.port},file.export=root,file.reconnect-delay=120,discard=unmap,"
-            "werror=report,rerror=report")
-
-
 def format_disk(cluster, uri):
     subprocess.run(["/sbin/mkfs.ext4", "-q", cluster.root / "root.img", "256M"], check=True)
     subprocess.run(["nbdcopy", cluster.root / "root.img", uri], check=True)
@@ -64,7 +58,7 @@ def test_guest_writes_throughout_twenty_moves_and_passes_fsck(create_cluster, re
     uri = get_export_uri(gateway, "root")
     format_disk(cluster, uri)
 
-    with Guest(cluster.root, SCRIPT, drives=[format_drive(gateway)]) as guest:
+    with Guest(cluster.root, SCRIPT, drives=[format_nbd_drive(gateway, "root")]) as guest:
         for move_index in range(MOVE_COUNT):
             guest.wait_for_output(f"round {guest.read_output().count(' done') + 1} done")
             volume = cluster.wait_until_healthy("root")
@@ -84,11 +78,11 @@ def test_guest_migrates_between_two_exclusive_gateways(cluster):
     format_disk(cluster, get_export_uri(gateways[0], "root"))
     monitor_path, migration_path = cluster.root / "monitor", cluster.root / "migration"
 
-    with Guest(cluster.root, SCRIPT, drives=[format_drive(gateways[0])],
+    with Guest(cluster.root, SCRIPT, drives=[format_nbd_drive(gateways[0], "root")],
                arguments=["-monitor", f"unix:{monitor_path},server=on,wait=off"]) as source:
         source.wait_for_output("round 3 done")
         cluster.run("attachment", "share", "root", "--holder", "h2")
-        with Guest(cluster.root, SCRIPT, drives=[format_drive(gateways[1])],
+        with Guest(cluster.root, SCRIPT, drives=[format_nbd_drive(gateways[1], "root")],
                    arguments=["-incoming", f"unix:{migration_path}"]) as destination, \
                 socket.socket(socket.AF_UNIX) as monitor:
             wait_until(migration_path.exists, "the incoming QEMU to listen")
