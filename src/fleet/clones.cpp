@@ -194,7 +194,8 @@ class SnapshotContent final : public InitialContent {
       if (!reply->failure) continue;
       if (!deadline) deadline = get_time() + kFailureTimeout;
       Error failure = *reply->failure;
-      if (failure.code != ErrorCode::no_space && get_time() < *deadline) {
+      // Even `no_space` can pass: a source answers so while it has too many bytes waiting to be sent.
+      if (get_time() < *deadline) {
         co_await sleep_for(kResumeDelay);
         const Status described = co_await describe_shard(index);
         request.sources = shards_[index].list_copies();
