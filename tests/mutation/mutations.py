@@ -187,7 +187,7 @@ MUTATIONS = [
              "(*shard, {})", "bucket_test"),
     force_false("R16-first-rack-hides-name", "fleet/view.cpp", "entry.second >= kMemberCount", "fleet_test"),
     Mutation("R24-registered-name-reused", "fleet/creation.cpp", "hidden_names.insert(entry.name);", "", "fleet_test"),
-    Mutation("R24-restarted-registrar-trusted", "naming/name_index.cpp", "2 * listed_boot_count >", "2 * count >",
+    Mutation("R24-restarted-registrar-trusted", "naming/name_index.cpp", "node->boot == registrar.boot", "true",
              "fleet_test"),
     force_false("R26-broken-hold-committed", "node/snapshot_coordinator.cpp", "!cut_status || !check_status",
                 "snapshot_test"),

@@ -41,6 +41,7 @@ TEST_F(LostRecord, NameIsRefusedWhileBothCopiesAreDownAndTheWitnessHasAnEmptyDis
 TEST_F(LostRecord, AuditDoesNotConfirmAWitnessWithAnOldDisk) {
   restart_with_disk(configuration.witness, initial_disks[configuration.witness.name]);
   ASSERT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("other"), "test")));
+  EXPECT_TRUE(scan().nodes.get_status(configuration.witness.name).value().may_lack_records);
   expect_hidden_name();
 }
 
