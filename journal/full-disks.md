@@ -89,3 +89,18 @@ These tasks now yield after 20 µs, or a quarter of the loop's other work if tha
 | By time | 6,595 | 0.49; 1.07 | 0.41 | 2.02 |
 
 Alone it is slower, since every thread on its path has to be woken.
+
+That did not meet the target on an idle machine. On another 32-vCPU VM, which ran nothing else, with no error in any run:
+
+| duration | heavy volume's writes/s | light volume's p50; p99; p99.9 in ms | its p99 alone; beside a nearly empty node's overwrites |
+|---|---|---|---|
+| 4 minutes | 6,021 | 0.33; 4.95; 8.98 | 0.86; 1.88 |
+| 15 s | 6,998 | 0.28; 3.82; 7.77 | 0.64; 2.34 |
+| 15 s | 6,995 | 0.29; 3.20; 6.85 | 0.77; 2.11 |
+
+The earlier steps were not run on that VM, so whether the slices gain anything there is unknown. On the first VM under heavy load, two alternating
+pairs gave 10.7 and 10.0 ms by count, and 8.6 and 8.6 by time.
+
+The remaining tail is ten times the median, and about one or two scheduler ticks. The untested guess is that the loop shares a CPU with a thread of
+normal priority: a flush, a compaction or a job of collection, to which a polling loop yields, or the kernel's thread for a log write, to which
+a busy loop does not. `perf sched` on such a machine, and a run with `FHV_POLLING=off`, would tell.
