@@ -367,11 +367,13 @@ ChangeBatch MemoryStore::select_changes(VolumeId volume, const ChangeRange& rang
   }
   std::vector<const StampedContent*> sources{&copy.content};
   for (const auto& [snapshot, content] : copy.layers | std::views::reverse) sources.push_back(&content);
+  bool is_ignored = false;
+  const std::size_t share_count = std::ranges::count_if(sources, [&](const StampedContent* source) {
+    return !select_layer_changes(*source, range, 1, is_ignored).changes.empty();
+  });
   ChangeRange prefix = range;
-  for (const StampedContent* source : sources) {
-    bool is_ignored = false;
-    prefix.end = select_layer_changes(*source, prefix, max_bytes / sources.size(), is_ignored).next;
-  }
+  for (const StampedContent* source : sources)
+    prefix.end = select_layer_changes(*source, prefix, max_bytes / std::max(share_count, 1UL), is_ignored).next;
   ChangeBatch batch{.next = prefix.end, .snapshots = export_snapshots(copy.state)};
   std::vector<Change> extents;
   for (const StampedContent* source : sources) {

@@ -49,16 +49,20 @@ constexpr Duration kCursorSyncInterval = 1s;
 constexpr CallOptions kSplitOptions{Channel::bulk, 5s};
 constexpr CallOptions kPullOptions{Channel::bulk, 30s};
 
-// Returns the lost extents of `changes`, less those that one later change replaces whole.
+// Returns the lost extents of `changes`, less those that one later change with the same stamp replaces whole. One with
+// another stamp is of another layer.
 std::vector<AddressRange> list_unrecovered_ranges(const std::vector<Change>& changes) {
-  std::vector<AddressRange> ranges;
+  std::vector<std::pair<Sequence, AddressRange>> lost_extents;
   for (const Change& change : changes) {
     if (is_lost_extent(change)) {
-      ranges.push_back(get_address_range(change.operation));
-    } else if (!ranges.empty()) {
-      std::erase(ranges, get_address_range(change.operation));
+      lost_extents.emplace_back(change.sequence, get_address_range(change.operation));
+    } else if (!lost_extents.empty()) {
+      std::erase(lost_extents, std::pair(change.sequence, get_address_range(change.operation)));
     }
   }
+  std::vector<AddressRange> ranges;
+  ranges.reserve(lost_extents.size());
+  for (auto& [stamp, range] : lost_extents) ranges.push_back(std::move(range));
   return ranges;
 }
 

@@ -1,6 +1,8 @@
 // Both copies of a volume are damaged within one chunk of a transfer (R14).
 
 #include "damage_fixture.h"
+#include "fleet/snapshots.h"
+#include "node/metadata.h"
 #include "orchestrator/summary.h"
 
 namespace fhv {
@@ -141,6 +143,24 @@ TEST_F(DoubleDamage, NewMirrorIsCompletedFromADamagedOwnerAndTheReturningCopySup
   expect_original_content();
   EXPECT_EQ(get_view().damage, "");
   EXPECT_FALSE(has_data(configuration.mirror));
+}
+
+TEST_F(DoubleDamage, NewMirrorRecordsALostBlockWhoseOlderVersionIsIntact) {
+  ASSERT_TRUE(caller->run_task(snapshot::create_snapshot(get_transport(), {"v0", "s"})));
+  write_block(3);
+  damage_block(configuration.owner, 3);
+  stop_node(configuration.mirror);
+  const auto orchestrator = start_orchestrator("orchestrator");
+  const SimulatedHost& host = cluster->get_host(configuration.witness.name);
+  const auto is_complete = [&] {
+    const CopyState& copy = host.get_image().get_copy(configuration.volume).state;
+    return copy.applied > 0 && copy.gaps.empty();
+  };
+  ASSERT_TRUE(cluster->simulator.run_until(is_complete, 10min));
+  MemoryStore mirror({}, host.get_image());
+  const ScrubState state = load_scrub_state(mirror);
+  ASSERT_EQ(state.findings.size(), 1);
+  EXPECT_EQ(state.findings.front().lost_ranges.size(), 1);
 }
 
 // It has missed removed tombstones, so its seed starts from nothing.
