@@ -95,6 +95,7 @@ class IndexBuilder {
     log_message(LogLevel::debug, "the name index has epoch {:x} and the registrars {}", next_.epoch,
                 fmt::join(list_names(next_.registrars), ", "));
     std::vector<Task<Result<NameIndexReply>>> announcements;
+    announcements.reserve(participants_.size());
     for (const Member& node : participants_)
       announcements.push_back(transport_.call(node.name, QueryNamesRequest{next_}, get_step_options()));
     co_await await_all(std::move(announcements));

@@ -105,6 +105,7 @@ Task<NameRoster> discover_roster(Transport& transport) {
 Task<Result<NameEntries>> query_names(Transport& transport, QueryNamesRequest request) {
   if (request.roster.epoch == 0) co_return make_error(ErrorCode::not_found, "no node that answered has a name index");
   std::vector<std::string> missing_names;
+  missing_names.reserve(request.roster.registrars.size());
   for (const Member& registrar : request.roster.registrars) missing_names.push_back(registrar.name);
   const Duration timeout = kQueryTimeout + static_cast<std::int64_t>(request.updates.size()) * kTimeoutPerUpdate;
   ReplyQueue replies(transport, missing_names, request, {.timeout = timeout});

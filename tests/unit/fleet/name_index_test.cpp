@@ -172,6 +172,7 @@ TEST_F(NameIndex, RebuildCopiesALargeIndexInSeveralRequests) {
   constexpr std::size_t kBucketCount = 7000;
   start_cluster(28, 7, 0);
   std::vector<VolumeSpec> buckets;
+  buckets.reserve(kBucketCount);
   for (std::size_t index = 0; index < kBucketCount; ++index)
     buckets.push_back(make_bucket_spec(fmt::format("b{}", index)));
   for (const Status& status : caller->run_task(create_volumes(get_transport(), buckets, "test"))) ASSERT_TRUE(status);
