@@ -17,8 +17,7 @@ enum class Location : std::uint8_t { log, bulk, adjacent, tombstone, lost };
 constexpr std::uint8_t kLocationMask = 7;
 // Each of these says that a field follows, which otherwise continues from the previous extent.
 constexpr std::uint8_t kHasObject = 8, kHasGap = 16, kHasLength = 32, kHasStamp = 64;
-// Reserved for a field that names the extent's snapshot layer.
-constexpr std::uint8_t kHasLayer = 128;
+constexpr std::uint8_t kReservedFlag = 128;
 
 constexpr std::size_t kMaxVarintSize = 10;
 constexpr std::size_t kMaxHeaderSize = kStampSize + 4 + 2 * kMaxVarintSize;
@@ -163,7 +162,7 @@ Status decode_page(std::string_view key, std::string_view value, std::vector<Ext
   for (std::size_t index = 0; index < count; ++index) {
     const std::uint64_t flags = reader.read_fixed(1), stream = flags & kLocationMask;
     const auto location = static_cast<Location>(stream);
-    if (location > Location::lost || (flags & kHasLayer) != 0) return make_malformed_error(key);
+    if (location > Location::lost || (flags & kReservedFlag) != 0) return make_malformed_error(key);
     extent.position += extent.range.length;
     extent.range.offset = flags & kHasObject ? 0 : extent.get_end();
     if (flags & kHasObject) extent.range.object += reader.read_varint();
