@@ -29,6 +29,7 @@ Task<Status> run_list(const Arguments& arguments, Transport& transport) {
     co_return Status();
   }
   std::vector<TableRow> rows;
+  rows.reserve(catalog.snapshots.size());
   for (const snapshot::SnapshotInfo& entry : catalog.snapshots) {
     rows.push_back({entry.name,
                     fmt::format("{:%FT%T}Z", fmt::gmtime(static_cast<std::time_t>(entry.created_unix_ms / 1000))),
