@@ -52,7 +52,8 @@ anyway, since a chain of three rebuilds over disjoint rosters can hide a chosen 
 | `0462de4` | 1.61, 1.56, 1.27 | 0.72, 0.66, 0.67 | 2.23, 2.27, 2.22 | 0.54, 0.52, 0.58 |
 | Registration, then the query of the fleet | 1.62, 1.74, 1.37 | 0.65, 0.60, 0.62 | 2.20, 2.30, 2.20 | 0.55, 0.56, 0.78 |
 
-The two steps now run at the same time, and the query is repeated only if it missed a registered volume.
+The two steps now run at the same time, and the query is repeated only if it missed a registered volume. That gain is not
+measured. Its one run took 2.11 s against 1.07 s, but many minutes later under other load, when the unchanged scan also took twice as long.
 
 ## A wrong guess
 
