@@ -37,3 +37,12 @@ that part is the transfer's and not the shards'. Most of the rest is the last se
 
 The p99 limits are missed. A request of 256 KiB takes 10 ms on each link that it crosses, and there were only some hundreds of requests before each
 drain, so these figures are coarse. They need repeating on an idle machine and at 1 Gbit/s.
+
+## With the pull window that follows the network's delay
+
+The figures of commit `b5681b7` on an idle machine are in docs/performance.md: 1.26 to 1.31 with 80 shards. The plan is not the limit: in three of
+those runs the busiest destination had 1.003 times the roofline. In a traced run the links carried 0.90 of their rate from 0.2 s on, and about 19% more
+bytes than the rack held, which are headers, tenants and the eight probes. That alone is a ratio of 1.3, and a tail of a second made 1.40 on a loaded machine.
+At 1 Gbit/s with `--data-size 10G`, one run of `0462de4` had links at 0.94 and a ratio of 1.23, but tenant p99 rose 4.0 and 4.6 times.
+
+In several runs `destination_limit_seconds` exceeded the drain's time, so it also counted copies that moved outside the drain. The cause was not traced.

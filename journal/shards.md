@@ -76,6 +76,35 @@ S1 at its stated size with 10 sharded disks, S2 with 200 moves on 30 nodes, and 
 S3's check first failed: the added shards made the orchestrator even out the senders before the drain, and those moves counted as
 repeats.
 
+## Wake-ups
+
+On an idle machine the gap stayed: 1.7 times for reads and 2.1 for writes. With `FHV_POLLING=off` it was 1.01 and 1.15, at 330 and 470 µs,
+so there the first guess was right. A trace shows one receive, one submission and one send per node and request: no system call is left
+to remove. The cost is that the owner wakes, then the mirror, then the owner again. Medians of the sharded disk in µs, alternately, on a
+VM whose host was busy at times:
+
+| variant | read, depth 1 | write, depth 1 | read, 300/s | write, 300/s |
+|---|---|---|---|---|
+| One polling score | 305, 522, 317 | 481, 618, 498 | 498, 594, 498 | 684, 856, 635 |
+| A score per kind of message, so that a node polls during a request | 301, 338, 399 | 473, 481, 627 | 461, 514, 553 | 602, 528, 807 |
+| The gateway also wakes the mirror | 268, 241, 210 | 297, 444, 309 | 420, 856, 408 | 537, 627, 514 |
+
+I expected the scores to remove one wake-up of three. By themselves they gain nothing beyond the noise. They stay because a woken mirror
+needs them to poll until the owner's message arrives. The wake-up gains about 30% at depth 1, and costs a frame and a connection to the mirror.
+It is sent only for a volume that was idle for 1 ms, and at most every 100 µs.
+
+The final version, on a quieter day, took 195 µs against 108 for a read and 241 against 124 for a write, so the ratios are still 1.8 and 1.9. The
+whole disk was faster that day too, so only the alternating runs above show a gain. At 300 requests a second, where both disks' nodes sleep,
+the ratios are 1.49 and 1.44, and the nodes use 420 to 550 µs of CPU per request against 240 to 390. Each of 20 nodes then sleeps ten times as
+long as each of two, so colder caches and deeper idle states are the likely cause; that was not measured. The rest is one wake-up, which only polling
+on idle nodes would remove.
+
+## The scan of 150,000 volumes and shards
+
+On 1,000 nodes it took 3.7, 3.3 and 3.4 s, and 5.05, 5.13 and 4.97 s with 5% of them unresponsive. The process used 3.3 s of CPU, of which the JSON is a
+third and follows the timeout of 2.5 s. Formatting on eight threads gives 2.9, 3.1 and 2.7 s, and 4.4, 4.9 and 4.5 s. Resolving the reports, a seventh,
+could still overlap the timeout.
+
 ## Loss and availability on the real fleet (extrapolated)
 
 Assumed: 600 hosts at 10 Gbit/s; a host loses its disk at λ = 4% a year, and is down 4 times a year for 10 minutes; the grace
