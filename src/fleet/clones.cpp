@@ -43,6 +43,7 @@ class Distribution {
       co_await changed_.wait();
     if (holders_.contains(node_name)) co_return std::vector{holders_.at(node_name).source};
     std::vector<Holder*> suppliers;
+    suppliers.reserve(holders_.size());
     for (auto& [name, holder] : holders_) suppliers.push_back(&holder);
     std::ranges::sort(suppliers, {}, &Holder::receiver_count);
     suppliers.resize(std::min(suppliers.size(), kSourcesPerPull));
