@@ -33,13 +33,14 @@ If all 40 copies of 20 clones pull from the snapshot, its two links carry everyt
 makes its further copies from that one over loopback, and supplies one other node at a time. The number of holders doubles with
 each round, so 8 nodes need two rounds.
 
-`bench/backup clones`, with 8 nodes in tmpfs on a 32-core VM whose load average from other work was 28 to 44. The times are those
+`bench/backup clones`, with 8 nodes in tmpfs on a 32-core VM whose load average from other work was 28 to 45. The times are those
 of the whole command.
 
 | links and disk | sources | one copy over one link | 1 clone | 20 clones |
 |---|---|---|---|---|
 | 1 Gbit/s, 128 MiB | The snapshot's two copies | 1.07 s | 1.37, 1.38, 1.39 s | 17.3, 18.3, 18.6 s |
 | 1 Gbit/s, 128 MiB | Doubling | 1.07 s | 1.37, 1.39, 1.40 s | 3.12, 3.17, 3.20 s |
+| 10 Gbit/s, 512 MiB | The snapshot's two copies | 0.43 s | | 12.8, 13.5 s |
 | 10 Gbit/s, 512 MiB | Doubling | 0.43 s | 0.51 to 0.55 s in 5 runs | 3.35, 3.54, 4.41, 4.86, 5.66 s |
 
 Two rounds take at least 2.15 s at 1 Gbit/s. Passing on each chunk as it arrives would approach 1.07 s, and is not built. At
