@@ -110,7 +110,9 @@ losses of 16% and 8%.
 
 - **Creates** are 3 to 4% slower with 1 and with 16 processes, which is within the noise, and 12 to 20% slower with 4 and 8.
   `default_permissions` adds five requests to eight, and the second check of the parent directory adds one round trip to five.
-- **Without spare CPUs, or with fewer than four,** no reply thread runs, and stats and creates stay 30 to 35% slower.
+- **Without spare CPUs, or with fewer than four,** no reply thread runs, and stats and creates stay 30 to 35% slower. With
+  `FHV_POLLING=off` at a load average of 45, stats were 22% slower, creates 6 to 24%, and opening, reading and closing one of 64
+  files 70% (1,043 against 3,588). That last loss was not traced. A file that is reopened within 0.1 s costs one more round trip.
 - A file that was created through the mount keeps a lower bound of 0 until the kernel drops its inode, which takes 0.1 s after
   the last close from Linux 6.18 on. Until then, first-pass asynchronous overwrites of a new descriptor are still inspected.
 - NFS was not changed. Its gateway adds one read per connection since 8336441, and the runs neither show nor exclude a loss.
