@@ -75,3 +75,8 @@ snapshots. What tenants overwrite during a drain is new data under a snapshot, w
 ratios were 1.59 and 3.27, one run each on a saturated machine, so they show only the noise.
 
 Deleting 100 snapshots that held 1.7 GiB in 440,000 extents took 0.57 s of the event loop's CPU, in steps of 128 extents.
+In `bench/snapshots delete --nodes 3 --racks 3`, a neighbour's longest gap was 17.2 and 19.7 ms while a snapshot of 960 MiB in
+4 KiB extents was deleted, and 12.8 and 14.5 ms in as long a time without that. Three quarters of the space had returned after 15
+and 10 s. A first version waited for nine tenths, and never ended; the neighbour's own garbage is the likely cause.
+
+The simulation ran 15,748 seeds with snapshots, which created 313,583 of them, and no check of a snapshot failed.
