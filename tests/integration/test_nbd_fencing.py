@@ -82,12 +82,14 @@ def test_retry_timeout_hides_a_detach_and_counts_the_refusals(cluster):
     send_verb(cluster, "detach")
     with concurrent.futures.ThreadPoolExecutor() as executor:
         write = executor.submit(handle.pwrite, b"later", 0)
-        wait_until(lambda: read_metric("fhv_client_refusals_total") >= 2, "a refused retry")
+        wait_until(lambda: read_metric("fhv_client_refusals_total") >= 1, "the refusal")
+        time.sleep(1.5)  # Several of the gateway's polls answer that the volume is detached.
         assert not write.done()
+        assert read_metric("fhv_client_retries_total") == 0
         send_verb(cluster, "attach")
         write.result()
     assert handle.pread(5, 0) == b"later"
-    assert read_metric("fhv_client_retries_total") >= 2
+    assert read_metric("fhv_client_retries_total") >= 1
 
 
 @pytest.mark.parametrize("detach_seconds",

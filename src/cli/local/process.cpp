@@ -158,7 +158,9 @@ Status start_daemon(const Daemon& daemon, const ProgramCall& call) {
   const pid_t pid = fork();
   if (pid < 0) return make_system_error(errno, "start " + daemon.name);
   if (pid == 0) {
-    if (setsid() < 0 || chdir(daemon.log_file.parent_path().c_str()) != 0) fail_child("detach " + daemon.name);
+    // Linux shares the CPUs equally between sessions, so with one each, the bulk threads of a node would not yield to
+    // the event loops of the others.
+    if (setpgid(0, 0) < 0 || chdir(daemon.log_file.parent_path().c_str()) != 0) fail_child("detach " + daemon.name);
     execute_program(call, input.get(), log.get());
   }
   const std::optional<ProcessStatus> status = read_process_status(pid);

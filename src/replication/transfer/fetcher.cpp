@@ -15,9 +15,16 @@ constexpr Duration kBaseLifetime = 5s;
 // Without a probe's reply for this long, the fragments stand in for the probes: UDP may be blocked.
 constexpr Duration kProbeLifetime = 2s;
 
-// One outlier at most doubles the average.
+// A source is late beyond this part of the reply target. The bound lets one that has recovered be noticed.
+constexpr double kToleratedPart = 0.5;
+constexpr double kMaxLateness = 6;
+constexpr int kJitterSampleCount = 16;
+constexpr double kMaxJitterRoundTrips = 0.5;
+
+// One outlier at most doubles the average, and the first prompt reply ends a run of them.
 void update_average(Duration& average, Duration sample) {
   average += average == Duration() ? sample : std::min((sample - average) / 4, average);
+  average = std::min(average, 4 * sample);
 }
 
 }  // namespace
@@ -78,10 +85,15 @@ void Fetcher::request_fragments() {
   is_requesting_ = false;
 }
 
-// A lottery, in which the flows share the bytes by their weights.
+// A lottery, in which the flows share the bytes by their weights. A late source supplies less, so that it does not
+// occupy the window that the others could use.
 std::shared_ptr<Fetcher::Fetch> Fetcher::choose_fetch() const {
-  const auto count_tickets = [](const Fetch& fetch) {
-    return fetch.path.overdue_count > 0 ? 0 : fetch.flow->weight / fetch.flow->fetch_count;
+  const auto tolerated_latency = static_cast<double>(window_.get_reply_target().count()) * kToleratedPart;
+  const auto count_tickets = [&](const Fetch& fetch) {
+    if (fetch.path.overdue_count > 0) return 0.0;
+    const double lateness =
+        std::clamp(static_cast<double>(fetch.path.latency.count()) / tolerated_latency, 1.0, kMaxLateness);
+    return fetch.flow->weight / fetch.flow->fetch_count / (lateness * lateness);
   };
   double ticket = 0;
   for (const auto& fetch : fetches_) ticket += count_tickets(*fetch);
@@ -146,7 +158,7 @@ Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragmen
 void Fetcher::send_probe(const std::string& source_name, Path& path) {
   const Instant now = get_time();
   if (now < next_probe_time_ || (path.pending_probe && path.pending_probe->is_ready())) return;
-  next_probe_time_ = now + window_.get_probe_interval();
+  next_probe_time_ = now + PullWindow::kProbeInterval;
   // A further request for the same answer replaces one that was lost.
   if (!path.pending_probe) path.pending_probe.emplace();
   transport_.send_timed_echo_request(source_name, *path.pending_probe);
@@ -156,7 +168,18 @@ void Fetcher::send_probe(const std::string& source_name, Path& path) {
 Duration Fetcher::measure_delay(PathDelay& path_delay, const TransitTimes& times) {
   const Duration round_trip = times.outbound + times.inbound;
   least_round_trip_ = std::min(least_round_trip_, round_trip);
-  return path_delay.record_sample(times, std::min(queue_delay_, round_trip - least_round_trip_));
+  return path_delay.record_sample(times, std::clamp(queue_delay_, Duration(), round_trip - least_round_trip_));
+}
+
+// Jitter that exceeds the target would close the window on an idle link. It affects both directions, so the outbound
+// delay estimates it. That includes the source's own queue too, hence the bound.
+void Fetcher::record_probe(Path& path, const TransitTimes& times) {
+  const Duration inbound_delay = measure_delay(path.probes, times);
+  const Duration base_round_trip = path.probes.get_base_round_trip();
+  const Duration outbound_delay = times.outbound + times.inbound - base_round_trip - inbound_delay;
+  jitter_ += (outbound_delay - jitter_) / kJitterSampleCount;
+  queue_delay_ =
+      inbound_delay - std::min(jitter_, std::chrono::duration_cast<Duration>(base_round_trip * kMaxJitterRoundTrips));
 }
 
 void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Duration latency, bool is_overdue) {
@@ -168,7 +191,7 @@ void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Dur
   }
   Duration reply_delay = measure_delay(path.replies, {.inbound = latency});
   if (path.pending_probe && path.pending_probe->is_ready()) {
-    queue_delay_ = measure_delay(path.probes, std::exchange(path.pending_probe, {})->get_value());
+    record_probe(path, std::exchange(path.pending_probe, {})->get_value());
     probe_expiry_time_ = now + kProbeLifetime;
   } else if (now >= probe_expiry_time_) {
     // A queue delays every reply, and a late thread only some.

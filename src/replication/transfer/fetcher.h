@@ -45,6 +45,7 @@ class Fetcher {
   Task<> fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragment_size);
   void send_probe(const std::string& source_name, Path& path);
   Duration measure_delay(PathDelay& path_delay, const TransitTimes& times);
+  void record_probe(Path& path, const TransitTimes& times);
   void record_latency(Path& path, const PullWindow::Request& request, Duration latency, bool is_overdue);
 
   Transport& transport_;
@@ -54,7 +55,8 @@ class Fetcher {
   Instant next_probe_time_;
   Instant probe_expiry_time_;                    // Until then, the last probe's result applies.
   Duration least_round_trip_ = Duration::max();  // Of all sources.
-  Duration queue_delay_{};                       // The latest estimate, from any source.
+  Duration queue_delay_{};                       // The latest estimate, from any source. Jitter can make it negative.
+  Duration jitter_{};                            // A moving average.
   Instant short_queue_time_;                     // When that was last within its target.
   Duration typical_latency_{};                   // A moving average of all fragments.
   bool is_requesting_ = false;

@@ -40,7 +40,7 @@ constexpr Duration kTakeoverAge = 1s;
 // Every move of a drain can pull from the few hosts that leave.
 constexpr double kLeavingWeight = 0.25;
 // A source's part of a job is inversely proportional to its latency to this power.
-constexpr double kLatencyExponent = 3;
+constexpr double kLatencyExponent = 2;
 constexpr double kMinimumSourceShare = 1.0 / 32;
 constexpr Duration kStallTime = 2s;
 constexpr Duration kSourceRetryDelay = 3s;

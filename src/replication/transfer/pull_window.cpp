@@ -6,20 +6,18 @@
 namespace fhv {
 namespace {
 
-// The target for the network's queue is this plus the time for which so many fragments occupy the link.
-constexpr double kQueueSeconds = 150e-6;
-constexpr double kQueueFragmentCount = 0.5;
-// The same for a reply's whole delay. It includes threads and the source's own queue, where no tenant waits.
-constexpr double kReplySeconds = 10e-3;
-constexpr double kReplyFragmentCount = 8;
+// The target for the network's queue is this time plus that for which so many fragments occupy the link. With less, a
+// link idles between two fragments.
+constexpr double kQueueSeconds = 50e-6;
+constexpr double kQueueFragmentCount = 0.75;
+// The same for a reply's whole delay. It covers the threads and the source's own queue, where no tenant waits.
+constexpr double kReplySeconds = 4e-3;
+constexpr double kReplyFragmentCount = 10;
 // The parts of the two errors that one round trip corrects.
 constexpr double kQueueGain = 0.5;
 constexpr double kReplyGain = 0.125;
 // Per round trip. A window that meets no queue grows by this much more in each, since its distance is unknown.
 constexpr double kAcceleration = 1.0 / 32;
-// Probes follow each other after this time, or after so many times the queue's target.
-constexpr Duration kProbeInterval = 4ms;
-constexpr int kProbeIntervalFactor = 2;
 constexpr double kMaximumStep = 0.5;
 // Tenants wait behind long fragments, and short ones cost CPU. The rate to this power gives 14 kB (3 ms) at
 // 35 Mbit/s, and 480 kB (0.4 ms) at 10 Gbit/s.
@@ -31,6 +29,7 @@ constexpr double kRateGain = 0.125;
 constexpr double kStarvationFactor = 1.25;
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+Duration to_duration(double seconds) { return std::chrono::duration_cast<Duration>(1s * seconds); }
 
 }  // namespace
 
@@ -39,15 +38,11 @@ double PullWindow::get_fragment_size() const { return std::pow(rate_ + sibling_r
 double PullWindow::get_fragment_seconds() const { return get_fragment_size() / (rate_ + sibling_rate_); }
 
 Duration PullWindow::get_queue_target() const {
-  return std::chrono::duration_cast<Duration>(1s * (kQueueSeconds + kQueueFragmentCount * get_fragment_seconds()));
+  return to_duration(kQueueSeconds + kQueueFragmentCount * get_fragment_seconds());
 }
 
 Duration PullWindow::get_reply_target() const {
-  return std::chrono::duration_cast<Duration>(1s * (kReplySeconds + kReplyFragmentCount * get_fragment_seconds()));
-}
-
-Duration PullWindow::get_probe_interval() const {
-  return std::max(kProbeInterval, kProbeIntervalFactor * get_queue_target());
+  return to_duration(kReplySeconds + kReplyFragmentCount * get_fragment_seconds());
 }
 
 std::size_t PullWindow::get_request_size() const {
@@ -74,7 +69,7 @@ void PullWindow::record_reply(const Request& request, const Delays& delays) {
   const double reply_error = scale * to_seconds(get_reply_target()) - to_seconds(delays.reply_delay);
   const bool is_full = get_request_size() == 0;
   // A correction shows after one round trip, and no sooner than the next probe.
-  const double period = std::max(latency, to_seconds(get_probe_interval()));
+  const double period = std::max(latency, to_seconds(kProbeInterval));
   if (queue_delay > queue_target / 2 || reply_error < 0) {
     acceleration_ = 0;
   } else if (is_full) {

@@ -9,6 +9,9 @@ namespace fhv {
 // the host's link at a short target, so bulk data waits in the sources' memory and not in a switch. Performs no I/O.
 class PullWindow {
  public:
+  // How often Delays::queue_delay must be measured.
+  static constexpr Duration kProbeInterval = 4ms;
+
   struct Request {
     std::size_t byte_count = 0;
     std::uint64_t prior_received_bytes = 0;
@@ -36,8 +39,6 @@ class PullWindow {
   // The values of Delays::queue_delay and Delays::reply_delay above which the window shrinks.
   Duration get_queue_target() const;
   Duration get_reply_target() const;
-  // How often Delays::queue_delay must be measured.
-  Duration get_probe_interval() const;
   std::uint64_t get_window_bytes() const { return static_cast<std::uint64_t>(window_bytes_); }
   std::uint64_t get_rate() const { return static_cast<std::uint64_t>(rate_); }  // Bytes per second.
   std::uint64_t get_host_rate() const { return static_cast<std::uint64_t>(rate_ + sibling_rate_); }
