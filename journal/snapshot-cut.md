@@ -42,6 +42,8 @@ the control shows how much: the first run was the quietest.
 | 80 | 4 | 18 / 39 / 39 | 12 / 23 / 29 | 94 |
 
 The floor of a sharded cut is the slowest shard's durable write plus one round trip, so slower disks add their commit time.
+On the VM's busy ext4 disk, 40 snapshots gave a median and a maximum of 18 and 77 ms for one shard (control 19 and 109), and 30 and 140 ms
+for 80 shards (control 23 and 52).
 
 A wrong guess: the fault campaign was expected to catch a cut without a hold, and passed 26 snapshots of such a build. So did a test with
 512 shards. On one machine the cuts are less than one write apart. Only a slow link at the root separates them, which is what
