@@ -36,8 +36,6 @@ MIN_SPACE_FACTOR = 4  # Of --data-size.
 RESERVATION_FACTOR = 1.3  # The new copies, the tenants' writes and the nodes' buffers.
 DISK_SAMPLE_BYTES = 2 << 30
 MAX_VIOLATION_COUNT = 20
-# Above this holder limit, as a fraction of the roofline, the orchestrator may move copies to even out the senders.
-BALANCED_HOLDER_FRACTION = 0.95
 BALANCE_QUIET_SECONDS = 8.0  # It notices growth within 6 s.
 
 
@@ -177,10 +175,9 @@ class DrainRun:
         """Lets the orchestrator react to the growth, for which a real fleet has months. Returns what that changed."""
         entries = self.scan_shards()
         population = self.describe_population(list(entries.values()))
-        roofline = self.compute_limits(population)["roofline_seconds"]
         holder_limit = self.find_holder_limit(list(entries.values()))
         start_time = change_time = time.monotonic()
-        if roofline and holder_limit and holder_limit > BALANCED_HOLDER_FRACTION * roofline:
+        if self.options.link_rate is not None:
             log_progress("Waiting for the orchestrator's moves")
             while time.monotonic() < min(change_time + BALANCE_QUIET_SECONDS, start_time + self.options.timeout):
                 time.sleep(self.options.scan_interval)
