@@ -38,7 +38,42 @@ def test_up_starts_detached_processes_in_racks(create_cluster):
     assert cluster.scan()["unreachable"] == []
     host, port = document["orchestrator"]["url"].removeprefix("http://").split(":")
     assert accepts_connections(host, int(port))
-    assert all(os.getsid(pid) == pid for pid in list_pids(cluster))
+    assert all(os.getpgid(pid) == pid for pid in list_pids(cluster))
+
+
+@pytest.mark.parametrize("event", ["ctrl_c", "closed_terminal"])
+def test_processes_survive_the_terminal_that_started_them(cluster, event):
+    cluster.run("cluster", "down")
+    terminal, shell_terminal = os.openpty()
+    # The shell has no job control, so `cluster up` runs in the foreground process group, which gets the signal.
+    shell = subprocess.Popen(
+        ["setsid", "--ctty", "env", "--default-signal", "sh", "-c",
+         '"$0" cluster up >&2 && echo started && exec sleep 120', cluster.binary],
+        stdin=shell_terminal, stdout=subprocess.PIPE, text=True, env=cluster.environment)
+    os.close(shell_terminal)
+    with shell, open(terminal, "wb", buffering=0) as keyboard:
+        assert shell.stdout.readline() == "started\n"
+        pids = list_pids(cluster)
+        cluster.pause("n0")
+        if event == "ctrl_c":
+            keyboard.write(b"\x03")
+        else:
+            keyboard.close()
+        assert shell.wait(60) == -(signal.SIGINT if event == "ctrl_c" else signal.SIGHUP)
+    assert read_process_state(pids[0]) == "T"
+    cluster.resume("n0")
+    assert cluster.scan()["unreachable"] == []
+    assert None not in pids and list_pids(cluster) == pids
+
+
+def test_node_survives_the_signals_for_an_orphaned_process_group(cluster):
+    """A node gets both signals if it is stopped when the command that started it exits."""
+    pids = list_pids(cluster)
+    cluster.pause("n0")
+    os.killpg(pids[0], signal.SIGHUP)
+    os.killpg(pids[0], signal.SIGCONT)
+    assert cluster.scan()["unreachable"] == []
+    assert list_pids(cluster) == pids
 
 
 def test_down_keeps_the_data_and_up_resumes(cluster):

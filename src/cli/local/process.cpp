@@ -161,6 +161,8 @@ Status start_daemon(const Daemon& daemon, const ProgramCall& call) {
     // Linux shares the CPUs equally between sessions, so with one each, the bulk threads of a node would not yield to
     // the event loops of the others.
     if (setpgid(0, 0) < 0 || chdir(daemon.log_file.parent_path().c_str()) != 0) fail_child("detach " + daemon.name);
+    // The caller's exit orphans the process group, and the kernel sends SIGHUP to an orphaned group that is stopped.
+    std::signal(SIGHUP, SIG_IGN);
     execute_program(call, input.get(), log.get());
   }
   const std::optional<ProcessStatus> status = read_process_status(pid);

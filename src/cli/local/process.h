@@ -31,6 +31,7 @@ struct Daemon {
 };
 
 // Starts `call` in a new process group, with its output appended to the log and no other descriptor of the caller.
+// The process ignores SIGHUP.
 Status start_daemon(const Daemon& daemon, const ProgramCall& call);
 // Returns nullopt if the process has exited, is a zombie, or has been killed and is exiting.
 std::optional<pid_t> find_pid(const Daemon& daemon);
