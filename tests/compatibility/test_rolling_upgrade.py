@@ -127,11 +127,11 @@ def test_bucket_of_the_previous_release_grows_shards_once_every_node_is_upgraded
 
 
 def test_names_of_the_previous_release_survive_six_dead_hosts(create_cluster, previous_binary):
-    cluster = create_cluster(dead_hosts.NODE_COUNT, racks=dead_hosts.RACK_COUNT, binary=previous_binary)
+    cluster = create_cluster(dead_hosts.FLEET_HOST_COUNT, racks=dead_hosts.RACK_COUNT, binary=previous_binary)
     old_endpoint, key = dead_hosts.create_tenant(cluster)
     old_aws = dead_hosts.AwsCli(old_endpoint, key)
     cluster.binary = BINARY
-    for index in range(dead_hosts.NODE_COUNT):
+    for index in range(dead_hosts.FLEET_HOST_COUNT):
         cluster.restart(f"n{index}")
         if index % 8 == 7:  # The last of these creations builds the name index.
             cluster.run("volume", "create", "temporary", "--kind", "file")

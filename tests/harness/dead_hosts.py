@@ -5,7 +5,7 @@ import subprocess
 
 from harness.s3 import S3Endpoint
 
-NODE_COUNT = 24
+FLEET_HOST_COUNT = 24
 RACK_COUNT = 8
 DEAD_HOST_COUNT = 6
 
