@@ -53,8 +53,10 @@ def write_tree(cluster):
     mount = cluster.start_mount("tree")
     root = mount.path
     (root / "directory").mkdir(0o750)
-    for name, data in {**contents.FILES, "removed": b"removed"}.items():
+    for name, data in contents.SNAPSHOT_FILES.items():
         (root / name).write_bytes(data)
+    cluster.run("snapshot", "create", "tree@early")
+    (root / "directory/large").write_bytes(contents.FILES["directory/large"])
     (root / "removed").unlink()
     with open(root / "sparse", "wb") as file:
         os.pwrite(file.fileno(), b"end", contents.SPARSE_FILE_OFFSET)
@@ -91,6 +93,33 @@ def write_bucket(cluster):
     return {"keys": keys, "upload_id": upload_parts("open", [contents.OPEN_PART])[0]["UploadId"]}
 
 
+def write_sharded_disk(cluster):
+    cluster.run("volume", "create", "sharded", "--kind", "block", "--size", contents.SHARDED_DISK_SIZE,
+                "--shard-size", contents.SHARD_SIZE)
+    handle = connect_nbd(cluster.start_gateway("nbd"), "sharded")
+    for snapshot_name, writes in contents.SHARDED_DISK_WRITES.items():
+        for offset, data in writes:
+            if any(data):
+                handle.pwrite(data, offset)
+            else:
+                handle.trim(len(data), offset)
+        if snapshot_name:
+            cluster.run("snapshot", "create", f"sharded@{snapshot_name}")
+    handle.shutdown()
+    cluster.run("volume", "create", "clone", "--from-snapshot", "sharded@first")
+
+
+def write_sharded_bucket(cluster):
+    """Returns an access key."""
+    cluster.run("volume", "create", "sharded-bucket", "--kind", "bucket", "--shard-size", contents.SHARD_SIZE)
+    key = cluster.run_json("key", "create", "--volume", "sharded-bucket")
+    client = S3Endpoint(cluster).create_client(key)
+    for name, data in contents.SHARDED_OBJECTS.items():
+        client.put_object(Bucket="sharded-bucket", Key=name, Body=data)
+    assert len(cluster.get_volume("sharded-bucket")["shards"]) > 1
+    return key
+
+
 def write_cluster(cluster):
     """Returns the manifest: the values that were drawn at random or depend on the time."""
     start_with_advanced_clock(cluster)
@@ -103,7 +132,10 @@ def write_cluster(cluster):
     cluster.run("volume", "delete", "deleted")
     cluster.run("credential", "create", "host17", "--volume", "disk", "--output", cluster.directory / "tenant")
     write_disk(cluster, contents.EARLY_DISK_WRITES)
-    manifest = {"nfs_handle": write_tree(cluster).hex(), **write_bucket(cluster)}
+    cluster.run("snapshot", "create", "disk@early")
+    write_sharded_disk(cluster)
+    manifest = {"nfs_handle": write_tree(cluster).hex(), **write_bucket(cluster),
+                "sharded_bucket_key": write_sharded_bucket(cluster)}
 
     # The restart moves the above from the logs to the indexes, and the moves fill a bulk stream.
     cluster.stop_foreground_processes()
@@ -114,6 +146,7 @@ def write_cluster(cluster):
     for name in ("disk", "tree"):
         cluster.run("move", name, "--to", volumes[name]["witness"])
     write_disk(cluster, contents.LATE_DISK_WRITES)
+    cluster.run("snapshot", "create", "disk@late")
     detached = volumes["detached"]
     target = ["detached", "--node", detached["owner"], "--generation", detached["generation"]]
     cluster.run("verb", "seed", *target, "--to", detached["witness"], "--move-id", "pending")

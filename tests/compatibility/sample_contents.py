@@ -25,3 +25,20 @@ OBJECTS = {"empty": b"", "inline": make_data(7, 100), "prefix/ü <&> extent": ma
            "prefix/large": make_data(9, MIB + 1)}
 PARTS = [make_data(10, PART_SIZE), make_data(11, 3000)]
 OPEN_PART = make_data(12, 20_000)
+
+# The samples from 0.3.0 on also have these.
+SHARD_SIZE = MIB
+SHARDED_DISK_SIZE = 3 * SHARD_SIZE
+# The writes before each snapshot of the sharded disk, and those after the last one. Zeros are written as a discard.
+SHARDED_DISK_WRITES = {"first": [(SHARD_SIZE - 8192, make_data(13, SHARD_SIZE + 16384))],
+                       "second": [(SHARD_SIZE - 512, make_data(14, 1024)), (2 * SHARD_SIZE, bytes(4096))],
+                       None: [(0, make_data(15, 4096)), (SHARD_SIZE, make_data(16, 65536))]}
+SNAPSHOT_FILES = {**FILES, "removed": b"removed", "directory/large": make_data(17, 70_000)}
+SHARDED_OBJECTS = {f"object{index}": make_data(18 + index, 300_000) for index in range(6)}
+
+
+def apply_writes(size, writes):
+    content = bytearray(size)
+    for offset, data in writes:
+        content[offset:offset + len(data)] = data
+    return content

@@ -16,12 +16,15 @@ import pytest
 import sample_contents as contents
 from harness import wait_until
 from harness.block_writer import connect_nbd
+from harness.model_disk import assert_content, import_stream, list_snapshot_names
 from harness.nbd_client import connect_export, list_allocated_ranges
 from harness.nfs_client import LOOKUP, OK, NfsClient
 from harness.s3 import S3Endpoint, expect_s3_error
 
 SAMPLES = sorted(Path(__file__).parent.glob("cluster_*.tar.xz"))
-assert SAMPLES
+SNAPSHOT_SAMPLES = [sample for sample in SAMPLES if not sample.name.startswith(("cluster_0.1.", "cluster_0.2."))]
+assert SNAPSHOT_SAMPLES
+use_snapshot_samples = pytest.mark.parametrize("cluster", SNAPSHOT_SAMPLES, ids=lambda path: path.name, indirect=True)
 
 
 def extract_sample(sample, directory):
@@ -51,7 +54,7 @@ def manifest(cluster):
 def test_records_keep_history_intent_and_pending_move(cluster, manifest):
     wait_until(lambda: cluster.get_volume("detached")["state"] == "detached", "the recovery of the detached volume")
     volumes = {volume["name"]: volume for volume in cluster.scan()["volumes"]}
-    assert sorted(volumes) == ["bucket", "detached", "disk", "tenant_keys.acme", "tree"]
+    assert set(volumes) == {"bucket", "detached", "disk", "tenant_keys.acme", "tree", *manifest["histories"]}
     for name, stored_history in manifest["histories"].items():
         history = cluster.run_json("volume", "history", name)["history"]
         assert len(history) > len(stored_history)
@@ -67,9 +70,7 @@ def test_disk_opens_with_the_stored_tenant_credential(cluster):
     assert cluster.run_json("attachment", "show", "disk")["holder"] == "host17"
     gateway = cluster.start_gateway("nbd", "--cluster", cluster.directory / "tenant", "--exclusive", "host17",
                                     "--retry-timeout", "30s")
-    expected = bytearray(contents.DISK_SIZE)
-    for offset, data in contents.EARLY_DISK_WRITES + contents.LATE_DISK_WRITES:
-        expected[offset:offset + len(data)] = data
+    expected = contents.apply_writes(contents.DISK_SIZE, contents.EARLY_DISK_WRITES + contents.LATE_DISK_WRITES)
     handle = connect_export(gateway, "disk")
     assert handle.get_size() == contents.DISK_SIZE
     for offset in range(0, contents.DISK_SIZE, contents.MIB):
@@ -122,3 +123,54 @@ def test_bucket_opens_with_the_stored_access_keys(cluster, manifest):
         assert response["Body"].read() == data, name
         assert name not in contents.OBJECTS or contents.OBJECT_HEADERS.items() <= response.items()
     assert client.get_object(Bucket="bucket", Key="multipart", PartNumber=2)["Body"].read() == contents.PARTS[1]
+
+
+@use_snapshot_samples
+def test_disk_snapshots_keep_their_content_after_a_new_write(cluster):
+    assert list_snapshot_names(cluster, "disk") == ["early", "late"]
+    gateway = cluster.start_gateway("nbd", "--exclusive", "host17", "--retry-timeout", "30s")
+    connect_nbd(gateway, "disk").pwrite(b"new" * 4096, 0)
+    assert_content(gateway, "disk@early", contents.apply_writes(contents.DISK_SIZE, contents.EARLY_DISK_WRITES))
+    assert_content(gateway, "disk@late",
+                   contents.apply_writes(contents.DISK_SIZE, contents.EARLY_DISK_WRITES + contents.LATE_DISK_WRITES))
+
+
+@use_snapshot_samples
+def test_snapshots_of_a_sharded_disk_are_read_exported_deleted_and_restored(cluster, manifest):
+    cluster.run("node", "uncordon", manifest["cordoned_node"])
+    gateway = cluster.start_gateway("nbd", "--retry-timeout", "30s")
+    writes, expected = [], {}
+    for name, further_writes in contents.SHARDED_DISK_WRITES.items():
+        writes += further_writes
+        expected[name] = contents.apply_writes(contents.SHARDED_DISK_SIZE, writes)
+        assert_content(gateway, f"sharded@{name}" if name else "sharded", expected[name])
+    assert_content(gateway, "clone", expected["first"])
+    for name, arguments in ("first", []), ("second", ["--since", "first"]):
+        with open(cluster.root / "stream", "wb") as stream:
+            cluster.run("snapshot", "export", f"sharded@{name}", *arguments, stdout=stream)
+        import_stream(cluster, "imported", cluster.root / "stream")
+    assert_content(gateway, "imported", expected["second"])
+    cluster.run("snapshot", "delete", "--force", "sharded@second")
+    cluster.run("snapshot", "restore", "sharded@first")
+    assert_content(gateway, "sharded", expected["first"])
+
+
+@use_snapshot_samples
+@pytest.mark.root
+def test_tree_snapshot_opens_through_a_mount(cluster):
+    root = cluster.start_mount("tree@early", "--retry-timeout", "30s").path
+    files = {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*") if not path.is_dir()}
+    assert files == contents.SNAPSHOT_FILES
+
+
+@use_snapshot_samples
+def test_sharded_bucket_keeps_its_objects(cluster, manifest):
+    client = S3Endpoint(cluster, "--retry-timeout", "30s").create_client(manifest["sharded_bucket_key"])
+    for name, data in contents.SHARDED_OBJECTS.items():
+        assert client.get_object(Bucket="sharded-bucket", Key=name)["Body"].read() == data, name
+
+
+@use_snapshot_samples
+def test_tenant_lists_its_stored_bucket(cluster, manifest):
+    client = S3Endpoint(cluster, "--retry-timeout", "30s").create_client(manifest["keys"]["tenant"])
+    assert [bucket["Name"] for bucket in client.list_buckets()["Buckets"]] == ["bucket"]
