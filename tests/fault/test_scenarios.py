@@ -85,6 +85,20 @@ def test_campaign_with_snapshots(run_scenario, arguments):
     assert {"snapshot_delete_done", "restore", "move_done"} <= set(report["events"])
 
 
+@pytest.mark.parametrize("arguments", [
+    pytest.param("--rounds 1 --faults kill freeze isolate empty_disk total_power_loss", id="small"),
+    pytest.param("--rounds 2 --heavy --compound", id="large", marks=pytest.mark.large)])
+def test_campaign_with_clones(run_scenario, arguments):
+    report = run_scenario(f"campaign --nodes 5 --volumes 2 --sharded-disks 1 --clones {arguments}")
+    assert {"clone_create_done", "clone", "full_import_done", "import"} <= set(report["events"])
+
+
+@choose_sizes("--rounds 1", 1, 10)
+def test_names_with_six_dead_hosts(run_scenario, arguments, count):
+    events = run_scenario(f"names {arguments}")["events"]
+    assert events.get("six_hosts_kill", 0) + events.get("six_hosts_freeze", 0) == count
+
+
 def test_compound_faults_with_abandoned_writes(run_scenario):
     report = run_scenario("campaign --nodes 5 --volumes 1 --sharded-disks 1 --rounds 2 --compound --abandoned-writes "
                           "--faults gateway_freeze power_loss")

@@ -37,8 +37,19 @@ def test_other_content_is_rejected(start, end, contents, expected_text):
     assert any(expected_text in violation for violation in check_snapshot(start, end, *contents))
 
 
+@pytest.mark.parametrize("event_type", ["restore", "import"])
 @pytest.mark.parametrize("values, is_valid", [([1], True), ([1, 2], False), ([3], False)])
-def test_restored_disk_has_one_possible_snapshot(values, is_valid):
+def test_replaced_disk_has_one_possible_snapshot(event_type, values, is_valid):
     history = History()
-    history.add_event("restore", 0, 1, possible_values=[1, 2], values=values)
+    history.add_event(event_type, 0, 1, possible_values=[1, 2], values=values)
+    assert (check_history(history) == []) == is_valid
+
+
+@pytest.mark.parametrize("overwrites, values, is_valid", [
+    ({}, {"a": "1", "b": "2"}, True), ({}, {"b": "2"}, True), ({"a": "3"}, {"a": "3", "b": "2"}, True),
+    ({}, {"a": "1", "b": ""}, False), ({}, {"a": "3"}, False), ({"a": "3"}, {"a": "1", "b": "2"}, False)])
+def test_clone_has_its_snapshot_and_its_own_writes(overwrites, values, is_valid):
+    history = History()
+    history.add_event("snapshot", 0, 1, volume="disk", path="disk@s", values={"a": "1", "b": "2"})
+    history.add_event("clone", 2, 3, volume="clone", source="disk@s", overwrites=overwrites, values=values)
     assert (check_history(history) == []) == is_valid

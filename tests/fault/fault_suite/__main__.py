@@ -14,7 +14,7 @@ from fault_suite.workload import open_existing_cluster
 from harness import BINARY, Cluster
 
 RUN_MODULES = {"campaign": "campaign", "s1": "frozen_owner", "s2": "saturated_drain", "s3": "lost_orchestrator",
-               "recovery": "recovery", "record": "record", "upgrade": "upgrade"}
+               "recovery": "recovery", "record": "record", "upgrade": "upgrade", "names": "dead_hosts"}
 REPORTED_VIOLATION_COUNT = 20
 
 
@@ -32,7 +32,7 @@ def parse_options(arguments):
         if name in ("record", "s1", "s2", "s3"):
             subparser.add_argument("--cluster", type=Path, required=name == "record",
                                    help="the directory of a running cluster to use")
-        if name not in ("recovery", "upgrade"):
+        if name not in ("recovery", "upgrade", "names"):
             subparser.add_argument("--sharded-disks", type=int, default=0, help="add disks of a few shards each")
         if name in ("s1", "s2", "s3"):
             subparser.add_argument("--sharded-buckets", type=int, default=0, help="add buckets with a few data shards")

@@ -10,6 +10,7 @@ import nbd
 from fault_suite.abandoning_tenant import AbandoningBlockTenant
 from fault_suite.bucket_space import check_bucket_space
 from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
+from fault_suite.clone_load import start_clone_load
 from fault_suite.extended_load import ExtendedLoad
 from fault_suite.history import FAILED, OK, REFUSED, UNKNOWN, Operation
 from fault_suite.operator_load import start_operators
@@ -35,6 +36,8 @@ def add_load_options(parser):
                         "its range through another gateway")
     parser.add_argument("--snapshots", action="store_true",
                         help="create, read and delete snapshots of disks and file trees, and restore a sharded disk")
+    parser.add_argument("--clones", action="store_true",
+                        help="implies --snapshots, and adds clones of those snapshots and imports of backup streams")
     parser.add_argument("--bucket-shard-size", help="give the buckets shards of this size, such as 2M, and values of "
                         "up to 3 MB; at the end, wait until the shards hold no more than the objects")
     parser.add_argument("--offline-probability", type=float, default=0.1,
@@ -150,11 +153,18 @@ def create_workload(cluster, specs, options, history, key_count, interval):
                     tenant_count=len(specs), large_key_count=large_key_count)
 
 
-def start_load(workload, options, operator_count):
+def start_snapshots(workload, options):
+    if options.clones:
+        start_clone_load(workload, *start_snapshot_load(workload))
+    elif options.snapshots:
+        start_snapshot_load(workload)
+
+
+def start_load(workload, options, operator_count, defers_snapshots=False):
     if options.all_operations or options.linux_nfs:
         ExtendedLoad(workload, options.linux_nfs).start()
-    if options.snapshots:
-        start_snapshot_load(workload)
+    if not defers_snapshots:
+        start_snapshots(workload, options)
     start_operators(workload, operator_count, options.heavy, options.offline_probability)
     if options.drain_rack:
         workload.start_thread(drain_racks, workload, options)

@@ -1,4 +1,4 @@
-"""Checks what the reads of single keys cannot show: that a snapshot is one instant's state, and never changes."""
+"""Checks what the reads of single keys cannot show: a snapshot is one instant's state, and so is each copy of it."""
 
 import bisect
 import collections
@@ -44,7 +44,16 @@ def check_snapshots(history, deadlines):
                 yield f"P3: snapshot {event['path']} has {latest}, but not the earlier {missing}"
 
 
-def check_restores(events):
-    for event in events:
+def check_clones(history):
+    """Each key that a clone serves has the value of its snapshot, or of the clone's own acknowledged write."""
+    snapshots = {event["path"]: event["values"] for event in history.list_events("snapshot")}
+    for event in history.list_events("clone"):
+        expected = {**snapshots[event["source"]], **event["overwrites"]}
+        if differences := {key: value for key, value in event["values"].items() if value != expected[key]}:
+            yield f"P1/P3: at {event['start']}, clone {event['volume']} of {event['source']} has {differences}"
+
+
+def check_replaced_disks(history):
+    for event in history.list_events("restore") + history.list_events("import"):
         if len(event["values"]) != 1 or event["values"][0] not in event["possible_values"]:
-            yield f"P3: a restored disk has other content than one possible snapshot: {event}"
+            yield f"P3: a restored or imported disk has other content than one possible snapshot: {event}"

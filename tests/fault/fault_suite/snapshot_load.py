@@ -13,15 +13,17 @@ import time
 import nbd
 
 from fault_suite.clients import BlockClient, FileClient
-from fault_suite.history import FAILED, LOG_KEY, OK, History
-from fault_suite.workload import (COMMAND_TIMEOUT_SECONDS, RECOVERY_TIMEOUT_SECONDS, RETRY_TIMEOUTS, create_volumes,
-                                  repeat_until_acknowledged, repeat_until_success, restart_server)
+from fault_suite.history import FAILED, LOG_KEY, OK, History, Operation
+from fault_suite.probed_commands import ProbedCommands
+from fault_suite.workload import (RECOVERY_TIMEOUT_SECONDS, RETRY_TIMEOUTS, create_volumes, repeat_until_acknowledged,
+                                  repeat_until_success, restart_server, try_start)
 from harness import wait_until
 from harness.gateway import Mount
 
 KEPT_SNAPSHOT_COUNT = 4
-RESTORED_SHARD_SIZE = 256 << 10
-RESTORED_SHARD_COUNT = 4
+MOUNT_FAILURE_STATUSES = (1, 3)
+RESTORED_SHARD_SIZE = 1 << 20
+RESTORED_SHARD_COUNT = 6
 
 
 @dataclasses.dataclass
@@ -38,8 +40,7 @@ class VolumeSnapshots:
         self.generator = random.Random(f"{workload.seed}/{name}/snapshots")
         self.snapshots = []
         self.is_creating = False
-        self.mountpoint = workload.cluster.root / f"snapshot-of-{name}"
-        self.mountpoint.mkdir()
+        self.keys = workload.keys + [LOG_KEY] * (self.kind == "file")
 
     def run_dependent_writes(self):
         """Writes without a pause during each creation, so that a cut which is not atomic shows."""
@@ -57,32 +58,38 @@ class VolumeSnapshots:
         client.close()
 
     @contextlib.contextmanager
-    def open_reader(self, snapshot):
-        history = History()
+    def open_client(self, path, retries=True):
+        """Yields a client of a snapshot or a clone of this volume. With retries=False, None if the mount fails."""
+        history, retry_timeout = History(), RETRY_TIMEOUTS[-1 if retries else 0]
         with contextlib.ExitStack() as stack:
             if self.kind == "block":
-                gateway = self.workload.get_endpoint("block", RETRY_TIMEOUTS[-1])
-                client = BlockClient(history, snapshot.path, snapshot.path, gateway)
+                client = BlockClient(history, path, path, self.workload.get_endpoint("block", retry_timeout))
             else:
-                mount = Mount(self.workload.cluster, snapshot.path, self.mountpoint,
-                              ["--retry-timeout", RETRY_TIMEOUTS[-1]])
-                restart_server(mount, exit_statuses=(1, 3))
+                mountpoint = self.workload.cluster.root / f"mount-of-{path}"
+                mountpoint.mkdir(exist_ok=True)
+                mount = Mount(self.workload.cluster, path, mountpoint, ["--retry-timeout", retry_timeout])
+                if retries:
+                    restart_server(mount, MOUNT_FAILURE_STATUSES)
+                elif not try_start(mount, MOUNT_FAILURE_STATUSES):
+                    yield None
+                    return
                 stack.callback(mount.stop)
-                client = FileClient(history, snapshot.path, snapshot.path, mount)
+                client = FileClient(history, path, path, mount)
             client.volume = self.name
             stack.callback(client.close)
             stack.callback(lambda: self.workload.history.operations.extend(
                 operation for operation in history.operations if operation.outcome == FAILED))
             yield client
 
+    def read_keys(self, path):
+        with self.open_client(path) as client:
+            return {key: repeat_until_acknowledged(lambda: client.read(key)).value for key in self.keys}
+
     def read_snapshot(self, snapshot):
-        values = {}
-        with self.open_reader(snapshot) as client:
-            for key in self.workload.keys + [LOG_KEY] * (self.kind == "file"):
-                read = repeat_until_acknowledged(lambda: client.read(key))
-                self.workload.history.operations.append(
-                    dataclasses.replace(read, start=snapshot.start, end=snapshot.end))
-                values[key] = read.value
+        values = self.read_keys(snapshot.path)
+        self.workload.history.operations.extend(
+            [Operation(snapshot.path, self.kind, self.name, key, "read", value, snapshot.start, snapshot.end)
+             for key, value in values.items()])
         self.workload.history.add_event("snapshot", snapshot.start, snapshot.end, volume=self.name, path=snapshot.path,
                                         values=values)
 
@@ -121,42 +128,55 @@ class RestoreCycle:
         workload.transient_names.add(self.name)
         self.values = [1, 2, 3]
         for value in self.values:
-            self.use_disk(lambda handle: handle.pwrite(bytes([value]) * self.size, 0))
+            self.use_disk(lambda handle: handle.pwrite(bytes([value]) * self.size, 0), self.name)
             repeat_until_success(workload.cluster, "snapshot", "create", f"{self.name}@{value}")
 
-    def use_disk(self, function):
+    def connect_disk(self, name, retry_timeout):
+        handle = nbd.NBD()
+        handle.connect_uri(f"nbd://{self.workload.get_endpoint('block', retry_timeout).address}/{name}")
+        return handle
+
+    def use_disk(self, function, name):
         def try_function():
             with contextlib.suppress(nbd.Error):
-                handle = nbd.NBD()
-                handle.connect_uri(f"nbd://{gateway.address}/{self.name}")
-                return [function(handle)]
+                return [function(self.connect_disk(name, RETRY_TIMEOUTS[-1]))]
 
-        gateway = self.workload.get_endpoint("block", RETRY_TIMEOUTS[-1])
-        return wait_until(try_function, f"access to {self.name}", RECOVERY_TIMEOUT_SECONDS)[0]
+        return wait_until(try_function, f"access to {name}", RECOVERY_TIMEOUT_SECONDS)[0]
+
+    def read_disk(self, event_type, name, possible_values, retries):
+        """Returns the set of byte values. It is empty if the disk was not served, which needs retries=False."""
+        def read_values(handle):
+            content = handle.pread(self.size, 0)
+            return {content[0]} if content == content[:1] * self.size else set(content)
+
+        start, values = time.monotonic(), set()
+        with contextlib.suppress(nbd.Error):
+            values = (self.use_disk(read_values, name) if retries
+                      else read_values(self.connect_disk(name, RETRY_TIMEOUTS[0])))
+        if values:
+            self.workload.history.add_event(event_type, start, time.monotonic(), volume=name,
+                                            possible_values=sorted(possible_values), values=sorted(values))
+        return values
 
     def run_restores(self):
-        """A third of the commands are killed. Their restore has then not begun, or finishes by itself."""
-        possible_values = {self.values[-1]}
+        """The restore of a killed command has not begun, or finishes by itself."""
+        commands, possible_values = ProbedCommands(self.workload, self.generator), {self.values[-1]}
         while not self.workload.stop_requested.wait(self.generator.uniform(0, 0.5)):
-            value, start = self.generator.choice(self.values), time.monotonic()
-            command = self.workload.cluster.spawn("snapshot", "restore", f"{self.name}@{value}")
-            if self.generator.random() < 1 / 3:
-                time.sleep(self.generator.uniform(0, 0.1))
-                command.kill()
-            command.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
-            is_done = command.returncode == 0
+            value = self.generator.choice(self.values)
             # The request of a killed command can still arrive, until a later restore has ended.
-            possible_values = {value} if is_done else possible_values | {value}
-            content = self.use_disk(lambda handle: handle.pread(self.size, 0))
-            self.workload.history.add_event("restore", start, time.monotonic(), is_done=is_done,
-                                            possible_values=sorted(possible_values), values=sorted(set(content)))
+            possible_values.add(value)
+            if commands.run_command("restore", ["snapshot", "restore", f"{self.name}@{value}"],
+                                    lambda: self.read_disk("restore", self.name, possible_values, retries=False)):
+                possible_values = {value}
+            self.read_disk("restore", self.name, possible_values, retries=True)
 
 
 def start_snapshot_load(workload):
-    """Call it before any fault."""
+    """Call it while no fault persists. Returns each VolumeSnapshots, and the RestoreCycle."""
     volumes = [VolumeSnapshots(workload, name) for name in workload.active_names
                if workload.clients[name][0].kind != "bucket"]
-    workload.start_thread(RestoreCycle(workload).run_restores)
+    restore_cycle = RestoreCycle(workload)
+    workload.start_thread(restore_cycle.run_restores)
     for volume in volumes:
         workload.start_thread(volume.run_commands)
         workload.start_thread(volume.run_dependent_writes)
@@ -169,3 +189,4 @@ def start_snapshot_load(workload):
             event["volume"] for event in workload.history.list_events("snapshot"))}
 
     workload.final_steps.append(read_back)
+    return volumes, restore_cycle

@@ -4,7 +4,7 @@ import time
 from pathlib import Path
 
 from fault_suite.campaign import GRACE, Campaign
-from fault_suite.heavy_load import add_load_options, create_workload, start_load
+from fault_suite.heavy_load import add_load_options, create_workload, start_load, start_snapshots
 from fault_suite.machines import FULL_LINK_RATE, Machines
 from fault_suite.workload import list_volume_specs, log_progress, repeat_until_success, restart_server
 
@@ -64,7 +64,7 @@ def run(cluster, options, history):
     campaign = Campaign(machines, workload)
     cluster.binary = new_binary  # The package replaces the command line before any process restarts.
     with workload:
-        start_load(workload, options, operator_count=3)
+        start_load(workload, options, operator_count=3, defers_snapshots=True)
         for index, name in enumerate(campaign.generator.sample(machines.names, options.nodes)):
             if index == options.nodes // 2:
                 upgrade_clients(campaign)
@@ -72,6 +72,10 @@ def run(cluster, options, history):
             workload.wait_until_redundant()
             upgrade_node(campaign, name, index)
         shard_buckets(workload)
+        if options.snapshots or options.clones:
+            start_snapshots(workload, options)
+            for fault in RESTARTING_FAULTS + MIXED_VERSION_FAULTS:
+                campaign.run_fault(fault)
         campaign.run_fault("total_power_loss")
         workload.wait_for_progress()
     versions = {node["version"] for node in cluster.run_json("node", "list")["nodes"]}
