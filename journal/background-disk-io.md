@@ -88,3 +88,24 @@ The message of 94be012 expected a multiple of the writes, and that is wrong: the
 falls behind instead. Its volume then stays aged. Keeping up would rewrite 256 KiB for every eight overwrites, which is three
 times the tenants' bytes. So the gain is large only on a node without writes, which a real host rarely is, whereas the idle gap
 of a benchmark would remove the ageing that it means to measure. A move defragments at no extra cost.
+
+## Aged moves from the disk, measured again
+
+Twelve disks of 384 MiB were aged together on two nodes of a quiet 32-vCPU VM with one virtio disk, and then moved one at a time, each with
+one setting. fio's copy of 1.5 GiB ran before, between and after them: 564, 565 and 577 MiB/s, and 459 in its first run.
+
+| setting | MiB/s | CPU s per GiB | kept |
+|---|---|---|---|
+| Unchanged | 434, 432 | 6.5, 5.8 | |
+| Reads of whole 4 KiB blocks: 12.5 KiB each instead of 9.5 | 454, 477 | 6.4, 5.5 | yes, for jobs |
+| 4 jobs instead of 8 | 404, 436 | 4.6, 3.7 | no: the saving is probably the lock of this disk's single queue |
+| Writes of 4 MiB, which halve the flushes | 397, 435 | 6.2, 5.1 | no |
+| Both of the last two | 431, 430 | 4.1, 3.8 | no |
+| Reading through gaps of 48 KiB instead of 16 | 424 | 6.1 | no |
+| A quarter of the reads in flight per job | 412 | 3.9 | no |
+
+That is 1.31 times fio's time unchanged, and 1.19 to 1.25 with whole blocks. The earlier 1.7 to 1.8 was `bench/move` on another VM, and
+was not repeated, so most of the difference from it is unexplained and may be the machine or the population.
+
+The calculation of 168 requests per MiB above was wrong. Pieces within 16 KiB of each other share a request, and the disk counted 123,
+which is about what fio makes.

@@ -140,3 +140,36 @@ Three more alternating runs of 3 s on another such VM, e3471d8 against 7508a68, 
 and 2.0 ms). Their median rates were 2,443 and 2,578 writes/s at depth 1, 30,557 and 34,197 at depth 32, 56,523 and 55,982
 reads/s at depth 32, and 972 and 927 MiB/s. The disk's own rates varied by a third. A suspected loss of 9% in cached S3 gets did
 not repeat in four further pairs: 137, 145, 151 and 171 thousand against 137, 149, 142 and 181.
+
+## Fourth round: the floor of deep reads
+
+A minimal NBD server was written for comparison: one thread that polls its socket and an io_uring, with no index, checksum or mirror,
+behind a polling relay from a Unix socket to TCP. Thousands of reads per second at depth 32, in four alternating runs on a quiet 32-vCPU VM:
+
+| | aligned 4 KiB | 5 KiB at a multiple of 1 KiB |
+|---|---|---|
+| fio on the disk | 117, 93, 107, 102 | 97, 88, 90, 85 |
+| fio through the relay and the minimal server | 99, 107, 104, 96 | 81, 73, 74, 78 |
+
+A block of 4 KiB spans five frames, so fhv makes the requests of the second column. **With this format and this disk, even the minimal
+server stays at about 76,000, below the target of 80,000.** Reaching it needs blocks that are aligned on the disk, with their checksums
+elsewhere, which is a new store format. Buffers in huge pages did not clearly help that server (91, 43, 77, 80).
+
+fhv made 57,000 on the same machine. Its settings were switched every 30 ms within one run of fio, 30 times each. The quartiles were
+2,000 to 7,000 from the medians, and no change was kept:
+
+| change | median, in thousands |
+|---|---|
+| None | 57 |
+| Sending a batch of replies from 20 kB on, or without waiting for the end of the pass | 56, 57 |
+| Sending small messages at most every 25 µs | 56 |
+| Submitting in every pass; after six reads; whenever the loop is idle | 52, 53, 55 |
+| Taking four completions per pass | 53 |
+| Confirmations at intervals of 0 or 200 µs instead of 70 | 54, 53 |
+| No `sched_yield` while polling | 57 |
+| Prefetching the frames before they are verified | 56 |
+| `IORING_SETUP_SQPOLL`, submitting each read or each pass | 56, 58 |
+| No confirmation at all, which is unsafe and only a diagnosis; also with SQPOLL | 57; 61 |
+
+Separate runs of 1.5 s had first shown 58,000 to 61,000 against 45,000 to 49,000 for the 20 kB batches. That was noise. The gap to the
+floor has no single cause: removing the owner's two largest costs together gained 7%.

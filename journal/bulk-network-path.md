@@ -9,6 +9,8 @@ costs about 0.5.
 All figures are from a 32-vCPU AMD EPYC VM with AVX-512 and VAES, at a load average of 20 to 50 from other work. Runs of one
 binary differ by up to 30%.
 
+[transfer-cpu.md](transfer-cpu.md) has the later changes, among them the sharing of threads by load.
+
 ## The cipher
 
 CPU s per GiB in one direction, for records of each size, one run:

@@ -45,3 +45,32 @@ drain cost 4.0 s per GiB while other work kept every vCPU busy, and 5.1 on an id
 
 The 800 moves cost 10 ms each, or 1.3 s per GiB at this data size. In a drain of nearly empty volumes, half of that was polling between
 the moves' messages. The rest was flat, with no function of ours above 2%, so it was left.
+
+## What remains
+
+Single runs on 32 quiet Zen 3 vCPUs, with 10 GiB in 800 copies. That CPU has no AVX-512, so it uses OpenSSL's cipher; on Zen 5 the
+cipher's row is 0.3. CPU s per GiB of all nodes:
+
+| | aged, 10 Gbit/s | fresh, 10 Gbit/s | aged, 25 Gbit/s |
+|---|---|---|---|
+| Softirq and queues: the emulated links, and TCP's receive path | 1.29 | 1.22 | 0.58 |
+| The rest of `sendmsg` and `recv` | 0.71 | 0.66 | 0.61 |
+| Cipher | 0.89 | 0.86 | 0.84 |
+| Reading and writing the tmpfs | 0.63 | 0.37 | 0.72 |
+| Checksums, with the prefetching | 0.27 | 0.25 | 0.28 |
+| Copies in user space | 0.33 | 0.29 | 0.36 |
+| Waking, sleeping and polling | 0.50 | 0.51 | 0.37 |
+| Page faults of buffers | 0.14 | 0.12 | 0.12 |
+| New tmpfs pages | 0.01 | 0.01 | 0.01 |
+| Other user code on the loops: index, scheduling and the 800 moves | 0.86 | 0.62 | 0.74 |
+| Other user code on other threads, and other system calls | 0.54 | 0.45 | 0.49 |
+| **Total** | **6.2** | **5.4** | **5.1** |
+| Drain ratio | 1.17 | 1.14 | 2.41 |
+
+**The target of 2.5 is missed.** The first four rows are the kernel and the cipher, and are 2.8 to 3.5 by themselves. With the faster
+cipher they would be 2.2 to 2.9. The floor of 2.1 is one busy connection, with 0.48 for all of TCP; a drain pays 1.2 to 2.0 for it. At
+10 Gbit/s the links are full, so probably more packets pass through the queues' timers and locks. The profile has no samples of freeing
+the old copies, which happens after the drain. The former binary was not run on this machine, so the changes' sum is not shown.
+
+At 25 Gbit/s, a ratio of 1.5 needs 5.8 GiB/s, which is 30 cores at this cost. So the machine's CPUs limit that ratio. The nodes used
+about 19, and their threads spent longer in run queues than running.
