@@ -58,7 +58,8 @@ class BlockingReader {
     bool is_intact = true;
     while (!reads.empty() || (is_intact && !pieces.empty())) {
       while (is_intact && !pieces.empty() && reads.size() < limits.read_count && pending_bytes < limits.read_bytes) {
-        const ReadRequest request = ReadRequest::select_prefix(pieces, directory_, limits.read_bytes);
+        // Whole blocks are a third more bytes for aged data, and still faster (journal/background-disk-io.md).
+        const ReadRequest request = ReadRequest::select_prefix(pieces, directory_, limits.read_bytes, kBlockSize);
         pieces = pieces.subspan(request.pieces.size());
         const Bytes buffer = Bytes::allocate(request.size, kBlockSize);
         auto operation = std::make_unique<DiskOperation>();
@@ -126,7 +127,7 @@ std::vector<ReadPiece> sort_pieces(std::span<const ReadPiece> pieces, const Layo
 }
 
 ReadRequest ReadRequest::select_prefix(std::span<const ReadPiece> sorted_pieces, const Directory& directory,
-                                       std::uint64_t max_size) {
+                                       std::uint64_t max_size, std::uint64_t min_alignment) {
   const Layout& layout = directory.get_layout();
   const Position start = sorted_pieces.front().range.position;
   const SegmentId segment = layout.get_segment(start);
@@ -137,7 +138,7 @@ ReadRequest ReadRequest::select_prefix(std::span<const ReadPiece> sorted_pieces,
          sorted_pieces[count].range.position <= get_end(sorted_pieces[count - 1]) + max_gap) {
     ++count;
   }
-  const std::uint64_t aligned_frames = directory.get_read_alignment() / kFrameSize;
+  const std::uint64_t aligned_frames = std::max(directory.get_read_alignment(), min_alignment) / kFrameSize;
   const FrameIndex first = start / kFramePayloadSize / aligned_frames * aligned_frames;
   const FrameIndex end =
       round_up(get_end(sorted_pieces[count - 1]), aligned_frames * kFramePayloadSize) / kFramePayloadSize;

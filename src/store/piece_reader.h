@@ -26,9 +26,9 @@ struct ReadRequest {
   std::uint64_t size = 0;
 
   // Selects the longest prefix of `sorted_pieces` that is worth one request, and spans at most `max_size` unless it is
-  // a single piece.
+  // a single piece. The request is aligned to at least `min_alignment`, which is kFrameSize or kBlockSize.
   static ReadRequest select_prefix(std::span<const ReadPiece> sorted_pieces, const Directory& directory,
-                                   std::uint64_t max_size);
+                                   std::uint64_t max_size, std::uint64_t min_alignment = kFrameSize);
   // Verifies `frames`, which the disk has returned, and copies the pieces to `output`. Returns a frame that is damaged
   // or missing, if any.
   std::optional<FrameIndex> unpack_frames(std::string_view frames, const Layout& layout, char* output) const;
