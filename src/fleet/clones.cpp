@@ -116,6 +116,7 @@ class SnapshotContent final : public InitialContent {
                         properties.name, properties_.shard_size, path_);
     }
     // A clone of a sharded disk cannot be kept whole.
+    spec.min_shard_count = shards_.size();
     if (!spec.owner_name.empty() && spec.shard_nodes.empty())
       spec.shard_nodes.push_back({std::exchange(spec.owner_name, {}), std::exchange(spec.mirror_name, {})});
     return spec;

@@ -163,7 +163,8 @@ Result<Configuration> place_volume(const VolumeSpec& spec, VolumeId id, const No
 std::uint64_t count_requested_shards(const VolumeSpec& spec) {
   VolumeProperties initial = spec.properties;
   initial.size_bytes = spec.min_root_size;
-  return spec.owner_name.empty() ? count_needed_shards(initial, spec.properties.size_bytes) : 1;
+  if (!spec.owner_name.empty()) return 1;
+  return std::max(spec.min_shard_count, count_needed_shards(initial, spec.properties.size_bytes));
 }
 
 // True if earlier programs could not open the volume.

@@ -21,7 +21,8 @@ struct VolumeSpec {
   std::string mirror_name;
   // Shard i, the root included, takes element i modulo the size. If this is empty, all take the names above.
   std::vector<RequestedNodes> shard_nodes;
-  std::uint64_t min_root_size = 0;  // The root of a disk holds at least this range, as after growth from that size.
+  std::uint64_t min_root_size = 0;    // The root of a disk holds at least this range, as after growth from that size.
+  std::uint64_t min_shard_count = 1;  // Lets a disk have shards at a size at which it would otherwise be whole.
 };
 
 Status validate_spec(const VolumeSpec& spec);

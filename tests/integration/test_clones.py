@@ -8,8 +8,8 @@ import urllib.request
 
 import pytest
 
-from harness.model_disk import (KIB, MIB, ModelDisk, assert_content, list_export_ranges, list_snapshot_names, make_name,
-                                open_export)
+from harness.model_disk import (KIB, MIB, ModelDisk, assert_content, import_stream, list_export_ranges,
+                                list_snapshot_names, make_name, open_export)
 
 
 @pytest.fixture(scope="module")
@@ -90,6 +90,31 @@ def test_clone_of_a_grown_disk_has_the_size_of_the_snapshot_or_more(cluster, gat
             with open_export(gateway, name) as handle:
                 handle.pwrite(b"end", size - 3)
             assert_content(gateway, name, content.ljust(size, b"\0")[:-3] + b"end")
+
+
+def test_clone_keeps_two_shards_at_a_size_at_which_a_new_disk_is_whole(cluster, gateway):
+    disk, standby, name = ModelDisk(cluster, gateway, MIB), make_name("standby"), make_name("clone")
+    disk.create_snapshot("a")
+    disk.resize(2 * MIB)
+    disk.modify([(0, 2 * MIB)])
+    disk.create_snapshot("b")
+    import_stream(cluster, standby, disk.export_stream("a"), "--shard-size", "1M")
+    cluster.run("volume", "resize", standby, "--size", "8M")
+    import_stream(cluster, standby, disk.export_stream("b", "a"))
+    cluster.run("volume", "create", name, "--from-snapshot", f"{standby}@b")
+    assert_content(gateway, name, disk.content)
+
+
+def test_clone_of_a_file_tree_does_not_admit_the_nfs_clients_of_its_source(cluster):
+    source, name = make_name("tree"), make_name("clone")
+    cluster.create_volume(source, kind="file")
+    default_rules = cluster.run("export", "show", source).stdout
+    cluster.run("export", "set", source, "192.0.2.0/24,no_root_squash")
+    cluster.run("snapshot", "create", f"{source}@a")
+    cluster.run("volume", "create", name, "--from-snapshot", f"{source}@a")
+    assert cluster.run("export", "show", name).stdout == default_rules
+    assert "192.0.2.0/24" in cluster.run("export", "show", source).stdout
+    cluster.run("verify", name)
 
 
 def test_clone_of_an_empty_disk_and_of_a_clone(cluster, gateway):
