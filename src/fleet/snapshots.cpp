@@ -63,6 +63,15 @@ Task<Status> check_unused(Transport& transport, const VolumeClient& root, LeaseS
                                      subject, *user_name, scope.cut != 0 ? ", or pass --force" : ""));
 }
 
+// The owner refuses too, but with an error that a client retries, since a restore ends by itself. An open import lasts
+// as long as its input.
+Status check_no_open_import(const Catalog& catalog, const SnapshotPath& path) {
+  const std::optional<PendingRestore>& restore = catalog.state.restore;
+  if (!restore || !is_open_import(*restore)) return {};
+  return make_error(ErrorCode::busy, "the import of '{}' has not finished",
+                    format_snapshot_path({path.volume_name, restore->pending_import->snapshot.name}));
+}
+
 Task<Status> check_shard_restorable(VolumeClient& root, std::uint32_t index, const SnapshotInfo& source) {
   const Configuration& configuration = root.get_configuration();
   const auto shard = co_await root.open_shard(get_shard_id(configuration.volume, configuration.properties, index));
@@ -84,6 +93,7 @@ Task<Status> check_shards_restorable(VolumeClient& root, const SnapshotInfo& sou
 Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, const SnapshotPath& path) {
   FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog_from_any_version(transport, root));
   FHV_TRY_VALUE(co_return, source, select_snapshot(catalog, path));
+  FHV_TRY(co_return, check_no_open_import(catalog, path));
   // The clients of a restore in progress are fenced already.
   if (!catalog.state.restore) {
     FHV_TRY(co_return, co_await check_restorable(transport, root, source));
@@ -103,6 +113,7 @@ Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath pa
   if (!id) id = draw_id<SnapshotId>();
   FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
   FHV_TRY_VALUE(co_return, initial_catalog, co_await fetch_catalog_from_any_version(transport, *root.volume));
+  FHV_TRY(co_return, check_no_open_import(initial_catalog, path));
   // Only a volume's first snapshot waits for the whole fleet.
   if (initial_catalog.state.last_number == 0) {
     const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
@@ -130,6 +141,9 @@ Task<Status> delete_snapshot(Transport& transport, SnapshotPath path, bool is_fo
   FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
   FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog_from_any_version(transport, *root.volume));
   FHV_TRY_VALUE(co_return, snapshot, select_snapshot(catalog, path));
+  if (catalog.state.restore && catalog.state.restore->source.id == snapshot.id) {
+    FHV_TRY(co_return, check_no_open_import(catalog, path));
+  }
   if (!is_forced && is_complete(snapshot)) {
     FHV_TRY(co_return, co_await check_unused(transport, *root.volume, {.cut = snapshot.cut},
                                              fmt::format("snapshot '{}'", format_snapshot_path(path))));

@@ -104,9 +104,9 @@ def test_running_increment_excludes_other_changes_and_survives_a_failover(cluste
     import_stream(cluster, "copy", disk.full_path)
     importer = start_partial_import(cluster, disk.increment_path)
     assert "another import" in import_stream(cluster, "copy", disk.increment_path, expected_status=3).stderr
-    commands = [cluster.spawn("snapshot", verb, f"copy@{name}")
-                for verb, name in [("create", "c"), ("restore", "a"), ("delete", "a")]]
-    assert [command.wait(120) for command in commands] == [3, 3, 3]
+    for verb, name in [("create", "c"), ("restore", "a"), ("delete", "a")]:
+        refusal = cluster.run_json("snapshot", verb, f"copy@{name}", expected_status=3)
+        assert refusal["error"] == "busy" and "import of 'copy@b'" in refusal["message"]
     assert_content(disk.gateway, "copy@a", disk.snapshots["a"])
     cluster.restart(cluster.get_volume("copy")["owner"])
     assert finish_import(importer, disk.increment_path) == 0
