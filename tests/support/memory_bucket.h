@@ -38,6 +38,16 @@ class MemoryBucket final : public VolumeClient {
 
   std::uint64_t get_allocated_bytes() { return store_.get_copy(configuration_.volume).allocated_bytes; }
 
+  std::vector<KeyValue> list_rows(const std::string& start, const std::string& end) {
+    return store_.scan_keys(configuration_.volume, start, end, SIZE_MAX).value();
+  }
+  // Bypasses the executor.
+  void apply_operation(Operation operation) {
+    const Sequence sequence = store_.get_copy(configuration_.volume).applied + 1;
+    store_.append(configuration_.volume, {sequence, {std::move(operation)}});
+    store_.apply(configuration_.volume, sequence);
+  }
+
   std::size_t max_operation_count = 0;  // Of any one mutation.
 
  private:

@@ -7,6 +7,7 @@
 
 #include "support/manual_scheduler.h"
 #include "support/memory_bucket.h"
+#include "volume/bucket/records.h"
 
 namespace fhv::bucket {
 namespace {
@@ -238,6 +239,72 @@ TEST_F(BucketShardTest, RefusesCommandsForTheOtherRoleOrWithAKey) {
 }
 
 // Each gateway runs one step at a time, and may pause beyond its lease or stop for good between any two.
+// An accepted loss leaves some rows as they were before the lost mutations, and others as later mutations wrote them.
+class BucketLossTest : public BucketShardTest {
+ protected:
+  std::vector<KeyValue> list_rows(Table table) {
+    return root_.list_rows(make_key(table), get_prefix_end(make_key(table)));
+  }
+  void restore_rows(const std::vector<KeyValue>& rows) {
+    ASSERT_FALSE(rows.empty());
+    for (const KeyValue& row : rows) root_.apply_operation({.key = row.key, .data = row.value});
+  }
+  void release_object(const std::string& key) {
+    execute_ok(root_, DeleteObjects{{key}});
+    expire_blobs(kRetirementGraceMs);
+  }
+  bool has_releases() { return execute_ok(root_, GetBucket{}).has_releases; }
+};
+
+TEST_F(BucketLossTest, OutdatedExpirationDoesNotFreeAPublishedBlob) {
+  const BlobReply staged = write_blob({"key", kBlobSize}, 'a');
+  const std::vector<KeyValue> expirations = list_rows(Table::expirations);
+  execute_ok(root_, PutObject{.key = "key", .blob = staged.blob});
+  restore_rows(expirations);
+  reclaim_after(kUploadIdleMs);
+  EXPECT_TRUE(list_rows(Table::expirations).empty());
+  EXPECT_EQ(read_object({"key"}), std::string(kBlobSize, 'a'));
+  expect_no_leak();
+}
+
+TEST_F(BucketLossTest, ExpirationWithoutItsBlobDoesNotStopReclamation) {
+  put_object("key", 'a');
+  execute_ok(root_, DeleteObjects{{"key"}});
+  const std::string key = list_rows(Table::expirations).at(0).key;
+  // No blob has id 0, so this entry precedes the one that expires at the same time.
+  restore_rows({{make_key(Table::expirations, parse_number(key.substr(1)), 0), {}}});
+  scheduler_.advance_time(std::chrono::milliseconds(kRetirementGraceMs));
+  execute_ok(root_, ReclaimSpace{});
+  ASSERT_TRUE(list_rows(Table::expirations).empty());
+  expect_no_leak();
+}
+
+TEST_F(BucketLossTest, EmptyConfirmationLowersACountOfReleasesThatIsTooHigh) {
+  put_object("key", 'a');
+  release_object("key");
+  const std::vector<KeyValue> state = list_rows(Table::state);
+  reclaim_after(0);
+  restore_rows(state);
+  ASSERT_TRUE(has_releases());
+  execute_ok(root_, ConfirmReleases{});
+  EXPECT_FALSE(has_releases());
+}
+
+TEST_F(BucketLossTest, CountOfReleasesThatIsTooLowIsRaisedAndDoesNotUnderflow) {
+  put_object("key", 'a');
+  const std::vector<KeyValue> state = list_rows(Table::state);
+  release_object("key");
+  restore_rows(state);
+  ASSERT_FALSE(has_releases());
+  execute_ok(root_, ConfirmReleases{});
+  ASSERT_TRUE(has_releases());
+  const Releases releases = execute_ok(root_, ListReleases{}).reply;
+  ASSERT_EQ(releases.ids.size(), 1);
+  restore_rows(state);
+  execute_ok(root_, ConfirmReleases{releases});
+  EXPECT_FALSE(has_releases());
+}
+
 TEST_F(BucketShardTest, KeepsObjectsAndLeaksNothingUnderRandomInterleavings) {
   struct Put {
     std::string key;

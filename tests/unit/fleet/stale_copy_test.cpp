@@ -1,6 +1,9 @@
 // A copy that must be rebuilt can hold the only intact version of a sector (R6).
 
+#include "base/try.h"
+#include "client/block_client.h"
 #include "damage_fixture.h"
+#include "fleet/snapshots.h"
 
 namespace fhv {
 namespace {
@@ -59,6 +62,32 @@ class StaleCopy : public DamageFixture {
     expect_original_content();
     EXPECT_EQ(get_view().damage, "");
     expect_two_stored_copies();
+  }
+
+  // The mirror returns with `old_disk`, after the owner has lost the version of a block that only v0@s sees.
+  void expect_snapshot_recovery(StoreImage old_disk) {
+    SimulatedHost& owner = cluster->get_host(configuration.owner.name);
+    {
+      const ProcessContext context(owner.get_process());
+      const Sequence layer = owner.get_store().get_copy(configuration.volume).snapshots.sequences.at(0);
+      owner.get_store().inject_corruption(configuration.volume, make_extent_address(0, kDamagedBlock * kBlockSize),
+                                          layer);
+    }
+    restart_with_disk(configuration.mirror, std::move(old_disk));
+    cluster->simulator.run_for(5min);
+    for (const auto& [name, fill] : {std::pair<std::string, char>("v0@s", 'a' + kDamagedBlock), {"v0", 'X'}}) {
+      const Result<Bytes> data = caller->run_task(read_damaged_block(name));
+      ASSERT_TRUE(data) << name << ": " << data.error().message;
+      EXPECT_EQ(data->view(), std::string(kBlockSize, fill));
+    }
+    EXPECT_EQ(get_view().damage, "");
+    expect_two_stored_copies();
+  }
+
+  Task<Result<Bytes>> read_damaged_block(std::string name) {
+    const std::unique_ptr<Client> client = create_client(get_transport(), {10s});
+    FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(*client, name, {}, 10s));
+    co_return co_await disk->read_range(kDamagedBlock * kBlockSize, kBlockSize);
   }
 };
 
@@ -119,6 +148,21 @@ TEST_F(StaleCopy, CopyWithDiscardedWritesSuppliesAnEarlierBlock) {
   damage_both_copies(kDamagedBlock);
   restart_with_disk(configuration.mirror, std::move(current_disk));
   expect_recovery();
+}
+
+TEST_F(StaleCopy, CopyFromBeforeASnapshotSuppliesABlockOfItsLayer) {
+  StoreImage old_disk = expire_mirror_disk();
+  ASSERT_TRUE(caller->run_task(snapshot::create_snapshot(get_transport(), {"v0", "s"})));
+  fill_block(kDamagedBlock, 'X');
+  cluster->simulator.run_for(10s);
+  expect_snapshot_recovery(std::move(old_disk));
+}
+
+TEST_F(StaleCopy, CopySuppliesABlockFromItsOwnLayer) {
+  ASSERT_TRUE(caller->run_task(snapshot::create_snapshot(get_transport(), {"v0", "s"})));
+  fill_block(kDamagedBlock, 'X');
+  cluster->simulator.run_for(10s);
+  expect_snapshot_recovery(expire_mirror_disk());
 }
 
 TEST_F(StaleCopy, BlockSurvivesRestartsDuringTheRebuild) {
