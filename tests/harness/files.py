@@ -4,11 +4,11 @@ import contextlib
 import ctypes
 import hashlib
 import os
+import re
 import stat
 import threading
+import urllib.request
 import uuid
-
-from harness.environment import read_metric_sum
 
 RETRY_OPTIONS = ("--retry-timeout", "30s")
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -35,8 +35,9 @@ def send_verb(cluster, verb, name):
 
 
 def read_mount_counter(metrics_address, name):
-    """Returns the value of fhv_mount_NAME_total."""
-    return read_metric_sum(metrics_address, f"fhv_mount_{name}_total")
+    """Returns the value of fhv_mount_NAME_total, which must exist."""
+    with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
+        return int(re.search(rf"^fhv_mount_{name}_total (\d+)", response.read().decode(), re.MULTILINE)[1])
 
 
 class Mover(threading.Thread):
