@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness.dead_hosts import FLEET_HOST_COUNT, RACK_COUNT, check_operations_with_dead_hosts, create_tenant
+from harness.dead_hosts import (FLEET_HOST_COUNT, RACK_COUNT, check_operations_with_dead_hosts, cordon_copies,
+                                create_tenant)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -21,5 +22,6 @@ def test_names_and_keys_work_with_retired_nodes_and_six_more_dead_hosts(create_c
         cluster.kill(name)
     for name in retired_names:
         cluster.run("node", "retire", name)
-    cluster.run("volume", "create", "after-retirement", "--kind", "block", "--size", "1G")
+    with cordon_copies(cluster, "hidden"):
+        cluster.run("volume", "create", "after-retirement", "--kind", "block", "--size", "1G")
     check_operations_with_dead_hosts(cluster, endpoint, key, cluster.kill)

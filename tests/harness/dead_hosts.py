@@ -1,5 +1,6 @@
 """Checks provisioning, keys and the AWS CLI while six hosts in six racks are dead."""
 
+import contextlib
 import os
 import subprocess
 
@@ -30,6 +31,15 @@ def list_members(volume):
     return {volume["owner"], volume["mirror"], volume["witness"]}
 
 
+@contextlib.contextmanager
+def cordon_copies(cluster, volume_name):
+    """A volume that is created meanwhile shares at most one member with `volume_name`, as choose_dead_hosts needs."""
+    volume = cluster.get_volume(volume_name)
+    cluster.run("node", "cordon", volume["owner"], volume["mirror"])
+    yield
+    cluster.run("node", "uncordon", volume["owner"], volume["mirror"])
+
+
 def choose_dead_hosts(cluster, hidden_name):
     """Returns the members of `hidden_name` and further nodes, in distinct racks. Every other volume keeps two."""
     racks = {node["name"]: node["rack"] for node in cluster.run_json("cluster", "ps")["nodes"]}
@@ -40,7 +50,7 @@ def choose_dead_hosts(cluster, hidden_name):
         if len(chosen) < DEAD_HOST_COUNT and is_unused and rack not in {racks[other] for other in chosen}:
             chosen.add(name)
     assert len({racks[name] for name in chosen}) == DEAD_HOST_COUNT
-    assert all(len(others & chosen) < 2 for others in members.values())
+    assert all(len(others & chosen) < 2 for others in members.values()), (chosen, members)
     return chosen
 
 
@@ -71,6 +81,7 @@ def check_operations_with_dead_hosts(cluster, endpoint, key, stop_node):
 def create_tenant(cluster):
     endpoint = S3Endpoint(cluster, "--retry-timeout", "30s")
     cluster.create_volume("hidden")
-    key = cluster.run_json("key", "create", "--tenant", "acme")
-    AwsCli(endpoint, key).run("mb", "s3://old")
+    with cordon_copies(cluster, "hidden"):
+        key = cluster.run_json("key", "create", "--tenant", "acme")
+        AwsCli(endpoint, key).run("mb", "s3://old")
     return endpoint, key
