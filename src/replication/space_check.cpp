@@ -49,7 +49,9 @@ Result<Demand> measure_demand(Store& store, VolumeId volume, const std::vector<O
     const std::uint64_t size = operation.data.size();
     if (is_snapshot_set_operation(operation)) {
       demand.key_allowance += kRemovalAllowance;  // Deleting a snapshot is how a full volume gets space.
-    } else if (snapshot != 0 && operation.type == Operation::Type::write_extent) {
+      continue;
+    }
+    if (snapshot != 0 && operation.type == Operation::Type::write_extent) {
       FHV_TRY_VALUE(return, freed_bytes, measure_freed_bytes(store, volume, operation, snapshot));
       demand.extent_bytes += size;
       demand.replaced_extent_bytes += freed_bytes;

@@ -75,7 +75,7 @@ Task<S3Result<std::vector<NameEntry>>> find_own_buckets(Context& context) {
     FHV_TRY(co_return, co_await bucket.execute(bucket::GetBucket{}));
     NameEntry entry = make_name_entry(bucket.get_volume()->get_configuration(), NameState::active);
     entry.name = key.name;
-    co_return std::vector(1, std::move(entry));
+    co_return std::vector(1, entry);
   }
   FHV_TRY(co_return, co_await check_tenant_key(context.gateway, key));
   auto buckets = co_await list_tenant_buckets(context.gateway.transport, key.name);

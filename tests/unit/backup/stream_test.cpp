@@ -39,7 +39,7 @@ std::string join_records(const std::vector<std::string>& records) {
 
 Result<std::pair<StreamHeader, std::vector<StreamExtent>>> decode_stream(std::string_view input) {
   StreamDecoder decoder([&](std::size_t length) -> Result<Bytes> {
-    const Bytes bytes = Bytes::copy_from(input.substr(0, length));
+    Bytes bytes = Bytes::copy_from(input.substr(0, length));
     input.remove_prefix(bytes.size());
     return bytes;
   });

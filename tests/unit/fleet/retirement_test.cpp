@@ -134,7 +134,7 @@ TEST_F(FrozenRetirement, NodeWithANewDiskRefusesThePair) {
   const std::vector<std::string> others = retire_partitioned_pair();
   ASSERT_TRUE(write_value("later"));
   const Configuration latest = scan().volumes.begin()->second.configuration;
-  const std::string new_name = others[has_copy_on(latest, others[0]) ? 1 : 0];
+  const std::string& new_name = others[has_copy_on(latest, others[0]) ? 1 : 0];
   restart_with_disk({.name = new_name}, {});
   set_blocked(get_pair(), {new_name}, false);
   for (const std::string& other : others) cluster->network.block_link("gateway", other);
