@@ -5,7 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "io/scheduler.h"
+#include "io/poll_policy.h"
 
 namespace fhv {
 namespace {
@@ -13,6 +13,9 @@ namespace {
 constexpr int kNiceIncrement = 5;
 // Since Linux 6.12 a waking thread preempts at once one whose time slice is longer. The default is at most 3 ms.
 constexpr Duration kTimeSlice = 4ms;
+constexpr Duration kYieldInterval = 50us;
+
+thread_local Instant next_yield_time;
 
 // The kernel's sched_attr, which glibc 2.36 does not declare.
 struct SchedulingAttributes {
@@ -33,6 +36,16 @@ void lower_thread_priority() {
   const SchedulingAttributes attributes{.nice = ::getpriority(PRIO_PROCESS, ::getpid()) + kNiceIncrement,
                                         .runtime_ns = kTimeSlice.count()};
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+  next_yield_time = Instant::max();
+}
+
+void yield_cpu_periodically() {
+  const auto get_now = std::chrono::steady_clock::now;
+  const Instant now = get_now();
+  if (now < next_yield_time) return;
+  thread_local PollPolicy policy = PollPolicy::create();
+  if (policy.has_spare_cpus(now)) ::sched_yield();
+  next_yield_time = get_now() + kYieldInterval;
 }
 
 }  // namespace fhv

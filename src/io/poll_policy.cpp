@@ -42,12 +42,16 @@ PollPolicy PollPolicy::create() {
 Duration PollPolicy::get_poll_duration(Instant now) {
   if (std::exchange(has_deep_queue_, false)) suspension_end_ = now + kDeepQueueSuspension;
   if (short_wait_scores_[std::to_underlying(last_event_)] < kPollingScore || idle_time_ >= kPollDuration) return 0s;
-  if (runnable_limit_ <= 1 || now < suspension_end_) return 0s;
+  return now >= suspension_end_ && has_spare_cpus(now) ? kPollDuration - idle_time_ : 0s;
+}
+
+bool PollPolicy::has_spare_cpus(Instant now) {
+  if (runnable_limit_ <= 1) return false;
   if (now >= next_load_check_time_) {
     next_load_check_time_ = now + kLoadCheckInterval;
     has_spare_cpus_ = count_runnable_threads_() < runnable_limit_;
   }
-  return has_spare_cpus_ ? kPollDuration - idle_time_ : 0s;
+  return has_spare_cpus_;
 }
 
 void PollPolicy::record_foreground_message(MessageEvent event) {

@@ -23,6 +23,8 @@ class PollPolicy {
       : runnable_limit_(cpu_count * 3 / 4), count_runnable_threads_(count_runnable_threads) {}
 
   Duration get_poll_duration(Instant now);
+  // Whether few enough threads are runnable to poll. The answer is up to 10 ms old.
+  bool has_spare_cpus(Instant now);
   // `duration` is the time from the start of a wait, polling included, to its first event or to a timer.
   void record_wait(Duration duration) { idle_time_ += duration; }
   // Only the waits between such messages count as short, so timers and bulk transfers never cause polling.

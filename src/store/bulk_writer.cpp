@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/metrics.h"
+#include "io/background.h"
 #include "io/disk_queue.h"
 #include "store/packed_changes.h"
 #include "store/payload_hasher.h"
@@ -81,6 +82,7 @@ struct WriteJob {
         copier.copy_bytes({frame, kFramePayloadSize});
         layout.seal_frame(frame, first++, /*durable_end=*/0);
       }
+      yield_cpu_periodically();
       DiskOperation write{DiskOperation::Kind::write, file->get_descriptor(), offset, RWF_DSYNC};
       write.vectors = {{buffer.mutable_data(), length}};
       const std::int64_t result = write.execute_blocking();

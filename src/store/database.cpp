@@ -14,6 +14,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "io/background.h"
 #include "store/index_schema.h"
 #include "store/parity_file.h"
 #include "store/parity_file_system.h"
@@ -76,6 +77,7 @@ class StampCollector final : public rocksdb::TablePropertiesCollector {
  public:
   rocksdb::Status AddUserKey(const rocksdb::Slice& key, const rocksdb::Slice& value, rocksdb::EntryType type,
                              rocksdb::SequenceNumber, std::uint64_t) override {
+    yield_cpu_periodically();  // Flushes and compactions call this for each key.
     if (type != rocksdb::kEntryPut || !is_stamped(key.ToStringView())) return {};
     const CopyId copy = get_key_number(key.ToStringView(), 0);
     if (stamps_.empty() || stamps_.back().copy != copy) stamps_.push_back({copy, 0});
@@ -321,6 +323,7 @@ Status Database::commit(const WriteBuffers& buffers) {
   rocksdb::WriteBatch batch(/*reserved_bytes=*/buffers[0]->get_byte_count() + buffers[1]->get_byte_count());
   for (std::size_t family = 0; family < kFamilyCount; ++family) {
     for (auto next = buffers[family]->find_lower_bound({}); const auto* entry = next.get_entry(); next.advance()) {
+      yield_cpu_periodically();
       entry->is_deleted ? batch.Delete(handles_[family], entry->key)
                         : batch.Put(handles_[family], entry->key, entry->get_value());
     }

@@ -1,5 +1,6 @@
 #include "store/live_extents.h"
 
+#include "io/background.h"
 #include "store/time_slice.h"
 
 namespace fhv::store {
@@ -25,6 +26,7 @@ class LiveExtentSet {
     });
     Table table(database, Family::extents);
     for (const SummaryEntry& entry : entries) {
+      yield_cpu_periodically();
       visit_extents(table, nullptr, entry.copy, entry.range, [&](const Extent& extent) {
         add_extent(entry.copy, extent);
         return true;

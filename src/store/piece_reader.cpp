@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "io/background.h"
 #include "io/disk_queue.h"
 #include "store/prefetch.h"
 
@@ -94,6 +95,7 @@ class BlockingReader {
   }
 
   bool unpack_result(const ReadRequest& request, const Bytes& buffer, std::int64_t size) const {
+    yield_cpu_periodically();
     return size >= 0 && !request.unpack_frames(buffer.view().substr(0, size), layout_, output_);
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/background.h"
 #include "io/scheduler.h"
 #include "io/task.h"
 
@@ -16,6 +17,7 @@ class TimeSlice {
 
   // Lets the loop poll for I/O, and then starts the next slice.
   Task<> yield_to_loop() {
+    yield_cpu_periodically();
     const Instant start_time = get_time();
     co_await sleep_for(0s);
     const Instant now = get_time();

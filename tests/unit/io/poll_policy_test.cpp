@@ -35,6 +35,15 @@ TEST_F(PollPolicyTest, PollsOnlyWhileEventsFollowEachOtherClosely) {
   EXPECT_FALSE(is_polling());
 }
 
+TEST_F(PollPolicyTest, ReportsSpareCpusWithoutAnyMessage) {
+  runnable_count = 24;
+  EXPECT_FALSE(policy_.has_spare_cpus(now_));
+  runnable_count = 1;
+  EXPECT_FALSE(policy_.has_spare_cpus(now_ + 9ms));
+  EXPECT_TRUE(policy_.has_spare_cpus(now_ + 10ms));
+  EXPECT_FALSE(PollPolicy(2, [] { return std::size_t{0}; }).has_spare_cpus(now_));
+}
+
 TEST_F(PollPolicyTest, PollsDuringSparseRequestsButNotBetweenThem) {
   for (int request = 0; request < 100; ++request) {
     policy_.record_wait(10ms);
