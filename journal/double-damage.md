@@ -50,6 +50,8 @@ One sector blocked a drain, or left a whole volume on one copy after a failover.
 This reversed the first decision above. The source now bisects its own reads and lists what it cannot read, which replaces
 three mechanisms: the repair's bisection over the network, the transfer's halving of pulls, and the pull of one byte. A
 source of version 0.2 does not do that, so two copies with different damage in one chunk wait for its upgrade.
+A receiver of version 0.2 accepts no lost extent, and at first a new source refused it the whole chunk too: 2 of 134,400
+simulated runs never finished a backfill. Such a receiver now gets the part before the damage, and its sources take turns.
 
 A lost extent never replaces data with an equal stamp. The receiver first asks its other sources for those bytes, and takes
 only data with exactly that stamp, which makes an outdated copy a safe source. It does not wait for a silent superseded

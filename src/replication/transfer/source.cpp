@@ -85,8 +85,19 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
   Result<ChangeBatch> batch =
       packed ? Result<ChangeBatch>(unpack_changes(std::move(*packed))) : std::unexpected(packed.error());
   if (!batch && batch.error().code == ErrorCode::corrupt) {
-    if (request.accepts_lost_extents) batch = co_await read_intact_changes(store_, volume, range, max_bytes);
-    for (const AddressRange& damaged : list_damaged_ranges(range, batch)) report_damage(damaged);
+    Result<ChangeBatch> intact = co_await read_intact_changes(store_, volume, range, max_bytes);
+    ChangeRange prefix = range;
+    if (intact) prefix.end = intact->next;
+    for (const AddressRange& damaged : list_damaged_ranges(range, intact)) {
+      report_damage(damaged);
+      prefix.end = std::min(prefix.end, damaged.start);
+    }
+    if (request.accepts_lost_extents) {
+      batch = std::move(intact);
+    } else if (prefix.start < prefix.end) {
+      // A clone, or a receiver of version 0.2, gets what precedes the damage, so that its sources can take turns.
+      batch = co_await store_.read_changes(volume, prefix, max_bytes);
+    }
     FHV_TRY(co_return, check_copy());
   }
   if (!batch) co_return std::unexpected(std::move(batch.error()));

@@ -32,5 +32,32 @@ TEST(TransferSource, ReportsATombstoneHorizonThatRisesDuringThePullOfADamagedRan
   EXPECT_EQ(reply.tombstone_horizon, 2);
 }
 
+TEST(TransferSource, GivesAReceiverThatAcceptsNoLostExtentWhatPrecedesTheDamage) {
+  ManualScheduler scheduler;
+  MemoryStore store;
+  for (Sequence sequence = 1; sequence <= 3; ++sequence) {
+    store.append(kVolume, {sequence,
+                           {{.type = Operation::Type::write_extent,
+                             .offset = (sequence - 1) * kSectorSize,
+                             .data = Bytes::allocate_zeroed(kSectorSize)}}});
+  }
+  store.apply(kVolume, 3);
+  const Address damaged = make_extent_address(0, kSectorSize);
+  store.inject_corruption(kVolume, damaged);
+  TransferSource source(store);
+  const auto pull_from = [&](const Address& start) {
+    return scheduler.run_task(source.serve_pull(
+        {.target = {kVolume}, .range = {.through = 3, .start = start}, .max_bytes = kMiB}, [](const AddressRange&) {}));
+  };
+  const Result<PullChangesReply> prefix = pull_from({});
+  ASSERT_TRUE(prefix);
+  ASSERT_EQ(prefix->batch.changes.size(), 1);
+  EXPECT_EQ(prefix->batch.changes.front().operation.data.size(), kSectorSize);
+  EXPECT_TRUE(prefix->batch.next == damaged);
+  const Result<PullChangesReply> remainder = pull_from(damaged);
+  ASSERT_FALSE(remainder);
+  EXPECT_EQ(remainder.error().code, ErrorCode::corrupt);
+}
+
 }  // namespace
 }  // namespace fhv
