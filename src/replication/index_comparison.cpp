@@ -57,6 +57,26 @@ std::uint64_t count_snapshots(const std::vector<Sequence>& sequences, Sequence t
   return std::ranges::upper_bound(sequences, through) - sequences.begin();
 }
 
+// Returns the ranges of the tail's operations that overlap `addresses`.
+std::vector<AddressRange> list_tail_ranges(const CopyState& copy, const AddressRange& addresses) {
+  std::vector<AddressRange> ranges;
+  for (const Mutation& mutation : copy.tail) {
+    for (const Operation& operation : mutation.operations) {
+      AddressRange range = get_address_range(operation);
+      if (range.start < addresses.end && range.end > addresses.start) ranges.push_back(std::move(range));
+    }
+  }
+  return ranges;
+}
+
+// `ranges` is sorted by its start addresses.
+bool covers_range(const std::vector<AddressRange>& ranges, AddressRange uncovered) {
+  for (const AddressRange& range : ranges) {
+    if (range.start <= uncovered.start) uncovered.start = std::max(uncovered.start, range.end);
+  }
+  return uncovered.start >= uncovered.end;
+}
+
 struct Comparison {
   Address next;
   bool is_equal = false;
@@ -66,11 +86,13 @@ struct Comparison {
 Task<Result<Comparison>> compare_with_source(const RepairSource& source, AddressRange addresses) {
   const VolumeId volume = source.target.volume;
   CompareIndexRequest request{source.target, {.start = addresses.start, .end = addresses.end}};
+  std::vector<AddressRange> tail_ranges;
   const auto list_local_changes = [&]() -> Result<ChangeBatch> {
     const CopyState& copy = source.store->get_copy(volume);
     if (std::ranges::any_of(copy.gaps, [&](const Gap& gap) { return gap.cursor < addresses.end; }))
       return make_error(ErrorCode::wrong_state, "the copy has {} gaps", copy.gaps.size());
     request.range.through = copy.applied;
+    tail_ranges = list_tail_ranges(copy, addresses);
     return list_intact_changes(*source.store, volume, request.range, kChunkBytes);
   };
   FHV_TRY_VALUE(co_return, local, co_await run_cached_read(*source.store, list_local_changes));
@@ -87,7 +109,15 @@ Task<Result<Comparison>> compare_with_source(const RepairSource& source, Address
     co_return make_error(ErrorCode::unreachable, "node {} has deleted a snapshot since sequence {}", source.node_name,
                          request.range.through);
   remote->changed.push_back({remote->next, {.space = Address::Space::end}});
-  co_return Comparison{remote->next, compute_index_digest(local.changes, remote->changed) == remote->digest};
+  if (compute_index_digest(local.changes, remote->changed) == remote->digest) co_return Comparison{remote->next, true};
+  // The local tail can replace omitted data too, and a new owner can still lack that tail.
+  for (AddressRange& range : tail_ranges) {
+    range.start = std::max(range.start, addresses.start);
+    if (covers_range(remote->changed, range)) continue;
+    co_return make_error(ErrorCode::unreachable, "node {} lacks mutations after sequence {}", source.node_name,
+                         request.range.through);
+  }
+  co_return Comparison{remote->next, false};
 }
 
 Task<Result<Address>> repair_difference(const std::vector<RepairSource>& sources, AddressRange range) {
@@ -126,12 +156,11 @@ Result<CompareIndexReply> serve_index_comparison(Store& store, const CompareInde
     if (change.sequence > through) reply.changed.push_back(get_address_range(change.operation));
   }
   // A transfer omits what its source has overwritten, so either copy can lack data that only the tail replaces here.
+  std::ranges::move(list_tail_ranges(copy, {range.start, reply.next}), std::back_inserter(reply.changed));
   for (const Mutation& mutation : copy.tail) {
     for (const Operation& operation : mutation.operations) {
       if (is_snapshot_set_operation(operation))
         reply.snapshot_count = count_snapshots(decode_snapshot_sequences(operation.data).value(), through);
-      AddressRange changed = get_address_range(operation);
-      if (changed.start < reply.next && changed.end > range.start) reply.changed.push_back(std::move(changed));
     }
   }
   std::ranges::sort(reply.changed, {}, &AddressRange::start);
