@@ -105,12 +105,7 @@ without either, at f3ad3b1; the host withheld 1,240 vCPU seconds around the one 
 
 At 25 Gbit/s that commit had 2.47 and 4.07. The first run counted only 0.83 bytes sent per byte, for an unknown reason.
 
-## Open
+## What followed
 
-- The latency includes the threads' scheduling and the source's own queue, so the window trades the link's use against tenants' p99
-  worse than it need. Kernel timestamps on probes of normal priority would measure the receiver's queue alone.
-- Every host keeps at least two fragments in flight, and accepts a standing queue after 2 s, so a rack's uplink keeps a long queue.
-- In a profile at 10 Gbit/s, 40% of the nodes' samples were the first touch of new tmpfs pages, and the rest was flat.
-- `test_volume_written_faster_than_the_link_finishes_moving` exceeds its limit of 1.1 bytes per byte in about one run in ten: 18 runs
-  sent 0.82 to 1.13. The first pass probably pulls more of the data that the writers then overwrite, now that it starts at full rate.
-  Takeovers are not the cause: with a takeover age of 4 s instead of 1 s, the range was 0.90 to 1.35.
+The diagnosis above was wrong: the window took the threads' delays for a queue. [queue-delay-probes.md](queue-delay-probes.md) has the
+evidence and the signal that replaced the fragments' latency.
