@@ -10,18 +10,19 @@ namespace {
 // link idles between two fragments.
 constexpr double kQueueSeconds = 50e-6;
 constexpr double kQueueFragmentCount = 0.75;
-// The same for a reply's whole delay. It covers the threads and the source's own queue, where no tenant waits.
-constexpr double kReplySeconds = 4e-3;
+// The same for a reply's whole delay. It bounds the bursts that reach the link when a late thread catches up.
+constexpr double kReplySeconds = 1e-3;
 constexpr double kReplyFragmentCount = 10;
 // The parts of the two errors that one round trip corrects.
 constexpr double kQueueGain = 0.5;
 constexpr double kReplyGain = 0.125;
 // Per round trip. A window that meets no queue grows by this much more in each, since its distance is unknown.
-constexpr double kAcceleration = 1.0 / 32;
+constexpr double kAcceleration = 1.0 / 128;
 constexpr double kMaximumStep = 0.5;
-// Tenants wait behind long fragments, and short ones cost CPU. The rate to this power gives 14 kB (3 ms) at
-// 35 Mbit/s, and 480 kB (0.4 ms) at 10 Gbit/s.
-constexpr double kFragmentExponent = 0.625;
+// Tenants wait behind long fragments, and short ones cost CPU. This factor times the rate to this power gives 13 kB
+// (3 ms) at 35 Mbit/s, and 300 kB (0.24 ms) at 10 Gbit/s.
+constexpr double kFragmentFactor = 3;
+constexpr double kFragmentExponent = 0.55;
 constexpr double kMinimumFragmentBytes = 1300;
 constexpr double kMaximumWindowBytes = 64 * kMiB;
 constexpr double kMaximumScale = 4;
@@ -33,7 +34,9 @@ Duration to_duration(double seconds) { return std::chrono::duration_cast<Duratio
 
 }  // namespace
 
-double PullWindow::get_fragment_size() const { return std::pow(rate_ + sibling_rate_, kFragmentExponent); }
+double PullWindow::get_fragment_size() const {
+  return kFragmentFactor * std::pow(rate_ + sibling_rate_, kFragmentExponent);
+}
 
 double PullWindow::get_fragment_seconds() const { return get_fragment_size() / (rate_ + sibling_rate_); }
 
