@@ -121,6 +121,7 @@ Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragmen
   Path& path = fetch->path;
   const Instant start = get_time();
   const PullWindow::Request slot = window_.start_request(length);
+  unprobed_bytes_ += length;
   send_probe(fetch->source_name, path);
   const Future<Result<Bytes>> pending = transport_.start_request(fetch->source_name, request, kFragmentOptions);
   const Duration timeout = kOverdueTime + kOverdueFactor * typical_latency_;
@@ -157,7 +158,9 @@ Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragmen
 
 void Fetcher::send_probe(const std::string& source_name, Path& path) {
   const Instant now = get_time();
-  if (now < next_probe_time_ || (path.pending_probe && path.pending_probe->is_ready())) return;
+  if (now < next_probe_time_ || unprobed_bytes_ < PullWindow::kProbeIntervalBytes) return;
+  if (path.pending_probe && path.pending_probe->is_ready()) return;
+  unprobed_bytes_ = 0;
   next_probe_time_ = now + PullWindow::kProbeInterval;
   // A further request for the same answer replaces one that was lost.
   if (!path.pending_probe) path.pending_probe.emplace();

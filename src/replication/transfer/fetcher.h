@@ -53,6 +53,7 @@ class Fetcher {
   std::map<std::string, Path> paths_;
   std::list<std::shared_ptr<Fetch>> fetches_;  // With bytes left to request, oldest first.
   Instant next_probe_time_;
+  std::size_t unprobed_bytes_ = PullWindow::kProbeIntervalBytes;
   Instant probe_expiry_time_;                    // Until then, the last probe's result applies.
   Duration least_round_trip_ = Duration::max();  // Of all sources.
   Duration queue_delay_{};                       // The latest estimate, from any source. Jitter can make it negative.

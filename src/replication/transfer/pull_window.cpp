@@ -72,7 +72,7 @@ void PullWindow::record_reply(const Request& request, const Delays& delays) {
   const double reply_error = scale * to_seconds(get_reply_target()) - to_seconds(delays.reply_delay);
   const bool is_full = get_request_size() == 0;
   // A correction shows after one round trip, and no sooner than the next probe.
-  const double period = std::max(latency, to_seconds(kProbeInterval));
+  const double period = std::max({latency, to_seconds(kProbeInterval), kProbeIntervalBytes / rate_});
   if (queue_delay > queue_target / 2 || reply_error < 0) {
     acceleration_ = 0;
   } else if (is_full) {

@@ -9,8 +9,9 @@ namespace fhv {
 // the host's link at a short target, so bulk data waits in the sources' memory and not in a switch. Performs no I/O.
 class PullWindow {
  public:
-  // How often Delays::queue_delay must be measured.
+  // Delays::queue_delay must be measured anew once both this time and so many requested bytes have passed.
   static constexpr Duration kProbeInterval = 4ms;
+  static constexpr std::size_t kProbeIntervalBytes = 8 * kKiB;
 
   struct Request {
     std::size_t byte_count = 0;

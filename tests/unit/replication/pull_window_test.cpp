@@ -18,7 +18,7 @@ struct TestNode {
     network.add_node(entry);
     dispatcher.add_handler<FetchFragmentRequest>(
         Identity::Role::administrator,
-        [](FetchFragmentRequest request, const Identity&) { return serve_zeros(request); });
+        [this](FetchFragmentRequest request, const Identity&) { return serve_zeros(request); });
     dispatcher.add_handler<GetWindowRequest>(Identity::Role::administrator,
                                              [this](GetWindowRequest, const Identity&) { return serve_state(); });
     transport.start_serving(dispatcher);
@@ -28,7 +28,8 @@ struct TestNode {
     scope.cancel();
   }
 
-  static Task<Result<FetchFragmentReply>> serve_zeros(FetchFragmentRequest request) {
+  Task<Result<FetchFragmentReply>> serve_zeros(FetchFragmentRequest request) const {
+    if (max_thread_delay > 0s) co_await sleep_for(Duration(draw_random() % max_thread_delay.count()));
     static const Bytes zeros = Bytes::allocate_zeroed(kMiB);
     co_return FetchFragmentReply{zeros.slice(0, request.length)};
   }
@@ -64,17 +65,20 @@ struct TestNode {
   Fetcher fetcher{transport, window};
   std::uint64_t remaining_bytes = kGiB;
   bool has_repair = false;
+  Duration max_thread_delay{};
   std::array<double, kSourceCount> received_bytes{};
   TaskScope scope;
 };
 
 class PullWindowTest : public testing::Test {
  protected:
-  void create_nodes(std::uint64_t rate, Duration round_trip, std::size_t receiver_count) {
+  void create_nodes(std::uint64_t rate, Duration round_trip, std::size_t receiver_count, Duration jitter = 50us,
+                    bool carries_datagrams = true) {
     rate_ = rate;
-    network_.emplace(
-        simulator_,
-        NetworkOptions{.min_latency = round_trip / 2, .max_latency = round_trip / 2 + 50us, .link_rate = rate});
+    network_.emplace(simulator_, NetworkOptions{.min_latency = round_trip / 2,
+                                                .max_latency = round_trip / 2 + jitter,
+                                                .carries_datagrams = carries_datagrams,
+                                                .link_rate = rate});
     const auto add_node = [&](std::deque<TestNode>& nodes, const std::string& name, const std::string& host) {
       nodes.emplace_back(simulator_, *network_, NodeEntry{name, name, "r0", host});
     };
@@ -164,6 +168,41 @@ TEST_F(PullWindowTest, QueueDoesNotGrowOverMinutes) {
   simulator_.run_for(150s);
   EXPECT_GT(measure_utilization(5s), 0.95);
   EXPECT_LT(get_p99_latency() / 1us, 3 * initial_latency / 2us);
+}
+
+TEST_F(PullWindowTest, DelaysOfTheSourcesThreadsDoNotCloseTheWindow) {
+  create_nodes(10'000 * kMegabit, 200us, 1);
+  for (TestNode& source : sources_) source.max_thread_delay = 2ms;
+  start_tenant(100, 1ms);
+  start_all_flows();
+  simulator_.run_for(300ms);
+  EXPECT_GT(measure_utilization(500ms), 0.85);
+  EXPECT_LT(get_p99_latency() / 1us, 2500);
+}
+
+TEST_F(PullWindowTest, JitterAboveTheTargetDoesNotCloseTheWindow) {
+  create_nodes(1000 * kMegabit, 3ms, 1, 2ms);
+  start_all_flows();
+  simulator_.run_for(1s);
+  EXPECT_GT(measure_utilization(2s), 0.8);
+}
+
+TEST_F(PullWindowTest, FillsTheLinkWithoutDatagrams) {
+  create_nodes(1000 * kMegabit, 200us, 2, 50us, false);
+  start_tenant(100, 1ms);
+  start_all_flows();
+  simulator_.run_for(300ms);
+  EXPECT_GT(measure_utilization(1s), 0.85);
+  EXPECT_LT(get_p99_latency() / 1us, 5000);
+}
+
+TEST_F(PullWindowTest, ProbesLeaveAVerySlowLinkToTheFragments) {
+  create_nodes(kMegabit / 2, 200us, 1);
+  start_tenant(100, 500ms);
+  start_all_flows();
+  simulator_.run_for(5s);
+  EXPECT_GT(measure_utilization(60s), 0.86);
+  EXPECT_LT(get_p99_latency() / 1ms, 150);
 }
 
 TEST_F(PullWindowTest, FlowsShareByWeight) {
