@@ -29,6 +29,9 @@ void OwnerTracker::observe_status(const VolumeStatus& status) {
     if (generation != configuration_.generation || status.configuration.owner != configuration_.owner)
       replace_configuration(status.configuration);
   }
+  // Only a serving owner is certain to report start_sequence; see Volume::get_status.
+  if (generation == configuration_.generation && status.configuration.owner == configuration_.owner)
+    configuration_.start_sequence = std::max(configuration_.start_sequence, status.configuration.start_sequence);
   if (status.move && status.configuration.generation == configuration_.generation) {
     const MovePlan& plan = status.move->plan;
     next_owner_name_ = is_owner_changed(configuration_, plan) ? plan.destination_name : configuration_.owner.name;

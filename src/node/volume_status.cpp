@@ -5,6 +5,7 @@
 #include "node/owner_role.h"
 #include "node/proposer.h"
 #include "node/volume.h"
+#include "ownership/recorder.h"
 
 namespace fhv {
 namespace {
@@ -49,6 +50,10 @@ VolumeStatus Volume::get_status(bool includes_history) const {
                       .last_sequence = get_copy().get_last_sequence(),
                       .move = destination_->get_move_status(),
                       .lost_mutation_count = lost_range ? lost_range->through - lost_range->after : 0};
+  // A client uses start_sequence as the base of its writes (R11). Until a recorder has stored this generation, another
+  // one can take its number and a lower start_sequence (R21), so the client gets 0, which precedes every write.
+  if (!includes_history && !(owner_ && owner_->is_active()) && needs_recorder(current))
+    status.configuration.start_sequence = 0;
   status.damage = damage_;
   status.interruptions = interruption_log_.get_entries();
   if (includes_history) status.aborted_moves = record_.aborted_moves;

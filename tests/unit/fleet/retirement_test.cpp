@@ -1,6 +1,7 @@
 // Nodes that are retired while they are only frozen or cut off (R21).
 
 #include "lost_disk_fixture.h"
+#include "support/manual_connection.h"
 
 namespace fhv {
 namespace {
@@ -128,6 +129,36 @@ TEST_F(FrozenRetirement, PairThatReachesOnlyItsGatewayServesNothing) {
   const Result<IoReply> reply = execute_on_old_route(block::Read{.length = 5});
   ASSERT_TRUE(reply) << reply.error().message;
   EXPECT_EQ(Bytes::concatenate(reply->data).view(), "later");
+}
+
+// R11: the pair's generation starts after an unacknowledged write, whose sequence the survivor assigns again.
+TEST_F(FrozenRetirement, ClosedConnectionTakesNoBaseFromAnUnrecordedGeneration) {
+  open_old_route();
+  std::vector<std::string> others = list_outsiders();
+  others.insert(others.end(), {configuration.mirror.name, "operator"});
+  set_blocked(get_pair(), others, true);
+  for (const std::string& other : others) cluster->network.block_link("gateway", other);
+  ASSERT_FALSE(execute_on_old_route(block::Write{}, "stale"));
+  ASSERT_EQ(old_volume->get_configuration().mirror, configuration.witness);
+  ASSERT_TRUE(retire_nodes(get_pair()));
+  ASSERT_EQ(read_value(), "first");
+
+  const ProcessContext context(gateway->get_process());
+  ManualConnection connection(/*is_pipelined=*/true);
+  old_volume->record_base(connection);
+  connection.is_closed = true;
+  for (const std::string& other : others) cluster->network.unblock_link("gateway", other);
+  ASSERT_TRUE(execute_on_old_route(block::Read{.length = 5}));
+  ASSERT_TRUE(write_value("later"));
+
+  const Result<IoReply> reply =
+      gateway->run_task(old_volume->execute({.command = encode(block::Command(block::Write{})),
+                                             .data = Bytes::copy_from("stale"),
+                                             .is_mutation = true,
+                                             .connection = &connection}));
+  EXPECT_EQ(read_value(), "later");
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::conflict);
 }
 
 TEST_F(FrozenRetirement, NodeWithANewDiskRefusesThePair) {
