@@ -142,7 +142,7 @@ bool plan_unreachable_copy(Planner& planner, const VolumeView& volume) {
 
 bool has_outlasted_brief_outage(const Planner& planner, const Member& member) {
   return planner.is_unresponsive(member) &&
-         planner.get_unresponsive_duration(member) >= planner.get_copy_timeout(member.name);
+         planner.get_unresponsive_duration(member) >= planner.get_outage_timeout(member.name);
 }
 
 // A move continues from one copy, and a volume with I/O fails over by itself.

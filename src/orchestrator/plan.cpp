@@ -81,30 +81,27 @@ void Planner::count_copies() {
 
 void Planner::count_recopied_bytes() {
   for (const auto& [name, rates] : input_.link_rates) peak_fleet_rate_ += rates.peak_transfer;
-  for (const std::string& name : input_.crashed_nodes) recopied_bytes_[name];
-  const auto add_bytes = [&](const std::string& name, std::uint64_t RecopiedBytes::* kind, std::uint64_t byte_count) {
-    if (const auto found = recopied_bytes_.find(name); found != recopied_bytes_.end())
-      found->second.*kind += byte_count;
-  };
   for (const auto& [id, volume] : input_.view.volumes) {
     if (!is_live(volume)) continue;
     const Configuration& configuration = volume.configuration;
+    const auto count_copy = [&](const std::string& name) {
+      if (has_crashed(name)) recopied_bytes_ += volume.allocated_bytes;
+    };
     // The owner's report of a seed can be two seconds old, so the seed counts as complete.
-    if (volume.move) add_bytes(volume.move->plan.destination_name, &RecopiedBytes::seeds, volume.allocated_bytes);
-    for (const Member* copy : {&configuration.owner, &configuration.mirror})
-      add_bytes(copy->name, &RecopiedBytes::copies, volume.allocated_bytes);
-    if (is_witness_displaced(configuration))
-      add_bytes(configuration.witness.name, &RecopiedBytes::copies, volume.allocated_bytes);
+    if (volume.move) count_copy(volume.move->plan.destination_name);
+    count_copy(configuration.owner.name);
+    count_copy(configuration.mirror.name);
+    if (is_witness_displaced(configuration)) count_copy(configuration.witness.name);
   }
 }
 
 // A freeze or a partition usually ends within kBriefOutageDuration. A crashed process is known to have stopped, and
-// nothing tells when it restarts, so it is awaited only for as long as its data is worth.
-Duration Planner::get_outage_timeout(const std::string& node_name, std::uint64_t RecopiedBytes::* kind) const {
+// nothing tells when it restarts, so the timeout follows the cost of copying its data again. One wait covers all
+// crashed nodes, such as those of one host, so that cost is their total.
+Duration Planner::get_outage_timeout(const std::string& node_name) const {
   const Duration limit = std::min(kBriefOutageDuration, input_.grace);
-  const auto found = recopied_bytes_.find(node_name);
-  if (found == recopied_bytes_.end() || peak_fleet_rate_ == 0) return limit;
-  const std::chrono::duration<double> timeout(kRecopyTimeFactor * static_cast<double>(found->second.*kind) /
+  if (!has_crashed(node_name) || peak_fleet_rate_ == 0) return limit;
+  const std::chrono::duration<double> timeout(kRecopyTimeFactor * static_cast<double>(recopied_bytes_) /
                                               peak_fleet_rate_);
   return timeout < limit ? std::chrono::duration_cast<Duration>(timeout) : limit;
 }
@@ -359,7 +356,7 @@ Duration Planner::get_destination_timeout(const VolumeView& volume) const {
   // Nobody would start a user's move again, so it outlasts a reboot unless something else waits for its end.
   if (!is_planned_move(plan))
     return is_urgent || has_draining_member(volume) ? input_.grace : std::max(input_.grace, kRebootTimeout);
-  Duration base = get_outage_timeout(plan.destination_name, &RecopiedBytes::seeds);
+  Duration base = get_outage_timeout(plan.destination_name);
   if (is_urgent) base = std::min(base, kUrgentDestinationTimeout);
   const Duration copy_time = static_cast<std::int64_t>(move.copied_bytes / kCopiedBytesPerTimeoutSecond) * 1s;
   return std::min(base + copy_time, kRebootTimeout);

@@ -98,10 +98,8 @@ class Planner {
     return maintenance_nodes_.contains(member.name) &&
            get_unresponsive_duration(member) < kMaintenanceGraceFactor * std::max<Duration>(input_.grace, 1s);
   }
-  // How long a drain waits for the unresponsive node before it gives up the copies that the node has held.
-  Duration get_copy_timeout(const std::string& node_name) const {
-    return get_outage_timeout(node_name, &RecopiedBytes::copies);
-  }
+  // How long a drain waits for the unresponsive node before it gives up that node's copies and incoming moves.
+  Duration get_outage_timeout(const std::string& node_name) const;
   bool has_crashed(const std::string& node_name) const { return input_.crashed_nodes.contains(node_name); }
   bool is_draining(const std::string& node_name) const { return input_.draining_nodes.contains(node_name); }
   // For the drain of nodes that cannot store NodeIntent::keeps_racks_apart, because they are unresponsive or too old.
@@ -148,15 +146,8 @@ class Planner {
   void add_pending(const VolumeView& volume, std::string cause = {}, bool is_permanent = false);
 
  private:
-  // What must be copied again if a node does not return.
-  struct RecopiedBytes {
-    std::uint64_t seeds = 0;
-    std::uint64_t copies = 0;
-  };
-
   void count_copies();
   void count_recopied_bytes();
-  Duration get_outage_timeout(const std::string& node_name, std::uint64_t RecopiedBytes::* kind) const;
   Duration get_destination_timeout(const VolumeView& volume) const;
   bool has_draining_member(const VolumeView& volume) const;
   PlacementRequest make_request(const VolumeView& volume, Purpose purpose) const;
@@ -170,7 +161,7 @@ class Planner {
   std::set<std::string> maintenance_nodes_;
   std::set<NodeId> retired_nodes_;
   std::map<std::string_view, std::uint64_t> backfill_bytes_;  // By the mirror's name.
-  std::map<std::string, RecopiedBytes> recopied_bytes_;       // By the name of each crashed node.
+  std::uint64_t recopied_bytes_ = 0;                          // To copy again if no crashed node returns.
   double peak_fleet_rate_ = 0;                                // Bytes per second that all transfers have received.
   std::optional<double> typical_rate_;
   bool keeps_racks_apart_ = false;

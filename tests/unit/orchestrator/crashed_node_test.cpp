@@ -28,6 +28,24 @@ class CrashedNode : public SimulatedFleet {
     EXPECT_TRUE(result.is_ready() && result.get_value());
     return cluster->simulator.get_time() - start_time;
   }
+
+  // Runs a drain in which `node_names` crash after `delay`, and restart 5 s later.
+  int count_aborts_during_restart(Duration delay, const std::vector<std::string>& node_names) {
+    int abort_count = 0;
+    run_drain(delay, [&] {
+      for (const std::string& name : node_names) EXPECT_GT(scan().nodes.get_status(name)->incoming_move_count, 0);
+      cluster->network.set_call_observer([&](const ReceivedCall& call) {
+        if (call.method == std::to_underlying(Method::verb) && decode<VerbRequest>(call.body)->verb == Verb::abort)
+          ++abort_count;
+        return ReplyObserver();
+      });
+      for (const std::string& name : node_names) cluster->get_host(name).crash(false);
+      cluster->simulator.run_for(5s);
+      for (const std::string& name : node_names) cluster->get_host(name).start();
+      cluster->network.set_call_observer({});
+    });
+    return abort_count;
+  }
 };
 
 TEST_F(CrashedNode, DelaysAShortDrainByMuchLessThanABriefOutage) {
@@ -42,21 +60,13 @@ TEST_F(CrashedNode, DelaysAShortDrainByMuchLessThanABriefOutage) {
 
 TEST_F(CrashedNode, KeepsItsMovesThroughARestartInALongDrain) {
   start_fleet(100 * kKiB);
-  int abort_count = 0;
-  cluster->network.set_call_observer([&](const ReceivedCall& call) {
-    if (call.method == std::to_underlying(Method::verb) && decode<VerbRequest>(call.body)->verb == Verb::abort)
-      ++abort_count;
-    return ReplyObserver();
-  });
-  run_drain(20s, [&] {
-    ASSERT_GT(scan().nodes.get_status("n1")->incoming_move_count, 0);
-    abort_count = 0;
-    cluster->get_host("n1").crash(false);
-    cluster->simulator.run_for(5s);
-    cluster->get_host("n1").start();
-    EXPECT_EQ(abort_count, 0);
-  });
-  cluster->network.set_call_observer({});
+  EXPECT_EQ(count_aborts_during_restart(20s, {"n1"}), 0);
+}
+
+// The data of any one of these nodes would not justify the wait.
+TEST_F(CrashedNode, KeepsItsMovesThroughARestartOfSeveralNodes) {
+  start_fleet(400 * kKiB);
+  EXPECT_EQ(count_aborts_during_restart(4s, {"n1", "n6", "n11"}), 0);
 }
 
 // The failover makes the witness the mirror, and the destination is on the witness's host.
