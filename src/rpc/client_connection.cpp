@@ -1,5 +1,7 @@
 #include "rpc/client_connection.h"
 
+#include <atomic>
+
 #include "base/log.h"
 
 namespace fhv {
@@ -12,6 +14,8 @@ constexpr Duration kMinIdleTimeout = 5s;
 constexpr Duration kMaxIdleTimeout = 2min;
 constexpr Duration kFirstConnectRetryDelay = 100ms;
 constexpr int kMaxConnectAttemptCount = 4;
+// Of the whole process. More slow attempts than this indicate congestion, which further SYNs would sustain.
+constexpr int kMaxExtraAttemptCount = 64;
 // Each expiry scans all pending calls, so expiries that are closer together than this share one scan.
 constexpr Duration kTimeoutResolution = 1ms;
 constexpr std::size_t kMaxBacklogSize = 512 * kMiB;
@@ -28,12 +32,33 @@ Task<> run_connect_attempt(std::string address, Future<Result<std::unique_ptr<St
   first_result.set_value(co_await connect_stream(std::move(address)));
 }
 
+// One connection's share of kMaxExtraAttemptCount, which it holds until its destruction.
+class ExtraAttemptQuota {
+ public:
+  ExtraAttemptQuota() = default;
+  ExtraAttemptQuota(const ExtraAttemptQuota&) = delete;
+  ExtraAttemptQuota& operator=(const ExtraAttemptQuota&) = delete;
+  ~ExtraAttemptQuota() { process_count_ -= own_count_; }
+
+  bool try_acquire() {
+    if (process_count_ >= kMaxExtraAttemptCount) return false;
+    ++process_count_;
+    ++own_count_;
+    return true;
+  }
+
+ private:
+  static inline std::atomic<int> process_count_ = 0;
+  int own_count_ = 0;
+};
+
 // The kernel resends a lost SYN only after a second, so further attempts run beside a slow one.
 Task<Result<std::unique_ptr<Stream>>> connect_with_retries(std::string address) {
   const Future<Result<std::unique_ptr<Stream>>> first_result;
+  ExtraAttemptQuota quota;
   TaskScope attempts;
   for (int index = 0; index < kMaxConnectAttemptCount && !first_result.is_ready(); ++index) {
-    attempts.spawn(run_connect_attempt(address, first_result));
+    if (index == 0 || quota.try_acquire()) attempts.spawn(run_connect_attempt(address, first_result));
     // In a busy process, the attempt may have completed in the same pass as the timer.
     if (!co_await first_result.wait_for(kFirstConnectRetryDelay * (1 << index))) co_await defer_until_idle();
   }

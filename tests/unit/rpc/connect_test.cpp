@@ -1,0 +1,55 @@
+// Connection attempts whose SYNs get no answer.
+
+#include <arpa/inet.h>
+#include <sys/socket.h>
+
+#include "rpc_fixture.h"
+
+namespace fhv {
+namespace {
+
+class DroppedSyn : public RpcTest {
+ protected:
+  // The kernel drops each SYN to `listener_` once its accept queue is full.
+  void SetUp() override {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof address;
+    ASSERT_EQ(::bind(listener_, reinterpret_cast<sockaddr*>(&address), size), 0);
+    ASSERT_EQ(::listen(listener_, 0), 0);
+    ASSERT_EQ(::getsockname(listener_, reinterpret_cast<sockaddr*>(&address), &size), 0);
+    port_ = ntohs(address.sin_port);
+  }
+  void TearDown() override { ::close(listener_); }
+
+  static std::ptrdiff_t count_descriptors() {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  }
+
+  // Calls one node from each of `caller_count` transports. Returns the most sockets that were open at once.
+  std::ptrdiff_t measure_peak_socket_count(int caller_count) {
+    inventory_.nodes = {{"n0", fmt::format("127.0.0.1:{}", port_), "r0"}};
+    EXPECT_TRUE(save_inventory(directory_, inventory_));
+    std::vector<std::unique_ptr<Transport>> transports(caller_count);
+    for (auto& transport : transports) transport = open_transport(directory_).value();
+    const std::ptrdiff_t initial_count = count_descriptors();
+    for (const auto& transport : transports) std::ignore = transport->open_channel("n0", Channel::data);
+    std::ptrdiff_t peak_count = 0;
+    for (int step = 0; step < 20; ++step) {
+      run_for(50ms);
+      peak_count = std::max(peak_count, count_descriptors() - initial_count);
+    }
+    return peak_count;
+  }
+
+  int listener_ = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  std::uint16_t port_ = 0;
+};
+
+TEST_F(DroppedSyn, ManyStalledConnectionsShareALimitOfParallelAttempts) {
+  EXPECT_LT(measure_peak_socket_count(150), 250);
+  // The cancelled attempts no longer count against that limit.
+  EXPECT_GT(measure_peak_socket_count(5), 5);
+}
+
+}  // namespace
+}  // namespace fhv
