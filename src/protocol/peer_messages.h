@@ -225,9 +225,8 @@ struct FetchFragmentRequest {
   Delivery delivery;
 };
 
-// A node's incoming transfers. The first four fields are zero if it has none.
+// A node's incoming transfers. The first three fields are zero if it has none.
 struct WindowState {
-  std::uint64_t window_bytes = 0;
   std::uint64_t rate = 0;  // Bytes per second.
   std::uint64_t remaining_bytes = 0;
   bool has_repair = false;

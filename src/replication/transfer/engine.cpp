@@ -72,7 +72,6 @@ WindowState TransferEngine::get_window_state() const {
   WindowState state{.foreground_bytes = transport_.get_foreground_traffic().received_bytes};
   for (const TransferJob* job : jobs_) {
     if (job->is_paused) continue;
-    state.window_bytes = window_.get_window_bytes();
     state.rate = window_.get_rate();
     state.remaining_bytes += job->remaining_bytes;
     state.has_repair |= job->is_repair;

@@ -40,7 +40,6 @@ class PullWindow {
   // The values of Delays::queue_delay and Delays::reply_delay above which the window shrinks.
   Duration get_queue_target() const;
   Duration get_reply_target() const;
-  std::uint64_t get_window_bytes() const { return static_cast<std::uint64_t>(window_bytes_); }
   std::uint64_t get_rate() const { return static_cast<std::uint64_t>(rate_); }  // Bytes per second.
   std::uint64_t get_host_rate() const { return static_cast<std::uint64_t>(rate_ + sibling_rate_); }
 

@@ -36,7 +36,7 @@ struct TestNode {
   WindowState get_state() {
     const std::uint64_t foreground_bytes = transport.get_foreground_traffic().received_bytes;
     if (flows.empty()) return {.foreground_bytes = foreground_bytes};
-    return {window.get_window_bytes(), window.get_rate(), remaining_bytes, has_repair, foreground_bytes};
+    return {window.get_rate(), remaining_bytes, has_repair, foreground_bytes};
   }
   Task<Result<WindowState>> serve_state() { co_return get_state(); }
 
