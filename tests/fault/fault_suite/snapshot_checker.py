@@ -53,7 +53,7 @@ def check_clones(history):
             yield f"P1/P3: at {event['start']}, clone {event['volume']} of {event['source']} has {differences}"
 
 
-def check_replaced_disks(history):
+def check_replaced_volumes(history):
     for event in history.list_events("restore") + history.list_events("import"):
         if len(event["values"]) != 1 or event["values"][0] not in event["possible_values"]:
-            yield f"P3: a restored or imported disk has other content than one possible snapshot: {event}"
+            yield f"P3: a restored or imported volume has other content than one possible snapshot: {event}"

@@ -1,4 +1,4 @@
-"""The load of `--snapshots`: snapshots of the disks and file trees, and restores of a disk of its own.
+"""The load of `--snapshots`: snapshots of the disks and file trees, and restores of two further volumes.
 
 Each key of a snapshot enters the history as a read that lasted as long as `fhv snapshot create`, whenever it is read.
 """
@@ -15,13 +15,13 @@ import nbd
 from fault_suite.clients import BlockClient, FileClient
 from fault_suite.history import FAILED, LOG_KEY, OK, History, Operation
 from fault_suite.probed_commands import ProbedCommands
+from fault_suite.tree_restores import MOUNT_FAILURE_STATUSES, TreeRestoreCycle
 from fault_suite.workload import (RECOVERY_TIMEOUT_SECONDS, RETRY_TIMEOUTS, create_volumes, repeat_until_acknowledged,
                                   repeat_until_success, restart_server, try_start)
 from harness import wait_until
 from harness.gateway import Mount
 
 KEPT_SNAPSHOT_COUNT = 4
-MOUNT_FAILURE_STATUSES = (1, 3)
 RESTORED_SHARD_SIZE = 1 << 20
 RESTORED_SHARD_COUNT = 6
 
@@ -177,6 +177,7 @@ def start_snapshot_load(workload):
                if workload.clients[name][0].kind != "bucket"]
     restore_cycle = RestoreCycle(workload)
     workload.start_thread(restore_cycle.run_restores)
+    workload.start_thread(TreeRestoreCycle(workload).run_restores)
     for volume in volumes:
         workload.start_thread(volume.run_commands)
         workload.start_thread(volume.run_dependent_writes)
