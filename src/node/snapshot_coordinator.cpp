@@ -149,7 +149,10 @@ Task<Status> Coordinator::advance_shard_restore(std::uint32_t index, const Catal
   FHV_TRY_VALUE(co_return, shard, co_await execute_on_shard(index, DescribeShard{}));
   if (shard.last_restore < restore.number) {
     are_all_copied = false;
-    co_return co_await discard_reply(execute_on_shard(index, make_shard_restore(catalog, index)));
+    BeginRestore command = make_shard_restore(catalog, index);
+    // The importer had locked every shard, so this one has lost the import's writes and must not make its cut.
+    if (restore.pending_import && restore.pending_import->stage == ImportStage::committed) command.is_import = false;
+    co_return co_await discard_reply(execute_on_shard(index, std::move(command)));
   }
   // Without the record, an earlier owner has ended the restore there.
   if (!shard.restore || is_copied(*shard.restore)) co_return Status();

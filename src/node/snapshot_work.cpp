@@ -4,6 +4,7 @@
 #include "client/routed_volume.h"
 #include "node/owner_role.h"
 #include "node/snapshot_coordinator.h"
+#include "ownership/shards.h"
 #include "store/cached_reads.h"
 #include "volume/snapshot/records.h"
 
@@ -69,12 +70,45 @@ Task<Status> copy_difference(VolumeClient& shard, CutNumber number) {
   co_return Status();
 }
 
+bool has_accepted_loss(const Configuration& configuration) {
+  return configuration.reported_loss.accepted_generation != 0;
+}
+
+// An accepted loss can return a shard into a restore that the root has finished, and for which it sends no further
+// EndRestore. The root's record exists from before a shard's until after it, so its absence proves that case.
+Task<Result<Progress>> end_orphaned_restore(VolumeClient& shard, ShardRestore restore) {
+  FHV_TRY_VALUE(co_return, root, co_await shard.open_shard(get_root_id(shard.get_configuration())));
+  FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(*root));
+  if (catalog.state.restore) co_return Progress::waiting;
+  if (!is_copied(restore)) {
+    const WriteDifference remainder{restore.number, {restore.cursor, {Address::Space::end}}};
+    FHV_TRY(co_return, co_await execute_command(shard, remainder));
+  }
+  FHV_TRY(co_return, co_await execute_command(shard, EndRestore{restore.number}));
+  co_return Progress::advanced;
+}
+
 Task<Result<Progress>> run_restore_step(VolumeClient& shard) {
-  FHV_TRY_VALUE(co_return, shard_status, co_await execute_command(shard, DescribeShard{}));
-  const std::optional<ShardRestore>& restore = shard_status.restore;
-  if (!restore || is_copied(*restore)) co_return Progress::idle;
+  const Configuration& configuration = shard.get_configuration();
+  const Result<ShardStatus> shard_status = co_await execute_command(shard, DescribeShard{});
+  if (!shard_status && shard_status.error().code == ErrorCode::busy && has_accepted_loss(configuration)) {
+    // Any mutation runs recover_from_accepted_loss, and this one has no other effect.
+    FHV_TRY(co_return, co_await execute_command(shard, Synchronize{}));
+    co_return Progress::advanced;
+  }
+  if (!shard_status) co_return std::unexpected(shard_status.error());
+  const std::optional<ShardRestore>& restore = shard_status->restore;
+  if (!restore) co_return Progress::idle;
+  const bool may_be_orphaned = has_accepted_loss(configuration) && has_parent(configuration.properties);
+  if (is_copied(*restore)) {
+    if (!may_be_orphaned) co_return Progress::idle;
+    co_return co_await end_orphaned_restore(shard, *restore);
+  }
   const Status status = co_await copy_difference(shard, restore->number);
   if (status) co_return Progress::advanced;
+  // Without the source's cut, the rest keeps its earlier content, like any range whose writes are lost.
+  if (may_be_orphaned && status.error().code == ErrorCode::not_found && restore->failure)
+    co_return co_await end_orphaned_restore(shard, *restore);
   if (!is_retryable(status.error()) && !restore->failure)
     co_await execute_command(shard, ReportShardFailure{restore->number, make_stored_failure(status.error())});
   co_return std::unexpected(status.error());
@@ -157,6 +191,7 @@ void SnapshotWork::notify_change() {
 Task<> SnapshotWork::find_pending_work() {
   Store& store = volume_.get_node().store;
   const VolumeId id = volume_.get_configuration().volume;
+  if (has_accepted_loss(volume_.get_configuration())) co_return notify_change();
   if (co_await run_cached_read(store, [&] { return may_have_pending_work(store, id).value_or(true); })) notify_change();
 }
 

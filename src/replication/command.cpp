@@ -23,10 +23,11 @@ CommandExecutor get_executor(VolumeKind kind) {
   return kind == VolumeKind::file ? execute_file_command : execute_bucket_command;
 }
 
-Result<Bytes> execute_request(Transaction& transaction, const IoRequest& request) {
+Result<Bytes> execute_request(Transaction& transaction, const Configuration& configuration, const IoRequest& request) {
   const CommandExecutor execute = get_executor(transaction.get_properties().kind);
   if (!request.snapshot_command.empty())
-    return snapshot::execute_snapshot_command(transaction, request.snapshot_command, request.data, execute);
+    return snapshot::execute_snapshot_command(transaction, configuration, request.snapshot_command, request.data,
+                                              execute);
   FHV_TRY(return, snapshot::check_not_restoring(transaction));
   return execute(transaction, request.command, request.data);
 }
@@ -36,7 +37,7 @@ bool is_repeat(const RequestId& id, const SlotValue& slot, std::uint64_t unix_se
   return id.max_age_seconds == 0 || unix_seconds <= slot.unix_seconds + id.max_age_seconds;
 }
 
-Result<Bytes> run_mutation(Transaction& transaction, const IoRequest& request) {
+Result<Bytes> run_mutation(Transaction& transaction, const Configuration& configuration, const IoRequest& request) {
   const RequestId& id = *request.request_id;
   if (id.slot >= kMaxSlotCount) {
     return make_error(ErrorCode::invalid_argument, "slot {} must be below {}", id.slot, kMaxSlotCount);
@@ -53,7 +54,7 @@ Result<Bytes> run_mutation(Transaction& transaction, const IoRequest& request) {
                         slot->number);
     }
   }
-  Result<Bytes> result = execute_request(transaction, request);
+  Result<Bytes> result = execute_request(transaction, configuration, request);
   if (!result) return result;
   if (!stored) expire_slots(transaction, unix_seconds);
   SlotValue slot{id.number, unix_seconds, *result};
@@ -71,9 +72,9 @@ std::string make_slot_key(ClientId client, std::uint32_t slot) {
   return key + static_cast<char>(slot >> 8) + static_cast<char>(slot);
 }
 
-Result<Bytes> run_command(OwnerTransaction& transaction, const IoRequest& request) {
-  Result<Bytes> result =
-      request.request_id ? run_mutation(transaction, request) : execute_request(transaction, request);
+Result<Bytes> run_command(OwnerTransaction& transaction, const Configuration& configuration, const IoRequest& request) {
+  Result<Bytes> result = request.request_id ? run_mutation(transaction, configuration, request)
+                                            : execute_request(transaction, configuration, request);
   if (transaction.get_error()) return std::unexpected(*transaction.get_error());
   return result;
 }

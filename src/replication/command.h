@@ -19,6 +19,6 @@ std::string make_slot_key(ClientId client, std::uint32_t slot);
 
 // Returns the request's result. A repeated mutation returns its stored result and leaves `transaction` without
 // operations; a new one always adds some.
-Result<Bytes> run_command(OwnerTransaction& transaction, const IoRequest& request);
+Result<Bytes> run_command(OwnerTransaction& transaction, const Configuration& configuration, const IoRequest& request);
 
 }  // namespace fhv

@@ -99,7 +99,7 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
   OwnerTransaction transaction(store_, configuration_, &pending_keys_, usage.free_bytes);
   Mutation mutation{transaction.get_sequence()};
   Result<Bytes> result = index_reads.try_read([&] {
-    Result<Bytes> outcome = run_command(transaction, request);
+    Result<Bytes> outcome = run_command(transaction, configuration_, request);
     mutation.operations = transaction.take_operations();
     if (Status space = outcome ? check_space(store_, configuration_, mutation.operations, usage) : Status(); !space) {
       outcome = std::unexpected(std::move(space.error()));
@@ -162,7 +162,7 @@ Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request, Prio
     std::vector<Future<Result<Bytes>>> reads;
     std::size_t byte_count = 0;
     Result<Bytes> result = index_reads.try_read([&] {
-      Result<Bytes> outcome = run_command(transaction, request);
+      Result<Bytes> outcome = run_command(transaction, configuration_, request);
       if (!outcome) return outcome;
       for (const ExtentRange& range : transaction.get_attached_extents()) {
         reads.push_back(store_.read_extent(transaction.get_attached_view(), range));

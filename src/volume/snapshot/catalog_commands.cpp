@@ -115,6 +115,10 @@ Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catal
   if (const auto other = std::ranges::find_if_not(catalog.snapshots, is_complete); other != catalog.snapshots.end()) {
     return make_error(ErrorCode::wrong_state, "snapshot '{}' is being created", format_path(transaction, other->name));
   }
+  // An aborted import must release its shards even if its base has lost data.
+  if (!catalog.state.restore || !is_open_import(*catalog.state.restore)) {
+    FHV_TRY(return, load_cut_sequence(transaction, source.cut));
+  }
   CatalogState& state = catalog.state;
   if (state.restore && state.restore->pending_import) ++state.version;  // Some shards may have made its cut.
   if (state.restore) state.superseded_restore = state.restore->number;
@@ -175,6 +179,19 @@ Result<EmptyReply> run_command(Transaction& transaction, const ReportRestoreFail
   if (!state.restore || state.restore->number != command.number) return EmptyReply{};
   state.restore->failure = command.failure;
   return store_catalog_state(transaction, state);
+}
+
+// A lost mutation may have completed such a snapshot, so a second cut would give its id another content.
+Status abandon_creations(Transaction& transaction) {
+  FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
+  if (catalog.snapshots.empty() && catalog.state.last_number == 0) return {};
+  for (const SnapshotInfo& snapshot : catalog.snapshots) {
+    if (!is_complete(snapshot)) transaction.delete_key(make_key(KeyType::name, snapshot.name));
+  }
+  issue_number(transaction, catalog.state);
+  ++catalog.state.version;
+  store_catalog_state(transaction, catalog.state);
+  return {};
 }
 
 Status end_catalog_restore(Transaction& transaction) {

@@ -36,7 +36,8 @@ Result<Command> decode_command(const Bytes& encoded) {
 
 Failure make_stored_failure(const Error& error) { return {error.code, error.message.substr(0, kMaxFailureLength)}; }
 
-Result<Bytes> execute_snapshot_command(Transaction& transaction, const Bytes& command, const Bytes& data,
+Result<Bytes> execute_snapshot_command(Transaction& transaction, const Configuration& configuration,
+                                       const Bytes& command, const Bytes& data,
                                        CommandExecutor execute_content_command) {
   FHV_TRY_VALUE(return, decoded, decode_command(command));
   if (transaction.get_properties().kind == VolumeKind::bucket) {
@@ -48,6 +49,7 @@ Result<Bytes> execute_snapshot_command(Transaction& transaction, const Bytes& co
     return make_error(ErrorCode::invalid_argument, "the snapshot command {} a request id",
                       is_mutation ? "requires" : "must not have");
   }
+  FHV_TRY(return, recover_from_accepted_loss(transaction, configuration));
   return std::visit(
       [&](const auto& request) { return execute_request(transaction, request, data, execute_content_command); },
       decoded);

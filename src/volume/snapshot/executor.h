@@ -5,12 +5,17 @@
 namespace fhv::snapshot {
 
 // Like a CommandExecutor. `execute_content_command` is the one of the volume's kind.
-Result<Bytes> execute_snapshot_command(Transaction& transaction, const Bytes& command, const Bytes& data,
+Result<Bytes> execute_snapshot_command(Transaction& transaction, const Configuration& configuration,
+                                       const Bytes& command, const Bytes& data,
                                        CommandExecutor execute_content_command);
 
 // Fails with `busy` while the shard is being restored. Every command of the volume's kind must pass it, unless it reads
 // a snapshot.
 Status check_not_restoring(Transaction& transaction);
+
+// In loss_recovery.cpp. After an accepted loss, a mutating transaction drops the cuts that lack a write. Until one has
+// committed, a read-only one fails with `busy`.
+Status recover_from_accepted_loss(Transaction& transaction, const Configuration& configuration);
 
 // In catalog_commands.cpp.
 Result<Catalog> run_command(Transaction& transaction, const List& command);
@@ -27,6 +32,8 @@ Status check_creation(const Transaction& transaction, const Catalog& catalog, co
 // Replaces any restore in `catalog`, which is the current one. Returns the number of the new one.
 Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catalog, const Restore& command,
                                         std::optional<PendingImport> pending_import = std::nullopt);
+// Removes the incomplete snapshots, and makes the shards drop every cut that the catalog does not list.
+Status abandon_creations(Transaction& transaction);
 // Removes CatalogState::restore, and adds the snapshot of a committed import.
 Status end_catalog_restore(Transaction& transaction);
 

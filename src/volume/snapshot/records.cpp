@@ -25,7 +25,8 @@ Result<Sequence> load_cut_sequence(Transaction& transaction, CutNumber cut) {
   if (record) return record->sequence;
   FHV_TRY_VALUE(return, is_import, is_locked_by_import(transaction, cut));
   if (is_import) return kHead;
-  return make_error(ErrorCode::not_found, "the snapshot of volume '{}' was deleted",
+  return make_error(ErrorCode::not_found,
+                    "the snapshot of volume '{}' was deleted, or lost data in `fhv volume accept-loss`",
                     get_display_name(transaction.get_properties()));
 }
 

@@ -3,7 +3,7 @@
 // The stored form of the catalog and the cuts. The keys start with kReservedKeyPrefix, so no snapshot contains them.
 //
 //   on the root     sn NAME   SnapshotInfo     sc   CatalogState
-//   on each shard   sk CUT    CutRecord        ss   ShardState      sr   ShardRestore
+//   on each shard   sk CUT    CutRecord        ss   ShardState      sr   ShardRestore      sl   LossState
 
 #include "base/codec.h"
 #include "base/try.h"
@@ -12,7 +12,14 @@
 
 namespace fhv::snapshot {
 
-enum class KeyType : char { catalog_state = 'c', cut = 'k', name = 'n', restore = 'r', shard_state = 's' };
+enum class KeyType : char {
+  catalog_state = 'c',
+  cut = 'k',
+  loss_state = 'l',
+  name = 'n',
+  restore = 'r',
+  shard_state = 's'
+};
 
 struct CutRecord {
   CutNumber cut = 0;

@@ -134,7 +134,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const EndRestore& comma
     return make_error(ErrorCode::fenced, "restore {} of volume '{}' has not copied everything", command.number,
                       get_display_name(transaction.get_properties()));
   }
-  if (command.makes_cut) {
+  if (command.makes_cut && restore->is_import) {
     FHV_TRY(return, add_cut(transaction, command.number));
   }
   transaction.delete_key(make_key(KeyType::restore));

@@ -18,7 +18,7 @@ class DerivedRequestIdTest : public testing::Test {
     request.request_id = RequestId{ClientId{1}, 0, 42, false, first_use_bound, max_age_seconds};
     const PendingKeys pending_keys;
     OwnerTransaction transaction(tree.store, configuration, &pending_keys, kGiB);
-    EXPECT_TRUE(run_command(transaction, request));
+    EXPECT_TRUE(run_command(transaction, configuration, request));
     Mutation mutation{transaction.get_sequence(), transaction.take_operations()};
     if (mutation.operations.empty()) return false;
     last_sequence = mutation.sequence;
