@@ -68,3 +68,19 @@ Counters in the transfer, for the variant with failovers, in MiB beside 80 that 
 
 The guess was that a chunk on a frozen source holds the cursor back. That rule never applied. All four losses follow the size of a chunk, whose lower
 bound was 0.6 s of these links.
+
+## A host is several crashed nodes
+
+The virtual clock had frozen one node per host. On 15 VMs of 4 nodes at 200 Mbit/s, a host that lost power refused connections at once, and the
+wait followed each node's incoming bytes alone. The orchestrator aborted 134 moves, within 2 s of each of two power losses of 5.5 s.
+
+One wait covers every crashed node, so it now follows their total, copies and incoming moves together. Single runs, with 22 s of outages:
+
+| wait | extra time | bytes per byte | moves that the orchestrator aborted as unreachable |
+|---|---|---|---|
+| Per node, seed 1704 | 18.1 s | 1.30 | 134 |
+| Total, seed 1704 | 11.5 s | 1.19 | 67, about 5 s into the first power loss |
+| Total, seed 1705 | 11.4 s | 1.102 | 0 |
+
+The formula still gives about as long as those outages lasted, so the target of 1.1 is missed. The short drain of `crashed_node_test.cpp` now takes
+4.2 s with a crash, against 1.1 s without.

@@ -67,3 +67,12 @@ estimator's target, so that its capacity never grows. I did not trace the estima
 
 A first attempt with 21.6 GB was abandoned in `rebalance --spread`. One VM had a quarter of its CPU time stolen and received 2 to
 5 MB/s on an uncapped link, and its node had been failed over during the fill.
+
+## A reconnection storm
+
+At `e66aa29`, one VM ran 12 gateways for 600 nodes. While the volumes were filled, its tunnel saturated and connection attempts began to time out.
+Each connection ran four attempts at once and started again after 4 s. That made 56,000 sockets and 10,000 new attempts a second, which kept the
+tunnel saturated until the run was stopped minutes later. On a second VM a scan reached no node when the tenants started, probably for the same reason.
+
+A process now runs at most 64 attempts beyond each connection's first (`9fcd1e7`). The first VM then filled the same seed for three minutes with no storm,
+until we stopped it. That is one run, and the first attempts still have no backoff.

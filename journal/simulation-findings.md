@@ -124,6 +124,16 @@ entries for each backfill source. A longer history would only have moved the lim
 | `096ae75` | 100,000 | 1,909,577 | 1,159 s on 16 vCPUs | none |
 | `5b35b03` | about 145,000; one VM was stopped early | at least 2,767,352 | 16 vCPUs | 242405099, 243427684 (below) |
 | `778cb45` | 30,000 | 571,510 | 331 s on 16 vCPUs | none |
+| `e66aa29` | 134,400 | 2,642,549 | 150 s on 448 vCPUs | 710450158, 711022266 (below); 710630549, an error in the check; 710480882, 710730347, 711050135: damage on both copies with nodes of 0.2.0 |
+| `73caafa` with `ae27730` and `c5da8fc` | 54,000 | 1,066,017 | 146 s on 180 vCPUs | 720340256 exceeded the CPU limit of 120 s, and passes in a replay |
+
+## A write base from a generation that never served
+
+In seeds 710450158 and 711022266 a closed connection overwrote a later write (R11). An owner and a witness, cut off from the rest, had chosen a
+generation that started after unacknowledged writes, and waited for a recorder. A gateway took that start sequence as its base. The pair was
+retired, and the surviving copy chose the same generation number with a lower start (R21), so the base covered writes that came later.
+
+A node now reports the start sequence 0 to clients while a generation may be unrecorded. The serving owner reports the true one.
 
 ## The grace period outlived its reason
 
