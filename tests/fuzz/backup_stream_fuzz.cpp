@@ -1,0 +1,99 @@
+// Decodes the input as a backup stream: as it is, and with valid checksums, which random mutations would not reach.
+
+#include <cstring>
+
+#include "backup/stream.h"
+#include "base/log.h"
+#include "base/try.h"
+#include "store/packed_changes.h"
+
+namespace fhv::backup {
+namespace {
+
+// The layout of docs/formats.md.
+constexpr std::size_t kFirstRecordOffset = 16;
+constexpr std::uint64_t kInitialChecksum = 1;
+struct RecordPrefix {
+  std::uint32_t type, payload_size;
+  std::uint64_t offset, length, payload_checksum, checksum;
+};
+
+struct DecodedStream {
+  StreamHeader header;
+  std::vector<StreamExtent> extents;
+  bool operator==(const DecodedStream&) const = default;
+};
+
+std::uint64_t compute_checksum(std::string_view text) {
+  const Bytes bytes = Bytes::copy_from(text);
+  return compute_payload_checksum({&bytes, 1});
+}
+
+std::string recompute_checksums(std::string stream) {
+  RecordPrefix prefix{};
+  std::uint64_t previous_checksum = kInitialChecksum;
+  for (std::size_t offset = kFirstRecordOffset; offset + sizeof prefix <= stream.size();
+       offset += sizeof prefix + prefix.payload_size) {
+    std::memcpy(&prefix, &stream[offset], sizeof prefix);
+    prefix.payload_checksum =
+        compute_checksum(std::string_view(stream).substr(offset + sizeof prefix, prefix.payload_size));
+    prefix.checksum = previous_checksum;
+    previous_checksum = prefix.checksum = compute_checksum({reinterpret_cast<const char*>(&prefix), sizeof prefix});
+    std::memcpy(&stream[offset], &prefix, sizeof prefix);
+  }
+  return stream;
+}
+
+// An import writes each extent before it sees the next, so their bounds are checked even if the stream fails later.
+Result<DecodedStream> decode_stream(std::string_view input) {
+  StreamDecoder decoder([&](std::size_t length) -> Result<Bytes> {
+    FHV_CHECK(length <= kMaxExtentDataSize);
+    Bytes bytes = Bytes::copy_from(input.substr(0, length));
+    input.remove_prefix(bytes.size());
+    return bytes;
+  });
+  FHV_TRY_VALUE(return, header, decoder.read_header());
+  DecodedStream stream{header};
+  for (std::uint64_t previous_end = 0;;) {
+    FHV_TRY_VALUE(return, extent, decoder.read_extent());
+    if (!extent) break;
+    const std::uint64_t end = extent->offset + extent->length;
+    FHV_CHECK(previous_end <= extent->offset && extent->offset < end && end <= header.size_bytes);
+    FHV_CHECK(extent->data.empty() || extent->data.size() == extent->length);
+    previous_end = end;
+    stream.extents.push_back(*extent);
+  }
+  FHV_CHECK(input.empty());
+  return stream;
+}
+
+std::string encode_stream(const DecodedStream& stream) {
+  StreamEncoder encoder;
+  ByteChain output;
+  encoder.append_header(output, stream.header);
+  for (const StreamExtent& extent : stream.extents) encoder.append_extent(output, extent);
+  encoder.append_end(output);
+  return std::string(Bytes::concatenate(output).view());
+}
+
+void check_stream(std::string_view input) {
+  const Result<DecodedStream> stream = decode_stream(input);
+  if (!stream) {
+    FHV_CHECK(stream.error().code == ErrorCode::corrupt || stream.error().code == ErrorCode::unsupported);
+    return;
+  }
+  const std::string encoded = encode_stream(*stream);
+  FHV_CHECK(recompute_checksums(encoded) == encoded);  // Otherwise every mutation would stop at a checksum.
+  const Result<DecodedStream> decoded_again = decode_stream(encoded);
+  FHV_CHECK(decoded_again && *decoded_again == *stream);
+}
+
+}  // namespace
+}  // namespace fhv::backup
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const std::string input(data, data + size);
+  fhv::backup::check_stream(input);
+  fhv::backup::check_stream(fhv::backup::recompute_checksums(input));
+  return 0;
+}
