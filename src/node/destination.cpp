@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "node/lost_tail.h"
+#include "node/move_machine.h"
 #include "replication/change_checksum.h"
 #include "replication/copy.h"
 #include "replication/index_comparison.h"
@@ -40,7 +41,6 @@ void Destination::start() {
 }
 
 void Destination::stop() {
-  disconnection_time_.reset();
   scope_.cancel();
   transfer_scope_.cancel();
   stream_state_ = StreamState::absent;
@@ -60,6 +60,7 @@ Task<> Destination::run_tasks() {
 void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
   job_ = {.total_bytes = total_bytes, .last_progress = get_time()};
   failure_.reset();
+  disconnection_time_.reset();
   last_error_.clear();
   forwarded_bytes_ = 0;
   compared_end_ = {};
@@ -201,6 +202,8 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
 
 // A destination ends a move only on a serving owner's refusal, never on a timeout (R4).
 Task<> Destination::run_move() {
+  // A new generation starts a new connection. An obsolete move stays hidden from scans until the owner refuses it.
+  if (!is_move_obsolete(*get_move_status(), volume_.get_configuration())) disconnection_time_.reset();
   if (job_.last_progress == Instant()) job_.last_progress = get_time();
   // Each rollback logs a record, so a hung disk causes at most one.
   co_await node_.store.sync();
@@ -209,7 +212,8 @@ Task<> Destination::run_move() {
     const Result<SubscribeReply> reply = co_await send_subscription(request);
     if (!reply && is_final_refusal(reply.error())) co_return clear_move();
     const bool is_connected =
-        reply ? !reply->has_new_stream && stream_state_ != StreamState::absent : !reply.error().detail.empty();
+        reply ? !reply->has_new_stream && stream_state_ != StreamState::absent
+              : !reply.error().detail.empty() && !is_move_obsolete(request.move, volume_.get_configuration());
     disconnection_time_ = is_connected ? std::nullopt : std::optional(disconnection_time_.value_or(get_time()));
     if (!reply) {
       last_error_ = reply.error().message;

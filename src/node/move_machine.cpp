@@ -118,4 +118,9 @@ std::optional<Instant> MoveMachine::get_client_wait_start() const {
   return handoff != nullptr ? handoff->client_wait_start : std::nullopt;
 }
 
+bool is_move_obsolete(const MoveStatus& move, const Configuration& configuration) {
+  return !move.plan.is_repair && move.disconnected_ms >= kMoveDisconnectionLimitMs &&
+         find_role(configuration, move.plan.source) == Role::none;
+}
+
 }  // namespace fhv

@@ -87,4 +87,8 @@ class MoveMachine {
   std::variant<Idle, Seeding, Ready, HandingOff> state_;
 };
 
+// True if the source lost its last role while the destination was disconnected. Scans omit a disconnected move that the
+// owner does not know, so a drain of the source may have ended, and the move must not resume.
+bool is_move_obsolete(const MoveStatus& move, const Configuration& configuration);
+
 }  // namespace fhv

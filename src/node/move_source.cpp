@@ -79,7 +79,8 @@ Result<SubscribeReply> MoveSource::handle_subscribe(const SubscribeRequest& requ
   if (!pipeline_.is_active() || is_copy(find_role(volume_.get_configuration(), request.destination.id))) {
     return volume_.refuse_in_state("seed");
   }
-  if (has_move_ended(volume_.get_record(), plan.id)) {
+  if (has_move_ended(volume_.get_record(), plan.id) ||
+      (!machine_.has_move(plan.id) && is_move_obsolete(request.move, volume_.get_configuration()))) {
     return volume_.refuse(ErrorCode::not_found, "move {:016x} of volume '{}' has ended", plan.id.value,
                           volume_.get_name());
   }

@@ -62,6 +62,35 @@ TEST_F(DrainTiming, DrainScansOnceBeforeItsFirstSeedAndEndsSoonAfterItsLastHando
   EXPECT_LT(cluster->simulator.get_time() - handoff_time, 50ms);
 }
 
+TEST_F(DrainTiming, MoveThatMissedTheReplacementOfItsSourceDoesNotResumeAfterTheDrain) {
+  data_size = 2 * kMiB;
+  start_cluster(8, 8, 1);
+  const Configuration first = scan().volumes.begin()->second.configuration;
+  const std::vector<NodeEntry> source = {scan().nodes.find_node(first.owner.name)->entry};
+  caller->run_task(
+      set_intent(get_transport(), {scan().nodes.find_node(first.witness.name)->entry}, {.is_cordoned = true}));
+  start_operation([&](Transport& transport) { return drain_nodes(transport, source, 64 * kKiB, {}); });
+  cluster->simulator.run_for(2s);
+  const std::string destination = scan().volumes.begin()->second.move.value().plan.destination_name;
+  ASSERT_NE(destination, first.witness.name);
+  for (const SimulatedHost& host : cluster->hosts) cluster->network.block_link(destination, host.get_name());
+  cluster->simulator.run_for(1s);
+  cluster->get_host(first.owner.name).crash(false);
+  wait_for_operation();
+  ASSERT_TRUE(result.get_value()) << result.get_value().error().message;
+
+  const Generation generation = scan().volumes.begin()->second.configuration.generation;
+  for (const SimulatedHost& host : cluster->hosts) cluster->network.unblock_link(destination, host.get_name());
+  for (int index = 0; index < 1000; ++index) {
+    ASSERT_FALSE(scan().volumes.begin()->second.move) << "scan " << index;
+    cluster->simulator.run_for(10ms);
+  }
+  const FleetView view = scan();
+  EXPECT_EQ(view.volumes.begin()->second.configuration.generation, generation);
+  EXPECT_EQ(view.nodes.find_node(destination)->status->incoming_move_count, 0);
+  expect_redundant_data();
+}
+
 // The parameter is true if the volumes fail over at once, as those with I/O do.
 class DrainOutages : public DrainTiming, public testing::WithParamInterface<bool> {
  protected:
