@@ -60,10 +60,16 @@ std::set<std::string> list_blocking_nodes(const NodeTable& nodes, const std::vec
 }
 
 std::unexpected<Error> make_unreachable_error(const std::set<std::string>& node_names) {
+  constexpr std::size_t kMaxListedCount = 16;
+  std::vector<std::string> names(node_names.begin(), node_names.end());
+  if (names.size() > kMaxListedCount) {
+    names.resize(kMaxListedCount);
+    names.push_back(fmt::format("and {} more", node_names.size() - kMaxListedCount));
+  }
   return make_error(ErrorCode::unreachable,
                     "the name index lacks a majority of its registrars, and cannot be rebuilt without the nodes {}: "
                     "start or retire them",
-                    fmt::join(node_names, ", "));
+                    fmt::join(names, ", "));
 }
 
 class IndexBuilder {
