@@ -101,6 +101,38 @@ That did not meet the target on an idle machine. On another 32-vCPU VM, which ra
 The earlier steps were not run on that VM, so whether the slices gain anything there is unknown. On the first VM under heavy load, two alternating
 pairs gave 10.7 and 10.0 ms by count, and 8.6 and 8.6 by time.
 
-The remaining tail is ten times the median, and about one or two scheduler ticks. The untested guess is that the loop shares a CPU with a thread of
-normal priority: a flush, a compaction or a job of collection, to which a polling loop yields, or the kernel's thread for a log write, to which
-a busy loop does not. `perf sched` on such a machine, and a run with `FHV_POLLING=off`, would tell.
+## Long work yields its CPU
+
+That tail was about one scheduler tick, 4 ms. A trace of `sched_switch` and `sched_waking` showed the event loops and the client runnable behind
+collection's jobs, RocksDB's flushes and compactions, and a loop that ran slice after slice. On the idle VM they queued there although most
+CPUs were idle. Its kernel has the parameter `sched_vcpu_pack`, so other kernels may do that less often.
+
+Two threads on one CPU show what helps. One spins, and the other loses this much at a time, in the median:
+
+| the other thread | default attributes | it has a slice of 0.2 ms | both have | the spinner has nice 5 and a slice of 4 ms |
+|---|---|---|---|---|
+| Wakes from a sleep | 37 µs | 29 µs | 38 µs | 34 µs |
+| Calls `sched_yield`, as a polling loop does | 4.0 ms | 4.0 ms | 4.0 ms | 4.0 ms |
+
+The guess that a lower priority or a shorter slice would do was therefore wrong. Instead, long work calls `yield_cpu_periodically` between its steps.
+On an idle 32-vCPU VM, with switches that were not kept, and one run per row:
+
+| variant | heavy volume's writes/s | light volume's p50; p99; p99.9 in ms | its p99 alone |
+|---|---|---|---|
+| No yields, 8 s, traced | 7,590 | 0.51; 5.08; 7.11 | |
+| No yields and no polling, 8 s | 7,584 | 0.62; 3.59; 7.11 | |
+| Yields and no polling, 8 s | 7,578 | 0.51; 1.48; 3.79 | |
+| Yields, 8 s, traced | 7,647 | 0.22; 0.65; 1.93 | |
+| **Yields (chosen),** 15 s | 6,967 | 0.34; 1.16; 2.61 | 0.66 |
+| The same | 7,017 | 0.29; 0.93; 2.61 | 0.68 |
+
+Without yields, waits of more than 0.7 ms behind the nodes' other threads added up to at least 226 ms in 8 s; with them, to 10 ms. In the first
+trace the light volume's fio also ran for milliseconds at a time, and delayed the mirror by 276 ms, so that row overstates the gain.
+
+The parts were run separately only on four CPUs of a VM with a load average of 100, where other processes cause most of the tail. The p99 was 5.7 and
+7.3 ms without yields, 6.6 with the loop's alone, 4.8 with the other threads' alone, 4.4 and 5.7 with both, and 6.5 with both but those threads
+at a low priority, where they do not yield.
+
+Without spare CPUs a yield would cost the caller a tick, so there is none. Ten minutes at a load average of 88 had no error, at 5,306 overwrites
+per second, and a p99 of 13.2 ms against 6.2 alone. Threads of low priority do not yield, since the effect on a drain was not measured. RocksDB's
+insertion of a checkpoint's batch and the deletion of a segment have no steps to yield between.
