@@ -119,8 +119,8 @@ class DeadHosts:
         fault, end_fault = self.generator.choice([(self.machines.kill, self.machines.start),
                                                   (self.machines.freeze, self.machines.resume)])
         log_progress(f"{fault.__name__} of {names}, with the members of {hidden_name}")
-        fault(*names)
         start = time.monotonic()
+        fault(*names)
         self.lifecycle.record_change(None, f"{hidden_name}/again{index}", "create", hidden_name, "--kind", "bucket")
         time.sleep(seconds)
         self.wait_for_commands(time.monotonic())
