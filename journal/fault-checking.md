@@ -152,3 +152,31 @@ In the first pass (`5bcf6ec`), seed 607 left an idle volume with one copy, and i
 but the owner's old disk had a tombstone of the volume instead of no record. A tombstone contacts nobody either, and `ea0080b`
 had tested only for a missing record. `fhv volume delete` failed in the same state. Both now use `is_member_uninformed`. It
 ignores other outdated records: those catch up by themselves, and scans see them during ordinary handoffs.
+
+## The audit of snapshots, clones and names
+
+The campaign made no clones or imports, restored no tree, and had no run with six dead hosts. Each defect below was put into the
+binary of `e66aa29` or `874fba8`, and run under 2 to 12 faults.
+
+| defect | violations |
+|---|---|
+| A clone skips one copy in eight | 25 |
+| One creation in four is activated unfilled | 22 |
+| The shards cut 5 ms apart, with no hold and no check | 42 |
+| A tree's restore rewrites no key | 3 |
+| A name that only the index knows counts as free | 2 duplicate names |
+| ListBuckets scans the reachable nodes | 2 |
+| A disk serves during its restore or import | **0**; 3, 10 and 18 after a client read during each command, and the disk grew from 1 to 6 MiB |
+
+The last row was a gap in the existing check: it read only after the command had exited, and a restore of 1 MiB was over by then,
+even if the command had been killed.
+
+Two runs at `c50b799` failed, both through the checks:
+
+- `names --seed 305` listed a bucket for 42 s whose claim had frozen members, and was then cancelled. The guarantees allow that. The
+  check now allows exactly that, and passes the saved history. It still rejects those of both defects of names.
+- `campaign --seed 9416` cut an owner off from the clients just after an operator had detached its disk. The gateways reached it
+  through another node, so it stayed the owner, but `fhv verb attach` is not relayed. The campaign awaited a write before it would end the partition.
+
+One finding is open. The 10 s after which a killed incremental import is rolled back start again with each generation of the root, a change
+of witness included. With a fault every few seconds, disks refused I/O for 68 and 83 s, and then had the right content.
