@@ -83,3 +83,17 @@ Twelve jobs miss the limit. For six, every run is slower than every run of 83364
 hot volume, 16 creators and the mount's 1 MiB writes to 8 files. Only the creators have a known cause, the permission checks; the others were
 not profiled. The ranges of the other six overlap. In the second pass of 51b968b the VM waited 30 s for its host's CPUs, against 0.5 s in
 the others, which probably explains that pass's NFS figures and with them the two NFS medians.
+
+## Causes of the slower jobs
+
+These compare 8336441 with c50b799, in which temporary switches disabled single changes. The 32-vCPU VM had 40 to 160 runnable threads
+unless a row says idle. Under that load no loop polls, rates are noise, and the CPU time of identical code differed by up to 15%.
+
+| job | finding | cause |
+|---|---|---|
+| `s3_get_4k_cached` | Idle, the gateway has 200 context switches per 1,000 gets against 3, and makes 123,000 gets/s against 159,000 and 189,000. With one `PollPolicy` score instead of one per `MessageEvent`, it has 3 and makes 146,000. Without the mirror's wake-up message it has 257. One run per variant. | The separate scores stop most polling. Their share of the loss is unknown. |
+| `nbd_write_4k_depth_1_beside_hot_volume` | Idle, with `--data-size 64M`: 643, 768, 829 writes/s against 760, 812, 558, so the loss did not reproduce. Disabling duplicate records or the separate scores gained nothing. Loaded, the owner and the gateway take 4 to 26% more CPU time per write. | Unknown |
+| `nbd_write_4k_4_volumes_prefilled` | 87 µs of CPU time per write against 80, and 83 without duplicate records. The profile adds the extent cache's page lookup (4.7 µs, against about 3.5 µs saved in the index), and about 1 µs each for the closed-connection rule and clock reads. | Probably the sum of these costs |
+| `nbd_read_4k_depth_32` | 60 µs per read against 50, and 65 against 54. 0462de4 takes 57 against 50. No function adds more than 1 µs. | Probably more work per request, spread over the path |
+| `nbd_read_1m_depth_8` | The owner and the gateway take 1,720 µs per read against 1,760. The AVX-512 hash is not consistently slower than the AVX2 one. | Unknown |
+| `file_write_1m_8` | The mount reads `/proc/TID/syscall` once per extending write, to detect appends, and sends 574 replies against 437 for 256 writes. Disabling the read or the reply threads had no effect beyond the noise. | Unknown |
