@@ -28,6 +28,10 @@ struct IoCall {
   // a later write: it fails with `conflict` instead (R11). The connection must outlive the call.
   CallerConnection* connection = nullptr;
   Bytes snapshot_command;  // As in IoRequest.
+  // Once an attempt of this mutation may have run, it is resent under the same id until the owner answers, whatever the
+  // retry timeout. The result is then `unknown` only if the volume is deleted or damaged, the credential is refused,
+  // `connection` is closed, or 12 hours pass. A refusal before any such attempt is returned as usual.
+  bool awaits_outcome = false;
 };
 
 // Routes one volume's I/O to its current owner. Any number of calls may be in progress. Not thread-safe.

@@ -24,9 +24,21 @@ class FileClient {
       std::vector<PreviousAttributes>* previous_attributes = nullptr) const {
     if (!Request::kIsMutation) request_id.reset();
     return send<typename Request::Reply>(volume_,
-                                         {encode_request({caller, std::move(command)}), std::move(payload),
-                                          Request::kIsMutation, request_id, connection_},
+                                         {encode_request({caller, std::move(command)}),
+                                          std::move(payload),
+                                          Request::kIsMutation,
+                                          request_id,
+                                          connection_,
+                                          {},
+                                          awaits_outcome_},
                                          previous_attributes);
+  }
+
+  // Returns a copy whose mutations have IoCall::awaits_outcome.
+  FileClient require_known_outcome() const {
+    FileClient copy = *this;
+    copy.awaits_outcome_ = true;
+    return copy;
   }
 
   // Yields a position at or after every acknowledged mutation, and before every mutation that is sent afterwards.
@@ -62,6 +74,7 @@ class FileClient {
 
   std::shared_ptr<VolumeClient> volume_;
   CallerConnection* connection_;
+  bool awaits_outcome_ = false;
   std::string snapshot_name_;
 };
 

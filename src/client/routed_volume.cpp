@@ -11,6 +11,8 @@ constexpr Duration kIdleDuration = 1ms;
 constexpr Duration kMinFailoverTimeout = 5s;
 constexpr int kImmediateResendCount = 4;  // Covers a handoff: a refusal, a redirect and a refusal by the new owner.
 constexpr Duration kMaxBackoff = 100ms;
+// For IoCall::awaits_outcome. It is half the time for which a volume stores a mutation's result.
+constexpr Duration kOutcomeTimeout = 12h;
 
 void count_failure(ErrorCode code) {
   const std::string label = format_metric_label("code", get_error_name(code));
@@ -90,10 +92,18 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     error = std::move(reply.error());
     if (error.code == ErrorCode::conflict) break;
     count_failure(error.code);
-    may_have_executed |= call.is_mutation && is_outcome_unknown(error.code);
+    const bool may_still_arrive = call.is_mutation && is_outcome_unknown(error.code);
+    may_have_executed |= may_still_arrive;
+    // The resend fences the attempt, which could otherwise arrive after the slot has been reused.
+    if (may_still_arrive) epoch_ = std::max(epoch_, request.client_epoch + 1);
+    const bool awaits_outcome = call.awaits_outcome && may_have_executed;
+    // The owner checks the space only after it has found no stored result.
+    if (awaits_outcome && error.code == ErrorCode::no_space) may_have_executed = false;
+    if (awaits_outcome && error.code == ErrorCode::timeout) error.code = ErrorCode::unknown;
     if (failure_count == 1) first_failure_time = get_time();
     const Reaction reaction = classify_failure(request, error);
-    if (!co_await wait_before_resend(reaction, report_count, first_failure_time, failure_count)) {
+    if (!co_await wait_before_resend(reaction, report_count, first_failure_time, failure_count,
+                                     awaits_outcome ? kOutcomeTimeout : options_.retry_timeout)) {
       if (reaction == Reaction::wait_for_failover && !is_outcome_unknown(error.code)) {
         error.code = ErrorCode::unreachable;
       }
@@ -248,10 +258,11 @@ RoutedVolume::Reaction RoutedVolume::classify_failure(const IoRequest& request, 
 
 // Yields false if the failure is to be returned.
 Task<bool> RoutedVolume::wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant first_failure_time,
-                                            int failure_count) {
+                                            int failure_count, Duration retry_timeout) {
   if (reaction == Reaction::fail || reaction == Reaction::resend) co_return reaction == Reaction::resend;
   const Instant deadline =
-      first_failure_time + (reaction == Reaction::wait_for_failover ? get_failover_timeout() : options_.retry_timeout);
+      first_failure_time +
+      (reaction == Reaction::wait_for_failover ? std::max(retry_timeout, kMinFailoverTimeout) : retry_timeout);
   const bool has_expired = get_time() >= deadline;
   // Even an expired request starts the polls, so that the caller's own retry finds the cache up to date.
   if (reaction == Reaction::wait_for_failover && !co_await tracker_.wait_for_report(report_count, deadline))

@@ -38,7 +38,7 @@ class RoutedVolume final : public VolumeClient {
   Task<Result<IoReply>> send_attempt(IoRequest& request);
   Reaction classify_failure(const IoRequest& request, const Error& error);
   Task<bool> wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant first_failure_time,
-                                int failure_count);
+                                int failure_count, Duration retry_timeout);
   void abandon_superseded_attempts();
   Duration get_failover_timeout() const;
   std::unexpected<Error> make_deleted_error() const;
