@@ -94,7 +94,8 @@ def wait_for_write(read_output, size):
     wait_until(has_written, f"the guest to write at the end of {size} bytes", 300)
 
 
-def test_libvirt_resizes_throttles_and_backs_up_the_disk(cluster, session):
+def prepare_domain(cluster, session):
+    """Creates the volume vm1-root and the file vm1.xml. Returns the gateway and the <disk> element."""
     cluster.create_volume("vm1-root", size="16M")
     directory = session.directory
     gateway = UnixGateway(cluster, directory / "socket").start()
@@ -112,6 +113,22 @@ def test_libvirt_resizes_throttles_and_backs_up_the_disk(cluster, session):
           </os>
           <devices>{disk}<serial type='file'><source path='{directory}/console'/></serial></devices>
         </domain>""")
+    return gateway, disk
+
+
+def list_conversion_scripts(heading):
+    section = (REPOSITORY / "docs/shards.md").read_text().split(f"\n### {heading}\n")[1].split("\n##")[0]
+    return re.findall(r"(?s)```sh\n(.*?)```", section)
+
+
+def get_qemu_arguments(gateway, monitor_path):
+    recipe = re.search(r"(?s)qemu-system-x86_64 \.\.\.(.*?)```", MANUAL)[1].replace("\\", "")
+    return recipe.replace("/run/fhv-nbd/socket", str(gateway.path)).replace("/run/vm1.qmp", str(monitor_path)).split()
+
+
+def test_libvirt_resizes_throttles_and_backs_up_the_disk(cluster, session):
+    directory = session.directory
+    gateway, _ = prepare_domain(cluster, session)
     session.run("virsh", "create", "vm1.xml")
     read_output = (directory / "console").read_text
     wait_for_write(read_output, 16 << 20)
@@ -159,9 +176,7 @@ def test_resize_that_adds_shards_reaches_a_guest_without_libvirt(cluster):
     cluster.run("volume", "create", "vm1-root", "--kind", "block", "--size", "16M", "--shard-size", "8M")
     gateway = UnixGateway(cluster, cluster.root / "socket").start()
     monitor_path = cluster.root / "qmp"
-    recipe = re.search(r"(?s)qemu-system-x86_64 \.\.\.(.*?)```", MANUAL)[1].replace("\\", "")
-    arguments = recipe.replace("/run/fhv-nbd/socket", str(gateway.path)).replace("/run/vm1.qmp", str(monitor_path))
-    with Guest(cluster.root, SCRIPT, arguments=arguments.split()) as guest:
+    with Guest(cluster.root, SCRIPT, arguments=get_qemu_arguments(gateway, monitor_path)) as guest:
         wait_for_write(guest.read_output, 16 << 20)
         cluster.run("volume", "resize", "vm1-root", "--size", "64M")
         assert len(cluster.get_volume("vm1-root")["shards"]) > 1
@@ -171,3 +186,48 @@ def test_resize_that_adds_shards_reaches_a_guest_without_libvirt(cluster):
         wait_for_write(guest.read_output, 64 << 20)
     failure = subprocess.run([REFRESH_DISKS, "--qmp", monitor_path], capture_output=True, text=True)
     assert failure.returncode == 1 and str(monitor_path) in failure.stderr
+
+
+def test_conversion_with_libvirt_updates_the_definition_that_a_migration_uses(cluster, session):
+    _, disk = prepare_domain(cluster, session)
+    session.run("virsh", "define", "vm1.xml")
+    session.run("virsh", "start", "vm1")
+    read_output = (session.directory / "console").read_text
+    wait_for_write(read_output, 16 << 20)
+    cluster.run("volume", "create", "vm1-root-2", "--kind", "block", "--size", "16M", "--shard-size", "4M")
+    (session.directory / "disk.xml").write_text(disk.replace("vm1-root", "vm1-root-2"))
+    # The session's user has no credential, so the test runs the fhv command that the script reaches.
+    script = 'fhv() { echo "$@"; }; PATH=$PWD:$PATH\n' + list_conversion_scripts("With libvirt")[0]
+    cluster.run(*session.run("bash", "-c", script).stdout.splitlines()[-1].split())
+    assert cluster.get_volume("vm1-root") is None
+    for option in "--migratable", "--inactive":
+        assert re.findall(r"vm1-root[^']*", session.run("virsh", "dumpxml", "vm1", option).stdout) == ["vm1-root-2"]
+    wait_for_write(read_output, 16 << 20)
+
+
+def test_disk_that_was_converted_without_libvirt_grows(cluster):
+    cluster.create_volume("vm1-root", size="16M")
+    cluster.run("volume", "create", "vm1-root-2", "--kind", "block", "--size", "16M", "--shard-size", "4M")
+    gateway = UnixGateway(cluster, cluster.root / "socket").start()
+    monitor_path = cluster.root / "qmp"
+    script = "".join(list_conversion_scripts("Without libvirt"))
+    script = script.replace("/run/fhv-nbd/socket", str(gateway.path)).replace("/run/vm1.qmp", str(monitor_path))
+
+    def run_request(command):
+        output = subprocess.check_output(["bash", "-c", f"{script.splitlines()[0]}\n{command}"], text=True)
+        assert output.count('"return"') == 2, output
+        return output
+
+    with Guest(cluster.root, SCRIPT, arguments=get_qemu_arguments(gateway, monitor_path)) as guest:
+        wait_for_write(guest.read_output, 16 << 20)
+        job_query = """qmp '{"execute": "query-block-jobs"}'"""
+        for command in re.findall(r"(?ms)^qmp '.*?'", script):
+            run_request(command)
+            if command == job_query:
+                wait_until(lambda: '"ready": true' in run_request(job_query), "the mirror job to be ready")
+            elif "block-job-complete" in command:
+                wait_until(lambda: '"return": []' in run_request(job_query), "the end of the mirror job")
+        cluster.run("volume", "delete", "vm1-root")
+        cluster.run("volume", "resize", "vm1-root-2", "--size", "32M")
+        subprocess.run([REFRESH_DISKS, "--qmp", monitor_path], check=True)
+        wait_for_write(guest.read_output, 32 << 20)

@@ -1,0 +1,66 @@
+"""fhv-refresh-disks on the block graphs that differ from the manual's."""
+
+import contextlib
+import runpy
+import subprocess
+
+import pytest
+
+from harness import REPOSITORY
+from harness.model_disk import MIB, assert_content
+
+REFRESH_DISKS = REPOSITORY / "packaging/libvirt/fhv-refresh-disks"
+SocketMonitor = runpy.run_path(str(REFRESH_DISKS))["SocketMonitor"]
+
+
+def format_nbd_node(gateway, name):
+    return (f"driver=nbd,node-name={name}-nbd,server.type=inet,server.host={gateway.host},server.port={gateway.port},"
+            f"export={name}")
+
+
+@contextlib.contextmanager
+def run_qemu(cluster, *nodes):
+    """Yields the monitor's path of a QEMU without an operating system, whose device vda uses the node `root`."""
+    monitor_path = cluster.root / "qmp"
+    command = ["setpriv", "--pdeathsig", "KILL", "qemu-system-x86_64", "-nodefaults", "-display", "none", "-m", "64",
+               *(word for node in nodes for word in ("-blockdev", node)), "-device", "virtio-blk-pci,drive=root,id=vda",
+               "-S", "-qmp", f"unix:{monitor_path},server=on,wait=off", "-qmp", "stdio"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        try:
+            assert b"QMP" in process.stdout.readline()
+            yield monitor_path
+        finally:
+            process.kill()
+
+
+def execute_command(monitor_path, command, arguments):
+    monitor = SocketMonitor(str(monitor_path))
+    with monitor.stream:
+        return monitor.execute(command, arguments)
+
+
+@pytest.mark.parametrize("size_option, expected_size", [("", 23 * MIB), (f",size={4 * MIB}", 4 * MIB)])
+def test_refresh_keeps_the_offset_and_a_fixed_size(cluster, size_option, expected_size):
+    cluster.create_volume("disk", size="8M")
+    gateway = cluster.start_gateway("nbd", "--retry-timeout", "60s")
+    raw_node = f"driver=raw,node-name=root,file=disk-nbd,offset={MIB}{size_option}"
+    with run_qemu(cluster, format_nbd_node(gateway, "disk"), raw_node) as monitor_path:
+        for size in "16M", "24M":
+            cluster.run("volume", "resize", "disk", "--size", size)
+            subprocess.run([REFRESH_DISKS, "--qmp", monitor_path], check=True)
+        assert execute_command(monitor_path, "query-block", {})[0]["inserted"]["image"]["virtual-size"] == expected_size
+        execute_command(monitor_path, "human-monitor-command",
+                        {"command-line": 'qemu-io -d /machine/peripheral/vda/virtio-backend "write -P 97 0 1M"'})
+    assert_content(gateway, "disk", bytes(MIB) + b"a" * MIB + bytes(22 * MIB))
+
+
+def test_refresh_reconnects_a_read_only_disk_and_names_a_skipped_one(cluster):
+    cluster.run("volume", "create", "disk", "other", "--kind", "block", "--size", "8M")
+    gateway = cluster.start_gateway("nbd")
+    nodes = [format_nbd_node(gateway, "disk") + ",read-only=on", format_nbd_node(gateway, "other"),
+             "driver=raw,node-name=root,file=disk-nbd,read-only=on"]
+    with run_qemu(cluster, *nodes) as monitor_path:
+        result = subprocess.run([REFRESH_DISKS, "--qmp", monitor_path], capture_output=True, text=True)
+        assert execute_command(monitor_path, "query-block", {})[0]["inserted"]["ro"]
+    assert result.stdout == "disk: not resized, since it is read-only\n"
+    assert result.returncode == 1 and "other-nbd" in result.stderr
