@@ -78,6 +78,21 @@ def test_runbook_restores_a_disk_into_a_second_cluster(create_cluster, shard_siz
     assert (cluster.root / "day3.qcow2").stat().st_size < (cluster.root / "day2.qcow2").stat().st_size * 3 / 4
 
 
+def test_nbd_recipe_leaves_no_image_if_the_gateway_fails_during_the_increment(cluster):
+    gateway = cluster.start_gateway("nbd", "--retry-timeout", "60s")
+    disk = ModelDisk(cluster, gateway, 64 * MIB, "vm1")
+    cluster.run("snapshot", "create", "vm1@day2")
+    disk.modify([(offset, MIB) for offset in range(0, 64 * MIB, 2 * MIB)])
+    cluster.run("snapshot", "create", "vm1@day3")
+    cluster.run("volume", "limit", "vm1", "--bandwidth", "1M")
+    with subprocess.Popen(["bash", "-c", *list_scripts("Back up with NBD tools")], cwd=cluster.root,
+                          env={**os.environ, "GATEWAY": gateway.address}) as backup:
+        wait_until(lambda: any(path.stat().st_size > MIB for path in cluster.root.glob("day3.*")), "the first range")
+        gateway.kill()
+    assert backup.returncode != 0
+    assert not (cluster.root / "day3.qcow2").exists()
+
+
 def list_sqlite_files():
     program = shutil.which("sqlite3")
     libraries = re.findall(r"(/\S+) \(0x", subprocess.check_output(["ldd", program], text=True))

@@ -36,3 +36,9 @@ def test_commands_and_options_exist(page):
         assert result.returncode == 0, command
         for option in re.findall(r"--[a-z][a-z-]*", rest):
             assert option == "--help" or re.search(rf"{option}\s", result.stdout), f"{command} {option}"
+
+
+def test_qemu_tools_never_probe_a_format(page):
+    for script in re.findall(r"(?s)```sh\n(.*?)```", page.read_text()):
+        for command in re.findall(r"qemu-(?:img|io) .*", script):
+            assert " -f " in command
