@@ -1,11 +1,15 @@
 #include "cli/node_command.h"
 
+#include <ctime>
+
 #include "base/log.h"
+#include "base/metrics.h"
 #include "cli/metrics_server.h"
 #include "cli/service_manager.h"
 #include "cli/step_observer.h"
 #include "cli/units.h"
 #include "io/disk_probe.h"
+#include "io/socket_address.h"
 #include "node/node.h"
 #include "rpc/credential.h"
 #include "store/disk_store.h"
@@ -28,6 +32,18 @@ auto open_with_retry(ErrorCode retried_code, Open open) -> Task<decltype(open())
     if (result || result.error().code != retried_code || get_time() >= deadline) co_return result;
     co_await sleep_for(20ms);
   }
+}
+
+// Returns once a name server has answered for `address`, or false at a termination signal. An exit instead would
+// exhaust the service manager's start limit, which exists for failing disks.
+Task<bool> wait_for_name_server(std::string address) {
+  for (bool is_first_attempt = true; !is_termination_pending(); is_first_attempt = false) {
+    const auto resolved = co_await look_up_address(address);
+    if (resolved || resolved.error().code != ErrorCode::unreachable) co_return true;
+    if (is_first_attempt) log_message(LogLevel::warning, "{}; waiting for the name server", resolved.error().message);
+    co_await sleep_for(100ms);
+  }
+  co_return false;
 }
 
 NodeOptions get_node_options(const Arguments& arguments) {
@@ -80,6 +96,9 @@ Task<Status> run_node(const Arguments& arguments, Transport& transport) {
   const std::string address = arguments.has_value("--listen") ? arguments.get_text("--listen") : entry->address;
   const Result<std::string> metrics_address = resolve_metrics_address(arguments.get_text("--metrics-listen"), address);
   if (!metrics_address) co_return std::unexpected(metrics_address.error());
+  if (!co_await wait_for_name_server(address)) co_return Status{};
+  get_metric(MetricType::gauge, "fhv_node_start_time_seconds", "Unix time at which this process started.") =
+      std::time(nullptr);
 
   const DiskStoreOptions store_options{.directory = arguments.get_text("--data-directory"),
                                        .capacity_bytes = arguments.get_number("--capacity")};

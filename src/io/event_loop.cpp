@@ -244,6 +244,12 @@ void EventLoop::record_foreground_message(MessageEvent event) { state_->poll_pol
 
 void EventLoop::record_deep_queue() { state_->poll_policy.record_deep_queue(); }
 
+bool is_termination_pending() {
+  sigset_t signals;
+  ::sigpending(&signals);
+  return ::sigismember(&signals, SIGINT) == 1 || ::sigismember(&signals, SIGTERM) == 1;
+}
+
 void block_termination_signals() {
   const sigset_t signals = get_termination_signals();
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);

@@ -99,5 +99,7 @@ class WatchedDescriptor {
 
 // Blocks SIGINT and SIGTERM for wait_for_termination, and ignores SIGPIPE.
 void block_termination_signals();
+// Whether a blocked SIGINT or SIGTERM has arrived.
+bool is_termination_pending();
 
 }  // namespace fhv

@@ -23,7 +23,8 @@ HostAddresses query_host(const std::string& host, int flags) {
   const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &entries); error != 0) {
-    return make_error(ErrorCode::invalid_argument, "cannot resolve host '{}': {}", host, ::gai_strerror(error));
+    const ErrorCode code = error == EAI_AGAIN ? ErrorCode::unreachable : ErrorCode::invalid_argument;
+    return make_error(code, "cannot resolve host '{}': {}", host, ::gai_strerror(error));
   }
   std::vector<SocketAddress> addresses;
   for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {

@@ -28,7 +28,7 @@ struct SocketAddress {
 // Checks the syntax HOST:PORT, [IPV6]:PORT or unix:PATH.
 Status validate_address(const std::string& address);
 // Returns at least one address. With `allows_lookup` it blocks on the host's first DNS lookup; without, a host name
-// fails.
+// fails. The error is `unreachable` if the name server has given no answer.
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address, bool allows_lookup);
 // The same without blocking the thread.
 Task<Result<std::vector<SocketAddress>>> look_up_address(std::string address);

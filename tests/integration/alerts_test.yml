@@ -22,6 +22,8 @@ tests:
       - {series: 'fhv_orchestrator_scan_age_seconds', values: 5x10}
       - {series: 'fhv_checksum_repairs_total{instance="n3"}', values: _x11 1x90}
       - {series: 'fhv_store_log_damage_total{instance="n4"}', values: _x11 1x90}
+      - {series: 'fhv_node_start_time_seconds{instance="n3"}', values: 1x100}
+      - {series: 'fhv_node_start_time_seconds{instance="n4"}', values: 1x100}
     promql_expr_test:
       - {expr: 'ALERTS', eval_time: 10m, exp_samples: []}
       - expr: 'count by (alertname, node) (ALERTS{alertstate="firing"})'
@@ -41,3 +43,14 @@ tests:
           - {labels: '{alertname="FhvOrchestratorMissing"}', value: 1}
           - {labels: '{alertname="FhvChecksumMismatch"}', value: 2}
       - {expr: 'ALERTS{alertname="FhvChecksumMismatch"}', eval_time: 80m, exp_samples: []}
+  # A restart between two scrapes, at minute 120, after which the counter has its former value.
+  - interval: 1m
+    input_series:
+      - {series: 'fhv_store_log_damage_total{instance="n0"}', values: 1x200}
+      - {series: 'fhv_node_start_time_seconds{instance="n0"}', values: 1x119 7200x80}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="FhvChecksumMismatch"}', eval_time: 110m, exp_samples: []}
+      - expr: 'count(ALERTS{alertname="FhvChecksumMismatch"})'
+        eval_time: 175m
+        exp_samples: [{labels: '{}', value: 1}]
+      - {expr: 'ALERTS{alertname="FhvChecksumMismatch"}', eval_time: 190m, exp_samples: []}
