@@ -10,9 +10,10 @@ enum class FeatureLevel : std::uint8_t {
   base,                  // Up to version 0.2.0.
   exact_configurations,  // Never drops a field of a configuration.
   shards,
-  snapshots,
+  snapshots,       // Version 0.3.0.
+  strict_fencing,  // Version 0.4.0.
 };
-inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::snapshots;
+inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::strict_fencing;
 
 // A program below kFeatureLevel that has a connection to this process.
 struct OutdatedCaller {
