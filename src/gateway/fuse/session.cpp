@@ -34,7 +34,13 @@ Task<FileResult<void>> MountSession::ensure_open() {
 }
 
 Task<Done> MountSession::open_session() {
-  const auto session = co_await client_.execute({}, OpenSession{static_cast<std::uint32_t>(timeout_ / 1ms)});
+  const auto timeout_ms = static_cast<std::uint32_t>(timeout_ / 1ms);
+  auto session = co_await client_.execute({}, OpenSession{timeout_ms, previous_id_});
+  if (!session && session.error() == kTreeRestored) {
+    for (const auto& [inode, count] : open_counts_) stale_inodes_.insert(inode);
+    previous_id_ = 0;
+    session = co_await client_.execute({}, OpenSession{timeout_ms, previous_id_});
+  }
   id_ = session.value_or(0);
   // A session that was opened unknowingly expires, so to a waiting command this is a refusal.
   open_error_ = session || session.error() == kOutcomeUnknown ? kRefused : session.error();
@@ -46,7 +52,7 @@ void MountSession::record_fence(SessionId session) {
   log_message(LogLevel::warning,
               "mount session {} was fenced by a restore, or after {} ms without a renewal; starting a new session",
               session, timeout_ / 1ms);
-  id_ = 0;
+  previous_id_ = std::exchange(id_, 0);
   handle_fence_();
 }
 
@@ -85,6 +91,7 @@ std::vector<InodeNumber> MountSession::list_open_inodes() {
 void MountSession::remove_open_file(InodeNumber inode) {
   if (--open_counts_.at(inode) > 0) return;
   open_counts_.erase(inode);
+  stale_inodes_.erase(inode);
   if (open_orphans_.erase(inode) > 0) add_orphan(inode);
 }
 

@@ -36,6 +36,11 @@ class MountSession {
     while (true) {
       if (const FileResult<void> opened = co_await ensure_open(); !opened) co_return std::unexpected(opened.error());
       if (kMayRelyOnLocks && has_lost_locks_) co_return std::unexpected(EIO);
+      if constexpr (requires { command.inode; }) {
+        // Attributes stay readable, so that the file's path still resolves.
+        const bool uses_content = !std::is_same_v<Request, GetAttributes>;
+        if (uses_content && stale_inodes_.contains(command.inode)) co_return std::unexpected(ESTALE);
+      }
       caller.session = id_;
       auto reply = co_await client_.execute(caller, command, payload, {}, previous_attributes);
       if (reply || reply.error() != kSessionFenced) co_return reply;
@@ -84,12 +89,16 @@ class MountSession {
   const Duration timeout_;
   const std::function<void()> handle_fence_;
   SessionId id_ = 0;
+  SessionId previous_id_ = 0;  // As in OpenSession.
   std::optional<Future<Done>> opening_;
   int open_error_ = 0;
   bool has_lost_locks_ = false;
 
   std::unordered_map<InodeNumber, std::size_t> open_counts_;
   std::unordered_set<InodeNumber> open_orphans_;
+  // The files that were open during a restore. Their offsets and cached pages belong to the discarded content, and the
+  // kernel shares those pages between handles, so each is unusable until its last handle is closed.
+  std::unordered_set<InodeNumber> stale_inodes_;
   std::uint64_t observed_sequence_ = 0;
   InodeNumber next_orphan_ = 0;
   bool is_renewal_due_ = false;

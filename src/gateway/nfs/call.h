@@ -2,6 +2,8 @@
 
 // What the NFS and MOUNT procedures share.
 
+#include <sys/stat.h>
+
 #include <span>
 
 #include "client/file_client.h"
@@ -22,7 +24,10 @@ class NfsCall {
   // Authenticates `handle`. The first handle selects the call's tree, and one of another tree fails with EXDEV.
   FileResult<InodeNumber> resolve_handle(const nfs_fh3& handle);
   FileResult<EntryName> resolve_entry(const diropargs3& entry);
-  std::string make_handle(InodeNumber inode) const { return service.handles.encode_handle({volume, inode}); }
+  // `file` is from the reply to the last command.
+  std::string make_handle(const Attributes& file) const {
+    return service.handles.encode_handle({volume, file.inode, S_ISREG(file.mode) ? caller.restore_sequence : 0});
+  }
 
   std::uint64_t get_number() const { return id_.number; }
   // True if the client may have sent this call on an earlier connection too.
@@ -45,6 +50,9 @@ class NfsCall {
       }
       FileResult<typename Request::Reply> reply = std::unexpected(tree ? 0 : tree.error());
       if (tree) reply = co_await tree->execute(caller, command, payload, id_, &previous_attributes_);
+      if constexpr (requires { reply->restore_sequence; }) {
+        if (reply) caller.restore_sequence = reply->restore_sequence;
+      }
       if (reply) co_return reply;
       may_have_run |= reply.error() == kOutcomeUnknown;
       if (!may_have_run || (reply.error() != kRefused && reply.error() != kOutcomeUnknown)) co_return reply;
@@ -66,7 +74,7 @@ class NfsCall {
 
   const NfsService& service;
   NfsPeer& peer;
-  const Caller caller;
+  Caller caller;
   const Bytes arguments;
   Bytes trailing_arguments;  // What follows the procedure's argument type.
   VolumeId volume;

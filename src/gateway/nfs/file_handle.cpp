@@ -9,21 +9,25 @@ namespace {
 
 constexpr std::string_view kPrefix = "nfs1";  // The format version.
 constexpr std::size_t kTagSize = 16;
-constexpr std::size_t kHandleSize = kPrefix.size() + sizeof(FileAddress) + kTagSize;
+constexpr std::size_t kShortAddressSize = offsetof(FileAddress, restore_sequence);
 
 }  // namespace
 
 std::string FileHandleCodec::encode_handle(FileAddress file) const {
-  std::string handle = std::string(kPrefix).append(view_as_bytes(file));
+  const std::size_t address_size = file.restore_sequence == 0 ? kShortAddressSize : sizeof file;
+  std::string handle = std::string(kPrefix).append(view_as_bytes(file).substr(0, address_size));
   const Block256 tag = compute_mac(key_, "nfs file handle", handle);
   return handle.append(tag.begin(), tag.begin() + kTagSize);
 }
 
 std::optional<FileAddress> FileHandleCodec::decode_handle(std::string_view handle) const {
-  if (handle.size() != kHandleSize) return std::nullopt;
+  const std::size_t address_size = handle.size() - kPrefix.size() - kTagSize;
+  if (address_size != kShortAddressSize && address_size != sizeof(FileAddress)) return std::nullopt;
   FileAddress file;
-  std::memcpy(&file, handle.data() + kPrefix.size(), sizeof file);
-  if (CRYPTO_memcmp(encode_handle(file).data(), handle.data(), kHandleSize) != 0) return std::nullopt;
+  std::memcpy(static_cast<void*>(&file), handle.data() + kPrefix.size(), address_size);
+  const std::string expected = encode_handle(file);
+  if (expected.size() != handle.size() || CRYPTO_memcmp(expected.data(), handle.data(), handle.size()) != 0)
+    return std::nullopt;
   return file;
 }
 

@@ -9,6 +9,7 @@ namespace fhv::file {
 struct FileAddress {
   VolumeId volume;
   InodeNumber inode = 0;
+  std::uint64_t restore_sequence = 0;  // As in Caller. A handle omits 0.
 };
 
 // Converts between files and NFS file handles. A handle depends on no node, generation or gateway, and carries an

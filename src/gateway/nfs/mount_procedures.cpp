@@ -57,7 +57,7 @@ Task<FileResult<void>> mount_directory(NfsCall& call, const name3& arguments) {
     // A tree that does not exist looks like one that the client may not mount.
     co_return std::unexpected(is_retryable(inode.error()) ? EIO : EACCES);
   }
-  const std::string handle = call.make_handle(*inode);
+  const std::string handle = call.make_handle({.inode = *inode, .mode = S_IFDIR});
   unsigned flavor = AUTH_SYS;
   co_return call.add_result(xdr_mountres3_ok, {make_opaque<nfs_fh3>(handle), {1, &flavor}});
 }

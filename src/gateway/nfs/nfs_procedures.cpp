@@ -71,7 +71,7 @@ Outcome look_up_entry(NfsCall& call, const diropargs3& arguments) {
   FHV_CO_RETURN_IF_ERROR(entry);
   const auto reply = co_await call.execute(Lookup{*entry});
   FHV_CO_RETURN_IF_ERROR(reply);
-  const std::string handle = call.make_handle(reply->attributes.inode);
+  const std::string handle = call.make_handle(reply->attributes);
   co_return call.add_result(xdr_LOOKUP3resok,
                             {make_opaque<nfs_fh3>(handle), make_post_op_attr(call.volume, reply->attributes),
                              make_post_op_attr(call.volume, reply->directory)});
@@ -134,7 +134,7 @@ Outcome create_entry(NfsCall& call, const diropargs3& where, sattr3 attributes, 
   if (!S_ISREG(command.mode)) command.changes.size.reset();
   const auto reply = co_await call.execute(std::move(command));
   FHV_CO_RETURN_IF_ERROR(reply);
-  const std::string handle = call.make_handle(reply->attributes.inode);
+  const std::string handle = call.make_handle(reply->attributes);
   co_return call.add_result(xdr_CREATE3resok, {{TRUE, {make_opaque<nfs_fh3>(handle)}},
                                                make_post_op_attr(call.volume, reply->attributes),
                                                call.describe_change(reply->directory)});
@@ -205,7 +205,7 @@ void append_entry(NfsCall& call, const ListDirectory::Entry& entry, bool is_plus
   append_xdr(call.result, xdr_entry3, {TRUE, entry.inode, make_opaque<name3>(entry.name), entry.cookie});
   if (!is_plus) return;
   if (!entry.attributes) return append_xdr(call.result, xdr_entryplus3_suffix, {});
-  const std::string handle = call.make_handle(entry.inode);
+  const std::string handle = call.make_handle(*entry.attributes);
   append_xdr(call.result, xdr_entryplus3_suffix,
              {make_post_op_attr(call.volume, *entry.attributes), {TRUE, {make_opaque<nfs_fh3>(handle)}}});
 }

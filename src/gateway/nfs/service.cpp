@@ -77,6 +77,7 @@ FileResult<InodeNumber> NfsCall::resolve_handle(const nfs_fh3& handle) {
   if (!file) return std::unexpected(kBadHandle);
   if (volume && volume != file->volume) return std::unexpected(EXDEV);
   volume = file->volume;
+  if (file->restore_sequence != 0) caller.restore_sequence = file->restore_sequence;
   return file->inode;
 }
 

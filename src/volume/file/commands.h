@@ -42,6 +42,7 @@ inline constexpr std::uint32_t kAnonymousId = 65534;
 inline constexpr int kSessionFenced = ECONNRESET;
 inline constexpr int kExportDenied = ECONNREFUSED;
 inline constexpr int kGroupsRequired = ENOKEY;
+inline constexpr int kTreeRestored = EREMCHG;
 
 // The error is an errno value.
 template <typename T>
@@ -56,6 +57,9 @@ struct Caller {
   // If set, an NFS client's address in the form of ExportRule::address, to which the export rules are applied.
   std::string export_address;
   bool omits_groups = false;  // If set, a Write that depends on `groups` fails with kGroupsRequired.
+  // With `export_address`, the EntryReply::restore_sequence with which the client got its handle of a regular file. A
+  // command on that file fails with ESTALE if the tree has been restored since.
+  std::uint64_t restore_sequence = 0;
 };
 
 struct Attributes {
@@ -97,6 +101,7 @@ struct EmptyReply {};
 struct EntryReply {
   Attributes attributes;
   Attributes directory;
+  std::uint64_t restore_sequence = 0;  // For a caller with an export_address: that of the tree's latest restore, or 0.
 };
 
 // Who may read or write a file's data.
@@ -217,6 +222,7 @@ struct ListDirectory {
     Attributes directory;
     std::vector<Entry> entries;
     bool is_last_page = false;
+    std::uint64_t restore_sequence = 0;  // As in EntryReply.
   };
   InodeNumber inode = 0;
   std::uint64_t after_cookie = 0;
@@ -310,6 +316,9 @@ struct OpenSession {
   static constexpr bool kIsMutation = true;
   using Reply = SessionId;
   std::uint32_t timeout_ms = 0;
+  // The mount's session that has ended, or 0. The command fails with kTreeRestored if a restore has followed that
+  // session's start. A mount of version 0.3 or earlier omits the field, and so cannot use a restored tree.
+  std::optional<SessionId> previous_session;
 };
 
 // Renews Caller::session, ends the expired sessions, and releases one page of the unlinked files that are not open.

@@ -4,13 +4,28 @@ namespace fhv {
 namespace file {
 namespace {
 
+// An NFS client caches the pages and the size of an open file, so it must not use that file after a restore.
+// Directories stay valid, so that its mount recovers by lookups.
+template <typename Request>
+FileResult<typename Request::Reply> run_exported_command(Tree& tree, const Request& command) {
+  FHV_RETURN_IF_ERROR(apply_export_rules(tree, Request::kIsMutation));
+  if constexpr (requires { command.inode; }) {
+    if (tree.caller.restore_sequence != get_restore_sequence(tree)) {
+      const FileResult<Inode> inode = tree.load_inode(command.inode);
+      if (inode && S_ISREG(inode->attributes.mode)) return std::unexpected(ESTALE);
+    }
+  }
+  FileResult<typename Request::Reply> reply = run_command(tree, command);
+  if constexpr (requires { reply->restore_sequence; }) {
+    if (reply) reply->restore_sequence = get_restore_sequence(tree);
+  }
+  return reply;
+}
+
 template <typename Request>
 FileResult<typename Request::Reply> authorize_and_run(Tree& tree, const Request& command) {
   if (tree.caller.session != 0 && !is_session_open(tree, tree.caller.session)) return std::unexpected(kSessionFenced);
-  if (!tree.caller.export_address.empty()) {
-    FHV_RETURN_IF_ERROR(apply_export_rules(tree, Request::kIsMutation));
-  }
-  return run_command(tree, command);
+  return tree.caller.export_address.empty() ? run_command(tree, command) : run_exported_command(tree, command);
 }
 
 template <typename Request>

@@ -136,6 +136,9 @@ FileResult<SessionId> run_command(Tree& tree, const OpenSession& command) {
   if (command.timeout_ms < kMinSessionTimeoutMs || command.timeout_ms > kMaxSessionTimeoutMs) {
     return std::unexpected(EINVAL);
   }
+  if (command.previous_session != SessionId{0} && get_restore_sequence(tree) > command.previous_session.value_or(0)) {
+    return std::unexpected(kTreeRestored);
+  }
   const Session session{tree.transaction.get_sequence(), command.timeout_ms, advance_service_clock(tree)};
   if (end_expired_sessions(tree, load_sessions(tree), session.renewed_at_ms).size() >= kMaxSessionCount) {
     return std::unexpected(EUSERS);

@@ -16,7 +16,7 @@ bool is_restored_key(std::string_view key) {
   if (key.empty()) return false;
   const auto type = static_cast<KeyType>(key.front());
   return type != KeyType::session && type != KeyType::service_clock && type != KeyType::locks &&
-         type != KeyType::export_rules;
+         type != KeyType::export_rules && type != KeyType::restore;
 }
 
 Status restore_key(Transaction& transaction, const std::string& key, std::optional<Bytes> value) {
@@ -44,7 +44,11 @@ Status restore_key(Transaction& transaction, const std::string& key, std::option
   return {};
 }
 
+Sequence get_restore_sequence(Tree& tree) { return tree.load_record<Sequence>(make_key(KeyType::restore)).value_or(0); }
+
 void end_all_sessions(Transaction& transaction) {
+  const Bytes payload;
+  Tree(transaction, {}, payload).store_record(make_key(KeyType::restore), transaction.get_sequence());
   for (const KeyType type : {KeyType::session, KeyType::locks}) {
     const std::string end = make_key(type, std::numeric_limits<std::uint64_t>::max());
     for (KeyValue& row : transaction.scan_keys(make_key(type), end, kMaxDeletedKeyCount))

@@ -16,7 +16,7 @@ bool is_restored_key(std::string_view key);
 // Stores `value`, or deletes the key. An inode gets a new change time, by which caches and backup tools detect changes.
 Status restore_key(Transaction& transaction, const std::string& key, std::optional<Bytes> value);
 
-// Fences every mount, and releases its locks.
+// Fences every mount and releases its locks. Its open files become stale, as do the NFS handles of regular files.
 void end_all_sessions(Transaction& transaction);
 
 }  // namespace fhv::file

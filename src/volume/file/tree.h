@@ -7,6 +7,7 @@
 //   p DIRECTORY COOKIE   PositionRecord    l INODE   locks
 //   s SESSION            a mount session   o INODE   the sessions that may have an unlinked file open
 //   t                    the service clock e         export rules
+//   r                    the sequence of the latest restore
 //
 // The data of a file that is not inline is the extent object with its inode number, and ends at or before its size.
 
@@ -31,6 +32,7 @@ enum class KeyType : char {
   name = 'n',
   orphan = 'o',
   position = 'p',
+  restore = 'r',
   session = 's',
   service_clock = 't',
   xattrs = 'x',
@@ -131,6 +133,8 @@ void apply_changes(Tree& tree, Inode& inode, const AttributeChanges& changes);
 
 // Returns the sequence of the last visible mutation that was no session renewal.
 Sequence get_tree_version(Tree& tree);
+// Returns the sequence at which the tree's latest restore began, or 0.
+Sequence get_restore_sequence(Tree& tree);
 bool is_session_open(Tree& tree, SessionId session);
 // Disposes of a regular file whose last link was removed. Returns true if it is retained for a session.
 bool release_unlinked_file(Tree& tree, const Inode& inode, const OpenInodes& open_inodes);
