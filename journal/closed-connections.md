@@ -56,5 +56,4 @@ other work, so the rates vary by a factor of two and cannot show a cost of a few
 
 ## What remains
 
-A close that has not reached the gateway's machine cannot be known. An NFS `SETATTR` that alters nothing, within 10 ms
-of another change, is answered with a read, so only that other change has a range.
+A close that has not reached the gateway's machine cannot be known.

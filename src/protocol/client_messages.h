@@ -20,9 +20,9 @@ struct RequestId {
   // equality, which suits ids derived from another protocol's, such as NFS transaction ids.
   bool is_ordered = true;
   // A derived id recurs when its sender restarts. The stored result of an equal number is then another request's, and
-  // is ignored: if it was stored at or before `first_use_bound`, or more than a nonzero `max_age_seconds` ago.
+  // is ignored if it was stored at or before `first_use_bound`.
   HistoryPosition first_use_bound;
-  std::uint32_t max_age_seconds = 0;
+  std::uint32_t max_age_seconds = 0;  // Ignored. Version 0.3.0 sends it.
 };
 
 using ConnectionId = StrongId<struct ConnectionIdTag>;

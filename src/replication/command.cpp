@@ -32,9 +32,9 @@ Result<Bytes> execute_request(Transaction& transaction, const Configuration& con
   return execute(transaction, request.command, request.data);
 }
 
-bool is_repeat(const RequestId& id, const SlotValue& slot, std::uint64_t unix_seconds) {
-  if (slot.number != id.number || (slot.position && *slot.position <= id.first_use_bound)) return false;
-  return id.max_age_seconds == 0 || unix_seconds <= slot.unix_seconds + id.max_age_seconds;
+bool is_repeat(const RequestId& id, const SlotValue& slot) {
+  if (slot.number != id.number) return false;
+  return !slot.position || *slot.position > id.first_use_bound;
 }
 
 Result<Bytes> run_mutation(Transaction& transaction, const Configuration& configuration, const IoRequest& request) {
@@ -48,7 +48,7 @@ Result<Bytes> run_mutation(Transaction& transaction, const Configuration& config
   if (stored) {
     Result<SlotValue> slot = decode<SlotValue>(*stored);
     if (!slot) return std::unexpected(std::move(slot.error()));
-    if (is_repeat(id, *slot, unix_seconds)) return std::move(slot->result);
+    if (is_repeat(id, *slot)) return std::move(slot->result);
     if (id.is_ordered && id.number < slot->number) {
       return make_error(ErrorCode::fenced, "request {} in slot {} was superseded by request {}", id.number, id.slot,
                         slot->number);

@@ -1,6 +1,8 @@
 #include "volume/footprint.h"
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
 
 #include "volume/bucket/records.h"
 #include "volume/file/tree.h"
@@ -20,13 +22,35 @@ bool is_content_key(VolumeKind kind, std::string_view key) {
   return type == file::KeyType::name || type == file::KeyType::content || type == file::KeyType::xattrs;
 }
 
-// The operations do not show these: a small file has no extents, a truncation punches only what exists, and every
-// command stores the inode. A change of attributes covers the whole file, since each write sets some of them.
+// Covers the whole of each inode that `operations` store or delete, except `directories`.
+void add_changed_inodes(const std::vector<Operation>& operations, std::initializer_list<file::InodeNumber> directories,
+                        Footprint& footprint) {
+  for (const Operation& operation : operations) {
+    file::InodeNumber inode = 0;
+    if (operation.key.size() != 1 + sizeof inode || operation.key.front() != std::to_underlying(file::KeyType::inode))
+      continue;
+    std::memcpy(&inode, &operation.key[1], sizeof inode);
+    inode = std::byteswap(inode);
+    if (std::ranges::count(directories, inode) == 0) footprint.push_back({inode, 0, kMaxObjectSize});
+  }
+}
+
+// The operations do not show these: a small file has no extents, a truncation punches only what exists, an unlinked
+// file can be retained, and every command stores the inode. A change of a file's attributes, size or names covers the
+// whole file.
 void add_file_ranges(const Bytes& command, const std::vector<Operation>& operations, Footprint& footprint) {
   const Result<file::FileRequest> request = decode<file::FileRequest>(command);
   if (!request) return;
   if (const auto* change = std::get_if<file::SetAttributes>(&request->command)) {
     footprint.push_back({change->inode, 0, kMaxObjectSize});
+  } else if (const auto* allocation = std::get_if<file::Allocate>(&request->command)) {
+    footprint.push_back({allocation->inode, 0, kMaxObjectSize});
+  } else if (const auto* creation = std::get_if<file::Create>(&request->command)) {
+    if (creation->changes.size) add_changed_inodes(operations, {creation->entry.directory}, footprint);
+  } else if (const auto* removal = std::get_if<file::Remove>(&request->command)) {
+    add_changed_inodes(operations, {removal->entry.directory}, footprint);
+  } else if (const auto* rename = std::get_if<file::Rename>(&request->command)) {
+    add_changed_inodes(operations, {rename->source.directory, rename->target.directory}, footprint);
   } else if (const auto* write = std::get_if<file::Write>(&request->command)) {
     const std::string key = file::make_key(file::KeyType::content, write->inode);
     const auto inline_write = std::ranges::find(operations, key, &Operation::key);

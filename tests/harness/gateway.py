@@ -1,10 +1,11 @@
 """Foreground servers that a test starts, kills and restarts."""
 
+import contextlib
 import os
 import signal
 import subprocess
 
-from harness.environment import accepts_connections, reserve_port, wait_until
+from harness.environment import accepts_connections, read_process_state, reserve_port, wait_until
 
 
 class Server:
@@ -53,6 +54,16 @@ class Gateway(Server):
 
     def is_ready(self):
         return accepts_connections(self.host, self.port)
+
+
+@contextlib.contextmanager
+def freeze_gateway(gateway):
+    gateway.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: read_process_state(gateway.process.pid) == "T", "the gateway to stop")
+    try:
+        yield
+    finally:
+        gateway.process.send_signal(signal.SIGCONT)
 
 
 class Mount(Server):

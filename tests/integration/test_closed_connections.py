@@ -1,7 +1,5 @@
 """A write from a connection that its client has closed never overwrites a later write (R11)."""
 
-import contextlib
-import signal
 import socket
 import struct
 import time
@@ -10,7 +8,8 @@ import pytest
 
 from harness import nfs_client as nfs
 from harness import reserve_port, wait_until
-from harness.environment import read_metric_sum, read_process_state
+from harness.environment import read_metric_sum
+from harness.gateway import freeze_gateway
 from harness.nbd_client import DISCONNECT_REQUEST, connect_export, connect_raw_export, encode_write_request
 from harness.s3 import S3Endpoint
 
@@ -25,16 +24,6 @@ class Metrics:
 
     def read_sum(self, name):
         return read_metric_sum(self.address, name)
-
-
-@contextlib.contextmanager
-def freeze_gateway(gateway):
-    gateway.process.send_signal(signal.SIGSTOP)
-    wait_until(lambda: read_process_state(gateway.process.pid) == "T", "the gateway to stop")
-    try:
-        yield
-    finally:
-        gateway.process.send_signal(signal.SIGCONT)
 
 
 def read_reply_errors(client, count):

@@ -245,19 +245,17 @@ def test_redundant_chmod_is_checked_and_its_resend_undoes_nothing(gateway, tree)
     def get_mode():
         return int.from_bytes(client.call(nfs.GETATTR, file)[1][4:8], "big")
 
-    def keeps_change_time(xid):
+    for xid in range(20):
         change_time = change_mode(client, 0o600)[1][-8:]
         status, result = change_mode(client, 0o600, xid=xid)
-        assert status == nfs.OK
+        # Only a mutation, which advances the change time, fences a SETATTR of a closed connection.
+        assert status == nfs.OK and result[-8:] > change_time
         assert change_mode(other_client, 0o640)[0] == change_mode(client, 0o600, xid=xid)[0] == nfs.OK
         assert get_mode() == 0o640
         assert change_mode(client, 0o600)[0] == nfs.OK and get_mode() == 0o600
         client.uid = 1002
         assert change_mode(client, 0o600)[0] == nfs.PERM
         client.uid = 1001
-        return result[-8:] == change_time
-
-    assert any(keeps_change_time(xid) for xid in range(1000))
 
 
 def test_detached_tree_gives_jukebox_except_to_a_possible_resend(shared_cluster, tree):

@@ -18,8 +18,14 @@ inline constexpr int kGarbageArguments = EBADMSG;
 // One call in progress.
 class NfsCall {
  public:
-  NfsCall(const NfsService& service, NfsPeer& peer, Caller caller, RequestId request_id, Bytes arguments)
-      : service(service), peer(peer), caller(std::move(caller)), arguments(std::move(arguments)), id_(request_id) {}
+  NfsCall(const NfsService& service, NfsPeer& peer, Caller caller, std::uint32_t xid, RequestId request_id,
+          Bytes arguments)
+      : service(service),
+        peer(peer),
+        caller(std::move(caller)),
+        arguments(std::move(arguments)),
+        id_(request_id),
+        arrival_(peer.resends.record_arrival(request_id.number, xid)) {}
 
   // Authenticates `handle`. The first handle selects the call's tree, and one of another tree fails with EXDEV.
   FileResult<InodeNumber> resolve_handle(const nfs_fh3& handle);
@@ -30,8 +36,9 @@ class NfsCall {
   }
 
   std::uint64_t get_number() const { return id_.number; }
-  // True if the client may have sent this call on an earlier connection too.
-  bool may_be_resend() const { return peer.possible_resends.contains(id_.number); }
+  bool is_mutation() const { return is_mutation_; }
+  // The client mounts the call's tree. Precondition: a command has succeeded.
+  void record_mount() { peer.resends.record_mount(volume, arrival_.xid); }
 
   // Runs `command` in the call's tree.
   //
@@ -39,15 +46,9 @@ class NfsCall {
   // already have run is therefore never reported as refused (R10): it is repeated here until its outcome is known.
   template <typename Request>
   Task<FileResult<typename Request::Reply>> execute(Request command, Bytes payload = {}) {
-    bool may_have_run = Request::kIsMutation && may_be_resend();
-    if (may_have_run && std::is_same_v<Request, Write>) id_.max_age_seconds = kMaxWriteResendAge / 1s;
+    bool may_have_run = Request::kIsMutation && prepare_mutation();
     while (true) {
-      FileResult<FileClient> tree = co_await open_tree();
-      if (tree && Request::kIsMutation && !may_be_resend()) {
-        if (const FileResult<void> bounded = co_await bound_first_use(*tree); !bounded) {
-          tree = std::unexpected(bounded.error());
-        }
-      }
+      const FileResult<FileClient> tree = co_await open_tree();
       FileResult<typename Request::Reply> reply = std::unexpected(tree ? 0 : tree.error());
       if (tree) reply = co_await tree->execute(caller, command, payload, id_, &previous_attributes_);
       if constexpr (requires { reply->restore_sequence; }) {
@@ -84,15 +85,15 @@ class NfsCall {
  private:
   static constexpr Duration kUnknownOutcomeTimeout = 30s;
   static constexpr Duration kRepeatInterval = 20ms;
-  // A client that restarts with its file handles, as from a saved VM, can send a new call that looks like a resend. A
-  // WRITE that runs twice before its reply does less harm than one that is acknowledged and never runs.
-  static constexpr Duration kMaxWriteResendAge = 2min;
 
+  // Returns true if the client may have sent this call on an earlier connection too.
+  bool prepare_mutation();
+  // Also gives the connection a position in the tree.
   Task<FileResult<FileClient>> open_tree() const;
-  // Keeps the results of earlier connections' calls from answering this call, which is no resend.
-  Task<FileResult<void>> bound_first_use(const FileClient& tree);
 
   RequestId id_;
+  const ResendDetector::Arrival arrival_;
+  bool is_mutation_ = false;
   const Instant start_time_ = get_time();
   std::vector<PreviousAttributes> previous_attributes_;
 };

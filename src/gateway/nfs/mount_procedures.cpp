@@ -48,7 +48,6 @@ Task<Result<InodeNumber>> resolve_mount_path(NfsCall& call, std::string path) {
 }
 
 Task<FileResult<void>> mount_directory(NfsCall& call, const name3& arguments) {
-  call.peer.may_carry_resends = false;
   const std::string path(view_opaque(arguments));
   if (path.size() > kMaxMountPathLength) co_return std::unexpected(ENAMETOOLONG);
   const Result<InodeNumber> inode = co_await resolve_mount_path(call, path);
@@ -59,6 +58,7 @@ Task<FileResult<void>> mount_directory(NfsCall& call, const name3& arguments) {
   }
   const std::string handle = call.make_handle({.inode = *inode, .mode = S_IFDIR});
   unsigned flavor = AUTH_SYS;
+  call.record_mount();
   co_return call.add_result(xdr_mountres3_ok, {make_opaque<nfs_fh3>(handle), {1, &flavor}});
 }
 

@@ -7,7 +7,6 @@
 #include <algorithm>
 
 #include "gateway/nfs/call.h"
-#include "volume/file/redundant_changes.h"
 
 namespace fhv::file {
 namespace {
@@ -34,35 +33,13 @@ Outcome get_attributes(NfsCall& call, const nfs_fh3& handle) {
   co_return call.add_result(xdr_fattr3, make_fattr(call.volume, reply->attributes));
 }
 
-// Yields the file's attributes if `command` needs no mutation.
-//
-// No record then stops another copy of the call, which could undo a later change. So a call that an earlier connection
-// may have carried always mutates, and this connection remembers the others. A client sends a call on a later
-// connection only if it has no reply, and that copy then runs in the call's place.
-Task<std::optional<Attributes>> try_redundant_change(NfsCall& call, SetAttributes command) {
-  if (call.may_be_resend() || !alters_only_change_time(command, call.peer.last_changed_file)) co_return std::nullopt;
-  const auto current = co_await call.execute(GetAttributes{command.inode});
-  if (!current || !is_redundant(command, *current)) co_return std::nullopt;
-  std::deque<std::uint64_t>& calls = call.peer.unrecorded_calls;
-  if (calls.size() == kMaxSlotCount) calls.pop_front();
-  calls.push_back(call.get_number());
-  co_return current->attributes;
-}
-
 Outcome set_attributes(NfsCall& call, const SETATTR3args& arguments) {
   const auto inode = call.resolve_handle(arguments.object);
   FHV_CO_RETURN_IF_ERROR(inode);
   SetAttributes command{*inode, convert_sattr(arguments.new_attributes), DataAccess::by_mode_or_owner};
   if (arguments.guard != nullptr) command.expected_change_time = convert_nfs_time(*arguments.guard);
-  if (std::ranges::count(call.peer.unrecorded_calls, call.get_number()) > 0)
-    co_return call.add_result(xdr_wcc_data, {});
-  if (const std::optional<Attributes> file = co_await try_redundant_change(call, command)) {
-    const PreviousAttributes previous{file->inode, file->size, file->modify_time, file->change_time};
-    co_return call.add_result(xdr_wcc_data, make_wcc_data(call.volume, {previous}, *file));
-  }
   const auto reply = co_await call.execute(command);
   FHV_CO_RETURN_IF_ERROR(reply);
-  call.peer.last_changed_file = *reply;
   co_return call.add_result(xdr_wcc_data, call.describe_change(*reply));
 }
 
@@ -119,7 +96,6 @@ Outcome write_file(NfsCall& call, const WRITE3args& arguments) {
   const auto reply = co_await call.execute(Write{*inode, arguments.offset, DataAccess::by_mode_or_owner},
                                            call.trailing_arguments.slice(0, arguments.count));
   FHV_CO_RETURN_IF_ERROR(reply);
-  call.peer.last_changed_file = *reply;
   co_return call.add_result(xdr_WRITE3resok, {call.describe_change(*reply), arguments.count, FILE_SYNC, kVerifier});
 }
 
@@ -249,9 +225,9 @@ Outcome get_usage(NfsCall& call, const nfs_fh3& handle) {
 }
 
 Outcome get_transfer_limits(NfsCall& call, const nfs_fh3& handle) {
-  call.peer.may_carry_resends = false;  // Clients ask when they mount, so this connection replaces no earlier one.
-  const auto inode = call.resolve_handle(handle);
-  FHV_CO_RETURN_IF_ERROR(inode);
+  const auto reply = co_await fetch_attributes(call, handle);
+  FHV_CO_RETURN_IF_ERROR(reply);
+  call.record_mount();  // Linux sends its MNT on a separate connection.
   co_return call.add_result(xdr_FSINFO3resok,
                             {.rtmax = kMaxNfsTransferSize,
                              .rtpref = kMaxNfsTransferSize,
@@ -266,8 +242,8 @@ Outcome get_transfer_limits(NfsCall& call, const nfs_fh3& handle) {
 }
 
 Outcome get_name_limits(NfsCall& call, const nfs_fh3& handle) {
-  const auto inode = call.resolve_handle(handle);
-  FHV_CO_RETURN_IF_ERROR(inode);
+  const auto reply = co_await fetch_attributes(call, handle);  // Applies the export rules.
+  FHV_CO_RETURN_IF_ERROR(reply);
   co_return call.add_result(xdr_PATHCONF3resok, {.linkmax = kMaxLinkCount,
                                                  .name_max = kMaxNameLength,
                                                  .no_trunc = TRUE,

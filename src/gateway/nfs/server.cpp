@@ -23,9 +23,7 @@ constexpr std::uint32_t kLastFragmentBit = 1U << 31;
 constexpr Duration kFirstCallTimeout = 10s;
 constexpr Duration kRecordTimeout = 60s;
 constexpr Duration kIdleTimeout = 6min;  // Linux closes an idle connection itself after 5 minutes.
-// A connection can carry resends until it has waited this long for calls, in total and after its first. Time in which
-// the gateway does not read, or a record is in transit, delays the resends too and does not count.
-constexpr Duration kResendPeriod = 5s;
+constexpr Duration kIdleSampleInterval = 100ms;
 
 class Connection {
  public:
@@ -33,6 +31,7 @@ class Connection {
       : service_(service), stream_(stream), peer_{std::move(address), &connection_} {}
 
   Task<> serve() {
+    scope_.spawn(sample_idle_time());
     for (Duration timeout = kFirstCallTimeout;; timeout = kIdleTimeout) {
       timer_.clear_deadline();
       while (pending_count_ >= kMaxPendingCallCount) co_await call_finished_.wait();
@@ -52,11 +51,10 @@ class Connection {
     ByteChain fragments;
     std::size_t size = 0;
     for (std::uint32_t mark = 0; (mark & kLastFragmentBit) == 0;) {
-      const Instant wait_start = get_time();
+      is_between_records_ = fragments.empty();
       const Result<Bytes> header = co_await reader_.read_exactly(sizeof mark);
+      is_between_records_ = false;
       if (!header) co_return header;
-      if (!peer_.possible_resends.empty()) idle_time_ += get_time() - wait_start;
-      peer_.may_carry_resends &= idle_time_ < kResendPeriod;
       if (fragments.empty()) timer_.set_timeout(kRecordTimeout);
       std::memcpy(&mark, header->data(), sizeof mark);
       mark = std::byteswap(mark);
@@ -81,9 +79,25 @@ class Connection {
     call_finished_.notify_all();
     if (!reply) co_return close_connection(reply.error());
     if (reply->empty()) co_return;
+    if (peer_.resends.needs_empty_input() && is_input_empty()) peer_.resends.record_empty_input();
     const std::uint32_t mark = std::byteswap(static_cast<std::uint32_t>(get_total_size(*reply)) | kLastFragmentBit);
     reply->insert(reply->begin(), Bytes::copy_from({reinterpret_cast<const char*>(&mark), sizeof mark}));
     writer_.enqueue(std::move(*reply));
+  }
+
+  bool is_input_empty() const {
+    return is_between_records_ && connection_.is_open() && (watch_ == nullptr || !watch_->has_read_ahead());
+  }
+
+  // A late sample counts for little more than its interval, since a pause of the gateway delays the resends too.
+  Task<> sample_idle_time() {
+    while (peer_.resends.is_in_resend_period()) {
+      const Instant start_time = get_time();
+      co_await sleep_for(kIdleSampleInterval);
+      if (pending_count_ > 0 || !is_input_empty()) continue;
+      peer_.resends.record_empty_input();
+      peer_.resends.record_idle_time(std::min(get_time() - start_time, 2 * kIdleSampleInterval));
+    }
   }
 
   void close_connection(const Error& error) {
@@ -93,13 +107,14 @@ class Connection {
 
   const NfsService& service_;
   Stream& stream_;
-  SocketConnection connection_{stream_.watch_peer(), /*is_pipelined=*/true};
+  PeerWatch* const watch_ = stream_.watch_peer();
+  SocketConnection connection_{watch_, /*is_pipelined=*/true};
   NfsPeer peer_;
   BufferedReader reader_{stream_};
   BatchWriter writer_{stream_};
   DeadlineTimer timer_{[this] { stream_.shut_down(); }};
   std::size_t pending_count_ = 0;
-  Duration idle_time_{};
+  bool is_between_records_ = false;
   Signal call_finished_;
   TaskScope scope_;
 };

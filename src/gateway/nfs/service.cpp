@@ -51,10 +51,23 @@ ByteChain make_reply(unsigned xid, std::initializer_list<unsigned> words, std::s
   return {Bytes::copy_from(reply.append(result))};
 }
 
+// The tree stores every other result of a mutation, and repeats it for a retransmission.
+bool is_unstored_error(int error_number) {
+  return error_number == kRefused || error_number == ENOSPC || error_number == EIO;
+}
+
+Task<FileResult<void>> run_unless_refused(const Procedure& procedure, NfsCall& call) {
+  ResendDetector& resends = call.peer.resends;
+  if (const std::optional<int> refusal = resends.find_refusal(call.get_number())) co_return std::unexpected(*refusal);
+  const FileResult<void> outcome = co_await procedure.run(call);
+  if (outcome || !call.is_mutation() || !is_unstored_error(outcome.error())) co_return outcome;
+  co_return resends.record_refusal(call.get_number(), outcome.error()) ? outcome : std::unexpected(kOutcomeUnknown);
+}
+
 Task<Result<ByteChain>> run_procedure(const Procedure& procedure, NfsCall& call, unsigned xid) {
   static Metric& jukebox_count =
       get_metric(MetricType::counter, "fhv_nfs_jukebox_total", "NFS calls answered with NFS3ERR_JUKEBOX.");
-  const FileResult<void> outcome = co_await procedure.run(call);
+  const FileResult<void> outcome = co_await run_unless_refused(procedure, call);
   if (outcome) {
     ByteChain reply = make_reply(xid, {SUCCESS, NFS3_OK}, call.result);
     if (!call.result_data.empty()) reply.push_back(call.result_data);
@@ -87,23 +100,28 @@ FileResult<EntryName> NfsCall::resolve_entry(const diropargs3& entry) {
   return EntryName{*directory, std::string(view_opaque(entry.name))};
 }
 
-Task<FileResult<void>> NfsCall::bound_first_use(const FileClient& tree) {
-  if (!peer.first_use_bounds.contains(volume)) {
-    const FileResult<HistoryPosition> position = co_await tree.fetch_position();
-    FHV_CO_RETURN_IF_ERROR(position);
-    peer.first_use_bounds.try_emplace(volume, *position);  // A concurrent call may have used an earlier position.
-  }
-  id_.first_use_bound = peer.first_use_bounds.at(volume);
-  co_return FileResult<void>{};
+bool NfsCall::prepare_mutation() {
+  const ResendDetector::Verdict verdict = peer.resends.classify_mutation(arrival_, volume);
+  is_mutation_ = true;
+  id_.first_use_bound = verdict.first_use_bound;
+  return verdict.may_be_resend;
 }
 
 Task<FileResult<FileClient>> NfsCall::open_tree() const {
-  Result<std::shared_ptr<VolumeClient>> tree = co_await service.client.open_volume_by_id(volume);
-  if (tree) (*tree)->record_stateless_use();
-  if (tree) co_return FileClient(std::move(*tree), peer.connection);
-  co_return std::unexpected(tree.error().code == ErrorCode::not_found ? ESTALE
-                            : is_retryable(tree.error())              ? kRefused
-                                                                      : EIO);
+  Result<std::shared_ptr<VolumeClient>> opened = co_await service.client.open_volume_by_id(volume);
+  if (!opened) {
+    co_return std::unexpected(opened.error().code == ErrorCode::not_found ? ESTALE
+                              : is_retryable(opened.error())              ? kRefused
+                                                                          : EIO);
+  }
+  (*opened)->record_stateless_use();
+  FileClient tree(std::move(*opened), peer.connection);
+  if (!peer.resends.has_position(volume)) {
+    const FileResult<HistoryPosition> position = co_await tree.fetch_position();
+    FHV_CO_RETURN_IF_ERROR(position);
+    peer.resends.record_position(volume, *position);
+  }
+  co_return tree;
 }
 
 Task<Result<ByteChain>> execute_rpc_call(const NfsService& service, NfsPeer& peer, Bytes record) {
@@ -133,9 +151,7 @@ Task<Result<ByteChain>> execute_rpc_call(const NfsService& service, NfsPeer& pee
   const RequestId request_id = derive_request_id(*caller, *header, arguments.view());
   // A duplicate could be refused while the original goes on to succeed.
   if (!peer.pending_calls.insert(request_id.number).second) co_return ByteChain{};
-  peer.may_carry_resends &= peer.possible_resends.size() < kMaxSlotCount;
-  if (peer.may_carry_resends) peer.possible_resends.insert(request_id.number);
-  NfsCall call(service, peer, std::move(*caller), request_id, arguments);
+  NfsCall call(service, peer, std::move(*caller), xid, request_id, arguments);
   Result<ByteChain> reply = co_await run_procedure(procedure, call, xid);
   peer.pending_calls.erase(request_id.number);
   co_return reply;

@@ -44,13 +44,11 @@ TEST_F(DerivedRequestIdTest, IgnoresResultsUpToTheFirstUseBound) {
   EXPECT_FALSE(is_executed(2, {1, 1000}));
 }
 
-TEST_F(DerivedRequestIdTest, IgnoresResultsOlderThanTheMaximumAge) {
+TEST_F(DerivedRequestIdTest, RepeatsAResultOfAnyAge) {
   ASSERT_TRUE(is_executed(1, {}));
-  tree.scheduler.advance_time(120s);
-  EXPECT_FALSE(is_executed(1, {}, 120));
-  tree.scheduler.advance_time(1s);
+  tree.scheduler.advance_time(23h);
   EXPECT_FALSE(is_executed(1, {}));
-  EXPECT_TRUE(is_executed(1, {}, 120));
+  EXPECT_FALSE(is_executed(1, {}, /*max_age_seconds=*/120));
 }
 
 }  // namespace

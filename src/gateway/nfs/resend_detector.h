@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "io/scheduler.h"
+#include "protocol/client_messages.h"
+
+namespace fhv::file {
+
+// Tells which calls of one connection the client may have sent on another connection too.
+//
+// A client resends its unanswered calls right after it reconnects. They may have run already, on this gateway or
+// another. Every later call is new, even if an earlier connection carried the same bytes, as after a restart of the
+// client. A new call can still be overtaken by its own resend on a later connection.
+class ResendDetector {
+ public:
+  struct Arrival {
+    std::uint64_t number = 0;  // As in RequestId.
+    std::uint32_t xid = 0;
+    std::uint64_t index = 0;
+    bool is_in_resend_period = false;
+  };
+  struct Verdict {
+    bool may_be_resend = false;
+    HistoryPosition first_use_bound;  // As in RequestId.
+  };
+
+  Arrival record_arrival(std::uint64_t number, std::uint32_t xid);
+  Verdict classify_mutation(const Arrival& call, VolumeId tree);
+
+  bool has_position(VolumeId tree) const { return trees_.contains(tree); }
+  // Only the first position of a tree counts. It must precede every mutation of this connection.
+  void record_position(VolumeId tree, HistoryPosition position);
+  // The call `xid` mounts `tree`, so the calls that follow its reply are new. Precondition: has_position(tree).
+  void record_mount(VolumeId tree, std::uint32_t xid);
+
+  // The client takes a refused mutation as not executed, so a retransmission that is on its way must be refused too.
+  // Returns false if too many refusals may still have one, and the call must stay unanswered.
+  [[nodiscard]] bool record_refusal(std::uint64_t number, int error_number);
+  std::optional<int> find_refusal(std::uint64_t number) const;
+
+  // A position, a mount or a refusal says nothing about the calls that were waiting in the socket at that time.
+  bool needs_empty_input() const { return needs_empty_input_; }
+  void record_empty_input();
+
+  bool is_in_resend_period() const;
+  // For time in which the connection had no input and no call in progress.
+  void record_idle_time(Duration duration);
+
+ private:
+  static constexpr std::uint64_t kNoIndex = ~std::uint64_t{0};
+  struct TreeEvidence {
+    HistoryPosition position;
+    std::optional<std::uint32_t> mount_xid;
+    // Of the first call that reached the socket after each.
+    std::uint64_t position_index = kNoIndex;
+    std::uint64_t mount_index = kNoIndex;
+  };
+
+  std::uint64_t call_count_ = 0;
+  Duration idle_time_{};
+  bool needs_empty_input_ = false;
+  std::map<VolumeId, TreeEvidence> trees_;
+  std::set<std::uint64_t> possible_resends_;
+  std::map<std::uint64_t, int> refusals_;
+  std::deque<std::uint64_t> refusal_order_;
+  std::size_t evictable_refusal_count_ = 0;
+};
+
+}  // namespace fhv::file

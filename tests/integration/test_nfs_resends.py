@@ -1,0 +1,128 @@
+"""An NFS call runs at most once, and one that was refused or abandoned destroys nothing."""
+
+import time
+
+import pytest
+
+from harness import nfs_client as nfs
+from harness import reserve_port, wait_until
+from harness.environment import read_metric_sum
+from harness.files import create_tree, send_verb
+from harness.gateway import freeze_gateway
+from harness.nfs_client import NfsClient
+
+LINK, UNCHECKED = 15, 0
+SIZE_ZERO = (0, 0, 0, 1, 0, 0, 0, 0)
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(create_module_cluster):
+    return create_module_cluster(3)
+
+
+@pytest.fixture(scope="module")
+def gateway(shared_cluster):
+    return shared_cluster.start_gateway("nfs")
+
+
+@pytest.fixture
+def frozen_gateway(shared_cluster):
+    """A second gateway, which the test freezes."""
+    metrics_address = f"127.0.0.1:{reserve_port()}"
+    server = shared_cluster.start_gateway("nfs", "--metrics-listen", metrics_address)
+    server.count_connections = lambda: read_metric_sum(metrics_address, "fhv_nfs_connections")
+    yield server
+    server.stop()
+
+
+@pytest.fixture
+def tree(shared_cluster):
+    return create_tree(shared_cluster)
+
+
+def write_file(client, file, offset, data):
+    assert client.call(nfs.WRITE, file, 0, offset, len(data), nfs.FILE_SYNC, data)[0] == nfs.OK
+
+
+def read_path(client, root, name):
+    status, result = client.call(nfs.LOOKUP, root, name)
+    assert status == nfs.OK
+    return nfs.decode_opaque(client.call(nfs.READ, nfs.decode_opaque(result), 0, 0, 65536)[1][96:])
+
+
+def test_delayed_original_of_a_connections_first_change_does_not_run(gateway, frozen_gateway, tree):
+    setup_client, client = NfsClient(gateway), NfsClient(frozen_gateway)
+    setup_client.create_file(setup_client.mount(tree), b"file")
+    root = client.mount(tree)
+    with freeze_gateway(frozen_gateway):
+        client.send_call(nfs.REMOVE, root, b"file")
+        reply = NfsClient(gateway).call(nfs.REMOVE, root, b"file", xid=client.next_xid - 1)
+        write_file(setup_client, setup_client.create_file(root, b"file"), 0, b"later")
+    assert client.receive_result() == reply
+    assert read_path(client, root, b"file") == b"later"
+
+
+@pytest.mark.parametrize("event", ["gateway pause", "mount of another tree", "second mount of the tree"])
+def test_resend_is_recognized_after(shared_cluster, frozen_gateway, tree, event):
+    other_tree = create_tree(shared_cluster)
+    client = NfsClient(frozen_gateway)
+    root, other_root = client.mount(tree), client.mount(other_tree)
+    client.create_file(root, b"file")
+    xid = client.next_xid
+    reply = client.call(nfs.REMOVE, root, b"file")
+    write_file(client, client.create_file(root, b"file"), 0, b"later")
+
+    reconnected = NfsClient(frozen_gateway)
+    reconnected.next_xid = client.next_xid
+    assert reconnected.call(nfs.GETATTR, root)[0] == nfs.OK
+    if event == "gateway pause":
+        with freeze_gateway(frozen_gateway):
+            reconnected.send_call(nfs.REMOVE, root, b"file", xid=xid)
+            time.sleep(5.5)
+    else:
+        assert reconnected.call(nfs.FSINFO, other_root if event == "mount of another tree" else root)[0] == nfs.OK
+        reconnected.send_call(nfs.REMOVE, root, b"file", xid=xid)
+    assert reconnected.receive_result() == reply
+    assert read_path(client, root, b"file") == b"later"
+
+
+def test_retransmission_of_a_refused_call_is_refused(shared_cluster, gateway, tree):
+    client = NfsClient(gateway)
+    call = (nfs.MKDIR, client.mount(tree), b"lock", *nfs.NO_ATTRIBUTES)
+    send_verb(shared_cluster, "detach", tree)
+    assert client.call(*call)[0] == nfs.JUKEBOX
+    send_verb(shared_cluster, "attach", tree)
+    assert client.call(*call, xid=client.reply_xid)[0] == nfs.JUKEBOX
+    assert client.call(*call)[0] == nfs.OK
+
+
+@pytest.mark.parametrize("procedure", ["REMOVE", "RENAME"])
+def test_abandoned_unlink_of_a_retained_file_keeps_a_later_write(gateway, frozen_gateway, tree, procedure):
+    old_client, new_client = NfsClient(frozen_gateway), NfsClient(gateway)
+    root = old_client.mount(tree)
+    old_client.create_file(root, b"source")
+    file = old_client.create_file(root, b"target")
+    assert old_client.call(LINK, file, root, b"link")[0] == nfs.OK
+    with freeze_gateway(frozen_gateway):
+        source = (root, b"source") if procedure == "RENAME" else ()
+        old_client.send_call(getattr(nfs, procedure), *source, root, b"target")
+        old_client.close()
+        write_file(new_client, file, 0, b"later")
+    wait_until(lambda: frozen_gateway.count_connections() == 0, "the gateway to end the connection")
+    NfsClient(frozen_gateway).create_file(root, b"barrier")
+    assert read_path(new_client, root, b"target") == b"later"
+
+
+def test_abandoned_write_does_not_undo_a_truncating_create(gateway, frozen_gateway, tree):
+    old_client, new_client = NfsClient(frozen_gateway), NfsClient(gateway)
+    root = old_client.mount(tree)
+    file = old_client.create_file(root, b"file")
+    write_file(old_client, file, 0, b"a" * 8192)
+    with freeze_gateway(frozen_gateway):
+        old_client.send_call(nfs.WRITE, file, 0, 8192, 8192, nfs.FILE_SYNC, b"b" * 8192)
+        old_client.close()
+        assert new_client.call(nfs.CREATE, root, b"file", UNCHECKED, *SIZE_ZERO)[0] == nfs.OK
+        write_file(new_client, file, 0, b"c" * 5000)
+    wait_until(lambda: frozen_gateway.count_connections() == 0, "the gateway to end the connection")
+    NfsClient(frozen_gateway).create_file(root, b"barrier")
+    assert read_path(new_client, root, b"file") == b"c" * 5000
