@@ -6,8 +6,6 @@ import ctypes
 import errno
 import mmap
 import os
-import platform
-import re
 import shutil
 import signal
 import struct
@@ -17,16 +15,14 @@ import pytest
 
 from harness.environment import read_process_state, wait_until
 from harness.files import LIBC, RETRY_OPTIONS, create_tree
+from harness.mounts import KERNEL_VERSION, expect_errno, needs_shared_mappings, needs_system_call_numbers
 
 pytestmark = pytest.mark.root
 
-KERNEL_VERSION = tuple(int(part) for part in re.findall(r"\d+", platform.release())[:2])
-needs_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
 PAGE_SIZE = mmap.PAGESIZE
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
 PUNCH_HOLE_MODE = 3
-needs_system_call_numbers = pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers are those of x86-64")
 IO_SETUP, IO_DESTROY, IO_SUBMIT, IOCB_CMD_PWRITE = 206, 207, 209, 1
 WRITTEN_BYTE = ctypes.create_string_buffer(b"w")
 
@@ -187,6 +183,14 @@ def test_rwf_noappend_overrides_o_append(open_on_both_mounts):
     assert read_file(reader) == b"aXc"
 
 
+def flush_despite_conflict(mapping):
+    """msync reports another mount's change to a dirty page, after it has written the stores that it can identify."""
+    try:
+        mapping.flush()
+    except OSError as error:
+        assert error.errno == errno.EIO
+
+
 @needs_shared_mappings
 @pytest.mark.parametrize("appender", [0, 1])
 def test_writeback_keeps_bytes_that_were_appended_to_its_page(open_on_both_mounts, appender):
@@ -195,7 +199,8 @@ def test_writeback_keeps_bytes_that_were_appended_to_its_page(open_on_both_mount
         mapping[:3] = b"abc"
         file.write(b"appended")
         os.fstat(descriptors[0])
-        mapping.flush()
+        with expect_errno(errno.EIO) if appender else contextlib.nullcontext():
+            mapping.flush()
     assert read_file(descriptors[1]) == b"abc3456789appended"
 
 
@@ -218,7 +223,8 @@ def test_store_into_a_punched_page_is_written(open_on_both_mounts):
         assert LIBC.fallocate(mapper, PUNCH_HOLE_MODE, 2, 2) == 0
         mapping[2:3] = b"2"
         os.pwrite(other, b"x", 3)
-        mapping.flush()
+        with expect_errno(errno.EIO):
+            mapping.flush()
     assert read_file(other) == b"012x456789"
 
 
@@ -232,7 +238,7 @@ def test_two_mounts_store_into_the_same_pages(open_on_both_mounts, stride):
         with mmap.mmap(descriptors[index], size) as mapping:
             for value in range(1, 31):
                 mapping[index::stride] = bytes([value]) * (size // stride)
-                mapping.flush()
+                flush_despite_conflict(mapping)
                 assert set(os.pread(descriptors[index], size, 0)[index::stride]) == {value}
 
     with concurrent.futures.ThreadPoolExecutor(2) as executor:
@@ -254,7 +260,7 @@ def test_dense_writeback_ends_while_another_mount_appends_continuously(open_on_b
         try:
             for value in range(1, 4):
                 mapping[::2] = bytes([value]) * (PAGE_SIZE // 2 + 1)
-                mapping.flush()
+                flush_despite_conflict(mapping)
         finally:
             is_running = False
     assert read_file(other) == b"\3\0" * (PAGE_SIZE // 2) + b"\3" + b"a" * sum(count.result() for count in counts)

@@ -18,6 +18,7 @@ import pytest
 
 from harness import reserve_port, wait_until
 from harness.files import RETRY_OPTIONS, Mover, create_tree, move_owner, read_mount_counter, send_verb, switch_user
+from harness.mounts import expect_errno
 
 pytestmark = pytest.mark.root
 
@@ -47,13 +48,6 @@ def tree(shared_cluster):
 @pytest.fixture
 def mounts(shared_cluster, tree):
     return [shared_cluster.mount(tree, *RETRY_OPTIONS) for _ in range(2)]
-
-
-@contextlib.contextmanager
-def expect_errno(expected):
-    with pytest.raises(OSError) as raised:
-        yield
-    assert errno.errorcode[raised.value.errno] == errno.errorcode[expected]
 
 
 def try_lock(lock, file):

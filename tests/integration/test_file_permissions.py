@@ -12,7 +12,7 @@ import subprocess
 import pytest
 
 from harness import BINARY
-from harness.files import LIBC, read_mount_counter, switch_user
+from harness.files import LIBC, switch_user
 from harness.guest import Guest
 
 pytestmark = pytest.mark.root
@@ -123,40 +123,30 @@ def test_first_fstat_after_an_open_sees_the_latest_change(mounts, open_descripto
         assert os.fstat(descriptor).st_size == 4
 
 
-def test_predicted_lookups_see_every_change(mounts, metrics_address, open_descriptor):
+def test_repeated_lookups_see_every_change(mounts, open_descriptor):
     (mounts[0] / "directory").mkdir()
     directory = open_descriptor(mounts[0] / "directory", os.O_RDONLY)
     reader, writer = (mount / "directory/file" for mount in mounts)
     for size in range(20):
-        os.fstat(directory)  # Its predicted lookups must not serve a later system call.
+        os.fstat(directory)  # Its reply must not serve a later system call.
         writer.write_bytes(bytes(size))
         assert os.stat("file", dir_fd=directory).st_size == reader.stat().st_size == size
         os.fstat(directory)
         writer.unlink()
         assert not os.access("file", os.F_OK, dir_fd=directory) and not reader.exists()
-    assert read_mount_counter(metrics_address, "cached_lookups") > 0
 
 
-def test_stats_in_listing_order_are_predicted(mounts, metrics_address):
-    for index in range(100):
-        (mounts[1] / str(index)).write_bytes(bytes(index))
-    assert [entry.stat().st_size for entry in os.scandir(mounts[0])] == list(range(100))
-    assert read_mount_counter(metrics_address, "cached_lookups") > 50
-
-
-def test_lookups_are_cached_only_while_the_tree_is_unchanged(mounts, metrics_address):
+def test_repeated_passes_of_stats_see_every_change(mounts):
     names = [str(index) for index in range(100)]
     for size in range(3):
         for name in names:
             (mounts[1] / name).write_bytes(bytes(size))
         for _ in range(2):
             random.shuffle(names)
-            first_count = read_mount_counter(metrics_address, "cached_lookups") if size else 0
             assert {(mounts[0] / name).stat().st_size for name in names} == {size}
-    assert read_mount_counter(metrics_address, "cached_lookups") - first_count > 50
 
 
-def test_cached_lookup_sees_a_write_that_was_in_progress_at_the_previous_one(mounts):
+def test_lookup_sees_a_write_that_was_in_progress_at_the_previous_one(mounts):
     acknowledged_size = 0
 
     def append_bytes():

@@ -6,28 +6,18 @@ import random
 
 import pytest
 
-from harness.files import read_mount_counter
-
 pytestmark = pytest.mark.root
 
 
-def test_first_stats_in_random_order_are_prefetched_and_see_later_changes(mounts, metrics_address):
+def test_first_stats_in_random_order_see_later_changes(mounts):
     indexes = list(range(300))
     for index in indexes:
         (mounts[1] / str(index)).write_bytes(bytes(index))
     random.Random(1).shuffle(indexes)
     assert [(mounts[0] / str(index)).stat().st_size for index in indexes] == indexes
-    assert read_mount_counter(metrics_address, "cached_lookups") > 150
     for index in indexes[:20]:
         os.truncate(mounts[1] / str(index), 1000)
         assert (mounts[0] / str(index)).stat().st_size == 1000
-
-
-def test_creates_in_a_new_directory_need_no_lookup_round_trip(mounts, metrics_address):
-    for index in range(50):
-        os.mknod(mounts[0] / str(index))
-    assert read_mount_counter(metrics_address, "cached_lookups") >= 50
-    assert all((mounts[0] / str(index)).exists() for index in range(50))
 
 
 @pytest.mark.parametrize("mount_index", [0, 1])

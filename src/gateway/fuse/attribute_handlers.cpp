@@ -3,8 +3,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
-#include "gateway/fuse/request.h"
-#include "volume/file/redundant_changes.h"
+#include "gateway/fuse/size_refresh.h"
 
 namespace fhv::file {
 namespace {
@@ -12,7 +11,8 @@ namespace {
 constexpr std::uint64_t kStatfsBlockSize = 4 * kKiB;
 
 void reply_attributes(FuseRequest& request, const Attributes& attributes) {
-  request.mount.kernel_sizes.record_size(attributes.inode, attributes.size);
+  request.mount.kernel_sizes.record_size(attributes);
+  request.mount.kernel_permissions.record_attributes(attributes);
   const struct stat status = convert_attributes(attributes);
   fuse_reply_attr(request.release(), &status, get_cache_seconds(request.mount));
 }
@@ -26,13 +26,11 @@ TimeChange convert_time_change(const timespec& time, bool uses_current_time) {
 // True if the thread's previous request returned the attributes of `inode` in the same system call.
 bool has_current_attributes(const FuseRequest& request, InodeNumber inode) {
   if (request.mount.options.cache_timeout > 0s || !request.follows_reply_for(inode)) return false;
-  // After a create, the kernel always checks the new file's permissions.
-  const ThreadReply::Type type = request.previous_reply->type;
-  return type == ThreadReply::Type::create ||
-         (type == ThreadReply::Type::lookup && request.mount.kernel_inodes.is_reached_only_by_lookup(inode));
+  return request.previous_reply->type == ThreadReply::Type::lookup &&
+         request.mount.kernel_inodes.is_reached_only_by_lookup(inode);
 }
 
-Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info) {
+Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info file) {
   static Metric& reuse_count =
       get_metric(MetricType::counter, "fhv_mount_reused_lookups_total",
                  "Stats and opens that were answered with the attributes of their own lookup.");
@@ -40,41 +38,47 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info) {
   if (const auto removed = mount.removed_special_files.find(inode); removed != mount.removed_special_files.end()) {
     co_return reply_attributes(request, removed->second);
   }
+  // The kernel resolves ".." from its own entries, so this getattr follows that of a directory which another mount has
+  // moved away from `inode`. If two system calls have caused the sequence, the kernel repeats the second one.
+  if (request.previous_step.former_parent == inode) co_return request.reply_status(ESTALE);
+  // After a create, the kernel checks the new file's permissions. An error would fail an open that has taken effect.
+  // A getattr of thread 0 can also be another caller's, which needs the current attributes.
+  const auto created = mount.created_files.extract({inode, request.get_thread()});
+  if (created && request.get_thread() != 0) co_return reply_attributes(request, created.mapped());
+
   const std::uint64_t epoch = mount.session.get_lookup_epoch();
   ThreadReply current{ThreadReply::Type::getattr};
   if (has_current_attributes(request, inode)) {
-    if (request.previous_reply->type == ThreadReply::Type::lookup) ++reuse_count;
+    ++reuse_count;
     current.attributes = request.previous_reply->attributes;
   } else {
-    const Generation generation = mount.session.get_generation();
-    const GetAttributes command{inode, false, mount.lookup_predictor.predict_names(request.get_thread(), inode)};
-    const auto reply = co_await mount.session.execute({}, command);
-    if (!reply) co_return request.reply_status(reply);
+    const auto reply = co_await mount.session.execute({}, GetAttributes{inode});
+    if (!reply) co_return created ? reply_attributes(request, created.mapped()) : request.reply_status(reply);
     current.attributes = reply->attributes;
-    // A generation that accepted a loss reuses sequences. With a cache timeout, no getattr need precede a lookup.
-    if (generation == mount.session.get_generation() && mount.options.cache_timeout == 0s) {
-      current.tree_version = {generation, reply->tree_version};
+    const InodeNumber former_parent = mount.kernel_names.find_former_parent(inode, reply->parent);
+    if (former_parent != 0 && mount.options.cache_timeout == 0s) {
+      mount.kernel_names.record_step(request.get_thread(), {.inode = inode, .former_parent = former_parent});
     }
-    for (const PrefetchedEntry& entry : reply->entries) {
-      mount.entry_cache.store_entry({inode, entry.name}, entry.attributes, current.tree_version);
-    }
+  }
+  // Only SEEK_END names a handle. It uses the kernel's size even if the kernel ignores this reply.
+  if (file.fh != 0) {
+    co_await raise_kernel_size(mount, current.attributes, CachedPages::invalidate);
+    mount.kernel_sizes.discard_earlier_sizes(current.attributes);
   }
   if (current.attributes.link_count > 0) mount.session.record_reply(request.get_thread(), epoch, current);
   reply_attributes(request, current.attributes);
 }
 
-Task<FileResult<Attributes>> apply_attribute_changes(MountState& mount, Caller caller, SetAttributes command) {
-  if (alters_only_change_time(command, mount.last_changed_file)) {
-    const auto current = co_await mount.session.execute(caller, GetAttributes{command.inode});
-    if (!current) co_return std::unexpected(current.error());
-    if (is_redundant(command, *current)) co_return current->attributes;
-  }
-  const FileResult<Attributes> reply = co_await mount.session.execute(std::move(caller), command);
-  if (reply) mount.last_changed_file = *reply;
-  co_return reply;
-}
-
 Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status, int fields, fuse_file_info file) {
+  MountState& mount = request.mount;
+  const bool has_intent = (fields & (FUSE_SET_ATTR_SIZE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0 &&
+                          mount.truncation_intents.take_intent(inode, request.get_thread());
+  // After a failed asynchronous write beyond its size, the kernel truncates the open file to that size, which would
+  // delete what other clients have appended. It ignores the result.
+  if (fields == FUSE_SET_ATTR_SIZE && file.fh != 0 && !has_intent) {
+    const SystemCall call = co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/true);
+    if (!call.is_truncation()) co_return request.reply_status(EINTR);
+  }
   AttributeChanges changes;
   if ((fields & FUSE_SET_ATTR_MODE) != 0) changes.mode = status.st_mode;
   if ((fields & FUSE_SET_ATTR_UID) != 0) changes.uid = status.st_uid;
@@ -87,9 +91,13 @@ Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status
     changes.modify_time = convert_time_change(status.st_mtim, (fields & FUSE_SET_ATTR_MTIME_NOW) != 0);
   }
   const DataAccess access = file.fh != 0 ? DataAccess::opened : DataAccess::by_mode;
-  const auto reply = co_await apply_attribute_changes(request.mount, request.get_caller(), {inode, changes, access});
+  Caller caller = request.get_caller(changes.size ? KernelCheck::write_access : KernelCheck::ownership, {inode});
+  if (changes.size) caller.keeps_privilege_bits = request.may_keep_privilege_bits();
+  const auto reply = co_await mount.session.execute(caller, SetAttributes{inode, changes, access});
   if (!reply) co_return request.reply_status(reply);
-  if (changes.size) request.mount.page_snapshots.record_zeroing(inode, *changes.size, kMaxFileSize + 1);
+  co_await complete_attribute_change(mount, *reply);
+  mount.kernel_permissions.record_exact_attributes(*reply);
+  if (changes.size) mount.page_snapshots.record_zeroing(inode, *changes.size, kMaxFileSize + 1);
   reply_attributes(request, *reply);
 }
 
@@ -117,9 +125,13 @@ void reply_xattr_bytes(FuseRequest& request, const std::string& bytes, std::size
 }
 
 Task<> get_xattr(FuseRequest request, InodeNumber inode, std::string name, std::size_t capacity) {
+  if (name == TruncationIntents::kXattrName && request.mount.kernel_sizes.is_open(inode)) {
+    request.mount.truncation_intents.add_intent(inode, request.get_thread());
+  }
   // The kernel and ls ask for security.* and system.* attributes all the time.
   if (!is_supported_xattr(name)) co_return request.reply_status(EOPNOTSUPP);
-  const auto value = co_await request.mount.session.execute(request.get_caller(), GetXattr{inode, name});
+  const Caller caller = request.get_caller(KernelCheck::read_access, {inode});
+  const auto value = co_await request.mount.session.execute(caller, GetXattr{inode, name});
   if (!value) co_return request.reply_status(value);
   reply_xattr_bytes(request, *value, capacity);
 }
@@ -135,7 +147,8 @@ Task<> list_xattrs(FuseRequest request, InodeNumber inode, std::size_t capacity)
 Task<> change_xattr(FuseRequest request, SetXattr command) {
   if (!is_supported_xattr(command.name)) co_return request.reply_status(EOPNOTSUPP);
   const bool is_removal = !command.value;
-  const auto reply = co_await request.mount.session.execute(request.get_caller(), std::move(command));
+  const Caller caller = request.get_caller(KernelCheck::write_access, {command.inode});
+  const auto reply = co_await request.mount.session.execute(caller, std::move(command));
   // The kernel turns the EAGAIN of a setxattr into EOPNOTSUPP, which programs take for a lack of support.
   if (!reply && reply.error() == kRefused && !is_removal) co_return request.reply_status(EBUSY);
   request.reply_status(reply);

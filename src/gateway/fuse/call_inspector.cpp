@@ -1,14 +1,14 @@
 #include "gateway/fuse/call_inspector.h"
 
 #include <fcntl.h>
-#include <poll.h>
+#include <linux/capability.h>
 #include <sched.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
+#include <filesystem>
 
 #include "io/event_loop.h"
 #include "io/file.h"
@@ -22,8 +22,6 @@ constexpr Duration kMaxPollInterval = 200us;
 // A thread that waits for a reply sleeps within microseconds of CPU time, however long it is preempted.
 constexpr Duration kMaxCpuTimeBeforeSleep = 2ms;
 constexpr Duration kMaxTimeBeforeSleep = 2s;
-constexpr int kMaxDrainPassCount = 1024;
-constexpr std::uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, of Linux 6.9.
 
 // NSpid has one number for each PID namespace from that of /proc down to the process's own.
 bool is_proc_of_own_namespace() {
@@ -37,21 +35,18 @@ Duration read_cpu_time(pid_t thread) {
   return Duration(nanoseconds);
 }
 
-bool is_waiting_for_inode_lock(pid_t thread) {
-  return read_small_file(fmt::format("/proc/{}/wchan", thread), kKiB).value_or("").contains("rwsem");
-}
-
-bool is_readable(int descriptor) {
-  pollfd request{.fd = descriptor, .events = POLLIN};
-  return ::poll(&request, 1, 0) > 0;
-}
-
-// Returns the kernel's copy of the file's size, if `descriptor` of `thread` refers to `inode`. Sends no FUSE request.
-std::optional<std::uint64_t> read_kernel_size(pid_t thread, int descriptor, std::uint64_t inode) {
-  struct statx status{};
-  const std::string path = fmt::format("/proc/{}/fd/{}", thread, descriptor);
-  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE, &status) != 0) return std::nullopt;
-  return status.stx_ino == inode ? std::optional<std::uint64_t>(status.stx_size) : std::nullopt;
+// Returns the native number of a 32-bit program's call, if the mount needs to identify that call.
+long convert_32_bit_number([[maybe_unused]] long number) {
+#ifdef __x86_64__
+  constexpr std::pair<long, long> kNumbers[] = {{4, SYS_write},       {146, SYS_writev},          {181, SYS_pwrite64},
+                                                {187, SYS_sendfile},  {225, SYS_readahead},       {239, SYS_sendfile},
+                                                {250, SYS_fadvise64}, {272, SYS_fadvise64},       {313, SYS_splice},
+                                                {334, SYS_pwritev},   {377, SYS_copy_file_range}, {379, SYS_pwritev2}};
+  for (const auto& [i386_number, native_number] : kNumbers) {
+    if (number == i386_number) return native_number;
+  }
+#endif
+  return SystemCall::kUnknown;
 }
 
 }  // namespace
@@ -70,6 +65,29 @@ bool SystemCall::is_cached_read() const {
          number == SYS_fadvise64;
 }
 
+bool SystemCall::is_truncation() const {
+#ifdef SYS_open
+  if (number == SYS_open || number == SYS_creat) return true;
+#endif
+  return number == SYS_ftruncate || number == SYS_openat || number == SYS_openat2;
+}
+
+std::optional<std::uint64_t> SystemCall::get_write_flags() const {
+  if (number == SYS_pwritev2) return arguments[5];
+  const bool has_no_flags = number == SYS_write || number == SYS_pwrite64 || number == SYS_writev ||
+                            number == SYS_pwritev || number == SYS_sendfile || number == SYS_splice ||
+                            number == SYS_copy_file_range;
+  return has_no_flags ? std::optional<std::uint64_t>(0) : std::nullopt;
+}
+
+bool SystemCall::is_write_of_size(std::size_t size) const {
+  return (number == SYS_write || number == SYS_pwrite64) && arguments[2] == size;
+}
+
+std::uint64_t SystemCall::get_write_buffer_count() const {
+  return !is_32_bit && (number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2) ? arguments[2] : 0;
+}
+
 SystemCall parse_system_call(std::string_view text) {
   if (text == "running\n") return {SystemCall::kRunning};
   // An io_uring worker shows the system call number of its creator, and a program counter of 0.
@@ -77,23 +95,27 @@ SystemCall parse_system_call(std::string_view text) {
   SystemCall call;
   const char* position = std::from_chars(text.begin(), text.end(), call.number).ptr;
   constexpr std::string_view kPrefix = " 0x";
-  for (std::uint64_t& argument : call.arguments) {
+  std::array<std::uint64_t, 7> values{};  // The arguments and the stack pointer.
+  for (std::uint64_t& value : values) {
     if (!std::string_view(position, text.end()).starts_with(kPrefix)) return {};
-    position = std::from_chars(position + kPrefix.size(), text.end(), argument, 16).ptr;
+    position = std::from_chars(position + kPrefix.size(), text.end(), value, 16).ptr;
   }
+  std::copy_n(values.begin(), call.arguments.size(), call.arguments.begin());
+  // /proc does not name the ABI. A 64-bit thread with so low a stack makes mostly unknown calls, which is safe.
+  call.is_32_bit = std::ranges::max(values) <= UINT32_MAX;
+  if (call.is_32_bit) call.number = convert_32_bit_number(call.number);
   return call;
 }
 
 CallInspector::CallInspector() : has_own_proc_(is_proc_of_own_namespace()) {}
 
 SystemCall CallInspector::read_call(pid_t thread) {
-  if (!has_own_proc_ || thread == 0) return {};
+  if (!can_identify(thread)) return {};
   if (threads_.size() >= kMaxOpenFileCount && !threads_.contains(thread)) threads_.clear();
-  UniqueDescriptor& file = threads_[thread].file;
+  UniqueDescriptor& file = threads_[thread];
   std::array<char, 256> text;
   ssize_t size = ::pread(file.get(), text.data(), text.size(), 0);
   if (size < 0 && (errno == EBADF || errno == ESRCH)) {  // The id is new, or has passed to another thread.
-    if (errno == ESRCH) threads_[thread].writes_asynchronously = false;
     file = UniqueDescriptor(::open(fmt::format("/proc/{}/syscall", thread).c_str(), O_RDONLY | O_CLOEXEC));
     size = ::pread(file.get(), text.data(), text.size(), 0);
   }
@@ -101,7 +123,7 @@ SystemCall CallInspector::read_call(pid_t thread) {
 }
 
 Task<SystemCall> CallInspector::fetch_call(pid_t thread, bool is_synchronous) {
-  if (is_synchronous || !has_own_proc_ || thread == 0) co_return read_call(thread);
+  if (is_synchronous || !can_identify(thread)) co_return read_call(thread);
   const auto call = std::make_shared<SystemCall>();
   auto read_on_worker = [call, thread] {
     *call = parse_system_call(read_small_file(fmt::format("/proc/{}/syscall", thread), kKiB).value_or(""));
@@ -127,27 +149,14 @@ Task<SystemCall> CallInspector::wait_for_call(pid_t thread, bool is_synchronous)
   }
 }
 
-Task<bool> CallInspector::is_append(pid_t thread, WriteRequest write) {
-  if (threads_.size() >= kMaxOpenFileCount && !threads_.contains(thread)) threads_.clear();
-  const std::uint64_t write_count = ++threads_[thread].write_count;
-  // Waiting for a thread that polls for its completions would delay each of them.
-  const bool may_wait = write.extends_file || !threads_[thread].writes_asynchronously;
-  Task<SystemCall> inspection = may_wait ? wait_for_call(thread, write.extends_file) : fetch_call(thread, false);
-  const SystemCall call = co_await inspection;
-  if (call.number == SystemCall::kRunning) threads_[thread].writes_asynchronously = true;
-  if (call.number != SYS_pwritev2) co_return write.has_append_flag;
-  const std::uint64_t flags = call.arguments[5];
-  if (write.has_append_flag) co_return (flags & kNoAppendFlag) == 0;
-  if ((flags & RWF_APPEND) == 0) co_return false;
-  if (write.extends_file) co_return true;
-
-  // The request may be an asynchronous one that the thread sent before this call.
-  const std::optional<std::uint64_t> size = read_kernel_size(thread, static_cast<int>(call.arguments[0]), write.inode);
-  if (!size || write.offset >= *size) co_return size.has_value();
-  // Either it is one, and the call's own request follows, or a getattr has raised the size meanwhile.
-  if (is_waiting_for_inode_lock(thread)) co_return false;
-  for (int count = 0; count < kMaxDrainPassCount && is_readable(device_); ++count) co_await sleep_for(kMinPollInterval);
-  co_return threads_[thread].write_count <= write_count;
+bool CallInspector::has_capability(pid_t thread, std::initializer_list<int> capabilities) const {
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, thread};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  if (!can_identify(thread) || ::syscall(SYS_capget, &header, sets.data()) != 0) return false;
+  std::error_code error;
+  return std::ranges::any_of(capabilities,
+                             [&](int capability) { return (sets[0].effective >> capability & 1) != 0; }) &&
+         std::filesystem::equivalent(fmt::format("/proc/{}/ns/user", thread), "/proc/self/ns/user", error);
 }
 
 }  // namespace fhv::file

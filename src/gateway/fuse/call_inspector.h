@@ -21,49 +21,43 @@ struct SystemCall {
   bool is_checked_open() const;
   // True for the calls that read into the page cache without mapping it.
   bool is_cached_read() const;
+  bool is_truncation() const;  // True for ftruncate and for the calls that can have O_TRUNC.
+  // The RWF_ flags of a call that writes, which the kernel does not pass on, or nullopt if its arguments lack them.
+  std::optional<std::uint64_t> get_write_flags() const;
+  // True for a write or pwrite of `size` bytes.
+  bool is_write_of_size(std::size_t size) const;
+  // The length of the native iovec array at arguments[1], or 0 if the call writes none.
+  std::uint64_t get_write_buffer_count() const;
 
   long number = kUnknown;
   std::array<std::uint64_t, 6> arguments{};
+  bool is_32_bit = false;  // `number` is then that of the equivalent native call.
 };
 
 // `text` is the content of a /proc/TID/syscall.
 SystemCall parse_system_call(std::string_view text);
-
-struct WriteRequest {
-  std::uint64_t inode = 0;
-  std::uint64_t offset = 0;
-  bool has_append_flag = false;  // O_APPEND.
-  bool extends_file = false;     // If it certainly does. Such a write is always synchronous.
-};
 
 // Finds the system call behind a FUSE request, which the request does not name. That needs ptrace access to the thread;
 // without it, every call is unknown.
 class CallInspector {
  public:
   CallInspector();
-  void set_device(int descriptor) { device_ = descriptor; }  // The mount's /dev/fuse.
+  bool can_identify(pid_t thread) const { return has_own_proc_ && thread != 0; }
   // `thread` must be waiting for the reply. Otherwise it could be in execve, which blocks this function, and which can
   // itself wait for the mount.
   SystemCall read_call(pid_t thread);
   // Waits until `thread` sleeps, as it is about to if its request is synchronous. Yields kRunning if it does not.
   Task<SystemCall> wait_for_call(pid_t thread, bool is_synchronous);
-  // Applies the RWF_APPEND or RWF_NOAPPEND of a pwritev2, which the kernel does not pass on, to a write request of
-  // `thread`.
-  Task<bool> is_append(pid_t thread, WriteRequest write);
+  // True if `thread` has one of the CAP_ values `capabilities`, which are below 32, in the mount's user namespace.
+  bool has_capability(pid_t thread, std::initializer_list<int> capabilities) const;
 
  private:
-  struct Thread {
-    UniqueDescriptor file;  // Opening /proc/TID/syscall costs more than reading it.
-    std::uint64_t write_count = 0;
-    bool writes_asynchronously = false;
-  };
-
   // Uses a worker thread unless the request is known to be synchronous.
   Task<SystemCall> fetch_call(pid_t thread, bool is_synchronous);
 
   const bool has_own_proc_;  // /proc numbers threads as the requests do.
-  int device_ = -1;
-  std::unordered_map<pid_t, Thread> threads_;
+  // Opening /proc/TID/syscall costs more than reading it.
+  std::unordered_map<pid_t, UniqueDescriptor> threads_;
 };
 
 }  // namespace fhv::file

@@ -3,18 +3,22 @@
 // dirty pages that were lost with this process.
 
 #include <fcntl.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include "gateway/fuse/page_io.h"
+#include "gateway/fuse/size_refresh.h"
 
 namespace fhv::file {
 namespace {
 
 // A smaller write is copied, so that it does not keep a whole message buffer allocated.
 constexpr std::size_t kMinSharedWriteSize = kMaxFuseWriteSize / 4;
+constexpr std::uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, of Linux 6.9.
 
 Task<> fill_page_cache(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset) {
   MountState& mount = request.mount;
+  mount.kernel_sizes.record_page_read(inode);
   const auto reply = co_await read_pages(mount, inode, offset, length);
   if (!reply) co_return request.reply_status(reply);
   // The kernel would answer the next sendfile or splice from these pages without a request, whatever another mount has
@@ -23,7 +27,11 @@ Task<> fill_page_cache(FuseRequest request, InodeNumber inode, std::uint32_t len
     const SystemCall call = co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/false);
     if (call.is_cached_read()) co_return request.reply_status(EINVAL);
   }
-  mount.kernel_sizes.record_size(inode, reply->attributes.size);  // A short read lowers it.
+  // The kernel zeroes the bytes of a page that lie beyond its size, and omits them from writebacks.
+  if (!mount.kernel_sizes.is_at_least(inode, offset + reply->data.size())) {
+    co_await raise_kernel_size(mount, reply->attributes, CachedPages::ignore);
+  }
+  mount.kernel_sizes.record_size(reply->attributes);  // A short read lowers it.
   mount.page_snapshots.record_read(offset, length, *reply);
   fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
 }
@@ -34,31 +42,73 @@ Task<> read_file(FuseRequest request, InodeNumber inode, std::uint32_t length, s
   if (file.lock_owner == 0) co_return co_await fill_page_cache(std::move(request), inode, length, offset);
   const auto reply = co_await request.mount.session.execute({}, Read{inode, offset, length, DataAccess::opened});
   if (!reply) co_return request.reply_status(reply);
+  // An asynchronous read at the kernel's size returns 0 without a request.
+  co_await raise_kernel_size(request.mount, reply->attributes, CachedPages::skip_file);
   fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
 }
 
 // Few writes depend on the supplementary groups, which are slow to read.
-Task<FileResult<Attributes>> execute_write(const FuseRequest& request, Write command, Bytes data) {
+Task<FileResult<Attributes>> execute_write(const FuseRequest& request, Write command, Bytes data,
+                                           std::optional<bool> keeps_privilege_bits, bool awaits_outcome = false) {
   const fuse_ctx& context = *fuse_req_ctx(request.get());
   MountSession& session = request.mount.session;
-  auto reply = co_await session.execute({.uid = context.uid, .gid = context.gid, .omits_groups = true}, command, data);
-  if (!reply && reply.error() == kGroupsRequired) reply = co_await session.execute(request.get_caller(), command, data);
-  if (reply) request.mount.last_changed_file = *reply;
-  co_return reply;
+  Caller caller{
+      .uid = context.uid, .gid = context.gid, .omits_groups = true, .keeps_privilege_bits = keeps_privilege_bits};
+  const auto reply = co_await session.execute(caller, command, data, awaits_outcome);
+  if (reply || reply.error() != kGroupsRequired) co_return reply;
+  caller.groups = request.get_caller().groups;
+  caller.omits_groups = false;
+  co_return co_await session.execute(caller, command, data, awaits_outcome);
 }
 
-Task<> send_write(FuseRequest request, InodeNumber inode, std::uint64_t offset, Bytes data, bool has_append_flag) {
-  Write command{inode, offset, DataAccess::opened};
+// Corrects the kernel's size, and yields the error on which the caller repeats its write. An append then has the
+// current size as its offset, and any other write no longer looks like one.
+Task<int> prepare_write_retry(MountState& mount, InodeNumber inode) {
+  const auto current = co_await mount.session.execute({}, GetAttributes{inode});
+  if (!current) co_return current.error();
+  co_await raise_kernel_size(mount, current->attributes, CachedPages::invalidate);
+  mount.kernel_sizes.discard_earlier_sizes(current->attributes);
+  co_return EINTR;
+}
+
+struct WriteFlags {
+  bool has_append_flag = false;  // O_APPEND.
+  bool keeps_privilege_bits = false;
+};
+
+// Yields 0 or an errno value.
+Task<int> apply_write(const FuseRequest& request, InodeNumber inode, SplitWrites::Part part, WriteFlags flags) {
+  MountState& mount = request.mount;
+  const SystemCall call = co_await mount.call_inspector.wait_for_call(part.thread, /*is_synchronous=*/true);
+  const Bytes data = co_await mount.split_writes.gather_data(part, call);
+  Write command{inode, part.offset, DataAccess::opened};
   // The kernel gives an append its own copy of the size as the offset, which another mount may have made obsolete.
-  const KernelSizes::Bounds size = request.mount.kernel_sizes.get_bounds(inode);
-  if (has_append_flag || offset >= size.lower) {
-    const WriteRequest write{inode, offset, has_append_flag, offset + data.size() > size.upper};
-    if (co_await request.mount.call_inspector.is_append(request.get_thread(), write)) command.offset.reset();
+  const std::optional<std::uint64_t> call_flags = call.get_write_flags();
+  if (flags.has_append_flag ? (call_flags.value_or(0) & kNoAppendFlag) == 0
+                            : (call_flags.value_or(0) & RWF_APPEND) != 0) {
+    command.offset.reset();
+  } else {
+    command.must_not_overwrite = !call_flags && mount.kernel_sizes.may_be_append_offset(inode, part.offset);
   }
-  const auto reply = co_await execute_write(request, command, data);
-  if (!reply) co_return request.reply_status(reply);
-  request.mount.kernel_sizes.record_extension(inode, offset + data.size());
-  fuse_reply_write(request.release(), data.size());
+  // The kernel turns the error of any part but a call's first into a short count, which denies that the part ran.
+  const bool awaits_outcome = !call.is_write_of_size(data.size());
+  const auto reply = co_await execute_write(request, command, data, flags.keeps_privilege_bits, awaits_outcome);
+  if (!reply && reply.error() == kWouldOverwrite) co_return co_await prepare_write_retry(mount, inode);
+  if (!reply) co_return reply.error();
+  const std::uint64_t end = part.offset + data.size();
+  co_await complete_data_change(mount, *reply, end);
+  if (command.must_not_overwrite) mount.kernel_sizes.add_append_offset(inode, end);
+  mount.split_writes.record_write(part, data.size());
+  co_return 0;
+}
+
+Task<> send_write(FuseRequest request, InodeNumber inode, SplitWrites::Part part, WriteFlags flags) {
+  int error_number = 0;
+  if (!request.mount.split_writes.take_written_part(part))
+    error_number = co_await apply_write(request, inode, part, flags);
+  request.mount.truncation_intents.record_write(inode, part.thread, error_number != 0);
+  if (error_number != 0) co_return request.reply_status(error_number);
+  fuse_reply_write(request.release(), part.data.size());
 }
 
 Task<> send_writeback(FuseRequest request, InodeNumber inode, std::uint64_t offset, Bytes data) {
@@ -74,14 +124,27 @@ void write_file(fuse_req_t raw_request, InodeNumber inode, const char* data, std
   mount.is_message_shared = size >= kMinSharedWriteSize;
   const Bytes payload =
       mount.is_message_shared ? mount.message.slice(data - mount.message.data(), size) : Bytes::copy_from({data, size});
-  mount.handlers.spawn(file->writepage != 0
-                           ? send_writeback(std::move(request), inode, offset, payload)
-                           : send_write(std::move(request), inode, offset, payload, (file->flags & O_APPEND) != 0));
+  if (file->writepage != 0) return mount.handlers.spawn(send_writeback(std::move(request), inode, offset, payload));
+  // libfuse does not pass this flag on. Since Linux 5.2, it marks a caller without CAP_FSETID.
+  const auto& arguments = *reinterpret_cast<const fuse_write_in*>(mount.message.data() + sizeof(fuse_in_header));
+  const bool keeps_privilege_bits = (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) == 0 &&
+                                    (fuse_req_ctx(raw_request)->uid == 0 || request.may_keep_privilege_bits() == true);
+  const WriteFlags flags{(file->flags & O_APPEND) != 0, keeps_privilege_bits};
+  const SplitWrites::Part part{file->fh, request.get_thread(), static_cast<std::uint64_t>(offset), payload};
+  mount.handlers.spawn(send_write(std::move(request), inode, part, flags));
 }
 
 // Without this handler the kernel copies from its page cache.
 Task<> copy_range(FuseRequest request, InodeNumber source, std::uint64_t source_offset, fuse_file_info,
                   InodeNumber target, std::uint64_t target_offset, fuse_file_info, std::size_t length, int) {
+  MountState& mount = request.mount;
+  mount.truncation_intents.take_intent(target, request.get_thread());
+  // After a successful reply the kernel discards the target's pages, with any store to their other bytes.
+  const auto may_lose_stores = [&] {
+    return mount.page_snapshots.may_be_mapped(target) && mount.kernel_sizes.may_have_cached_pages(target);
+  };
+  if (may_lose_stores()) co_return request.reply_status(EINVAL);
+  Attributes result;
   std::size_t copied_size = 0;
   int error_number = 0;
   do {
@@ -90,32 +153,43 @@ Task<> copy_range(FuseRequest request, InodeNumber source, std::uint64_t source_
         {}, Read{source, source_offset + copied_size, part_size, DataAccess::opened});
     if (!part) error_number = part.error();
     if (!part || part->data.empty()) break;
-    const auto written =
-        co_await execute_write(request, {target, target_offset + copied_size, DataAccess::opened}, part->data);
+    if (source != target) co_await raise_kernel_size(mount, part->attributes, CachedPages::skip_file);
+    const auto written = co_await execute_write(request, {target, target_offset + copied_size, DataAccess::opened},
+                                                part->data, request.may_keep_privilege_bits());
     if (!written) error_number = written.error();
-    if (written) copied_size += part->data.size();
-  } while (error_number == 0 && copied_size < length && fuse_req_interrupted(request.get()) == 0);
+    if (!written) break;
+    copied_size += part->data.size();
+    result = *written;
+  } while (copied_size < length && fuse_req_interrupted(request.get()) == 0);
   // A short count promises that the rest of the target is unchanged.
   if (error_number == kOutcomeUnknown || (error_number != 0 && copied_size == 0)) {
     co_return request.reply_status(error_number);
   }
-  if (copied_size > 0) request.mount.kernel_sizes.record_extension(target, target_offset + copied_size);
+  if (may_lose_stores()) co_return request.reply_status(EIO);
+  if (copied_size > 0) co_await complete_data_change(mount, result, target_offset + copied_size);
   fuse_reply_write(request.release(), copied_size);
 }
 
 Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uint64_t offset, std::uint64_t length,
                       fuse_file_info) {
   constexpr int kPunchingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  request.mount.truncation_intents.take_intent(inode, request.get_thread());
   if ((mode & ~(kPunchingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return request.reply_status(EOPNOTSUPP);
   const Allocate command{inode, offset, length, (mode & kPunchingModes) != 0, (mode & FALLOC_FL_KEEP_SIZE) == 0};
-  const auto reply = co_await request.mount.session.execute(request.get_caller(), command);
-  if (reply && command.extends_size) request.mount.kernel_sizes.record_extension(inode, offset + length);
+  Caller caller = request.get_caller();
+  caller.keeps_privilege_bits = request.may_keep_privilege_bits();
+  const auto reply = co_await request.mount.session.execute(caller, command);
+  if (reply) co_await complete_data_change(request.mount, *reply, command.extends_size ? offset + length : 0);
   if (reply && command.punches_hole) request.mount.page_snapshots.record_zeroing(inode, offset, offset + length);
   request.reply_status(reply);
 }
 
 Task<> seek_file(FuseRequest request, InodeNumber inode, std::uint64_t offset, int whence, fuse_file_info) {
-  const auto found = co_await request.mount.session.execute({}, Seek{inode, offset, whence == SEEK_HOLE});
+  FileResult<std::uint64_t> found = offset | Seek::kUnfinishedFlag;
+  while (found && (*found & Seek::kUnfinishedFlag) != 0) {
+    const Seek command{inode, *found & ~Seek::kUnfinishedFlag, whence == SEEK_HOLE, /*may_stop_early=*/true};
+    found = co_await request.mount.session.execute({}, command);
+  }
   if (!found) co_return request.reply_status(found);
   fuse_reply_lseek(request.release(), static_cast<off_t>(*found));
 }

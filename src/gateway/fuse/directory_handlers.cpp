@@ -3,60 +3,58 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "base/metrics.h"
 #include "gateway/fuse/request.h"
 
 namespace fhv::file {
 namespace {
 
-void reply_entry(FuseRequest& request, const Attributes& attributes, bool is_lookup = false) {
-  const fuse_entry_param entry = issue_entry(request, attributes, is_lookup);
+void reply_entry(FuseRequest& request, const EntryReply& reply, bool is_lookup = false) {
+  if (S_ISDIR(reply.attributes.mode))
+    request.mount.kernel_names.add_lookup(reply.attributes.inode, reply.directory.inode);
+  const fuse_entry_param entry = issue_entry(request, reply.attributes, is_lookup);
   fuse_reply_entry(request.release(), &entry);
 }
 
-// The kernel checks the search permission with a getattr just before each lookup, so its version is from this system
-// call.
-Task<FileResult<Attributes>> fetch_entry(const FuseRequest& request, EntryName entry) {
-  static Metric& hit_count = get_metric(MetricType::counter, "fhv_mount_cached_lookups_total",
-                                        "Lookups that needed only the round trip of their permission check.");
-  EntryCache& cache = request.mount.entry_cache;
-  const HistoryPosition version =
-      request.follows_reply_for(entry.directory) ? request.previous_reply->tree_version : HistoryPosition{};
-  if (const std::optional<FileResult<Attributes>> cached = cache.find_entry(entry, version)) {
-    ++hit_count;
-    co_return *cached;
+// A rename looks up its source and then its target, and succeeds without a request if both are one inode. Fails with
+// ESTALE, on which the kernel repeats the call, if that is so only because another mount has renamed the file between
+// the two. Without a cache timeout, no other call looks up two names with no getattr between them.
+Task<FileResult<void>> check_rename_source(const FuseRequest& request, EntryName target, InodeNumber inode) {
+  const KernelNames::Step& source = request.previous_step;
+  if (request.mount.options.cache_timeout > 0s || source.inode != inode || !source.entry || source.entry == target) {
+    co_return FileResult<void>{};
   }
-  if (version.sequence != 0 &&
-      request.mount.name_filter.is_absent(request.previous_reply->attributes, version.generation, entry.name)) {
-    ++hit_count;
-    co_return std::unexpected(ENOENT);
-  }
-  // As root, because Linux 6.1 drops an entry whose lookup is denied, with its submounts, for all users.
-  const auto reply = co_await request.mount.session.execute({}, Lookup{entry});
-  // After the reply, so that the owner works on the page while the kernel completes this call.
-  if (reply) request.mount.directory_prefetcher.record_miss(entry.directory, version);
-  if (!reply && reply.error() == ENOENT) cache.store_entry(entry, std::nullopt, version);
-  if (!reply) co_return std::unexpected(reply.error());
-  cache.store_entry(entry, reply->attributes, version);
-  co_return reply->attributes;
+  const Lookup command{*source.entry};
+  const auto current = co_await request.mount.session.execute({}, command);
+  if (current && current->attributes.inode == inode) co_return FileResult<void>{};
+  // The kernel follows a failed revalidation with another lookup.
+  request.mount.kernel_names.record_step(request.get_thread(), source);
+  co_return std::unexpected(current || current.error() == ENOENT ? ESTALE : current.error());
 }
 
 Task<> look_up_entry(FuseRequest request, InodeNumber directory, std::string name) {
   MountState& mount = request.mount;
   const std::uint64_t epoch = mount.session.get_lookup_epoch();
-  const EntryName entry{directory, std::move(name)};
-  if (mount.options.cache_timeout == 0s) mount.lookup_predictor.record_lookup(request.get_thread(), entry);
-  const FileResult<Attributes> file = co_await fetch_entry(request, entry);
-  if (!file) co_return request.reply_status(file);
-  mount.session.record_reply(request.get_thread(), epoch, {ThreadReply::Type::lookup, *file});
-  reply_entry(request, *file, /*is_lookup=*/true);
+  const Lookup command{{directory, std::move(name)}};
+  // As root, because Linux 6.1 drops an entry whose lookup is denied, with its submounts, for all users.
+  const auto reply = co_await mount.session.execute({}, command);
+  const InodeNumber inode = reply ? reply->attributes.inode : 0;
+  if (reply) {
+    const FileResult<void> checked = co_await check_rename_source(request, command.entry, inode);
+    if (!checked) co_return request.reply_status(checked);
+  }
+  mount.kernel_names.record_step(request.get_thread(), {inode, command.entry});
+  if (!reply) co_return request.reply_status(reply);
+  mount.session.record_reply(request.get_thread(), epoch, {ThreadReply::Type::lookup, reply->attributes});
+  reply_entry(request, *reply, /*is_lookup=*/true);
 }
 
+// `source` is the existing file of a Link.
 template <typename Request>
-Task<> add_entry(FuseRequest request, Request command) {
-  const auto reply = co_await execute_insertion(request, std::move(command));
+Task<> add_entry(FuseRequest request, Request command, InodeNumber source = 0) {
+  const Caller caller = request.get_caller(KernelCheck::write_access, {command.entry.directory, source});
+  const auto reply = co_await request.mount.session.execute(caller, std::move(command));
   if (!reply) co_return request.reply_status(reply);
-  reply_entry(request, reply->attributes);
+  reply_entry(request, *reply);
 }
 
 Task<> create_node(FuseRequest request, InodeNumber directory, std::string name, mode_t mode, dev_t device) {
@@ -72,7 +70,7 @@ Task<> create_symlink(FuseRequest request, std::string target, InodeNumber direc
 }
 
 Task<> create_link(FuseRequest request, InodeNumber inode, InodeNumber directory, std::string name) {
-  return add_entry(std::move(request), Link{inode, {directory, std::move(name)}});
+  return add_entry(std::move(request), Link{inode, {directory, std::move(name)}}, inode);
 }
 
 Task<> read_link(FuseRequest request, InodeNumber inode) {
@@ -87,8 +85,11 @@ void record_freed_special_file(const FuseRequest& request, const std::optional<A
 
 template <bool kIsDirectory>
 Task<> remove_entry(FuseRequest request, InodeNumber directory, std::string name) {
-  const auto reply =
-      co_await request.mount.session.execute_remove(request.get_caller(), {{directory, std::move(name)}, kIsDirectory});
+  Remove command{{directory, std::move(name)}, kIsDirectory};
+  const InodeNumber inode = request.mount.kernel_names.take_lookup(request.get_thread(), command.entry);
+  if (kIsDirectory) command.expected_inode = inode;
+  const Caller caller = request.get_caller(KernelCheck::write_access, {directory, inode});
+  const auto reply = co_await request.mount.session.execute_remove(caller, std::move(command));
   if (reply) record_freed_special_file(request, reply->freed_special_file);
   request.reply_status(reply);
 }
@@ -97,6 +98,8 @@ void forget_inode(fuse_req_t request, InodeNumber inode, std::uint64_t lookup_co
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
   mount.removed_special_files.erase(inode);
   mount.kernel_inodes.remove_lookups(inode, lookup_count);
+  mount.kernel_names.remove_lookups(inode, lookup_count);
+  mount.kernel_permissions.remove_lookups(inode, lookup_count);
   mount.kernel_sizes.remove_lookups(inode, lookup_count);
   fuse_reply_none(request);
 }
@@ -111,7 +114,17 @@ Task<> rename_entry(FuseRequest request, InodeNumber directory, std::string name
   } else if (flags != 0) {
     co_return request.reply_status(EINVAL);
   }
-  const auto reply = co_await request.mount.session.execute(request.get_caller(), std::move(command));
+  KernelNames& names = request.mount.kernel_names;
+  const InodeNumber source = names.take_lookup(request.get_thread(), command.source);
+  const InodeNumber target = names.take_lookup(request.get_thread(), command.target);
+  const InodeNumber exchanged = command.mode == Rename::Mode::exchange ? target : 0;
+  if (command.mode == Rename::Mode::replace) command.expected_target = target;
+  const Caller caller = request.get_caller(KernelCheck::write_access, {directory, target_directory, source, target});
+  const auto reply = co_await request.mount.session.execute(caller, std::move(command));
+  if (reply) {
+    names.set_parent(source, target_directory);
+    names.set_parent(exchanged, directory);
+  }
   if (reply && reply->orphan != 0) request.mount.session.add_orphan(reply->orphan);
   if (reply) record_freed_special_file(request, reply->freed_special_file);
   request.reply_status(reply);
@@ -141,8 +154,6 @@ Task<> read_directory(FuseRequest request, InodeNumber inode, std::size_t capaci
         {}, ListDirectory{.inode = inode, .after_cookie = cookie, .is_opened = true});
     if (!reply) co_return request.reply_status(reply.error() == ESTALE ? ENOENT : reply.error());
     page = std::move(*reply);
-    if (request.mount.options.cache_timeout == 0s)
-      request.mount.lookup_predictor.record_listing(request.get_thread(), page);
   }
 
   const Bytes output = Bytes::allocate(capacity);

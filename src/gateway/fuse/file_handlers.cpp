@@ -4,7 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include "gateway/fuse/request.h"
+#include "gateway/fuse/size_refresh.h"
 
 namespace fhv::file {
 namespace {
@@ -20,9 +20,9 @@ std::uint32_t get_access_mask(int flags) {
 }
 
 // The caller must reply with `file` before it suspends.
-void assign_handle(MountState& mount, InodeNumber inode, std::uint64_t size, fuse_file_info& file) {
+void assign_handle(MountState& mount, InodeNumber inode, fuse_file_info& file) {
   file.fh = ++mount.last_handle;
-  mount.kernel_sizes.add_handle(inode, (file.flags & O_TRUNC) != 0 ? 0 : size);
+  mount.kernel_sizes.add_handle(inode);
   if ((file.flags & O_ACCMODE) == O_RDWR) mount.page_snapshots.add_handle(inode, file.fh);
   file.direct_io = 1;
   mount.is_next_reply_an_open = true;
@@ -31,14 +31,11 @@ void assign_handle(MountState& mount, InodeNumber inode, std::uint64_t size, fus
 void discard_handle(MountState& mount, InodeNumber inode, const fuse_file_info& file) {
   mount.kernel_sizes.remove_handle(inode);
   mount.page_snapshots.remove_handle(inode, file.fh);
-}
-
-Task<FileResult<void>> prepare_open(const FuseRequest& request, InodeNumber inode, int flags) {
-  const FileResult<void> checked = co_await check_open(request, inode, get_access_mask(flags));
-  if (!checked || (flags & O_TRUNC) == 0) co_return checked;
-  const auto truncated =
-      co_await request.mount.session.execute(request.get_caller(), SetAttributes{inode, {.size = 0}});
-  co_return truncated ? FileResult<void>{} : std::unexpected(truncated.error());
+  mount.split_writes.remove_handle(file.fh);
+  if (mount.kernel_sizes.is_open(inode)) return;
+  mount.truncation_intents.remove_file(inode);
+  mount.created_files.erase(mount.created_files.lower_bound({inode, 0}),
+                            mount.created_files.lower_bound({inode + 1, 0}));
 }
 
 Task<> open_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
@@ -46,14 +43,13 @@ Task<> open_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
   if (!session.can_open_file()) co_return request.reply_status(ENFILE);
   session.add_open_file(inode);
   request.mount.kernel_inodes.add_reference(inode);
-  if (const auto prepared = co_await prepare_open(request, inode, file.flags); prepared) {
-    const std::uint64_t size =
-        request.follows_reply_for(inode) ? request.previous_reply->attributes.size : kMaxFileSize;
-    assign_handle(request.mount, inode, size, file);
+  if (const auto attributes = co_await check_open(request, inode, get_access_mask(file.flags)); attributes) {
+    co_await raise_kernel_size(request.mount, *attributes, CachedPages::ignore);
+    assign_handle(request.mount, inode, file);
     if (fuse_reply_open(request.release(), &file) == 0) co_return;
     discard_handle(request.mount, inode, file);
   } else {
-    request.reply_status(prepared);
+    request.reply_status(attributes);
   }
   session.remove_open_file(inode);
 }
@@ -61,20 +57,23 @@ Task<> open_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
 Task<> create_file(FuseRequest request, InodeNumber directory, std::string name, mode_t mode, fuse_file_info file) {
   MountSession& session = request.mount.session;
   if (!session.can_open_file()) co_return request.reply_status(ENFILE);
+  const Caller caller = request.get_caller(KernelCheck::write_access, {directory});
   Create command{{directory, std::move(name)}, mode};
   const bool is_exclusive = (file.flags & O_EXCL) != 0;
   if (!is_exclusive) command.existing_file_access = get_access_mask(file.flags);
   if ((file.flags & O_TRUNC) != 0) command.changes.size = 0;
-  const auto reply = co_await execute_insertion(request, std::move(command));
+  const auto reply = co_await session.create_open_file(caller, std::move(command));
   // If another mount has just created a link or a directory there, ESTALE makes the kernel resolve the path again.
   if (!reply) co_return request.reply_status(reply.error() == EEXIST && !is_exclusive ? ESTALE : reply.error());
 
   const fuse_entry_param entry = issue_entry(request, reply->attributes);
-  assign_handle(request.mount, entry.ino, reply->attributes.size, file);
-  session.record_reply(request.get_thread(), session.get_lookup_epoch(),
-                       {ThreadReply::Type::create, reply->attributes});
-  if (fuse_reply_create(request.release(), &entry, &file) == 0) co_return session.add_open_file(entry.ino);
+  assign_handle(request.mount, entry.ino, file);
+  if (request.mount.options.cache_timeout == 0s) {
+    request.mount.created_files[{entry.ino, request.get_thread()}] = reply->attributes;
+  }
+  if (fuse_reply_create(request.release(), &entry, &file) == 0) co_return;
   discard_handle(request.mount, entry.ino, file);
+  session.remove_open_file(entry.ino);
 }
 
 Task<> flush_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {

@@ -4,48 +4,150 @@
 
 namespace fhv::file {
 
-void KernelSizes::add_lookup(InodeNumber inode, std::uint64_t size) {
-  ++files_.try_emplace(inode, File{.min_size = size}).first->second.lookup_count;
-  record_size(inode, size);
+void KernelSizes::File::record_latest(const Attributes& file) {
+  if (file.change_time < latest_time) return;
+  latest_size = file.size;
+  latest_time = file.change_time;
+}
+
+void KernelSizes::File::add_offset(std::uint64_t offset) {
+  const auto position = std::ranges::lower_bound(offsets, offset);
+  if (position == offsets.end() || *position != offset) offsets.insert(position, offset);
+  if (offsets.size() > kMaxOffsetCount) offsets.erase(offsets.begin() + 1);
+}
+
+void KernelSizes::File::discard_earlier_offsets() {
+  if (offsets.size() == kMaxOffsetCount && lower_bound < offsets.back()) {
+    for (std::uint64_t& offset : offsets) offset = std::max(offset, lower_bound);
+  } else if (std::erase_if(offsets, [this](std::uint64_t offset) { return offset <= lower_bound; }) > 0) {
+    add_offset(lower_bound);
+  }
+}
+
+KernelSizes::File* KernelSizes::find_file(InodeNumber inode) {
+  const auto entry = files_.find(inode);
+  return entry != files_.end() ? &entry->second : nullptr;
+}
+
+const KernelSizes::File* KernelSizes::find_file(InodeNumber inode) const {
+  const auto entry = files_.find(inode);
+  return entry != files_.end() ? &entry->second : nullptr;
+}
+
+void KernelSizes::erase_if_unused(InodeNumber inode) {
+  const File& state = files_.at(inode);
+  if (state.lookup_count == 0 && state.handle_count == 0 && state.raise_count == 0) files_.erase(inode);
+}
+
+void KernelSizes::add_lookup(const Attributes& file) {
+  ++files_.try_emplace(file.inode, File{.lower_bound = file.size, .min_size = file.size}).first->second.lookup_count;
+  record_size(file);
 }
 
 void KernelSizes::remove_lookups(InodeNumber inode, std::uint64_t lookup_count) {
-  const auto file = files_.find(inode);
-  if (file == files_.end()) return;
-  file->second.lookup_count -= lookup_count;
-  if (file->second.lookup_count == 0 && file->second.handle_count == 0) files_.erase(file);
+  File* state = find_file(inode);
+  if (state == nullptr) return;
+  state->lookup_count -= lookup_count;
+  erase_if_unused(inode);
 }
 
-void KernelSizes::add_handle(InodeNumber inode, std::uint64_t size) {
-  File& file = files_[inode];
-  // Earlier extensions do not count, since the kernel may have rebuilt the inode from an older reply.
-  if (file.handle_count++ == 0) file.bounds = {file.min_size, size};
-  record_size(inode, size);
+void KernelSizes::add_handle(InodeNumber inode) {
+  if (File& state = files_[inode]; state.handle_count++ == 0) state.discard_earlier_offsets();
 }
 
 void KernelSizes::remove_handle(InodeNumber inode) {
-  File& file = files_.at(inode);
-  if (--file.handle_count == 0 && file.lookup_count == 0) files_.erase(inode);
+  File& state = files_.at(inode);
+  if (--state.handle_count > 0) return;
+  state.lower_bound = state.min_size;  // The kernel may now drop the inode, and rebuild it from an older reply.
+  state.has_read_pages = false;        // The next open empties the cache.
+  erase_if_unused(inode);
 }
 
-void KernelSizes::record_size(InodeNumber inode, std::uint64_t size) {
-  if (const auto file = files_.find(inode); file != files_.end()) {
-    Bounds& bounds = file->second.bounds;
-    bounds = {std::min(bounds.lower, size), std::max(bounds.upper, size)};
-    file->second.min_size = std::min(file->second.min_size, size);
-  }
+bool KernelSizes::is_open(InodeNumber inode) const {
+  const File* state = find_file(inode);
+  return state != nullptr && state->handle_count > 0;
+}
+
+void KernelSizes::record_size(const Attributes& file) {
+  File* state = find_file(file.inode);
+  if (state == nullptr) return;
+  state->record_latest(file);
+  state->min_size = std::min(state->min_size, file.size);
+  if (state->handle_count > 0 && file.change_time < state->min_time) return;
+  state->lower_bound = std::min(state->lower_bound, file.size);
+  state->add_offset(file.size);
+}
+
+void KernelSizes::record_exact_size(const Attributes& file) {
+  File* state = find_file(file.inode);
+  if (state == nullptr) return;
+  record_size(file);
+  state->lower_bound = file.size;
+  state->offsets = {file.size};
+  state->min_time = file.change_time;
 }
 
 void KernelSizes::record_extension(InodeNumber inode, std::uint64_t end) {
-  if (const auto file = files_.find(inode); file != files_.end()) {
-    Bounds& bounds = file->second.bounds;
-    bounds = {std::max(bounds.lower, end), std::max(bounds.upper, end)};
-  }
+  File* state = find_file(inode);
+  if (state == nullptr || end <= state->lower_bound) return;
+  state->lower_bound = end;
+  state->add_offset(end);
 }
 
-KernelSizes::Bounds KernelSizes::get_bounds(InodeNumber inode) const {
-  const auto file = files_.find(inode);
-  return file != files_.end() && file->second.handle_count > 0 ? file->second.bounds : Bounds{};
+bool KernelSizes::is_at_least(InodeNumber inode, std::uint64_t size) const {
+  const File* state = find_file(inode);
+  return state != nullptr && state->lower_bound >= size;
+}
+
+std::optional<std::uint64_t> KernelSizes::begin_raise(const Attributes& file) {
+  File* state = find_file(file.inode);
+  if (state == nullptr) return std::nullopt;
+  state->record_latest(file);
+  if (std::min(file.size, state->latest_size) <= state->lower_bound) return std::nullopt;
+  ++state->raise_count;
+  state->add_offset(state->latest_size);
+  return state->latest_size;
+}
+
+void KernelSizes::end_raise(InodeNumber inode, std::uint64_t size) {
+  File& state = files_.at(inode);
+  --state.raise_count;
+  record_extension(inode, std::min(size, state.latest_size));
+  erase_if_unused(inode);
+}
+
+bool KernelSizes::is_raising(InodeNumber inode) const {
+  const File* state = find_file(inode);
+  return state != nullptr && state->raise_count > 0;
+}
+
+void KernelSizes::discard_earlier_sizes(const Attributes& file) {
+  File* state = find_file(file.inode);
+  if (state == nullptr) return;
+  state->record_latest(file);
+  state->discard_earlier_offsets();
+  if (state->lower_bound >= file.size) state->min_time = file.change_time;
+}
+
+void KernelSizes::add_append_offset(InodeNumber inode, std::uint64_t offset) {
+  if (File* state = find_file(inode)) state->add_offset(offset);
+}
+
+bool KernelSizes::may_be_append_offset(InodeNumber inode, std::uint64_t offset) const {
+  const File* state = find_file(inode);
+  if (state == nullptr) return true;
+  const std::vector<std::uint64_t>& offsets = state->offsets;
+  if (offsets.size() == kMaxOffsetCount) return offset >= offsets.front() && offset <= offsets.back();
+  return std::ranges::binary_search(offsets, offset);
+}
+
+void KernelSizes::record_page_read(InodeNumber inode) {
+  if (File* state = find_file(inode)) state->has_read_pages = true;
+}
+
+bool KernelSizes::may_have_cached_pages(InodeNumber inode) const {
+  const File* state = find_file(inode);
+  return state != nullptr && state->has_read_pages;
 }
 
 }  // namespace fhv::file

@@ -6,34 +6,67 @@
 
 namespace fhv::file {
 
-// Bounds the kernel's copy of the size of each regular file that it holds. It cannot be known exactly, since the kernel
-// ignores some of the sizes that it receives.
+// Tracks the values that the kernel's copy of each regular file's size can have. It cannot be known exactly, since the
+// kernel ignores a reply during which another one has changed the inode.
 class KernelSizes {
  public:
-  struct Bounds {
-    std::uint64_t lower = 0;
-    std::uint64_t upper = kMaxFileSize;
-  };
-
-  // Call it before each reply that gives `inode` to the kernel, which takes the first such `size` unconditionally.
-  void add_lookup(InodeNumber inode, std::uint64_t size);
+  // Call it before each reply that gives `file` to the kernel, which takes the first such size unconditionally.
+  void add_lookup(const Attributes& file);
   void remove_lookups(InodeNumber inode, std::uint64_t lookup_count);
-  // `size` is the file's current size, or kMaxFileSize if that is unknown.
-  void add_handle(InodeNumber inode, std::uint64_t size);
+  void add_handle(InodeNumber inode);
   void remove_handle(InodeNumber inode);
-  // Call it before each reply that can set the kernel's size to `size`.
-  void record_size(InodeNumber inode, std::uint64_t size);
+  bool is_open(InodeNumber inode) const;
+
+  // Call it before each reply that can set the kernel's size to that of `file`.
+  void record_size(const Attributes& file);
+  // The same for the reply to a setattr, which the kernel never ignores.
+  void record_exact_size(const Attributes& file);
   // Call it before each reply after which the kernel's size is at least `end`.
   void record_extension(InodeNumber inode, std::uint64_t end);
-  Bounds get_bounds(InodeNumber inode) const;
+  bool is_at_least(InodeNumber inode, std::uint64_t size) const;
+
+  // Returns the latest known size of `file` if the kernel's may be smaller. The caller must then raise the kernel's
+  // size to it, and call end_raise.
+  std::optional<std::uint64_t> begin_raise(const Attributes& file);
+  void end_raise(InodeNumber inode, std::uint64_t size);
+  bool is_raising(InodeNumber inode) const;
+
+  // Call it for a request that holds the inode's lock. An append reads the size under that lock, so none can arrive
+  // later with an earlier size.
+  void discard_earlier_sizes(const Attributes& file);
+  // The next part of a split append starts at `offset`.
+  void add_append_offset(InodeNumber inode, std::uint64_t offset);
+  // True if the kernel may have chosen `offset` as the end of the file.
+  bool may_be_append_offset(InodeNumber inode, std::uint64_t offset) const;
+
+  void record_page_read(InodeNumber inode);
+  bool may_have_cached_pages(InodeNumber inode) const;
 
  private:
+  static constexpr std::size_t kMaxOffsetCount = 16;
+
   struct File {
-    Bounds bounds;
+    void record_latest(const Attributes& file);
+    void add_offset(std::uint64_t offset);
+    void discard_earlier_offsets();
+
+    std::uint64_t lower_bound = 0;
     std::uint64_t min_size = 0;  // Of all that the kernel has received since it has held the inode.
-    std::size_t handle_count = 0;
+    // The possible offsets of an append, sorted. At kMaxOffsetCount, so is every value between two of them.
+    std::vector<std::uint64_t> offsets;
+    std::uint64_t latest_size = 0;
+    Timestamp latest_time = std::numeric_limits<Timestamp>::min();
+    // The kernel ignores attributes with an earlier change time, since a later reply has overtaken them.
+    Timestamp min_time = std::numeric_limits<Timestamp>::min();
     std::uint64_t lookup_count = 0;
+    std::uint32_t handle_count = 0;
+    std::uint32_t raise_count = 0;
+    bool has_read_pages = false;
   };
+
+  File* find_file(InodeNumber inode);
+  const File* find_file(InodeNumber inode) const;
+  void erase_if_unused(InodeNumber inode);
 
   std::unordered_map<InodeNumber, File> files_;
 };

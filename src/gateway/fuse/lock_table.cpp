@@ -28,7 +28,14 @@ Task<FileResult<std::optional<Lock>>> LockTable::set_lock(LockOwner owner, std::
   entry.is_busy = true;
   lock.owner = entry.token;
   const SessionId first_session = session_.get_id();
-  const FileResult<LockReply> reply = co_await session_.execute({}, SetLock{owner.inode, lock});
+  const bool is_unlock = lock.type == Lock::Type::unlocked;
+  FileResult<LockReply> reply = co_await session_.execute({}, SetLock{owner.inode, lock});
+  // The volume has no lock of an ended session, so only this table has one to release.
+  const bool is_local_unlock = is_unlock && (entry.session == 0 || entry.session != session_.get_id());
+  const auto range = boost::icl::interval<std::uint64_t>::closed(lock.first_byte, lock.last_byte);
+  if (is_unlock && (reply || is_local_unlock)) entry.ranges -= range;
+  if (!is_unlock && reply && !reply->conflict) entry.ranges += range;
+  if (is_local_unlock) reply = LockReply{.holding_session = entry.ranges.empty() ? 0 : entry.session};
   if (reply) {
     entry.session = reply->holding_session;
   } else if (reply.error() == kOutcomeUnknown && entry.session == 0) {
@@ -36,11 +43,10 @@ Task<FileResult<std::optional<Lock>>> LockTable::set_lock(LockOwner owner, std::
   }
   entry.is_busy = false;
   entry_idle_.notify_all();
-  if (entry.session == 0) {
-    entries_.erase(owner);
-  } else if (entry.session != session_.get_id()) {
-    update_lost_locks();  // Another command found the fence before this reply arrived.
-  }
+  // Another command may have found the fence before this reply arrived.
+  const bool is_lost = entry.session != 0 && entry.session != session_.get_id();
+  if (entry.session == 0) entries_.erase(owner);
+  if (is_lost || has_lost_locks_) update_lost_locks();
   if (!reply) co_return std::unexpected(reply.error());
   co_return reply->conflict;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/icl/interval_set.hpp>
 #include <map>
 
 #include "gateway/fuse/session.h"
@@ -35,8 +36,9 @@ class LockTable {
     // Lock::owner. A new value after each release keeps a retried unlock from dropping a later lock.
     std::uint64_t token = 0;
     std::uint64_t handle = 0;
-    SessionId session = 0;  // In which it may hold locks, or 0.
-    bool is_busy = false;   // One command per owner is in progress at a time.
+    SessionId session = 0;                           // In which it may hold locks, or 0.
+    bool is_busy = false;                            // One command per owner is in progress at a time.
+    boost::icl::interval_set<std::uint64_t> ranges;  // The bytes that its process knows to be locked.
   };
 
   Task<> wait_until_idle(LockOwner owner);

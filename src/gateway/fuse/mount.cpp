@@ -25,6 +25,11 @@ constexpr std::uint32_t kParallelDirectWrites = 1U << 6;
 
 void configure_connection(void*, fuse_conn_info* connection) {
   connection->want &= ~FUSE_CAP_SPLICE_READ;
+  // With it, the parts of an asynchronous write run in any order, without the inode's lock, and one part's error
+  // becomes that of the whole call.
+  connection->want &= ~FUSE_CAP_ASYNC_DIO;
+  // With it, an open truncates the file before the kernel's last checks, which can still fail the call.
+  connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
   connection->max_write = kMaxFuseWriteSize;
   connection->max_background = kMaxBackgroundRequestCount;
   connection->congestion_threshold = kMaxBackgroundRequestCount;
@@ -107,7 +112,7 @@ class KernelMount final : public FuseMount {
                         path);
     }
     const int descriptor = fuse_session_fd(session_);
-    state_.call_inspector.set_device(descriptor);
+    state_.device = descriptor;
     state_.reply_router.emplace(descriptor, count_available_cpus(), PollPolicy::create());
     const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
     if (fuse_session_custom_io(session_, &custom_io, descriptor) != 0 ||

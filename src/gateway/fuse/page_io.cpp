@@ -21,13 +21,12 @@ struct Run {
   std::size_t length = 0;
 };
 
-// `command` must be idempotent.
 template <typename Request>
 Task<FileResult<typename Request::Reply>> execute_until_answered(MountSession& session, Request command,
                                                                  Bytes data = {}) {
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    auto reply = co_await session.execute({}, command, data);
-    if (reply || (reply.error() != kRefused && reply.error() != kOutcomeUnknown)) co_return reply;
+    auto reply = co_await session.execute({}, command, data, /*awaits_outcome=*/true);
+    if (reply || reply.error() != kRefused) co_return reply;
     co_await sleep_for(draw_jitter(delay));
   }
 }
@@ -49,7 +48,7 @@ class Writeback {
       if (merge_count > 1) co_await sleep_for(draw_jitter(merge_count * kMinRetryDelay));
       const auto current = co_await read_pages(mount_, inode_, offset_, snapshots_.size() * get_page_size());
       if (!current) co_return std::unexpected(current.error());
-      const std::vector<Run> runs = find_stored_runs(current->data.view());
+      const std::vector<Run> runs = find_stored_runs(*current);
       if (runs.size() <= kMaxPreferredRunCount || merge_count == kMaxMergeCount) {
         written = co_await write_runs(runs);
         break;
@@ -66,20 +65,29 @@ class Writeback {
     co_return reply ? FileResult<void>{} : std::unexpected(reply.error());
   }
 
-  // `current` is the file's data from `offset_` on. Stores beyond its end were truncated.
-  std::vector<Run> find_stored_runs(std::string_view current) {
+  // `reply` has the file's data from `offset_` on. Stores beyond its end were truncated.
+  std::vector<Run> find_stored_runs(const Read::Reply& reply) {
     std::vector<Run> runs;
+    const std::string_view current = reply.data.view();
     const std::size_t size = std::min(data_.size(), current.size());
     for (std::size_t start = 0; start < size; start += get_page_size()) {
       const PageSnapshot& snapshot = snapshots_[start / get_page_size()];
-      std::string_view original = snapshot.content.view();
-      if (original.empty()) original = current.substr(start, get_page_size());
-      if (snapshot.content.empty() && hash_page(original) != snapshot.hash) {
-        report_lost_page(start);
+      const std::string_view page = current.substr(start, get_page_size());
+      const bool has_changed =
+          snapshot.content.empty() ? hash_page(page) != snapshot.hash : !snapshot.content.view().starts_with(page);
+      if (has_changed && snapshot.content.empty()) {
+        report_lost_page(start, "its snapshot was evicted, so all stores to it are discarded");
         continue;
       }
+      // A write of this mount invalidates the page before it returns, so it is concurrent with every store to it.
+      const bool has_conflict =
+          reply.foreign_change_time > snapshot.change_time && (has_changed || start + page.size() > data_.size());
+      if (has_conflict) report_lost_page(start, "stores to the bytes that it has changed or added may be lost");
+      const std::string_view original = snapshot.content.empty() ? page : snapshot.content.view();
       for (std::size_t index = start; index < std::min(size, start + get_page_size()); ++index) {
         if (data_.data()[index] == original[index - start]) continue;
+        // The kernel itself zeroes the end of a page when its size changes.
+        if (has_conflict && data_.data()[index] == 0 && current[index] != original[index - start]) continue;
         if (runs.empty() || runs.back().start + runs.back().length != index) runs.push_back({index});
         ++runs.back().length;
       }
@@ -87,12 +95,13 @@ class Writeback {
     return runs;
   }
 
-  void report_lost_page(std::size_t start) {
+  void report_lost_page(std::size_t start, std::string_view consequence) {
     if (std::exchange(has_lost_page_, true)) return;
-    log_message(LogLevel::error,
-                "discarding the stores to the mapped page at offset {} of inode {}: another writer changed it, and its "
-                "snapshot was dropped at the limit of {} bytes",
-                offset_ + start, inode_, PageSnapshots::kMaxContentSize);
+    log_message(
+        LogLevel::error,
+        "failing the writeback of the mapped page at offset {} of inode {}: another writer has changed the page, "
+        "and {}; use pwrite, or take a lock and call fstat before storing",
+        offset_ + start, inode_, consequence);
   }
 
   Bytes merge_runs(const std::vector<Run>& runs, std::string_view current) const {

@@ -12,6 +12,7 @@ Task<FileResult<Read::Reply>> read_pages(MountState& mount, InodeNumber inode, s
                                          std::size_t length);
 
 // Writes the bytes of `data` that were stored through a mapping, and keeps every other change to their pages.
+// Fails with EIO afterwards if another client has changed one of them, since a store may then have gone unnoticed.
 Task<FileResult<void>> write_back_pages(MountState& mount, InodeNumber inode, std::uint64_t offset, Bytes data);
 
 }  // namespace fhv::file

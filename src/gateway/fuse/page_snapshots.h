@@ -32,6 +32,7 @@ class PageSnapshots {
   // mappings end before its release.
   void add_handle(InodeNumber inode, std::uint64_t handle) { files_[inode].handles.insert(handle); }
   void remove_handle(InodeNumber inode, std::uint64_t handle);
+  bool may_be_mapped(InodeNumber inode) const { return files_.contains(inode); }
 
   // Call it before the reply to a read of `length` bytes into the page cache, which starts at a page.
   void record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply);

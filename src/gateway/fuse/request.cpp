@@ -1,16 +1,34 @@
 #include "gateway/fuse/request.h"
 
+#include <linux/capability.h>
+
 #include "volume/file/permissions.h"
+
 namespace fhv::file {
 namespace {
 
 constexpr std::uint64_t kStatBlockSize = 512;
 // Programs size their buffers by st_blksize, and each write is a durable round trip.
 constexpr blksize_t kPreferredIoSize = kMiB;
+// After this long, the kernel has processed the replies that carried an inode's previous permissions.
+constexpr Duration kMaxReplyDelay = 1s;
 
 timespec convert_time(Timestamp time) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time));
   return {seconds.count(), (Duration(time) % 1s + 1s) % 1s / 1ns};
+}
+
+bool is_check_reliable(const FuseRequest& request, KernelCheck check, const KernelPermissions::Entry& entry) {
+  if (!entry.uncertain_since) return true;
+  const MountState& mount = request.mount;
+  const pid_t thread = request.get_thread();
+  // With these capabilities, the result does not depend on the attributes.
+  if (check == KernelCheck::ownership) return mount.call_inspector.has_capability(thread, {CAP_FOWNER, CAP_CHOWN});
+  if (get_time() - *entry.uncertain_since > kMaxReplyDelay && !mount.kernel_sizes.is_open(entry.permissions.inode)) {
+    return true;
+  }
+  return mount.call_inspector.has_capability(
+      thread, {CAP_DAC_OVERRIDE, check == KernelCheck::read_access ? CAP_DAC_READ_SEARCH : CAP_DAC_OVERRIDE});
 }
 
 }  // namespace
@@ -18,6 +36,7 @@ timespec convert_time(Timestamp time) {
 FuseRequest::FuseRequest(fuse_req_t request)
     : mount(*static_cast<MountState*>(fuse_req_userdata(request))),
       previous_reply(mount.session.take_reply(fuse_req_ctx(request)->pid)),
+      previous_step(mount.kernel_names.take_previous_step(fuse_req_ctx(request)->pid)),
       request_(request) {}
 
 Caller FuseRequest::get_caller() const {
@@ -31,6 +50,22 @@ Caller FuseRequest::get_caller() const {
     if (std::cmp_less(count, caller.groups.size())) caller.groups.resize(count);
   }
   return caller;
+}
+
+Caller FuseRequest::get_caller(KernelCheck check, std::initializer_list<InodeNumber> inodes) const {
+  Caller caller = get_caller();
+  if (is_root(caller)) return caller;
+  for (const InodeNumber inode : inodes) {
+    const KernelPermissions::Entry* entry = mount.kernel_permissions.find_entry(inode);
+    if (entry != nullptr && is_check_reliable(*this, check, *entry))
+      caller.checked_inodes.push_back(entry->permissions);
+  }
+  return caller;
+}
+
+std::optional<bool> FuseRequest::may_keep_privilege_bits() const {
+  if (!mount.call_inspector.can_identify(get_thread())) return std::nullopt;
+  return mount.call_inspector.has_capability(get_thread(), {CAP_FSETID});
 }
 
 struct stat convert_attributes(const Attributes& attributes) {
@@ -52,7 +87,8 @@ struct stat convert_attributes(const Attributes& attributes) {
 
 fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attributes, bool is_lookup) {
   MountState& mount = request.mount;
-  if (S_ISREG(attributes.mode)) mount.kernel_sizes.add_lookup(attributes.inode, attributes.size);
+  if (S_ISREG(attributes.mode)) mount.kernel_sizes.add_lookup(attributes);
+  mount.kernel_permissions.add_lookup(attributes);
   std::uint64_t generation = 0;
   if (mount.options.cache_timeout == 0s && !S_ISDIR(attributes.mode)) {
     const SystemCall call = is_lookup && !mount.kernel_inodes.may_be_referenced(attributes.inode)
@@ -68,16 +104,15 @@ fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attri
           .entry_timeout = get_cache_seconds(mount)};
 }
 
-Task<FileResult<void>> check_open(const FuseRequest& request, InodeNumber inode, std::uint32_t mask) {
-  const Caller caller = request.get_caller();
+Task<FileResult<Attributes>> check_open(const FuseRequest& request, InodeNumber inode, std::uint32_t mask) {
+  const Caller caller =
+      request.get_caller(mask == R_OK ? KernelCheck::read_access : KernelCheck::write_access, {inode});
   // With a cache_timeout, the reply can belong to an earlier system call, so only current attributes deny access.
   if (request.follows_reply_for(inode) && has_access(caller, request.previous_reply->attributes, mask)) {
-    co_return FileResult<void>{};
+    co_return request.previous_reply->attributes;
   }
-  co_await request.mount.session.wait_for_removals();
-  const auto reply = co_await request.mount.session.execute(caller, GetAttributes{inode, true});
-  if (!reply) co_return std::unexpected(reply.error());
-  co_return has_access(caller, reply->attributes, mask) ? FileResult<void>{} : std::unexpected(EACCES);
+  const FileResult<Attributes> file = co_await request.mount.session.confirm_open_file(inode);
+  co_return !file || has_access(caller, *file, mask) ? file : std::unexpected(EACCES);
 }
 
 }  // namespace fhv::file

@@ -5,16 +5,16 @@
 #include <fuse3/fuse_lowlevel.h>
 
 #include "gateway/fuse/call_inspector.h"
-#include "gateway/fuse/directory_prefetcher.h"
-#include "gateway/fuse/entry_cache.h"
 #include "gateway/fuse/kernel_inodes.h"
+#include "gateway/fuse/kernel_names.h"
+#include "gateway/fuse/kernel_permissions.h"
 #include "gateway/fuse/kernel_sizes.h"
 #include "gateway/fuse/lock_table.h"
-#include "gateway/fuse/lookup_predictor.h"
 #include "gateway/fuse/mount.h"
-#include "gateway/fuse/name_filter.h"
 #include "gateway/fuse/page_snapshots.h"
 #include "gateway/fuse/reply_router.h"
+#include "gateway/fuse/split_writes.h"
+#include "gateway/fuse/truncation_intents.h"
 
 namespace fhv::file {
 
@@ -31,18 +31,20 @@ struct MountState {
   LockTable locks{session};
   CallInspector call_inspector;
   KernelInodes kernel_inodes;  // Empty with a cache timeout, since the kernel then skips lookups.
+  KernelNames kernel_names;
+  KernelPermissions kernel_permissions;
   KernelSizes kernel_sizes;
-  LookupPredictor lookup_predictor;
-  EntryCache entry_cache;
-  DirectoryPrefetcher directory_prefetcher{session, entry_cache};
-  NameFilter name_filter;
+  SplitWrites split_writes{kMaxFuseWriteSize};
+  TruncationIntents truncation_intents;
   PageSnapshots page_snapshots;
   std::uint64_t last_handle = 0;
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.
   // FIFOs, directories and the like that this mount has removed, and that the kernel may still have open.
   std::unordered_map<InodeNumber, Attributes> removed_special_files;
-  Attributes last_changed_file;  // From the latest reply to a write or a setattr. It may be out of date.
-  Bytes message;                 // The kernel message that is being dispatched. A large write shares it.
+  // By inode and thread, the replies to the creates whose open has yet to send its getattr.
+  std::map<std::pair<InodeNumber, pid_t>, Attributes> created_files;
+  int device = -1;  // The mount's /dev/fuse.
+  Bytes message;    // The kernel message that is being dispatched. A large write shares it.
   bool is_message_shared = false;
   bool is_initializing = true;         // The first message is FUSE_INIT.
   bool is_next_reply_an_open = false;  // It then ends with a fuse_open_out.
@@ -50,12 +52,18 @@ struct MountState {
   TaskScope handlers;
 };
 
+// A check that the kernel makes before it sends a request. It first fetches the attributes, except for `ownership`.
+enum class KernelCheck : std::uint8_t { read_access, write_access, ownership };
+
 // A request that has not been answered. It is answered exactly once: with EIO if its handler is cancelled.
 class FuseRequest {
  public:
   explicit FuseRequest(fuse_req_t request);
   FuseRequest(FuseRequest&& other) noexcept
-      : mount(other.mount), previous_reply(other.previous_reply), request_(other.release()) {}
+      : mount(other.mount),
+        previous_reply(other.previous_reply),
+        previous_step(std::move(other.previous_step)),
+        request_(other.release()) {}
   ~FuseRequest() {
     if (request_ != nullptr) reply_status(EIO);
   }
@@ -70,6 +78,10 @@ class FuseRequest {
   }
   // Reads the supplementary groups from /proc, unless the caller is root.
   Caller get_caller() const;
+  // The same, with those `inodes` as Caller::checked_inodes on which the kernel's `check` is reliable.
+  Caller get_caller(KernelCheck check, std::initializer_list<InodeNumber> inodes) const;
+  // For Caller::keeps_privilege_bits.
+  std::optional<bool> may_keep_privilege_bits() const;
 
   // `error_number` is 0 for success.
   void reply_status(int error_number) {
@@ -82,6 +94,7 @@ class FuseRequest {
 
   MountState& mount;
   const std::optional<ThreadReply> previous_reply;
+  KernelNames::Step previous_step;
 
  private:
   fuse_req_t request_;
@@ -117,18 +130,7 @@ inline double get_cache_seconds(const MountState& mount) {
 
 // Checks that `inode` exists and grants the access mask `mask`, without a round trip if the same system call read its
 // attributes. The kernel's own check can use an old mode, since it ignores attributes that arrive during a write.
-Task<FileResult<void>> check_open(const FuseRequest& request, InodeNumber inode, std::uint32_t mask);
-
-// Runs a Create or a Link.
-template <typename Request>
-Task<FileResult<EntryReply>> execute_insertion(const FuseRequest& request, Request command) {
-  const std::string name = command.entry.name;
-  std::vector<PreviousAttributes> previous_attributes;
-  auto reply =
-      co_await request.mount.session.execute(request.get_caller(), std::move(command), {}, &previous_attributes);
-  if (reply) request.mount.name_filter.record_insertion(reply->directory, previous_attributes, name);
-  co_return reply;
-}
+Task<FileResult<Attributes>> check_open(const FuseRequest& request, InodeNumber inode, std::uint32_t mask);
 
 void add_attribute_handlers(fuse_lowlevel_ops& operations);
 void add_data_handlers(fuse_lowlevel_ops& operations);

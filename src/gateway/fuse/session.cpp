@@ -54,11 +54,13 @@ void MountSession::record_fence(SessionId session) {
               session, timeout_ / 1ms);
   previous_id_ = std::exchange(id_, 0);
   handle_fence_();
+  ended_sessions_.push_back(session);
+  next_orphan_ = 0;
 }
 
 Task<> MountSession::run_renewals() {
-  const Duration interval = std::min<Duration>(timeout_ / kRenewalsPerTimeout, kMaxRenewalIntervalMs * 1ms);
   while (true) {
+    const Duration interval = std::min<Duration>(shortest_timeout_ / kRenewalsPerTimeout, kMaxRenewalIntervalMs * 1ms);
     if (!is_renewal_due_) co_await renewal_requested_.wait_for(interval - kMinRenewalInterval);
     if (next_orphan_ == 0) co_await sleep_for(kMinRenewalInterval);
     is_renewal_due_ = false;
@@ -70,15 +72,21 @@ Task<> MountSession::renew() {
   const Caller caller{.session = id_};
   invalidate_lookups();
   if (client_.is_snapshot()) co_return;
-  const auto reply =
-      co_await client_.execute(caller, RenewSession{list_open_inodes(), observed_sequence_, next_orphan_});
-  if (!reply) {
-    if (reply.error() == kSessionFenced) record_fence(caller.session);
-    co_return;
-  }
+  // The list lacks the files of the creates in progress, so no file may be released that was unlinked after they began.
+  const RenewSession command{list_open_inodes(),
+                             pending_creates_.empty() ? observed_sequence_ : *pending_creates_.begin(), next_orphan_,
+                             ended_sessions_};
+  is_renewing_ = true;
+  const auto reply = co_await resending_client_.execute(caller, command);
+  is_renewing_ = false;
+  renewal_ended_.notify_all();
+  if (!reply && reply.error() == kSessionFenced) record_fence(caller.session);
+  if (!reply || caller.session != id_) co_return;
   observed_sequence_ = reply->sequence;
   next_orphan_ = reply->next_orphan;
-  is_renewal_due_ |= reply->has_recent_orphans || next_orphan_ != 0;
+  if (next_orphan_ == 0) ended_sessions_.clear();
+  shortest_timeout_ = std::min<Duration>(timeout_, reply->shortest_timeout_ms * 1ms);
+  is_renewal_due_ |= reply->has_recent_orphans || reply->has_obsolete_locks || next_orphan_ != 0;
 }
 
 std::vector<InodeNumber> MountSession::list_open_inodes() {
@@ -117,9 +125,25 @@ Task<FileResult<Remove::Reply>> MountSession::execute_remove(Caller caller, Remo
   co_return reply;
 }
 
-Task<> MountSession::wait_for_removals() {
+Task<FileResult<Attributes>> MountSession::confirm_open_file(InodeNumber inode) {
+  // The removals and the renewal in progress do not list the file, and a read can overtake them.
   const std::uint64_t epoch = lookup_epoch_;
   while (!pending_removals_.empty() && *pending_removals_.begin() <= epoch) co_await removal_ended_.wait();
+  auto reply = co_await execute({}, GetAttributes{inode, /*is_opening=*/true});
+  if (reply && reply->attributes.link_count == 0) {
+    if (is_renewing_) co_await renewal_ended_.wait();
+    reply = co_await execute({}, GetAttributes{inode, /*is_opening=*/true});
+  }
+  if (!reply) co_return std::unexpected(reply.error());
+  co_return reply->attributes;
+}
+
+Task<FileResult<EntryReply>> MountSession::create_open_file(Caller caller, Create command) {
+  const auto pending = pending_creates_.insert(observed_sequence_);
+  FileResult<EntryReply> reply = co_await execute(std::move(caller), std::move(command));
+  pending_creates_.erase(pending);
+  if (reply) add_open_file(reply->attributes.inode);
+  co_return reply;
 }
 
 void MountSession::invalidate_lookups() {

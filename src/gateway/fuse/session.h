@@ -11,10 +11,9 @@ namespace fhv::file {
 
 // The reply to a thread's previous request. The next request can use it if both must belong to one system call.
 struct ThreadReply {
-  enum class Type : std::uint8_t { lookup, getattr, create };
+  enum class Type : std::uint8_t { lookup, getattr };
   Type type = Type::lookup;
   Attributes attributes;
-  HistoryPosition tree_version;  // Of a getattr; see EntryCache.
 };
 
 // A mount's session in the volume. It renews the session, reports the open files, and replaces a fenced session.
@@ -27,11 +26,10 @@ class MountSession {
   Task<FileResult<void>> start();
   Task<> close();
 
-  // Runs `command` in the current session, and again in a new one if that was fenced. `previous_attributes` is as in
-  // FileClient::execute.
+  // Runs `command` in the current session, and again in a new one if that was fenced. `awaits_outcome` is as in IoCall.
   template <typename Request>
   Task<FileResult<typename Request::Reply>> execute(Caller caller, Request command, Bytes payload = {},
-                                                    std::vector<PreviousAttributes>* previous_attributes = nullptr) {
+                                                    bool awaits_outcome = false) {
     constexpr bool kMayRelyOnLocks = Request::kIsMutation || std::is_same_v<Request, Read>;
     while (true) {
       if (const FileResult<void> opened = co_await ensure_open(); !opened) co_return std::unexpected(opened.error());
@@ -42,7 +40,7 @@ class MountSession {
         if (uses_content && stale_inodes_.contains(command.inode)) co_return std::unexpected(ESTALE);
       }
       caller.session = id_;
-      auto reply = co_await client_.execute(caller, command, payload, {}, previous_attributes);
+      auto reply = co_await (awaits_outcome ? resending_client_ : client_).execute(caller, command, payload);
       if (reply || reply.error() != kSessionFenced) co_return reply;
       record_fence(caller.session);
     }
@@ -54,18 +52,18 @@ class MountSession {
   void add_orphan(InodeNumber inode);
 
   SessionId get_id() const { return id_; }
-  Generation get_generation() const { return client_.get_volume().get_configuration().generation; }
   const FileClient& get_client() const { return client_; }
   // While set, reads and mutations fail with EIO, since a lock on one file may protect any other.
   void set_lost_locks(bool has_lost_locks) { has_lost_locks_ = has_lost_locks; }
 
-  bool can_open_file() const { return open_counts_.size() < kMaxOpenInodeCount; }
+  bool can_open_file() const { return open_counts_.size() + pending_creates_.size() < kMaxOpenInodeCount; }
   // Call it before the command that opens the file, so that no later report omits it.
   void add_open_file(InodeNumber inode) { ++open_counts_[inode]; }
   void remove_open_file(InodeNumber inode);
-  // Yields once the removals in progress have ended. They do not list a file that was added later, and a retry can
-  // reorder commands, so its open must wait for them.
-  Task<> wait_for_removals();
+  // Call it after add_open_file. Fails with ESTALE unless the volume keeps `inode` for as long as it is open.
+  Task<FileResult<Attributes>> confirm_open_file(InodeNumber inode);
+  // Runs `command`, and on success calls add_open_file.
+  Task<FileResult<EntryReply>> create_open_file(Caller caller, Create command);
 
   // The kernel checks a file's permissions in the same system call just before it opens it, so the open needs no round
   // trip of its own, provided that the open files have not been reported since that read began.
@@ -86,6 +84,7 @@ class MountSession {
   void invalidate_lookups();
 
   const FileClient client_;
+  const FileClient resending_client_ = client_.require_known_outcome();
   const Duration timeout_;
   const std::function<void()> handle_fence_;
   SessionId id_ = 0;
@@ -100,7 +99,12 @@ class MountSession {
   // kernel shares those pages between handles, so each is unusable until its last handle is closed.
   std::unordered_set<InodeNumber> stale_inodes_;
   std::uint64_t observed_sequence_ = 0;
+  std::multiset<std::uint64_t> pending_creates_;  // `observed_sequence_` at the start of each.
+  std::vector<SessionId> ended_sessions_;         // As in RenewSession.
   InodeNumber next_orphan_ = 0;
+  Duration shortest_timeout_ = timeout_;  // Of the volume's sessions.
+  bool is_renewing_ = false;
+  Signal renewal_ended_;
   bool is_renewal_due_ = false;
   Signal renewal_requested_;
 

@@ -34,9 +34,11 @@ bool is_trusted_xattr(std::string_view name) { return name.starts_with("trusted.
 FileResult<void> check_xattr_access(const Caller& caller, const Attributes& file, std::string_view name, int mask) {
   if (name.size() > kMaxNameLength) return std::unexpected(ERANGE);
   if (!is_supported_xattr(name)) return std::unexpected(EOPNOTSUPP);
-  const bool is_available = is_trusted_xattr(name) ? is_root(caller) : S_ISREG(file.mode) || S_ISDIR(file.mode);
+  const bool is_administrator = is_root(caller) || caller.session != 0;  // A mount's kernel requires CAP_SYS_ADMIN.
+  const bool is_available = is_trusted_xattr(name) ? is_administrator : S_ISREG(file.mode) || S_ISDIR(file.mode);
   if (!is_available) return std::unexpected(mask == W_OK ? EPERM : ENODATA);
-  if (mask == W_OK && S_ISDIR(file.mode) && (file.mode & S_ISVTX) != 0 && !is_owner_or_root(caller, file)) {
+  if (mask == W_OK && S_ISDIR(file.mode) && (file.mode & S_ISVTX) != 0 && !is_owner_or_root(caller, file) &&
+      !is_checked(caller, file)) {
     return std::unexpected(EPERM);
   }
   if (!has_access(caller, file, mask)) return std::unexpected(EACCES);
@@ -55,8 +57,9 @@ FileResult<void> check_xattr_limits(const std::vector<Xattr>& xattrs) {
 
 void apply_changes(Tree& tree, Inode& inode, const AttributeChanges& changes) {
   Attributes& file = inode.attributes;
+  const bool is_mode_checked = is_checked(tree.caller, file);  // The kernel has then cleared S_ISGID if necessary.
   const bool changes_owner = (changes.uid || changes.gid) && !S_ISDIR(file.mode);
-  if (changes_owner || (changes.size && !is_root(tree.caller))) clear_privilege_bits(tree.caller, file);
+  if (changes_owner || (changes.size && !keeps_privilege_bits(tree.caller))) clear_privilege_bits(tree.caller, file);
   if (changes.size) {
     resize_file(tree, inode, *changes.size);
     tree.update_modify_time(inode);
@@ -67,7 +70,7 @@ void apply_changes(Tree& tree, Inode& inode, const AttributeChanges& changes) {
   file.gid = changes.gid.value_or(file.gid);
   if (changes.mode && !S_ISLNK(file.mode)) {
     file.mode = (file.mode & S_IFMT) | (*changes.mode & ALLPERMS);
-    if (!is_member_or_root(tree.caller, file.gid)) file.mode &= ~S_ISGID;
+    if (!is_mode_checked && !is_member_or_root(tree.caller, file.gid)) file.mode &= ~S_ISGID;
   }
   const auto resolve_time = [&](TimeChange time) { return time.uses_current_time ? file.change_time : time.value; };
   if (changes.access_time) file.access_time = resolve_time(*changes.access_time);
@@ -83,13 +86,7 @@ FileResult<GetAttributes::Reply> run_command(Tree& tree, const GetAttributes& co
   const Attributes& file = inode->attributes;
   GetAttributes::Reply reply{file, get_granted_access(tree.caller, file), tree.current_time,
                              is_owner_or_root(tree.caller, file) && !tree.is_export_read_only};
-  if (S_ISDIR(file.mode)) reply.tree_version = get_tree_version(tree);
-  if (command.prefetched_names.size() > kMaxPrefetchedNameCount) return std::unexpected(EINVAL);
-  for (const std::string& name : command.prefetched_names) {
-    const FileResult<EntryReply> entry = run_command(tree, Lookup{{command.inode, name}});
-    if (entry) reply.entries.push_back({name, entry->attributes});
-    if (!entry && entry.error() == ENOENT) reply.entries.push_back({name});
-  }
+  reply.parent = inode->parent;
   return reply;
 }
 

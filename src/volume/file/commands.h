@@ -25,7 +25,6 @@ inline constexpr std::uint32_t kMaxLinkCount = 65000;
 inline constexpr std::uint64_t kMaxFileSize = std::numeric_limits<std::int64_t>::max();
 inline constexpr std::uint32_t kMaxTransferSize = 4 * kMiB;
 inline constexpr std::uint32_t kMaxPageEntryCount = 1024;
-inline constexpr std::size_t kMaxPrefetchedNameCount = 8;
 inline constexpr std::size_t kMaxXattrValueSize = 64 * kKiB;
 inline constexpr std::size_t kMaxXattrCount = 255;
 inline constexpr std::size_t kMaxXattrTotalSize = 256 * kKiB;
@@ -40,6 +39,7 @@ inline constexpr std::uint32_t kAnonymousId = 65534;
 
 // Error numbers that no system call on a local file returns. The command had no effect.
 inline constexpr int kSessionFenced = ECONNRESET;
+inline constexpr int kWouldOverwrite = EADDRINUSE;
 inline constexpr int kExportDenied = ECONNREFUSED;
 inline constexpr int kGroupsRequired = ENOKEY;
 inline constexpr int kTreeRestored = EREMCHG;
@@ -47,6 +47,14 @@ inline constexpr int kTreeRestored = EREMCHG;
 // The error is an errno value.
 template <typename T>
 using FileResult = std::expected<T, int>;
+
+struct InodePermissions {
+  InodeNumber inode = 0;
+  std::uint32_t mode = 0;
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  bool operator==(const InodePermissions&) const = default;
+};
 
 // On whose behalf a command runs. The holder of the volume's credential is trusted to state it.
 struct Caller {
@@ -60,6 +68,11 @@ struct Caller {
   // With `export_address`, the EntryReply::restore_sequence with which the client got its handle of a regular file. A
   // command on that file fails with ESTALE if the tree has been restored since.
   std::uint64_t restore_sequence = 0;
+  // The caller's kernel has permitted the command with these attributes. It knows every capability and group, so its
+  // decision holds for each inode that still has them.
+  std::vector<InodePermissions> checked_inodes;
+  // CAP_FSETID, with which a change of a file's data keeps its set-user-ID and set-group-ID bits. nullopt: root has it.
+  std::optional<bool> keeps_privilege_bits;
 };
 
 struct Attributes {
@@ -93,6 +106,7 @@ struct AttributeChanges {
 struct EntryName {
   InodeNumber directory = 0;
   std::string name;
+  bool operator==(const EntryName&) const = default;
 };
 
 struct EmptyReply {};
@@ -118,11 +132,6 @@ struct Lookup {
   EntryName entry;
 };
 
-struct PrefetchedEntry {
-  std::string name;
-  std::optional<Attributes> attributes;  // nullopt if the name does not exist.
-};
-
 struct GetAttributes {
   static constexpr bool kIsMutation = false;
   struct Reply {
@@ -130,15 +139,13 @@ struct GetAttributes {
     std::uint32_t granted_access = 0;  // R_OK, W_OK and X_OK bits.
     Timestamp current_time = 0;        // On the owner's clock.
     bool may_change_mode = false;      // The caller is root or the owner, and its export is not read-only.
-    std::vector<PrefetchedEntry> entries;
-    // For a directory, and otherwise 0. Within a generation, it increases with every change to a linked file of the
-    // tree.
-    std::uint64_t tree_version = 0;
+    // Version 0.3 sends these two for its mounts' lookup caches, which the default values disable.
+    std::vector<EmptyReply> unused_entries;
+    std::uint64_t unused_tree_version = 0;
+    InodeNumber parent = 0;  // Of a directory.
   };
   InodeNumber inode = 0;
   bool is_opening = false;  // Fails with ESTALE for an unlinked file that Caller::session no longer holds.
-  // Names to look up in the directory `inode`. Those whose Lookup fails with another error than ENOENT are omitted.
-  std::vector<std::string> prefetched_names;
 };
 
 struct SetAttributes {
@@ -184,10 +191,13 @@ struct Remove {
   EntryName entry;
   bool is_directory = false;
   OpenInodes open_inodes;
+  // What the caller's kernel takes for removed afterwards. It never uses such a directory again, so the command fails
+  // with ESTALE if this is an existing directory that `entry` does not name.
+  InodeNumber expected_inode = 0;
 };
 
-// A replaced file is always retained for the sessions, since a system call may have just looked it up and must not
-// fail.
+// A replaced file or symbolic link is always retained for the sessions, since a system call may have just looked it up
+// and must not fail.
 struct Rename {
   static constexpr bool kIsMutation = true;
   enum class Mode : std::uint8_t { replace, no_replace, exchange };
@@ -200,6 +210,7 @@ struct Rename {
   EntryName source;
   EntryName target;
   Mode mode = Mode::replace;
+  InodeNumber expected_target = 0;  // As Remove::expected_inode.
 };
 
 struct ReadLink {
@@ -236,6 +247,8 @@ struct Read {
   struct Reply {
     Attributes attributes;
     Bytes data;  // Shorter than `length` only at the end of the file. FileClient fills in an attached extent.
+    // No client but Caller::session has changed the file's data after this change time.
+    Timestamp foreign_change_time = 0;
   };
   InodeNumber inode = 0;
   std::uint64_t offset = 0;
@@ -253,6 +266,7 @@ struct Write {
   // If set, the bytes are cached pages that were read at this change time. The write then does not extend the file, and
   // fails with ECANCELED if anything but such writes of Caller::session has changed the file since.
   std::optional<Timestamp> writeback_base;
+  bool must_not_overwrite = false;  // Fails with kWouldOverwrite if the file's size exceeds `offset`.
 };
 
 // fallocate(2) on an opened file. It reserves no space.
@@ -269,10 +283,14 @@ struct Allocate {
 // SEEK_DATA or SEEK_HOLE on an opened file.
 struct Seek {
   static constexpr bool kIsMutation = false;
+  static constexpr std::uint64_t kUnfinishedFlag = kMaxFileSize + 1;
   using Reply = std::uint64_t;
   InodeNumber inode = 0;
   std::uint64_t offset = 0;
   bool finds_hole = false;
+  // If set, the reply can have kUnfinishedFlag after very many extents, and is then the offset at which to continue.
+  // Otherwise the rest of the file counts as data.
+  bool may_stop_early = false;
 };
 
 struct GetXattr {
@@ -328,9 +346,24 @@ struct RenewSession {
     std::uint64_t sequence = 0;
     InodeNumber next_orphan = 0;      // The next `first_orphan`; 0 after the last page.
     bool has_recent_orphans = false;  // A renewal with this reply's `sequence` would release more files.
+    bool has_obsolete_locks = false;  // A further renewal may delete more locks of ended sessions.
+    // Of all sessions. One expires on time only if the others renew as often as it would.
+    std::uint32_t shortest_timeout_ms = kMaxSessionTimeoutMs;
   };
   std::vector<InodeNumber> open_inodes;
   std::uint64_t observed_sequence = 0;  // From a reply that was received before `open_inodes` was collected.
+  InodeNumber first_orphan = 0;
+  std::vector<SessionId> ended_sessions;  // Earlier sessions of the same mount, whose orphans pass to this one.
+};
+
+// Does the work of renewals in a tree whose mounts have stopped: ends the expired sessions, and frees what they held.
+struct ExpireSessions {
+  static constexpr bool kIsMutation = true;
+  struct Reply {
+    InodeNumber next_orphan = 0;     // As in RenewSession::Reply.
+    bool is_finished = false;        // Nothing is left to free.
+    std::uint64_t last_renewal = 0;  // The sequence of the latest RenewSession.
+  };
   InodeNumber first_orphan = 0;
 };
 
@@ -393,7 +426,7 @@ struct SetExportRules {
 using Command =
     std::variant<Lookup, GetAttributes, SetAttributes, Create, Link, Remove, Rename, ReadLink, ListDirectory, Read,
                  Write, Allocate, Seek, GetXattr, ListXattrs, SetXattr, GetUsage, OpenSession, RenewSession,
-                 CloseSession, TestLock, SetLock, GetExportRules, SetExportRules>;
+                 CloseSession, TestLock, SetLock, GetExportRules, SetExportRules, ExpireSessions>;
 
 // The encoding of IoRequest::command.
 struct FileRequest {

@@ -7,8 +7,9 @@ namespace {
 
 // Files up to this size are stored in a key, so that reading or moving one needs no disk read of its own.
 constexpr std::uint64_t kMaxInlineSize = 4 * kKiB;
-// Bounds the index work of one command. Beyond it, Attributes::allocated_bytes becomes an overestimate.
-constexpr std::size_t kMaxCountedExtents = 4096;
+// These bound the index work of one command. Beyond them, Attributes::allocated_bytes becomes an overestimate.
+constexpr std::size_t kRangesPerListing = 65536;
+constexpr int kMaxListingCount = 16;
 
 FileResult<Inode> load_regular_file(Tree& tree, InodeNumber number, DataAccess access, std::uint32_t mask) {
   FileResult<Inode> file = tree.load_inode(number);
@@ -48,8 +49,11 @@ std::uint64_t count_allocated_bytes(Tree& tree, const Inode& inode, std::uint64_
   if (start >= end) return 0;
   if (inode.is_inline || (file.allocated_bytes == file.size && !reads_index)) return end - start;
   std::uint64_t total = 0;
-  for (const ExtentRange& range : tree.transaction.list_extents({file.inode, start, end - start}, kMaxCountedExtents)) {
-    total += range.length;
+  for (int count = 0; count < kMaxListingCount && start < end; ++count) {
+    const auto ranges = tree.transaction.list_extents({file.inode, start, end - start}, kRangesPerListing);
+    for (const ExtentRange& range : ranges) total += range.length;
+    if (ranges.empty() || (ranges.size() < kRangesPerListing && ranges.back().length != 0)) break;
+    start = ranges.back().offset + ranges.back().length;
   }
   return std::min(total, file.allocated_bytes);
 }
@@ -70,13 +74,14 @@ void punch_range(Tree& tree, Inode& inode, std::uint64_t start, std::uint64_t en
     return;
   }
   // Tools such as tar take a file with no blocks for one hole, so only a punch of all of it may reach zero.
-  const std::uint64_t remaining = file.allocated_bytes - count_allocated_bytes(tree, inode, start, end);
+  const std::uint64_t remaining =
+      end - start == file.size ? 0 : file.allocated_bytes - count_allocated_bytes(tree, inode, start, end);
   file.allocated_bytes = std::min(std::max<std::uint64_t>(remaining, 1), file.size - (end - start));
   tree.transaction.punch_extent({file.inode, start, end - start});
 }
 
 void record_data_change(Tree& tree, Inode& inode) {
-  if (!is_root(tree.caller)) clear_privilege_bits(tree.caller, inode.attributes);
+  if (!keeps_privilege_bits(tree.caller)) clear_privilege_bits(tree.caller, inode.attributes);
   tree.update_modify_time(inode);
 }
 
@@ -107,15 +112,17 @@ FileResult<Read::Reply> run_command(Tree& tree, const Read& command) {
   FHV_RETURN_IF_ERROR(inode);
   if (command.length > kMaxTransferSize) return std::unexpected(EINVAL);
   const Attributes& file = inode->attributes;
-  if (command.offset >= file.size || command.length == 0) return Read::Reply{file};
+  Read::Reply reply{.attributes = file, .foreign_change_time = tree.get_foreign_change_time(*inode)};
+  if (command.offset >= file.size || command.length == 0) return reply;
   const std::uint64_t length = std::min<std::uint64_t>(command.length, file.size - command.offset);
   if (!inode->is_inline) {
     tree.transaction.attach_extent({file.inode, command.offset, length});
-    return Read::Reply{file};
+    return reply;
   }
   std::string content = load_inline_content(tree, file);
   content.resize(file.size);
-  return Read::Reply{file, Bytes::copy_from(std::string_view(content).substr(command.offset, length))};
+  reply.data = Bytes::copy_from(std::string_view(content).substr(command.offset, length));
+  return reply;
 }
 
 FileResult<Attributes> run_command(Tree& tree, const Write& command) {
@@ -125,6 +132,7 @@ FileResult<Attributes> run_command(Tree& tree, const Write& command) {
   Bytes data = tree.payload;
   if (data.size() > kMaxTransferSize) return std::unexpected(EINVAL);
   const std::uint64_t start = command.offset.value_or(file.size);
+  if (command.must_not_overwrite && start < file.size) return std::unexpected(kWouldOverwrite);
   const Timestamp writeback_start = get_writeback_start(tree.caller, *inode);
   if (command.writeback_base) {
     if (writeback_start > *command.writeback_base) return std::unexpected(ECANCELED);
@@ -177,15 +185,16 @@ FileResult<std::uint64_t> run_command(Tree& tree, const Seek& command) {
   if (inode->is_inline || file.allocated_bytes == file.size) return command.finds_hole ? file.size : command.offset;
 
   const auto ranges = tree.transaction.list_extents({file.inode, command.offset, file.size - command.offset}, 1);
-  if (command.finds_hole) {
-    // The listing stopped within the data. The end of the file is always a valid answer.
-    if (ranges.size() > 1 && ranges[0].offset == command.offset &&
-        ranges[1].offset == ranges[0].offset + ranges[0].length)
-      return file.size;
-    return ranges.empty() || ranges[0].offset > command.offset ? command.offset : ranges[0].offset + ranges[0].length;
+  // A listing that stops early ends with an empty range.
+  const std::uint64_t unfinished_flag = command.may_stop_early ? Seek::kUnfinishedFlag : 0;
+  if (!command.finds_hole) {
+    if (ranges.empty()) return std::unexpected(ENXIO);
+    return ranges[0].offset | (ranges[0].length == 0 ? unfinished_flag : 0);
   }
-  if (ranges.empty()) return std::unexpected(ENXIO);
-  return ranges[0].offset;
+  if (ranges.empty() || ranges[0].offset > command.offset) return command.offset;
+  const std::uint64_t data_end = ranges[0].offset + ranges[0].length;
+  if (ranges.size() == 1 || ranges[1].offset != data_end) return data_end;
+  return command.may_stop_early ? data_end | unfinished_flag : file.size;
 }
 
 FileResult<std::string> run_command(Tree& tree, const ReadLink& command) {

@@ -89,7 +89,7 @@ InodeNumber drop_link(Tree& tree, Inode& file, const OpenInodes& open_inodes) {
   file.attributes.link_count = is_directory(file) ? 0 : file.attributes.link_count - 1;
   if (file.attributes.link_count > 0) {
     tree.store_inode(file);
-  } else if (!S_ISREG(file.attributes.mode)) {
+  } else if (!S_ISREG(file.attributes.mode) && !S_ISLNK(file.attributes.mode)) {
     tree.free_inode(file);
   } else if (release_unlinked_file(tree, file, open_inodes)) {
     return file.attributes.inode;
@@ -108,6 +108,14 @@ FileResult<void> check_removal_as(const Caller& caller, const Slot& slot, bool e
   return {};
 }
 
+// See Remove::expected_inode.
+FileResult<void> check_expected_inode(Tree& tree, const Slot& slot, InodeNumber expected) {
+  if (expected == 0 || (slot.file && slot.file->attributes.inode == expected)) return {};
+  const FileResult<Inode> inode = tree.load_inode(expected);
+  if (inode && is_directory(*inode)) return std::unexpected(ESTALE);
+  return {};
+}
+
 FileResult<void> check_file_type(const Caller& caller, const Create& command) {
   switch (command.mode & S_IFMT) {
     case S_IFREG:
@@ -117,7 +125,8 @@ FileResult<void> check_file_type(const Caller& caller, const Create& command) {
       return {};
     case S_IFCHR:
     case S_IFBLK:
-      if (!is_root(caller)) return std::unexpected(EPERM);
+      if (!is_root(caller) && caller.session == 0)
+        return std::unexpected(EPERM);  // A mount's kernel requires CAP_MKNOD.
       return {};
     case S_IFLNK:
       if (command.link_target.empty()) return std::unexpected(ENOENT);
@@ -299,6 +308,7 @@ FileResult<Remove::Reply> run_command(Tree& tree, const Remove& command) {
   FHV_RETURN_IF_ERROR(slot);
   if (!slot->file) return std::unexpected(ENOENT);
   if (is_dot_name(command.entry.name)) return std::unexpected(command.is_directory ? EINVAL : EISDIR);
+  FHV_RETURN_IF_ERROR(check_expected_inode(tree, *slot, command.expected_inode));
   FHV_RETURN_IF_ERROR(check_removal_as(tree.caller, *slot, command.is_directory));
   if (slot->file->entry_count > 0) return std::unexpected(ENOTEMPTY);
 
@@ -315,6 +325,7 @@ FileResult<Rename::Reply> run_command(Tree& tree, const Rename& command) {
   FileResult<Slot> target = resolve_slot(tree, command.target);
   FHV_RETURN_IF_ERROR(target);
   FHV_RETURN_IF_ERROR(check_rename_topology(tree, *source, *target, command.mode));
+  FHV_RETURN_IF_ERROR(check_expected_inode(tree, *target, command.expected_target));
   if (target->file && target->file->attributes.inode == source->file->attributes.inode) {
     return Rename::Reply{source->directory.attributes, target->directory.attributes};
   }

@@ -8,6 +8,11 @@
 namespace fhv::file {
 namespace {
 
+constexpr std::size_t kLockedFilePageSize = 64;
+// So many locks of a file are granted beyond the quota too, since programs take locks in order to delete data.
+constexpr std::size_t kUnchargedLockCount = 16;
+constexpr std::uint64_t kMaxEncodedLockSize = 64;
+
 bool has_same_owner(const Lock& left, const Lock& right) {
   return left.session == right.session && left.owner == right.owner && left.is_flock == right.is_flock;
 }
@@ -26,16 +31,34 @@ FileResult<Lock> validate_lock(Tree& tree, InodeNumber inode, Lock lock) {
   return lock;
 }
 
-// Omits the locks of ended sessions.
-std::vector<Lock> load_locks(Tree& tree, InodeNumber inode) {
-  auto locks = tree.load_record<std::vector<Lock>>(make_key(KeyType::locks, inode)).value_or(std::vector<Lock>{});
-  std::map<SessionId, bool> is_open{{tree.caller.session, true}};
-  std::erase_if(locks, [&](const Lock& lock) {
+std::vector<Lock> load_stored_locks(Tree& tree, InodeNumber inode) {
+  return tree.load_record<std::vector<Lock>>(make_key(KeyType::locks, inode)).value_or(std::vector<Lock>{});
+}
+
+// Returns true if `locks` had one of an ended session.
+bool erase_obsolete_locks(Tree& tree, std::vector<Lock>& locks) {
+  std::map<SessionId, bool> is_open;
+  const auto is_obsolete = [&](const Lock& lock) {
     const auto [entry, is_new] = is_open.try_emplace(lock.session);
     if (is_new) entry->second = is_session_open(tree, lock.session);
     return !entry->second;
-  });
+  };
+  return std::erase_if(locks, is_obsolete) > 0;
+}
+
+// Omits the locks of ended sessions.
+std::vector<Lock> load_locks(Tree& tree, InodeNumber inode) {
+  std::vector<Lock> locks = load_stored_locks(tree, inode);
+  erase_obsolete_locks(tree, locks);
   return locks;
+}
+
+void store_locks(Tree& tree, InodeNumber inode, const std::vector<Lock>& locks) {
+  if (std::string key = make_key(KeyType::locks, inode); locks.empty()) {
+    tree.transaction.delete_key(std::move(key));
+  } else {
+    tree.store_record(std::move(key), locks);
+  }
 }
 
 std::optional<Lock> find_conflict(const std::vector<Lock>& locks, const Lock& requested) {
@@ -75,6 +98,18 @@ LockReply make_reply(const std::optional<Lock>& conflict, const std::vector<Lock
 
 }  // namespace
 
+InodeNumber delete_obsolete_locks(Tree& tree, InodeNumber first_inode) {
+  if (first_inode == 0) return 0;
+  const std::vector<KeyValue> rows = tree.transaction.scan_keys(
+      make_key(KeyType::locks, first_inode), make_key(KeyType::locks, UINT64_MAX), kLockedFilePageSize);
+  for (const KeyValue& row : rows) {
+    const InodeNumber inode = parse_key_number(row.key);
+    std::vector<Lock> locks = load_stored_locks(tree, inode);
+    if (erase_obsolete_locks(tree, locks)) store_locks(tree, inode, locks);
+  }
+  return rows.size() == kLockedFilePageSize ? parse_key_number(rows.back().key) + 1 : 0;
+}
+
 FileResult<LockReply> run_command(Tree& tree, const TestLock& command) {
   const FileResult<Lock> requested = validate_lock(tree, command.inode, command.lock);
   FHV_RETURN_IF_ERROR(requested);
@@ -91,13 +126,12 @@ FileResult<LockReply> run_command(Tree& tree, const SetLock& command) {
     if (!requested->is_flock) return make_reply(conflict, locks, *requested);
     requested->type = Lock::Type::unlocked;  // Otherwise two upgrades of shared locks would wait for each other.
   }
+  const std::size_t previous_count = locks.size();
   locks = replace_range(locks, *requested);
-  if (locks.size() > kMaxLockCount) return std::unexpected(ENOLCK);
-  if (std::string key = make_key(KeyType::locks, command.inode); locks.empty()) {
-    tree.transaction.delete_key(std::move(key));
-  } else {
-    tree.store_record(std::move(key), locks);
-  }
+  const bool needs_space = locks.size() > std::max(previous_count, kUnchargedLockCount);
+  if (locks.size() > kMaxLockCount || (needs_space && !tree.check_quota(kMaxEncodedLockSize)))
+    return std::unexpected(ENOLCK);
+  store_locks(tree, command.inode, locks);
   return make_reply(conflict, locks, *requested);
 }
 

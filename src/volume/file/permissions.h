@@ -1,6 +1,6 @@
 #pragma once
 
-// Linux's permission rules, with uid 0 holding every capability.
+// Linux's permission rules, with uid 0 holding every capability. See also Caller::checked_inodes.
 
 #include "volume/file/commands.h"
 
@@ -11,6 +11,10 @@ inline bool is_owner_or_root(const Caller& caller, const Attributes& file) {
   return is_root(caller) || caller.uid == file.uid;
 }
 bool is_member_or_root(const Caller& caller, std::uint32_t gid);
+inline InodePermissions get_permissions(const Attributes& file) { return {file.inode, file.mode, file.uid, file.gid}; }
+// True if the caller's kernel has permitted the command with the current attributes of `file`.
+bool is_checked(const Caller& caller, const Attributes& file);
+inline bool keeps_privilege_bits(const Caller& caller) { return caller.keeps_privilege_bits.value_or(is_root(caller)); }
 
 // Returns R_OK, W_OK and X_OK bits.
 std::uint32_t get_granted_access(const Caller& caller, const Attributes& file);

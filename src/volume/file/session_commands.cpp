@@ -4,9 +4,11 @@
 // disregard its locks. The clock therefore decides when a session ends, but no safety rule depends on it (R8).
 //
 // Opening a file writes nothing. Instead, an unlink retains the file for every session, and each session releases it
-// with a later renewal.
+// with a later renewal. A mount whose session has expired may only be paused or cut off, so the files that it is known
+// to have open are retained for kRetentionMs, in which its next session can take them over.
 
 #include <algorithm>
+#include <set>
 
 #include "volume/file/tree.h"
 
@@ -15,11 +17,18 @@ namespace {
 
 constexpr std::size_t kOrphanPageSize = 256;
 constexpr std::int64_t kMaxClockStepMs = kMaxRenewalIntervalMs + 1000;
+// One step of the clock can be an outage of the volume, so it uses at most this fraction of a session's timeout.
+constexpr std::uint32_t kMinStepsPerTimeout = 3;
+constexpr std::uint64_t kRetentionMs = 3'600'000;
+constexpr std::size_t kMaxStoredInodeCount = 1024;
 
 struct Session {
   SessionId id = 0;
   std::uint32_t timeout_ms = 0;
   std::uint64_t renewed_at_ms = 0;  // On the service clock.
+  // From the latest RenewSession. Only the first kMaxStoredInodeCount inodes are stored, in ascending order.
+  Sequence observed_sequence = 0;
+  std::vector<InodeNumber> open_inodes;
 };
 
 // Advances only while commands run, so a detached volume or a new owner's wrong clock expires no session.
@@ -27,13 +36,16 @@ struct ServiceClock {
   std::uint64_t elapsed_ms = 0;
   std::int64_t last_unix_ms = 0;
   Sequence last_renewal = 0;
-  Sequence tree_version = 0;  // As of `last_renewal`.
+  Sequence tree_version = 0;  // Version 0.3 takes it for the latest change before `last_renewal`.
+  InodeNumber next_locked_inode =
+      kRootInode;  // For delete_obsolete_locks; 0 if no session has ended since its last pass.
 };
 
 struct Orphan {
   InodeNumber inode = 0;
   Sequence unlink_sequence = 0;
   std::vector<SessionId> holders;
+  SessionId remover = 0;
 };
 
 bool contains(const std::vector<std::uint64_t>& values, std::uint64_t value) {
@@ -46,44 +58,95 @@ std::vector<Record> scan_from(Tree& tree, KeyType type, std::uint64_t first_numb
   return tree.scan_records<Record>(std::min(make_key(type, first_number), end), end, max_count);
 }
 
-std::vector<Session> load_sessions(Tree& tree) {
-  return scan_from<Session>(tree, KeyType::session, 0, kMaxSessionCount);
+std::vector<Session> load_sessions(Tree& tree, KeyType type = KeyType::session) {
+  return scan_from<Session>(tree, type, 0, kMaxSessionCount);
 }
 
-std::uint64_t advance_service_clock(Tree& tree, bool is_renewal = false) {
-  const std::string key = make_key(KeyType::service_clock);
-  ServiceClock clock = tree.load_record<ServiceClock>(key).value_or(ServiceClock{});
-  const std::int64_t unix_ms = tree.current_time / 1'000'000;
-  clock.elapsed_ms += std::clamp<std::int64_t>(unix_ms - clock.last_unix_ms, 0, kMaxClockStepMs);
-  clock.last_unix_ms = unix_ms;
-  if (is_renewal) {
-    clock.tree_version = get_tree_version(tree);
-    clock.last_renewal = tree.transaction.get_sequence();
-  }
-  tree.store_record(key, clock);
-  return clock.elapsed_ms;
+ServiceClock load_clock(Tree& tree) {
+  return tree.load_record<ServiceClock>(make_key(KeyType::service_clock)).value_or(ServiceClock{});
 }
 
-// Ends the expired `sessions`, except the caller's. Returns the remaining ones.
-std::vector<SessionId> end_expired_sessions(Tree& tree, const std::vector<Session>& sessions, std::uint64_t clock_ms) {
-  std::vector<SessionId> remaining;
-  for (const Session& session : sessions) {
-    if (session.id != tree.caller.session && clock_ms - session.renewed_at_ms > session.timeout_ms) {
-      tree.transaction.delete_key(make_key(KeyType::session, session.id));
-    } else {
-      remaining.push_back(session.id);
+void store_clock(Tree& tree, const ServiceClock& clock) { tree.store_record(make_key(KeyType::service_clock), clock); }
+
+// The open sessions, and the expired ones that still retain files.
+class SessionTable {
+ public:
+  explicit SessionTable(Tree& tree)
+      : tree_(tree), open_(load_sessions(tree)), expired_(load_sessions(tree, KeyType::expired_session)) {}
+
+  const std::vector<Session>& get_open_sessions() const { return open_; }
+
+  // Ends the sessions that have expired by now, except the caller's. The caller stores the result.
+  ServiceClock advance_clock() {
+    ServiceClock clock = load_clock(tree_);
+    const std::int64_t unix_ms = tree_.current_time / 1'000'000;
+    const std::uint64_t step_ms = std::clamp<std::int64_t>(unix_ms - clock.last_unix_ms, 0, kMaxClockStepMs);
+    clock.elapsed_ms += step_ms;
+    clock.last_unix_ms = unix_ms;
+    for (Session& session : std::exchange(open_, {})) {
+      const std::uint64_t excess_ms =
+          step_ms - std::min<std::uint64_t>(step_ms, session.timeout_ms / kMinStepsPerTimeout);
+      session.renewed_at_ms += excess_ms;
+      if (session.id != tree_.caller.session && clock.elapsed_ms - session.renewed_at_ms > session.timeout_ms) {
+        tree_.transaction.delete_key(make_key(KeyType::session, session.id));
+        tree_.store_record(make_key(KeyType::expired_session, session.id), session);
+        expired_.push_back(std::move(session));
+        clock.next_locked_inode = kRootInode;
+      } else {
+        if (excess_ms > 0) tree_.store_record(make_key(KeyType::session, session.id), session);
+        open_.push_back(std::move(session));
+      }
     }
+    std::ranges::sort(expired_, std::greater{}, &Session::renewed_at_ms);
+    for (Session& session : std::exchange(expired_, {})) {
+      if (expired_.size() < kMaxSessionCount &&
+          clock.elapsed_ms - session.renewed_at_ms <= session.timeout_ms + kRetentionMs) {
+        expired_.push_back(std::move(session));
+      } else {
+        tree_.transaction.delete_key(make_key(KeyType::expired_session, session.id));
+      }
+    }
+    return clock;
   }
-  return remaining;
-}
 
-// Removes the holders for which `is_released(orphan, holder)` is true, and frees the files that have none left.
-// Returns the first orphan of the next page, or 0.
-template <typename Predicate>
-InodeNumber release_orphan_page(Tree& tree, InodeNumber first_orphan, Predicate is_released) {
+  // The sessions that may have `inode` open when it is unlinked.
+  std::vector<SessionId> list_holders(InodeNumber inode) const {
+    std::vector<SessionId> holders(open_.size());
+    std::ranges::transform(open_, holders.begin(), &Session::id);
+    for (const Session& session : expired_) {
+      if (std::ranges::binary_search(session.open_inodes, inode)) holders.push_back(session.id);
+    }
+    return holders;
+  }
+
+  // Removes the holders that have ended, except the expired ones that are known to have had the file open.
+  void remove_ended_holders(Orphan& orphan) const {
+    std::erase_if(orphan.holders, [&](SessionId holder) {
+      if (std::ranges::binary_search(open_, holder, {}, &Session::id)) return false;
+      const auto session = std::ranges::find(expired_, holder, &Session::id);
+      if (session == expired_.end()) return true;
+      const bool was_reported =
+          std::ranges::binary_search(session->open_inodes, orphan.inode) ||
+          (session->open_inodes.size() == kMaxStoredInodeCount && orphan.unlink_sequence <= session->observed_sequence);
+      return !was_reported && orphan.remover != holder;
+    });
+  }
+
+ private:
+  Tree& tree_;
+  std::vector<Session> open_;  // Sorted by id.
+  std::vector<Session> expired_;
+};
+
+// Calls `update_holders(orphan)` for one page of orphans, and frees those that have no holder left. Returns the first
+// orphan of the next page, or 0.
+template <typename Function>
+InodeNumber release_orphan_page(Tree& tree, InodeNumber first_orphan, Function update_holders) {
   std::vector<Orphan> orphans = scan_from<Orphan>(tree, KeyType::orphan, first_orphan, kOrphanPageSize);
   for (Orphan& orphan : orphans) {
-    if (std::erase_if(orphan.holders, [&](SessionId holder) { return is_released(orphan, holder); }) == 0) continue;
+    const std::vector<SessionId> previous_holders = orphan.holders;
+    update_holders(orphan);
+    if (orphan.holders == previous_holders) continue;
     if (!orphan.holders.empty()) {
       tree.store_record(make_key(KeyType::orphan, orphan.inode), orphan);
       continue;
@@ -96,34 +159,26 @@ InodeNumber release_orphan_page(Tree& tree, InodeNumber first_orphan, Predicate 
 
 }  // namespace
 
-Sequence get_tree_version(Tree& tree) {
-  const Sequence last_sequence = tree.transaction.get_sequence() - 1;
-  const auto clock = tree.load_record<ServiceClock>(make_key(KeyType::service_clock));
-  return clock && clock->last_renewal == last_sequence ? clock->tree_version : last_sequence;
-}
-
 bool is_session_open(Tree& tree, SessionId session) {
   return tree.transaction.get_value(make_key(KeyType::session, session)).has_value();
 }
 
 bool release_unlinked_file(Tree& tree, const Inode& inode, const OpenInodes& open_inodes) {
   const InodeNumber number = inode.attributes.inode;
-  const std::vector<Session> sessions = load_sessions(tree);
-  std::vector<SessionId> holders;
-  if (tree.caller.session != 0) {
-    for (const Session& session : sessions) holders.push_back(session.id);
-    if (open_inodes && !contains(*open_inodes, number)) std::erase(holders, tree.caller.session);
-  } else {
-    // NFS clients renew nothing, so their unlinks clean up after a mount that crashed.
-    if (!sessions.empty()) holders = end_expired_sessions(tree, sessions, advance_service_clock(tree));
-    if (holders.empty()) release_orphan_page(tree, 0, [](const Orphan&, SessionId) { return true; });
+  const SessionTable sessions(tree);
+  std::vector<SessionId> holders = sessions.list_holders(number);
+  if (open_inodes && !contains(*open_inodes, number)) std::erase(holders, tree.caller.session);
+  // NFS clients renew nothing, so their unlinks clean up after the last mount.
+  if (sessions.get_open_sessions().empty()) {
+    release_orphan_page(tree, 0, [&](Orphan& orphan) { sessions.remove_ended_holders(orphan); });
   }
   if (holders.empty()) {
     tree.free_inode(inode);
     return false;
   }
   tree.store_inode(inode);
-  tree.store_record(make_key(KeyType::orphan, number), Orphan{number, tree.transaction.get_sequence(), holders});
+  tree.store_record(make_key(KeyType::orphan, number),
+                    Orphan{number, tree.transaction.get_sequence(), holders, tree.caller.session});
   return true;
 }
 
@@ -139,40 +194,75 @@ FileResult<SessionId> run_command(Tree& tree, const OpenSession& command) {
   if (command.previous_session != SessionId{0} && get_restore_sequence(tree) > command.previous_session.value_or(0)) {
     return std::unexpected(kTreeRestored);
   }
-  const Session session{tree.transaction.get_sequence(), command.timeout_ms, advance_service_clock(tree)};
-  if (end_expired_sessions(tree, load_sessions(tree), session.renewed_at_ms).size() >= kMaxSessionCount) {
-    return std::unexpected(EUSERS);
-  }
+  SessionTable sessions(tree);
+  const ServiceClock clock = sessions.advance_clock();
+  store_clock(tree, clock);
+  if (sessions.get_open_sessions().size() >= kMaxSessionCount) return std::unexpected(EUSERS);
+  const Session session{tree.transaction.get_sequence(), command.timeout_ms, clock.elapsed_ms};
   tree.store_record(make_key(KeyType::session, session.id), session);
   return session.id;
 }
 
 FileResult<RenewSession::Reply> run_command(Tree& tree, const RenewSession& command) {
-  const std::vector<Session> sessions = load_sessions(tree);
-  const auto own = std::ranges::find(sessions, tree.caller.session, &Session::id);
-  if (own == sessions.end() || command.open_inodes.size() > kMaxOpenInodeCount) return std::unexpected(EINVAL);
-  const std::uint64_t clock_ms = advance_service_clock(tree, /*is_renewal=*/true);
-  tree.store_record(make_key(KeyType::session, own->id), Session{own->id, own->timeout_ms, clock_ms});
-  const std::vector<SessionId> remaining = end_expired_sessions(tree, sessions, clock_ms);
-
+  const SessionId id = tree.caller.session;
+  if (id == 0) return std::unexpected(EINVAL);
   std::vector<InodeNumber> open_inodes = command.open_inodes;
   std::ranges::sort(open_inodes);
+  SessionTable sessions(tree);
+  ServiceClock clock = sessions.advance_clock();
   RenewSession::Reply reply{.sequence = tree.transaction.get_sequence()};
-  reply.next_orphan = release_orphan_page(tree, command.first_orphan, [&](const Orphan& orphan, SessionId holder) {
-    if (holder != own->id) return !std::ranges::binary_search(remaining, holder);
-    if (std::ranges::binary_search(open_inodes, orphan.inode)) return false;
-    // The session may have opened the file after it collected `open_inodes` and before the unlink.
-    const bool is_recent = orphan.unlink_sequence > command.observed_sequence;
-    reply.has_recent_orphans |= is_recent;
-    return !is_recent;
+  for (const Session& session : sessions.get_open_sessions()) {
+    reply.shortest_timeout_ms = std::min(reply.shortest_timeout_ms, session.timeout_ms);
+    if (session.id != id) continue;
+    Session renewed{id, session.timeout_ms, clock.elapsed_ms, command.observed_sequence, open_inodes};
+    renewed.open_inodes.resize(std::min(open_inodes.size(), kMaxStoredInodeCount));
+    tree.store_record(make_key(KeyType::session, id), renewed);
+  }
+
+  std::set<SessionId> own_ids(command.ended_sessions.begin(), command.ended_sessions.end());
+  own_ids.insert(id);
+  reply.next_orphan = release_orphan_page(tree, command.first_orphan, [&](Orphan& orphan) {
+    if (std::erase_if(orphan.holders, [&](SessionId holder) { return own_ids.contains(holder); }) > 0) {
+      const bool is_open = std::ranges::binary_search(open_inodes, orphan.inode);
+      // The session may have opened the file after it collected `open_inodes` and before the unlink.
+      const bool is_recent = !is_open && orphan.unlink_sequence > command.observed_sequence;
+      reply.has_recent_orphans |= is_recent;
+      if (is_open || is_recent) orphan.holders.push_back(id);
+      std::ranges::sort(orphan.holders);
+    }
+    sessions.remove_ended_holders(orphan);
   });
+  if (reply.next_orphan == 0) {
+    for (const SessionId ended : command.ended_sessions)
+      tree.transaction.delete_key(make_key(KeyType::expired_session, ended));
+  }
+
+  clock.next_locked_inode = delete_obsolete_locks(tree, clock.next_locked_inode);
+  reply.has_obsolete_locks = clock.next_locked_inode != 0;
+  clock.last_renewal = clock.tree_version = reply.sequence;
+  store_clock(tree, clock);
   return reply;
+}
+
+FileResult<ExpireSessions::Reply> run_command(Tree& tree, const ExpireSessions& command) {
+  SessionTable sessions(tree);
+  ServiceClock clock = sessions.advance_clock();
+  clock.next_locked_inode = delete_obsolete_locks(tree, clock.next_locked_inode);
+  store_clock(tree, clock);
+  const InodeNumber next_orphan =
+      release_orphan_page(tree, command.first_orphan, [&](Orphan& orphan) { sessions.remove_ended_holders(orphan); });
+  const bool is_finished = sessions.get_open_sessions().empty() && clock.next_locked_inode == 0 &&
+                           scan_from<Orphan>(tree, KeyType::orphan, 0, 1).empty();
+  return ExpireSessions::Reply{next_orphan, is_finished, clock.last_renewal};
 }
 
 FileResult<EmptyReply> run_command(Tree& tree, const CloseSession&) {
   if (tree.caller.session == 0) return std::unexpected(EINVAL);
   tree.transaction.delete_key(make_key(KeyType::session, tree.caller.session));
-  release_orphan_page(tree, 0, [&](const Orphan&, SessionId holder) { return holder == tree.caller.session; });
+  release_orphan_page(tree, 0, [&](Orphan& orphan) { std::erase(orphan.holders, tree.caller.session); });
+  ServiceClock clock = load_clock(tree);
+  clock.next_locked_inode = delete_obsolete_locks(tree, kRootInode);
+  store_clock(tree, clock);
   return EmptyReply{};
 }
 

@@ -1,7 +1,5 @@
 #include "volume/file/snapshot_support.h"
 
-#include <bit>
-
 #include "volume/file/tree.h"
 
 namespace fhv::file {
@@ -15,18 +13,14 @@ constexpr std::size_t kMaxDeletedKeyCount = 4096;
 bool is_restored_key(std::string_view key) {
   if (key.empty()) return false;
   const auto type = static_cast<KeyType>(key.front());
-  return type != KeyType::session && type != KeyType::service_clock && type != KeyType::locks &&
-         type != KeyType::export_rules && type != KeyType::restore;
+  return type != KeyType::session && type != KeyType::expired_session && type != KeyType::service_clock &&
+         type != KeyType::locks && type != KeyType::export_rules && type != KeyType::restore;
 }
 
 Status restore_key(Transaction& transaction, const std::string& key, std::optional<Bytes> value) {
   const Bytes payload;
   Tree tree(transaction, {}, payload);
-  InodeNumber number = 0;
-  if (static_cast<KeyType>(key.front()) == KeyType::inode && key.size() == 1 + sizeof number) {
-    std::memcpy(&number, &key[1], sizeof number);
-    number = std::byteswap(number);
-  }
+  const InodeNumber number = static_cast<KeyType>(key.front()) == KeyType::inode ? parse_key_number(key) : 0;
   const auto load_inode = [&] { return number != 0 ? tree.load_inode(number) : std::unexpected(ESTALE); };
   const FileResult<Inode> replaced = load_inode();
   if (value) {
@@ -49,7 +43,7 @@ Sequence get_restore_sequence(Tree& tree) { return tree.load_record<Sequence>(ma
 void end_all_sessions(Transaction& transaction) {
   const Bytes payload;
   Tree(transaction, {}, payload).store_record(make_key(KeyType::restore), transaction.get_sequence());
-  for (const KeyType type : {KeyType::session, KeyType::locks}) {
+  for (const KeyType type : {KeyType::session, KeyType::expired_session, KeyType::locks}) {
     const std::string end = make_key(type, std::numeric_limits<std::uint64_t>::max());
     for (KeyValue& row : transaction.scan_keys(make_key(type), end, kMaxDeletedKeyCount))
       transaction.delete_key(std::move(row.key));

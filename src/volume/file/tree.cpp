@@ -31,6 +31,12 @@ std::string make_key(KeyType type, std::uint64_t number) {
   return key;
 }
 
+std::uint64_t parse_key_number(std::string_view key) {
+  std::uint64_t big_endian = 0;
+  if (key.size() == 1 + sizeof big_endian) std::memcpy(&big_endian, &key[1], sizeof big_endian);
+  return std::byteswap(big_endian);
+}
+
 std::string make_name_key(const EntryName& entry) { return make_key(KeyType::name, entry.directory) + entry.name; }
 
 std::string make_position_key(InodeNumber directory, std::uint64_t cookie) {
@@ -49,9 +55,7 @@ FileResult<Inode> Tree::load_inode(InodeNumber number) {
   std::optional<Inode> inode = load_record<Inode>(make_key(KeyType::inode, number));
   if (!inode && number == kRootInode) inode = make_initial_root(transaction.get_properties());
   if (!inode) return std::unexpected(ESTALE);
-  // A mount session needs only those of directories, to learn that its insertion was the only change.
-  const bool is_reported = !caller.export_address.empty() || (caller.session != 0 && S_ISDIR(inode->attributes.mode));
-  if (is_reported && !transaction.is_read_only()) {
+  if (!caller.export_address.empty() && !transaction.is_read_only()) {
     const Attributes& attributes = inode->attributes;
     loaded_attributes_.push_back({number, attributes.size, attributes.modify_time, attributes.change_time});
   }
@@ -84,7 +88,16 @@ void Tree::update_change_time(Inode& inode) const {
   inode.attributes.change_time = std::max(current_time, inode.attributes.change_time + 1);
 }
 
+Timestamp Tree::get_foreign_change_time(const Inode& inode) const {
+  return caller.session != 0 && caller.session == inode.last_writer ? inode.foreign_change_time
+                                                                    : inode.attributes.change_time;
+}
+
 void Tree::update_modify_time(Inode& inode) const {
+  if (S_ISREG(inode.attributes.mode)) {
+    inode.foreign_change_time = caller.session != 0 ? get_foreign_change_time(inode) : 0;
+    inode.last_writer = caller.session;
+  }
   update_change_time(inode);
   inode.attributes.modify_time = inode.attributes.change_time;
 }

@@ -6,6 +6,7 @@
 //   n DIRECTORY NAME     NameRecord        x INODE   extended attributes
 //   p DIRECTORY COOKIE   PositionRecord    l INODE   locks
 //   s SESSION            a mount session   o INODE   the sessions that may have an unlinked file open
+//   d SESSION            an expired session, whose mount may still return
 //   t                    the service clock e         export rules
 //   r                    the sequence of the latest restore
 //
@@ -26,6 +27,7 @@ inline constexpr std::uint64_t kFirstEntryCookie = 3;
 
 enum class KeyType : char {
   content = 'c',
+  expired_session = 'd',
   export_rules = 'e',
   inode = 'i',
   locks = 'l',
@@ -39,6 +41,8 @@ enum class KeyType : char {
 };
 
 std::string make_key(KeyType type, std::uint64_t number = 0);
+// The inverse of make_key. Returns 0 for a key of another length.
+std::uint64_t parse_key_number(std::string_view key);
 std::string make_name_key(const EntryName& entry);
 std::string make_position_key(InodeNumber directory, std::uint64_t cookie);
 
@@ -58,6 +62,9 @@ struct Inode {
   bool has_xattrs = false;
   std::optional<std::uint64_t> create_verifier;
   std::optional<WritebackRun> writeback_run;
+  // Of a regular file: only the session `last_writer` has changed its data after `foreign_change_time`.
+  SessionId last_writer = 0;
+  Timestamp foreign_change_time = 0;
 };
 
 struct NameRecord {
@@ -101,6 +108,8 @@ class Tree {
   void update_change_time(Inode& inode) const;
   // Updates the change time too.
   void update_modify_time(Inode& inode) const;
+  // As in Read::Reply.
+  Timestamp get_foreign_change_time(const Inode& inode) const;
   // Fails with EDQUOT if the volume cannot grow by `byte_count` within its quota, and with ENOSPC if a copy is full.
   FileResult<void> check_quota(std::uint64_t byte_count) const;
 
@@ -131,14 +140,16 @@ void resize_file(Tree& tree, Inode& inode, std::uint64_t size);
 // Precondition: check_changes succeeded. The caller stores `inode`.
 void apply_changes(Tree& tree, Inode& inode, const AttributeChanges& changes);
 
-// Returns the sequence of the last visible mutation that was no session renewal.
-Sequence get_tree_version(Tree& tree);
 // Returns the sequence at which the tree's latest restore began, or 0.
 Sequence get_restore_sequence(Tree& tree);
 bool is_session_open(Tree& tree, SessionId session);
-// Disposes of a regular file whose last link was removed. Returns true if it is retained for a session.
+// Disposes of a regular file or symbolic link whose last link was removed. Returns true if it is retained for a
+// session.
 bool release_unlinked_file(Tree& tree, const Inode& inode, const OpenInodes& open_inodes);
 bool is_orphan_held_by_caller(Tree& tree, InodeNumber inode);
+// Deletes the locks of ended sessions from one page of the files from `first_inode` on. Returns the next `first_inode`.
+// 0 stands for the end.
+InodeNumber delete_obsolete_locks(Tree& tree, InodeNumber first_inode);
 
 // Checks Caller::export_address against the export rules, and squashes root in `tree.caller`.
 FileResult<void> apply_export_rules(Tree& tree, bool is_mutation);
@@ -162,6 +173,7 @@ FileResult<SetXattr::Reply> run_command(Tree& tree, const SetXattr& command);
 FileResult<GetUsage::Reply> run_command(Tree& tree, const GetUsage& command);
 FileResult<OpenSession::Reply> run_command(Tree& tree, const OpenSession& command);
 FileResult<RenewSession::Reply> run_command(Tree& tree, const RenewSession& command);
+FileResult<ExpireSessions::Reply> run_command(Tree& tree, const ExpireSessions& command);
 FileResult<CloseSession::Reply> run_command(Tree& tree, const CloseSession& command);
 FileResult<TestLock::Reply> run_command(Tree& tree, const TestLock& command);
 FileResult<SetLock::Reply> run_command(Tree& tree, const SetLock& command);

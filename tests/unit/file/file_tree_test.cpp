@@ -35,26 +35,6 @@ class FileTreeTest : public testing::Test {
   LocalFileTree tree{kMiB};
 };
 
-TEST_F(FileTreeTest, TreeVersionIgnoresOnlyRenewalsAndUncommittedMutations) {
-  const auto get_version = [&] { return tree.execute({}, GetAttributes{kRootInode}).value().tree_version; };
-  const Caller caller = open_session();
-  const InodeNumber inode = create("file");
-  const std::uint64_t created_version = get_version();
-  renew(caller);
-  EXPECT_EQ(get_version(), created_version);
-
-  ASSERT_TRUE(tree.execute(caller, Write{inode, 0}, "data"));
-  renew(caller);
-  const std::uint64_t written_version = get_version();
-  EXPECT_GT(written_version, created_version);
-
-  const Sequence sequence = tree.store.get_copy(LocalFileTree::kVolume).get_last_sequence() + 1;
-  tree.store.append(LocalFileTree::kVolume, Mutation{sequence});
-  EXPECT_EQ(get_version(), written_version);
-  tree.store.apply(LocalFileTree::kVolume, sequence);
-  EXPECT_GT(get_version(), written_version);
-}
-
 TEST_F(FileTreeTest, RejectsInvalidNames) {
   const std::pair<std::string, int> test_cases[] = {
       {"", EINVAL},  {"a/b", EINVAL}, {std::string("a\0b", 3), EINVAL},     {std::string(256, 'x'), ENAMETOOLONG},
@@ -153,7 +133,7 @@ TEST_F(FileTreeTest, FencesExpiredSessionBeforeItsLocksAndOrphansAreReleased) {
   const InodeNumber file = create("file");
   const InodeNumber orphan = create("orphan");
   ASSERT_TRUE(try_lock(expired_caller, file, {Lock::Type::exclusive}));
-  ASSERT_TRUE(tree.execute(expired_caller, Remove{{kRootInode, "orphan"}}));
+  ASSERT_TRUE(tree.execute(active, Remove{{kRootInode, "orphan"}}));
 
   // An hour in which the volume serves nothing counts as one step.
   tree.scheduler.advance_time(1h);

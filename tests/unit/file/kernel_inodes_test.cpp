@@ -27,7 +27,7 @@ TEST(KernelInodesTest, ReferenceCountsUntilTheKernelForgetsEveryLookup) {
 TEST(CallInspectorTest, OnlyABlockedStatOfAUserThreadCounts) {
   const auto is_stat_call = [](std::string_view text) { return parse_system_call(text).is_stat(); };
   const auto format_call = [](long number, std::string_view program_counter) {
-    return fmt::format("{} 0x3 0x7f10 0x7f20 0x0 0x0 0x0 0x7ffe {}\n", number, program_counter);
+    return fmt::format("{} 0x3 0x7f10 0x7f20 0x0 0x0 0x0 0x7ffe00001000 {}\n", number, program_counter);
   };
   EXPECT_TRUE(is_stat_call(format_call(SYS_statx, "0x7f93")));
   EXPECT_TRUE(is_stat_call(format_call(SYS_newfstatat, "0x7f93")));
@@ -36,6 +36,13 @@ TEST(CallInspectorTest, OnlyABlockedStatOfAUserThreadCounts) {
   EXPECT_FALSE(is_stat_call("running\n"));
   EXPECT_FALSE(is_stat_call("-1 0x7ffe 0x7f93\n"));
 }
+
+#ifdef __x86_64__
+TEST(CallInspectorTest, IdentifiesTheCallsOfA32BitProgram) {
+  EXPECT_TRUE(parse_system_call("313 0x3 0x0 0x4 0x0 0x1000 0x0 0xffe01000 0xf7f01549\n").is_cached_read());
+  EXPECT_EQ(parse_system_call("379 0x1 0x804a000 0x1 0x0 0x0 0x10 0xffe01000 0xf7f01549\n").get_write_flags(), 0x10);
+}
+#endif
 
 }  // namespace
 }  // namespace fhv::file

@@ -5,26 +5,68 @@
 namespace fhv::file {
 namespace {
 
+constexpr InodeNumber kInode = 7;
+
+Attributes make_file(std::uint64_t size, Timestamp change_time) {
+  return {.inode = kInode, .size = size, .change_time = change_time};
+}
+
+bool has_lower_bound(const KernelSizes& sizes, std::uint64_t expected) {
+  return sizes.is_at_least(kInode, expected) && !sizes.is_at_least(kInode, expected + 1);
+}
+
 TEST(KernelSizesTest, LowerBoundStartsAtTheSmallestSizeThatTheKernelMayHold) {
   KernelSizes sizes;
-  sizes.add_lookup(7, 300);
-  sizes.record_size(7, 100);
-  sizes.add_lookup(7, 200);
-  sizes.add_handle(7, 200);
-  EXPECT_EQ(sizes.get_bounds(7).lower, 100);
-  sizes.record_extension(7, 400);
-  EXPECT_EQ(sizes.get_bounds(7).lower, 400);
-  sizes.remove_handle(7);
+  sizes.add_lookup(make_file(300, 1));
+  sizes.record_size(make_file(100, 2));
+  sizes.add_lookup(make_file(200, 3));
+  sizes.add_handle(kInode);
+  EXPECT_TRUE(has_lower_bound(sizes, 100));
+  sizes.record_extension(kInode, 400);
+  EXPECT_TRUE(has_lower_bound(sizes, 400));
+  sizes.remove_handle(kInode);
 
-  sizes.remove_lookups(7, 1);
-  sizes.add_handle(7, 400);
-  EXPECT_EQ(sizes.get_bounds(7).lower, 100);
-  sizes.remove_handle(7);
+  sizes.remove_lookups(kInode, 1);
+  sizes.add_handle(kInode);
+  EXPECT_TRUE(has_lower_bound(sizes, 100));
+  sizes.remove_handle(kInode);
 
-  sizes.remove_lookups(7, 1);
-  sizes.add_lookup(7, 400);
-  sizes.add_handle(7, 400);
-  EXPECT_EQ(sizes.get_bounds(7).lower, 400);
+  sizes.remove_lookups(kInode, 1);
+  sizes.add_lookup(make_file(400, 4));
+  sizes.add_handle(kInode);
+  EXPECT_TRUE(has_lower_bound(sizes, 400));
+}
+
+TEST(KernelSizesTest, AppendCanHaveTheSizeBeforeARaiseUntilARequestHoldsTheInodeLock) {
+  KernelSizes sizes;
+  sizes.add_lookup(make_file(100, 1));
+  sizes.add_handle(kInode);
+  ASSERT_EQ(sizes.begin_raise(make_file(150, 2)), 150);
+  sizes.end_raise(kInode, 150);
+  EXPECT_TRUE(sizes.may_be_append_offset(kInode, 100));
+  EXPECT_FALSE(sizes.may_be_append_offset(kInode, 120));
+  sizes.discard_earlier_sizes(make_file(150, 2));
+  EXPECT_FALSE(sizes.may_be_append_offset(kInode, 100));
+  EXPECT_TRUE(sizes.may_be_append_offset(kInode, 150));
+}
+
+TEST(KernelSizesTest, ForgetsNoneOfManySizes) {
+  KernelSizes sizes;
+  sizes.add_lookup(make_file(0, 0));
+  sizes.add_handle(kInode);
+  for (Timestamp size = 10; size <= 1000; size += 10) sizes.record_size(make_file(size, size));
+  sizes.record_extension(kInode, 55);
+  sizes.discard_earlier_sizes(make_file(1000, 1001));
+  EXPECT_FALSE(sizes.may_be_append_offset(kInode, 50));
+  for (std::uint64_t size = 60; size <= 1000; size += 10) EXPECT_TRUE(sizes.may_be_append_offset(kInode, size)) << size;
+}
+
+TEST(KernelSizesTest, DelayedReplyDoesNotUndoATruncation) {
+  KernelSizes sizes;
+  sizes.add_lookup(make_file(100, 1));
+  sizes.add_handle(kInode);
+  sizes.record_exact_size(make_file(10, 3));
+  EXPECT_EQ(sizes.begin_raise(make_file(150, 2)), std::nullopt);
 }
 
 }  // namespace

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "io/task.h"
+#include "volume/file/commands.h"
+
+namespace fhv::file {
+
+// The mode and owner with which the kernel checks the permissions of each inode. Only the kernel knows all of a
+// caller's capabilities and groups, but its copy of those attributes can be out of date once another client has changed
+// them: it ignores a reply during which a write or another reply has changed the inode.
+class KernelPermissions {
+ public:
+  struct Entry {
+    InodePermissions permissions;
+    // When the kernel last received other permissions than before, in a reply that it may have ignored.
+    std::optional<Instant> uncertain_since;
+    Timestamp min_time = std::numeric_limits<Timestamp>::min();  // The change time after this mount's last setattr.
+    std::uint64_t lookup_count = 0;
+  };
+
+  // Call it before each reply that gives `file` to the kernel.
+  void add_lookup(const Attributes& file);
+  void remove_lookups(InodeNumber inode, std::uint64_t lookup_count);
+  // Call it before the reply to a getattr.
+  void record_attributes(const Attributes& file);
+  // Call it before the reply to a setattr, which the kernel never ignores.
+  void record_exact_attributes(const Attributes& file);
+  const Entry* find_entry(InodeNumber inode) const;
+
+ private:
+  std::unordered_map<InodeNumber, Entry> entries_{{kRootInode, Entry{.lookup_count = 1}}};
+};
+
+}  // namespace fhv::file

@@ -1,0 +1,64 @@
+"""Helpers for tests of the system calls on a FUSE mount."""
+
+import concurrent.futures
+import contextlib
+import errno
+import platform
+import re
+import subprocess
+import threading
+
+import pytest
+
+from harness.environment import wait_until
+
+KERNEL_VERSION = tuple(int(part) for part in re.findall(r"\d+", platform.release())[:2])
+needs_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
+needs_system_call_numbers = pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers are those of x86-64")
+
+
+@contextlib.contextmanager
+def expect_errno(expected):
+    with pytest.raises(OSError) as raised:
+        yield
+    assert errno.errorcode[raised.value.errno] == errno.errorcode[expected]
+
+
+@contextlib.contextmanager
+def open_on_mounts(mounts, content=b"", name="file"):
+    """Creates a file with `content`, and yields a descriptor of it from each of `mounts`."""
+    (mounts[0] / name).write_bytes(content)
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context((mount / name).open("r+b", 0)).fileno() for mount in mounts]
+
+
+@contextlib.contextmanager
+def mount_in_pid_namespace(cluster, name):
+    """Yields the path of a mount that cannot identify the calling process, as when the mount runs in a container."""
+    (path := cluster.root / f"mount-contained-{name}").mkdir()
+    command = ["unshare", "--pid", "--fork", "--kill-child", cluster.binary, "mount", name, path]
+    with subprocess.Popen(command, env=cluster.environment, process_group=cluster.cleanup_process.pid) as process:
+        try:
+            wait_until(path.is_mount, f"the mount of {name}")
+            yield path
+        finally:
+            subprocess.run(["umount", "--lazy", path], check=False)
+            process.kill()
+
+
+@contextlib.contextmanager
+def repeat_in_threads(function, thread_count):
+    is_stopped = threading.Event()
+
+    def repeat_function():
+        while not is_stopped.is_set():
+            function()
+
+    with concurrent.futures.ThreadPoolExecutor(thread_count) as executor:
+        futures = [executor.submit(repeat_function) for _ in range(thread_count)]
+        try:
+            yield
+        finally:
+            is_stopped.set()
+    for future in futures:
+        future.result()

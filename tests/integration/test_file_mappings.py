@@ -1,0 +1,123 @@
+"""Memory mappings of a file that another mount or another system call changes."""
+
+import contextlib
+import ctypes
+import errno
+import mmap
+import os
+
+import pytest
+
+from harness.files import LIBC
+from harness.mounts import expect_errno, needs_shared_mappings, open_on_mounts, repeat_in_threads
+
+pytestmark = [pytest.mark.root, needs_shared_mappings]
+
+MS_SYNC = 4
+
+
+@contextlib.contextmanager
+def map_without_fstat(descriptor, size):
+    """Yields the address of a shared mapping. The mmap module would call fstat, which refreshes the kernel's size."""
+    map_file = ctypes.CFUNCTYPE(ctypes.c_void_p, *[ctypes.c_long] * 6)(("mmap", LIBC))
+    address = map_file(0, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, 0)
+    try:
+        yield address
+    finally:
+        LIBC.munmap(ctypes.c_void_p(address), size)
+
+
+def sync_mapping(address):
+    """Returns 0 or an errno value."""
+    return LIBC.msync(ctypes.c_void_p(address), 1, MS_SYNC) and ctypes.get_errno()
+
+
+@pytest.mark.parametrize("grow_file", [os.ftruncate, lambda descriptor, size: os.posix_fallocate(descriptor, 0, size)],
+                         ids=["ftruncate", "fallocate"])
+def test_growing_a_mapped_file_keeps_another_mounts_append(mounts, grow_file):
+    with open_on_mounts(mounts, b"header") as (mapper, other), mmap.mmap(mapper, 0) as mapping:
+        os.pwrite(other, b"record", 6)
+        mapping[:1] = b"H"
+        grow_file(mapper, 8192)
+        mapping.flush()
+        assert os.pread(other, 13, 0) == b"Headerrecord\0"
+
+
+def test_truncated_bytes_of_a_mapped_page_do_not_return(mounts):
+    with open_on_mounts(mounts, b"header") as (mapper, other), mmap.mmap(mapper, 0) as mapping:
+        os.pwrite(other, b"first", 6)
+        mapping[:1] = b"H"
+        os.ftruncate(mapper, 6)
+        os.pwrite(other, b"later", 6)
+        os.fstat(mapper)
+        mapping.flush()
+        assert os.pread(other, 100, 0) == b"Headerlater"
+
+
+def test_store_to_bytes_that_were_appended_before_the_page_was_read_is_written(mounts):
+    with open_on_mounts(mounts, b"header") as (mapper, other), map_without_fstat(mapper, 12) as address:
+        os.pwrite(other, b"record", 6)
+        ctypes.memmove(address + 6, b"R", 1)
+        assert (sync_mapping(address), os.pread(other, 100, 0)) == (0, b"headerRecord")
+
+
+def test_store_to_bytes_that_were_appended_after_the_page_was_read_fails(mounts):
+    with open_on_mounts(mounts, b"header") as (mapper, other), map_without_fstat(mapper, 12) as address:
+        assert ctypes.string_at(address, 6) == b"header"
+        os.pwrite(other, b"record", 6)
+        ctypes.memmove(address + 6, b"R", 1)
+        assert (sync_mapping(address), os.pread(other, 100, 0)) == (errno.EIO, b"headerrecord")
+
+
+def test_store_of_a_stale_pages_own_value_fails_until_fstat_refreshes_the_page(mounts):
+    with open_on_mounts(mounts, b"a") as (mapper, other), mmap.mmap(mapper, 0) as mapping:
+        assert mapping[:] == b"a"
+        os.pwrite(other, b"b", 0)
+        mapping[:] = b"a"
+        with expect_errno(errno.EIO):
+            mapping.flush()
+        os.fstat(mapper)
+        mapping[:] = b"a"
+        mapping.flush()
+        assert os.pread(other, 1, 0) == b"a"
+
+
+def test_two_mounts_store_into_different_pages(mounts):
+    with open_on_mounts(mounts, bytes(2 * mmap.PAGESIZE)) as descriptors:
+        with mmap.mmap(descriptors[0], 0) as first, mmap.mmap(descriptors[1], 0) as second:
+            for value in range(1, 20):
+                first[0] = second[-1] = value
+                first.flush()
+                second.flush()
+        assert (mounts[0] / "file").read_bytes() == b"\23" + bytes(2 * mmap.PAGESIZE - 2) + b"\23"
+
+
+@pytest.mark.parametrize("change", ["copy_file_range", "pwrite", "append"])
+def test_stores_survive_the_same_mounts_changes_to_their_page(mounts, change):
+    def change_page():
+        if change == "copy_file_range":
+            with expect_errno(errno.EINVAL):
+                os.copy_file_range(source, target, 8, 0, 50)
+        else:
+            os.pwritev(target, [os.urandom(1)], 50, os.RWF_APPEND if change == "append" else 0)
+
+    with open_on_mounts(mounts, bytes(8), "source") as (source, _):
+        with open_on_mounts(mounts, bytes(100)) as (target, other), mmap.mmap(target, 8) as mapping:
+            assert mapping[0] == 0
+            with repeat_in_threads(change_page, 1):
+                for _ in range(200):
+                    mapping[:] = value = os.urandom(8)
+                    mapping.flush()
+                    assert os.pread(other, 8, 0) == value
+
+
+def test_new_private_mapping_shows_an_append_beside_overwrites(mounts, tmp_path):
+    with open_on_mounts(mounts, bytes(mmap.PAGESIZE)) as (writer, appender):
+        with repeat_in_threads(lambda: os.pwrite(writer, b"header", 0), 4):
+            for index in range(1, 300):
+                os.pwrite(appender, record := os.urandom(mmap.PAGESIZE), index * mmap.PAGESIZE)
+                with (mounts[0] / "file").open("rb") as file, mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
+                    # A system call gets EFAULT where this process would get SIGBUS.
+                    with memoryview(mapping)[-len(record):] as last_page:
+                        (tmp_path / "page").write_bytes(last_page)
+                assert (tmp_path / "page").read_bytes() == record
