@@ -1,0 +1,22 @@
+# The file offset after an append ignores other mounts' appends
+
+**Status:** open.
+
+**Found by:** model-run testing of the FUSE mount.
+
+**Symptom:** The data is at the file's end, but `lseek(SEEK_CUR)` returns the mount's stale size plus the count.
+
+**Cause:** `fuse_direct_write_iter` takes the position from the kernel's size in `generic_write_checks`, before any request.
+`fuse_direct_io` adds the reply's count, and `fuse_send_write` turns a count above the request's into `EIO`. `SEEK_CUR` sends
+no request. So no reply can correct the offset.
+
+**Fix:** None. Each append now raises the kernel's size, so the error no longer accumulates. A lock and `lseek(SEEK_END)`
+give the right offset.
+
+**Failed attempts:** Refusing an append at a stale size, as in [bug-k1.md](bug-k1.md), would give the right offset. It was
+rejected because every log that two mounts share would get errors, which stdio does not retry, so records would be lost for
+an offset that few programs read.
+
+**Cost:** None.
+
+**Test:** None.

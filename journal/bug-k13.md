@@ -1,0 +1,17 @@
+# Block counts and SEEK_HOLE were wrong in files of many extents
+
+**Status:** fixed. A partial punch of more than 1,048,576 extents still leaves too high a block count.
+
+**Found by:** model-run review of the documented limits.
+
+**Symptom:** `st_blocks` stayed too high after a punch of more than 4,096 ranges, and `SEEK_HOLE` returned the file's end
+after 65,536 adjacent extents.
+
+**Cause:** Both used one bounded listing of the index.
+
+**Fix:** A seek returns where it stopped, and the mount continues from there. A punch counts up to 16 listings, or 1,048,576
+extents. Beyond that, `st_blocks` remains an overestimate, since a command cannot yield the node's thread.
+
+**Cost:** A punch of a million extents occupies that thread for longer. Not measured. One appended field in `Seek`.
+
+**Test:** `tests/integration/test_file_extents.py`.

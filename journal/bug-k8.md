@@ -1,0 +1,23 @@
+# Asynchronous reads and copies ended at a stale size
+
+**Status:** open.
+
+**Found by:** model-run review of the documented limits.
+
+**Symptom:** `io_submit` and `io_uring` reads and `copy_file_range` missed another client's append. `sendfile` and `splice`
+can return pages that a mapping or an unidentified call has cached.
+
+**Cause:** `fuse_direct_IO` returns 0 for a read at or beyond the kernel's size, and `generic_copy_file_checks` does the
+same. Neither sends a request, nor does a splice of a cached page, so the mount can neither correct nor refuse them.
+
+**Fix:** Partial. Every open, read, write and copy raises the kernel's size, so a reader that starts before the stale end
+continues to the real one, unless the file is mapped. A call that starts at the stale end still returns 0.
+
+**Failed attempts:** Raising the size before the other client's write is acknowledged was not built. An open writes nothing,
+so the owner does not know who has a file open: every extending write would have to await every mount, and one paused mount
+would stop all appends for its session timeout.
+
+**Cost:** See [bug-seek_end_returns_stale_size.md](bug-seek_end_returns_stale_size.md).
+
+**Test:** `tests/integration/test_file_writes.py`: `test_sequential_reads_and_copies_continue_into_appended_data`, for the
+fixed part.

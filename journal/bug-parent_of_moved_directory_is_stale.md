@@ -1,0 +1,22 @@
+# ".." resolved to a moved directory's old parent
+
+**Status:** fixed. The call is refused; `getcwd` remains stale.
+
+**Found by:** model-run testing of the FUSE mount.
+
+**Symptom:** After another mount had moved the working directory, `../file` was read from the old parent.
+
+**Cause:** The kernel resolves `..` from its own entries.
+
+**Fix:** A getattr reports the directory's parent. If that differs from the kernel's, and the thread's next request is the
+getattr of the former parent, that request fails with `ESTALE`. A lookup of the new path corrects the kernel. `getcwd` sends
+no request, and returns the old path until then.
+
+**Failed attempts:** Only a lookup of the new path moves the kernel's entry. Making it from the mount's own process was
+rejected: a killed mount could not exit while that request is pending.
+
+**Cost:** The call fails where a local file system would resolve it. So does a call with two paths that passes from the moved
+directory to its former parent.
+
+**Test:** `tests/integration/test_file_races.py`: `test_parent_of_a_directory_that_another_mount_moved_is_never_the_old_one`,
+which asserts the refusal.
