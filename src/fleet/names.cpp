@@ -8,6 +8,7 @@
 #include "base/try.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/scan.h"
+#include "fleet/shards.h"
 #include "ownership/bucket_names.h"
 #include "ownership/shards.h"
 
@@ -53,6 +54,25 @@ Task<Result<std::vector<NameEntry>>> scan_buckets(Transport& transport, std::str
   co_return buckets;
 }
 
+Task<Result<NameEntries>> read_all_entries(Transport& transport, const FleetView& view) {
+  constexpr std::size_t kEntriesPerRequest = 50'000;
+  QueryNamesRequest request{co_await fetch_roster(transport, view.nodes)};
+  std::vector<Member> answering_nodes;
+  for (const Member& registrar : request.roster.registrars) {
+    if (const NodeStatus* status = view.nodes.find_status(registrar)) answering_nodes.push_back(status->node);
+  }
+  if (!has_quorum(request.roster, answering_nodes))
+    co_return make_error(ErrorCode::unreachable, "the name index lacks a majority of its registrars");
+  const auto page_count = static_cast<std::uint32_t>(kNamePageCount / (1 + view.volumes.size() / kEntriesPerRequest));
+  NameEntries entries;
+  while (request.end_page < kNamePageCount) {
+    request.first_page = std::exchange(request.end_page, request.end_page + page_count + 1);
+    FHV_TRY_VALUE(co_return, page_entries, co_await query_names(transport, request));
+    entries.merge(page_entries);
+  }
+  co_return entries;
+}
+
 }  // namespace
 
 Task<Result<NameEntries>> query_current_index(Transport& transport, QueryNamesRequest request) {
@@ -89,6 +109,32 @@ Task<bool> can_hide_named_volume(Transport& transport, const FleetView& view, st
   co_return std::ranges::any_of(*entries, [&](const auto& entry) {
     return may_have_name(entry.second, name) && !view.volumes.contains(entry.first);
   });
+}
+
+Task<Result<std::vector<std::string>>> list_unreported_volumes(Transport& transport, const FleetView& view) {
+  FHV_TRY_VALUE(co_return, entries, co_await read_all_entries(transport, view));
+  std::erase_if(entries, [&](const auto& entry) { return view.volumes.contains(entry.first); });
+  std::vector<std::string> names;
+  if (!entries.empty()) {
+    // Such a volume can be newer than `view`, or have only archived records of its deletion.
+    const std::vector<std::string> skipped_names = view.nodes.list_unreachable();
+    ScanOptions options{.skipped_nodes = {skipped_names.begin(), skipped_names.end()}, .waits_for_all = true};
+    for (const auto& [id, entry] : entries) options.names.push_back(entry.name);
+    const FleetView later_view = co_await scan_fleet(transport, std::move(options));
+    for (const auto& [id, entry] : entries) {
+      const auto found = later_view.volumes.find(id);
+      if (found == later_view.volumes.end() || (is_live(found->second) && found->second.state == VolumeState::unknown))
+        names.push_back(entry.name);
+    }
+  }
+  for (const ShardSet& set : list_shard_sets(view)) {
+    for (const VolumeView* shard : set.get_shards() | std::views::drop(1)) {
+      if (!view.volumes.contains(shard->configuration.volume))
+        names.push_back(get_display_name(shard->configuration.properties));
+    }
+  }
+  std::ranges::sort(names);
+  co_return names;
 }
 
 Task<Result<bool>> release_lost_name(Transport& transport, std::string name) {

@@ -20,6 +20,10 @@ Task<> record_name_state(Transport& transport, const NodeTable& nodes, Configura
 // Yields true if a volume that `view` lacks may have `name`. `view` is the result of a query for that name.
 Task<bool> can_hide_named_volume(Transport& transport, const FleetView& view, std::string name);
 
+// Yields the display names of the registered volumes, and of the shards, that the full scan `view` lacks. Fails unless
+// a majority of the registrars answered it. It never rebuilds the index.
+Task<Result<std::vector<std::string>>> list_unreported_volumes(Transport& transport, const FleetView& view);
+
 // Frees `name` if it is registered for a volume of which no node has a record. Yields whether it was. Fails with
 // `unreachable` if a node that is not retired may have one.
 Task<Result<bool>> release_lost_name(Transport& transport, std::string name);

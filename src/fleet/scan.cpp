@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "fleet/names.h"
 #include "fleet/shards.h"
 #include "protocol/admin_messages.h"
+#include "rpc/node_directory.h"
 
 namespace fhv {
 namespace {
@@ -89,7 +91,11 @@ class RecordQuery {
   Task<> query_fleet() {
     is_fleet_query_ = true;
     view_.includes_archived = options_.includes_archived || !options_.names.empty();
-    transport_.start_discovery();
+    if (options_.proves_absence) {
+      inventory_comparison_.emplace(transport_);
+    } else {
+      transport_.start_discovery();
+    }
     co_await ask_all_nodes();
     co_await ask_discovered_nodes();
     const bool may_need_archived = options_.includes_residual && !view_.includes_archived;
@@ -101,7 +107,13 @@ class RecordQuery {
     }
     co_await resolve_and_repeat(list_reported_volumes());
     if (may_need_archived && !view_.includes_archived) co_await query_archived_records();
-    if (options_.names.empty()) co_await query_missing_relatives();
+    if (!options_.names.empty()) co_return;
+    co_await query_missing_relatives();
+    if (options_.proves_absence ? !view_.nodes.list_unreachable().empty()
+                                : options_.includes_residual && view_.nodes.can_hide_all_members()) {
+      Result<std::vector<std::string>> names = co_await list_unreported_volumes(transport_, view_);
+      if (names) view_.nodes.set_unreported_volumes(std::move(*names));
+    }
   }
 
   Task<> query_volumes(std::vector<VolumeId> volumes) {
@@ -121,6 +133,10 @@ class RecordQuery {
   }
 
   void send_fleet_request(const std::string& name) {
+    if (inventory_comparison_) {
+      inventory_replies_[name] =
+          start_task(calls_, inventory_comparison_->fetch_differing_entries(name, {.timeout = kCallTimeout}));
+    }
     uses_names() ? send_request(name, FindNamesRequest{options_.names, options_.includes_rack_shares})
                  : send_request(name, make_fleet_request());
   }
@@ -143,19 +159,35 @@ class RecordQuery {
     }
   }
 
-  // A volume can lie entirely on nodes that the inventory lacks. One that does not answer is left out unless a record
-  // names it, since it may have been removed on purpose.
-  Task<> ask_discovered_nodes() {
-    std::vector<NodeEntry> entries = transport_.list_unlisted_nodes();
-    std::erase_if(entries, [&](const NodeEntry& entry) { return options_.skipped_nodes.contains(entry.name); });
-    if (entries.empty()) co_return;
-    for (const NodeView& node : co_await query_nodes(transport_, std::move(entries), kRepeatTimeout)) {
-      if (!node.status || view_.nodes.find_node(node.entry.name) != nullptr) continue;
-      view_.nodes.add_node(node.entry).is_unlisted = true;
-      send_fleet_request(node.entry.name);
+  // Adds the nodes that only other inventories list, and returns those that are not skipped.
+  std::vector<NodeEntry> add_discovered_nodes() {
+    std::vector<NodeEntry> entries;
+    if (!inventory_comparison_) entries = transport_.list_unlisted_nodes();
+    for (const NodeView& node : view_.nodes) {
+      if (node.status) std::ranges::copy(node.differing_entries, std::back_inserter(entries));
     }
-    co_await wait_for_replies(options_.timeout, false);
-    confirm_authority_by_mirrors();
+    std::vector<NodeEntry> added_entries;
+    for (NodeEntry& entry : entries) {
+      if (view_.nodes.find_node(entry.name) != nullptr) continue;
+      view_.nodes.add_node(entry).is_unlisted = true;
+      if (!options_.skipped_nodes.contains(entry.name)) added_entries.push_back(std::move(entry));
+    }
+    return added_entries;
+  }
+
+  // A volume can lie entirely on nodes that the inventory lacks, whether or not they answer.
+  Task<> ask_discovered_nodes() {
+    for (std::vector<NodeEntry> entries = add_discovered_nodes(); !entries.empty(); entries = add_discovered_nodes()) {
+      for (const NodeView& node : co_await query_nodes(transport_, entries, kRepeatTimeout)) {
+        if (node.status) {
+          send_fleet_request(node.entry.name);
+        } else {
+          (*view_.nodes.find_node(node.entry.name) = node).is_unlisted = true;
+        }
+      }
+      co_await wait_for_replies(options_.timeout, false);
+      confirm_authority_by_mirrors();
+    }
   }
 
   Task<> run_stall_watch() {
@@ -203,6 +235,7 @@ class RecordQuery {
                         : send_request(name, ScanRequest{volumes, options_.confirms_authority});
       }
       co_await wait_for_replies(options_.timeout, false);
+      if (inventory_comparison_) co_await ask_discovered_nodes();
       if (is_fleet_query_) volumes = list_reported_volumes();
     }
   }
@@ -253,6 +286,14 @@ class RecordQuery {
 
   Task<> receive_reply(std::string name, Task<Result<ScanReply>> call) {
     Result<ScanReply> reply = co_await call;
+    if (auto inventory_reply = inventory_replies_.extract(name); inventory_reply && reply) {
+      InventoryComparison::Entries entries = co_await inventory_reply.mapped();
+      if (entries) {
+        view_.nodes.find_node(name)->differing_entries = std::move(*entries);
+      } else {
+        reply = std::unexpected(std::move(entries.error()));
+      }
+    }
     NodeView& node = *view_.nodes.find_node(name);
     if (!reply) {
       record_failure(node, std::move(reply.error()));
@@ -457,6 +498,8 @@ class RecordQuery {
   bool has_stalled_ = false;
   std::set<std::string> unlisted_names_;  // Those that were looked up.
   std::set<std::string> asked_owners_;
+  std::optional<InventoryComparison> inventory_comparison_;
+  std::map<std::string, Future<InventoryComparison::Entries>> inventory_replies_;
   TaskScope confirmations_;
   TaskScope calls_;
 };

@@ -20,7 +20,8 @@ struct ScanOptions {
   bool includes_rack_shares = false;     // Fills in NodeStatus::rack_shares, for the placement of new volumes.
   // Reads every archived record. Otherwise they are read where they can change what is known about a live volume.
   bool includes_archived = false;
-  // Also reads them while one rack is unresponsive, which the result of NodeTable::can_hide_all_members relies on.
+  // For the checks of fleet/completeness.h. Reads the inventory of every node that answers, and scans the nodes of all
+  // those. While nodes are unresponsive, it also reads the archived records and the name index.
   bool proves_absence = false;
   bool waits_for_all = false;  // With `names`: does not end once the volume is found, for placement or to find orphans.
   // With `names`: if the fleet has a name index, the caller proves absence with that, so a majority of the nodes

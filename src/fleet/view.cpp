@@ -154,18 +154,12 @@ bool NodeTable::can_hide_name() const {
 }
 
 bool NodeTable::can_hide_all_members() const {
+  if (unreported_volumes_) return !unreported_volumes_->empty();
   std::set<std::string> unresponsive_hosts;
-  std::set<std::string_view> unresponsive_racks;
-  bool is_audited = true;
   for (const NodeView& node : nodes_) {
-    if (node.status && node.status->may_lack_records) is_audited = false;
-    if (node.status) continue;
-    unresponsive_hosts.insert(get_host_name(node.entry));
-    unresponsive_racks.insert(node.entry.rack);
+    if (!node.status) unresponsive_hosts.insert(get_host_name(node.entry));
   }
-  // An audit confirms a node only once every volume has records in two racks.
-  return can_hide_volume() ||
-         (unresponsive_hosts.size() >= kMemberCount && (unresponsive_racks.size() > 1 || !is_audited));
+  return can_hide_volume() || unresponsive_hosts.size() >= kMemberCount;
 }
 
 bool is_live(const VolumeView& volume) {

@@ -80,8 +80,13 @@ class NodeTable {
   // Stricter than both, for a creator in a fleet that has no name index. A claim that was made while racks were
   // unresponsive spans only the others, so beyond two unresponsive nodes, the unresponsive racks must be a minority.
   bool can_hide_name() const;
-  // Stricter, before nodes are erased. It does not assume that the members of a volume span all the racks they could.
+  // True if a volume or a shard that the scan did not find may exist. It is exact if the scan has read the name index.
+  // Otherwise it assumes only that the members of a volume are on three hosts, since racks can be edited.
   bool can_hide_all_members() const;
+  // The display names of the registered volumes, and of the shards, that no node reported. Absent unless the scan has
+  // read the name index, which it does only while nodes are unresponsive.
+  const std::optional<std::vector<std::string>>& get_unreported_volumes() const { return unreported_volumes_; }
+  void set_unreported_volumes(std::vector<std::string> names) { unreported_volumes_ = std::move(names); }
 
   auto begin() const { return nodes_.begin(); }
   auto end() const { return nodes_.end(); }
@@ -90,6 +95,7 @@ class NodeTable {
  private:
   std::vector<NodeView> nodes_;
   std::unordered_map<std::string, std::size_t> index_by_name_;
+  std::optional<std::vector<std::string>> unreported_volumes_;
 };
 
 struct FleetView {

@@ -63,7 +63,7 @@ Task<Status> Registrar::register_claims(Transport& transport, const std::vector<
 Task<Result<NameIndexReply>> Registrar::handle_query(QueryNamesRequest request, const Identity& identity) {
   if (identity.role == Identity::Role::administrator) {
     adopt_roster(request.roster);
-  } else if (!request.updates.empty() || !request.tenant.empty() ||
+  } else if (!request.updates.empty() || !request.tenant.empty() || request.end_page != 0 ||
              !std::ranges::all_of(request.names, [&](const auto& name) { return identity.may_access(name); })) {
     co_return make_error(ErrorCode::permission_denied, "credential '{}' may only look up the names of its volumes",
                          identity.name);
@@ -83,6 +83,8 @@ Task<Result<NameIndexReply>> Registrar::handle_query(QueryNamesRequest request, 
     put_entry(entry);
   }
   save_changed_pages();
+  reply.includes_pages = request.first_page < std::min(request.end_page, kNamePageCount);
+  if (reply.includes_pages) reply.entries = list_entries(request.first_page, request.end_page);
   for (const std::string& name : request.names) {
     const std::string_view original_name = get_original_name(name);
     for (const NameEntry* entry : list_hash_matches(name_hashes_, original_name)) {

@@ -12,6 +12,8 @@ struct NodeView {
   std::string error;                 // Why it did not answer.
   bool has_denied_access = false;
   bool is_unlisted = false;  // The entry is from another node's inventory, since the local one lacks it.
+  // The entries of its inventory that the local one lacks or contradicts. Set only by a scan that proves absence.
+  std::vector<NodeEntry> differing_entries;
 };
 
 // True if the node answered and accepts new roles.

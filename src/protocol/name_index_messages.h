@@ -45,7 +45,8 @@ struct NameIndexReply {
   NameIndexRecord record;
   bool is_granted = false;  // Otherwise the request had no effect on the entries, and `record` shows why.
   std::vector<NameEntry> entries;
-  std::uint64_t digest = 0;  // Of the entries that a `read` selects.
+  std::uint64_t digest = 0;     // Of the entries that a `read` selects.
+  bool includes_pages = false;  // False up to version 0.3.0, which ignores the pages of a QueryNamesRequest.
 };
 
 // Stores `updates` durably, and returns the entries with one of `names` or with `tenant`, other than the updated ones.
@@ -58,6 +59,8 @@ struct QueryNamesRequest {
   std::vector<std::string> names;
   std::string tenant;
   std::vector<NameEntry> updates;
+  std::uint32_t first_page = 0;  // Every entry of these pages is returned too.
+  std::uint32_t end_page = 0;
 };
 
 // The entries are stored in pages, by the high bits of their ids.

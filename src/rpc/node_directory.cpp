@@ -1,7 +1,5 @@
 #include "rpc/node_directory.h"
 
-#include <set>
-
 #include "base/log.h"
 #include "io/socket_address.h"
 #include "rpc/crypto.h"
@@ -15,10 +13,19 @@ constexpr Duration kEntryLifetime = 60s;
 constexpr Duration kAbsenceLifetime = 2s;
 constexpr int kDiscoveryInformantCount = 3;
 
+std::vector<NodeEntry> sort_by_name(std::vector<NodeEntry> nodes) {
+  std::ranges::sort(nodes, {}, &NodeEntry::name);
+  return nodes;
+}
+
+std::string format_location(const NodeEntry& node) {
+  return fmt::format("{} {} {}\n", node.name, get_host_name(node), node.rack);
+}
+
 std::string compute_names_digest(const std::vector<NodeEntry>& nodes) {
-  std::string names;
-  for (const NodeEntry& node : nodes) names += node.name + ' ';
-  return std::string(view_as_bytes(compute_digest(names)));
+  std::string locations;
+  for (const NodeEntry& node : nodes) locations += format_location(node);
+  return std::string(view_as_bytes(compute_digest(locations)));
 }
 
 void log_supplied_entry(const NodeEntry& entry, const std::string& informant) {
@@ -27,7 +34,7 @@ void log_supplied_entry(const NodeEntry& entry, const std::string& informant) {
 }
 
 Task<Result<ListNodesRequest::Reply>> list_differing_nodes(Transport& transport, ListNodesRequest request) {
-  std::vector<NodeEntry> nodes = transport.list_nodes();
+  std::vector<NodeEntry> nodes = sort_by_name(transport.list_nodes());
   if (compute_names_digest(nodes) == request.names_digest) nodes.clear();
   co_return ListNodesRequest::Reply{std::move(nodes)};
 }
@@ -59,6 +66,28 @@ void add_directory_handler(Dispatcher& dispatcher, Transport& transport) {
                                           });
 }
 
+InventoryComparison::InventoryComparison(Transport& transport)
+    : transport_(transport), nodes_(sort_by_name(transport.list_nodes())), request_{compute_names_digest(nodes_)} {}
+
+Task<InventoryComparison::Entries> InventoryComparison::fetch_differing_entries(const std::string& informant,
+                                                                                CallOptions options) const {
+  return receive_entries(informant, transport_.call(informant, request_, options));
+}
+
+Task<InventoryComparison::Entries> InventoryComparison::receive_entries(
+    std::string informant, Task<Result<ListNodesRequest::Reply>> call) const {
+  Result<ListNodesRequest::Reply> reply = co_await call;
+  if (!reply && reply.error().code == ErrorCode::unsupported) co_return Entries();
+  if (!reply) co_return std::unexpected(std::move(reply.error()));
+  std::vector<NodeEntry> entries;
+  for (NodeEntry& entry : reply->nodes) {
+    const auto local = std::ranges::lower_bound(nodes_, entry.name, {}, &NodeEntry::name);
+    if (local == nodes_.end() || format_location(*local) != format_location(entry)) entries.push_back(std::move(entry));
+  }
+  transport_.supply_nodes(entries, informant);
+  co_return entries;
+}
+
 NodeDirectory::Lookup NodeDirectory::look_up_node(const std::string& name) {
   std::erase_if(lookups_, [](const auto& entry) { return entry.second.expiry_time <= get_time(); });
   const auto [entry, is_new] = lookups_.try_emplace(name, CachedLookup{{}, Instant::max()});
@@ -70,26 +99,28 @@ NodeDirectory::Lookup NodeDirectory::look_up_node(const std::string& name) {
 void NodeDirectory::start_discovery() {
   if (get_time() < next_discovery_time_) return;
   next_discovery_time_ = get_time() + kAbsenceLifetime;
-  const std::vector<NodeEntry> nodes = transport_.list_nodes();
-  const ListNodesRequest request{compute_names_digest(nodes)};
-  const std::size_t first_index = draw_random();
-  for (std::size_t offset = 0; offset < std::min<std::size_t>(kDiscoveryInformantCount, nodes.size()); ++offset)
-    scope_.spawn(compare_inventory(nodes[(first_index + offset) % nodes.size()].name, request));
+  scope_.spawn(run_discovery());
 }
 
-Task<> NodeDirectory::compare_inventory(std::string informant, ListNodesRequest request) {
-  const Result<ListNodesRequest::Reply> reply = co_await transport_.call(informant, request);
-  if (!reply || reply->nodes.empty()) co_return;
-  std::set<std::string> listed_names;
-  for (NodeEntry& node : transport_.list_nodes()) listed_names.insert(std::move(node.name));
-  for (const NodeEntry& node : reply->nodes) {
-    if (listed_names.contains(node.name) || !validate_address(node.address)) continue;
-    const auto [entry, is_new] = lookups_.try_emplace(node.name);
-    if (is_new) log_supplied_entry(node, informant);
-    // The maximum marks a lookup in progress.
-    if (entry->second.expiry_time != Instant::max())
-      entry->second = {Lookup::make_ready(node), get_time() + kEntryLifetime};
+Task<> NodeDirectory::run_discovery() {
+  const std::vector<NodeEntry> nodes = transport_.list_nodes();
+  const InventoryComparison comparison(transport_);
+  const std::size_t first_index = draw_random();
+  TaskScope replies;
+  for (std::size_t offset = 0; offset < std::min<std::size_t>(kDiscoveryInformantCount, nodes.size()); ++offset) {
+    const std::string& informant = nodes[(first_index + offset) % nodes.size()].name;
+    std::ignore = start_task(replies, comparison.fetch_differing_entries(informant));
   }
+  co_await replies.join();
+}
+
+void NodeDirectory::supply_node(const NodeEntry& node, const std::string& informant) {
+  if (!validate_address(node.address)) return;
+  const auto [entry, is_new] = lookups_.try_emplace(node.name);
+  if (is_new) log_supplied_entry(node, informant);
+  // The maximum marks a lookup in progress.
+  if (entry->second.expiry_time != Instant::max())
+    entry->second = {Lookup::make_ready(node), get_time() + kEntryLifetime};
 }
 
 std::vector<NodeEntry> NodeDirectory::list_supplied_nodes() const {

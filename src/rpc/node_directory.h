@@ -16,17 +16,35 @@ struct FindNodeRequest {
   std::string name;
 };
 
-// Answered with the receiver's own file, or with no entry if that has the same names as the sender's.
+// Answered with the receiver's own file, or with no entry if that has the sender's digest.
 struct ListNodesRequest {
   static constexpr std::uint16_t kMethod = 0x8001;
   struct Reply {
     std::vector<NodeEntry> nodes;
   };
-  std::string names_digest;
+  std::string names_digest;  // Since version 0.4.0 it covers the hosts and the racks too.
 };
 
 // Serves these requests to every credential. `transport` must outlive `dispatcher`.
 void add_directory_handler(Dispatcher& dispatcher, Transport& transport);
+
+// Compares the inventory that `transport` has at construction with those of other nodes.
+class InventoryComparison {
+ public:
+  using Entries = Result<std::vector<NodeEntry>>;
+  explicit InventoryComparison(Transport& transport);
+
+  // Yields the entries of `informant` that the inventory lacks, or has with another host or rack, and makes the former
+  // callable. It sends the request before returning. This object must outlive the task.
+  Task<Entries> fetch_differing_entries(const std::string& informant, CallOptions options = {}) const;
+
+ private:
+  Task<Entries> receive_entries(std::string informant, Task<Result<ListNodesRequest::Reply>> call) const;
+
+  Transport& transport_;
+  std::vector<NodeEntry> nodes_;  // Sorted by name.
+  ListNodesRequest request_;
+};
 
 // Caches the entries that other nodes have supplied. `transport` must outlive it.
 class NodeDirectory {
@@ -40,6 +58,7 @@ class NodeDirectory {
   Lookup look_up_node(const std::string& name);
   // As in Transport. The list can also have nodes that the inventory has gained since.
   void start_discovery();
+  void supply_node(const NodeEntry& node, const std::string& informant);
   std::vector<NodeEntry> list_supplied_nodes() const;
 
  private:
@@ -49,7 +68,7 @@ class NodeDirectory {
   };
 
   Task<> run_lookup(std::string name);
-  Task<> compare_inventory(std::string informant, ListNodesRequest request);
+  Task<> run_discovery();
 
   Transport& transport_;
   std::function<std::vector<std::string>()> list_informants_;

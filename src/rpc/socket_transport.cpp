@@ -57,6 +57,12 @@ class SocketTransport final : public Transport {
 
   void start_discovery() override { directory_.start_discovery(); }
 
+  void supply_nodes(const std::vector<NodeEntry>& entries, const std::string& informant) override {
+    for (const NodeEntry& entry : entries) {
+      if (files_.find_node(entry.name) == nullptr) directory_.supply_node(entry, informant);
+    }
+  }
+
   std::vector<NodeEntry> list_unlisted_nodes() override {
     std::vector<NodeEntry> nodes = directory_.list_supplied_nodes();
     std::erase_if(nodes, [this](const NodeEntry& node) { return files_.find_node(node.name) != nullptr; });

@@ -95,6 +95,8 @@ class Transport {
   }
   // Starts to compare the inventory with those of a few nodes, unless that was done just now.
   virtual void start_discovery() {}
+  // Lets calls reach those of `entries` that the inventory lacks. They are from the inventory of node `informant`.
+  virtual void supply_nodes(const std::vector<NodeEntry>& /*entries*/, const std::string& /*informant*/) {}
   // The entries that the inventory lacks and other nodes have recently supplied. Such a node may have been removed.
   virtual std::vector<NodeEntry> list_unlisted_nodes() { return {}; }
   // Describes the files in use, after rereading those that changed.

@@ -1,6 +1,7 @@
 #include "support/fake_fleet.h"
 
 #include "fleet/scan.h"
+#include "rpc/node_directory.h"
 #include "support/manual_scheduler.h"
 
 namespace fhv {
@@ -63,6 +64,7 @@ FleetView FakeFleet::scan() {
 Future<Result<Bytes>> FakeFleet::start_call(const std::string& node_name, std::uint16_t method, ByteChain body,
                                             CallOptions) {
   FakeNode& node = get_node(node_name);
+  if (method == ListNodesRequest::kMethod) return Future<Result<Bytes>>::make_ready(encode(ListNodesRequest::Reply{}));
   ++node.request_count;
   if (node.is_unresponsive) return {};
   std::vector<VolumeId> ids;

@@ -58,6 +58,10 @@ class SimulatedNetwork {
     identities_[process_name] = std::move(identity);
   }
   void add_node(NodeEntry entry);
+  // Gives one process another cluster.toml. It can still call every node by name.
+  void set_inventory(const std::string& process_name, std::vector<NodeEntry> entries) {
+    inventories_by_process_[process_name] = std::move(entries);
+  }
   // Limits the link that the node's host has, in bytes per second each way. Its outgoing queue lets other messages
   // overtake replies on Channel::bulk. Its incoming queue is FIFO, like a switch's. Neither drops anything.
   void set_link_rate(const std::string& node_name, std::uint64_t rate);
@@ -105,6 +109,7 @@ class SimulatedNetwork {
   CallFilter* call_filter_ = nullptr;
   std::map<std::string, Identity> identities_;
   std::vector<NodeEntry> inventory_;
+  std::map<std::string, std::vector<NodeEntry>> inventories_by_process_;
   std::map<std::string, std::string> host_names_;  // By node name.
   std::map<std::string, Link> links_;              // By host name. A process outside the inventory has its own.
   bool has_link_rates_ = false;
@@ -127,7 +132,10 @@ class SimulatedTransport final : public Transport {
   void send_echo_request(const std::string& node_name, const Future<Done>& answered) override;
   void send_timed_echo_request(const std::string& node_name, const Future<TransitTimes>& answered) override;
   void disconnect(const std::string& node_name) override;
-  std::vector<NodeEntry> list_nodes() override { return network_.inventory_; }
+  std::vector<NodeEntry> list_nodes() override {
+    const auto found = network_.inventories_by_process_.find(process_.get_name());
+    return found == network_.inventories_by_process_.end() ? network_.inventory_ : found->second;
+  }
   Traffic get_foreground_traffic() override { return traffic_; }
 
   // Serves every caller as an administrator. Call stop_serving before `dispatcher` is destroyed.
