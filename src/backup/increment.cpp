@@ -205,8 +205,11 @@ class IncrementImporter {
 
   Task<Status> write_stream(StreamInput& input) {
     FHV_TRY(co_return, co_await advance_stage(ImportStage::writing));
-    co_return co_await input.copy_extents(properties_, kWindowBytes,
-                                          [this](ShardBatch batch) { return write_batch(std::move(batch)); });
+    // Restores, clones and later increments rely on a snapshot having only holes beyond its size.
+    std::optional<StreamExtent> hole;
+    if (header_.size_bytes < base_.size_bytes) hole = {header_.size_bytes, base_.size_bytes - header_.size_bytes};
+    co_return co_await input.copy_extents(
+        properties_, kWindowBytes, [this](ShardBatch batch) { return write_batch(std::move(batch)); }, hole);
   }
 
   Task<Status> write_batch(ShardBatch batch) {

@@ -78,13 +78,14 @@ Task<Status> StreamInput::verify_ahead(std::uint64_t byte_count) {
   co_return Status();
 }
 
-Task<Status> StreamInput::copy_extents(const VolumeProperties& root, std::size_t window_bytes,
-                                       BatchWriter write_batch) {
+Task<Status> StreamInput::copy_extents(const VolumeProperties& root, std::size_t window_bytes, BatchWriter write_batch,
+                                       std::optional<StreamExtent> final_extent) {
   std::deque<std::pair<Future<Status>, std::size_t>> writes;  // Each with its size.
   std::size_t writing_bytes = 0;
   TaskScope scope;
   while (!has_ended_) {
     FHV_TRY_VALUE(co_return, extents, co_await run_on_worker([this] { return read_extents(); }));
+    if (has_ended_ && final_extent) extents.push_back(*final_extent);
     if (!extents.empty()) observer_(extents.back().offset + extents.back().length, root.size_bytes);
     for (std::span<StreamExtent> rest = extents; !rest.empty(); writing_bytes += writes.back().second) {
       for (; writing_bytes >= window_bytes || writes.size() >= kMaxWriteCount; writes.pop_front()) {

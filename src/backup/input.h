@@ -29,7 +29,9 @@ class StreamInput {
   using BatchWriter = std::function<Task<Status>(ShardBatch)>;
   // Passes the extents to `write_batch`, split by the shard map of `root`, with about `window_bytes` in progress.
   // Success means that the stream is complete and every write has succeeded. Call it at most once.
-  Task<Status> copy_extents(const VolumeProperties& root, std::size_t window_bytes, BatchWriter write_batch);
+  // `final_extent` follows those of the stream.
+  Task<Status> copy_extents(const VolumeProperties& root, std::size_t window_bytes, BatchWriter write_batch,
+                            std::optional<StreamExtent> final_extent = std::nullopt);
 
  private:
   Result<Bytes> read_bytes(std::size_t length);

@@ -229,3 +229,29 @@ def test_export_fails_without_an_end_record_if_its_snapshot_is_deleted(shared_cl
     assert exporter.wait() == 3
     assert "truncated" in import_stream(shared_cluster, "partial", shared_cluster.root / "partial",
                                         expected_status=1).stderr
+
+
+@LAYOUTS
+def test_increment_that_is_smaller_than_its_base_discards_the_rest(shared_cluster, gateway, shard_size):
+    disk = ModelDisk(shared_cluster, gateway, 8 * MIB, shard_size=shard_size)
+    disk.modify_randomly()
+    disk.create_snapshot("a")
+    standby_name, restored_name = import_base(disk), import_base(disk)
+    disk.resize(16 * MIB)
+    disk.modify([(7 * MIB, 9 * MIB)])
+    disk.create_snapshot("b")
+
+    # A failback from a standby that has missed the growth.
+    shared_cluster.run("snapshot", "create", f"{standby_name}@c")
+    failback_path = shared_cluster.root / f"{standby_name}.stream"
+    with failback_path.open("wb") as output:
+        shared_cluster.run("snapshot", "export", f"{standby_name}@c", "--since", "a", stdout=output)
+    shared_cluster.run("snapshot", "restore", f"{disk.name}@a")
+    import_stream(shared_cluster, disk.name, failback_path)
+    disk.snapshots["c"] = disk.snapshots["a"]
+    disk.content = bytearray(disk.snapshots["a"] + bytes(8 * MIB))
+    disk.create_snapshot("d")
+
+    for since, snapshot_name in "ab", "bc", "cd":
+        import_stream(shared_cluster, restored_name, disk.export_stream(snapshot_name, since))
+    assert_state(disk, restored_name, "abcd")
