@@ -41,7 +41,7 @@ Status convert_status(const rocksdb::Status& status, const std::filesystem::path
   ErrorCode code = status.IsCorruption() || status.IsPathNotFound() ? ErrorCode::corrupt : ErrorCode::io_error;
   if (status.IsNoSpace()) code = ErrorCode::no_space;
   if (code == ErrorCode::corrupt) std::ignore = File::open(path / kDamageMarkerName, O_RDONLY | O_CREAT);
-  return make_error(code, "store index: {}", status.ToString());
+  return make_error(code, "store index: {}", resolve_descriptor_paths(status.ToString()));
 }
 
 std::unexpected<Error> make_miss_error() { return make_error(ErrorCode::busy, "the index entry is not in memory"); }
@@ -257,7 +257,9 @@ void add_parity_to_tables(const std::filesystem::path& path) {
   }
   for (const std::filesystem::path& table : tables) {
     const Status status = add_parity(table);
-    if (!status) log_message(LogLevel::warning, "cannot add parity to {}: {}", table.string(), status.error().message);
+    if (!status)
+      log_message(LogLevel::warning, "cannot add parity to {}: {}", resolve_descriptor_paths(table),
+                  status.error().message);
   }
 }
 
@@ -267,11 +269,12 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& pa
   // RocksDB creates world-readable directories, and the files hold small files and objects.
   if (should_create && ::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
     const int error_number = errno;
-    return make_system_error(error_number, "create directory " + path.string());
+    return make_system_error(error_number, "create directory " + resolve_descriptor_paths(path));
   }
   // RocksDB reports this as an invalid argument, as it does some I/O errors.
   if (!should_create && ::access((path / "CURRENT").c_str(), F_OK) != 0 && errno == ENOENT) {
-    return make_error(ErrorCode::corrupt, "the store index {} has no file named CURRENT", path.string());
+    return make_error(ErrorCode::corrupt, "the store index {} has no file named CURRENT",
+                      resolve_descriptor_paths(path));
   }
   add_parity_to_tables(path);
   auto database = std::make_unique<Database>(path);

@@ -56,7 +56,7 @@ bool is_valid_segment_size(std::uint64_t size) {
 bool is_present(const fs::path& path) { return ::access(path.c_str(), F_OK) == 0 || errno != ENOENT; }
 
 Status check_error_code(const std::error_code& code, std::string_view operation, const fs::path& path) {
-  if (code) return make_system_error(code.value(), fmt::format("{} {}", operation, path.string()));
+  if (code) return make_system_error(code.value(), fmt::format("{} {}", operation, resolve_descriptor_paths(path)));
   return {};
 }
 
@@ -115,12 +115,14 @@ Result<Directory> Directory::open(const DiskStoreOptions& options, const IndexFo
   directory.path_ = fs::absolute(options.directory, code);
   Status status = check_error_code(code, "resolve data directory", options.directory);
   if (status) status = directory.lock();
+  if (status) directory.path_ = get_descriptor_path(directory.root_->get_descriptor());
+  if (status && !is_present(directory.path_)) status = make_error(ErrorCode::io_error, "the store needs /proc mounted");
   directory.is_new_ = !is_present(directory.path_ / kFormatName);
   if (status && directory.is_new_) status = directory.format(options, format_index);
   if (status && directory.get_available_bytes() < kStartupSpace) status = directory.resize_reserve_file(0);
   if (status) status = directory.load_format_file();
   if (status) status = directory.root_->sync();
-  if (!status) return std::unexpected(status.error());
+  if (!status) return make_error(status.error().code, "{}", resolve_descriptor_paths(status.error().message));
   directory.probe_direct_io();
 
   auto segments = File::open(directory.path_ / kSegmentsName, O_RDONLY | O_DIRECTORY);
@@ -183,8 +185,8 @@ Status Directory::load_format_file() {
   FHV_TRY_VALUE(return, contents, is_corrupt(first) ? second : first);
   layout_ = contents.layout;
   if (first && second && contents.version == kFormatVersion) return {};
-  log_message(LogLevel::info, "rewriting {}, which has version {}, with two intact copies of version {}", path.string(),
-              contents.version, kFormatVersion);
+  log_message(LogLevel::info, "rewriting {}, which has version {}, with two intact copies of version {}",
+              file->get_path().string(), contents.version, kFormatVersion);
   FHV_TRY(return, write_format_file(path_ / kUpdatedFormatName, layout_));
   return rename_file(path_ / kUpdatedFormatName, path);
 }
@@ -200,7 +202,7 @@ void Directory::probe_direct_io() {
     read_alignment_ = alignment;
     return;
   }
-  log_message(LogLevel::info, "the file system of {} refuses O_DIRECT; using buffered I/O", path_.string());
+  log_message(LogLevel::info, "the file system of {} refuses O_DIRECT; using buffered I/O", root_->get_path().string());
 }
 
 Status Directory::check_device() const {

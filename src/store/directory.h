@@ -30,6 +30,7 @@ class Directory {
   bool prefers_blocking_io(std::uint64_t size) const { return is_in_memory_ && size <= 512 * kKiB; }
   // Whether open formatted the directory.
   bool is_new() const { return is_new_; }
+  // These paths are valid only while this object or a copy of it exists.
   std::filesystem::path get_index_path() const;
   std::filesystem::path get_segment_path(SegmentId segment) const;
   // Returns 0 if the file system does not answer.
@@ -58,7 +59,7 @@ class Directory {
   Status load_format_file();
   void probe_direct_io();
 
-  std::filesystem::path path_;
+  std::filesystem::path path_;  // Once locked, the descriptor path of root_.
   std::shared_ptr<File> root_;
   std::shared_ptr<File> segments_;
   Layout layout_;

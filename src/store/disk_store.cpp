@@ -144,8 +144,7 @@ class DiskStore final : public Store {
   }
 
   void merge_snapshots(VolumeId volume, const SnapshotSet& snapshots) override {
-    if (should_merge_snapshots(get_copy(volume), snapshots))
-      modify(MergeRecord{volume, {{snapshots.stamp, make_snapshot_set_operation(snapshots.sequences)}}});
+    if (auto change = plan_snapshot_merge(get_copy(volume), snapshots)) modify(MergeRecord{volume, {*change}});
   }
 
   Future<Done> merge(VolumeId volume, std::vector<Change> changes) override {
@@ -371,11 +370,11 @@ Result<std::unique_ptr<Store>> open_store(const DiskStoreOptions& options, bool&
   const bool was_marked = Database::is_marked_damaged(index_path);
   // The store can still serve whatever does not need the damaged entries.
   if (const Status status = salvage_index(index_path, directory.get_layout()); !status) {
-    log_message(LogLevel::error, "cannot salvage {}: {}", index_path.string(), status.error().message);
+    log_message(LogLevel::error, "cannot salvage {}: {}", resolve_descriptor_paths(index_path), status.error().message);
   }
   auto result = [&]() -> Result<std::unique_ptr<Store>> {
     FHV_TRY_VALUE(return, database, Database::open(index_path, /*should_create=*/false));
-    auto store = std::make_unique<DiskStore>(std::move(directory), std::move(database), options.capacity_bytes);
+    auto store = std::make_unique<DiskStore>(directory, std::move(database), options.capacity_bytes);
     FHV_TRY(return, store->start(options));
     return store;
   }();

@@ -16,6 +16,8 @@
 namespace fhv::store {
 namespace {
 
+constexpr std::string_view kDescriptorPrefix = "/proc/self/fd/";
+
 // Descriptors that are held only to be closed when connections have taken all others. Thread-safe.
 class DescriptorReserve {
  public:
@@ -64,8 +66,9 @@ class DescriptorReserve {
 Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, int flags, bool is_essential) {
   const int result = DescriptorReserve::get_instance().open_file(path.c_str(), flags, is_essential);
   if (result >= 0) return std::make_shared<File>(result, path);
-  if (result == -ENOENT) return make_error(ErrorCode::not_found, "{} does not exist", path.string());
-  Error error = make_system_error(-result, "open " + path.string()).error();
+  const std::string name = resolve_descriptor_paths(path);
+  if (result == -ENOENT) return make_error(ErrorCode::not_found, "{} does not exist", name);
+  Error error = make_system_error(-result, "open " + name).error();
   if (!is_essential && classify_disk_error(-result) == DiskErrorKind::exhausted) error.code = ErrorCode::busy;
   return std::unexpected(std::move(error));
 }
@@ -78,6 +81,18 @@ std::int64_t transfer_data(DiskOperation::Kind kind, int descriptor, std::uint64
 }
 
 }  // namespace
+
+std::filesystem::path get_descriptor_path(int descriptor) { return fmt::format("{}{}", kDescriptorPrefix, descriptor); }
+
+std::string resolve_descriptor_paths(std::string text) {
+  for (std::size_t start = 0; (start = text.find(kDescriptorPrefix, start)) != std::string::npos; ++start) {
+    const std::size_t length = text.find_first_not_of("0123456789", start + kDescriptorPrefix.size()) - start;
+    std::error_code code;
+    const std::filesystem::path target = std::filesystem::read_symlink(text.substr(start, length), code);
+    if (!code) text.replace(start, length, target.string());
+  }
+  return text;
+}
 
 Result<std::shared_ptr<File>> File::open(const std::filesystem::path& path, int flags) {
   return open_file(path, flags, /*is_essential=*/false);
@@ -131,7 +146,7 @@ Status File::sync() const {
 }
 
 std::unexpected<Error> File::describe_failure(int error_number, std::string_view operation) const {
-  return make_system_error(error_number, fmt::format("{} {}", operation, path_.string()));
+  return make_system_error(error_number, fmt::format("{} {}", operation, get_path().string()));
 }
 
 Bytes attach_file(Bytes buffer, std::shared_ptr<File> file) {
@@ -142,7 +157,7 @@ Bytes attach_file(Bytes buffer, std::shared_ptr<File> file) {
 Status rename_file(const std::filesystem::path& source, const std::filesystem::path& target) {
   if (::rename(source.c_str(), target.c_str()) == 0) return {};
   const int error_number = errno;
-  return make_system_error(error_number, "rename " + source.string());
+  return make_system_error(error_number, "rename " + resolve_descriptor_paths(source));
 }
 
 Status sync_path(const std::filesystem::path& path, int flags) {

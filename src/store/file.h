@@ -8,6 +8,11 @@
 
 namespace fhv::store {
 
+// Returns a path that names the directory of the open `descriptor`, whatever is later mounted on it or renamed.
+std::filesystem::path get_descriptor_path(int descriptor);
+// For messages: replaces each result of get_descriptor_path in `text` with the directory's name.
+std::string resolve_descriptor_paths(std::string text);
+
 // An open file or directory. Its methods block.
 class File {
  public:
@@ -22,7 +27,8 @@ class File {
   ~File();
 
   int get_descriptor() const { return descriptor_; }
-  const std::filesystem::path& get_path() const { return path_; }
+  // For messages only.
+  std::filesystem::path get_path() const { return resolve_descriptor_paths(path_); }
   Result<std::uint64_t> get_size() const;
   // Fills `output` with one attempt, and with zeros beyond the end of the file. Returns the count of bytes before that
   // end. Only DiskErrorKind::media fails with `corrupt`.

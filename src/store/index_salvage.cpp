@@ -210,7 +210,8 @@ Status salvage_index(const fs::path& path, const Layout& layout) {
   const fs::path new_path = path.string() + ".new", old_path = path.string() + ".old";
   std::error_code code;
   if (Database::is_marked_damaged(path)) {
-    log_message(LogLevel::error, "{} is damaged; copying its readable entries to a new index", path.string());
+    log_message(LogLevel::error, "{} is damaged; copying its readable entries to a new index",
+                resolve_descriptor_paths(path));
     for (const fs::path& stale_path : {new_path, old_path}) fs::remove_all(stale_path, code);
     if (const Status status = write_salvaged_index(path, new_path, layout); !status) {
       fs::remove_all(new_path, code);

@@ -12,7 +12,7 @@ namespace {
 std::string describe_frame(const Directory& directory, FrameIndex frame) {
   const Layout& layout = directory.get_layout();
   return fmt::format("offset {} of {}", layout.get_file_offset(frame),
-                     directory.get_segment_path(frame / layout.get_segment_frame_count()).string());
+                     resolve_descriptor_paths(directory.get_segment_path(frame / layout.get_segment_frame_count())));
 }
 
 void report_damage(const Directory& directory, FrameIndex frame, std::string_view consequence) {

@@ -31,6 +31,17 @@ std::optional<std::vector<Sequence>> decode_snapshot_sequences(const Bytes& valu
   return std::move(*sequences);
 }
 
+std::optional<Change> plan_snapshot_merge(const CopyState& copy, const SnapshotSet& snapshots) {
+  if (snapshots.stamp <= copy.snapshots.stamp) return std::nullopt;
+  if (snapshots.stamp <= copy.applied) return Change{snapshots.stamp, make_snapshot_set_operation(snapshots.sequences)};
+  // The source no longer has the set as of copy.applied. This one lacks only snapshots whose deletion is committed, and
+  // takes the stamp of the mutation that added its newest. The mutation at snapshots.stamp replaces it.
+  const std::vector<Sequence> sequences(snapshots.sequences.begin(),
+                                        std::ranges::upper_bound(snapshots.sequences, copy.applied));
+  if (sequences.empty() || sequences.back() <= copy.snapshots.stamp) return std::nullopt;
+  return Change{sequences.back(), make_snapshot_set_operation(sequences)};
+}
+
 Status check_snapshot(const CopyState& copy, Sequence snapshot) {
   if (snapshot == kHead || std::ranges::binary_search(copy.snapshots.sequences, snapshot)) return {};
   return make_error(ErrorCode::not_found, "the copy has no snapshot at sequence {}", snapshot);

@@ -17,10 +17,8 @@ inline Sequence find_layer(const std::vector<Sequence>& sequences, Sequence stam
   return found == sequences.end() ? kHead : *found;
 }
 
-// The precondition under which Store::merge_snapshots has an effect.
-inline bool should_merge_snapshots(const CopyState& copy, const SnapshotSet& snapshots) {
-  return snapshots.stamp > copy.snapshots.stamp && snapshots.stamp <= copy.applied;
-}
+// Returns the change that Store::merge_snapshots makes to `copy`, if any.
+std::optional<Change> plan_snapshot_merge(const CopyState& copy, const SnapshotSet& snapshots);
 // Returns what a stream or a batch from `copy` carries.
 inline std::optional<SnapshotSet> export_snapshots(const CopyState& copy) {
   return copy.snapshots.sequences.empty() ? std::nullopt : std::optional(copy.snapshots);

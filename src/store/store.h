@@ -220,7 +220,8 @@ class Store {
   // Raises the horizon; a lower value has no effect. No tombstone is removed above an older version, while the copy has
   // gaps, or while a merge that started before the horizon was raised is in progress.
   virtual void raise_tombstone_horizon(VolumeId volume, Sequence horizon) = 0;
-  // Stores `snapshots` as kSnapshotSetKey, if their stamp is above the current one and not above the applied sequence.
+  // Stores `snapshots` as kSnapshotSetKey, if their stamp is above the current one. If it is also above the applied
+  // sequence, it stores only the snapshots up to that sequence, provided that the copy lacks one.
   // The layer of a version follows from the snapshots, so a copy with a gap must learn those in the gap before it
   // merges or applies anything later.
   virtual void merge_snapshots(VolumeId volume, const SnapshotSet& snapshots) = 0;

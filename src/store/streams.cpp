@@ -157,7 +157,7 @@ Status Streams::finish_read(const DiskRead& read, const Bytes& output, ErrorCode
   return make_error(size < 0 ? media_error_code : ErrorCode::corrupt, "{} at offset {} of {}",
                     size < 0 ? std::generic_category().message(static_cast<int>(-size)) : "checksum mismatch",
                     layout.get_file_offset(*damaged_frame),
-                    files_.get_directory().get_segment_path(read.request.segment).string());
+                    resolve_descriptor_paths(files_.get_directory().get_segment_path(read.request.segment)));
 }
 
 }  // namespace fhv::store

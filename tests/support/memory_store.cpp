@@ -234,9 +234,8 @@ void MemoryStore::raise_tombstone_horizon(VolumeId volume, Sequence horizon) {
 }
 
 void MemoryStore::merge_snapshots(VolumeId volume, const SnapshotSet& snapshots) {
-  if (!should_merge_snapshots(get_copy(volume), snapshots)) return;
-  const Change change{snapshots.stamp, make_snapshot_set_operation(snapshots.sequences)};
-  modify_copy(volume, [change](MemoryCopy& copy) { copy.store_change(change); });
+  if (const auto change = plan_snapshot_merge(get_copy(volume), snapshots))
+    modify_copy(volume, [change = *change](MemoryCopy& copy) { copy.store_change(change); });
 }
 
 Future<Done> MemoryStore::merge(VolumeId volume, std::vector<Change> changes) {

@@ -360,8 +360,11 @@ Task<> GapFill::merge_changes(JobSource& source, std::shared_ptr<Chunk> chunk, P
   const std::vector<AddressRange> lost_ranges = list_unrecovered_ranges(changes.batch.changes);
   const IoClass io_class = job_.is_repair ? IoClass::repair : IoClass::drain;
   Status merged;
-  if (!changes.batch.changes.empty())
+  if (!changes.batch.changes.empty()) {
     merged = co_await store_.merge_packed_changes(job_.volume, std::move(changes), io_class);
+  } else if (changes.batch.snapshots) {
+    store_.merge_snapshots(job_.volume, *changes.batch.snapshots);
+  }
   --chunk->merge_count;
   if (merged) {
     if (!lost_ranges.empty() && engine_.loss_observer_) engine_.loss_observer_(job_.volume, lost_ranges);

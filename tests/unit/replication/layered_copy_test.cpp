@@ -9,6 +9,7 @@
 #include "replication/index_comparison.h"
 #include "replication/intact_changes.h"
 #include "replication/space_check.h"
+#include "store/packed_changes.h"
 #include "store/snapshots.h"
 #include "support/manual_scheduler.h"
 #include "support/memory_store.h"
@@ -70,6 +71,17 @@ TEST_F(LayeredCopy, DiscardAndDeletionNeedOnlyTheReserve) {
 TEST_F(LayeredCopy, StreamTellsOfTheSnapshotsInItsGap) {
   ASSERT_FALSE(join_stream(store_, kOtherVolume, make_stream_start(store_.get_copy(kVolume))));
   EXPECT_EQ(store_.get_copy(kOtherVolume).snapshots, (SnapshotSet{2, {2}}));
+}
+
+TEST_F(LayeredCopy, BatchFromALaterSetOfSnapshotsKeepsTheLayersOfTheGap) {
+  commit({make_snapshot_set_operation({2, 4})});
+  ASSERT_FALSE(join_stream(store_, kOtherVolume, {3}));
+  ChangeBatch batch = scheduler_.run_task(read_intact_changes(store_, kVolume, {.through = 3}, kMiB)).value();
+  ASSERT_TRUE(scheduler_.run_task(store_.merge_packed_changes(kOtherVolume, pack_changes(batch), IoClass::repair)));
+  store_.set_gaps(kOtherVolume, {});
+  store_.append(kOtherVolume, {4, {make_snapshot_set_operation({2, 4})}, true});
+  store_.apply(kOtherVolume, 4);
+  EXPECT_EQ(compare_index(kOtherVolume).digest, compare_index(kVolume).digest);
 }
 
 TEST_F(LayeredCopy, ComparisonCoversTheLayers) {
