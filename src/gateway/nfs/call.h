@@ -54,7 +54,11 @@ class NfsCall {
       if constexpr (requires { reply->restore_sequence; }) {
         if (reply) caller.restore_sequence = reply->restore_sequence;
       }
+      if constexpr (requires { reply->orphan; }) {
+        if (reply && reply->orphan != 0) service.session_expiry->start_expiry(volume);
+      }
       if (reply) co_return reply;
+      if (reply.error() == EDQUOT || reply.error() == ENOSPC) service.session_expiry->start_expiry(volume);
       may_have_run |= reply.error() == kOutcomeUnknown;
       if (!may_have_run || (reply.error() != kRefused && reply.error() != kOutcomeUnknown)) co_return reply;
       if (get_time() - start_time_ > kUnknownOutcomeTimeout) co_return std::unexpected(kOutcomeUnknown);

@@ -7,6 +7,7 @@
 #include "client/client.h"
 #include "gateway/nfs/file_handle.h"
 #include "gateway/nfs/resend_detector.h"
+#include "gateway/nfs/session_expiry.h"
 
 namespace fhv::file {
 
@@ -23,6 +24,7 @@ struct NfsPeer {
 struct NfsService {
   Client& client;
   FileHandleCodec handles;
+  std::unique_ptr<SessionExpiry> session_expiry = std::make_unique<SessionExpiry>(client);
 };
 
 // Yields the reply to one RPC record, without the record mark, or nothing for a duplicate of a call in progress. Fails

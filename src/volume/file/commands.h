@@ -137,8 +137,9 @@ struct GetAttributes {
   struct Reply {
     Attributes attributes;
     std::uint32_t granted_access = 0;  // R_OK, W_OK and X_OK bits.
-    Timestamp current_time = 0;        // On the owner's clock.
-    bool may_change_mode = false;      // The caller is root or the owner, and its export is not read-only.
+    // Only gateways up to version 0.3 read these two.
+    Timestamp current_time = 0;    // On the owner's clock.
+    bool may_change_mode = false;  // The caller is root or the owner, and its export is not read-only.
     // Version 0.3 sends these two for its mounts' lookup caches, which the default values disable.
     std::vector<EmptyReply> unused_entries;
     std::uint64_t unused_tree_version = 0;
