@@ -23,6 +23,7 @@ for name in etc usr var; do
   mount -t overlay overlay -o "lowerdir=/$name,upperdir=$1/$name,workdir=$1/$name-work" "/$name"
 done
 mount -t tmpfs tmpfs /run
+$3
 dpkg --no-triggers --install "$2"
 unset FHV_CLUSTER
 /usr/bin/fhv cluster up 2>&1 | grep 'no cluster directory'
@@ -105,8 +106,10 @@ def test_unpacked_package_drains_a_host(create_cluster, package_file):
 
 
 @pytest.mark.root
-def test_package_installs_upgrades_and_keeps_data_on_purge(package_file, tmp_path):
-    subprocess.run(["unshare", "--mount", "sh", "-euxc", INSTALL_SCRIPT, "install", tmp_path, package_file], check=True)
+@pytest.mark.parametrize("setup_command", ["true", "groupadd --system fhv"], ids=["new host", "existing group"])
+def test_package_installs_upgrades_and_keeps_data_on_purge(package_file, tmp_path, setup_command):
+    subprocess.run(["unshare", "--mount", "sh", "-euxc", INSTALL_SCRIPT, "install", tmp_path, package_file,
+                    setup_command], check=True)
 
 
 def test_package_has_documentation_and_completion(package_file):
