@@ -15,15 +15,16 @@ class CachingClient final : public Client {
     Result<VolumeStatus> status = co_await locator_.locate_volume(name);
     if (auto cached = find_live_handle(name)) co_return cached;  // A concurrent call finished first.
     if (!status) co_return std::unexpected(std::move(status.error()));
-    co_return handles_[name] = std::make_shared<RoutedVolume>(transport_, locator_, options_, status->configuration);
+    co_return handles_[name] =
+        std::make_shared<RoutedVolume>(transport_, locator_, options_, status->configuration, limited_traffic_);
   }
 
   Task<Result<std::shared_ptr<VolumeClient>>> open_volume_by_id(VolumeId volume) override {
     if (!handles_by_id_.contains(volume)) {
       Result<VolumeStatus> status = co_await locator_.locate_volume({}, volume);
       if (!status) co_return std::unexpected(std::move(status.error()));
-      handles_by_id_.emplace(volume,
-                             std::make_shared<RoutedVolume>(transport_, locator_, options_, status->configuration));
+      handles_by_id_.emplace(volume, std::make_shared<RoutedVolume>(transport_, locator_, options_,
+                                                                    status->configuration, limited_traffic_));
     }
     co_return handles_by_id_.at(volume);
   }
@@ -41,6 +42,7 @@ class CachingClient final : public Client {
   Transport& transport_;
   const ClientOptions options_;
   Locator locator_;
+  const std::shared_ptr<LimitedTraffic> limited_traffic_ = std::make_shared<LimitedTraffic>();
   std::map<std::string, std::shared_ptr<VolumeClient>> handles_;
   std::map<VolumeId, std::shared_ptr<VolumeClient>> handles_by_id_;
 };

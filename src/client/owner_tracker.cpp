@@ -52,14 +52,14 @@ void OwnerTracker::replace_configuration(Configuration configuration) {
   changed_.notify_all();
 }
 
-Future<Result<Bytes>> OwnerTracker::start_io(const IoRequest& request) {
-  constexpr CallOptions kIoCall{Channel::data, Duration::max()};
-  if (relay_name_.empty()) return transport_.start_request(configuration_.owner.name, request, kIoCall);
+Future<Result<Bytes>> OwnerTracker::start_io(const IoRequest& request, Channel channel) {
+  const CallOptions options{channel, Duration::max()};
+  if (relay_name_.empty()) return transport_.start_request(configuration_.owner.name, request, options);
   if (get_time() >= next_direct_poll_time_) {
     next_direct_poll_time_ = get_time() + kDirectPollInterval;
     start_poll(configuration_.owner.name, configuration_.generation);
   }
-  return transport_.start_request(get_route_name(), RelayIoRequest{request}, kIoCall);
+  return transport_.start_request(get_route_name(), RelayIoRequest{request}, options);
 }
 
 void OwnerTracker::start_polls() {

@@ -32,7 +32,7 @@ class OwnerTracker {
   // The node to which start_io sends: the owner, or the member that relays.
   const std::string& get_route_name() const { return relay_name_.empty() ? configuration_.owner.name : relay_name_; }
   // The call has no timeout.
-  Future<Result<Bytes>> start_io(const IoRequest& request);
+  Future<Result<Bytes>> start_io(const IoRequest& request, Channel channel);
   // Counts the polls that the owner has answered as attached or detached. An increase is a reason to resend.
   std::uint64_t get_report_count() const { return report_count_; }
   // When the owner last answered a poll as attached.

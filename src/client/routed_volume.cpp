@@ -1,6 +1,7 @@
 #include "client/routed_volume.h"
 
 #include "base/metrics.h"
+#include "volume/request_class.h"
 
 namespace fhv {
 namespace {
@@ -52,10 +53,12 @@ class RoutedVolume::MutationGuard {
   bool is_settled_ = false;
 };
 
-RoutedVolume::RoutedVolume(Transport& transport, Locator& locator, ClientOptions options, Configuration configuration)
+RoutedVolume::RoutedVolume(Transport& transport, Locator& locator, ClientOptions options, Configuration configuration,
+                           std::shared_ptr<LimitedTraffic> limited_traffic)
     : transport_(transport),
       locator_(locator),
       options_(options),
+      limited_traffic_(std::move(limited_traffic)),
       shared_entry_((options.shared_positions != nullptr ? *options.shared_positions : own_positions_)
                         .get_entry(configuration.volume)),
       tracker_(transport, locator, std::move(configuration), options.shared_positions,
@@ -142,7 +145,8 @@ Task<Status> RoutedVolume::locate_shard(VolumeId shard) {
   for (Duration backoff = 50ms;; backoff = std::min<Duration>(2 * backoff, 1s)) {
     Result<VolumeStatus> status = co_await locator_.locate_volume(get_configuration().properties.name, shard);
     if (status) {
-      shards_[shard] = std::make_shared<RoutedVolume>(transport_, locator_, options_, std::move(status->configuration));
+      shards_[shard] = std::make_shared<RoutedVolume>(transport_, locator_, options_, std::move(status->configuration),
+                                                      limited_traffic_);
       co_return Status();
     }
     if (!is_retryable(status.error()) || get_time() >= deadline) co_return std::unexpected(std::move(status.error()));
@@ -193,6 +197,14 @@ Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, Call
 
 Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
   const Configuration& configuration = get_configuration();
+  const VolumeProperties& properties = configuration.properties;
+  const RequestClass request_class = classify_request(properties.kind, request);
+  std::optional<LimitedTraffic::Request> limited_request;
+  if (request_class == RequestClass::data && (properties.iops_limit != 0 || properties.bandwidth_limit != 0)) {
+    limited_request.emplace(*limited_traffic_, tracker_.get_route_name(), configuration.volume,
+                            request.command.size() + request.data.size());
+    co_await limited_request->wait_for_admission();
+  }
   request.target = {configuration.volume, configuration.owner.id, configuration.generation};
   request.client_epoch = epoch_;
   request.observed = tracker_.get_observed_position();
@@ -200,7 +212,8 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
     co_return make_error(ErrorCode::wrong_node, "owner {} of volume '{}' is retired", configuration.owner.name,
                          configuration.properties.name);
   }
-  Attempt attempt{.reply = tracker_.start_io(request),
+  const Channel channel = request_class == RequestClass::renewal ? Channel::control : Channel::data;
+  Attempt attempt{.reply = tracker_.start_io(request, channel),
                   .owner_id = configuration.owner.id,
                   .owner_boot = configuration.owner.boot,
                   .route_name = tracker_.get_route_name()};

@@ -2,6 +2,7 @@
 
 #include "client/caller_connection.h"
 #include "client/client.h"
+#include "client/limited_traffic.h"
 #include "client/open_lease.h"
 #include "client/owner_tracker.h"
 
@@ -10,7 +11,9 @@ namespace fhv {
 // Sends requests to the owner that an OwnerTracker names, and decides when to resend them (R10, R11).
 class RoutedVolume final : public VolumeClient {
  public:
-  RoutedVolume(Transport& transport, Locator& locator, ClientOptions options, Configuration configuration);
+  // The volumes that share `transport` share `limited_traffic`.
+  RoutedVolume(Transport& transport, Locator& locator, ClientOptions options, Configuration configuration,
+               std::shared_ptr<LimitedTraffic> limited_traffic = std::make_shared<LimitedTraffic>());
 
   Task<Result<IoReply>> execute(IoCall call) override;
   Task<Status> wait_until_attached(Duration timeout) override;
@@ -46,6 +49,7 @@ class RoutedVolume final : public VolumeClient {
   Transport& transport_;
   Locator& locator_;
   const ClientOptions options_;
+  const std::shared_ptr<LimitedTraffic> limited_traffic_;
   const ClientId client_id_ = draw_id<ClientId>();
   std::uint64_t epoch_ = 1;
   std::uint64_t last_request_number_ = 0;

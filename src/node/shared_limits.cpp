@@ -36,7 +36,9 @@ void LimitReporter::record_request(std::size_t byte_count) {
 
 Task<> LimitReporter::run_reports() {
   const VolumeProperties& properties = volume_.get_configuration().properties;
-  for (Backoff backoff(10ms, 10s); unreported_.request_count > 0;) {
+  // Only a successful report ends a debt at the rate of the share, which can last for minutes.
+  bool has_share_debt = false;
+  for (Backoff backoff(10ms, 10s); unreported_.request_count > 0 || std::exchange(has_share_debt, false);) {
     if (const Result<ChargeLimitsReply> reply = co_await send_report()) {
       pipeline_.set_limits({reply->iops_limit, reply->bandwidth_limit}, get_time() + reply->delay_us * 1us);
       backoff = Backoff(10ms, 10s);
@@ -47,6 +49,7 @@ Task<> LimitReporter::run_reports() {
       co_await locate_root();
       // What the shard serves within its share is not charged later, which would stall the others.
       unreported_ = {.request_count = std::min<std::uint64_t>(unreported_.request_count, 1)};
+      has_share_debt = pipeline_.get_next_start() > get_time();
     }
   }
   is_running_ = false;

@@ -51,7 +51,8 @@ struct IoReply {
   Sequence next_base = 0;       // If not 0, a valid base for the request's connection, even if that is closed.
 };
 
-// Sent to the owner on Channel::data. Refused at once with `wrong_state` while the volume is not attached (P5).
+// Sent to the owner on Channel::data, or as a RequestClass::renewal on Channel::control. Refused at once with
+// `wrong_state` while the volume is not attached (P5).
 struct IoRequest {
   static constexpr Method kMethod = Method::io;
   using Reply = IoReply;

@@ -35,7 +35,7 @@ OwnerPipeline::OwnerPipeline(Store& store, Transport& transport, NeighbourTracke
 void OwnerPipeline::start() {
   set_limits(get_limits(configuration_.properties), Instant::min());
   committed_ = sent_ = announced_commit_ = get_copy().applied;
-  recent_writes_ = RecentWrites({configuration_.generation, get_copy().get_last_sequence()});
+  recent_writes_ = RecentWrites({configuration_.generation, get_copy().get_last_sequence()}, configuration_.history);
   tombstone_schedule_.start_generation(configuration_, committed_, get_copy().tombstone_horizon, get_time(),
                                        get_unix_milliseconds());
   for (const Mutation& mutation : get_copy().tail) uncommitted_bytes_ += get_payload_size(mutation.operations);

@@ -58,6 +58,8 @@ class OwnerPipeline {
   Instant charge_shard(std::uint64_t request_count, std::uint64_t byte_count);
   // For a further shard: replaces the limits of the configuration, and starts no request before `next_start`.
   void set_limits(RateLimits limits, Instant next_start);
+  // When the limits let this pipeline's next request start.
+  Instant get_next_start() const;
 
   // The caller keeps the pipeline alive until the task finishes.
   Task<Result<IoReply>> execute(IoRequest request);
@@ -77,12 +79,13 @@ class OwnerPipeline {
   enum class Priority : std::uint8_t {
     tenant,
     maintenance,  // Exempt from the volume's limits.
+    control,      // Also exempt from its fair share.
     cut,          // Never waits.
   };
 
-  Result<Priority> observe_snapshot_command(const IoRequest& request);
+  Result<Priority> observe_request(const IoRequest& request);
   Task<> report_snapshot_work(Sequence sequence);
-  bool must_wait(bool is_mutation) const;
+  bool must_wait(bool is_mutation, Priority priority) const;
   bool exceeds_fair_share(bool is_mutation) const;
   Status check_admission(const IoRequest& request);
   // Yields nullopt after it has waited for the index or another connection's reservation. The request must then be
@@ -98,7 +101,7 @@ class OwnerPipeline {
   Task<> give_up_copy();
   // The space that both copies have for this volume's next mutation.
   StoreUsage get_usage();
-  Instant get_next_start() const;
+  Instant get_debt_end() const;
   void charge_limits(std::size_t byte_count);
 
   Future<bool> wait_for_commit(Sequence sequence);
@@ -155,6 +158,7 @@ class OwnerPipeline {
   bool has_mirror_neighbour_ = false;
   RateLimiter iops_limiter_;
   RateLimiter bandwidth_limiter_;
+  Instant own_next_start_ = Instant::min();  // The end of the debt as of this pipeline's last request.
   Instant shared_next_start_ = Instant::min();
   TombstoneSchedule tombstone_schedule_;
 

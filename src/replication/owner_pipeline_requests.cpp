@@ -9,6 +9,7 @@
 #include "replication/space_check.h"
 #include "store/cached_reads.h"
 #include "store/snapshots.h"
+#include "volume/request_class.h"
 
 namespace fhv {
 namespace {
@@ -33,7 +34,7 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
   neighbours_.record_request(configuration_.volume, get_copy().tail.size());
   const WriteQueue::Write write{configuration_.volume,
                                 request.command.size() + request.snapshot_command.size() + request.data.size()};
-  FHV_TRY_VALUE(co_return, priority, observe_snapshot_command(request));
+  FHV_TRY_VALUE(co_return, priority, observe_request(request));
   CachedReads index_reads(store_);
   for (bool needs_space = is_mutation;;) {
     const bool may_wait = is_serving() && priority != Priority::cut;
@@ -41,7 +42,7 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
     if (is_mutation) start = std::max(start, cut_hold_.find_deadline().value_or(start));
     if (may_wait && start != Instant::min() && start > get_time()) {
       co_await progress_.wait_until(start);
-    } else if (may_wait && (must_wait(is_mutation) || exceeds_fair_share(is_mutation))) {
+    } else if (may_wait && must_wait(is_mutation, priority)) {
       co_await progress_.wait();
     } else if (may_wait && std::exchange(needs_space, false) && !write_queue_.try_admit(store_, write)) {
       co_await write_queue_.wait_for_admission(store_, write, [this] { return !is_serving(); });
@@ -55,11 +56,12 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
   }
 }
 
-Result<OwnerPipeline::Priority> OwnerPipeline::observe_snapshot_command(const IoRequest& request) {
-  if (request.snapshot_command.empty()) return Priority::tenant;
+Result<OwnerPipeline::Priority> OwnerPipeline::observe_request(const IoRequest& request) {
+  const RequestClass request_class = classify_request(configuration_.properties.kind, request);
+  if (request.snapshot_command.empty())
+    return request_class == RequestClass::data ? Priority::tenant : Priority::control;
   FHV_TRY_VALUE(return, command, snapshot::decode_command(request.snapshot_command));
-  if (std::holds_alternative<snapshot::ReadAt>(command) || std::holds_alternative<snapshot::MapChanges>(command))
-    return Priority::tenant;
+  if (request_class == RequestClass::data) return Priority::tenant;
   const bool is_part_of_cut = cut_hold_.observe_command(command, get_time());
   if (!cut_hold_.find_deadline()) progress_.notify_all();
   return is_part_of_cut ? Priority::cut : Priority::maintenance;
@@ -70,10 +72,13 @@ Task<> OwnerPipeline::report_snapshot_work(Sequence sequence) {
   if (co_await wait_for_commit(sequence) && !is_stopped_ && events_.on_snapshot_work) events_.on_snapshot_work();
 }
 
-bool OwnerPipeline::must_wait(bool is_mutation) const {
-  if (!is_mutation) return reading_bytes_ >= kMaxReadingBytes;
+bool OwnerPipeline::must_wait(bool is_mutation, Priority priority) const {
+  // Control requests have a reserve, so that they overtake the data that waits here.
+  const std::size_t scale = priority == Priority::control ? 2 : 1;
+  if (priority != Priority::control && exceeds_fair_share(is_mutation)) return true;
+  if (!is_mutation) return reading_bytes_ >= scale * kMaxReadingBytes;
   // Uncommitted mutations count as forwarded. Otherwise all waiting writes would be admitted at once, and then none.
-  return uncommitted_bytes_ >= kMaxUncommittedBytes || get_copy().tail.size() >= kMaxUncommittedCount ||
+  return uncommitted_bytes_ >= scale * kMaxUncommittedBytes || get_copy().tail.size() >= kMaxUncommittedCount ||
          is_converging_ || (seed_stream_ && seed_stream_->is_congested(uncommitted_bytes_));
 }
 
@@ -214,20 +219,26 @@ StoreUsage OwnerPipeline::get_usage() {
   return usage;
 }
 
+Instant OwnerPipeline::get_debt_end() const {
+  return std::max(iops_limiter_.get_next_start(), bandwidth_limiter_.get_next_start());
+}
+
+// Like a further shard, a root does not wait for the debt that other shards have added since its last request.
 Instant OwnerPipeline::get_next_start() const {
-  return std::max({iops_limiter_.get_next_start(), bandwidth_limiter_.get_next_start(), shared_next_start_});
+  return std::max(std::min(own_next_start_, get_debt_end()), shared_next_start_);
 }
 
 void OwnerPipeline::charge_limits(std::size_t byte_count) {
   iops_limiter_.charge(1);
   bandwidth_limiter_.charge(byte_count);
+  own_next_start_ = get_debt_end();
   if (events_.on_charge && !is_stopped_) events_.on_charge(byte_count);
 }
 
 Instant OwnerPipeline::charge_shard(std::uint64_t request_count, std::uint64_t byte_count) {
   iops_limiter_.charge(request_count);
   bandwidth_limiter_.charge(byte_count);
-  return get_next_start();
+  return get_debt_end();
 }
 
 void OwnerPipeline::set_limits(RateLimits limits, Instant next_start) {

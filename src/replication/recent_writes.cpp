@@ -7,7 +7,9 @@ namespace {
 
 // Writers of equal speed all pass at their third attempt, so only a further refusal reserves.
 constexpr std::uint32_t kRefusalCountToReserve = 2;
-constexpr std::size_t kMaxReservationCount = 64;
+constexpr std::size_t kMaxReservationCount = 1024;
+// From its deadline. By then its connection has probably closed, and sends no further attempt.
+constexpr Duration kReservationRetention = 1min;
 // A reservation doubles with each refusal until it outlasts the resend, which takes seconds on a slow link.
 constexpr Duration kFirstReservationDuration = 2ms;
 constexpr std::uint32_t kMaxDoublingCount = 12;
@@ -17,6 +19,14 @@ bool has_overlap(const Footprint& left, const Footprint& right) {
 }
 
 }  // namespace
+
+RecentWrites::RecentWrites(HistoryPosition start, const std::vector<HistoryEntry>& history)
+    : start_(start),
+      generation_ends_{{start.generation - 1, start.sequence}},
+      forgotten_{start.sequence, {}, start.sequence} {
+  for (const HistoryEntry& entry : history)
+    generation_ends_.try_emplace(entry.generation - 1, std::min(entry.start_sequence, start.sequence));
+}
 
 void RecentWrites::LastWriters::add_write(ConnectionId writer, Sequence write_sequence) {
   if (std::exchange(connection, writer) != writer) other_sequence = sequence;
@@ -44,18 +54,17 @@ RecentWrites::Verdict RecentWrites::admit_mutation(const std::optional<WriteBase
   }
   if (base && !is_reserved && has_conflict(*base, footprint)) {
     if (base->refusal_count >= kRefusalCountToReserve) {
-      const std::uint32_t doubling_count = std::min(base->refusal_count - kRefusalCountToReserve, kMaxDoublingCount);
       std::erase_if(reservations_, is_own);
-      if (reservations_.size() == kMaxReservationCount) reservations_.erase(reservations_.begin());
-      reservations_.push_back(
-          {connection, footprint, sequence - 1, now + kFirstReservationDuration * (1U << doubling_count)});
+      add_reservation(*base, footprint, sequence - 1, now);
     }
     // Its resend counts as begun at `sequence`, so a base must not pass that without a check of the connection.
     all_.add_write(connection, sequence);
     return Verdict::refuse;
   }
 
-  std::erase_if(reservations_, [&](const Reservation& entry) { return is_own(entry) || is_overwritten(entry); });
+  std::erase_if(reservations_, [&](const Reservation& entry) {
+    return is_own(entry) || is_overwritten(entry) || entry.deadline + kReservationRetention < now;
+  });
   const Sequence first_sequence = writer.first_sequence != 0 ? writer.first_sequence : sequence;
   for (const WrittenRange& range : footprint)
     writes_.push_back({range, connection, sequence, first_sequence, writer.gateway, writer.number});
@@ -66,6 +75,14 @@ RecentWrites::Verdict RecentWrites::admit_mutation(const std::optional<WriteBase
   return Verdict::admit;
 }
 
+// A full list evicts nothing: resends arrive in order, so each reservation would be evicted before its use.
+void RecentWrites::add_reservation(const WriteBase& base, const Footprint& footprint, Sequence sequence, Instant now) {
+  if (reservations_.size() == kMaxReservationCount) return;
+  const std::uint32_t doubling_count = std::min(base.refusal_count - kRefusalCountToReserve, kMaxDoublingCount);
+  reservations_.push_back(
+      {base.connection, footprint, sequence, now + kFirstReservationDuration * (1U << doubling_count)});
+}
+
 Sequence RecentWrites::advance_base(const WriteBase& base, Sequence committed) const {
   return resolve_base(base) >= all_.get_last_foreign(base.connection) ? committed : 0;
 }
@@ -73,8 +90,9 @@ Sequence RecentWrites::advance_base(const WriteBase& base, Sequence committed) c
 // Returns the base as a sequence of this generation. Sequences beyond a generation's end are used again by the next.
 std::optional<Sequence> RecentWrites::resolve_base(const WriteBase& base) const {
   if (base.position.generation == start_.generation) return base.position.sequence;
-  if (base.position.generation + 1 == start_.generation) return std::min(base.position.sequence, start_.sequence);
-  return std::nullopt;
+  const auto end = generation_ends_.find(base.position.generation);
+  if (end == generation_ends_.end()) return std::nullopt;
+  return std::min(base.position.sequence, end->second);
 }
 
 bool RecentWrites::has_conflict(const WriteBase& base, const Footprint& footprint) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "protocol/client_messages.h"
 #include "volume/footprint.h"
@@ -19,8 +20,8 @@ class RecentWrites {
     wait,    // Until get_reservation_deadline(), or until another mutation is recorded.
   };
 
-  // Nothing is known of the mutations up to `start.sequence`.
-  explicit RecentWrites(HistoryPosition start) : start_(start), forgotten_{start.sequence, {}, start.sequence} {}
+  // Nothing is known of the mutations up to `start.sequence`. `history` tells where earlier generations ended.
+  explicit RecentWrites(HistoryPosition start, const std::vector<HistoryEntry>& history = {});
 
   // Judges a mutation that would get `sequence`, and records it if it is admitted. Without `base` it is never refused.
   Verdict admit_mutation(const std::optional<WriteBase>& base, const Footprint& footprint, Sequence sequence,
@@ -56,10 +57,12 @@ class RecentWrites {
     Instant deadline;
   };
 
+  void add_reservation(const WriteBase& base, const Footprint& footprint, Sequence sequence, Instant now);
   std::optional<Sequence> resolve_base(const WriteBase& base) const;
   bool has_conflict(const WriteBase& base, const Footprint& footprint) const;
 
   HistoryPosition start_;
+  std::map<Generation, Sequence> generation_ends_;
   LastWriters forgotten_;         // Of the writes that are not in `writes_`.
   LastWriters all_ = forgotten_;  // Of all writes, refused ones included.
   std::deque<Write> writes_;

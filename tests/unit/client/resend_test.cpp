@@ -4,6 +4,7 @@
 
 #include "client/block_client.h"
 #include "fleet/move.h"
+#include "support/manual_connection.h"
 #include "support/simulated_cluster.h"
 
 namespace fhv::block {
@@ -64,6 +65,29 @@ TEST_F(ResendTest, AwaitedMutationThatCannotHaveRunIsRefused) {
   IoCall call = make_write("refused");
   call.awaits_outcome = true;
   EXPECT_EQ(caller_->run_task(volume_->execute(call)).error().code, ErrorCode::wrong_state);
+}
+
+TEST_F(ResendTest, WriteBeforeACloseIsAppliedAfterSeveralIdleGenerations) {
+  const ProcessContext context(caller_->get_process());
+  ManualConnection connection(/*is_pipelined=*/true);
+  disk_->bind_connection(connection);
+  const auto write_text = [&](std::string_view text) {
+    return caller_->run_task(disk_->write_range(0, Bytes::copy_from(text)));
+  };
+  const auto resize_twice = [&](std::uint64_t size) {
+    for (const std::uint64_t size_bytes : {size, 2 * size})
+      ASSERT_TRUE(
+          caller_->run_task(update_volume(caller_->get_transport(), "disk", {.size_bytes = size_bytes}, "test")));
+  };
+  ASSERT_TRUE(write_text("initial"));
+  resize_twice(2 * kMiB);
+  connection.is_closed = true;
+  EXPECT_TRUE(write_text("applied"));
+
+  ASSERT_TRUE(caller_->run_task(volume_->execute(make_write("current"))));
+  resize_twice(8 * kMiB);
+  EXPECT_FALSE(write_text("delayed"));
+  EXPECT_EQ(caller_->run_task(disk_->read_range(0, 7)).value().view(), "current");
 }
 
 }  // namespace

@@ -113,5 +113,19 @@ TEST_F(RecentWritesTest, AReservationEndsWithTheFirstOverwriteAfterItsDeadline) 
   EXPECT_EQ(submit_write(base, 0, 1), kRefuse);
 }
 
+TEST_F(RecentWritesTest, ManySlowWritesAreAdmittedWhileAFastWriterFillsTheList) {
+  std::map<std::uint64_t, WriteBase> slow_writes;
+  for (std::uint64_t offset = 1; offset <= 1500; ++offset) slow_writes[offset] = make_current_base(kFirst);
+  for (int attempt_count = 1; !slow_writes.empty(); ++attempt_count) {
+    ASSERT_LE(attempt_count, 5);
+    for (std::size_t count = 0; count <= RecentWrites::kMaxRangeCount; ++count)
+      ASSERT_EQ(submit_write(make_current_base(kSecond), 0, 1), kAdmit);
+    for (const auto& [offset, base] : std::exchange(slow_writes, {})) {
+      if (submit_write(base, offset, offset + 1) != kAdmit)
+        slow_writes[offset] = make_current_base(kFirst, base.refusal_count + 1);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace fhv

@@ -1,0 +1,15 @@
+# Concurrent puts to a limited bucket lost their leases
+
+**Status:** fixed.
+
+**Found by:** model-run testing of buckets.
+
+**Symptom:** With a limit of 1 MiB/s, 16 concurrent puts of 8 MiB all failed with 503.
+
+**Cause:** `RenewBlob` waited for the limit behind 80 chunks, beyond the lease of 60 s.
+
+**Fix:** It is a renewal in [the exemption of control requests](bug-limit_expires_live_sessions.md).
+
+**Cost:** None beyond that of the exemption.
+
+**Test:** `RequestClassTest.BlobLeasesSkipTheLimit`.

@@ -1,0 +1,58 @@
+#include "volume/request_class.h"
+
+#include "base/codec.h"
+#include "volume/block/commands.h"
+#include "volume/bucket/commands.h"
+#include "volume/file/commands.h"
+#include "volume/snapshot/commands.h"
+
+namespace fhv {
+namespace {
+
+template <typename... Alternatives>
+bool holds_any(const auto& variant) {
+  return (std::holds_alternative<Alternatives>(variant) || ...);
+}
+
+RequestClass classify_command(const block::Command& command) {
+  using namespace block;
+  return holds_any<Describe, Attach, Share, Fence, ConfirmFence>(command) ? RequestClass::control : RequestClass::data;
+}
+
+RequestClass classify_command(const file::FileRequest& request) {
+  using namespace file;
+  if (holds_any<RenewSession>(request.command)) return RequestClass::renewal;
+  const auto* lock = std::get_if<SetLock>(&request.command);
+  const bool is_unlock = lock != nullptr && lock->lock.type == Lock::Type::unlocked;
+  return is_unlock || holds_any<OpenSession, CloseSession, SetExportRules>(request.command) ? RequestClass::control
+                                                                                            : RequestClass::data;
+}
+
+RequestClass classify_command(const bucket::Command& command) {
+  const auto* read = std::get_if<bucket::ReadChunk>(&command.operation);
+  const bool is_poll = read != nullptr && read->segment.length == 0;
+  if (is_poll || holds_any<bucket::RenewBlob>(command.operation)) return RequestClass::renewal;
+  return holds_any<bucket::PutKey>(command.operation) ? RequestClass::control : RequestClass::data;
+}
+
+RequestClass classify_command(const snapshot::Command& command) {
+  if (holds_any<snapshot::AdvanceImport>(command)) return RequestClass::renewal;
+  return holds_any<snapshot::ReadAt, snapshot::MapChanges>(command) ? RequestClass::data : RequestClass::control;
+}
+
+template <typename Command>
+RequestClass classify_decoded(const Result<Command>& command) {
+  return command ? classify_command(*command) : RequestClass::data;
+}
+
+}  // namespace
+
+RequestClass classify_request(VolumeKind kind, const IoRequest& request) {
+  if (!request.snapshot_command.empty()) return classify_decoded(snapshot::decode_command(request.snapshot_command));
+  if (!request.data.empty()) return RequestClass::data;
+  if (kind == VolumeKind::block) return classify_decoded(decode<block::Command>(request.command));
+  if (kind == VolumeKind::file) return classify_decoded(decode<file::FileRequest>(request.command));
+  return classify_decoded(decode<bucket::Command>(request.command));
+}
+
+}  // namespace fhv

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "protocol/client_messages.h"
+
+namespace fhv {
+
+// Only `data` counts towards a volume's limits, or waits for them. See journal/bug-limit_expires_live_sessions.md.
+enum class RequestClass : std::uint8_t {
+  data,
+  control,  // Admits or fences a client, or releases what it holds.
+  renewal,  // Keeps a lease alive, so it must not wait behind data on a connection either.
+};
+
+// A malformed command is `data`.
+RequestClass classify_request(VolumeKind kind, const IoRequest& request);
+
+}  // namespace fhv
