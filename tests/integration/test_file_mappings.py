@@ -111,6 +111,32 @@ def test_stores_survive_the_same_mounts_changes_to_their_page(mounts, change):
                     assert os.pread(other, 8, 0) == value
 
 
+def test_stores_beside_appends_and_stats_of_two_mounts_zero_no_appended_byte(mounts):
+    """The kernel's size changes while the page is being read. A conflict may fail any call on the mapping's mount."""
+    def ignore_conflict(function, *arguments):
+        def call_function():
+            try:
+                function(*arguments)
+            except OSError as error:
+                assert error.errno == errno.EIO
+
+        return call_function
+
+    for name in "abcde":
+        with contextlib.ExitStack() as stack:
+            mapper, other = stack.enter_context(open_on_mounts(mounts, b"header", name))
+            stack.callback(ignore_conflict(os.fsync, mapper))
+            address = stack.enter_context(map_without_fstat(mapper, 1))
+            for descriptor in (mapper, other):
+                append_record = ignore_conflict(os.pwritev, descriptor, [b"record"], 0, os.RWF_APPEND)
+                stack.enter_context(repeat_in_threads(append_record, 1))
+            stack.enter_context(repeat_in_threads((mounts[0] / name).stat, 2))
+            for _ in range(100):
+                ctypes.memmove(address, b"H", 1)  # Unlike a store of the mmap module, this lets other threads run.
+                sync_mapping(address)
+        assert b"\0" not in (mounts[1] / name).read_bytes()
+
+
 def test_new_private_mapping_shows_an_append_beside_overwrites(mounts, tmp_path):
     with open_on_mounts(mounts, bytes(mmap.PAGESIZE)) as (writer, appender):
         with repeat_in_threads(lambda: os.pwrite(writer, b"header", 0), 4):

@@ -10,11 +10,17 @@ namespace {
 
 constexpr std::uint64_t kStatfsBlockSize = 4 * kKiB;
 
-void reply_attributes(FuseRequest& request, const Attributes& attributes) {
-  request.mount.kernel_sizes.record_size(attributes);
-  request.mount.kernel_permissions.record_attributes(attributes);
+void send_attributes(FuseRequest& request, const Attributes& attributes) {
   const struct stat status = convert_attributes(attributes);
   fuse_reply_attr(request.release(), &status, get_cache_seconds(request.mount));
+}
+
+// For a getattr.
+void reply_attributes(FuseRequest& request, const Attributes& attributes) {
+  request.mount.kernel_sizes.record_possible_zeroing(attributes, request.get_thread(), get_time());
+  request.mount.kernel_sizes.record_size(attributes);
+  request.mount.kernel_permissions.record_attributes(attributes);
+  send_attributes(request, attributes);
 }
 
 // Clamps `time` to the range of Timestamp.
@@ -64,6 +70,11 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
   if (file.fh != 0) {
     co_await raise_kernel_size(mount, current.attributes, CachedPages::invalidate);
     mount.kernel_sizes.discard_earlier_sizes(current.attributes);
+  } else if (const std::uint64_t size = current.attributes.size; size > 0 && mount.kernel_sizes.is_open(inode)) {
+    // The caller may map this size, and a page beyond the kernel's gives SIGBUS.
+    if (!mount.kernel_sizes.is_at_least(inode, size - (size - 1) % get_page_size())) {
+      co_await raise_kernel_size(mount, current.attributes, CachedPages::invalidate);
+    }
   }
   if (current.attributes.link_count > 0) mount.session.record_reply(request.get_thread(), epoch, current);
   reply_attributes(request, current.attributes);
@@ -98,7 +109,7 @@ Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status
   co_await complete_attribute_change(mount, *reply);
   mount.kernel_permissions.record_exact_attributes(*reply);
   if (changes.size) mount.page_snapshots.record_zeroing(inode, *changes.size, kMaxFileSize + 1);
-  reply_attributes(request, *reply);
+  send_attributes(request, *reply);
 }
 
 Task<> get_usage(FuseRequest request, InodeNumber) {

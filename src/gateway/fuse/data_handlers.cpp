@@ -18,7 +18,7 @@ constexpr std::uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, of Linux 6.9.
 
 Task<> fill_page_cache(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset) {
   MountState& mount = request.mount;
-  mount.kernel_sizes.record_page_read(inode);
+  const Instant start_time = get_time();
   const auto reply = co_await read_pages(mount, inode, offset, length);
   if (!reply) co_return request.reply_status(reply);
   // The kernel would answer the next sendfile or splice from these pages without a request, whatever another mount has
@@ -32,14 +32,19 @@ Task<> fill_page_cache(FuseRequest request, InodeNumber inode, std::uint32_t len
     co_await raise_kernel_size(mount, reply->attributes, CachedPages::ignore);
   }
   mount.kernel_sizes.record_size(reply->attributes);  // A short read lowers it.
-  mount.page_snapshots.record_read(offset, length, *reply);
+  mount.page_snapshots.record_read(offset, length, *reply, mount.kernel_sizes.list_zeroing_offsets(inode, start_time));
   fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
 }
 
 Task<> read_file(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset,
                  fuse_file_info file) {
   // Only a direct read names its lock owner.
-  if (file.lock_owner == 0) co_return co_await fill_page_cache(std::move(request), inode, length, offset);
+  if (file.lock_owner == 0) {
+    KernelSizes& sizes = request.mount.kernel_sizes;
+    sizes.begin_page_read(inode);
+    co_await fill_page_cache(std::move(request), inode, length, offset);
+    co_return sizes.end_page_read(inode);
+  }
   const auto reply = co_await request.mount.session.execute({}, Read{inode, offset, length, DataAccess::opened});
   if (!reply) co_return request.reply_status(reply);
   // An asynchronous read at the kernel's size returns 0 without a request.

@@ -40,7 +40,8 @@ void KernelSizes::erase_if_unused(InodeNumber inode) {
 }
 
 void KernelSizes::add_lookup(const Attributes& file) {
-  ++files_.try_emplace(file.inode, File{.lower_bound = file.size, .min_size = file.size}).first->second.lookup_count;
+  ++files_.try_emplace(file.inode, File{.lower_bound = file.size, .confirmed_bound = file.size, .min_size = file.size})
+        .first->second.lookup_count;
   record_size(file);
 }
 
@@ -58,8 +59,9 @@ void KernelSizes::add_handle(InodeNumber inode) {
 void KernelSizes::remove_handle(InodeNumber inode) {
   File& state = files_.at(inode);
   if (--state.handle_count > 0) return;
-  state.lower_bound = state.min_size;  // The kernel may now drop the inode, and rebuild it from an older reply.
-  state.has_read_pages = false;        // The next open empties the cache.
+  // The kernel may now drop the inode, and rebuild it from an older reply.
+  state.lower_bound = state.confirmed_bound = state.min_size;
+  state.has_read_pages = false;  // The next open empties the cache.
   erase_if_unused(inode);
 }
 
@@ -75,6 +77,7 @@ void KernelSizes::record_size(const Attributes& file) {
   state->min_size = std::min(state->min_size, file.size);
   if (state->handle_count > 0 && file.change_time < state->min_time) return;
   state->lower_bound = std::min(state->lower_bound, file.size);
+  state->confirmed_bound = std::min(state->confirmed_bound, file.size);
   state->add_offset(file.size);
 }
 
@@ -96,14 +99,15 @@ void KernelSizes::record_extension(InodeNumber inode, std::uint64_t end) {
 
 bool KernelSizes::is_at_least(InodeNumber inode, std::uint64_t size) const {
   const File* state = find_file(inode);
-  return state != nullptr && state->lower_bound >= size;
+  return state != nullptr && state->confirmed_bound >= size;
 }
 
-std::optional<std::uint64_t> KernelSizes::begin_raise(const Attributes& file) {
+std::optional<std::uint64_t> KernelSizes::begin_raise(const Attributes& file, bool trusts_extensions) {
   File* state = find_file(file.inode);
   if (state == nullptr) return std::nullopt;
   state->record_latest(file);
-  if (std::min(file.size, state->latest_size) <= state->lower_bound) return std::nullopt;
+  const std::uint64_t bound = trusts_extensions ? state->lower_bound : state->confirmed_bound;
+  if (std::min(file.size, state->latest_size) <= bound) return std::nullopt;
   ++state->raise_count;
   state->add_offset(state->latest_size);
   return state->latest_size;
@@ -112,7 +116,9 @@ std::optional<std::uint64_t> KernelSizes::begin_raise(const Attributes& file) {
 void KernelSizes::end_raise(InodeNumber inode, std::uint64_t size) {
   File& state = files_.at(inode);
   --state.raise_count;
-  record_extension(inode, std::min(size, state.latest_size));
+  size = std::min(size, state.latest_size);
+  state.confirmed_bound = std::max(state.confirmed_bound, size);
+  record_extension(inode, size);
   erase_if_unused(inode);
 }
 
@@ -126,6 +132,7 @@ void KernelSizes::discard_earlier_sizes(const Attributes& file) {
   if (state == nullptr) return;
   state->record_latest(file);
   state->discard_earlier_offsets();
+  std::erase_if(state->zeroings, [](const Zeroing& zeroing) { return zeroing.thread == kLockHolder; });
   if (state->lower_bound >= file.size) state->min_time = file.change_time;
 }
 
@@ -141,9 +148,36 @@ bool KernelSizes::may_be_append_offset(InodeNumber inode, std::uint64_t offset) 
   return std::ranges::binary_search(offsets, offset);
 }
 
-void KernelSizes::record_page_read(InodeNumber inode) {
-  if (File* state = find_file(inode)) state->has_read_pages = true;
+void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread, Instant time) {
+  File* state = find_file(file.inode);
+  if (state == nullptr) return;
+  const bool may_change_size = file.change_time >= state->min_time && state->offsets != std::vector{file.size};
+  std::erase_if(state->zeroings, [&](const Zeroing& zeroing) {
+    // A thread has processed its previous reply, but thread 0 stands for many. Each waits for the pages being read.
+    const bool is_replaced =
+        zeroing.thread == thread && (thread != 0 || (may_change_size && zeroing.offset == file.size));
+    return is_replaced || (state->page_read_count == 0 && time - zeroing.time > kMaxReplyDelay);
+  });
+  if (may_change_size) state->zeroings.push_back({thread, file.size, time});
 }
+
+std::vector<std::uint64_t> KernelSizes::list_zeroing_offsets(InodeNumber inode, Instant time) const {
+  std::vector<std::uint64_t> offsets;
+  if (const File* state = find_file(inode)) {
+    for (const Zeroing& zeroing : state->zeroings) {
+      if (time - zeroing.time <= kMaxReplyDelay) offsets.push_back(zeroing.offset);
+    }
+  }
+  return offsets;
+}
+
+void KernelSizes::begin_page_read(InodeNumber inode) {
+  File& state = files_.at(inode);
+  state.has_read_pages = true;
+  ++state.page_read_count;
+}
+
+void KernelSizes::end_page_read(InodeNumber inode) { --files_.at(inode).page_read_count; }
 
 bool KernelSizes::may_have_cached_pages(InodeNumber inode) const {
   const File* state = find_file(inode);

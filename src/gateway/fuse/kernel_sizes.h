@@ -1,15 +1,24 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <unordered_map>
 
+#include "io/task.h"
 #include "volume/file/commands.h"
 
 namespace fhv::file {
+
+// After this long, the kernel is assumed to have processed a reply.
+inline constexpr Duration kMaxReplyDelay = 1s;
 
 // Tracks the values that the kernel's copy of each regular file's size can have. It cannot be known exactly, since the
 // kernel ignores a reply during which another one has changed the inode.
 class KernelSizes {
  public:
+  // In place of a thread, for a reply that the kernel processes under the inode's lock.
+  static constexpr pid_t kLockHolder = -1;
+
   // Call it before each reply that gives `file` to the kernel, which takes the first such size unconditionally.
   void add_lookup(const Attributes& file);
   void remove_lookups(InodeNumber inode, std::uint64_t lookup_count);
@@ -23,11 +32,13 @@ class KernelSizes {
   void record_exact_size(const Attributes& file);
   // Call it before each reply after which the kernel's size is at least `end`.
   void record_extension(InodeNumber inode, std::uint64_t end);
+  // True if the kernel's size has reached `size` already. An extension counts only after a raise, since the kernel
+  // applies it when its caller next runs.
   bool is_at_least(InodeNumber inode, std::uint64_t size) const;
 
   // Returns the latest known size of `file` if the kernel's may be smaller. The caller must then raise the kernel's
-  // size to it, and call end_raise.
-  std::optional<std::uint64_t> begin_raise(const Attributes& file);
+  // size to it, and call end_raise. With `trusts_extensions`, a size that the kernel is about to reach needs no raise.
+  std::optional<std::uint64_t> begin_raise(const Attributes& file, bool trusts_extensions = true);
   void end_raise(InodeNumber inode, std::uint64_t size);
   bool is_raising(InodeNumber inode) const;
 
@@ -39,21 +50,35 @@ class KernelSizes {
   // True if the kernel may have chosen `offset` as the end of the file.
   bool may_be_append_offset(InodeNumber inode, std::uint64_t offset) const;
 
-  void record_page_read(InodeNumber inode);
+  // Call it before record_size. If the reply changes the kernel's size, `thread` zeroes the cached bytes beyond it,
+  // even those of a page that has been read at a larger size meanwhile.
+  void record_possible_zeroing(const Attributes& file, pid_t thread, Instant time);
+  // The offsets from which a page whose read began at `time` may thus be zeroed.
+  std::vector<std::uint64_t> list_zeroing_offsets(InodeNumber inode, Instant time) const;
+
+  void begin_page_read(InodeNumber inode);
+  void end_page_read(InodeNumber inode);
   bool may_have_cached_pages(InodeNumber inode) const;
 
  private:
   static constexpr std::size_t kMaxOffsetCount = 16;
 
+  struct Zeroing {
+    pid_t thread = 0;
+    std::uint64_t offset = 0;
+    Instant time;
+  };
   struct File {
     void record_latest(const Attributes& file);
     void add_offset(std::uint64_t offset);
     void discard_earlier_offsets();
 
     std::uint64_t lower_bound = 0;
-    std::uint64_t min_size = 0;  // Of all that the kernel has received since it has held the inode.
+    std::uint64_t confirmed_bound = 0;  // Without extensions.
+    std::uint64_t min_size = 0;         // Of all that the kernel has received since it has held the inode.
     // The possible offsets of an append, sorted. At kMaxOffsetCount, so is every value between two of them.
     std::vector<std::uint64_t> offsets;
+    std::vector<Zeroing> zeroings;
     std::uint64_t latest_size = 0;
     Timestamp latest_time = std::numeric_limits<Timestamp>::min();
     // The kernel ignores attributes with an earlier change time, since a later reply has overtaken them.
@@ -61,6 +86,7 @@ class KernelSizes {
     std::uint64_t lookup_count = 0;
     std::uint32_t handle_count = 0;
     std::uint32_t raise_count = 0;
+    std::uint32_t page_read_count = 0;
     bool has_read_pages = false;
   };
 

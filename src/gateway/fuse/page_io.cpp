@@ -31,6 +31,22 @@ Task<FileResult<typename Request::Reply>> execute_until_answered(MountSession& s
   }
 }
 
+// Returns the index from which the kernel, and not a program, may have zeroed the bytes of `page`, or else its size.
+std::size_t find_zeroed_tail(const PageSnapshot& snapshot, std::string_view page) {
+  const std::string_view original = snapshot.content.view().substr(0, page.size());
+  std::size_t first_index = page.size();
+  for (const std::size_t offset : snapshot.zeroing_offsets) {
+    bool has_zeroed_byte = false;
+    bool has_kept_byte = false;
+    for (std::size_t index = offset; index < original.size() && !has_kept_byte; ++index) {
+      has_zeroed_byte |= original[index] != 0 && page[index] == 0;
+      has_kept_byte |= original[index] != 0 && page[index] == original[index];
+    }
+    if (has_zeroed_byte && !has_kept_byte) first_index = std::min(first_index, offset);
+  }
+  return first_index;
+}
+
 // One write request of the page cache.
 class Writeback {
  public:
@@ -43,7 +59,13 @@ class Writeback {
 
   Task<FileResult<void>> run() {
     const Timestamp read_time = std::ranges::min(snapshots_, {}, &PageSnapshot::change_time).change_time;
-    FileResult<void> written = co_await write_range(0, data_, read_time);
+    bool has_zeroed_tail = false;
+    for (std::size_t start = 0; start < data_.size(); start += get_page_size()) {
+      const std::string_view page = data_.view().substr(start, get_page_size());
+      has_zeroed_tail |= find_zeroed_tail(snapshots_[start / get_page_size()], page) < page.size();
+    }
+    FileResult<void> written = std::unexpected(ECANCELED);
+    if (!has_zeroed_tail) written = co_await write_range(0, data_, read_time);
     for (int merge_count = 0; !written && written.error() == ECANCELED; ++merge_count) {
       if (merge_count > 1) co_await sleep_for(draw_jitter(merge_count * kMinRetryDelay));
       const auto current = co_await read_pages(mount_, inode_, offset_, snapshots_.size() * get_page_size());
@@ -83,11 +105,15 @@ class Writeback {
       const bool has_conflict =
           reply.foreign_change_time > snapshot.change_time && (has_changed || start + page.size() > data_.size());
       if (has_conflict) report_lost_page(start, "stores to the bytes that it has changed or added may be lost");
+      const std::string_view stored = data_.view().substr(start, get_page_size());
+      const std::size_t zeroed_index = find_zeroed_tail(snapshot, stored);
+      if (zeroed_index < stored.size()) report_lost_page(start, "zeros that were stored at its end are discarded");
       const std::string_view original = snapshot.content.empty() ? page : snapshot.content.view();
       for (std::size_t index = start; index < std::min(size, start + get_page_size()); ++index) {
         if (data_.data()[index] == original[index - start]) continue;
         // The kernel itself zeroes the end of a page when its size changes.
-        if (has_conflict && data_.data()[index] == 0 && current[index] != original[index - start]) continue;
+        const bool is_contested = has_conflict && current[index] != original[index - start];
+        if (data_.data()[index] == 0 && (is_contested || index - start >= zeroed_index)) continue;
         if (runs.empty() || runs.back().start + runs.back().length != index) runs.push_back({index});
         ++runs.back().length;
       }

@@ -36,13 +36,23 @@ void PageSnapshots::remove_handle(InodeNumber inode, std::uint64_t handle) {
   files_.erase(file);
 }
 
-void PageSnapshots::record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply) {
+void PageSnapshots::record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply,
+                                const std::vector<std::uint64_t>& zeroing_offsets) {
   const auto file = files_.find(reply.attributes.inode);
   if (file == files_.end()) return;
   for (std::uint64_t start = 0; start < length; start += get_page_size()) {
     Page& page = file->second.pages[offset + start];
     page.snapshot.change_time = reply.attributes.change_time;
-    set_content(page, reply.data.view().substr(std::min<std::uint64_t>(start, reply.data.size()), get_page_size()));
+    const std::string_view content =
+        reply.data.view().substr(std::min<std::uint64_t>(start, reply.data.size()), get_page_size());
+    page.snapshot.zeroing_offsets.clear();
+    for (const std::uint64_t zeroing_offset : zeroing_offsets) {
+      const std::size_t index = zeroing_offset % get_page_size();
+      if (index == 0 || zeroing_offset - index != offset + start) continue;
+      if (content.find_first_not_of('\0', index) != std::string_view::npos)
+        page.snapshot.zeroing_offsets.push_back(index);
+    }
+    set_content(page, content);
   }
 }
 
@@ -50,7 +60,16 @@ void PageSnapshots::record_writeback(InodeNumber inode, std::uint64_t offset, st
   const auto file = files_.find(inode);
   if (file == files_.end()) return;
   for (std::uint64_t start = 0; start < data.size(); start += get_page_size()) {
-    set_content(file->second.pages[offset + start], data.substr(start, get_page_size()));
+    Page& page = file->second.pages[offset + start];
+    std::string content(data.substr(start, get_page_size()));
+    // The kernel has cut the page at its size, beyond which some versions zero it.
+    if (const std::string_view previous = page.snapshot.content.view();
+        previous.find_first_not_of('\0', content.size()) != std::string_view::npos) {
+      std::erase(page.snapshot.zeroing_offsets, content.size());
+      page.snapshot.zeroing_offsets.push_back(content.size());
+      content += previous.substr(content.size());
+    }
+    set_content(page, content);
   }
 }
 

@@ -15,6 +15,8 @@ struct PageSnapshot {
   Timestamp change_time = 0;  // The file's, when the page was read.
   std::uint64_t hash = 0;
   Bytes content;  // Empty if only the hash is left.
+  // Offsets within the page from which the kernel may have zeroed it to its end.
+  std::vector<std::size_t> zeroing_offsets;
 };
 
 std::size_t get_page_size();
@@ -35,7 +37,8 @@ class PageSnapshots {
   bool may_be_mapped(InodeNumber inode) const { return files_.contains(inode); }
 
   // Call it before the reply to a read of `length` bytes into the page cache, which starts at a page.
-  void record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply);
+  void record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply,
+                   const std::vector<std::uint64_t>& zeroing_offsets);
   // `data` starts at a page.
   void record_writeback(InodeNumber inode, std::uint64_t offset, std::string_view data);
   // The kernel zeroes the cached bytes in [start, end) after a truncation or a hole punch.

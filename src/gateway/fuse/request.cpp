@@ -10,8 +10,6 @@ namespace {
 constexpr std::uint64_t kStatBlockSize = 512;
 // Programs size their buffers by st_blksize, and each write is a durable round trip.
 constexpr blksize_t kPreferredIoSize = kMiB;
-// After this long, the kernel has processed the replies that carried an inode's previous permissions.
-constexpr Duration kMaxReplyDelay = 1s;
 
 timespec convert_time(Timestamp time) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time));
@@ -87,6 +85,7 @@ struct stat convert_attributes(const Attributes& attributes) {
 
 fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attributes, bool is_lookup) {
   MountState& mount = request.mount;
+  mount.kernel_sizes.record_possible_zeroing(attributes, request.get_thread(), get_time());
   if (S_ISREG(attributes.mode)) mount.kernel_sizes.add_lookup(attributes);
   mount.kernel_permissions.add_lookup(attributes);
   std::uint64_t generation = 0;

@@ -72,7 +72,9 @@ Task<> poll_until(std::function<bool()> predicate) {
 Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_pages) {
   const bool has_pages = mount.kernel_sizes.may_have_cached_pages(file.inode);
   if (has_pages && cached_pages == CachedPages::skip_file) co_return;
-  const std::optional<std::uint64_t> size = mount.kernel_sizes.begin_raise(file);
+  // Opens and page reads need the size at once, and do not wait for an extending write's lock.
+  const bool trusts_extensions = cached_pages != CachedPages::ignore;
+  const std::optional<std::uint64_t> size = mount.kernel_sizes.begin_raise(file, trusts_extensions);
   if (!size) co_return;
   const auto notification = std::make_shared<SizeNotification>(mount.device, file.inode, *size);
   // The loop's workers cannot be used, since the page reads for which this thread may wait need them.
@@ -90,6 +92,7 @@ Task<> complete_data_change(MountState& mount, Attributes file, std::uint64_t en
 Task<> complete_attribute_change(MountState& mount, Attributes file) {
   mount.kernel_sizes.record_size(file);
   co_await poll_until([&] { return !mount.kernel_sizes.is_raising(file.inode); });
+  mount.kernel_sizes.record_possible_zeroing(file, KernelSizes::kLockHolder, get_time());
   mount.kernel_sizes.record_exact_size(file);
 }
 

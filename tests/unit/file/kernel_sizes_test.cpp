@@ -11,8 +11,8 @@ Attributes make_file(std::uint64_t size, Timestamp change_time) {
   return {.inode = kInode, .size = size, .change_time = change_time};
 }
 
-bool has_lower_bound(const KernelSizes& sizes, std::uint64_t expected) {
-  return sizes.is_at_least(kInode, expected) && !sizes.is_at_least(kInode, expected + 1);
+bool has_lower_bound(KernelSizes sizes, std::uint64_t expected) {
+  return !sizes.begin_raise(make_file(expected, 100)) && sizes.begin_raise(make_file(expected + 1, 101));
 }
 
 TEST(KernelSizesTest, LowerBoundStartsAtTheSmallestSizeThatTheKernelMayHold) {
