@@ -10,8 +10,9 @@ ms, and was not reproduced.
 
 **Cause:** The gateway answered such a call with a read, which has no footprint and no stored result.
 
-**Fix:** The shortcut is deleted.
+**Fix:** The shortcut is deleted, here and in the FUSE mount.
 
 **Cost:** A redundant `chmod` or `chown` costs a durable write.
 
 **Test:** `test_redundant_chmod_is_checked_and_its_resend_undoes_nothing` in `tests/integration/test_nfs.py`.
+For the mount, `test_every_chmod_is_a_change` in `tests/integration/test_file_writes.py`.
