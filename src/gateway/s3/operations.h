@@ -16,6 +16,7 @@ struct Context {
   const S3Request& request;
   const Authentication& authentication;
   std::string_view request_id;
+  Instant start_time = get_time();
   SocketConnection connection{exchange.watch_peer(), /*is_pipelined=*/false};
   BucketHandle bucket{gateway, authentication.key, request.bucket, &connection};
 

@@ -4,6 +4,7 @@
 #include "gateway/s3/operations.h"
 #include "gateway/s3/text.h"
 #include "gateway/s3/transfer.h"
+#include "ownership/bucket_names.h"
 
 namespace fhv::s3 {
 namespace {
@@ -55,6 +56,7 @@ Task<S3Result<Stored>> store_object(Context& context, Content content, std::vect
   ContentWriter writer(context.bucket);
   FHV_TRY_VALUE(co_return, stored, co_await write_and_verify(writer, content, {key, content.size, 0, condition}));
   bucket::PutObject command{key, {stored.etag, std::move(headers), stored.checksum}, condition, writer.get_blob()};
+  command.elapsed_ms = (get_time() - context.start_time) / 1ms;
   co_return co_await publish_content(context, writer, std::move(command), std::move(stored));
 }
 
@@ -137,7 +139,9 @@ Task<S3Status> copy_object(Context& context) {
   if (request.find_header("x-amz-copy-source-range")) {
     co_return make_s3_error(kInvalidRequest, "x-amz-copy-source-range applies only to the copy of a part.");
   }
-  const bool is_in_place = address.bucket == request.bucket && address.key == request.key;
+  // A displaced bucket opens under both of its names, and no other bucket has either (R25).
+  const bool is_in_place =
+      get_original_name(address.bucket) == get_original_name(request.bucket) && address.key == request.key;
   if (is_in_place && directive == "COPY" && algorithm == ChecksumAlgorithm::none) {
     co_return make_s3_error(kInvalidRequest, "A copy of an object to itself must replace its metadata or checksum.");
   }

@@ -47,6 +47,20 @@ Handled<void> check_chunk(Bucket& bucket, const ExtentRange& range, Segment segm
   return bucket.reject("cannot read {} bytes at offset {} of a blob of {} bytes", length, offset, range.length);
 }
 
+// Every byte of a readable blob was written, so a hole is a write that an accepted loss has removed.
+Handled<void> attach_chunk(Bucket& bucket, const ExtentRange& range) {
+  const std::vector<ExtentRange> extents = bucket.get_transaction().list_extents(range, 1);
+  if (extents.empty() || extents.front().length != range.length) return report_lost_data(bucket, range.object);
+  bucket.get_transaction().attach_extent(range);
+  return {};
+}
+
+std::unexpected<Outcome> report_lost_data(Bucket& bucket, BlobId id) {
+  return bucket.fail(make_error(ErrorCode::corrupt,
+                                "bucket '{}' has lost data of blob {}; replace or delete the object",
+                                bucket.get_transaction().get_properties().name, id));
+}
+
 std::optional<BlobRecord> load_blob(Bucket& bucket, BlobId id, State expected_state) {
   auto blob = bucket.load<BlobRecord>(make_key(Table::blobs, id));
   return blob && blob->state == expected_state ? blob : std::nullopt;

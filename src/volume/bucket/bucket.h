@@ -103,9 +103,9 @@ Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes);
 // Returns the object that a write of `key` under `condition` replaces, if there is one.
 Handled<std::optional<ObjectInfo>> find_replaced_object(Bucket& bucket, std::string_view key,
                                                         const Condition& condition);
-// Stores `record` with the current time, charges it, and frees `replaced`.
+// Stores `record`, whose upload began at `start_ms`, charges it, and frees `replaced`.
 StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
-                           const std::optional<ObjectInfo>& replaced);
+                           const std::optional<ObjectInfo>& replaced, std::uint64_t start_ms);
 Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command);
 Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command);
 Handled<CheckVersions::Reply> handle_command(Bucket& bucket, CheckVersions& command);
@@ -120,6 +120,9 @@ BlobId make_blob_id(Bucket& bucket);
 // Writes the request's data at `offset` within `range`.
 Handled<NoReply> write_chunk(Bucket& bucket, const ExtentRange& range, std::uint64_t offset);
 Handled<void> check_chunk(Bucket& bucket, const ExtentRange& range, Segment segment);
+// Attaches `range`, of 1 to kChunkSize bytes. Fails with `corrupt` if it has a hole.
+Handled<void> attach_chunk(Bucket& bucket, const ExtentRange& range);
+std::unexpected<Outcome> report_lost_data(Bucket& bucket, BlobId id);
 std::optional<BlobRecord> load_blob(Bucket& bucket, BlobId id, BlobRecord::State expected_state);
 // Stores `blob` and moves its entry in Table::expirations to `expiry_ms`; 0 removes the entry.
 void store_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t expiry_ms);

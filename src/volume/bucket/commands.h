@@ -168,6 +168,7 @@ struct PutObject {
   Attributes attributes;
   Condition condition;
   BlobId blob = 0;
+  std::uint64_t elapsed_ms = 0;  // Since the writer began to send the content.
 };
 
 // An HTTP byte range. Without `first`, `last` is the length of a suffix.

@@ -44,7 +44,10 @@ Handled<NoReply> handle_command(Bucket& bucket, ReadShardChunk& command) {
   if (!blob || !blob->is_sealed) return std::unexpected(Outcome::blob_expired);
   if (auto valid = check_chunk(bucket, blob->range, command.segment); !valid) return std::unexpected(valid.error());
   const auto [offset, length] = command.segment;
-  if (length != 0) bucket.get_transaction().attach_extent({blob->range.object, offset, length});
+  if (length == 0) return {};
+  if (auto attached = attach_chunk(bucket, {blob->range.object, offset, length}); !attached) {
+    return std::unexpected(attached.error());
+  }
   return {};
 }
 

@@ -18,6 +18,19 @@ void free_object(Bucket& bucket, const ObjectInfo& info) {
   }
 }
 
+// An object has the time at which its upload began, so a source file that changes during the upload is newer. HTTP
+// dates have whole seconds, so the time advances past the second of `replaced`, as far as the clock has.
+std::uint64_t choose_modification_time(Bucket& bucket, std::uint64_t start_ms,
+                                       const std::optional<ObjectInfo>& replaced) {
+  const std::uint64_t earliest_ms = replaced ? (replaced->modified_unix_ms / 1000 + 1) * 1000 : 0;
+  return std::min(bucket.get_time_ms(), std::max(start_ms, earliest_ms));
+}
+
+std::uint64_t get_start_time(Bucket& bucket, const PutObject& command) {
+  const std::uint64_t now_ms = bucket.get_time_ms();
+  return now_ms - std::min(now_ms, command.elapsed_ms);
+}
+
 Handled<StoredReply> put_staged_object(Bucket& bucket, PutObject& command, const std::optional<ObjectInfo>& replaced) {
   auto blob = load_blob(bucket, command.blob, BlobRecord::State::staged);
   if (!blob) return std::unexpected(Outcome::blob_expired);
@@ -25,7 +38,7 @@ Handled<StoredReply> put_staged_object(Bucket& bucket, PutObject& command, const
   release_blob(bucket, command.blob, *blob, BlobRecord::State::published, 0);
   ObjectInfo info{.attributes = std::move(command.attributes), .size = blob->range.length, .blob = command.blob};
   info.is_small_shard_blob = info.size <= kChunkSize;
-  return publish_object(bucket, command.key, {.info = std::move(info)}, replaced);
+  return publish_object(bucket, command.key, {.info = std::move(info)}, replaced, get_start_time(bucket, command));
 }
 
 // Returns nullopt if no byte of an object of `size` bytes is in `range` (RFC 9110, section 14.1.1).
@@ -116,11 +129,11 @@ Handled<std::optional<ObjectInfo>> find_replaced_object(Bucket& bucket, std::str
 }
 
 StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
-                           const std::optional<ObjectInfo>& replaced) {
+                           const std::optional<ObjectInfo>& replaced, std::uint64_t start_ms) {
   if (replaced) free_object(bucket, *replaced);
   bucket.get_state().object_count += 1;
   bucket.get_state().used_bytes += get_charge(record.info.size);
-  record.info.modified_unix_ms = bucket.get_time_ms();
+  record.info.modified_unix_ms = choose_modification_time(bucket, start_ms, replaced);
   bucket.store(make_key(Table::objects, key), record);
   return {record.info.modified_unix_ms};
 }
@@ -144,7 +157,9 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
   }
   const bool needs_shard =
       !is_sharded(bucket.get_transaction().get_properties()) && needs_data_shard(bucket, data.size());
-  return StoredReply{publish_object(bucket, command.key, std::move(record), *replaced).modified_unix_ms, needs_shard};
+  const StoredReply stored =
+      publish_object(bucket, command.key, std::move(record), *replaced, get_start_time(bucket, command));
+  return StoredReply{stored.modified_unix_ms, needs_shard};
 }
 
 Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
@@ -156,8 +171,9 @@ Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
   reply.selection = {0, reply.info.size};
   std::vector<Segment> layout{reply.selection};
   if (reply.info.part_count != 0 && (command.includes_data || command.part_number != 0)) {
-    layout =
-        bucket.load<ManifestRecord>(make_key(Table::manifests, reply.info.blob)).value_or(ManifestRecord{}).segments;
+    auto manifest = bucket.load<ManifestRecord>(make_key(Table::manifests, reply.info.blob));
+    if (!manifest) return report_lost_data(bucket, reply.info.blob);
+    layout = std::move(manifest->segments);
   }
   if (command.part_number > layout.size()) return std::unexpected(Outcome::no_such_part);
   if (command.part_number != 0) {

@@ -94,7 +94,7 @@ Handled<std::optional<ShardSegment>> attach_or_redirect(Bucket& bucket, const Ex
   const auto location = entries.empty() ? std::nullopt : bucket.parse<LocationRecord>(entries.front().value);
   const std::uint64_t end = location ? parse_number(std::string_view(entries.front().key).substr(9)) : 0;
   if (!location || end - location->length >= range.offset + range.length) {
-    transaction.attach_extent(range);
+    if (auto attached = attach_chunk(bucket, range); !attached) return std::unexpected(attached.error());
     return std::nullopt;
   }
   const std::uint64_t start = end - location->length;

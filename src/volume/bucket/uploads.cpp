@@ -110,7 +110,10 @@ Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command) {
   const auto replaced = find_replaced_object(bucket, command.key, command.condition);
   if (!replaced) return std::unexpected(replaced.error());
 
-  bucket.get_transaction().delete_key(make_upload_key(std::exchange(upload->object_key, {}), command.upload));
+  const std::string upload_key = make_upload_key(std::exchange(upload->object_key, {}), command.upload);
+  const auto record = bucket.load<UploadRecord>(upload_key);
+  const std::uint64_t start_ms = record ? record->created_unix_ms : bucket.get_time_ms();
+  bucket.get_transaction().delete_key(upload_key);
   release_blob(bucket, command.upload, *upload, State::published, 0);
   queue_reclamation(bucket, State::part_index, {command.upload});
   ObjectInfo info{.attributes = std::move(command.attributes),
@@ -118,7 +121,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command) {
                   .blob = command.upload,
                   .part_count = static_cast<std::uint32_t>(command.segments.size())};
   bucket.store(make_key(Table::manifests, command.upload), ManifestRecord{.segments = std::move(command.segments)});
-  return publish_object(bucket, command.key, {.info = std::move(info)}, *replaced);
+  return publish_object(bucket, command.key, {.info = std::move(info)}, *replaced, start_ms);
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, AbortUpload& command) {

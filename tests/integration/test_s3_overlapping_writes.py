@@ -1,0 +1,73 @@
+"""Changes that happen while an upload or a copy is in progress."""
+
+import concurrent.futures
+import contextlib
+import time
+
+import pytest
+
+from harness.environment import wait_until
+from harness.s3 import S3Endpoint
+
+MEBIBYTE = 1 << 20
+
+
+@pytest.fixture(scope="module")
+def endpoint(create_module_cluster):
+    return S3Endpoint(create_module_cluster(), "--retry-timeout", "30s")
+
+
+def get_used_bytes(client, name):
+    return int(client.head_bucket(Bucket=name)["ResponseMetadata"]["HTTPHeaders"]["x-fhv-used-bytes"])
+
+
+def get_modification_time(client, name):
+    return client.list_objects_v2(Bucket=name)["Contents"][0]["LastModified"].timestamp()
+
+
+def test_self_copy_through_the_volume_name_keeps_a_concurrent_put(endpoint):
+    cluster = endpoint.cluster
+    client = endpoint.create_client(cluster.run_json("key", "create", "--tenant", "acme"))
+    client.create_bucket(Bucket="data")
+    client.put_object(Bucket="data", Key="a", Body=bytes(12 * MEBIBYTE))
+    cluster.run("volume", "create", "data", "--kind", "block", "--size", "1M")
+    cluster.run("volume", "limit", "tenant_bucket.data", "--bandwidth", "6M")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        copy = executor.submit(client.copy_object, Bucket="data", Key="a", CopySource="tenant_bucket.data/a",
+                               MetadataDirective="REPLACE")
+        wait_until(lambda: get_used_bytes(client, "data") > 12 * MEBIBYTE, "the staging of the copy")
+        client.put_object(Bucket="data", Key="a", Body=b"new")
+        copy.result()
+    assert client.head_object(Bucket="data", Key="a")["ContentLength"] == 3
+
+
+@pytest.mark.parametrize("replaces_newer_object", [False, True])
+def test_multipart_object_has_the_time_of_its_initiation(endpoint, replaces_newer_object):
+    name = f"multipart-{int(replaces_newer_object)}"
+    client = endpoint.create_client(endpoint.create_bucket(name))
+    upload = {"Bucket": name, "Key": "a", "UploadId": client.create_multipart_upload(Bucket=name, Key="a")["UploadId"]}
+    part = {"PartNumber": 1, "ETag": client.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]}
+    change_time = time.time()
+    if replaces_newer_object:
+        client.put_object(Bucket=name, Key="a", Body=b"other")
+        cached_time = client.head_object(Bucket=name, Key="a")["LastModified"]
+    time.sleep(1.1)
+    client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+    if replaces_newer_object:
+        assert client.get_object(Bucket=name, Key="a", IfModifiedSince=cached_time)["Body"].read() == b"part"
+    else:
+        assert change_time - 60 < get_modification_time(client, name) <= change_time
+
+
+def test_object_has_the_time_at_which_its_put_began(endpoint):
+    key = endpoint.create_bucket("single")
+    headers = {**endpoint.sign_request(key, "PUT", "/single/a")[0].headers, "Content-Length": str(2 * MEBIBYTE)}
+    client = endpoint.create_client(key)
+    with contextlib.closing(endpoint.connect()) as connection:
+        connection.request("PUT", "/single/a", bytes(MEBIBYTE), headers)
+        wait_until(lambda: get_used_bytes(client, "single") > 0, "the staging of the put")
+        time.sleep(2)
+        change_time = time.time()
+        connection.send(bytes(MEBIBYTE))
+        assert connection.getresponse().status == 200
+    assert change_time - 60 < get_modification_time(client, "single") < change_time - 0.002

@@ -1,0 +1,53 @@
+// An accepted loss can remove mutations from the middle of a bucket's history.
+
+#include "bucket_fixture.h"
+#include "ownership/shards.h"
+#include "volume/bucket/records.h"
+
+namespace fhv::bucket {
+namespace {
+
+class BucketLoss : public BucketTest {
+ protected:
+  void remove_extent(std::uint64_t object, std::uint64_t offset, std::uint64_t length) {
+    bucket_.apply_operation(
+        {.type = Operation::Type::punch_extent, .object = object, .offset = offset, .length = length});
+  }
+  template <typename Read>
+  bool is_corrupt(Read read) {
+    const auto result = execute(std::move(read));
+    return !result && result.error().code == ErrorCode::corrupt;
+  }
+};
+
+TEST_F(BucketLoss, RootRefusesToReadAHole) {
+  const BlobId blob = stage_blob(3 * kChunkSize, '\0');
+  execute_ok(PutObject{.key = "key", .blob = blob});
+  remove_extent(blob, kChunkSize - 4 * kKiB, 8 * kKiB);
+  EXPECT_TRUE(is_corrupt(GetObject{"key"}));
+  EXPECT_TRUE(is_corrupt(ReadChunk{blob, {kChunkSize, kChunkSize}}));
+  EXPECT_EQ(execute_ok(ReadChunk{blob, {2 * kChunkSize, kChunkSize}}).data.size(), kChunkSize);
+}
+
+TEST_F(BucketLoss, RootRefusesAnObjectWithoutItsManifest) {
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  put_part(upload, 1, 100, 'a');
+  execute_ok(CompleteUpload{"key", upload, 1, {{0, 100}}});
+  bucket_.apply_operation({.type = Operation::Type::delete_key, .key = make_key(Table::manifests, upload)});
+  EXPECT_TRUE(is_corrupt(GetObject{"key"}));
+}
+
+TEST_F(BucketLoss, DataShardRefusesToReadAHole) {
+  Configuration& configuration = bucket_.edit_configuration();
+  append_shard_group(configuration, 2, 1);
+  configuration.properties = make_shard_properties(configuration.volume, configuration.properties, 1);
+  const ShardBlobId id{1, 1};
+  execute_ok(OpenShardBlob{id, 2 * kChunkSize});
+  execute_ok(WriteShardChunk{id, kChunkSize}, make_data(kChunkSize, 'a'));
+  execute_ok(SealShardBlob{id});
+  EXPECT_TRUE(is_corrupt(ReadShardChunk{id, {0, kChunkSize}}));
+  EXPECT_EQ(execute_ok(ReadShardChunk{id, {kChunkSize, 2}}).data.view(), "aa");
+}
+
+}  // namespace
+}  // namespace fhv::bucket

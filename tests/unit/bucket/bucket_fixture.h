@@ -1,0 +1,64 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "support/manual_scheduler.h"
+#include "support/memory_bucket.h"
+
+namespace fhv::bucket {
+
+inline constexpr std::uint64_t kQuota = 16 * kMiB;
+inline constexpr std::uint64_t kMaxEmptySize = 64;  // The StateRecord of a bucket without objects.
+
+inline Bytes make_data(std::size_t size, char value) { return Bytes::copy_from(std::string(size, value)); }
+
+class BucketTest : public testing::Test {
+ protected:
+  template <typename Operation>
+  auto execute(Operation operation, Bytes data = {}, std::optional<KeyId> key = std::nullopt) {
+    return scheduler_.run_task(execute_operation(bucket_, std::move(operation), std::move(data), key));
+  }
+  template <typename Operation>
+  Outcome get_outcome(Operation operation, Bytes data = {}, std::optional<KeyId> key = std::nullopt) {
+    return execute(std::move(operation), std::move(data), key).value().outcome;
+  }
+  template <typename Operation>
+  auto execute_ok(Operation operation, Bytes data = {}) {
+    auto result = execute(std::move(operation), std::move(data)).value();
+    EXPECT_EQ(result.outcome, Outcome::ok);
+    return result;
+  }
+
+  BlobId stage_blob(std::size_t size, char value, BlobId upload = 0) {
+    const BlobId blob = execute_ok(StageBlob{"key", size, upload}).reply.blob;
+    for (std::size_t offset = 0; offset < size; offset += kChunkSize) {
+      execute_ok(WriteChunk{blob, offset}, make_data(std::min(kChunkSize, size - offset), value));
+    }
+    return blob;
+  }
+  void put_part(BlobId upload, std::uint32_t number, std::size_t size, char value) {
+    execute_ok(PutPart{"key", upload, stage_blob(size, value, upload), number});
+  }
+  std::string read_object(GetObject command) {
+    const auto object = execute_ok(std::move(command));
+    std::string content(object.data.view());
+    for (const Segment& segment : object.reply.remainder) {
+      content += execute_ok(ReadChunk{object.reply.info.blob, segment}).data.view();
+    }
+    return content;
+  }
+  void reclaim_after(std::uint64_t delay_ms) {
+    scheduler_.advance_time(std::chrono::milliseconds(delay_ms));
+    while (execute_ok(ReclaimSpace{}).reclaim_delay_ms == 0) {
+    }
+  }
+  void expect_empty() {
+    EXPECT_EQ(execute_ok(GetBucket{}).reply.used_bytes, 0U);
+    EXPECT_LE(bucket_.get_allocated_bytes(), kMaxEmptySize);
+  }
+
+  ManualScheduler scheduler_;
+  MemoryBucket bucket_{kQuota};
+};
+
+}  // namespace fhv::bucket
