@@ -7,6 +7,7 @@
 #include "ownership/shards.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
+#include "rpc/handshake_refusal.h"
 
 namespace fhv {
 namespace {
@@ -31,6 +32,10 @@ bool is_confirmed_owner(const VolumeStatus& status) {
 struct Locator::Search {
   std::string name;
   VolumeId volume;
+  VolumeId root;
+  std::size_t answer_count = 0;
+  std::size_t handshake_refusal_count = 0;
+  Error handshake_refusal;
   std::size_t unvisited_count = 0;
   std::size_t pending_count = 0;                  // Requests in progress.
   std::map<std::string, std::string> unanswered;  // Maps each node that was asked and has not answered to its rack.
@@ -40,6 +45,7 @@ struct Locator::Search {
   // A retired node's report was discarded. It may have replaced those of other nodes, which count as answers.
   bool has_discarded_report = false;
   std::optional<NameEntries> registered;  // The volumes that have the name according to the name index.
+  bool is_index_unreachable = false;
   Signal changed;
 
   // An outdated record can lead to a bucket that has been displaced from the name.
@@ -59,19 +65,36 @@ struct Locator::Search {
   }
 
   void finish_request(const std::string& node_name, const Error* error) {
-    if (error == nullptr || error->code == ErrorCode::not_found) unanswered.erase(node_name);
-    if (error != nullptr && error->code == ErrorCode::permission_denied && !result) result = std::unexpected(*error);
+    if (error == nullptr || error->code == ErrorCode::not_found) {
+      answer_count += unanswered.erase(node_name);
+    } else if (is_handshake_refusal(*error)) {
+      ++handshake_refusal_count;
+      handshake_refusal = *error;
+    } else if (error->code == ErrorCode::permission_denied && !result) {
+      result = std::unexpected(*error);
+    }
     if (--pending_count == 0 || unvisited_count == 0 || result) changed.notify_all();
   }
 };
 
-Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId volume) {
-  transport_.start_discovery();
-  if (!is_sweep_running_) reload_inventory();
-  const std::size_t node_count = nodes_.size();
-  const auto search = std::make_shared<Search>();
-  search->name = std::move(name);
-  search->volume = volume;
+Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId volume, VolumeId root) {
+  for (bool is_first_search = true;; is_first_search = false) {
+    transport_.start_discovery();
+    if (!is_sweep_running_) reload_inventory();
+    const std::size_t node_count = nodes_.size();
+    const auto search = std::make_shared<Search>(name, volume, root ? root : volume);
+    co_await run_search(search);
+    if (search->result) co_return *search->result;
+    const Result<VolumeStatus>& result = search->result.emplace(conclude_search(*search));
+    if (result) co_return result;
+    // The volume may have been created during the search, or be on nodes that were discovered during it.
+    const bool is_absence_unexplained = result.error().code == ErrorCode::unreachable && search->unanswered.empty();
+    if (!is_sweep_running_) reload_inventory();
+    if (nodes_.size() <= node_count && !(is_first_search && is_absence_unexplained)) co_return result;
+  }
+}
+
+Task<> Locator::run_search(std::shared_ptr<Search> search) {
   search->unvisited_count = nodes_.size();
   sweeping_.push_back(search);
   if (!std::exchange(is_sweep_running_, true)) scope_.spawn(run_sweep());
@@ -80,21 +103,13 @@ Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId vol
   const Instant straggler_deadline = get_time() + kStragglerTimeout;
   while (!search->result && search->pending_count > 0 && co_await search->changed.wait_until(straggler_deadline)) {
   }
-  if (!search->result && !search->volume && !search->unanswered.empty() && search->find_live_status() == nullptr)
-    co_await query_name_index(*search);
+  if (!search->result && search->find_live_status() == nullptr) co_await query_name_index(*search);
   while (!search->result && search->pending_count > 0) {
     const bool is_conclusive = search->find_live_status() != nullptr || !can_hide_volume(*search);
     if (is_conclusive && get_time() >= straggler_deadline) break;
     co_await search->changed.wait_until(is_conclusive ? straggler_deadline : Instant::max());
   }
   discard_banned_reports(*search);
-  // The volume may be on nodes that were discovered during the search.
-  if (!search->result && search->latest.empty()) {
-    if (!is_sweep_running_) reload_inventory();
-    if (nodes_.size() > node_count) co_return co_await locate_volume(search->name, search->volume);
-  }
-  if (!search->result) search->result = conclude_search(*search);
-  co_return *search->result;
 }
 
 Task<> Locator::query_name_index(Search& search) {
@@ -103,9 +118,12 @@ Task<> Locator::query_name_index(Search& search) {
     if (!search.unanswered.contains(node.name)) answering_names.push_back(node.name);
   }
   QueryNamesRequest request{.names = {search.name}};
+  if (search.volume && search.name.empty())
+    request = {.first_page = get_name_page(search.root), .end_page = get_name_page(search.root) + 1};
   request.roster = co_await discover_roster(transport_, std::move(answering_names));
-  if (Result<NameEntries> entries = co_await query_names(transport_, std::move(request)))
-    search.registered = std::move(*entries);
+  Result<NameEntries> entries = co_await query_names(transport_, std::move(request));
+  search.is_index_unreachable = !entries && entries.error().code == ErrorCode::unreachable;
+  if (entries) search.registered = std::move(*entries);
 }
 
 bool Locator::admit_report(const Member& reporter, const std::vector<NodeId>& banned_nodes) {
@@ -183,7 +201,7 @@ Task<Done> Locator::query_node(NodeEntry node, Searches searches) {
     Result<ScanReply> reply = co_await call;
     if (reply && !admit_report(reply->node.node, reply->node.intent.banned_nodes))
       reply = make_retired_error(node.name);
-    if (reply || reply.error().code != ErrorCode::permission_denied) {
+    if (reply || reply.error().code != ErrorCode::permission_denied || is_handshake_refusal(reply.error())) {
       std::multimap<std::string_view, const VolumeStatus*> statuses;
       if (reply) {
         for (const VolumeStatus& status : reply->volumes)
@@ -239,10 +257,12 @@ void Locator::record_status(const std::shared_ptr<Search>& search, const VolumeS
 
 bool Locator::can_hide_volume(const Search& search) const {
   if (search.has_discarded_report) return true;
-  // The caller has seen this volume, and a member that has lost its disk no longer knows it.
-  if (search.volume) return !search.unanswered.empty();
+  // The caller has seen this volume. A member may have lost its disk, or be missing from the inventory.
+  if (search.volume)
+    return !search.unanswered.empty() || !search.registered || search.registered->contains(search.root);
+  if (search.is_index_unreachable && search.unanswered.empty()) return true;  // The inventory lacks the registrars.
   if (search.registered) {
-    return !search.unanswered.empty() && std::ranges::any_of(*search.registered, [&](const auto& entry) {
+    return std::ranges::any_of(*search.registered, [&](const auto& entry) {
       const auto reported = search.latest.find(entry.first);
       if (reported == search.latest.end()) return may_have_name(entry.second, search.name);
       const Configuration& configuration = reported->second.configuration;
@@ -266,7 +286,14 @@ bool Locator::can_hide_volume(const Search& search) const {
 
 Result<VolumeStatus> Locator::conclude_search(const Search& search) const {
   if (const VolumeStatus* status = search.find_live_status()) return *status;
+  if (search.handshake_refusal_count > search.answer_count) return std::unexpected(search.handshake_refusal);
   if (!can_hide_volume(search)) return make_error(ErrorCode::not_found, "volume '{}' does not exist", search.name);
+  if (search.unanswered.empty()) {
+    return make_error(
+        ErrorCode::unreachable,
+        "volume '{}' is on none of the {} known nodes, but the name index does not exclude it; update cluster.toml",
+        search.name, nodes_.size());
+  }
   return make_error(ErrorCode::unreachable, "volume '{}' was not found, but {} of {} nodes did not answer", search.name,
                     search.unanswered.size(), nodes_.size());
 }

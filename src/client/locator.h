@@ -18,10 +18,10 @@ class Locator {
   explicit Locator(Transport& transport) : transport_(transport) {}
 
   // Yields the status of the first owner that confirms its role, or else the highest generation that a node reports.
-  // A nonzero `volume` restricts the search to that id, and the result may then be its deletion. Fails with
-  // `not_found` only if the name index, or without one the count of the unresponsive nodes, excludes the volume, and
-  // with `unreachable` otherwise.
-  Task<Result<VolumeStatus>> locate_volume(std::string name, VolumeId volume = {});
+  // A nonzero `volume` restricts the search to that id, and the result may then be its deletion. `root` is its root, if
+  // it is a further shard. Fails with `not_found` only if the name index, or without one the count of the unresponsive
+  // nodes, excludes the volume, and with `unreachable` otherwise.
+  Task<Result<VolumeStatus>> locate_volume(std::string name, VolumeId volume = {}, VolumeId root = {});
 
   // Adopts the bans that `reporter` knows. Returns false if it is banned itself, so that its report is void (R21).
   bool admit_report(const Member& reporter, const std::vector<NodeId>& banned_nodes);
@@ -32,6 +32,7 @@ class Locator {
   struct Search;
   using Searches = std::vector<std::shared_ptr<Search>>;
 
+  Task<> run_search(std::shared_ptr<Search> search);
   Task<> run_sweep();
   void reload_inventory();
   Task<> hold_window_slot(NodeEntry node, Searches searches);

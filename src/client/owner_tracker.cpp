@@ -1,6 +1,7 @@
 #include "client/owner_tracker.h"
 
 #include "base/metrics.h"
+#include "ownership/shards.h"
 #include "protocol/client_messages.h"
 
 namespace fhv {
@@ -99,6 +100,16 @@ Task<bool> OwnerTracker::wait_for_report(std::uint64_t report_count, Instant dea
     co_await changed_.wait_until(std::min(deadline, get_time() + kRecheckInterval));
   }
   co_return true;
+}
+
+Task<bool> OwnerTracker::is_credential_accepted() {
+  const LocateRequest request{.name = configuration_.properties.name, .volume = configuration_.volume};
+  const std::array node_names{configuration_.mirror.name, configuration_.witness.name};
+  for (const std::string& node_name : node_names) {
+    const Result<VolumeStatus> status = co_await transport_.call(node_name, request);
+    if (status || status.error().code == ErrorCode::not_found) co_return true;
+  }
+  co_return false;
 }
 
 void OwnerTracker::start_poll(const std::string& node_name, Generation generation) {
@@ -205,8 +216,8 @@ Task<> OwnerTracker::search_fleet() {
                                            "Fleet-wide searches for a volume whose cached members did not lead to it.");
   ++search_count;
   next_search_time_ = Instant::max();
-  const Result<VolumeStatus> status =
-      co_await locator_.locate_volume(configuration_.properties.name, configuration_.volume);
+  const Result<VolumeStatus> status = co_await locator_.locate_volume(
+      configuration_.properties.name, configuration_.volume, get_root_id(configuration_));
   next_search_time_ = get_time() + draw_jitter(kFleetSearchDelay);
   if (status) {
     observe_status(*status);

@@ -64,6 +64,8 @@ class OwnerTracker {
   void start_polls();
   // Polls until get_report_count() exceeds `report_count` or the volume is deleted. Yields false at `deadline`.
   Task<bool> wait_for_report(std::uint64_t report_count, Instant deadline);
+  // Yields true if the mirror or the witness accepts this process's credential.
+  Task<bool> is_credential_accepted();
 
  private:
   using PollKey = std::pair<std::string, Generation>;

@@ -1,6 +1,7 @@
 #include "client/routed_volume.h"
 
 #include "base/metrics.h"
+#include "rpc/handshake_refusal.h"
 #include "volume/request_class.h"
 
 namespace fhv {
@@ -94,6 +95,7 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     }
     error = std::move(reply.error());
     if (error.code == ErrorCode::conflict) break;
+    if (is_handshake_refusal(error) && co_await tracker_.is_credential_accepted()) error.code = ErrorCode::unreachable;
     count_failure(error.code);
     const bool may_still_arrive = call.is_mutation && is_outcome_unknown(error.code);
     may_have_executed |= may_still_arrive;
@@ -143,7 +145,8 @@ Task<Result<std::shared_ptr<VolumeClient>>> RoutedVolume::open_shard(VolumeId sh
 Task<Status> RoutedVolume::locate_shard(VolumeId shard) {
   const Instant deadline = get_time() + get_failover_timeout();
   for (Duration backoff = 50ms;; backoff = std::min<Duration>(2 * backoff, 1s)) {
-    Result<VolumeStatus> status = co_await locator_.locate_volume(get_configuration().properties.name, shard);
+    Result<VolumeStatus> status =
+        co_await locator_.locate_volume(get_configuration().properties.name, shard, get_configuration().volume);
     if (status) {
       shards_[shard] = std::make_shared<RoutedVolume>(transport_, locator_, options_, std::move(status->configuration),
                                                       limited_traffic_);

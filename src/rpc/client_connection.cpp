@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/log.h"
+#include "rpc/handshake_refusal.h"
 
 namespace fhv {
 namespace {
@@ -214,6 +215,7 @@ void ClientConnection::fail_calls(const Error& cause) {
   if (link_ == nullptr) {
     const bool is_denied = cause.code == ErrorCode::permission_denied;
     error = {is_denied ? cause.code : ErrorCode::unreachable, fmt::format("node {}: {}", node_.name, cause.message)};
+    if (is_denied) error.detail = Bytes::copy_from(kHandshakeRefusalDetail);
     if (is_denied || cause.code == ErrorCode::unsupported) log_handshake_refusal(error);
   }
   for (const auto& [call_id, call] : std::exchange(pending_, {})) call.result.set_value(std::unexpected(error));

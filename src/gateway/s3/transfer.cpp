@@ -89,6 +89,7 @@ Task<S3Result<Bytes>> ObjectReader::fetch_range(bucket::Segment segment) {
 }
 
 void ContentWriter::mark_published() {
+  renewal_.cancel();
   blob_ = 0;
   if (shard_blob_) report_step("published");
 }
@@ -145,8 +146,7 @@ Task<S3Result<ContentDigests>> ContentWriter::write_content(ContentSource& sourc
 
 Task<S3Status> ContentWriter::write_blob(ContentSource& source, ContentHasher& hasher) {
   ChunkPipeline pipeline;
-  TaskScope scope;
-  scope.spawn(renew_lease());
+  renewal_.spawn(renew_lease());
   for (std::uint64_t offset = 0;;) {
     const std::size_t max_length = pipeline.reserve_chunk();
     if (max_length == 0) {

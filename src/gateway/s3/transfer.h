@@ -83,6 +83,7 @@ class ContentWriter {
   bucket::BlobId blob_ = 0;
   std::optional<bucket::ShardBlob> shard_blob_;
   ByteChain unstaged_;
+  TaskScope renewal_;  // Lasts until the publication, which can wait for the bucket's limit.
 };
 
 }  // namespace fhv::s3

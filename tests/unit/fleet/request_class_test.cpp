@@ -6,6 +6,7 @@
 #include "client/file_client.h"
 #include "client/snapshot_client.h"
 #include "fleet/move.h"
+#include "gateway/s3/transfer.h"
 #include "shard_fixture.h"
 
 namespace fhv {
@@ -97,6 +98,42 @@ TEST_F(RequestClassTest, BlobLeasesSkipTheLimit) {
   EXPECT_TRUE(succeeds_within(1s, execute_operation(*volume, RenewBlob{blob})));
   EXPECT_TRUE(succeeds_within(1s, execute_operation(*volume, ReadChunk{blob})));
   EXPECT_FALSE(succeeds_within(1min, execute_operation(*volume, ReadChunk{blob, {0, 1}})));
+}
+
+class ZeroChunks final : public s3::ContentSource {
+ public:
+  Task<s3::S3Result<Bytes>> read_chunk(std::size_t max_length) override {
+    const std::size_t length = std::min(max_length, remaining_bytes);
+    remaining_bytes -= length;
+    co_return Bytes::allocate_zeroed(length);
+  }
+  std::size_t remaining_bytes = 2 * bucket::kChunkSize;
+};
+
+Task<s3::S3Status> put_two_chunks(Transport& transport, s3::AccessKey key) {
+  const std::unique_ptr<Client> client = create_client(transport, {});
+  s3::Gateway gateway(transport, *client, {});
+  s3::BucketHandle handle(gateway, key, key.name);
+  FHV_TRY(co_return, co_await handle.open_volume());
+  s3::ContentWriter writer(handle);
+  ZeroChunks source;
+  FHV_TRY(co_return, co_await writer.write_content(source, {"key", source.remaining_bytes}, {}));
+  FHV_TRY(co_return, co_await handle.execute(bucket::PutObject{.key = "key", .blob = writer.get_blob()}));
+  writer.mark_published();
+  co_return s3::S3Status();
+}
+
+TEST_F(RequestClassTest, PutKeepsItsLeaseWhileItsPublicationWaitsForTheLimit) {
+  const auto volume = create_and_open({.name = "bucket", .kind = VolumeKind::bucket, .bandwidth_limit = 10 * kKiB});
+  const s3::AccessKey key{.id = bucket::KeyId{1}, .name = "bucket"};
+  ASSERT_TRUE(caller->run_task(bucket::execute_operation(*volume, bucket::PutKey{key.id, s3::format_access_key(key)})));
+  // Every mutation reclaims the blobs whose leases have ended.
+  caller->spawn([](VolumeClient& root) -> Task<> {
+    for (;; co_await sleep_for(10s))
+      std::ignore = co_await bucket::execute_operation(root, bucket::PutKey{bucket::KeyId{2}, "other"});
+  }(*volume));
+  const s3::S3Status status = caller->run_task(put_two_chunks(get_transport(), key));
+  EXPECT_TRUE(status) << status.error().message;
 }
 
 TEST_F(RequestClassTest, RenewalsBypassAStalledDataConnection) {
