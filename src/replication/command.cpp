@@ -1,6 +1,7 @@
 #include "replication/command.h"
 
 #include "base/codec.h"
+#include "volume/file/export_rules.h"
 #include "volume/snapshot/executor.h"
 
 namespace fhv {
@@ -56,6 +57,9 @@ Result<Bytes> run_mutation(Transaction& transaction, const Configuration& config
   }
   Result<Bytes> result = execute_request(transaction, configuration, request);
   if (!result) return result;
+  // A client that may not write must not use the tree's space for stored results either.
+  if (configuration.properties.kind == VolumeKind::file && !id.is_ordered && file::is_export_refusal(*result))
+    return result;
   if (!stored) expire_slots(transaction, unix_seconds);
   SlotValue slot{id.number, unix_seconds, *result};
   if (!id.is_ordered) slot.position = {request.target.generation, transaction.get_sequence()};

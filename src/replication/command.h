@@ -18,7 +18,7 @@ struct SlotValue {
 std::string make_slot_key(ClientId client, std::uint32_t slot);
 
 // Returns the request's result. A repeated mutation returns its stored result and leaves `transaction` without
-// operations; a new one always adds some.
+// operations; a new one adds some, unless a tree's export rules refuse it.
 Result<Bytes> run_command(OwnerTransaction& transaction, const Configuration& configuration, const IoRequest& request);
 
 }  // namespace fhv

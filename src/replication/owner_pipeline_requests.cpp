@@ -137,6 +137,8 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
                          configuration_.properties.name, request.base->position.sequence);
   }
   const bool has_punch = std::ranges::count(mutation.operations, Operation::Type::punch_extent, &Operation::type) > 0;
+  // A refusal by the export rules logs nothing, so it is confirmed like a read.
+  const bool needs_confirmation = mutation.operations.empty() && !request.request_id->is_ordered;
   if (!mutation.operations.empty()) {
     if (priority == Priority::tenant) charge_limits(request.data.size());
     uncommitted_bytes_ += payload_bytes;
@@ -148,7 +150,8 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
     if (priority == Priority::maintenance && snapshot::starts_work(*snapshot::decode_command(request.snapshot_command)))
       scope_.spawn(report_snapshot_work(get_copy().get_last_sequence()));
   }
-  if (!co_await wait_for_commit(get_copy().get_last_sequence())) {
+  if (!co_await wait_for_commit(get_copy().get_last_sequence()) ||
+      (needs_confirmation && !co_await confirm_generation())) {
     co_return make_error(ErrorCode::unknown, "generation {} of volume '{}' ended before the write was on both copies",
                          configuration_.generation, configuration_.properties.name);
   }

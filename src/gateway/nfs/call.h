@@ -47,6 +47,10 @@ class NfsCall {
   template <typename Request>
   Task<FileResult<typename Request::Reply>> execute(Request command, Bytes payload = {}) {
     bool may_have_run = Request::kIsMutation && prepare_mutation();
+    if (!may_have_run && (exceeds_budget || peer.tree_calls.is_stalled(volume))) co_return std::unexpected(kRefused);
+    const TreeCalls::Entry entry(peer.tree_calls, volume);
+    if (max_result_size > 0)
+      result_memory = co_await service.memory->reserve_bytes({volume, peer.address}, max_result_size);
     while (true) {
       const FileResult<FileClient> tree = co_await open_tree();
       FileResult<typename Request::Reply> reply = std::unexpected(tree ? 0 : tree.error());
@@ -83,6 +87,9 @@ class NfsCall {
   const Bytes arguments;
   Bytes trailing_arguments;  // What follows the procedure's argument type.
   VolumeId volume;
+  bool exceeds_budget = false;      // As in execute_rpc_call.
+  std::size_t max_result_size = 0;  // A procedure with a large result sets it, and `execute` reserves the memory.
+  MemoryBudget::Reservation result_memory;
   std::string result;  // What follows the status of a successful call.
   Bytes result_data;   // Follows `result`, and is padded.
 

@@ -78,8 +78,9 @@ Outcome read_link(NfsCall& call, const nfs_fh3& handle) {
 Outcome read_file(NfsCall& call, const READ3args& arguments) {
   const auto inode = call.resolve_handle(arguments.file);
   FHV_CO_RETURN_IF_ERROR(inode);
-  const auto reply = co_await call.execute(
-      Read{*inode, arguments.offset, std::min(arguments.count, kMaxNfsTransferSize), DataAccess::by_mode_or_owner});
+  const std::uint32_t length = std::min(arguments.count, kMaxNfsTransferSize);
+  call.max_result_size = length;
+  const auto reply = co_await call.execute(Read{*inode, arguments.offset, length, DataAccess::by_mode_or_owner});
   FHV_CO_RETURN_IF_ERROR(reply);
   call.result_data = reply->data;
   const auto count = static_cast<unsigned>(reply->data.size());
@@ -190,6 +191,7 @@ Outcome list_entries(NfsCall& call, const READDIR3args& arguments, unsigned max_
   const auto inode = call.resolve_handle(arguments.dir);
   FHV_CO_RETURN_IF_ERROR(inode);
   const unsigned max_count = max_size / (is_plus ? kMinPlusEntrySize : kMinEntrySize);
+  call.max_result_size = std::min(max_size, kMaxNfsTransferSize);
   const auto page = co_await call.execute(ListDirectory{*inode, arguments.cookie, max_count, is_plus});
   FHV_CO_RETURN_IF_ERROR(page);
 

@@ -6,16 +6,21 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/try.h"
 #include "client/caller_connection.h"
 #include "io/deadline_timer.h"
+#include "io/scoped_amount.h"
 #include "volume/file/export_rules.h"
 
 namespace fhv::file {
 namespace {
 
 constexpr std::size_t kMaxConnectionCount = 4096;
-constexpr std::size_t kMaxPendingCallCount = 64;  // Per connection; further calls wait in the socket.
-constexpr std::size_t kMaxReplyBacklog = 8 * kMiB;
+// Per connection, and until the reply is sent. Further calls wait in the socket.
+constexpr std::size_t kMaxPendingCallCount = 64;
+constexpr std::size_t kMaxStalledCallCount = 192;            // In addition; see TreeCalls.
+constexpr std::size_t kMaxUnreservedRecordSize = 2 * kKiB;   // Above a call's header and first file handle.
+constexpr std::size_t kMaxBufferedFragmentSize = 64 * kKiB;  // A larger one is read only after its reservation.
 constexpr std::size_t kMaxRecordSize = kMaxNfsTransferSize + 4 * kKiB;
 constexpr std::size_t kLargeRecordSize = kMaxNfsTransferSize / 4;
 constexpr std::size_t kMaxFragmentCount = 1024;
@@ -23,6 +28,7 @@ constexpr std::uint32_t kLastFragmentBit = 1U << 31;
 constexpr Duration kFirstCallTimeout = 10s;
 constexpr Duration kRecordTimeout = 60s;
 constexpr Duration kIdleTimeout = 6min;  // Linux closes an idle connection itself after 5 minutes.
+constexpr Duration kReplyTimeout = 3min;
 constexpr Duration kIdleSampleInterval = 100ms;
 
 class Connection {
@@ -32,12 +38,12 @@ class Connection {
 
   Task<> serve() {
     scope_.spawn(sample_idle_time());
+    scope_.spawn(close_when_stalled());
     for (Duration timeout = kFirstCallTimeout;; timeout = kIdleTimeout) {
       timer_.clear_deadline();
-      while (pending_count_ >= kMaxPendingCallCount) co_await call_finished_.wait();
+      while (!can_read_call()) co_await call_finished_.wait_for(TreeCalls::kStallTime / 2);
       timer_.set_timeout(timeout);
-      co_await writer_.wait_for_backlog(kMaxReplyBacklog);
-      Result<Bytes> record = co_await read_record();
+      Result<Record> record = co_await read_record();
       if (!record) {
         if (record.error().code == ErrorCode::invalid_argument) close_connection(record.error());
         co_return;
@@ -47,42 +53,87 @@ class Connection {
   }
 
  private:
-  Task<Result<Bytes>> read_record() {
+  struct Record {
     ByteChain fragments;
+    MemoryBudget::Reservation memory;
+    bool exceeds_budget = false;
+  };
+
+  bool can_read_call() const {
+    return pending_count_ < kMaxPendingCallCount ||
+           pending_count_ <
+               kMaxPendingCallCount + std::min(peer_.tree_calls.count_stalled_calls(), kMaxStalledCallCount);
+  }
+
+  Task<Result<Record>> read_record() {
+    Record record;
     std::size_t size = 0;
     for (std::uint32_t mark = 0; (mark & kLastFragmentBit) == 0;) {
-      is_between_records_ = fragments.empty();
+      const bool is_first = record.fragments.empty();
+      is_between_records_ = is_first;
       const Result<Bytes> header = co_await reader_.read_exactly(sizeof mark);
       is_between_records_ = false;
-      if (!header) co_return header;
-      if (fragments.empty()) timer_.set_timeout(kRecordTimeout);
+      FHV_TRY(co_return, header);
+      if (is_first) timer_.set_timeout(kRecordTimeout);
       std::memcpy(&mark, header->data(), sizeof mark);
       mark = std::byteswap(mark);
-      size += mark & ~kLastFragmentBit;
-      if (size > kMaxRecordSize || fragments.size() == kMaxFragmentCount) {
+      const std::size_t length = mark & ~kLastFragmentBit;
+      size += length;
+      if (size > kMaxRecordSize || record.fragments.size() == kMaxFragmentCount) {
         co_return make_error(ErrorCode::invalid_argument, "a record of {} bytes exceeds {} bytes or {} fragments", size,
                              kMaxRecordSize, kMaxFragmentCount);
       }
+      FHV_TRY_VALUE(
+          co_return, start,
+          co_await reader_.read_exactly(length > kMaxBufferedFragmentSize ? kMaxUnreservedRecordSize : length));
+      const std::size_t max_size = (mark & kLastFragmentBit) != 0 ? size : kMaxRecordSize;
+      if (is_first && max_size > kMaxUnreservedRecordSize)
+        co_await reserve_memory(record, find_call_tree(service_, start.view()), max_size);
+      if (start.size() == length) {
+        record.fragments.push_back(std::move(start));
+        continue;
+      }
+      reader_.unread(std::move(start));
       // Another connection's large write leaves first, so that the gateway and the owner work at the same time.
       if (size >= kLargeRecordSize) co_await defer_until_idle();
-      Result<Bytes> fragment = co_await reader_.read_exactly(mark & ~kLastFragmentBit);
-      if (!fragment) co_return fragment;
-      fragments.push_back(std::move(*fragment));
+      FHV_TRY_VALUE(co_return, fragment, co_await reader_.read_exactly(length));
+      record.fragments.push_back(std::move(fragment));
     }
-    co_return Bytes::concatenate(fragments);
+    co_return record;
   }
 
-  Task<> answer_call(Bytes record) {
-    ++pending_count_;
-    Result<ByteChain> reply = co_await execute_rpc_call(service_, peer_, std::move(record));
-    --pending_count_;
-    call_finished_.notify_all();
+  // A shared connection does not wait for one tree's memory. It reads the call only to refuse it.
+  Task<> reserve_memory(Record& record, VolumeId tree, std::size_t size) {
+    timer_.clear_deadline();
+    const Duration timeout = tree == exhausted_tree_ ? 0s : TreeCalls::kStallTime;
+    const Instant deadline = peer_.tree_calls.is_shared() ? get_time() + timeout : Instant::max();
+    record.memory = co_await service_.memory->reserve_bytes({tree, peer_.address}, size, deadline);
+    record.exceeds_budget = !record.memory;
+    exhausted_tree_ = record.exceeds_budget ? std::optional(tree) : std::nullopt;
+    if (record.exceeds_budget) record.memory = co_await service_.memory->reserve_bytes({{}, peer_.address}, size);
+    timer_.set_timeout(kRecordTimeout);
+  }
+
+  Task<> answer_call(Record record) {
+    const auto pending = std::make_shared<ScopedAmount>(pending_count_, 1, call_finished_);
+    Bytes call = Bytes::concatenate(std::exchange(record.fragments, {}));
+    Result<ByteChain> reply = co_await execute_rpc_call(service_, peer_, std::move(call), record.exceeds_budget);
     if (!reply) co_return close_connection(reply.error());
     if (reply->empty()) co_return;
     if (peer_.resends.needs_empty_input() && is_input_empty()) peer_.resends.record_empty_input();
     const std::uint32_t mark = std::byteswap(static_cast<std::uint32_t>(get_total_size(*reply)) | kLastFragmentBit);
     reply->insert(reply->begin(), Bytes::copy_from({reinterpret_cast<const char*>(&mark), sizeof mark}));
+    reply->back() = attach_owner(reply->back(), pending);
     writer_.enqueue(std::move(*reply));
+  }
+
+  Task<> close_when_stalled() {
+    while (true) {
+      const bool had_backlog = writer_.get_backlog_size() > 0;
+      const std::uint64_t transferred_size = stream_.get_transferred_size();
+      co_await sleep_for(kReplyTimeout);
+      if (had_backlog && stream_.get_transferred_size() == transferred_size) stream_.shut_down();
+    }
   }
 
   bool is_input_empty() const {
@@ -110,12 +161,13 @@ class Connection {
   PeerWatch* const watch_ = stream_.watch_peer();
   SocketConnection connection_{watch_, /*is_pipelined=*/true};
   NfsPeer peer_;
+  std::size_t pending_count_ = 0;
+  Signal call_finished_;
   BufferedReader reader_{stream_};
   BatchWriter writer_{stream_};
   DeadlineTimer timer_{[this] { stream_.shut_down(); }};
-  std::size_t pending_count_ = 0;
+  std::optional<VolumeId> exhausted_tree_;  // That of the last reservation, if it failed.
   bool is_between_records_ = false;
-  Signal call_finished_;
   TaskScope scope_;
 };
 

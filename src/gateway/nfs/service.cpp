@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "gateway/nfs/call.h"
+#include "volume/file/export_rules.h"
 
 namespace fhv::file {
 namespace {
@@ -53,7 +54,7 @@ ByteChain make_reply(unsigned xid, std::initializer_list<unsigned> words, std::s
 
 // The tree stores every other result of a mutation, and repeats it for a retransmission.
 bool is_unstored_error(int error_number) {
-  return error_number == kRefused || error_number == ENOSPC || error_number == EIO;
+  return error_number == kRefused || error_number == ENOSPC || error_number == EIO || is_export_refusal(error_number);
 }
 
 Task<FileResult<void>> run_unless_refused(const Procedure& procedure, NfsCall& call) {
@@ -74,6 +75,7 @@ Task<Result<ByteChain>> run_procedure(const Procedure& procedure, NfsCall& call,
     if (const std::size_t padding = -call.result_data.size() % kXdrUnitSize; padding > 0) {
       reply.push_back(Bytes::allocate_zeroed(padding));
     }
+    if (call.result_memory) reply.back() = attach_owner(reply.back(), call.result_memory);
     co_return reply;
   }
   if (outcome.error() == kGarbageArguments) co_return make_reply(xid, {GARBAGE_ARGS});
@@ -124,7 +126,19 @@ Task<FileResult<FileClient>> NfsCall::open_tree() const {
   co_return tree;
 }
 
-Task<Result<ByteChain>> execute_rpc_call(const NfsService& service, NfsPeer& peer, Bytes record) {
+Bytes attach_owner(const Bytes& bytes, std::shared_ptr<void> owner) {
+  return {std::make_shared<std::pair<Bytes, std::shared_ptr<void>>>(bytes, std::move(owner)), bytes.mutable_data(),
+          bytes.size()};
+}
+
+VolumeId find_call_tree(const NfsService& service, std::string_view record_start) {
+  const XdrValue header(xdr_call_header, record_start);
+  if (!header) return {};
+  const XdrValue handle(xdr_nfs_fh3, record_start.substr(header.get_size()));
+  return handle ? service.handles.decode_handle(view_opaque(*handle)).value_or(FileAddress{}).volume : VolumeId{};
+}
+
+Task<Result<ByteChain>> execute_rpc_call(const NfsService& service, NfsPeer& peer, Bytes record, bool exceeds_budget) {
   static Metric& call_count = get_metric(MetricType::counter, "fhv_nfs_calls_total", "NFS and MOUNT calls received.");
   ++call_count;
   const XdrValue header(xdr_call_header, record.view());
@@ -152,6 +166,7 @@ Task<Result<ByteChain>> execute_rpc_call(const NfsService& service, NfsPeer& pee
   // A duplicate could be refused while the original goes on to succeed.
   if (!peer.pending_calls.insert(request_id.number).second) co_return ByteChain{};
   NfsCall call(service, peer, std::move(*caller), xid, request_id, arguments);
+  call.exceeds_budget = exceeds_budget;
   Result<ByteChain> reply = co_await run_procedure(procedure, call, xid);
   peer.pending_calls.erase(request_id.number);
   co_return reply;

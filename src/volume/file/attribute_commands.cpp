@@ -86,6 +86,7 @@ FileResult<GetAttributes::Reply> run_command(Tree& tree, const GetAttributes& co
   const Attributes& file = inode->attributes;
   GetAttributes::Reply reply{file, get_granted_access(tree.caller, file), tree.current_time,
                              is_owner_or_root(tree.caller, file) && !tree.is_export_read_only};
+  if (tree.is_export_read_only) reply.granted_access &= ~W_OK;
   reply.parent = inode->parent;
   return reply;
 }

@@ -88,6 +88,14 @@ std::string format_export_rule(const ExportRule& rule) {
                      rule.is_read_only ? "ro" : "rw", rule.squashes_root ? "root_squash" : "no_root_squash");
 }
 
+bool is_export_refusal(const Bytes& response) {
+  struct ResponsePrefix {
+    std::uint32_t error_number = 0;
+  };
+  const Result<ResponsePrefix> prefix = decode<ResponsePrefix>(response);
+  return prefix && is_export_refusal(static_cast<int>(prefix->error_number));
+}
+
 FileResult<void> apply_export_rules(Tree& tree, bool is_mutation) {
   for (const ExportRule& rule : load_export_rules(tree)) {
     if (!matches_address(rule, tree.caller.export_address)) continue;

@@ -17,4 +17,8 @@ Result<ExportRule> parse_export_rule(const std::string& text);
 // Precondition: `rule` came from parse_export_rule or GetExportRules.
 std::string format_export_rule(const ExportRule& rule);
 
+inline bool is_export_refusal(int error_number) { return error_number == kExportDenied || error_number == EROFS; }
+// `response` is an encoded FileResponse.
+bool is_export_refusal(const Bytes& response);
+
 }  // namespace fhv::file

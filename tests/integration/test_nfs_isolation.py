@@ -1,0 +1,100 @@
+"""One NFS client, or one tree, takes neither another's rights nor its resources."""
+
+import re
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import nfs_client as nfs
+from harness import wait_until
+from harness.files import create_tree, send_verb
+from harness.nfs_client import NfsClient
+
+ACCESS, PATHCONF = 4, 20
+ACCESS_READ_AND_LOOKUP, ACCESS_ALL = 0x03, 0x1F
+MIB = 1 << 20
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(create_module_cluster):
+    return create_module_cluster(3)
+
+
+@pytest.fixture
+def gateway(shared_cluster):
+    server = shared_cluster.start_gateway("nfs", "--retry-timeout", "120s")
+    yield server
+    server.stop()
+
+
+@pytest.fixture
+def tree(shared_cluster):
+    return create_tree(shared_cluster)
+
+
+def test_unread_replies_are_bounded_and_delay_no_other_client(shared_cluster, gateway, tree):
+    def read_resident_size():
+        return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{gateway.process.pid}/status").read_text())[1]) * 1024
+
+    def create_large_file(client, name):
+        file = client.create_file(client.mount(name), b"file")
+        assert client.call(nfs.WRITE, file, 0, 0, MIB, nfs.FILE_SYNC, b"x" * MIB)[0] == nfs.OK
+        return file
+
+    other_tree = create_tree(shared_cluster)
+    clients = [NfsClient(gateway) for _ in range(16)]
+    file = create_large_file(clients[0], tree)
+    initial_size = read_resident_size()
+    for client in clients:
+        for _ in range(64):
+            client.send_call(nfs.READ, file, 0, 0, MIB)
+    wait_until(lambda: read_resident_size() > initial_size + 128 * MIB, "the gateway to buffer replies")
+    time.sleep(1)
+    # This reply follows those of all earlier reads on the gateway's connection to the owner.
+    assert NfsClient(gateway, source_host="127.0.0.2").call(nfs.READ, file, 0, 0, MIB)[0] == nfs.OK
+    create_large_file(NfsClient(gateway), other_tree)
+    assert read_resident_size() < initial_size + 768 * MIB
+
+
+def test_detached_tree_does_not_block_another_on_the_same_connection(shared_cluster, gateway, tree):
+    client = NfsClient(gateway)
+    detached_root, root = client.mount(tree), client.mount(create_tree(shared_cluster))
+    send_verb(shared_cluster, "detach", tree)
+    names = {client.next_xid + index: b"%d" % index for index in range(200)}
+    for name in names.values():
+        client.send_call(nfs.MKDIR, detached_root, name, *nfs.NO_ATTRIBUTES)
+    other_xid = client.next_xid
+    client.send_call(nfs.GETATTR, root)
+    statuses = {}
+    while other_xid not in statuses:
+        statuses[client.reply_xid] = client.receive_result()[0]
+    assert statuses.pop(other_xid) == nfs.OK
+
+    send_verb(shared_cluster, "attach", tree)
+    while len(statuses) < len(names):
+        statuses[client.reply_xid] = client.receive_result()[0]
+    for xid, name in names.items():
+        expected_status = {nfs.OK: nfs.OK, nfs.JUKEBOX: nfs.NOENT}[statuses[xid]]
+        assert client.call(nfs.LOOKUP, detached_root, name)[0] == expected_status
+
+
+@pytest.mark.parametrize(("rule", "expected_status"), [("127.0.0.1,ro", nfs.ROFS), ("--none", nfs.ACCES)])
+def test_refused_changes_allocate_nothing(shared_cluster, gateway, tree, rule, expected_status):
+    client = NfsClient(gateway)
+    root = client.mount(tree)
+    shared_cluster.run("export", "set", tree, rule)
+    allocated_bytes = shared_cluster.get_volume(tree)["allocated_bytes"]
+    for _ in range(100):
+        assert client.call(nfs.REMOVE, root, b"absent")[0] == expected_status
+    assert shared_cluster.get_volume(tree)["allocated_bytes"] == allocated_bytes
+
+
+def test_export_rules_apply_to_access_fsinfo_and_pathconf(shared_cluster, gateway, tree):
+    client = NfsClient(gateway)
+    root = client.mount(tree)
+    assert client.call(ACCESS, root, ACCESS_ALL)[1][-1] == ACCESS_ALL
+    shared_cluster.run("export", "set", tree, "127.0.0.1,ro")
+    assert client.call(ACCESS, root, ACCESS_ALL)[1][-1] == ACCESS_READ_AND_LOOKUP
+    shared_cluster.run("export", "set", tree, "--none")
+    assert client.call(nfs.FSINFO, root)[0] == client.call(PATHCONF, root)[0] == nfs.ACCES
