@@ -66,11 +66,11 @@ groups:
       - alert: FhvDrainBlocked
         expr: >-
           min by (node, rack) (fhv_fleet_node_roles and fhv_fleet_node_draining == 1) > 0
-          and on () max(fhv_fleet_moves) == 0
+          and max by (node, rack) (fhv_fleet_node_moves) == 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Draining node {{ $labels.node }} holds {{ $value }} roles, and no move is in progress."
+          summary: "Draining node {{ $labels.node }} holds {{ $value }} roles, and none of its volumes is moving."
       - alert: FhvOrchestratorMissing
         expr: absent(fhv_orchestrator_scan_age_seconds < 300)
         for: 5m

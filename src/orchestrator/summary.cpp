@@ -33,7 +33,8 @@ std::string describe_incomplete_mirror(const VolumeView& volume) {
 // Returns why one more failure could lose the volume's data or its I/O, or an empty string.
 std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
   const Configuration& configuration = volume.configuration;
-  if (volume.state == VolumeState::moving) return {};
+  // A handoff passes through outdated and sealed records.
+  const bool is_moving = volume.state == VolumeState::moving;
   if (volume.lost_mutation_count > 0) {
     return fmt::format("STOPPED: both copies of {} writes are lost; see `fhv volume accept-loss`",
                        volume.lost_mutation_count);
@@ -50,8 +51,8 @@ std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
     } else if (has_hung_disk(*status)) {
       condition = fmt::format("on a disk that has hung for {} s", status->disk_stall_ms / 1000);
     } else if (record == nullptr || record->generation != configuration.generation) {
-      condition = "outdated";
-    } else if (record->state == LocalState::recovering || record->state == LocalState::catching_up) {
+      if (!is_moving) condition = "outdated";
+    } else if ((record->state == LocalState::recovering && !is_moving) || record->state == LocalState::catching_up) {
       condition = get_state_name(record->state);
     } else if (is_copy(role) && std::ranges::count(volume.complete_copies, member.name) == 0) {
       condition = role == Role::mirror ? describe_incomplete_mirror(volume) : "incomplete";
@@ -274,6 +275,14 @@ std::string format_fleet_metrics(const FleetView& view) {
                         count_roles);
   writer.add_node_gauge(view.nodes, "fhv_fleet_node_draining", "Whether the node is being drained",
                         [](const NodeStatus& status) { return status.intent.is_draining ? 1 : 0; });
+  std::map<NodeId, std::uint64_t> move_counts;
+  for (const auto& [id, volume] : view.volumes) {
+    if (!volume.move) continue;
+    for (const Role role : {Role::owner, Role::mirror, Role::witness})
+      ++move_counts[get_member(volume.configuration, role).id];
+  }
+  writer.add_node_gauge(view.nodes, "fhv_fleet_node_moves", "Moves of the volumes of which the node is a member",
+                        [&](const NodeStatus& status) { return move_counts[status.node.id]; });
   return writer.text;
 }
 

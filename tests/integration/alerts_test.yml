@@ -18,7 +18,11 @@ tests:
       - {series: 'fhv_fleet_stalled_moves', values: 0x10 1x50}
       - {series: 'fhv_fleet_node_draining{node="n2"}', values: 1x60}
       - {series: 'fhv_fleet_node_roles{node="n2"}', values: 4x60}
-      - {series: 'fhv_fleet_moves', values: 4x10 0x50}
+      - {series: 'fhv_fleet_node_moves{node="n2"}', values: 4x10 0x50}
+      - {series: 'fhv_fleet_node_draining{node="n5"}', values: 1x60}
+      - {series: 'fhv_fleet_node_roles{node="n5"}', values: 4x60}
+      - {series: 'fhv_fleet_node_moves{node="n5"}', values: 1x60}
+      - {series: 'fhv_fleet_moves', values: 5x10 1x50}
       - {series: 'fhv_orchestrator_scan_age_seconds', values: 5x10}
       - {series: 'fhv_checksum_repairs_total{instance="n3"}', values: _x11 1x90}
       - {series: 'fhv_store_log_damage_total{instance="n4"}', values: _x11 1x90}
