@@ -14,6 +14,10 @@ constexpr Duration kProbeTimeout = 2500ms;
 constexpr Duration kMaxRefusalTime = 500ms;
 constexpr Duration kHandshakeTime = 2ms;  // This process's share of each new connection.
 
+void mark_unresponsive(NodeHealth& health) {
+  if (!health.unresponsive_since) health.unresponsive_since = health.outage_start = get_time();
+}
+
 }  // namespace
 
 NodeMonitor::NodeMonitor(Transport& transport) : transport_(transport) { tasks_.spawn(run_probes()); }
@@ -44,7 +48,7 @@ Task<> NodeMonitor::run_probes() {
 // its last two nodes looking like isolated failures whose grace period is over.
 void NodeMonitor::extend_grace(Instant outage_start) {
   for (auto& [name, health] : nodes_) {
-    if (health.unresponsive_since && std::chrono::abs(*health.unresponsive_since - outage_start) < kOutageSpread)
+    if (health.unresponsive_since && std::chrono::abs(health.outage_start - outage_start) < kOutageSpread)
       health.unresponsive_since = get_time();
   }
 }
@@ -73,11 +77,10 @@ Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
           fmt::format("its disk has not completed a write for {} s", health.last_status->disk_stall_ms / 1000);
       // The requests that wait for that disk would hold up their volumes until they time out.
       if (!health.unresponsive_since) transport_.disconnect(name);
-      health.unresponsive_since = health.unresponsive_since.value_or(get_time());
+      mark_unresponsive(health);
       co_return;
     }
-    if (const std::optional<Instant> unresponsive_since = std::exchange(health.unresponsive_since, {}))
-      extend_grace(*unresponsive_since);
+    if (std::exchange(health.unresponsive_since, {})) extend_grace(health.outage_start);
     co_return;
   }
   // A probe that ends long after its timeout shows that this process was frozen, and nothing about the node.
@@ -85,7 +88,7 @@ Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
   health.failure = status ? "another node has its address" : status.error().message;
   // After a power loss the old connection never answers again.
   if (health.unresponsive_since) transport_.disconnect(name);
-  health.unresponsive_since = health.unresponsive_since.value_or(get_time());
+  mark_unresponsive(health);
 }
 
 }  // namespace fhv

@@ -10,9 +10,10 @@ namespace fhv {
 struct NodeHealth {
   std::optional<NodeStatus> last_status;      // Kept while the node is unresponsive.
   std::optional<Instant> unresponsive_since;  // When the first of the consecutive probes failed or found a hung disk.
-  Instant return_time;                        // When the node last began to answer.
-  std::string failure;                        // Why it counts as unresponsive.
-  bool has_crashed = false;                   // Its last probe was refused at once.
+  Instant outage_start;      // The first value of unresponsive_since, which the return of other nodes can advance.
+  Instant return_time;       // When the node last began to answer.
+  std::string failure;       // Why it counts as unresponsive.
+  bool has_crashed = false;  // Its last probe was refused at once.
   LinkRateMeter link_meter;
   bool is_probing = false;
 };
