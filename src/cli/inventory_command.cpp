@@ -10,11 +10,10 @@
 #include "cli/command.h"
 #include "cli/local/local_cluster.h"
 #include "cli/output.h"
+#include "fleet/erasure.h"
 #include "fleet/file_comparison.h"
-#include "fleet/names.h"
 #include "fleet/scan.h"
 #include "io/socket_address.h"
-#include "ownership/shards.h"
 #include "rpc/credential.h"
 
 namespace fhv {
@@ -103,39 +102,12 @@ Status update_node(const Arguments& arguments) {
   });
 }
 
-bool is_retired(const NodeTable& nodes, NodeId id) {
-  return std::ranges::any_of(nodes, [id](const NodeView& node) {
-    return node.status && std::ranges::count(node.status->intent.retired_nodes, id) > 0;
-  });
-}
-
-bool depends_on_node(const VolumeView& volume, const NodeTable& nodes, const std::string& name) {
-  const Configuration& configuration = volume.configuration;
-  std::vector<Member> members{configuration.owner, configuration.mirror, configuration.witness};
-  if (volume.complete_copies.size() < 2) std::ranges::copy(configuration.backfill_sources, std::back_inserter(members));
-  const auto is_needed = [&](const Member& member) { return member.name == name && !is_retired(nodes, member.id); };
-  return std::ranges::any_of(members, is_needed) || (volume.move && volume.move->plan.destination_name == name);
-}
-
 // A node that leaves the inventory is cut off from its peers, so its volumes would fail over or stop.
 Task<Status> check_node_is_unused(const Arguments& arguments, Transport& transport) {
   const std::string name = arguments.get_text("NAME");
   const FleetView view = co_await scan_fleet(transport, {.proves_absence = true});
   if (view.nodes.find_node(name) == nullptr) co_return refuse_unknown_node(arguments);
-  std::vector<const VolumeView*> volumes = list_live_volumes(view);
-  std::erase_if(volumes, [&](const VolumeView* volume) { return !depends_on_node(*volume, view.nodes, name); });
-  if (!volumes.empty()) {
-    co_return make_error(
-        ErrorCode::wrong_state,
-        "node {0} has a role in {1} of the volumes, such as '{2}': run 'fhv drain --node {0}' first, or pass --force",
-        name, volumes.size(), get_display_name(volumes.front()->configuration.properties));
-  }
-  if (view.nodes.get_status(name) || !view.nodes.can_hide_all_members())
-    co_return co_await release_registrars(transport, {name}, view.nodes, /*keeps_minority=*/false);
-  co_return make_error(ErrorCode::unreachable,
-                       "node {} may have a role in a volume whose members are all among the {} unreachable nodes: "
-                       "start them, or pass --force",
-                       name, view.nodes.list_unreachable().size());
+  co_return co_await prepare_erasure(transport, view, {name}, /*keeps_registrar_minority=*/false);
 }
 
 Status remove_node(const Arguments& arguments) {
@@ -219,7 +191,7 @@ const CommandRegistration kRemoveNode({
     .name = "cluster remove-node",
     .summary = "Remove a drained or retired node from the inventory",
     .parameters = {kNodeName,
-                   {.name = "--force", .help = "Do not check that the node has no role", .type = ValueType::flag}},
+                   {.name = "--force", .help = "Do not check that the node can be erased", .type = ValueType::flag}},
     .run = remove_node,
 });
 const CommandRegistration kCheck({

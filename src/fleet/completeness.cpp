@@ -24,14 +24,15 @@ Status check_unreported_volumes(const FleetView& view) {
   const std::optional<std::vector<std::string>>& volume_names = view.nodes.get_unreported_volumes();
   if (!volume_names) {
     return make_error(ErrorCode::unreachable,
-                      "volumes may exist on the unreachable nodes {}, and the name index cannot be read: start them",
+                      "besides the visible volumes, others may exist on the unreachable nodes {}, and the name index "
+                      "cannot be read: start them",
                       fmt::join(node_names, ", "));
   }
-  return make_error(
-      ErrorCode::unreachable,
-      "{0} volumes or shards, such as '{1}', may exist on the unreachable nodes {2}: start those; if they "
-      "are lost, retire them all, and remove such volumes with 'fhv volume delete'",
-      volume_names->size(), volume_names->front(), fmt::join(node_names, ", "));
+  return make_error(ErrorCode::unreachable,
+                    "besides the visible volumes and shards, {0} others may exist on the unreachable nodes {2}, such "
+                    "as '{1}': start those; if they "
+                    "are lost, retire them all, and remove such volumes with 'fhv volume delete'",
+                    volume_names->size(), volume_names->front(), fmt::join(node_names, ", "));
 }
 
 Status check_complete_view(const FleetView& view) {

@@ -11,6 +11,7 @@
 #include "fleet/shards.h"
 #include "ownership/bucket_names.h"
 #include "ownership/shards.h"
+#include "placement/registrars.h"
 
 namespace fhv {
 namespace {
@@ -71,6 +72,20 @@ Task<Result<NameEntries>> read_all_entries(Transport& transport, const FleetView
     entries.merge(page_entries);
   }
   co_return entries;
+}
+
+bool has_registrar(const NameRoster& roster, const std::set<std::string>& node_names) {
+  return std::ranges::any_of(roster.registrars, [&](const Member& node) { return node_names.contains(node.name); });
+}
+
+bool has_quorum_without(const NameRoster& roster, const std::set<std::string>& node_names, const NodeTable& nodes) {
+  std::vector<Member> others;
+  for (const Member& registrar : roster.registrars) {
+    const NodeStatus* status = nodes.find_status(registrar);
+    if (status != nullptr && !status->intent.is_draining && !node_names.contains(registrar.name))
+      others.push_back(status->node);
+  }
+  return has_quorum(roster, others);
 }
 
 }  // namespace
@@ -157,20 +172,17 @@ Task<Result<bool>> release_lost_name(Transport& transport, std::string name) {
   co_return true;
 }
 
+Task<bool> needs_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes) {
+  const NameRoster roster = co_await fetch_roster(transport, nodes);
+  co_return has_registrar(roster, node_names) && !has_quorum_without(roster, node_names, nodes) &&
+      !choose_registrars({nodes.begin(), nodes.end()}, roster.registrars).empty();
+}
+
 Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes,
                                 bool keeps_minority) {
   const NameRoster roster = co_await fetch_roster(transport, nodes);
-  std::vector<Member> others;
-  bool has_released_registrar = false;
-  for (const Member& registrar : roster.registrars) {
-    const NodeStatus* status = nodes.find_status(registrar);
-    if (node_names.contains(registrar.name)) {
-      has_released_registrar = true;
-    } else if (status != nullptr) {
-      others.push_back(status->node);
-    }
-  }
-  if (!has_released_registrar || (keeps_minority && has_quorum(roster, others))) co_return Status();
+  if (!has_registrar(roster, node_names) || (keeps_minority && has_quorum_without(roster, node_names, nodes)))
+    co_return Status();
   for (const Instant deadline = get_time() + kRebuildTimeout;;) {
     for (const std::string& name : node_names) {
       if (NodeView* node = nodes.find_node(name); node != nullptr && node->status)

@@ -28,8 +28,12 @@ Task<Result<std::vector<std::string>>> list_unreported_volumes(Transport& transp
 // `unreachable` if a node that is not retired may have one.
 Task<Result<bool>> release_lost_name(Transport& transport, std::string name);
 
+// Yields true if one of `node_names` is a registrar, the registrars that are neither those nor draining lack a quorum,
+// and enough nodes remain for a rebuild.
+Task<bool> needs_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes);
+
 // Moves the name index off `node_names`, which have no role, so that they can be switched off. With `keeps_minority`,
-// it does so only if the other registrars would lack a quorum.
+// it does so only if needs_registrars yields true.
 Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes,
                                 bool keeps_minority);
 

@@ -11,35 +11,6 @@ constexpr std::size_t kRecordCount = 3;
 constexpr std::size_t kMaxDeletionCopyCount = 1000;  // Per audit.
 constexpr CallOptions kAuditCall{.timeout = 5s};
 
-// Adds requests until three nodes store the deletion. An unresponsive member counts, unless it is retired.
-void plan_deletion_copies(const VolumeView& volume, const NodeTable& nodes, RecordAudit& audit) {
-  const Configuration& deletion = volume.configuration;
-  if (has_redundant_deletion(volume)) return;
-  const auto source = std::ranges::find(volume.records, LocalState::deleted, &RecordSummary::state);
-  const NodeStatus* source_node = source == volume.records.end() ? nullptr : nodes.find_status(source->node);
-  if (source_node == nullptr) return;
-  std::set<std::string> holders;
-  for (const RecordSummary& record : volume.records) {
-    if (record.state == LocalState::deleted) holders.insert(record.node.name);
-  }
-  const auto add_holder = [&](const NodeView& node) {
-    if (node.status && holders.size() < kRecordCount && holders.insert(node.entry.name).second) {
-      audit.deletion_copies.emplace_back(node.entry.name, InformRequest{deletion.volume, source->node});
-    }
-  };
-  for (const Member* member : {&deletion.owner, &deletion.mirror, &deletion.witness}) {
-    const NodeView* node = nodes.find_node(member->name);
-    if (node == nullptr) continue;
-    add_holder(*node);
-    if (!node->status && std::ranges::count(source_node->intent.retired_nodes, member->id) == 0) {
-      holders.insert(member->name);
-    }
-  }
-  for (std::size_t offset = 0; offset < nodes.size() && holders.size() < kRecordCount; ++offset) {
-    add_holder(nodes.begin()[static_cast<std::ptrdiff_t>((deletion.volume.value + offset) % nodes.size())]);
-  }
-}
-
 // True if the outage of one rack would leave no trace of `volume`, as after a cluster of one rack has grown.
 bool is_confined_to_rack(const VolumeView& volume, const NodeTable& nodes) {
   const std::string* rack = nullptr;
@@ -60,6 +31,30 @@ void start_calls(Transport& transport, const std::vector<std::pair<std::string, 
 
 }  // namespace
 
+void add_deletion_copies(const VolumeView& volume, const NodeTable& nodes, DeletionCopies& copies) {
+  const Configuration& deletion = volume.configuration;
+  const Member* source = nullptr;
+  std::set<std::string_view> holders;
+  for (const RecordSummary& record : volume.records) {
+    const NodeStatus* status = nodes.find_status(record.node);
+    if (record.state != LocalState::deleted || status == nullptr) continue;
+    if (holders.empty()) source = &record.node;
+    if (!status->intent.is_draining) holders.insert(record.node.name);
+  }
+  if (source == nullptr) return;
+  const auto add_holder = [&](const NodeView& node) {
+    if (!node.status || node.status->intent.is_draining || has_hung_disk(*node.status)) return;
+    if (holders.size() < kRecordCount && holders.insert(node.entry.name).second)
+      copies.emplace_back(node.entry.name, InformRequest{deletion.volume, *source});
+  };
+  for (const Member* member : {&deletion.owner, &deletion.mirror, &deletion.witness}) {
+    if (const NodeView* node = nodes.find_node(member->name)) add_holder(*node);
+  }
+  for (std::size_t offset = 0; offset < nodes.size() && holders.size() < kRecordCount; ++offset) {
+    add_holder(nodes.begin()[static_cast<std::ptrdiff_t>((deletion.volume.value + offset) % nodes.size())]);
+  }
+}
+
 RecordAudit plan_record_audit(const FleetView& view, const std::vector<Member>& running_boots) {
   RecordAudit audit;
   bool has_all_records =
@@ -68,7 +63,7 @@ RecordAudit plan_record_audit(const FleetView& view, const std::vector<Member>& 
     if (!volume.configuration.is_deleted) {
       has_all_records &= volume.records.size() >= kRecordCount && !is_confined_to_rack(volume, view.nodes);
     } else if (audit.deletion_copies.size() < kMaxDeletionCopyCount) {
-      plan_deletion_copies(volume, view.nodes, audit);
+      add_deletion_copies(volume, view.nodes, audit.deletion_copies);
     }
   }
   const std::uint64_t name_epoch = view.nodes.get_name_index_status().chosen_epoch;

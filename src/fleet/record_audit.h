@@ -9,11 +9,17 @@
 
 namespace fhv {
 
+using DeletionCopies = std::vector<std::pair<std::string, InformRequest>>;
+
 // Requests, each with the name of its receiver.
 struct RecordAudit {
-  std::vector<std::pair<std::string, InformRequest>> deletion_copies;  // Replace the lost records of deletions (R13).
+  DeletionCopies deletion_copies;  // Replace the lost records of deletions (R13).
   std::vector<std::pair<std::string, ConfirmRecordsRequest>> confirmations;
 };
+
+// Adds requests until three nodes store the deletion of `volume`. Neither an unresponsive nor a draining node counts,
+// since it may lack the record or be erased.
+void add_deletion_copies(const VolumeView& volume, const NodeTable& nodes, DeletionCopies& copies);
 
 // `view` is a scan of the fleet, which began after each of `running_boots` had answered some request. It confirms
 // nothing unless it includes the archived records.

@@ -2,6 +2,7 @@
 
 #include "orchestrator/api_access.h"
 #include "orchestrator/api_request.h"
+#include "orchestrator/drain_confirmations.h"
 #include "orchestrator/reconciler.h"
 
 namespace fhv {
@@ -51,7 +52,9 @@ class ApiHandler {
   Response get_drain(ApiRequest& request);
   Response patch_drain(ApiRequest& request);
   Response delete_drain(ApiRequest& request);
-  // Ends the task of the drain `label`, if there is one. Fails with `busy` until that has been admitted or refused.
+  // Fails with `busy` while the drain `label` is requested, and neither admitted nor refused.
+  Status check_drain_is_settled(const std::string& label) const;
+  // Ends the task of the drain `label`, if there is one. Fails like check_drain_is_settled.
   Status remove_drain(const std::string& label);
 
   Transport& transport_;
@@ -64,9 +67,13 @@ class ApiHandler {
   struct RequestedDrain {
     Future<Status> admitted;
     bool is_running = true;
+    std::set<std::string> node_names;
     TaskScope scope;
+
+    bool is_admitted() const { return admitted.is_ready() && admitted.get_value(); }
   };
   std::map<std::string, RequestedDrain> drains_;
+  DrainConfirmations drain_confirmations_{transport_};
 };
 
 }  // namespace fhv

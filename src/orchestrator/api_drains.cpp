@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/try.h"
+#include "fleet/erasure.h"
 #include "fleet/intent.h"
 #include "orchestrator/api.h"
 #include "orchestrator/drain_control.h"
@@ -63,12 +64,17 @@ ApiHandler::Response ApiHandler::put_drain(ApiRequest& request) {
   if (std::cmp_greater_equal(std::ranges::count_if(drains_, is_other_running), kMaxRunningDrainCount)) {
     co_return make_error(ErrorCode::busy, "{} drains are already in progress", kMaxRunningDrainCount);
   }
-  // A new task adopts the moves of its predecessor, as a repeated command does.
-  FHV_TRY(co_return, remove_drain(target.label));
+  FHV_TRY(co_return, check_drain_is_settled(target.label));
+  // A new task adopts the moves of its predecessor, as a repeated command does. A refusal leaves that one running.
+  auto predecessor = drains_.extract(target.label);
   RequestedDrain& drain = drains_[target.label];
+  drain.node_names = get_node_names(target.nodes);
   const Future<Status> admitted = drain.admitted;
   drain.scope.spawn(run_drain(transport_, target, rate_limit, allows_shared_rack, admitted, drain.is_running));
-  FHV_TRY(co_return, co_await admitted);
+  if (const Status status = co_await admitted; !status) {
+    if (remove_drain(target.label)) drains_.insert(std::move(predecessor));
+    co_return std::unexpected(status.error());
+  }
   std::vector<std::string> names;
   names.reserve(target.nodes.size());
   for (const NodeEntry& node : target.nodes) names.push_back(node.name);
@@ -78,8 +84,7 @@ ApiHandler::Response ApiHandler::put_drain(ApiRequest& request) {
 ApiHandler::Response ApiHandler::get_drain(ApiRequest& request) {
   FHV_TRY_VALUE(co_return, target, find_target(transport_, request));
   const auto drain = drains_.find(target.label);
-  const bool is_requested =
-      drain != drains_.end() && drain->second.admitted.is_ready() && drain->second.admitted.get_value();
+  const bool is_requested = drain != drains_.end() && drain->second.is_admitted();
   FHV_TRY_VALUE(co_return, status, co_await inspect_drain(transport_, std::move(target.nodes), is_requested));
   co_return ApiReply{dump_json(format_drain(status))};
 }
@@ -105,11 +110,15 @@ ApiHandler::Response ApiHandler::delete_drain(ApiRequest& request) {
   co_return ApiReply{dump_json({{"aborted_move_count", move_count}})};
 }
 
-Status ApiHandler::remove_drain(const std::string& label) {
+Status ApiHandler::check_drain_is_settled(const std::string& label) const {
   const auto drain = drains_.find(label);
-  if (drain == drains_.end()) return {};
-  if (!drain->second.admitted.is_ready()) return make_error(ErrorCode::busy, "the drain of {} is being started", label);
-  drains_.erase(drain);
+  if (drain == drains_.end() || drain->second.admitted.is_ready()) return {};
+  return make_error(ErrorCode::busy, "the drain of {} is being started", label);
+}
+
+Status ApiHandler::remove_drain(const std::string& label) {
+  FHV_TRY(return, check_drain_is_settled(label));
+  drains_.erase(label);
   return {};
 }
 

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "fleet/erasure.h"
 #include "fleet/move.h"
-#include "orchestrator/drain_control.h"
 #include "orchestrator/summary.h"
 
 namespace fhv {
@@ -40,6 +40,13 @@ bool matches_search(const ShardSet& set, const std::string& text) {
   });
 }
 
+bool has_reported_copy(const VolumeView* shard) {
+  const Configuration& configuration = shard->configuration;
+  return std::ranges::any_of(shard->records, [&](const RecordSummary& record) {
+    return record.generation == configuration.generation && is_copy(find_role(configuration, record.node.id));
+  });
+}
+
 Json format_volume_row(const ShardSet& set) {
   const VolumeView volume = set.merge_shards();
   const VolumeProperties& properties = volume.configuration.properties;
@@ -50,7 +57,8 @@ Json format_volume_row(const ShardSet& set) {
           {"state", get_state_name(volume.state)},
           {"generation", volume.configuration.generation},
           {"size", properties.size_bytes},
-          {"allocated_bytes", volume.allocated_bytes},
+          {"allocated_bytes",
+           std::ranges::all_of(set.get_shards(), has_reported_copy) ? Json(volume.allocated_bytes) : Json()},
           {"shard_count", set.get_shards().size()},
           {"owner", format_member(volume.configuration.owner)},
           {"mirror", format_member(volume.configuration.mirror)},
@@ -89,35 +97,34 @@ Json format_move_row(const MoveRow& row, const NodeTable& nodes) {
   return {{"name", row.volume_name}, {"moves", std::move(moves)}};
 }
 
-// An unreachable node cannot report an intent. It is taken to be draining if every other node of its rack is, or
-// another node of its host.
-std::map<std::string, std::vector<NodeEntry>> list_draining_nodes_by_rack(const NodeTable& nodes) {
-  std::set<std::string> serving_racks;
-  std::set<std::string> draining_racks;
-  std::set<std::string> draining_hosts;
-  for (const NodeView& node : nodes) {
-    if (!node.status) continue;
-    (node.status->intent.is_draining ? draining_racks : serving_racks).insert(node.entry.rack);
-    if (node.status->intent.is_draining) draining_hosts.insert(get_host_name(node.entry));
-  }
-  std::map<std::string, std::vector<NodeEntry>> nodes_by_rack;
-  for (const NodeView& node : nodes) {
-    const std::string& rack = node.entry.rack;
-    if (!draining_racks.contains(rack)) continue;
-    const bool is_draining = node.status
-                                 ? node.status->intent.is_draining
-                                 : !serving_racks.contains(rack) || draining_hosts.contains(get_host_name(node.entry));
-    if (is_draining) nodes_by_rack[rack].push_back(node.entry);
-  }
-  return nodes_by_rack;
-}
-
 }  // namespace
 
-Json format_dashboard(const FleetView& view, const Plan& plan, const DashboardQuery& query) {
+Json format_dashboard_drains(const Reconciler& reconciler, const std::set<std::string>& requested_names,
+                             DrainConfirmations& confirmations) {
+  const FleetView& view = reconciler.get_view();
+  std::map<std::string, std::vector<NodeEntry>> nodes_by_rack;
+  for (const NodeView& node : view.nodes) {
+    const NodeStatus* status = reconciler.find_last_status(node.entry.name);
+    if ((status != nullptr && status->intent.is_draining) ||
+        (!node.status && requested_names.contains(node.entry.name)))
+      nodes_by_rack[node.entry.rack].push_back(node.entry);
+  }
+  Json drains = Json::object();
+  for (const auto& [rack, nodes] : nodes_by_rack) {
+    const std::set<std::string> names = get_node_names(nodes);
+    DrainStatus drain = describe_drain(view, reconciler.get_plan(), nodes, true);
+    if (drain.needs_end_check()) drain.apply_end_check(confirmations.get_result(view, names));
+    drains[rack] = format_drain(drain);
+    drains[rack]["nodes"] = names;
+  }
+  return drains;
+}
+
+Json format_dashboard(const FleetView& view, const DashboardQuery& query) {
   const FleetSummary summary = summarize_fleet(view);
   Json document = format_nodes(view.nodes);
   document["status"] = format_status(view, summary);
+  document["retired"] = view.nodes.list_vacant_names();
 
   std::vector<BlockedVolume> problems;
   problems.reserve(summary.volumes_at_risk.size() + summary.stalled_moves.size());
@@ -126,13 +133,6 @@ Json format_dashboard(const FleetView& view, const Plan& plan, const DashboardQu
   for (const VolumeProblem& stall : summary.stalled_moves) {
     problems.push_back({std::string(stall.get_name()), "move stalled: " + stall.cause});
   }
-  Json drains = Json::object();
-  for (const auto& [rack, nodes] : list_draining_nodes_by_rack(view.nodes)) {
-    const DrainStatus drain = describe_drain(view, plan, nodes, true);
-    drains[rack] = format_drain(drain);
-    drains[rack]["node_count"] = nodes.size();
-  }
-  document["drains"] = std::move(drains);
   document["problems"] = format_page(problems, query.problem_page, [](const BlockedVolume& problem) {
     return Json{{"name", problem.name}, {"cause", problem.cause}};
   });

@@ -2,8 +2,8 @@
 
 // The document that the dashboard polls. Its size grows with the nodes, and not with the volumes.
 
+#include "orchestrator/drain_confirmations.h"
 #include "orchestrator/json.h"
-#include "orchestrator/plan.h"
 
 namespace fhv {
 
@@ -16,7 +16,11 @@ struct DashboardQuery {
   std::uint64_t move_page = 0;
 };
 
-// `plan` is the latest one for `view`. A sharded volume is one row of each list.
-Json format_dashboard(const FleetView& view, const Plan& plan, const DashboardQuery& query);
+// A sharded volume is one row of each list.
+Json format_dashboard(const FleetView& view, const DashboardQuery& query);
+// The draining nodes of each rack count as one drain. An unresponsive node is among them if it was draining when it
+// last answered, or is in `requested_names`.
+Json format_dashboard_drains(const Reconciler& reconciler, const std::set<std::string>& requested_names,
+                             DrainConfirmations& confirmations);
 
 }  // namespace fhv

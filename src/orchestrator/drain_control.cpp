@@ -1,8 +1,10 @@
 #include "orchestrator/drain_control.h"
 
 #include "base/try.h"
+#include "fleet/erasure.h"
 #include "fleet/intent.h"
 #include "fleet/scan.h"
+#include "io/partial_effect.h"
 
 namespace fhv {
 namespace {
@@ -16,17 +18,22 @@ bool may_be_draining(const FleetView& view, const std::string& node_name) {
   });
 }
 
+bool needs_operator(const VolumeView& volume) {
+  return volume.state == VolumeState::unknown ||
+         (volume.move ? !volume.move->plan.hands_off_when_ready : volume.state == VolumeState::detached);
+}
+
 // Counts the members from the volumes' records, since an unreachable node reports no roles. Returns the number of
-// volumes that are blocked permanently.
+// volumes that are blocked until an operator acts.
 std::size_t add_pending_volumes(DrainStatus& status, const FleetView& view, const Plan& plan,
                                 const std::set<std::string>& names) {
   std::map<VolumeId, const PendingVolume*> pending_by_id;
   for (const PendingVolume& pending : plan.pending) pending_by_id[pending.volume] = &pending;
   std::map<VolumeId, bool> is_permanent_by_root;  // True while that holds for all of its pending shards.
   for (const auto& [id, volume] : view.volumes) {
+    if (!depends_on_nodes(view, volume, names)) continue;
     const Configuration& configuration = volume.configuration;
     const std::uint64_t copy_count = names.count(configuration.owner.name) + names.count(configuration.mirror.name);
-    if (!is_live(volume) || (copy_count == 0 && !names.contains(configuration.witness.name))) continue;
     const bool is_leaving = volume.move && names.contains(volume.move->plan.source_name);
     const std::uint64_t byte_count = copy_count * volume.allocated_bytes;
     status.remaining_bytes += byte_count - std::min(byte_count, is_leaving ? volume.move->copied_bytes : 0);
@@ -34,7 +41,7 @@ std::size_t add_pending_volumes(DrainStatus& status, const FleetView& view, cons
     const bool is_blocked = pending != pending_by_id.end() && !pending->second->cause.empty();
     if (is_blocked) add_blocked_volume(status.blocked, volume, pending->second->cause);
     is_permanent_by_root.try_emplace(get_root_id(configuration), true).first->second &=
-        is_blocked && pending->second->is_permanent;
+        is_blocked && (pending->second->is_permanent || needs_operator(volume));
   }
   status.pending_count += is_permanent_by_root.size();
   return std::ranges::count_if(is_permanent_by_root, [](const auto& entry) { return entry.second; });
@@ -47,26 +54,41 @@ std::string_view get_state_name(DrainState state) {
   return kNames.at(std::to_underlying(state));
 }
 
+void DrainStatus::apply_end_check(Status result) {
+  obstacle = std::move(result);
+  if (obstacle) {
+    state = DrainState::drained;
+  } else {
+    state = obstacle.error().code == ErrorCode::busy ? DrainState::draining : DrainState::blocked;
+  }
+}
+
 DrainStatus describe_drain(const FleetView& view, const Plan& plan, const std::vector<NodeEntry>& nodes,
                            bool is_requested) {
-  std::set<std::string> names;
   std::vector<NodeIntent> intents;
+  bool has_unpaused_role = false;
   for (const NodeEntry& node : nodes) {
-    names.insert(node.name);
-    if (const Result<NodeStatus> status = view.nodes.get_status(node.name)) intents.push_back(status->intent);
+    const Result<NodeStatus> status = view.nodes.get_status(node.name);
+    if (!status) continue;
+    intents.push_back(status->intent);
+    has_unpaused_role |= !status->intent.is_drain_paused && count_roles(*status) > 0;
   }
   DrainStatus status;
-  const std::size_t permanent_count = add_pending_volumes(status, view, plan, names);
+  const std::size_t permanent_count = add_pending_volumes(status, view, plan, get_node_names(nodes));
   if (intents.empty() ? !is_requested : !std::ranges::all_of(intents, &NodeIntent::is_draining)) return status;
-  if (status.pending_count == 0) {
-    status.obstacle = check_hidden_volumes(view, nodes);
-    status.state = status.obstacle ? DrainState::drained : DrainState::blocked;
-  } else if (!intents.empty() && std::ranges::all_of(intents, &NodeIntent::is_drain_paused)) {
+  status.state = DrainState::draining;
+  if (status.pending_count == 0) return status;
+  if (!has_unpaused_role && std::ranges::any_of(intents, &NodeIntent::is_drain_paused)) {
     status.state = DrainState::paused;
-  } else {
-    status.state = permanent_count == status.pending_count ? DrainState::blocked : DrainState::draining;
+  } else if (permanent_count == status.pending_count) {
+    status.state = DrainState::blocked;
   }
   return status;
+}
+
+Task<Status> check_drain_end(Transport& transport, const FleetView& view, std::set<std::string> node_names) {
+  FHV_TRY(co_return, check_selection(view, node_names));
+  co_return co_await check_erasable(transport, view, std::move(node_names));
 }
 
 Task<Result<DrainStatus>> inspect_drain(Transport& transport, std::vector<NodeEntry> nodes, bool is_requested) {
@@ -77,11 +99,8 @@ Task<Result<DrainStatus>> inspect_drain(Transport& transport, std::vector<NodeEn
     status.obstacle = dry_run.admission.status;
     status.blocked.insert(status.blocked.end(), dry_run.admission.blocked.begin(), dry_run.admission.blocked.end());
   }
-  // The plan also waits for volumes that have left the nodes, but still depend on their data.
-  if (status.state == DrainState::drained && !dry_run.plan.pending.empty()) {
-    status.state = DrainState::draining;
-    status.pending_count = dry_run.plan.pending.size();
-  }
+  if (status.needs_end_check())
+    status.apply_end_check(co_await check_drain_end(transport, dry_run.view, get_node_names(nodes)));
   co_return status;
 }
 
@@ -97,8 +116,9 @@ Task<Result<NodeTable>> change_drain_settings(Transport& transport, std::vector<
     co_return make_error(ErrorCode::wrong_state, "no drain of {} is in progress on a reachable node", label);
   NodeTable changed =
       co_await set_intent(transport, nodes, {.is_drain_paused = is_paused, .drain_rate_limit = rate_limit});
-  FHV_TRY(co_return, require_answers(changed));
-  FHV_TRY(co_return, require_answers(current));
+  for (const Status& status : {require_answers(changed), require_answers(current)}) {
+    if (!status) co_return make_partial_failure(status.error(), "the drain is changed on the nodes that answered");
+  }
   co_return changed;
 }
 

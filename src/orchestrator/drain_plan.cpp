@@ -1,9 +1,7 @@
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
+#include "fleet/erasure.h"
 #include "fleet/intent.h"
-#include "fleet/shards.h"
 #include "orchestrator/drain_admission.h"
 #include "orchestrator/planners.h"
 
@@ -16,36 +14,6 @@ constexpr Duration kWitnessTimeout = 1500ms;
 constexpr Duration kIneffectiveReportTimeout = 8s;
 // Longer than the nodes take for any verdict on a peer.
 constexpr Duration kUnreachableCopyTimeout = 30s;
-
-bool holds_role(const Planner& planner, const VolumeView& volume) {
-  const Configuration& configuration = volume.configuration;
-  return planner.is_draining(configuration.owner.name) || planner.is_draining(configuration.mirror.name) ||
-         planner.is_draining(configuration.witness.name) ||
-         (volume.move && (planner.is_draining(volume.move->plan.destination_name) ||
-                          planner.is_draining(volume.move->plan.source_name)));
-}
-
-// True if a draining node may hold something that the volume needs until it is redundant.
-bool has_recent_role(const Planner& planner, const VolumeView& volume) {
-  const auto is_recent = [&](const RecordSummary& record) {
-    const bool is_old_residual = record.state == LocalState::superseded && !record.has_data &&
-                                 record.generation < volume.configuration.generation;
-    return planner.is_draining(record.node.name) && !is_old_residual;
-  };
-  return std::ranges::any_of(volume.records, is_recent) ||
-         std::ranges::any_of(volume.configuration.backfill_sources,
-                             [&](const Member& member) { return planner.is_draining(member.name); });
-}
-
-// No verb can move or delete such a shard, and no volume needs its data.
-bool is_stranded_orphan(const Planner& planner, const VolumeView& volume) {
-  return volume.state == VolumeState::unknown && has_parent(volume.configuration.properties) &&
-         find_adoption(planner.get_input().view, volume.configuration) == Adoption::orphaned;
-}
-
-std::string describe_unknown_state(const VolumeView& volume) {
-  return fmt::format("its state is unknown without {}", fmt::join(volume.needed_nodes, ", "));
-}
 
 bool has_uninformed_copy(const Planner& planner, const VolumeView& volume) {
   return std::ranges::any_of(
@@ -140,17 +108,6 @@ bool plan_unreachable_copy(Planner& planner, const VolumeView& volume) {
   return true;
 }
 
-bool has_outlasted_brief_outage(const Planner& planner, const Member& member) {
-  return planner.is_unresponsive(member) &&
-         planner.get_unresponsive_duration(member) >= planner.get_outage_timeout(member.name);
-}
-
-// A move continues from one copy, and a volume with I/O fails over by itself.
-bool is_failover_due(const Planner& planner, const VolumeView& volume) {
-  return !volume.move || has_outlasted_brief_outage(planner, volume.configuration.owner) ||
-         has_outlasted_brief_outage(planner, volume.configuration.mirror);
-}
-
 // The replacement of a displaced witness starts a backfill of the whole volume.
 bool is_witness_overdue(const Planner& planner, const VolumeView& volume) {
   const Member& witness = volume.configuration.witness;
@@ -160,7 +117,7 @@ bool is_witness_overdue(const Planner& planner, const VolumeView& volume) {
   if (!is_witness_displaced(volume.configuration)) return true;
   // The move of the copy that it held replaces the incomplete mirror instead.
   if (planner.is_draining(witness.name)) return !volume.move || volume.move->plan.source != witness.id;
-  return has_outlasted_brief_outage(planner, witness);
+  return planner.has_outlasted_brief_outage(witness);
 }
 
 void plan_volume(Planner& planner, const VolumeView& volume) {
@@ -174,7 +131,7 @@ void plan_volume(Planner& planner, const VolumeView& volume) {
   if (has_uninformed_copy(planner, volume) && planner.add_informs(volume)) return planner.add_pending(volume);
   if (volume.state == VolumeState::unknown) return planner.add_pending(volume, describe_unknown_state(volume));
   if (volume.state == VolumeState::moving ||
-      (is_failover_due(planner, volume) && planner.add_unresponsive_report(volume)))
+      (planner.is_failover_due(volume) && planner.add_unresponsive_report(volume)))
     return planner.add_pending(volume);
   if (is_witness_overdue(planner, volume)) return plan_witness(planner, volume);
   if (const Member* member = find_paused_member(planner, configuration)) {
@@ -197,12 +154,11 @@ void plan_drain(Planner& planner, std::set<VolumeId>& tracked) {
   const std::set<VolumeId> previous = std::exchange(tracked, {});
   if (planner.get_input().draining_nodes.empty()) return;
   std::vector<const VolumeView*> volumes;
-  for (const auto& [id, volume] : planner.get_input().view.volumes) {
-    // A claim that lists a draining node may still be activated.
-    const bool is_pending = !volume.configuration.is_deleted &&
-                            (holds_role(planner, volume) ||
-                             (!is_redundant(volume) && (previous.contains(id) || has_recent_role(planner, volume))));
-    if (!is_pending || is_stranded_orphan(planner, volume)) continue;
+  const FleetView& view = planner.get_input().view;
+  for (const auto& [id, volume] : view.volumes) {
+    const bool is_unconfirmed = previous.contains(id) && !volume.configuration.is_deleted && !is_redundant(volume) &&
+                                !is_stranded_orphan(view, volume);
+    if (!is_unconfirmed && !depends_on_nodes(view, volume, planner.get_input().draining_nodes)) continue;
     tracked.insert(id);
     if (volume.configuration.generation > 0) {
       volumes.push_back(&volume);

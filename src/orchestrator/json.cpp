@@ -273,7 +273,9 @@ std::string_view get_node_state_name(const NodeView& node) {
   if (has_hung_disk(*node.status)) return "disk_hung";
   const NodeIntent& intent = node.status->intent;
   if (intent.is_in_maintenance) return "maintenance";
-  if (intent.is_draining && count_roles(*node.status) == 0 && node.status->allocated_bytes == 0) return "drained";
+  if (intent.is_draining && count_roles(*node.status) + node.status->incoming_move_count == 0 &&
+      node.status->allocated_bytes == 0)
+    return "drained";
   if (intent.is_draining) return intent.is_drain_paused ? "drain_paused" : "draining";
   return intent.is_cordoned ? "cordoned" : "active";
 }

@@ -1,21 +1,23 @@
 #include "orchestrator/operations.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <ranges>
 
 #include "base/try.h"
+#include "fleet/erasure.h"
 #include "fleet/feature_level.h"
 #include "fleet/intent.h"
-#include "fleet/names.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
+#include "io/partial_effect.h"
 
 namespace fhv {
 namespace {
 
 constexpr Duration kBlockedTimeout = 5s;
+constexpr Duration kBlockedRebalanceTimeout = 60s;
+// How long nodes without a role may take to become erasable. A former copy asks for its release at least every 10 s.
+constexpr Duration kErasureTimeout = 30s;
 // The command that stores a drain's intent starts its moves within a second. A plan from a scan in the middle of that
 // would collide with them, and unbalance the destinations.
 constexpr Duration kAdoptionDelay = 1200ms;
@@ -24,12 +26,6 @@ constexpr Duration kBalanceDelayAfterDrain = 60s;
 // Bounds the traffic of the sender balance, and keeps it from undoing an operator's move at once.
 constexpr Duration kMinCopyAge = 1h;
 constexpr int kMaxCancelRoundCount = 20;
-
-std::set<std::string> get_names(const std::vector<NodeEntry>& nodes) {
-  std::set<std::string> names;
-  for (const NodeEntry& node : nodes) names.insert(node.name);
-  return names;
-}
 
 class ProgressTracker {
  public:
@@ -105,6 +101,9 @@ class DrainIntent {
     std::vector<NodeEntry> returned_nodes;
     for (const NodeEntry& entry : nodes_) {
       const Result<NodeStatus> status = reconciler.get_view().nodes.get_status(entry.name);
+      // A request that has timed out can still take effect. Scans skip a node whose disk hangs, but probes do not.
+      const NodeStatus* last_status = reconciler.find_last_status(entry.name);
+      if (last_status != nullptr && last_status->intent.is_draining) confirmed_ids_.insert(last_status->node.id);
       if (!status || status->intent.is_draining) continue;
       if (confirmed_ids_.contains(status->node.id)) {
         co_return make_error(ErrorCode::io_error, "the drain of node '{}' was cancelled", entry.name);
@@ -123,21 +122,6 @@ class DrainIntent {
   SetIntentRequest request_;
   std::set<NodeId> confirmed_ids_;
 };
-
-// A drain of all the listed nodes of a rack is a drain of the rack, which must not overlook the unlisted ones.
-Status check_unlisted_nodes(const NodeTable& table, const std::vector<NodeEntry>& nodes) {
-  const std::set<std::string> names = get_names(nodes);
-  for (const NodeView& node : table) {
-    if (!node.is_unlisted || std::ranges::count(nodes, node.entry.rack, &NodeEntry::rack) == 0) continue;
-    const auto is_remaining = [&](const NodeView& other) {
-      return !other.is_unlisted && other.entry.rack == node.entry.rack && !names.contains(other.entry.name);
-    };
-    if (std::ranges::any_of(table, is_remaining)) continue;
-    return make_error(ErrorCode::io_error, "rack {} is not empty: its node '{}' is missing from this cluster.toml",
-                      node.entry.rack, node.entry.name);
-  }
-  return {};
-}
 
 Plan preview_plan(const FleetView& view, std::set<std::string> draining_nodes,
                   const Reconciler::PlanFunction& plan_function) {
@@ -167,9 +151,16 @@ Task<Result<std::size_t>> abort_moves(Transport& transport, std::function<bool(c
     std::vector<std::pair<MoveId, Task<Result<VolumeStatus>>>> calls;
     for (const auto& [id, volume] : view.volumes) {
       if (!volume.move || !is_selected(volume.move->plan)) continue;
+      const Configuration& configuration = volume.configuration;
+      // Only an owner aborts a move, and an idle volume does not fail over by itself.
+      if (view.nodes.find_status(configuration.owner) == nullptr) {
+        std::ignore =
+            transport.start_request(configuration.mirror.name,
+                                    ReportUnresponsiveRequest{{id, configuration.mirror.id, configuration.generation}});
+      }
       const VerbRequest request{
-          .target = get_owner_target(volume.configuration), .verb = Verb::abort, .move = volume.move->plan.id};
-      calls.emplace_back(request.move, transport.call(volume.configuration.owner.name, request));
+          .target = get_owner_target(configuration), .verb = Verb::abort, .move = volume.move->plan.id};
+      calls.emplace_back(request.move, transport.call(configuration.owner.name, request));
     }
     clean_count = calls.empty() ? clean_count + 1 : 0;
     for (auto& [move, call] : calls) {
@@ -215,30 +206,13 @@ class RecentMoves {
 
 }  // namespace
 
-// A node that answers lists its own roles. Those of an unresponsive one are known only from the other members.
-Status check_hidden_volumes(const FleetView& view, const std::vector<NodeEntry>& nodes) {
-  const NodeTable& table = view.nodes;
-  FHV_TRY(return, table.require_any_answer());
-  FHV_TRY(return, check_unlisted_nodes(table, nodes));
-  if (std::ranges::all_of(nodes, [&](const NodeEntry& node) { return table.get_status(node.name).has_value(); }))
-    return {};
-  for (const VolumeView* volume : list_live_volumes(view)) {
-    if (volume->state != VolumeState::unknown) continue;
-    return make_error(ErrorCode::unreachable,
-                      "volume '{}' may have moved to an unreachable node of the drain: its state is unknown without {}",
-                      get_display_name(volume->configuration.properties), fmt::join(volume->needed_nodes, ", "));
-  }
-  if (!table.can_hide_all_members()) return {};
-  return make_error(ErrorCode::unreachable,
-                    "every visible volume is drained, but others may exist on the unreachable nodes {}",
-                    fmt::join(table.list_unreachable(), ", "));
-}
-
 Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
                          ProgressObserver observer, bool allows_shared_rack) {
-  Reconciler reconciler(transport, {.draining_nodes = get_names(nodes)});
+  Reconciler reconciler(transport, {.draining_nodes = get_node_names(nodes)});
   co_await reconciler.update_view();
-  const DrainAdmission admission = admit_drain(reconciler.get_view(), get_names(nodes), allows_shared_rack);
+  FHV_TRY(co_return, reconciler.get_view().nodes.require_any_answer());
+  FHV_TRY(co_return, check_selection(reconciler.get_view(), get_node_names(nodes)));
+  const DrainAdmission admission = admit_drain(reconciler.get_view(), get_node_names(nodes), allows_shared_rack);
   if (!admission.status) {
     if (observer) observer({.blocked = admission.blocked, .missing_bytes = admission.missing_bytes});
     co_return admission.status;
@@ -249,6 +223,7 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
   std::set<VolumeId> tracked;
   RedirectBudget redirect_budget;
   Instant progress_time = get_time();
+  Instant pending_time = get_time();
   // The first pass uses the view from before the cordon, which is no evidence that the nodes are empty.
   for (bool is_full_scan = false;; is_full_scan = co_await reconciler.update_view()) {
     if (Status status = co_await intent.check_intent(reconciler); !status) co_return status;
@@ -259,14 +234,18 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
     });
     reconciler.send_actions();
     const Progress progress = tracker.report_progress(reconciler.get_view(), plan);
-    if (plan.pending.empty()) {
-      if (is_full_scan) {
-        FHV_TRY(co_return, check_hidden_volumes(reconciler.get_view(), nodes));
-        co_return co_await release_registrars(transport, get_names(nodes), reconciler.get_view().nodes,
-                                              /*keeps_minority=*/true);
-      }
-      reconciler.request_scan();
+    if (!plan.pending.empty()) {
+      pending_time = get_time();
+    } else if (is_full_scan) {
+      FHV_TRY(co_return, check_selection(reconciler.get_view(), get_node_names(nodes)));
+      const Status status = co_await prepare_erasure(transport, reconciler.get_view(), get_node_names(nodes),
+                                                     /*keeps_registrar_minority=*/true);
+      if (status || status.error().code != ErrorCode::busy) co_return status;
+      if (get_time() > pending_time + kErasureTimeout)
+        co_return make_partial_failure(status.error(), "the drain is blocked, and stays in effect");
+      co_await sleep_for(std::clamp<Duration>(get_time() - pending_time, 50ms, 2s));
     }
+    if (plan.pending.empty()) reconciler.request_scan();
     if (plan.pending.empty() || !std::ranges::all_of(plan.pending, &PendingVolume::is_permanent)) {
       progress_time = get_time();
     } else if (get_time() > progress_time + kBlockedTimeout) {
@@ -282,14 +261,20 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
 }
 
 Task<Result<std::size_t>> cancel_drain(Transport& transport, std::vector<NodeEntry> nodes) {
-  const Status intent_status = require_answers(co_await set_intent(transport, nodes, make_drain_cancellation()));
-  const std::set<std::string> names = get_names(nodes);
+  const std::set<std::string> names = get_node_names(nodes);
   const auto is_selected = [&](const MovePlan& plan) {
     return plan.initiator == kDrainInitiator && names.contains(plan.source_name);
   };
-  const Result<std::size_t> move_count = co_await abort_moves(transport, is_selected);
-  if (!intent_status) co_return std::unexpected(intent_status.error());
-  co_return move_count;
+  std::size_t total_count = 0;
+  // A waiting drain that has never seen its intent on a node stores it again.
+  do {
+    const Status status = require_answers(co_await set_intent(transport, nodes, make_drain_cancellation()));
+    const Result<std::size_t> move_count = co_await abort_moves(transport, is_selected);
+    if (!status || !move_count)
+      co_return make_partial_failure(status ? move_count.error() : status.error(), "the drain may be partly cancelled");
+    total_count += *move_count;
+  } while (!list_draining_nodes(co_await query_nodes(transport, nodes)).empty());
+  co_return total_count;
 }
 
 Task<Status> rebalance_fleet(Transport& transport, std::uint64_t rate_limit, ProgressObserver observer) {
@@ -297,6 +282,7 @@ Task<Status> rebalance_fleet(Transport& transport, std::uint64_t rate_limit, Pro
   ProgressTracker tracker(std::move(observer));
   MoveLog moves;
   std::size_t failure_count = 0;
+  Instant progress_time = get_time();
   while (true) {
     const bool is_full_scan = co_await reconciler.update_view();
     if (rate_limit > 0 && moves.empty()) {
@@ -315,7 +301,15 @@ Task<Status> rebalance_fleet(Transport& transport, std::uint64_t rate_limit, Pro
     for (const PlannedAction& action : plan.actions) {
       if (const auto* seed = std::get_if<SeedRequest>(&action.request)) moves.emplace(action.volume, seed->plan);
     }
-    tracker.report_progress(reconciler.get_view(), plan);
+    const Progress progress = tracker.report_progress(reconciler.get_view(), plan);
+    const auto is_blocked = [](const PendingVolume& pending) { return !pending.cause.empty(); };
+    if (plan.pending.empty() || !std::ranges::all_of(plan.pending, is_blocked)) {
+      progress_time = get_time();
+    } else if (get_time() > progress_time + kBlockedRebalanceTimeout) {
+      co_return make_error(ErrorCode::io_error,
+                           "the rebalance is blocked for {} volumes, whose moves remain; volume '{}': {}",
+                           progress.blocked.size(), progress.blocked.front().name, progress.blocked.front().cause);
+    }
     if (plan.pending.empty() && is_full_scan) break;
     if (plan.pending.empty()) reconciler.request_scan();
     co_await reconciler.wait_for_pass();
@@ -331,10 +325,11 @@ Task<Result<std::size_t>> cancel_rebalance(Transport& transport) {
 }
 
 Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes, bool allows_shared_rack) {
-  DryRun result{co_await scan_fleet(transport)};
-  result.admission = admit_drain(result.view, get_names(nodes), allows_shared_rack);
+  DryRun result{co_await scan_fleet(transport, {.proves_absence = true})};
+  result.admission.status = check_selection(result.view, get_node_names(nodes));
+  if (result.admission.status) result.admission = admit_drain(result.view, get_node_names(nodes), allows_shared_rack);
   if (!result.admission.status) co_return result;
-  result.plan = preview_plan(result.view, get_names(nodes), [&](Planner& planner) {
+  result.plan = preview_plan(result.view, get_node_names(nodes), [&](Planner& planner) {
     if (result.admission.keeps_racks_apart) planner.keep_racks_apart();
     std::set<VolumeId> tracked;
     plan_drain(planner, tracked);

@@ -21,14 +21,13 @@ struct Progress {
 
 using ProgressObserver = std::function<void(const Progress&)>;
 
-// Refuses a new drain that admit_drain refuses, with no effect. Stores the intent on `nodes`, and yields once they hold
-// no role and their volumes are redundant elsewhere. Fails if the drain is cancelled, or if all remaining volumes stay
-// blocked by a lack of nodes or space; the intent then remains.
+// Refuses, with no effect, what check_selection or admit_drain refuses. Stores the intent on `nodes`, and yields once
+// their volumes are redundant elsewhere and prepare_erasure has succeeded. Fails if the drain is cancelled, or if all
+// remaining volumes stay blocked by a lack of nodes or space; the intent then remains.
 Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
                          ProgressObserver observer, bool allows_shared_rack = false);
-// For a drain with no pending volume: fails if `view` cannot show that `nodes` are empty.
-Status check_hidden_volumes(const FleetView& view, const std::vector<NodeEntry>& nodes);
 // Clears the intent and the cordon, and aborts the drain's moves off `nodes`. Yields the number of aborted moves.
+// Every failure is `unknown`.
 Task<Result<std::size_t>> cancel_drain(Transport& transport, std::vector<NodeEntry> nodes);
 // Moves each copy at most once, at up to `rate_limit` bytes per second off each node unless that is 0. Fails after a
 // round in which a move was refused or aborted.

@@ -1,5 +1,7 @@
 #include "orchestrator/plan.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "fleet/intent.h"
@@ -391,7 +393,11 @@ std::string Planner::supervise_move(const VolumeView& volume) {
   if (is_planned_move(plan) && move.phase == MovePhase::ready && move.idle_ms >= kReadyTimeoutMs) {
     add_verb(volume, {.verb = Verb::handoff, .move = plan.id, .initiator = "orchestrator"}, "commit " + move_name);
   }
-  return move.last_error.empty() || move.idle_ms < kReadyTimeoutMs ? "" : move_name + " is stalled: " + move.last_error;
+  if (move.last_error.empty() || move.idle_ms < kReadyTimeoutMs) return {};
+  // The free bytes exclude what the incoming moves still need, so the next placement chooses another node or none.
+  if (is_planned_move(plan) && move.phase < MovePhase::ready && get_placeable_bytes(*destination->status) == 0)
+    add_abort(volume, "which has run out of space");
+  return move_name + " is stalled: " + move.last_error;
 }
 
 void Planner::add_pending(const VolumeView& volume, std::string cause, bool is_permanent) {
@@ -425,6 +431,10 @@ void sort_largest_first(std::vector<const VolumeView*>& volumes) {
   std::ranges::sort(volumes, std::greater(), [](const VolumeView* volume) {
     return std::pair(get_planned_bytes(*volume), volume->configuration.volume);
   });
+}
+
+std::string describe_unknown_state(const VolumeView& volume) {
+  return fmt::format("its state is unknown without {}", fmt::join(volume.needed_nodes, ", "));
 }
 
 bool is_planned_move(const MovePlan& plan) {

@@ -100,6 +100,14 @@ class Planner {
   }
   // How long a drain waits for the unresponsive node before it gives up that node's copies and incoming moves.
   Duration get_outage_timeout(const std::string& node_name) const;
+  bool has_outlasted_brief_outage(const Member& member) const {
+    return is_unresponsive(member) && get_unresponsive_duration(member) >= get_outage_timeout(member.name);
+  }
+  // A move continues from one copy, and a volume with I/O fails over by itself.
+  bool is_failover_due(const VolumeView& volume) const {
+    return !volume.move || has_outlasted_brief_outage(volume.configuration.owner) ||
+           has_outlasted_brief_outage(volume.configuration.mirror);
+  }
   bool has_crashed(const std::string& node_name) const { return input_.crashed_nodes.contains(node_name); }
   bool is_draining(const std::string& node_name) const { return input_.draining_nodes.contains(node_name); }
   // For the drain of nodes that cannot store NodeIntent::keeps_racks_apart, because they are unresponsive or too old.
@@ -136,8 +144,8 @@ class Planner {
   // Rotates the copy with `role` out, even if the other members reach it.
   void add_failover(const VolumeView& volume, Role role);
   bool add_informs(const VolumeView& volume);
-  // Aborts the move of `volume` if its destination is dead, draining or cut off, and commits a planner's move that
-  // stays ready. It never aborts a move for being slow (R4). Returns why the move makes no progress, or an empty
+  // Aborts the move of `volume` if its destination is dead, draining, cut off or full, and commits a planner's move
+  // that stays ready. It never aborts a move for being slow (R4). Returns why the move makes no progress, or an empty
   // string.
   std::string supervise_move(const VolumeView& volume);
 
@@ -179,5 +187,6 @@ std::uint64_t get_uncopied_bytes(const VolumeView& volume);
 std::pair<std::string_view, std::string_view> get_final_copies(const VolumeView& volume);
 void sort_largest_first(std::vector<const VolumeView*>& volumes);
 bool is_planned_move(const MovePlan& plan);
+std::string describe_unknown_state(const VolumeView& volume);
 
 }  // namespace fhv

@@ -127,7 +127,13 @@ bool supervise_rebalance(Planner& planner, const MoveLog& moves) {
     const bool is_busy =
         planner.get_attempts(volume).is_waiting || (moves.contains(id) && volume.state == VolumeState::moving);
     if (!is_busy && (!volume.move || volume.move->plan.initiator != kRebalanceInitiator)) continue;
-    planner.add_pending(volume, is_busy ? "" : planner.supervise_move(volume));
+    if (volume.state == VolumeState::unknown) {
+      planner.add_pending(volume, describe_unknown_state(volume));
+    } else if (is_busy || (planner.is_failover_due(volume) && planner.add_unresponsive_report(volume))) {
+      planner.add_pending(volume);
+    } else {
+      planner.add_pending(volume, planner.supervise_move(volume));
+    }
     is_in_progress = true;
   }
   return is_in_progress;

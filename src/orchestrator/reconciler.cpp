@@ -41,6 +41,7 @@ constexpr Duration kPeerFailureLifetime = 60s;
 // A volume is blocked once its owner has reached no node that could take the role for this long.
 constexpr Duration kCutOffTimeout = 20s;
 constexpr CallOptions kActionCall{.timeout = 15s};
+constexpr std::uint32_t kMaxIncomingMoveCount = 256;
 
 bool has_same_boot_and_intent(const NodeStatus& first, const NodeStatus& second) {
   return first.node == second.node && encode(first.intent) == encode(second.intent);
@@ -88,6 +89,20 @@ std::vector<const PlannedAction*> order_actions(const FleetView& view, const std
   return {ordered.begin(), ordered.end()};
 }
 
+// Removes the seeds that their destinations would refuse as `busy`, since thousands of refusals stall a node. Later
+// passes plan them again.
+void defer_excess_seeds(const FleetView& view, std::vector<PlannedAction>& actions) {
+  if (actions.empty()) return;
+  std::map<std::string, std::uint32_t> move_counts;
+  for (const auto& [id, volume] : view.volumes) {
+    if (volume.move) ++move_counts[volume.move->plan.destination_name];
+  }
+  std::erase_if(actions, [&](const PlannedAction& action) {
+    return std::holds_alternative<SeedRequest>(action.request) &&
+           ++move_counts[action.node_name] > kMaxIncomingMoveCount;
+  });
+}
+
 Task<Result<VolumeStatus>> send_requests(Transport& transport, const PlannedAction& action) {
   if (action.preceding_abort) {
     const std::string& owner_name = std::get<SeedRequest>(action.request).owner.name;
@@ -109,6 +124,7 @@ void count_action(const PlannedAction& action, bool is_accepted) {
 
 Task<bool> Reconciler::update_view() {
   update_answering_boots();
+  if (options_.is_background) update_drained_nodes();
   const bool is_full_scan = is_scan_due();
   if (is_full_scan) {
     co_await run_scan();
@@ -141,12 +157,30 @@ void Reconciler::update_answering_boots() {
   answering_boots_ = std::move(boots);
 }
 
+// The end of a drain needs an audit, which copies the node's archived records of deletions.
+void Reconciler::update_drained_nodes() {
+  std::set<NodeId> ids;
+  for (const auto& [name, health] : monitor_.get_nodes()) {
+    const std::optional<NodeStatus>& status = health.last_status;
+    if (status && status->intent.is_draining && count_roles(*status) == 0) ids.insert(status->node.id);
+  }
+  if (!std::ranges::includes(drained_ids_, ids)) full_audit_time_ = Instant::min();
+  drained_ids_ = std::move(ids);
+}
+
+const NodeStatus* Reconciler::find_last_status(const std::string& node_name) const {
+  if (const NodeView* node = view_.nodes.find_node(node_name); node != nullptr && node->status) return &*node->status;
+  const auto health = monitor_.get_nodes().find(node_name);
+  return health != monitor_.get_nodes().end() && health->second.last_status ? &*health->second.last_status : nullptr;
+}
+
 bool Reconciler::is_scan_due() const {
   if (is_scan_requested_) return true;
   const Duration age = get_time() - *scan_time_;
   if (age < std::max(kUrgentScanInterval, 2 * scan_duration_)) return false;
   if (age >= kIdleScanInterval || monitor_.get_nodes().size() != view_.nodes.size()) return true;
   const bool is_active_scan_due = options_.is_background && age >= kActiveScanInterval;
+  if (is_active_scan_due && full_audit_time_ == Instant::min()) return true;
   for (const auto& [name, health] : monitor_.get_nodes()) {
     const NodeView* node = view_.nodes.find_node(name);
     const auto scanned = scanned_statuses_.find(name);
@@ -254,8 +288,7 @@ Task<> Reconciler::refresh_pending() {
 PlanInput Reconciler::make_input() {
   PlanInput input{.view = view_, .draining_nodes = options_.draining_nodes, .grace = options_.grace};
   for (const auto& [name, health] : monitor_.get_nodes()) {
-    const NodeView* node = view_.nodes.find_node(name);
-    const std::optional<NodeStatus>& status = node != nullptr && node->status ? node->status : health.last_status;
+    const NodeStatus* status = find_last_status(name);
     if (status && status->intent.is_in_maintenance) input.maintenance_nodes.insert(name);
     if (status && status->intent.is_draining && options_.draining_nodes.empty()) input.draining_nodes.insert(name);
     if (health.unresponsive_since) input.unresponsive_durations[name] = get_time() - *health.unresponsive_since;
@@ -331,6 +364,7 @@ const Plan& Reconciler::update_plan(const PlanFunction& plan_function) {
   Planner planner(input);
   plan_function(planner);
   plan_ = std::move(planner).finish();
+  defer_excess_seeds(view_, plan_.actions);
   mark_cut_off_volumes();
   return plan_;
 }

@@ -40,6 +40,8 @@ class Reconciler {
 
   const FleetView& get_view() const { return view_; }
   const Plan& get_plan() const { return plan_; }
+  // Returns the node's status in the view, or else its last answer to a probe, or nullptr.
+  const NodeStatus* find_last_status(const std::string& node_name) const;
   // Absent until the first scan has ended.
   std::optional<Instant> get_scan_time() const { return scan_time_; }
 
@@ -57,6 +59,7 @@ class Reconciler {
   };
 
   void update_answering_boots();
+  void update_drained_nodes();
   bool is_scan_due() const;
   Task<> run_scan();
   Task<> maintain_name_index();
@@ -88,6 +91,7 @@ class Reconciler {
   bool is_updating_name_index_ = false;
   Instant node_return_time_;  // When answering_boots_ last gained an element.
   std::set<BootId> answering_boots_;
+  std::set<NodeId> drained_ids_;                        // The draining nodes without a role.
   std::map<std::string, NodeStatus> scanned_statuses_;  // Of the nodes that answered the last full scan.
   TaskScope actions_;
 };

@@ -218,3 +218,21 @@ def test_refused_request_names_its_cause_and_changes_nothing(idle_api, method, t
     assert expected_text in error["message"]
     assert [(volume["name"], volume["generation"]) for volume in idle_api.cluster.scan()["volumes"]] == [("idle", 1)]
     assert {node["state"] for node in idle_api.call("get", "/nodes")["nodes"]} == {"active"}
+
+
+def test_drain_is_not_accepted_while_no_node_answers(create_cluster):
+    cluster = create_cluster(4, orchestrator=True)
+    api = DescribedApi(cluster)
+    for index in range(4):
+        cluster.kill(f"n{index}")
+    assert api.call("put", DRAIN, scope="node", name="n0", expected_status=503)["error"] == "unreachable"
+
+
+def test_change_that_reaches_only_some_nodes_is_no_refusal(create_cluster):
+    cluster = create_cluster(8, racks=4, orchestrator=True)
+    api = DescribedApi(cluster)
+    cluster.kill("n4")
+    api.call("put", DRAIN, scope="rack", name="r0", expected_status=202)
+    for method, body in (("patch", {"paused": True}), ("delete", None)):
+        assert "n4" in api.call(method, DRAIN, body, scope="rack", name="r0", expected_status=504)["message"]
+    assert api.call("get", "/nodes")["nodes"][0]["state"] == "active"

@@ -39,7 +39,8 @@ def test_dashboard_shows_racks_moves_history_and_outage(create_cluster, browser)
     assert [count_elements(browser, selector) for selector in (".rack", ".node", ".node.draining")] == [3, 6, 1]
     browser.execute_script("document.querySelector('#moves a').click()")
     wait_for_text(browser, "history", rf"1 \S+ \S+ create {re.escape(MARKUP)}@\S+ n0 n1")
-    assert browser.get_log("browser") == []
+    # On a busy machine, the browser's own start page logs a slow network.
+    assert [entry for entry in browser.get_log("browser") if not entry["message"].startswith("chrome://")] == []
 
     browser.execute_script("location.hash = encodeURIComponent(arguments[0])", MARKUP)
     wait_for_text(browser, "history-note", re.escape(MARKUP) + ": no volume")
@@ -133,6 +134,71 @@ def test_blocked_drain_shows_its_cause(create_cluster, browser):
     browser.get(cluster.get_process("orchestrator")["url"])
     wait_for_text(browser, "racks", "r0 drain blocked, 1 volume left")
     wait_for_text(browser, "notices", r"The drain in rack r0 is blocked\. disk: \w+")
+
+
+def get_text(browser, element_id):
+    return browser.find_element(By.ID, element_id).text
+
+
+def test_drain_has_not_ended_while_its_rack_has_the_only_complete_running_copy(create_cluster, browser):
+    cluster = create_cluster(8, racks=4, orchestrator=True)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    connect_nbd(cluster.start_gateway("nbd"), "disk").pwrite(os.urandom(1 << 20), 0)
+    cluster.run("node", "maintenance", "n1")
+    drain = cluster.spawn("drain", "--rack", "r0")
+    wait_until(lambda: cluster.get_volume("disk")["owner"] != "n0", "the move")
+    browser.get(cluster.get_process("orchestrator")["url"])
+    wait_for_text(browser, "volumes", r"disk block degraded n[1-7]")
+    wait_for_text(browser, "racks", "r0 (draining|no role left)")
+    assert "r0 draining, 1 volume left" in get_text(browser, "racks")
+    cluster.run("node", "maintenance", "n1", "--end")
+    assert drain.wait(timeout=60) == 0
+    wait_for_text(browser, "racks", "r0 no role left")
+
+
+def test_drain_of_a_detached_volume_is_blocked_and_its_command_cancels_it(create_cluster, browser):
+    cluster = create_cluster(8, racks=4, orchestrator=True)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    cluster.run("verb", "detach", "disk", "--node", "n0", "--generation", "1")
+    drain = cluster.spawn("drain", "--node", "n0")
+    browser.get(cluster.get_process("orchestrator")["url"])
+    wait_for_text(browser, "racks", "r0 1 node: drain blocked, 1 volume left")
+    wait_for_text(browser, "notices", r"The drain in rack r0 is blocked\. disk: it is detached")
+    cluster.run(*re.search(r"fhv (drain .*--cancel)", get_text(browser, "notices"))[1].split())
+    assert drain.wait(timeout=60) == 1
+
+
+def test_drain_is_paused_beside_a_drained_node_and_omits_a_dead_one(create_cluster, browser):
+    cluster = create_cluster(12, racks=4, orchestrator=True)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    connect_nbd(cluster.start_gateway("nbd"), "disk").pwrite(os.urandom(4 << 20), 0)
+    cluster.kill("n8")
+    cluster.run("drain", "--node", "n4")
+    browser.get(cluster.get_process("orchestrator")["url"])
+    wait_for_text(browser, "notices", "Down: n8")
+    wait_for_text(browser, "racks", "r0 1 node: no role left")
+    cluster.spawn("drain", "--node", "n0", "--rate-limit", "1K")
+    wait_until(lambda: cluster.get_volume("disk")["move"], "the move")
+    cluster.run("drain", "--node", "n0", "--pause")
+    wait_for_text(browser, "racks", "r0 2 nodes: drain paused, 1 volume left")
+
+
+def test_outages_promise_no_impossible_repair_and_show_no_unknown_figure_as_zero(create_cluster, browser):
+    cluster = create_cluster(3, orchestrator=True)
+    cluster.create_volume("disk", size="1M", owner="n0", mirror="n1")
+    browser.get(cluster.get_process("orchestrator")["url"])
+    cluster.kill("n2")
+    wait_for_text(browser, "notices", "Down: n2.*Start it, or add or uncordon a host")
+    assert "fhv drain" not in get_text(browser, "notices")
+    cluster.kill("n0")
+    cluster.kill("n1")
+    wait_for_text(browser, "totals", r"(?s)0 of 3.*Volumes\nunknown.*Space used\nunknown")
+    wait_for_text(browser, "volumes-pager", "Unknown: the unreachable nodes may hold volumes")
+    cluster.start("n2")
+    wait_for_text(browser, "volumes", "disk block unknown - - unknown of 1.0 MiB")
+    wait_for_text(browser, "notices", "lacks two members cannot be repaired")
+    cluster.run("node", "retire", "n0", "n1")
+    wait_for_text(browser, "notices", r"^Retired: n0 .*fhv volume delete")
 
 
 def test_dashboard_signs_in_and_stays_compact_at_1000_nodes(create_cluster, browser):

@@ -9,6 +9,7 @@ const RATE_WINDOW_MS = 10000;
 const MAX_SCAN_AGE_SECONDS = 120;
 const MAX_NAME_COUNT = 12;
 const FULL_FRACTION = 0.9;
+const MEMBER_COUNT = 3;
 
 const getElement = (id) => document.getElementById(id);
 // By the id of each paged table.
@@ -106,40 +107,59 @@ function renderTotals({status, nodes}) {
   const reachableNodes = nodes.filter((node) => node.reachable);
   const usedFraction = sumValues(reachableNodes, (node) => node.used_fraction * node.capacity_bytes) / Math.max(status.capacity_bytes, 1);
   const [fullestNode] = status.fullest_nodes;
+  const formatTotal = (count) => status.complete ? formatCount(count) : (count ? `at least ${formatCount(count)}` : "unknown");
   updateChildren(getElement("totals"), [
     createTotal("Nodes reachable", `${formatCount(reachableNodes.length)} of ${formatCount(status.node_count)}`,
       `in ${formatCount(status.racks.length, "rack")}`, status.unreachable.length),
-    createTotal("Volumes", formatCount(sumValues(states, ([, count]) => count)),
+    createTotal("Volumes", formatTotal(sumValues(states, ([, count]) => count)),
       states.map(([state, count]) => `${formatCount(count)} ${state}`).join(", ")),
-    createTotal("Volumes at risk", formatCount(status.at_risk_count), "", status.at_risk_count),
-    createTotal("Space used", formatPercent(usedFraction), `${formatSize(status.allocated_bytes)} allocated of ${formatSize(status.capacity_bytes)}`),
+    createTotal("Volumes at risk", formatTotal(status.at_risk_count - (status.complete ? 0 : 1)), "", status.at_risk_count),
+    createTotal("Space used", reachableNodes.length ? formatPercent(usedFraction) : "unknown",
+      reachableNodes.length ? `${formatSize(status.allocated_bytes)} allocated of ${formatSize(status.capacity_bytes)}` : ""),
     createTotal("Fullest node", fullestNode ? formatPercent(fullestNode.used_fraction) : "-", fullestNode?.name ?? "",
       fullestNode?.used_fraction >= FULL_FRACTION),
-    createTotal("Moves", formatCount(status.move_count), `${formatSize(status.remaining_move_bytes)} left to copy`),
-    createTotal("Stalled moves", formatCount(status.stalled_move_count), "", status.stalled_move_count),
+    createTotal("Moves", formatTotal(status.move_count), status.move_count ? `${formatSize(status.remaining_move_bytes)} left to copy` : ""),
+    createTotal("Stalled moves", formatTotal(status.stalled_move_count), "", status.stalled_move_count),
   ]);
 }
 
+// Returns what becomes of the volumes of nodes that are down, as the parts of a sentence.
+function describeRepair({status, nodes}, nodeName) {
+  if (status.volume_counts.unknown || !status.complete) return ["Start it: a volume that lacks two members cannot be repaired without them"];
+  if (new Set(nodes.filter((node) => node.state === "active").map((node) => node.host)).size < MEMBER_COUNT) {
+    return ["Start it, or add or uncordon a host: a repair needs three active hosts"];
+  }
+  return ["If other hosts have space, its volumes are repaired there after the grace period, or at once with ", createCode(`fhv drain --node ${nodeName}`)];
+}
+
 // Each notice names what is wrong, and the next step.
-function renderNotices({nodes, drains}) {
+function renderNotices(fleet) {
+  const {status, nodes, drains, retired} = fleet;
   const notices = [];
   const addNotice = (title, ...advice) => notices.push(createElement("li", {}, createElement("strong", {}, title), " ", ...advice));
   const describeNodes = (selected) => formatNames(selected.map((node) => `${node.name} (rack ${node.rack})`));
   const getArgument = (selected) => selected.length === 1 ? selected[0].name : "NODE";
-  const downNodes = nodes.filter((node) => !node.reachable || node.state === "disk_hung");
+  const downNodes = nodes.filter((node) => (!node.reachable && !retired.includes(node.name)) || node.state === "disk_hung");
   if (downNodes.length) {
     const [first] = downNodes;
     const name = getArgument(downNodes);
     addNotice(`Down: ${describeNodes(downNodes)}.`, `${first.error ?? `The disk of ${first.name} hangs`}. Check `,
-      createCode(`systemctl status fhv-node@${name}`), " on its host. Its volumes are repaired elsewhere after the grace period, or at once with ",
-      createCode(`fhv drain --node ${name}`), ". Only if it will never return, run ", createCode(`fhv node retire ${name}`), ".");
+      createCode(`systemctl status fhv-node@${name}`), " on its host. ", ...describeRepair(fleet, name),
+      ". Only if it will never return, run ", createCode(`fhv node retire ${name}`), ".");
+  }
+  const retiredNodes = nodes.filter((node) => retired.includes(node.name));
+  if (retiredNodes.length) {
+    addNotice(`Retired: ${describeNodes(retiredNodes)}.`, "Start it with an empty disk, or run ", createCode(`fhv cluster remove-node ${getArgument(retiredNodes)}`),
+      ". A volume with no surviving copy is lost, and stays listed until ", createCode("fhv volume delete NAME"), ".");
   }
   const fullNodes = nodes.filter((node) => node.used_fraction >= FULL_FRACTION);
   if (fullNodes.length) addNotice(`Almost full: ${describeNodes(fullNodes)}.`, "Run ", createCode("fhv rebalance"), ", or add nodes.");
   for (const [rack, drain] of Object.entries(drains)) {
     if (drain.state !== "blocked") continue;
+    const isWholeRack = drain.nodes.length === status.racks.find(({name}) => name === rack).node_count;
+    const selection = isWholeRack ? `--rack ${rack}` : drain.nodes.map((name) => `--node ${name}`).join(" ");
     addNotice(`The drain in rack ${rack} is blocked.`, drain.obstacle ?? `${drain.blocked[0].name}: ${drain.blocked[0].cause}`,
-      ". It continues by itself once the cause is gone; ", createCode("fhv drain --cancel"), " ends it.");
+      ". It continues by itself once the cause is gone; ", createCode(`fhv drain ${selection} --cancel`), " ends it.");
   }
   updateChildren(getElement("notices"), notices);
   getElement("notice-section").hidden = notices.length === 0;
@@ -156,10 +176,10 @@ function createNodeBar(node) {
 }
 
 function describeDrain(drain, rack) {
-  const scope = drain.node_count === rack.node_count ? "" : `${formatCount(drain.node_count, "node")}: `;
+  const scope = drain.nodes.length === rack.node_count ? "" : `${formatCount(drain.nodes.length, "node")}: `;
   if (drain.state === "drained") return `${scope}no role left`;
   const state = drain.state === "draining" ? drain.state : `drain ${drain.state}`;
-  return `${scope}${state}, ${formatCount(drain.pending_count, "volume")} left`;
+  return `${scope}${state}, ${drain.pending_count ? `${formatCount(drain.pending_count, "volume")} left` : "end not confirmed"}`;
 }
 
 function renderRacks({status, nodes, drains}) {
@@ -171,7 +191,7 @@ function renderRacks({status, nodes, drains}) {
     const drain = Object.hasOwn(drains, rack.name) ? drains[rack.name] : null;
     return createElement("div", {className: "rack"},
       createElement("div", {}, createElement("strong", {}, rack.name), " ",
-        createElement("small", {className: drain?.state ?? ""}, drain ? describeDrain(drain, rack) : usage)),
+        createElement("small", {className: drain?.state ?? "", title: drain?.obstacle ?? ""}, drain ? describeDrain(drain, rack) : usage)),
       createElement("div", {className: "nodes"}, ...rackNodes.map(createNodeBar)));
   }));
 }
@@ -205,13 +225,15 @@ function renderMoves(list) {
 }
 
 const describeKind = (volume) => volume.kind + (volume.shard_count > 1 ? `, ${formatCount(volume.shard_count, "shard")}` : "");
-const describeAllocation = (volume) => formatSize(volume.allocated_bytes) + (volume.size ? ` of ${formatSize(volume.size)}` : "");
+const describeAllocation = (volume) => (volume.allocated_bytes === null ? "unknown" : formatSize(volume.allocated_bytes)) +
+  (volume.size ? ` of ${formatSize(volume.size)}` : "");
 const createState = (volume) => createElement("span", {className: volume.state}, volume.state);
 
-function renderVolumes(list) {
-  renderPage("volumes", list, getElement("search").value ? "No volume matches." : "No volume exists.", (volume) => [
+function renderVolumes({status, volumes}) {
+  const emptyText = `No volume ${getElement("search").value ? "matches" : "exists"}.`;
+  renderPage("volumes", volumes, status.complete ? emptyText : "Unknown: the unreachable nodes may hold volumes.", (volume) => [
     createVolumeLink(volume.name), describeKind(volume), createState(volume), volume.owner ?? "-",
-    volume.size ? formatPercent(volume.allocated_bytes / volume.size) : "-", describeAllocation(volume)]);
+    volume.size && volume.allocated_bytes !== null ? formatPercent(volume.allocated_bytes / volume.size) : "-", describeAllocation(volume)]);
 }
 
 // A query for a history reaches every node, so it is repeated only for a new generation, or after an interval.
@@ -264,7 +286,7 @@ function renderFleet(fleet, selectedName) {
   renderRacks(fleet);
   renderPage("problems", fleet.problems, "None.", (problem) => [createVolumeLink(problem.name), problem.cause]);
   renderMoves(fleet.moves);
-  renderVolumes(fleet.volumes);
+  renderVolumes(fleet);
   renderDetail(selectedName, fleet.selected);
   const age = formatDuration(fleet.scan_age_seconds);
   getElement("scan-age").textContent = `Last full scan ${age} ago`;

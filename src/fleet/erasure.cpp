@@ -1,0 +1,220 @@
+#include "fleet/erasure.h"
+
+#include <fmt/ranges.h>
+
+#include "base/try.h"
+#include "fleet/completeness.h"
+#include "fleet/names.h"
+#include "fleet/record_audit.h"
+#include "fleet/scan.h"
+#include "fleet/shards.h"
+#include "fleet/volumes.h"
+#include "io/task_pool.h"
+#include "ownership/shards.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kMaxRunningInformCount = 64;
+
+bool holds_role(const VolumeView& volume, const std::set<std::string>& node_names) {
+  const Configuration& configuration = volume.configuration;
+  return node_names.contains(configuration.owner.name) || node_names.contains(configuration.mirror.name) ||
+         node_names.contains(configuration.witness.name) ||
+         (volume.move && (node_names.contains(volume.move->plan.destination_name) ||
+                          node_names.contains(volume.move->plan.source_name)));
+}
+
+bool has_recent_role(const VolumeView& volume, const std::set<std::string>& node_names) {
+  const auto is_recent = [&](const RecordSummary& record) {
+    const bool is_old_residual = record.state == LocalState::superseded && !record.has_data &&
+                                 record.generation < volume.configuration.generation;
+    return node_names.contains(record.node.name) && !is_old_residual;
+  };
+  return std::ranges::any_of(volume.records, is_recent) ||
+         std::ranges::any_of(volume.configuration.backfill_sources,
+                             [&](const Member& member) { return node_names.contains(member.name); });
+}
+
+Status check_dependent_volumes(const FleetView& view, const std::set<std::string>& node_names) {
+  std::vector<const VolumeView*> volumes;
+  for (const auto& [id, volume] : view.volumes) {
+    if (depends_on_nodes(view, volume, node_names)) volumes.push_back(&volume);
+  }
+  if (volumes.empty()) return {};
+  return make_error(ErrorCode::wrong_state, "{} of the volumes, such as '{}', depend on {}: run 'fhv drain --node {}'",
+                    volumes.size(), get_display_name(volumes.front()->configuration.properties),
+                    fmt::join(node_names, ", "), fmt::join(node_names, " --node "));
+}
+
+Status check_unknown_volumes(const FleetView& view) {
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    if (volume->state != VolumeState::unknown) continue;
+    return make_error(ErrorCode::unreachable,
+                      "volume '{}' may have moved to an unreachable node: its state is unknown without {}; start or "
+                      "retire the unreachable nodes",
+                      get_display_name(volume->configuration.properties), fmt::join(volume->needed_nodes, ", "));
+  }
+  return {};
+}
+
+// A former copy supplies the sectors or the writes that both current copies have lost (R6, R18). The backfill sources
+// do not tell which nodes those are, since they are cleared once the mirror is complete.
+Task<Status> check_former_copies(Transport& transport, const FleetView& view, std::vector<std::string> missing_names) {
+  for (const auto& [id, volume] : view.volumes) {
+    if (volume.damage.empty() && volume.lost_mutation_count == 0) continue;
+    FHV_TRY_VALUE(co_return, configuration, co_await fetch_history(transport, volume));
+    const std::vector<HistoryEntry>& history = configuration.history;
+    const bool is_truncated = history.empty() || history.front().generation > 1;
+    for (const std::string& name : missing_names) {
+      const auto lists_copy = [&](const HistoryEntry& entry) { return entry.owner == name || entry.mirror == name; };
+      if (!is_truncated && std::ranges::none_of(history, lists_copy)) continue;
+      co_return make_error(ErrorCode::unreachable,
+                           "the unreachable node {0} may have the only copy of what volume '{1}' lacks ({2}): start "
+                           "the node, or run 'fhv node retire {0}' if its disk is dead",
+                           name, get_display_name(configuration.properties),
+                           volume.damage.empty() ? "lost writes" : volume.damage);
+    }
+  }
+  co_return Status();
+}
+
+// A scan omits a move that its owner has forgotten, so only the destination's count shows it.
+Status check_answering_node(const FleetView& view, const NodeStatus& status) {
+  if (status.incoming_move_count > 0) {
+    return make_error(ErrorCode::busy,
+                      "node {} has {} incoming moves, which end once it reaches their owners: repair its network and "
+                      "its cluster.toml, or stop it",
+                      status.node.name, status.incoming_move_count);
+  }
+  for (const auto& [id, volume] : view.volumes) {
+    const RecordSummary* record = volume.damage.empty() ? nullptr : find_record(volume, status.node.id);
+    if (record == nullptr || !record->has_data) continue;
+    return make_error(ErrorCode::busy,
+                      "the damaged volume '{}' has not released its former copy on {}: keep that node running and "
+                      "connected to the volume's copies",
+                      get_display_name(volume.configuration.properties), status.node.name);
+  }
+  return {};
+}
+
+// A node that answers lists its own roles. Those of an unresponsive one are known only from the other members.
+Task<Status> check_live_volumes(Transport& transport, const FleetView& view, std::set<std::string> node_names) {
+  FHV_TRY(co_return, view.nodes.require_any_answer());
+  const auto is_unresponsive = [&](const std::string& name) { return !view.nodes.get_status(name); };
+  const bool has_unresponsive_node = std::ranges::any_of(node_names, is_unresponsive);
+  for (const std::string& name : view.nodes.list_vacant_names()) node_names.erase(name);
+  FHV_TRY(co_return, check_dependent_volumes(view, node_names));
+  std::vector<std::string> missing_names;
+  std::ranges::copy_if(node_names, std::back_inserter(missing_names), is_unresponsive);
+  if (!missing_names.empty()) {
+    FHV_TRY(co_return, check_unknown_volumes(view));
+    FHV_TRY(co_return, co_await check_former_copies(transport, view, missing_names));
+  }
+  if (has_unresponsive_node) FHV_TRY(co_return, check_unreported_volumes(view));
+  for (const NodeView& node : view.nodes) {
+    if (!node.status || !node_names.contains(node.entry.name)) continue;
+    FHV_TRY(co_return, check_answering_node(view, *node.status));
+  }
+  co_return Status();
+}
+
+// Without the record of a deletion, the residual record of an earlier member would show the volume as `unknown`.
+Task<Result<DeletionCopies>> list_needed_deletion_copies(Transport& transport, const NodeTable& nodes,
+                                                         const std::set<std::string>& node_names) {
+  const std::vector<std::string> skipped_names = nodes.list_unreachable();
+  FleetView view = co_await scan_fleet(
+      transport, {.skipped_nodes = {skipped_names.begin(), skipped_names.end()}, .includes_archived = true});
+  FHV_TRY(co_return, view.nodes.require_any_answer());
+  for (const std::string& name : node_names) {
+    if (NodeView* node = view.nodes.find_node(name); node != nullptr && node->status) {
+      node->status->intent.is_draining = true;
+    } else if (nodes.get_status(name)) {
+      co_return make_error(ErrorCode::busy, "node {} did not list its records of deleted volumes", name);
+    }
+  }
+  const auto is_erased = [&](const RecordSummary& record) { return node_names.contains(record.node.name); };
+  DeletionCopies copies;
+  for (const auto& [id, volume] : view.volumes) {
+    if (!volume.configuration.is_deleted) continue;
+    if (holds_role(volume, node_names) || std::ranges::any_of(volume.records, is_erased))
+      add_deletion_copies(volume, view.nodes, copies);
+  }
+  co_return copies;
+}
+
+Task<Status> copy_deletion(Transport& transport, std::string node_name, InformRequest request) {
+  const Result<VolumeStatus> reply = co_await transport.call(node_name, request, {.timeout = 5s});
+  if (reply) co_return Status();
+  co_return make_error(ErrorCode::busy, "node {} cannot copy the record of a deleted volume from {}: {}", node_name,
+                       request.source.name, reply.error().message);
+}
+
+}  // namespace
+
+std::set<std::string> get_node_names(const std::vector<NodeEntry>& nodes) {
+  std::set<std::string> names;
+  for (const NodeEntry& node : nodes) names.insert(node.name);
+  return names;
+}
+
+bool depends_on_nodes(const FleetView& view, const VolumeView& volume, const std::set<std::string>& node_names) {
+  // A claim that lists one of the nodes may still be activated.
+  return !volume.configuration.is_deleted &&
+         (holds_role(volume, node_names) || (!is_redundant(volume) && has_recent_role(volume, node_names))) &&
+         !is_stranded_orphan(view, volume);
+}
+
+bool is_stranded_orphan(const FleetView& view, const VolumeView& volume) {
+  return volume.state == VolumeState::unknown && has_parent(volume.configuration.properties) &&
+         find_adoption(view, volume.configuration) == Adoption::orphaned;
+}
+
+Status check_selection(const FleetView& view, const std::set<std::string>& node_names) {
+  const auto list_domains = [](const NodeEntry& entry) {
+    return std::array{"rack " + entry.rack, "host " + get_host_name(entry)};
+  };
+  std::map<std::string, bool> is_selected_by_domain;
+  for (const NodeView& node : view.nodes) {
+    if (node.is_unlisted) continue;
+    for (const std::string& domain : list_domains(node.entry))
+      is_selected_by_domain.try_emplace(domain, true).first->second &= node_names.contains(node.entry.name);
+  }
+  for (const NodeView& node : view.nodes) {
+    for (const NodeEntry& entry : node.differing_entries) {
+      for (const std::string& domain : list_domains(entry)) {
+        if (node_names.contains(entry.name) || !is_selected_by_domain[domain]) continue;
+        return make_error(ErrorCode::unreachable,
+                          "{} is not covered: its node '{}' is missing from this cluster.toml or is elsewhere in it, "
+                          "unlike in that of {}; copy the current file to every host, and see 'fhv cluster check'",
+                          domain, entry.name, node.entry.name);
+      }
+    }
+  }
+  return {};
+}
+
+Task<Status> check_erasable(Transport& transport, const FleetView& view, std::set<std::string> node_names) {
+  FHV_TRY(co_return, co_await check_live_volumes(transport, view, node_names));
+  if (co_await needs_registrars(transport, node_names, view.nodes))
+    co_return make_error(ErrorCode::busy, "the name index has yet to be rebuilt on other nodes");
+  FHV_TRY_VALUE(co_return, copies, co_await list_needed_deletion_copies(transport, view.nodes, node_names));
+  if (copies.empty()) co_return Status();
+  co_return make_error(ErrorCode::busy, "{} records of deleted volumes have yet to be copied", copies.size());
+}
+
+Task<Status> prepare_erasure(Transport& transport, const FleetView& view, std::set<std::string> node_names,
+                             bool keeps_registrar_minority) {
+  FHV_TRY(co_return, co_await check_live_volumes(transport, view, node_names));
+  FHV_TRY_VALUE(co_return, copies, co_await list_needed_deletion_copies(transport, view.nodes, node_names));
+  // In batches, so that a node that has stopped answering costs one timeout.
+  while (!copies.empty()) {
+    std::vector<Task<Status>> calls;
+    for (; !copies.empty() && calls.size() < kMaxRunningInformCount; copies.pop_back())
+      calls.push_back(copy_deletion(transport, copies.back().first, copies.back().second));
+    FHV_TRY(co_return, co_await await_first_failure(std::move(calls), kMaxRunningInformCount));
+  }
+  co_return co_await release_registrars(transport, std::move(node_names), view.nodes, keeps_registrar_minority);
+}
+
+}  // namespace fhv

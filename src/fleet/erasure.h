@@ -1,0 +1,34 @@
+#pragma once
+
+// Whether nodes can be switched off and erased. Drains, the API, the dashboard and the removal of a node all use this.
+// Unless stated otherwise, `view` is from a full scan with ScanOptions::proves_absence.
+
+#include "fleet/view.h"
+
+namespace fhv {
+
+std::set<std::string> get_node_names(const std::vector<NodeEntry>& nodes);
+
+// True if `volume` has a member or a move on one of `node_names`, or is not redundant and may need what one of them
+// holds. Any view will do.
+bool depends_on_nodes(const FleetView& view, const VolumeView& volume, const std::set<std::string>& node_names);
+// No verb can move or delete such a shard, and no volume needs its data.
+bool is_stranded_orphan(const FleetView& view, const VolumeView& volume);
+
+// All the listed nodes of a rack or a host stand for that rack or host. Fails with `unreachable` if the inventory of
+// any node has a further node there.
+Status check_selection(const FleetView& view, const std::set<std::string>& node_names);
+
+// Succeeds if the fleet loses nothing by the erasure of `node_names`, even together with every draining node. A retired
+// node counts as erased already. It changes nothing. Fails with:
+// - `wrong_state` if a volume depends on the nodes;
+// - `unreachable` if they may hold something that a volume needs, and do not answer;
+// - `busy` if they have an incoming move, an unreleased copy of a damaged volume, or a deletion record or a part of the
+//   name index that the other nodes need.
+Task<Status> check_erasable(Transport& transport, const FleetView& view, std::set<std::string> node_names);
+
+// Like check_erasable, but copies the deletion records to other nodes, and calls release_registrars.
+Task<Status> prepare_erasure(Transport& transport, const FleetView& view, std::set<std::string> node_names,
+                             bool keeps_registrar_minority);
+
+}  // namespace fhv

@@ -1,0 +1,191 @@
+// A drain succeeds only if its nodes can be erased.
+
+#include "../fleet/stale_inventory_fixture.h"
+#include "fleet/move.h"
+#include "orchestrator/drain_control.h"
+
+namespace fhv {
+namespace {
+
+class Erasure : public StaleInventoryFixture {
+ protected:
+  std::vector<NodeEntry> get_entries(const std::vector<Member>& nodes) {
+    std::vector<NodeEntry> entries = get_transport().list_nodes();
+    std::erase_if(entries,
+                  [&](const NodeEntry& entry) { return std::ranges::count(nodes, entry.name, &Member::name) == 0; });
+    return entries;
+  }
+
+  // Returns the error message, or an empty string.
+  std::string run_drain(const std::vector<Member>& nodes) {
+    const Status status = caller->run_task(drain_nodes(get_transport(), get_entries(nodes), {}, {}));
+    return status ? "" : status.error().message;
+  }
+
+  DrainState get_drain_state(const std::vector<Member>& nodes) {
+    return caller->run_task(inspect_drain(get_transport(), get_entries(nodes), true)).value().state;
+  }
+
+  void store_drain_intent(const std::vector<Member>& nodes) {
+    caller->run_task(set_intent(get_transport(), get_entries(nodes), {.is_cordoned = true, .is_draining = true}));
+  }
+
+  // Returns the last members of v0. Its first owner keeps a residual record, and all records are archived.
+  std::vector<Member> move_and_delete_volume() {
+    EXPECT_TRUE(caller->run_task(move_volume(get_transport(), {"v0", list_other_nodes().front().name})));
+    configuration = scan().volumes.begin()->second.configuration;
+    cluster->simulator.run_for(10s);
+    EXPECT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test")));
+    cluster->simulator.run_for(30min);
+    return list_members();
+  }
+
+  void expect_deletion_survives(const std::vector<Member>& erased_nodes) {
+    stop_nodes(erased_nodes);
+    for (const Member& node : erased_nodes) restart_with_disk(node, {});
+    EXPECT_TRUE(list_live_volumes(caller->run_task(scan_fleet(get_transport(), {.includes_archived = true}))).empty());
+    EXPECT_TRUE(create_first_volume());
+  }
+
+  // The owner's disk then has the only readable copy of the first sector.
+  void damage_mirror_and_stop_owner() {
+    cluster->simulator.run_for(10s);  // Lets the mirror apply its log.
+    cluster->get_host(configuration.mirror.name)
+        .get_store()
+        .inject_corruption(configuration.volume, {Address::Space::extents});
+    stop_node(configuration.owner);
+  }
+};
+
+#define EXPECT_CONTAINS(expression, part)                                                                    \
+  EXPECT_PRED2([](const std::string& text, const std::string& expected) { return text.contains(expected); }, \
+               expression, part)
+
+TEST_F(Erasure, DrainOfAHostIsRefusedIfAnotherInventoryHasAFurtherNodeThere) {
+  const Member drained = configuration.owner;
+  std::vector<NodeEntry> entries = cluster->network.get_inventory();
+  std::ranges::find(entries, configuration.mirror.name, &NodeEntry::name)->host =
+      get_host_name(get_entries({drained}).front());
+  cluster->network.set_inventory(list_other_nodes().front().name, entries);
+  EXPECT_CONTAINS(run_drain({drained}), fmt::format("its node '{}'", configuration.mirror.name));
+  omit_from_inventory("operator", {configuration.mirror});
+  EXPECT_CONTAINS(run_drain({drained}), fmt::format("its node '{}'", configuration.mirror.name));
+  EXPECT_FALSE(scan().nodes.get_status(drained.name)->intent.is_cordoned);
+  EXPECT_EQ(run_drain({configuration.witness}), "");
+}
+
+TEST_F(Erasure, DrainOfADeadRackFailsIfAnEditHasPutAllMembersThere) {
+  auto orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(10s);
+  orchestrator.reset();
+  std::vector<NodeEntry> entries = cluster->network.get_inventory();
+  for (const Member& member : list_members()) std::ranges::find(entries, member.name, &NodeEntry::name)->rack = "new";
+  for (const NodeEntry& entry : entries) cluster->network.set_inventory(entry.name, entries);
+  cluster->network.set_inventory("operator", entries);
+  stop_nodes(list_members());
+  EXPECT_CONTAINS(run_drain(list_members()), "'v0'");
+  EXPECT_EQ(get_drain_state(list_members()), DrainState::blocked);
+}
+
+TEST_F(Erasure, DrainOfBothDeadCopiesFailsIfTheDeadWitnessIsUnlisted) {
+  omit_from_inventory("operator", {configuration.witness});
+  stop_nodes(list_members());
+  EXPECT_CONTAINS(run_drain({configuration.owner, configuration.mirror}), "'v0'");
+}
+
+TEST_F(Erasure, DrainOfADeadNodeSucceedsBesideOtherDeadHosts) {
+  const std::vector<Member> others = list_other_nodes();
+  stop_nodes({configuration.owner, others[0], others[1], others[2]});
+  EXPECT_EQ(run_drain({configuration.owner}), "");
+  EXPECT_EQ(get_drain_state({configuration.owner}), DrainState::drained);
+  expect_redundant_data();
+}
+
+TEST_F(Erasure, DrainWaitsForAnIncomingMoveThatOnlyItsDestinationReports) {
+  const Member destination = list_other_nodes().front();
+  const MovePlan plan{.id = MoveId{1},
+                      .source = configuration.owner.id,
+                      .source_name = configuration.owner.name,
+                      .destination_name = destination.name};
+  ASSERT_TRUE(caller->call_node(
+      destination.name,
+      SeedRequest{{configuration.volume, destination.id, configuration.generation}, plan, configuration.owner}));
+  cluster->simulator.run_for(1s);
+  const auto set_links_blocked = [&](bool is_blocked) {
+    for (const Member& member : list_members()) {
+      for (const auto& [from, to] : {std::pair(member.name, destination.name), {destination.name, member.name}})
+        is_blocked ? cluster->network.block_link(from, to) : cluster->network.unblock_link(from, to);
+    }
+  };
+  set_links_blocked(true);
+  EXPECT_CONTAINS(run_drain({destination}), "1 incoming moves");
+  EXPECT_EQ(get_drain_state({destination}), DrainState::draining);
+  set_links_blocked(false);
+  EXPECT_EQ(run_drain({destination}), "");
+  EXPECT_EQ(scan().nodes.get_status(destination.name)->incoming_move_count, 0);
+}
+
+TEST_F(Erasure, DrainFailsUntilTheFormerCopyHasSuppliedALostSector) {
+  damage_mirror_and_stop_owner();
+  EXPECT_CONTAINS(run_drain({configuration.owner}), "LOST on both copies");
+  // A later generation no longer lists the node as a backfill source.
+  EXPECT_EQ(run_drain({scan().volumes.begin()->second.configuration.witness}), "");
+  ASSERT_TRUE(scan().volumes.begin()->second.configuration.backfill_sources.empty());
+  EXPECT_CONTAINS(run_drain({configuration.owner}), "LOST on both copies");
+  EXPECT_EQ(get_drain_state({configuration.owner}), DrainState::blocked);
+
+  cluster->get_host(configuration.owner.name).start();
+  cluster->simulator.run_for(5ms);
+  EXPECT_EQ(run_drain({configuration.owner}), "");
+  stop_node(configuration.owner);
+  EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
+}
+
+TEST_F(Erasure, LostSectorBlocksNoDrainOfARetiredOrUnrelatedNode) {
+  const Member former_copy = configuration.owner;
+  damage_mirror_and_stop_owner();
+  EXPECT_CONTAINS(run_drain({former_copy}), "fhv node retire " + former_copy.name);
+  retire_members({former_copy});
+  EXPECT_EQ(run_drain({former_copy}), "");
+  configuration = scan().volumes.begin()->second.configuration;
+  const Member unrelated = list_other_nodes().front();
+  stop_node(unrelated);
+  EXPECT_EQ(run_drain({unrelated}), "");
+}
+
+TEST_F(Erasure, DrainsCopyArchivedDeletionRecordsToNodesThatAreNotDrained) {
+  const std::vector<Member> members = move_and_delete_volume();
+  for (const Member& member : members) EXPECT_EQ(run_drain({member}), "");
+  expect_deletion_survives(members);
+}
+
+TEST_F(Erasure, OrchestratorCopiesTheDeletionRecordsOfADrainThatItAdopts) {
+  const auto orchestrator = start_orchestrator("orchestrator");
+  const std::vector<Member> members = move_and_delete_volume();
+  store_drain_intent(members);
+  EXPECT_EQ(get_drain_state(members), DrainState::draining);
+  cluster->simulator.run_for(10s);
+  EXPECT_EQ(get_drain_state(members), DrainState::drained);
+  expect_deletion_survives(members);
+}
+
+TEST_F(Erasure, SeparateDrainsLeaveAMajorityOfTheRegistrars) {
+  std::vector<Member> nodes = list_other_nodes();
+  nodes.resize(7);
+  for (const Member& node : nodes) EXPECT_EQ(run_drain({node}), "");
+  stop_nodes(nodes);
+  EXPECT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("later"), "test")));
+}
+
+TEST_F(Erasure, NodesAreNotDrainedWhileTheyAreAMajorityOfTheRegistrars) {
+  std::vector<Member> nodes = list_other_nodes();
+  nodes.resize(7);
+  store_drain_intent(nodes);
+  EXPECT_EQ(get_drain_state(nodes), DrainState::draining);
+  const auto orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(10s);
+  EXPECT_EQ(get_drain_state(nodes), DrainState::drained);
+}
+
+}  // namespace
+}  // namespace fhv
