@@ -67,7 +67,7 @@ Report run_simulation(std::uint64_t seed) {
     workload.stop_clients();
     check_convergence(cluster, scenario, oracle, report, workload, injector.get_disk_loss());
   }
-  workload.check_histories();
+  workload.check_histories(released_nodes);
   if (count_detected_differences() != difference_count) report.record_violation("a node found that two copies differ");
   injector.get_move_tracker().count_outcomes();
   report.increment_counter("runs");

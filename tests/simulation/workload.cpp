@@ -298,7 +298,6 @@ void Workload::check_availability(Duration timeout, const std::set<VolumeId>& st
 
 // R11: once a write that began after the close is acknowledged, no read returns the abandoned write's value.
 void Workload::check_abandoned_writes(const CellKey& key, const std::vector<RegisterOperation>& history) {
-  if (scenario_.released_node_probability > 0) return;  // An owner of version 0.2.0 ignores a write's base.
   for (const RegisterOperation& read : history) {
     const auto close = read.type == Type::read && read.result ? close_times_.find(*read.result) : close_times_.end();
     if (close == close_times_.end()) continue;
@@ -312,10 +311,15 @@ void Workload::check_abandoned_writes(const CellKey& key, const std::vector<Regi
   }
 }
 
-void Workload::check_histories() {
+void Workload::check_histories(const ReleasedNodes& released_nodes) {
+  // An owner of version 0.2.0 ignores a write's base.
+  const auto has_released_owner = [&](const auto& entry) {
+    return released_nodes.was_released(entry.second.owner.name);
+  };
   snapshots_.add_reads(histories_);
   for (const auto& [key, history] : histories_) {
-    check_abandoned_writes(key, history);
+    if (std::ranges::none_of(oracle_.get_volumes().at(key.first).configurations, has_released_owner))
+      check_abandoned_writes(key, history);
     if (const std::optional<std::size_t> index = find_nonlinearizable_operation(history)) {
       report_.record_violation("not linearizable: cell {} of {}: {}", key.second,
                                oracle_.get_volumes().at(key.first).get_latest().properties.name,
