@@ -1,12 +1,25 @@
 #include "node/backfill.h"
 
 #include "node/lost_tail.h"
+#include "node/proposer.h"
+#include "placement/topology.h"
 #include "replication/copy.h"
 
 namespace fhv {
 namespace {
 
 constexpr Duration kDamagedSourceDelay = 3s;
+
+// True if the superseded copy `holder` has all that the owner lacks, but can no longer list its deletions. The holder
+// can then merge the owner's later mutations instead (R12).
+bool needs_reverse_merge(const Volume& volume, const ExchangeReply& holder) {
+  const NodeContext& node = volume.get_node();
+  const std::vector<Gap>& gaps = volume.get_copy().gaps;
+  return holder.node.id != volume.get_other_copy().id && !gaps.empty() && gaps.front().after != 0 &&
+         gaps.front().after < holder.copy.tombstone_horizon && holder.copy.complete_through >= gaps.back().through &&
+         !Topology(node.transport.list_nodes(), volume.get_configuration(), {holder.node.name})
+              .is_same_host(holder.node.name, node.self.name);
+}
 
 }  // namespace
 
@@ -48,10 +61,13 @@ Task<> Backfill::fill_gaps() {
       const Result<ExchangeReply> reply = co_await volume_.get_peers().notify_peer(source.member);
       if (!reply) continue;
       source.retry_time = {};
+      if (volume_.get_role() != Role::owner) continue;
       // An owner on an old disk may have missed deletions that a source with all its data can no longer list.
-      if (volume_.get_role() == Role::owner &&
-          reply->copy.complete_through >= get_copy_report(volume_.get_copy()).highest_held) {
+      if (reply->copy.complete_through >= get_copy_report(volume_.get_copy()).highest_held) {
         volume_.join_stream({configuration.start_sequence, reply->copy.tombstone_horizon});
+      } else if (volume_.is_active_copy() && needs_reverse_merge(volume_, *reply) &&
+                 co_await volume_.get_peers().notify_peer(configuration.witness)) {
+        volume_.get_proposer()->displace_other_copy("only a superseded copy has the data that this one lacks");
       }
     }
     if (co_await discard_lost_tail(volume_)) continue;

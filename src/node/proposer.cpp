@@ -38,7 +38,14 @@ void Proposer::handle_unresponsive_copy() {
 }
 
 void Proposer::force_failover(std::string initiator, bool is_planned) {
-  forced_failover_ = {std::move(initiator), is_planned};
+  forced_failover_ = {.initiator = std::move(initiator), .is_planned = is_planned, .allows_return = is_planned};
+  start_recovery();
+}
+
+void Proposer::displace_other_copy(std::string_view reason) {
+  log_message(LogLevel::warning, "volume '{}': replacing the copy on {}: {}", volume_.get_name(),
+              volume_.get_other_copy().name, reason);
+  if (!forced_failover_) forced_failover_ = {.initiator = node_.self.name, .allows_return = true};
   start_recovery();
 }
 

@@ -21,6 +21,8 @@ class Proposer {
   void handle_unresponsive_copy();
   // As start_recovery, but rotates the other copy out even if it answers.
   void force_failover(std::string initiator, bool is_planned);
+  // As force_failover, for a copy that answers but keeps the volume from serving. It can take its role back.
+  void displace_other_copy(std::string_view reason);
   // Called after another member sealed this one. Starts recovery unless that member finishes soon.
   void await_outcome();
   // A message from another member shows that it is reachable, so pending retries run at once.
@@ -40,6 +42,7 @@ class Proposer {
   struct ForcedFailover {
     std::string initiator;
     bool is_planned = false;
+    bool allows_return = false;
   };
 
   std::vector<Member> list_other_members() const;

@@ -142,8 +142,9 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
   } else if (is_forced) {
     provenance.initiator = forced_failover_->initiator;
     if (forced_failover_->is_planned) provenance.cause = Cause::maintenance;
-    if (!forced_failover_->is_planned) successor->displacement.reset();
-    if (successor->displacement && !current.displacement) successor->displacement->is_planned = true;
+    if (!forced_failover_->allows_return) successor->displacement.reset();
+    if (successor->displacement && successor->displacement != current.displacement)
+      successor->displacement->is_planned = forced_failover_->is_planned;
   }
   finish_successor(*successor, provenance);
   co_return successor;
