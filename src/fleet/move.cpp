@@ -102,10 +102,11 @@ Task<MoveOutcome> get_move_outcome(Transport& transport, const LocatedVolume& lo
       co_await transport.call(request.destination_name, LocateRequest{.volume = located.id});
   if (status) co_return status->move && status->move->plan.id == id ? MoveOutcome::pending : MoveOutcome::absent;
   if (status.error().code == ErrorCode::not_found) co_return MoveOutcome::absent;
-  // The destination may never return.
-  const Result<VolumeStatus> owner = co_await transport.call(
-      volume.configuration.owner.name, LocateRequest{.volume = located.id, .includes_history = true});
-  co_return owner&& std::ranges::count(owner->aborted_moves, id) > 0 ? MoveOutcome::aborted : MoveOutcome::pending;
+  // The destination may never return. The mirror stores an abort after the owner, which makes it final.
+  const Result<VolumeStatus> mirror = co_await transport.call(
+      volume.configuration.mirror.name, LocateRequest{.volume = located.id, .includes_history = true});
+  const bool is_aborted = mirror && std::ranges::count(mirror->aborted_moves, id) > 0;
+  co_return is_aborted ? MoveOutcome::aborted : MoveOutcome::pending;
 }
 
 Task<Status> wait_for_move(Transport& transport, LocatedVolume& located, const MoveRequest& request, MoveId id,

@@ -124,6 +124,13 @@ bool Destination::is_ready() const {
          volume_.get_copy().gaps.empty();
 }
 
+// A maintenance is short, so it only postpones the handoff of a move that is not urgent.
+bool Destination::must_abort_move() const {
+  const MovePlan& plan = *volume_.get_record().incoming_move;
+  const NodeIntent& intent = node_.intent;
+  return intent.is_cordoned || intent.is_draining || (intent.is_in_maintenance && (plan.is_offline || plan.is_repair));
+}
+
 void Destination::follow_stream() {
   stream_state_ = StreamState::live;
   if (transfer_scope_.is_empty()) transfer_scope_.spawn(run_transfer());
@@ -146,11 +153,11 @@ std::optional<MoveStatus> Destination::get_move_status() const {
   const std::uint64_t stored_bytes = std::min(volume_.get_copy().allocated_bytes, job_.total_bytes);
   return MoveStatus{
       .plan = *plan,
-      .phase = is_ready() ? MovePhase::ready : waiting_phase,
+      .phase = can_hand_off() ? MovePhase::ready : waiting_phase,
       .copied_bytes = is_ready() ? job_.total_bytes : stored_bytes,
       .total_bytes = job_.total_bytes,
       .idle_ms = static_cast<std::uint64_t>(get_idle_time() / 1ms),
-      .last_error = last_error_,
+      .last_error = node_.is_cordoned() ? "the destination is cordoned or in maintenance" : last_error_,
       .disconnected_ms = static_cast<std::uint64_t>((get_time() - disconnection_time_.value_or(get_time())) / 1ms)};
 }
 
@@ -191,6 +198,8 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
     return volume_.attach_status(std::move(appended.error()));
   }
   apply_committed(node_.store, volume, volume_.get_copy().get_last_sequence());
+  if (request.final_sequence && node_.is_cordoned())
+    return volume_.refuse(ErrorCode::wrong_state, "destination {} is cordoned", node_.self.name);
   if (request.final_sequence && (!is_ready() || volume_.get_copy().applied != *request.final_sequence)) {
     return volume_.refuse(ErrorCode::wrong_state, "destination {} lacks data up to final sequence {}", node_.self.name,
                           *request.final_sequence);
@@ -227,10 +236,14 @@ Task<> Destination::run_move() {
     // During a rolling upgrade, the owner may have ignored the suspension.
     const bool is_restart = request.stream_action == StreamAction::restart && stream_state_ == StreamState::restarting;
     if (is_restart && !reply->has_new_stream) follow_stream();
-    if (request.move.phase == MovePhase::ready && request.move.plan.hands_off_when_ready) {
+    if (must_abort_move()) {
+      co_await send_verb(Verb::abort);
+      co_await sleep_for(backoff.draw_delay());
+    } else if (request.move.phase == MovePhase::ready && request.move.plan.hands_off_when_ready) {
       co_await request_handoff();
       co_await sleep_for(backoff.draw_delay());
-    } else if (is_ready() == (request.move.phase == MovePhase::ready) && get_stream_action() == request.stream_action) {
+    } else if (can_hand_off() == (request.move.phase == MovePhase::ready) &&
+               get_stream_action() == request.stream_action) {
       co_await changed_.wait_for(draw_jitter(kSubscribeInterval));
     }
   }
@@ -245,8 +258,14 @@ Task<> Destination::request_handoff() {
     std::ignore = node_.transport.open_channel(staying.name, Channel::control);
     co_await node_.transport.open_channel(staying.name, Channel::data).wait_for(kConnectWaitLimit);
   }
+  co_await send_verb(Verb::handoff);
+}
+
+Task<> Destination::send_verb(Verb verb) {
+  const Configuration& configuration = volume_.get_configuration();
+  const MovePlan& plan = *volume_.get_record().incoming_move;
   const VerbRequest request{.target = {configuration.volume, configuration.owner.id, configuration.generation},
-                            .verb = Verb::handoff,
+                            .verb = verb,
                             .move = plan.id,
                             .initiator = plan.initiator};
   const Result<VolumeStatus> reply =

@@ -39,6 +39,8 @@ class Destination {
   StreamAction get_stream_action() const;
   SubscribeRequest make_subscription() const;
   bool is_ready() const;
+  bool can_hand_off() const { return is_ready() && !node_.is_cordoned(); }
+  bool must_abort_move() const;
   void apply_limits(const ProbeReply& source);
   void follow_stream();
   void count_forwarded_bytes(std::size_t byte_count);
@@ -56,6 +58,7 @@ class Destination {
   Task<> run_limit_updates();
   Task<> fetch_limits();
   Task<> request_handoff();
+  Task<> send_verb(Verb verb);
   Task<> find_later_generation();
   Task<> reclaim_role();
   Task<> retain_partial_seed();

@@ -49,10 +49,7 @@ SubscriptionEffects MoveMachine::handle_subscription(const SubscribeRequest& req
       current != nullptr && current->status.plan.id == plan.id && current->destination.id == request.destination.id;
   if (!context.are_hosts_separate && !is_handing_off) {
     // The destination ends its move on this verdict, and the volume could get no other one until the watch noticed.
-    if (is_current && !context.is_operation_running) {
-      effects.aborted_move = abort_move().status.plan.id;
-      effects.rolls_back_detach = context.detaching_move == plan.id;
-    }
+    if (is_current && !context.is_operation_running) effects.aborted_move = abort_move().status.plan.id;
     return conclude(Verdict::shared_host);
   }
   if (current != nullptr && !is_current) {
@@ -67,13 +64,12 @@ SubscriptionEffects MoveMachine::handle_subscription(const SubscribeRequest& req
     const MoveId replaced_move = abort_move().status.plan.id;
     if (is_abandoned) effects.aborted_move = replaced_move;
   }
-  // Another move's detach ends first, since a generation has only one. The destination then subscribes again.
-  if (context.detaching_move && *context.detaching_move != plan.id) {
-    effects.rolls_back_detach = true;
+  // Another offline move has detached the volume, and its destination may still subscribe to this owner.
+  if (context.detaching_move && *context.detaching_move != plan.id && !effects.aborted_move)
     return conclude(Verdict::wrong_state);
-  }
   if (is_current && is_handing_off) return conclude(Verdict::unchanged);
-  const bool must_detach = plan.is_offline && !context.is_detached;
+  // After an abort, the next subscription detaches.
+  const bool must_detach = plan.is_offline && !context.is_detached && !effects.aborted_move;
   if (must_detach && context.is_operation_running) return conclude(Verdict::wrong_state);
 
   effects.starts_watch = !is_current;

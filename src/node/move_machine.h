@@ -32,8 +32,7 @@ struct SubscriptionContext {
 struct SubscriptionEffects {
   enum class Verdict : std::uint8_t { accepted, unchanged, shared_host, other_move, wrong_state };
 
-  std::optional<MoveId> aborted_move;  // Record the abort, and stop the stream.
-  bool rolls_back_detach = false;
+  std::optional<MoveId> aborted_move;  // Start its abort, which is an operation. Excludes `detaches`.
   bool starts_watch = false;
   StreamAction stream_action = StreamAction::keep;
   bool detaches = false;

@@ -12,6 +12,9 @@ constexpr Duration kMoveCheckInterval = 10s;
 constexpr Duration kOfflineResumeTimeout = 20s;
 constexpr Duration kReadyTimeout = 2s;
 constexpr Duration kAbortNoticeTimeout = 300ms;
+constexpr Duration kMirrorTimeout = 2s;
+// Of one generation. Its successor then still lists earlier moves, which shows a destination that none is omitted.
+constexpr std::size_t kMaxAbortedMoveCount = kHistoryLimit / 2;
 
 constexpr Duration kPrepareTimeout = 5s;
 // Once a client waits, this keeps a rollback within the one-second limit on an interruption.
@@ -56,22 +59,9 @@ Task<> MoveSource::run_move_watch(MoveId move) {
 Task<> MoveSource::run_detach_watch() {
   while (true) {
     co_await sleep_for(kOfflineResumeTimeout);
-    if (get_move() == nullptr) start_offline_rollback();
+    const MoveId move = volume_.get_record().detaching_move->id;
+    if (!machine_.has_move(move) && can_start_operation()) start_abort(move);
   }
-}
-
-void MoveSource::start_offline_rollback() {
-  if (can_start_operation())
-    changer_.spawn_operation(roll_back_offline_move(changer_.make_provenance(Cause::rollback)));
-}
-
-// Attaches the volume, unless the detach verb detached it.
-Task<Status> MoveSource::roll_back_offline_move(Provenance provenance) {
-  const std::optional<DetachingMove> move = volume_.get_record().detaching_move;
-  if (!move) co_return Status{};
-  co_return co_await changer_.change_generation(std::move(provenance), [&](Configuration& next) {
-    if (!has_move_ended(volume_.get_record(), move->id)) next.ended_moves.push_back(move->id);
-  });
 }
 
 Result<SubscribeReply> MoveSource::handle_subscribe(const SubscribeRequest& request) {
@@ -121,9 +111,14 @@ SubscriptionContext MoveSource::make_subscription_context(bool are_hosts_separat
 
 void MoveSource::apply_effects(const SubscriptionEffects& effects, const SubscribeRequest& request) {
   const MoveId move = request.move.plan.id;
-  if (effects.aborted_move) record_abort(*effects.aborted_move);
-  if (effects.rolls_back_detach) start_offline_rollback();
-  if (effects.starts_watch) volume_.spawn(run_move_watch(move));
+  if (effects.aborted_move) {
+    pipeline_.stop_seed_stream();
+    start_abort(*effects.aborted_move);
+  }
+  if (effects.starts_watch) {
+    record_start(move);
+    volume_.spawn(run_move_watch(move));
+  }
   if (effects.stream_action == StreamAction::suspend) pipeline_.get_seed_stream()->suspend();
   if (effects.stream_action == StreamAction::restart) pipeline_.start_seed_stream(request.destination, move);
   if (effects.detaches) {
@@ -144,24 +139,58 @@ Status MoveSource::check_current_move(MoveId move) const {
                         volume_.get_name());
 }
 
-void MoveSource::record_abort(MoveId move) {
-  volume_.update_record([&](Record& record) {
-    if (record.aborted_moves.size() == kHistoryLimit) record.aborted_moves.erase(record.aborted_moves.begin());
-    record.aborted_moves.push_back(move);
-  });
-  pipeline_.stop_seed_stream();
+Status MoveSource::check_no_offline_move() const {
+  if (!volume_.get_record().detaching_move && (get_move() == nullptr || !get_move()->status.plan.is_offline)) return {};
+  return volume_.refuse(ErrorCode::busy, "volume '{}' has an offline move; wait for it, or send the abort verb",
+                        volume_.get_name());
+}
+
+// Any member may become the next owner, which must refuse the id and accept its abort.
+void MoveSource::record_start(MoveId move) {
+  if (is_move_unfinished(volume_.get_record(), move)) return;
+  volume_.learn_started_moves({move});
+  volume_.get_peers().start_announcement(volume_.get_configuration().mirror);
+  volume_.get_peers().start_announcement(volume_.get_configuration().witness);
+}
+
+void MoveSource::start_abort(MoveId move) {
+  changer_.spawn_operation(record_abort(move, changer_.make_provenance(Cause::rollback)));
+}
+
+// Either copy can draft the successor alone, so an abort is final once both store it, or else a successor lists it.
+Task<Status> MoveSource::record_abort(MoveId move, Provenance provenance, std::optional<Member> destination) {
+  VolumeExchange& peers = volume_.get_peers();
+  const auto send_abort = [&](const Member& peer, Action action, Duration timeout) {
+    ExchangeRequest request = peers.make_exchange(peer, action);
+    request.aborted_move = move;
+    return peers.exchange(peer, std::move(request), timeout);
+  };
+  volume_.update_record([&](Record& record) { add_aborted_move(record, move); });
+  co_await node_.store.sync();
+  // Lets the destination forget the move before the caller learns the result. Otherwise its next subscription does.
+  if (destination) co_await send_abort(*destination, Action::notify, kAbortNoticeTimeout);
+  const Record& record = volume_.get_record();
+  const bool must_attach = record.detaching_move && record.detaching_move->id == move;
+  if (!must_attach && record.aborted_moves.size() < kMaxAbortedMoveCount) {
+    const Result<ExchangeReply> reply = co_await send_abort(volume_.get_other_copy(), Action::abort, kMirrorTimeout);
+    if (reply && reply->is_granted) co_return Status{};
+  }
+  co_await changer_.change_generation(std::move(provenance), nullptr);
+  co_return volume_.refuse(ErrorCode::unknown, "recovery decides the abort of move {:016x} of volume '{}'", move.value,
+                           volume_.get_name());
 }
 
 Task<Status> MoveSource::run_abort(MoveId move, Provenance provenance) {
-  if (Status current = check_current_move(move); !current) co_return current;
-  const OutgoingMove aborted = machine_.abort_move();
-  record_abort(aborted.status.plan.id);
-  co_await node_.store.sync();
-  // Lets the destination forget the move before the caller learns the result. Otherwise its next subscription does.
-  ExchangeRequest notice = volume_.get_peers().make_exchange(aborted.destination, Action::notify);
-  notice.aborted_move = aborted.status.plan.id;
-  co_await volume_.get_peers().exchange(aborted.destination, std::move(notice), kAbortNoticeTimeout);
-  co_return co_await roll_back_offline_move(std::move(provenance));
+  if (machine_.has_move(move)) {
+    const OutgoingMove aborted = machine_.abort_move();
+    pipeline_.stop_seed_stream();
+    co_return co_await record_abort(aborted.status.plan.id, std::move(provenance), aborted.destination);
+  }
+  // The destination of an earlier owner's move may not have subscribed to this one.
+  const Record& record = volume_.get_record();
+  if (!move && record.detaching_move) move = record.detaching_move->id;
+  if (!is_move_unfinished(record, move)) co_return check_current_move(move);
+  co_return co_await record_abort(move, std::move(provenance));
 }
 
 // Keeps handshakes out of the interruption. One reply decides the vote, so the witness is not awaited.

@@ -27,6 +27,8 @@ class MoveSource {
   Task<Status> run_handoff(VerbRequest request, Provenance provenance);
   Task<Status> run_abort(MoveId move, Provenance provenance);
 
+  // Fails with `busy` during an offline move, also if its destination has not subscribed to this owner yet.
+  Status check_no_offline_move() const;
   // Precondition: there is a move.
   std::unexpected<Error> refuse_as_busy() const;
 
@@ -34,14 +36,14 @@ class MoveSource {
   SubscriptionContext make_subscription_context(bool are_hosts_separate) const;
   void apply_effects(const SubscriptionEffects& effects, const SubscribeRequest& request);
   Status check_current_move(MoveId move) const;
-  void record_abort(MoveId move);
+  void record_start(MoveId move);
+  Task<Status> record_abort(MoveId move, Provenance provenance, std::optional<Member> destination = {});
   Task<> open_vote_channels();
   Task<Result<EmptyReply>> prepare_destination();
   Task<> run_move_watch(MoveId move);
   Task<> run_detach_watch();
   bool can_start_operation() const { return pipeline_.is_active() && !changer_.is_operation_running(); }
-  void start_offline_rollback();
-  Task<Status> roll_back_offline_move(Provenance provenance);
+  void start_abort(MoveId move);
 
   Volume& volume_;
   NodeContext& node_;

@@ -57,11 +57,13 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
       co_return co_await changer_.run_detach(std::nullopt);
     case Verb::attach:
       if (!volume_.get_record().is_detached) co_return volume_.refuse_in_state("attach");
+      FHV_TRY(co_return, moves_.check_no_offline_move());
       // The bump keeps a request that was refused while detached from landing later (R4).
       co_return co_await changer_.change_generation(with_cause(Cause::attach),
                                                     [](Configuration& next) { next.is_detached = false; });
     case Verb::handoff:
-      if (request.node_name == volume_.get_other_copy().name) co_return co_await run_swap(with_cause(Cause::swap));
+      if (request.node_name == volume_.get_other_copy().name)
+        co_return co_await run_swap(request.move, with_cause(Cause::swap));
       co_return co_await moves_.run_handoff(request, with_cause(Cause::move));
     case Verb::abort:
       co_return co_await moves_.run_abort(request.move, with_cause(Cause::rollback));
@@ -79,8 +81,14 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
   }
 }
 
-Task<Status> OwnerVerbs::run_swap(Provenance provenance) {
+Task<Status> OwnerVerbs::run_swap(MoveId move, Provenance provenance) {
   if (moves_.get_move() != nullptr) co_return moves_.refuse_as_busy();
+  FHV_TRY(co_return, moves_.check_no_offline_move());
+  if (move) {
+    co_return volume_.refuse(ErrorCode::wrong_state,
+                             "move {:016x} is not the current move of volume '{}'; to swap the roles, name no move",
+                             move.value, volume_.get_name());
+  }
   if (!pipeline_.is_mirror_complete()) {
     co_return volume_.refuse(ErrorCode::wrong_state, "mirror {} of volume '{}' is incomplete",
                              volume_.get_other_copy().name, volume_.get_name());

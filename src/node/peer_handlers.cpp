@@ -167,11 +167,13 @@ Task<Result<SubscribeReply>> handle_subscribe(HandlerContext& context, Subscribe
   const Result<Volume*> volume = find_current_volume(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
   if ((*volume)->get_owner() == nullptr) co_return (*volume)->refuse_in_state("seed");
+  const bool is_known_move = is_move_unfinished((*volume)->get_record(), request.move.plan.id);
   Result<SubscribeReply> reply = (*volume)->get_owner()->get_moves().handle_subscribe(request);
   if (const MovePlan& plan = request.move.plan; reply && !plan.is_repair && plan.source == context.node.self.id) {
     reply->source = make_probe_reply(context, {request.move.phase == MovePhase::seeding ? plan.id : MoveId{}});
   }
-  if (!reply) co_await context.node.store.sync();  // A destination acts only on a durable abort (R4).
+  // A destination acts only on a durable admission or abort (R4).
+  if (!reply || !is_known_move) co_await context.node.store.sync();
   co_return reply;
 }
 

@@ -130,12 +130,11 @@ Task<bool> Proposer::has_lost_disk(const Member& peer) {
 void Proposer::adopt_reply(const ExchangeReply& reply) {
   highest_ballot_ = std::max(highest_ballot_, reply.promise);
   volume_.learn_commit(reply.committed_sequence);
+  volume_.learn_started_moves(reply.started_moves);
   if (!reply.is_detached && reply.aborted_moves.empty()) return;
   volume_.update_record([&](Record& record) {
     if (reply.is_detached) detach_record(record, reply.detaching_move);
-    for (const MoveId move : reply.aborted_moves) {
-      if (!has_move_ended(record, move)) record.aborted_moves.push_back(move);
-    }
+    for (const MoveId move : reply.aborted_moves) add_aborted_move(record, move);
   });
 }
 

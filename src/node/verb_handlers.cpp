@@ -48,9 +48,9 @@ Status check_seed(const NodeContext& node, VolumeTable& volumes, const SeedReque
   const Volume* local = volumes.find_volume(configuration.volume);
   const MovePlan* current =
       local != nullptr && local->get_record().incoming_move ? &*local->get_record().incoming_move : nullptr;
-  const bool has_ended =
-      std::ranges::count(configuration.ended_moves, plan.id) + std::ranges::count(owner.aborted_moves, plan.id) > 0;
-  if (has_ended || (current != nullptr && current->id == plan.id)) {
+  const auto lists_move = [&](const std::vector<MoveId>& moves) { return std::ranges::count(moves, plan.id) > 0; };
+  if (lists_move(configuration.ended_moves) || lists_move(owner.aborted_moves) || lists_move(owner.started_moves) ||
+      (current != nullptr && current->id == plan.id)) {
     return make_error(ErrorCode::wrong_state, "move {:016x} of volume '{}' was already started", plan.id.value, name);
   }
   if (current != nullptr) return make_error(ErrorCode::busy, "volume '{}' is being moved to {}", name, node.self.name);
@@ -118,7 +118,7 @@ Task<Result<VolumeStatus>> handle_seed(HandlerContext& context, SeedRequest requ
   co_return volume->get_status();
 }
 
-bool is_caused_by(const HistoryEntry& entry, const VerbRequest& request) {
+bool is_caused_by(const HistoryEntry& entry, const VerbRequest& request, const Member& receiver) {
   switch (request.verb) {
     case Verb::attach:
       return entry.cause == Cause::attach;
@@ -127,7 +127,7 @@ bool is_caused_by(const HistoryEntry& entry, const VerbRequest& request) {
     case Verb::abort:
       return entry.cause == Cause::rollback;
     case Verb::failover:
-      return entry.cause == Cause::failover || entry.cause == Cause::maintenance;
+      return (entry.cause == Cause::failover || entry.cause == Cause::maintenance) && entry.owner == receiver.name;
     case Verb::replace_witness:
       return entry.cause == Cause::witness_change;
     case Verb::update:
@@ -181,7 +181,7 @@ Task<Result<VolumeStatus>> await_verb(Volume& volume, const VerbRequest& request
     co_return volume.refuse(ErrorCode::unknown, "volume '{}' is many generations ahead", volume.get_name());
   }
   const Cause cause = successor->cause;
-  if (!is_caused_by(*successor, request)) {
+  if (!is_caused_by(*successor, request, volume.get_node().self)) {
     // These two change the record before any vote, and a recovery can inherit that change.
     const bool may_persist = request.verb == Verb::detach || request.verb == Verb::abort;
     co_return volume.refuse(may_persist ? ErrorCode::unknown : ErrorCode::stale_generation,

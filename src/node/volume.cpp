@@ -173,4 +173,11 @@ void Volume::learn_commit(Sequence committed) {
     update_record([&](Record& record) { record.committed_sequence = committed; });
 }
 
+void Volume::learn_started_moves(const std::vector<MoveId>& moves) {
+  for (const MoveId move : moves) {
+    if (!is_move_unfinished(record_, move) && !has_move_ended(record_, move))
+      update_record([&](Record& record) { add_started_move(record, move); });
+  }
+}
+
 }  // namespace fhv

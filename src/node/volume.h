@@ -59,6 +59,7 @@ class Volume {
   // The highest sequence that this node knows to be committed, beyond what the configuration says.
   Sequence get_committed_sequence() const;
   void learn_commit(Sequence committed);
+  void learn_started_moves(const std::vector<MoveId>& moves);
 
   // Changes the record in memory and logs it. It is durable after the next sync of the store.
   template <typename Function>

@@ -24,7 +24,11 @@ constexpr int kAnnouncementAttemptCount = 16;
 VolumeExchange::VolumeExchange(Volume& volume) : volume_(volume), node_(volume.get_node()) {}
 
 ExchangeRequest VolumeExchange::make_exchange(const Member& peer, Action action) const {
-  return {.receiver = peer.id, .sender = node_.self, .configuration = volume_.get_configuration(), .action = action};
+  return {.receiver = peer.id,
+          .sender = node_.self,
+          .configuration = volume_.get_configuration(),
+          .action = action,
+          .started_moves = volume_.get_record().started_moves};
 }
 
 Task<Result<ExchangeReply>> VolumeExchange::exchange(Member peer, ExchangeRequest request, Duration timeout) {
@@ -40,6 +44,8 @@ Task<Result<ExchangeReply>> VolumeExchange::exchange(Member peer, ExchangeReques
 Task<Result<ExchangeReply>> VolumeExchange::notify_peer(const Member& peer) {
   return exchange(peer, make_exchange(peer, Action::notify), kNotifyTimeout);
 }
+
+void VolumeExchange::start_announcement(const Member& peer) { volume_.spawn(announce_to(peer, false)); }
 
 void VolumeExchange::announce_generation() {
   const Configuration& configuration = volume_.get_configuration();
@@ -74,6 +80,7 @@ Task<Result<ExchangeReply>> VolumeExchange::handle_exchange(ExchangeRequest requ
   } else {
     if (request.aborted_move) volume_.get_destination().end_move(request.aborted_move);
     reply.is_granted = perform_action(request);
+    if (volume_.get_role() != Role::none) volume_.learn_started_moves(request.started_moves);
     const Record& record = volume_.get_record();
     FHV_CHECK(!record.vote || record.vote->ballot <= record.promise);
     reply.promise = record.promise;
@@ -84,6 +91,7 @@ Task<Result<ExchangeReply>> VolumeExchange::handle_exchange(ExchangeRequest requ
     reply.detaching_move = record.detaching_move;
     reply.can_host_copy = node_.can_host_copy();
     reply.aborted_moves = record.aborted_moves;
+    reply.started_moves = record.started_moves;
     reply.is_relearned = record.is_relearned;
     reply.committed_sequence = volume_.get_committed_sequence();
     reply.gaps = volume_.get_copy().gaps;
@@ -105,6 +113,7 @@ bool VolumeExchange::perform_action(const ExchangeRequest& request) {
   if (proposer == nullptr || sender_role == Role::none) return false;
   proposer->handle_contact(request.sender);
   if (owner != nullptr && sender_role == Role::witness) owner->observe_witness(request.sender);
+  const bool is_from_own_owner = is_mirror && volume_.is_active_copy() && sender_role == Role::owner;
   bool is_granted = true;
   switch (request.action) {
     case Action::notify:
@@ -113,8 +122,12 @@ bool VolumeExchange::perform_action(const ExchangeRequest& request) {
       }
       return true;
     case Action::detach:
-      if (!is_mirror || !volume_.is_active_copy() || sender_role != Role::owner) return false;
+      if (!is_from_own_owner) return false;
       volume_.update_record([&](Record& record) { detach_record(record, request.detaching_move); });
+      return true;
+    case Action::abort:
+      if (!is_from_own_owner) return false;
+      volume_.update_record([&](Record& record) { add_aborted_move(record, request.aborted_move); });
       return true;
     case Action::catch_up:
       // Otherwise a delayed reply from the sender's earlier boot could complete a write that this answer omits.

@@ -22,6 +22,8 @@ class VolumeExchange {
   // The next generation to be installed is sent to these members.
   void announce_after_install(std::vector<Member> recipients) { pending_announcements_ = std::move(recipients); }
   void add_announcement(const Member& recipient) { pending_announcements_.push_back(recipient); }
+  // Notifies `peer` in the background, with retries.
+  void start_announcement(const Member& peer);
   // For the start of a generation. An owner also informs its witness, until that answers.
   void announce_generation();
 

@@ -57,6 +57,7 @@ VolumeStatus Volume::get_status(bool includes_history) const {
   status.damage = damage_;
   status.interruptions = interruption_log_.get_entries();
   if (includes_history) status.aborted_moves = record_.aborted_moves;
+  if (includes_history) status.started_moves = record_.started_moves;
   if (owner_) owner_->describe(status);
   return status;
 }

@@ -5,6 +5,15 @@
 #include <ranges>
 
 namespace fhv {
+namespace {
+
+// True if `next` may no longer list every move that has ended since `previous`.
+bool may_omit_ended_moves(const Configuration& previous, const Configuration& next) {
+  return next.ended_moves.size() >= kHistoryLimit &&
+         (previous.ended_moves.empty() || std::ranges::count(next.ended_moves, previous.ended_moves.back()) == 0);
+}
+
+}  // namespace
 
 bool promise_ballot(Record& record, const Ballot& ballot) {
   if (ballot < record.promise) return false;
@@ -38,9 +47,11 @@ Record make_installed_record(const Record& previous, Configuration next, NodeId 
   Record record{.configuration = std::move(next)};
   record.is_detached = record.configuration.is_detached;
   record.detaching_move = record.configuration.detaching_move;
+  if (record.configuration.is_deleted || may_omit_ended_moves(previous.configuration, record.configuration))
+    return record;
+  for (const MoveId move : previous.started_moves) add_started_move(record, move);
   // Becoming a copy ends a node's move, so that a late abort cannot delete that copy (R6).
-  const bool can_continue_move = previous.incoming_move && !record.configuration.is_deleted &&
-                                 !is_copy(find_role(record.configuration, node)) &&
+  const bool can_continue_move = previous.incoming_move && !is_copy(find_role(record.configuration, node)) &&
                                  !has_move_ended(record, previous.incoming_move->id);
   if (can_continue_move) record.incoming_move = previous.incoming_move;
   return record;
@@ -80,6 +91,21 @@ std::uint64_t count_lost_mutations(const Configuration& configuration, HistoryPo
 bool has_move_ended(const Record& record, MoveId move) {
   return std::ranges::count(record.configuration.ended_moves, move) + std::ranges::count(record.aborted_moves, move) >
          0;
+}
+
+bool is_move_unfinished(const Record& record, MoveId move) {
+  return std::ranges::count(record.started_moves, move) > 0;
+}
+
+void add_started_move(Record& record, MoveId move) {
+  if (is_move_unfinished(record, move) || has_move_ended(record, move)) return;
+  if (record.started_moves.size() == kHistoryLimit) record.started_moves.erase(record.started_moves.begin());
+  record.started_moves.push_back(move);
+}
+
+void add_aborted_move(Record& record, MoveId move) {
+  if (!has_move_ended(record, move)) record.aborted_moves.push_back(move);
+  std::erase(record.started_moves, move);
 }
 
 }  // namespace fhv

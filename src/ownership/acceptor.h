@@ -40,5 +40,9 @@ Sequence find_divergence_limit(const Configuration& previous, const Configuratio
 std::uint64_t count_lost_mutations(const Configuration& configuration, HistoryPosition position);
 
 bool has_move_ended(const Record& record, MoveId move);
+bool is_move_unfinished(const Record& record, MoveId move);
+// Neither has an effect if `move` has ended or is already listed.
+void add_started_move(Record& record, MoveId move);
+void add_aborted_move(Record& record, MoveId move);
 
 }  // namespace fhv

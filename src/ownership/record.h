@@ -54,13 +54,15 @@ struct Record {
   std::optional<Vote> vote;
   bool is_detached = false;
   std::optional<MovePlan> incoming_move;
-  std::vector<MoveId> aborted_moves;  // Aborted under this generation; a successor inherits them.
+  std::vector<MoveId> aborted_moves;  // Aborted under this generation, on both copies. A successor inherits them.
   // Installed in another boot than the listed one, and not from the preceding record. It may thus replace the lost
   // record of a later generation (R13).
   bool is_relearned = false;
   Sequence committed_sequence = 0;  // The highest that it has learned to be committed (R18).
   bool needs_rebuild = false;       // After an accepted loss. The copy is dropped once an owner can supply it.
   std::optional<DetachingMove> detaching_move;
+  // The latest moves that an owner has admitted, and that are not known to have ended. It outlasts generations.
+  std::vector<MoveId> started_moves;
 };
 
 // A generation has at most one detach, so its reports agree, except that version 0.1.0 omits `move`.

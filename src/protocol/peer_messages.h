@@ -34,6 +34,7 @@ enum class Action : std::uint8_t {
   prepare,
   accept,
   detach,
+  abort,  // From the owner to the mirror.
 };
 
 struct ExchangeReply {
@@ -52,6 +53,7 @@ struct ExchangeReply {
   std::vector<Gap> gaps;
   std::vector<Mutation> tail;  // Consecutive, from ExchangeRequest::tail_after + 1.
   std::optional<DetachingMove> detaching_move;
+  std::vector<MoveId> started_moves;
 };
 
 // Every step of the ownership protocol. Whichever side has the earlier generation learns the other's. Everything that
@@ -66,9 +68,10 @@ struct ExchangeRequest {
   Ballot ballot;
   std::optional<Configuration> successor;  // For accept.
   bool is_sender_complete = false;         // For notify, from the mirror.
-  MoveId aborted_move;                     // For notify, from the owner to a destination.
+  MoveId aborted_move;                     // For abort, and for notify from the owner to a destination.
   std::optional<Sequence> tail_after;  // Asks for some unapplied mutations after this one, up to the start sequence.
   std::optional<DetachingMove> detaching_move;  // For detach.
+  std::vector<MoveId> started_moves;            // As in Record.
 };
 
 // From the owner to the witness, which can then tell if both copies lose committed mutations (R18).

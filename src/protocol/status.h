@@ -58,6 +58,7 @@ struct VolumeStatus {
   std::vector<Interruption> interruptions;  // The last few that began on this node, in this boot.
   std::vector<NodeId> banned_nodes;         // As in NodeIntent. Set only for a LocateRequest, like may_lack_records.
   std::string damage;  // What the scrub could not repair in this node's copy, for an operator. Empty if nothing.
+  std::vector<MoveId> started_moves;  // As in Record. Set only together with the history.
 };
 
 // Operator intent, stored on the node that it concerns.

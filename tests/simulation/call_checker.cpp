@@ -149,8 +149,9 @@ ReplyObserver CallChecker::observe_verb(const SimulatedHost& host, const VerbReq
       report_.record_violation("stale request absorbed: {} accepts verb {} of {} for generation {}", name,
                                std::to_underlying(request.verb), request.initiator, generation);
     }
-    if (request.verb != Verb::detach) return;
     VolumeHistory& history = oracle_.get_volumes().at(request.target.volume);
+    if (request.verb == Verb::abort && request.move) history.aborted_moves.insert(request.move);
+    if (request.verb != Verb::detach) return;
     history.detached_generations.insert(generation);
     history.held_generations.insert(generation);
   };

@@ -188,6 +188,8 @@ void Oracle::observe_configuration(VolumeHistory& history, const Configuration& 
                              sequence);
   }
   check_detachment(history, configuration);
+  if (history.aborted_moves.contains(configuration.history.back().move))
+    report_.record_violation("aborted move commits: {}", format_configuration(configuration));
   for (const auto& [generation, sequence] : history.acknowledged_sequences) {
     if (history.is_discarded(sequence) && !history.is_loss_accepted)
       report_.record_violation("acknowledged write discarded: {} omits sequence {}",

@@ -23,6 +23,7 @@ struct VolumeHistory {
   std::set<Generation> detached_generations;
   std::set<Generation> held_generations;  // Detached until an operator attaches or moves the volume.
   std::map<Generation, std::optional<DetachingMove>> offline_moves;  // The last that each owner admitted.
+  std::set<MoveId> aborted_moves;                                    // Named by a successful abort verb.
   bool is_loss_accepted = false;                                     // The copies then no longer match the history.
   bool may_branch = false;  // Sequences can be reused, so the copies are only compared with each other.
 

@@ -92,11 +92,11 @@ TEST(MoveMachine, CountsAClientWaitFromTheHandoff) {
   EXPECT_EQ(machine.get_client_wait_start(), Instant{} + 2s);
 }
 
-TEST(MoveMachine, RollsBackTheDetachOfAnotherMoveFirst) {
+TEST(MoveMachine, RefusesAMoveDuringTheDetachOfAnother) {
   MoveMachine machine;
   const SubscriptionEffects effects = machine.handle_subscription(make_request(2, MovePhase::queued),
                                                                   {.is_detached = true, .detaching_move = MoveId{1}});
-  EXPECT_TRUE(effects.rolls_back_detach);
+  EXPECT_FALSE(effects.aborted_move);
   EXPECT_EQ(effects.verdict, Verdict::wrong_state);
   EXPECT_EQ(machine.get_move(), nullptr);
 }
