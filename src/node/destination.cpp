@@ -390,13 +390,12 @@ Duration Destination::get_idle_time() const {
 // The operator's pause and rate limit are stored on the source. While it is unresponsive the last known ones
 // apply, but only until a failover replaces it: the move then restores redundancy, and nobody could lift them.
 Task<> Destination::fetch_limits() {
-  const MovePlan& plan = *volume_.get_record().incoming_move;
-  const NodeId source = plan.source;
+  const MovePlan plan = *volume_.get_record().incoming_move;
   const Result<ProbeReply> reply = co_await node_.transport.call(
       plan.source_name, ProbeRequest{job_.is_running ? plan.id : MoveId{}}, {.timeout = kLimitTimeout});
-  if (reply) {
+  if (reply && reply->node.name == plan.source_name) {
     apply_limits(*reply);
-  } else if (!is_copy(find_role(volume_.get_configuration(), source))) {
+  } else if (!is_copy(find_role(volume_.get_configuration(), plan.source))) {
     apply_limits({});
   }
 }

@@ -79,6 +79,11 @@ Task<Result<Member>> GenerationChanger::resolve_witness(std::string node_name) {
     co_return volume_.refuse(ErrorCode::unreachable, "new witness {} did not answer: {}", node_name,
                              reply.error().message);
   }
+  if (reply->node.name != node_name) {
+    co_return volume_.refuse(ErrorCode::unreachable,
+                             "node {} answers at the address of new witness {}; update the cluster.toml of {}",
+                             reply->node.name, node_name, node_.self.name);
+  }
   if (reply->is_cordoned || node_.is_banned(reply->node.id)) {
     co_return volume_.refuse(ErrorCode::wrong_state, "new witness {} is cordoned or retired", node_name);
   }

@@ -78,6 +78,7 @@ Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current,
     if (!co_await queries[index].wait_until(deadline)) continue;
     Result<NodeStatus> status = co_await Transport::decode_reply<NodeStatus>(queries[index]);
     if (!status || node.is_banned(status->node.id) || find_role(current, status->node.id) != Role::none) continue;
+    if (status->node.name != nodes[index].entry.name) continue;  // Another node has that address now.
     nodes[index].status = std::move(*status);
     Placement placement(nodes);
     if (const Candidate* best = choose_spare(placement, request, current.witness)) {

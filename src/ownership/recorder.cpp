@@ -16,10 +16,12 @@ bool needs_recorder(const Configuration& configuration) {
       if (entry->start_sequence > previous->start_sequence) return false;  // It served, so it was recorded.
       continue;
     }
-    // The owner that a move replaces has stored its vote. A copy that was no member did not vote, and is the third
-    // node.
+    // The owner that a move replaces has stored its vote.
     if (entry->cause == Cause::move && !has_kept_owner) return false;
-    return is_copy_name(previous->witness) && (has_kept_owner || has_kept_mirror);
+    // A copy that was no member did not vote. It is on a third host unless it is on that of the witness, which then
+    // loses its role.
+    return (is_copy_name(previous->witness) || entry->witness != previous->witness) &&
+           (has_kept_owner || has_kept_mirror);
   }
   return false;
 }

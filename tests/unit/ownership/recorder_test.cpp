@@ -26,6 +26,8 @@ TEST(NeedsRecorder, HoldsUntilAPairThatReplacedACopyHasServed) {
       {"restart", {make_entry(2, Cause::restart, "bac")}, false},
       {"failover to the witness", {failover}, true},
       {"failover to a spare", {make_entry(2, Cause::failover, "adc")}, false},
+      {"failover to the host of the witness", {make_entry(2, Cause::failover, "adb")}, true},
+      {"mirror moves, with a new witness", {make_entry(2, Cause::move, "ade")}, true},
       {"mirror moves to the witness", {make_entry(2, Cause::move, "acb")}, true},
       {"owner moves to the witness", {make_entry(2, Cause::move, "cba")}, false},
       {"move to another node", {make_entry(2, Cause::move, "dbc")}, false},
