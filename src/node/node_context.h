@@ -7,6 +7,7 @@
 #include "node/node.h"
 #include "node/peer_monitor.h"
 #include "node/registrar.h"
+#include "node/successor_search.h"
 #include "replication/fair_share.h"
 #include "replication/transfer/engine.h"
 #include "replication/write_queue.h"
@@ -27,6 +28,7 @@ struct NodeContext {
   BanFetcher ban_fetcher;
   TransferEngine transfers;
   Registrar registrar;
+  SuccessorSearch successor_search{transport, [this](NodeId node) { return is_banned(node); }};
   std::uint64_t failover_count = 0;
   NeighbourTracker neighbours;
   WriteQueue write_queue;  // For the mutations that other nodes send.

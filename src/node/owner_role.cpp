@@ -10,7 +10,6 @@ namespace fhv {
 
 namespace {
 
-constexpr Duration kCommitReportInterval = 5s;
 constexpr Duration kSuccessorCheckInterval = 5s;
 
 }  // namespace
@@ -114,24 +113,6 @@ Task<> OwnerRole::run_successor_check() {
   if (!co_await volume_.get_peers().notify_peer(configuration.mirror))
     co_await volume_.get_peers().notify_peer(configuration.witness);
   co_await sleep_for(kSuccessorCheckInterval);
-}
-
-void OwnerRole::schedule_commit_report() {
-  commit_reports_.spawn_unless_running(volume_, [this] { return run_commit_reports(); });
-}
-
-Task<> OwnerRole::run_commit_reports() {
-  const Configuration& configuration = volume_.get_configuration();
-  const Target witness{configuration.volume, configuration.witness.id, configuration.generation};
-  Sequence reported = 0;
-  do {
-    co_await sleep_for(draw_jitter(kCommitReportInterval));
-    const ReportCommitRequest request{witness, volume_.get_copy().applied};
-    const Result<EmptyReply> reply = co_await node_.transport.call(configuration.witness.name, request);
-    // A witness of version 0.1.0 does not know the request.
-    if (reply || reply.error().code == ErrorCode::unsupported) reported = request.committed;
-  } while (reported < (is_active() ? volume_.get_copy().get_last_sequence() : volume_.get_copy().applied) &&
-           !node_.is_banned(witness.node));
 }
 
 bool OwnerRole::stop_at_lost_position(HistoryPosition position) {

@@ -22,8 +22,7 @@ class OwnerRole {
   OwnerVerbs& get_verbs() { return verbs_; }
   void describe(VolumeStatus& status) const;
 
-  // Called after each mutation. The witness then learns the committed sequence within seconds (R18).
-  void schedule_commit_report();
+  void schedule_commit_report() { commit_reporter_.schedule_report(); }
   // Called when a client is refused or waits for the attachment.
   void record_waiting_client();
   // Returns true if the history lacks what a client has seen, and then starts a generation that refuses I/O (R20).
@@ -57,7 +56,6 @@ class OwnerRole {
   Task<> fill_copy(Sequence through);
   void handle_activation();
   void handle_pipeline_failure(const Error& error);
-  Task<> run_commit_reports();
   Task<> run_successor_check();
 
   Volume& volume_;
@@ -68,8 +66,8 @@ class OwnerRole {
   OwnerVerbs verbs_;
   LimitReporter limit_reporter_{volume_, *pipeline_};
   SnapshotWork snapshot_work_{volume_};
+  CommitReporter commit_reporter_{volume_};
   SingletonTask evacuation_;
-  SingletonTask commit_reports_;
   SingletonTask successor_check_;
   bool is_witness_confirmed_ = false;
   bool has_waiting_client_ = false;

@@ -77,14 +77,11 @@ Task<Result<ExchangeReply>> handle_exchange(HandlerContext& context, ExchangeReq
   co_return co_await volume.get_peers().handle_exchange(std::move(request));
 }
 
-Task<Result<EmptyReply>> handle_report_commit(HandlerContext& context, ReportCommitRequest request) {
+Task<Result<ReportCommitReply>> handle_report_commit(HandlerContext& context, ReportCommitRequest request) {
   const Result<Volume*> volume = find_current_volume(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
-  // Not learn_commit: what this node knows from a seed ends with that seed.
-  (*volume)->update_record(
-      [&](Record& record) { record.committed_sequence = std::max(record.committed_sequence, request.committed); });
-  co_await context.node.store.sync();
-  co_return EmptyReply{};
+  (*volume)->get_commit_receiver().handle_report(request.committed);
+  co_return ReportCommitReply{.defers_saves = true};
 }
 
 Task<Result<ReplicateReply>> handle_start_generation(HandlerContext& context, StartGenerationRequest request) {

@@ -86,6 +86,8 @@ Task<> Proposer::run_catch_up() {
   // The retirement that excluded a peer has just scanned the nodes that answer, and warned the operator of the rest.
   if (!is_generation_confirmed && count_excluded_peers() == initial_excluded_count)
     co_await query_fleet_for_successor(volume_, answered_names_, initial_retired_count);
+  // Two restarted members may both have old disks, and the third may have missed the end of the generation.
+  if (is_generation_confirmed && listed_peer_count_ < 2) co_await search_for_successor();
   has_caught_up_ = true;
   volume_.get_change_signal().notify_all();
   if (volume_.get_role() == Role::witness) {
@@ -121,6 +123,20 @@ Task<> Proposer::catch_up_from(Member peer) {
   }
 }
 
+// Never resumes if a node that answers knows a later generation.
+Task<> Proposer::search_for_successor() {
+  const Configuration& configuration = volume_.get_configuration();
+  const LocateRequest request{.volume = configuration.volume, .includes_history = true};
+  for (Backoff backoff(100ms, 10s);; co_await sleep_for(backoff.draw_delay())) {
+    const std::optional<std::string> holder =
+        co_await node_.successor_search.find_holder(configuration.volume, configuration.generation);
+    if (!holder) co_return;
+    Result<VolumeStatus> status = co_await node_.transport.call(*holder, request, {.timeout = kCatchUpTimeout});
+    if (status && !node_.is_banned(status->node.id) && status->configuration.generation > configuration.generation)
+      co_await volume_.learn(std::move(status->configuration));
+  }
+}
+
 Task<bool> Proposer::has_lost_disk(const Member& peer) {
   const std::optional<Member> node = co_await node_.probe_node(peer.name, kCatchUpTimeout);
   co_return node && node->id != peer.id;
@@ -146,14 +162,24 @@ Task<> Proposer::run_claim_expiry() {
   start_recovery();
   // A creator that died can have reached the witness alone, which cannot propose.
   while (volume_.get_role() == Role::witness) {
-    if (are_copies_retired(volume_.get_configuration(), node_.intent)) {
-      log_message(LogLevel::warning, "volume '{}': cancelling the claim, because both copies are retired",
-                  volume_.get_name());
-      co_await volume_.learn(make_lost_volume_deletion(volume_.get_record(), node_.self.name, get_unix_milliseconds()));
-    }
+    if (are_copies_retired(volume_.get_configuration(), node_.intent)) co_await cancel_orphaned_claim();
     for (const Member& peer : list_other_members()) co_await volume_.get_peers().notify_peer(peer);
     co_await sleep_for(kClaimLifetime);
   }
+}
+
+// The copies can have activated the claim without this witness, and have moved to other nodes before their retirement.
+Task<> Proposer::cancel_orphaned_claim() {
+  const Configuration& claim = volume_.get_configuration();
+  std::set<std::string> skipped_names{claim.owner.name, claim.mirror.name, node_.self.name};
+  skipped_names.insert(node_.intent.vacant_names.begin(), node_.intent.vacant_names.end());
+  const std::size_t retired_count = node_.intent.retired_nodes.size();
+  co_await query_fleet_for_successor(volume_, std::move(skipped_names), retired_count);
+  if (node_.intent.retired_nodes.size() > retired_count) co_return;  // That has ended the query early.
+  co_await search_for_successor();                                   // New nodes can have the skipped names.
+  log_message(LogLevel::warning, "volume '{}': cancelling the claim, because both copies are retired",
+              volume_.get_name());
+  co_await volume_.learn(make_lost_volume_deletion(volume_.get_record(), node_.self.name, get_unix_milliseconds()));
 }
 
 Task<> Proposer::run_delayed_recovery(Duration delay) {

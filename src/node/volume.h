@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/backfill.h"
+#include "node/commit_reports.h"
 #include "node/interruption_log.h"
 #include "node/node_context.h"
 #include "node/volume_exchange.h"
@@ -59,6 +60,11 @@ class Volume {
   // The highest sequence that this node knows to be committed, beyond what the configuration says.
   Sequence get_committed_sequence() const;
   void learn_commit(Sequence committed);
+  // Changes the record in memory only, and returns true if it did. Unlike learn_commit, it disregards what the node
+  // knows from a seed, which ends with that seed.
+  bool raise_committed_sequence(Sequence committed) {
+    return committed > std::exchange(record_.committed_sequence, std::max(record_.committed_sequence, committed));
+  }
   void learn_started_moves(const std::vector<MoveId>& moves);
 
   // Changes the record in memory and logs it. It is durable after the next sync of the store.
@@ -74,6 +80,7 @@ class Volume {
   Destination& get_destination() const { return *destination_; }
   VolumeExchange& get_peers() { return peers_; }
   Backfill& get_backfill() { return backfill_; }
+  CommitReceiver& get_commit_receiver() { return commit_receiver_; }
   InterruptionLog& get_interruption_log() { return interruption_log_; }
 
   // See VolumeStatus::damage.
@@ -108,6 +115,7 @@ class Volume {
   std::string damage_;
   InterruptionLog interruption_log_;
   Signal changed_;
+  CommitReceiver commit_receiver_{*this};
   std::unique_ptr<Destination> destination_;
   std::unique_ptr<Proposer> proposer_;
   std::unique_ptr<OwnerRole> owner_;

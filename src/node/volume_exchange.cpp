@@ -9,6 +9,7 @@
 #include "node/lost_tail.h"
 #include "node/owner_role.h"
 #include "node/proposer.h"
+#include "node/spare.h"
 #include "node/volume.h"
 #include "replication/copy.h"
 
@@ -66,9 +67,17 @@ Task<> VolumeExchange::announce_to(Member peer, bool is_persistent) {
     OwnerRole* owner = volume_.get_owner();
     if (reply && owner != nullptr && peer.id == volume_.get_configuration().witness.id)
       owner->confirm_witness(reply->node);
+    if (!reply && attempt == 0) co_await copy_deletion_record();
     if (reply || reply.error().code == ErrorCode::wrong_node) co_return;
     co_await sleep_for(backoff.draw_delay());
   }
+}
+
+// Substitutes for a member that misses a deletion, so that old disks of the other two do not revive the volume (R13).
+Task<> VolumeExchange::copy_deletion_record() {
+  const Configuration& configuration = volume_.get_configuration();
+  if (!configuration.is_deleted || configuration.generation == 1) co_return;
+  if (const std::optional<Member> spare = co_await find_spare(node_, configuration, true)) co_await notify_peer(*spare);
 }
 
 Task<Result<ExchangeReply>> VolumeExchange::handle_exchange(ExchangeRequest request) {

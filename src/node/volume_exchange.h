@@ -30,6 +30,7 @@ class VolumeExchange {
  private:
   bool perform_action(const ExchangeRequest& request);
   Task<> announce_to(Member peer, bool is_persistent);
+  Task<> copy_deletion_record();
 
   Volume& volume_;
   NodeContext& node_;

@@ -74,10 +74,14 @@ struct ExchangeRequest {
   std::vector<MoveId> started_moves;            // As in Record.
 };
 
+struct ReportCommitReply {
+  bool defers_saves = false;  // Up to version 0.3.0, each report costs a disk write.
+};
+
 // From the owner to the witness, which can then tell if both copies lose committed mutations (R18).
 struct ReportCommitRequest {
   static constexpr Method kMethod = Method::report_commit;
-  using Reply = EmptyReply;
+  using Reply = ReportCommitReply;
   Target target;
   Sequence committed = 0;
 };

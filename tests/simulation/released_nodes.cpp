@@ -24,7 +24,7 @@ using ReleasedLayouts = std::tuple<
     Layout<MetricsReply, 1>, Layout<GetFileDigestsRequest, 0>, Layout<GetMetricsRequest, 0>, Layout<RequestId, 4>,
     Layout<IoReply, 4>, Layout<IoRequest, 7>, Layout<LocateRequest, 6>, Layout<ReportUnresponsiveRequest, 1>,
     Layout<ProbeReply, 7>, Layout<ProbeRequest, 1>, Layout<ExchangeReply, 15>, Layout<ExchangeRequest, 10>,
-    Layout<ReportCommitRequest, 2>, Layout<StreamStart, 2>, Layout<ReplicateReply, 3>,
+    Layout<ReportCommitRequest, 2>, Layout<ReportCommitReply, 0>, Layout<StreamStart, 2>, Layout<ReplicateReply, 3>,
     Layout<StartGenerationRequest, 3>, Layout<ReplicateRequest, 4>, Layout<ConfirmRequest, 1>,
     Layout<SubscribeReply, 3>, Layout<SubscribeRequest, 4>, Layout<ForwardRequest, 6>, Layout<SplitChangesReply, 4>,
     Layout<SplitChangesRequest, 4>, Layout<PullChangesReply, 4>, Layout<PullChangesRequest, 4>,

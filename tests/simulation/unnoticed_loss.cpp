@@ -4,6 +4,7 @@
 #include "simulation/cell_access.h"
 #include "simulation/sharded_bucket.h"
 #include "simulation/sharding.h"
+#include "support/function_filter.h"
 
 namespace fhv::simulation {
 namespace {
@@ -149,7 +150,13 @@ void check_unnoticed_loss(SimulatedCluster& cluster, const Scenario& scenario, O
   Scenario bounded = scenario;
   if (properties.kind == VolumeKind::block)
     bounded.cell_count = std::min(scenario.cell_count, properties.size_bytes / scenario.cell_size);
+  // The witness notices almost every loss unless it misses the owner's reports.
+  FunctionFilter filter;
+  filter.is_rejected = is_commit_report;
+  const bool drops_reports = scenario.released_node_probability == 0 && cluster.simulator.draw_chance(0.8);
+  if (drops_reports) cluster.network.set_call_filter(&filter);
   UnnoticedLoss(cluster, bounded, history, report).run_check();
+  if (drops_reports) cluster.network.set_call_filter(nullptr);
 }
 
 }  // namespace fhv::simulation

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "../orchestrator/simulated_fleet.h"
+#include "support/function_filter.h"
 
 namespace fhv {
 
@@ -32,6 +33,12 @@ class LostDiskFixture : public SimulatedFleet {
     return disks;
   }
 
+  // From now on, a witness learns of writes only from a generation change or a client.
+  void drop_commit_reports() {
+    report_filter.is_rejected = is_commit_report;
+    cluster->network.set_call_filter(&report_filter);
+  }
+
   void stop_node(const Member& member) {
     if (SimulatedHost& host = cluster->get_host(member.name); host.is_running()) host.crash(false);
   }
@@ -57,6 +64,7 @@ class LostDiskFixture : public SimulatedFleet {
     ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
   }
 
+  FunctionFilter report_filter;
   std::map<std::string, StoreImage> initial_disks;  // From before v0.
   Configuration configuration;                      // Generation 1 of v0.
   std::shared_ptr<Client> persistent_client;        // If null, each request uses a new client.

@@ -129,6 +129,7 @@ TEST_F(LostWrites, RefusalSurvivesRestartsAndEndsWhenTheRightDiskReturns) {
 TEST_F(LostWrites, ReturningDiskKeepsTheWritesThatTheWitnessHadNotHeardOf) {
   write_block(1, 'b');
   cluster->simulator.run_for(10s);
+  drop_commit_reports();
   write_block(1, 'c');
   write_block(2, 'd');
   write_block(3, 'e');
@@ -144,6 +145,7 @@ class UnnoticedLoss : public LostWrites {
  protected:
   void SetUp() override {
     LostWrites::SetUp();
+    drop_commit_reports();
     write_block(1, 'b');
     write_block(2, 'c');
   }
@@ -219,6 +221,7 @@ class SurvivingClient : public LostWrites {
  protected:
   void SetUp() override {
     LostWrites::SetUp();
+    drop_commit_reports();
     persistent_client = create_client(get_transport(), {10s});
     write_block(1, 'b');
     write_block(2, 'c');

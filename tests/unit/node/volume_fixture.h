@@ -2,22 +2,9 @@
 
 #include "../orchestrator/simulated_fleet.h"
 #include "fleet/move.h"
+#include "support/function_filter.h"
 
 namespace fhv {
-
-// A CallFilter that is made of two optional functions.
-struct FunctionFilter final : CallFilter {
-  Result<Bytes> filter_request(const ReceivedCall& call) override {
-    if (is_rejected && is_rejected(call)) return make_error(ErrorCode::unreachable, "the test rejects the call");
-    return call.body;
-  }
-  Result<Bytes> filter_reply(const ReceivedCall& call, Result<Bytes> reply) override {
-    return reply && rewrite_reply ? rewrite_reply(call, *reply) : reply;
-  }
-
-  std::function<bool(const ReceivedCall&)> is_rejected;
-  std::function<Bytes(const ReceivedCall&, const Bytes&)> rewrite_reply;
-};
 
 // The volume v0 with data, the owner n0, the mirror n1 and the witness n2.
 class VolumeFixture : public SimulatedFleet {
