@@ -16,13 +16,15 @@ constexpr int kDataProbeTick = 12, kBulkProbeTick = 16;
 constexpr Duration kSyncStallLimit = 3s;
 // An overloaded disk stalls for seconds too. A failover adds to its load, and gains nothing while no client waits.
 constexpr Duration kIdleSyncStallLimit = 10s;
-constexpr int kMaxSendCount = 3;
+constexpr int kMaxSendCount = 4;
 
 Task<> send_probe(Transport& transport, std::string node_name, Channel channel, Future<Result<ProbeReply>> answer) {
+  // A reset during the handshake fails like a refused connection, but only once.
+  bool was_refused = false;
   for (int attempt = 0; attempt < kMaxSendCount; ++attempt) {
     const Instant send_time = get_time();
     Result<ProbeReply> reply = co_await transport.call(node_name, ProbeRequest{}, {channel, 1min});
-    if (reply || !is_transient_failure(reply.error(), get_time() - send_time)) {
+    if (reply || (!is_transient_failure(reply.error(), get_time() - send_time) && std::exchange(was_refused, true))) {
       co_return answer.set_value(std::move(reply));
     }
   }
