@@ -32,6 +32,7 @@ void Protocol::learn_successor(State& state, int node, Value value) const {
     return;
   }
   state.chosen[successor] = value;
+  state.discarded_writes |= values_[value].discarded_writes;
   install_generation(state, node, successor);
 }
 
@@ -64,6 +65,7 @@ std::vector<Value> Protocol::list_recovery_values(int node, const Message& promi
   const bool is_complete = (final_writes & ~self.disk.writes) == 0;
   values.push_back(is_complete ? make_rotation_value(node, final_writes)
                                : make_value(witness, node, other_copy, final_writes));
+  if (const Value value = make_tail_discard_value(node, final_writes)) values.push_back(value);
   for (int spare = 0; spare < options_.node_count; ++spare) {
     if (find_role(state_, self.disk.generation, spare) != kNotMember) continue;
     values.push_back(is_complete ? make_value(node, spare, witness, final_writes)

@@ -36,6 +36,18 @@ WriteSet Protocol::get_recovery_commits(int node, const Message& promise, WriteS
          self.disk.committed_writes | promise.committed_writes | (self.disk.writes & other_copy_writes);
 }
 
+// A failover without the writes that `node` would hold if they had been committed, as in draft_recovery_successor.
+// Returns 0 if it lacks none, or others too.
+Value Protocol::make_tail_discard_value(int node, WriteSet final_writes) {
+  const Node& self = state_.nodes[node];
+  const WriteSet missing_writes = final_writes & ~self.disk.writes;
+  if (!options_.discards || missing_writes == 0) return 0;
+  if ((missing_writes & ~self.observed_writes) != 0 && !options_.discard_after_restart) return 0;
+  Configuration successor = values_[make_rotation_value(node, final_writes)];
+  successor.discarded_writes = missing_writes;
+  return intern_configuration(successor);
+}
+
 // A new mirror logs the tail before the generation serves (R12).
 bool Protocol::is_tail_replicated(const State& state, int owner) const {
   const Configuration configuration = get_configuration(state, state.nodes[owner].disk.generation);

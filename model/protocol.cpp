@@ -10,6 +10,7 @@ State Protocol::make_initial_state() {
   state_ = {.snapshot_node = kNoNode};
   state_.chosen[1] = make_value(0, 1, 2, 0);
   state_.nodes[0].disk.generation = state_.nodes[1].disk.generation = 1;  // The witness has no record yet.
+  if (options_.discards) state_.nodes[0].observed_writes = state_.nodes[1].observed_writes = kAllWrites;
   return state_;
 }
 
@@ -98,6 +99,14 @@ void Protocol::install_generation(State& state, int node, int generation) const 
   if (find_role(state, generation, node) <= kMirror)
     installed.disk.writes &= get_configuration(state, generation).final_writes;
   if (options_.catch_up_once && self.heard_roles == kAllRoles) installed.heard_roles = kAllRoles;
+  const Configuration next = get_configuration(state, generation);
+  const int role = find_role(state, generation, node);
+  if (role == kOwner) installed.disk.writes |= next.discarded_writes;
+  if (options_.discards && role <= kMirror && next.boot[role] == self.boot) {
+    const bool was_copy =
+        generation == self.disk.generation + 1 && get_role(state, node) <= kMirror && is_in_listed_boot(state, node);
+    installed.observed_writes = was_copy ? self.observed_writes : kAllWrites & ~next.final_writes;
+  }
   self = installed;
 }
 

@@ -73,6 +73,7 @@ class Protocol {
   bool is_tail_replicated(const State& state, int owner) const;
   void expand_commit_report(int owner);
   void expand_discard(int owner);
+  Value make_tail_discard_value(int node, WriteSet final_writes);
 
   const Options options_;
   std::vector<Configuration> values_{Configuration{}};

@@ -18,6 +18,8 @@ inline constexpr std::uint8_t kHandoffBallot = 1;  // 0 is no ballot.
 using WriteSet = std::uint8_t;  // One bit per write.
 using Value = std::uint16_t;    // The index of an interned configuration; 0 is none.
 
+inline constexpr WriteSet kAllWrites = 0xff;
+
 // Boot ids are random, so a later boot is deliberately ordered lower within a round.
 inline std::uint8_t make_ballot(int round, int node, int boot) { return round << 5 | node << 2 | (kMaxBoot - boot); }
 inline int get_ballot_round(int ballot) { return ballot >> 5; }
@@ -30,6 +32,7 @@ struct Configuration {
   // With Options::discards only (R18).
   WriteSet committed_writes;
   std::uint8_t backfill_sources;  // One bit per node.
+  WriteSet discarded_writes;      // By the failover that chose this configuration.
   auto operator<=>(const Configuration&) const = default;
 };
 
@@ -46,8 +49,8 @@ struct Node {
   std::uint8_t boot, heard_roles, active_ballot, in_phase_two;
   WriteSet pending_write;
   std::uint8_t pending_sequence;
-  WriteSet adopted_writes;  // The other copy's position at the catch-up. The data is not transferred.
-  std::uint8_t padding;
+  WriteSet adopted_writes;   // The other copy's position at the catch-up. The data is not transferred.
+  WriteSet observed_writes;  // Those that cannot have been committed without this process.
 };
 
 enum class MessageType : std::uint8_t {

@@ -56,8 +56,7 @@ bool is_pending(const VolumeView& volume, NodeId node, bool is_enabled) {
         owner != nullptr && owner->state != LocalState::attached && owner->state != LocalState::detached;
     return is_copy(role) || (role == Role::witness && is_changing);
   }
-  return role != Role::none &&
-         (!is_redundant(volume) || (role == Role::witness && is_witness_displaced(configuration)));
+  return is_displaced(configuration, node) || (role != Role::none && !is_redundant(volume));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "node/handlers.h"
 #include "node/io_monitor.h"
 #include "node/lost_tail.h"
+#include "node/mirror_role.h"
 #include "node/open_leases.h"
 #include "node/owner_role.h"
 #include "ownership/shards.h"
@@ -141,6 +142,7 @@ Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportUnrespon
   if (!volume) co_return std::unexpected(volume.error());
   if (is_copy((*volume)->get_role()) && (*volume)->get_configuration().generation == request.target.generation) {
     context.node.monitor.suspect_peer((*volume)->get_other_copy(), /*has_waiting_client=*/true);
+    if (MirrorRole* mirror = (*volume)->get_mirror()) mirror->check_owner();
   }
   co_return (*volume)->get_status();
 }

@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kSubscribeInterval = 2s;
 constexpr Duration kSubscribeTimeout = 3s;
 constexpr Duration kHandoffTimeout = 30s;
+// How long a displaced node waits for garbage collection to make room for the changes that it missed.
+constexpr Duration kReturnSpaceTimeout = 30s;
 constexpr Duration kLimitUpdateInterval = 2s;
 constexpr Duration kLimitTimeout = 300ms;
 constexpr Duration kComparisonInterval = 50ms;
@@ -37,6 +39,11 @@ bool is_final_refusal(const Error& error) {
 
 void Destination::start() {
   scope_.cancel();
+  if (is_displaced(volume_.get_configuration(), node_.self.id)) {
+    scope_.spawn(run_displacement_watch());
+  } else {
+    has_return_failed_ = false;
+  }
   scope_.spawn(run_tasks());
 }
 
@@ -47,11 +54,14 @@ void Destination::stop() {
 }
 
 Task<> Destination::run_tasks() {
-  if (!volume_.get_record().incoming_move) co_await reclaim_role();
-  if (volume_.get_record().incoming_move) {
+  // The owner refuses a return during another move, so a displaced node repeats it.
+  for (Backoff backoff(200ms, kSubscribeInterval);; co_await sleep_for(backoff.draw_delay())) {
+    if (!volume_.get_record().incoming_move) co_await reclaim_role();
+    if (!volume_.get_record().incoming_move) break;
     last_plan_ = volume_.get_record().incoming_move;
     retention_end_.reset();
     co_await run_move();
+    if (!is_displaced(volume_.get_configuration(), node_.self.id)) break;
   }
   co_await retain_partial_seed();
   co_await delete_superseded_copy();
@@ -128,6 +138,7 @@ bool Destination::is_ready() const {
 bool Destination::must_abort_move() const {
   const MovePlan& plan = *volume_.get_record().incoming_move;
   const NodeIntent& intent = node_.intent;
+  if (has_return_failed_ && plan.is_repair) return true;
   return intent.is_cordoned || intent.is_draining || (intent.is_in_maintenance && (plan.is_offline || plan.is_repair));
 }
 
@@ -378,6 +389,8 @@ void Destination::record_transfer_failure(const Error& error) {
   if (!is_repeated) failure_ = {volume_.get_copy().gaps, job_.last_progress};
   // An attempt that only finds its sources in their retry delay fails with `wrong_state`, which would hide the cause.
   if (!is_repeated || error.code != ErrorCode::wrong_state) last_error_ = error.message;
+  has_return_failed_ |= is_displaced(volume_.get_configuration(), node_.self.id) && error.code == ErrorCode::no_space &&
+                        get_idle_time() > kReturnSpaceTimeout;
 }
 
 bool Destination::is_failure_current() const { return failure_ && failure_->gaps == volume_.get_copy().gaps; }

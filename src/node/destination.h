@@ -60,7 +60,9 @@ class Destination {
   Task<> request_handoff();
   Task<> send_verb(Verb verb);
   Task<> find_later_generation();
+  bool can_reclaim_role() const;
   Task<> reclaim_role();
+  Task<> run_displacement_watch();
   Task<> retain_partial_seed();
   Task<> delete_superseded_copy();
 
@@ -72,6 +74,7 @@ class Destination {
   std::optional<TransferFailure> failure_;
   Address compared_end_;             // Up to here, the seed is known to equal a source.
   bool has_restarted_seed_ = false;  // After a difference. It happens at most once per move.
+  bool has_return_failed_ = false;   // For lack of space, during the current displacement.
   std::optional<MovePlan> last_plan_;
   std::optional<Instant> retention_end_;  // Of the seed that last_plan_ left.
   bool has_limits_from_owner_ = false;    // The last subscription brought them. An owner of version 0.1 never does.

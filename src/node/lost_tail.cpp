@@ -168,6 +168,14 @@ Task<bool> discard_lost_tail(Volume& volume) {
   co_return false;
 }
 
+void skip_discarded_tail(Volume& volume) {
+  for (const DiscardedRange& range : volume.get_configuration().discarded_ranges) {
+    if (range.is_accepted_loss || range.after != get_copy_report(volume.get_copy()).complete_through) continue;
+    volume.join_stream({range.through});
+    close_gap_through(volume, std::min(range.through, volume.get_copy().gaps.front().through));
+  }
+}
+
 Task<> propose_discard(Volume& volume, Gap range, std::string initiator) {
   if (!volume.is_active_copy()) co_return;
   log_message(LogLevel::warning, "volume '{}': discarding mutations {} to {}, which no remaining node holds",

@@ -19,6 +19,9 @@ std::vector<Mutation> list_tail(const CopyState& copy, Sequence after, Sequence 
 // gap has shrunk. Otherwise it proposes the discard, or stores the range as the volume's lost range.
 Task<bool> discard_lost_tail(Volume& volume);
 
+// For an owner whose first missing mutations a failover has discarded. Their holder need not answer.
+void skip_discarded_tail(Volume& volume);
+
 // For a task spawned on an owner that lacks `range`. Resumes only if the successor is not chosen at once.
 Task<> propose_discard(Volume& volume, Gap range, std::string initiator);
 

@@ -2,9 +2,16 @@
 
 #include "base/log.h"
 #include "node/lost_tail.h"
+#include "node/proposer.h"
 #include "replication/copy.h"
 
 namespace fhv {
+namespace {
+
+constexpr Duration kOwnerCheckInterval = 1s;
+constexpr int kOwnerCheckCount = 10;
+
+}  // namespace
 
 void MirrorRole::start() {
   if (volume_.get_configuration().generation > 0) volume_.spawn(run_owner_watch());
@@ -49,8 +56,24 @@ Task<> MirrorRole::run_owner_watch() {
     co_await sleep_for(backoff.draw_delay());
     if (is_started_ || !volume_.is_active_copy()) co_return;
     node_.monitor.suspect_peer(volume_.get_other_copy());
-    co_await volume_.get_peers().notify_peer(volume_.get_other_copy());
+    check_owner();
   }
+}
+
+void MirrorRole::check_owner() {
+  if (!std::exchange(is_checking_owner_, true)) volume_.spawn(run_owner_check());
+}
+
+// A sealed owner runs ballots, which would seal this copy too. Its replies show that they are not merely delayed.
+Task<> MirrorRole::run_owner_check() {
+  for (int sealed_count = 0; volume_.is_active_copy(); co_await sleep_for(kOwnerCheckInterval)) {
+    const Result<ExchangeReply> owner = co_await volume_.get_peers().notify_peer(volume_.get_other_copy());
+    if (!owner || owner->promise.round == 0) break;
+    const bool can_take_over = volume_.is_active_copy() && (volume_.is_complete() || volume_.holds_every_commit());
+    if (++sealed_count >= kOwnerCheckCount && can_take_over)
+      volume_.get_proposer()->displace_other_copy("it answers, but its own requests do not arrive");
+  }
+  is_checking_owner_ = false;
 }
 
 Task<> MirrorRole::run_backfill() {

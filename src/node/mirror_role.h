@@ -12,6 +12,8 @@ class MirrorRole {
 
   void start();
   bool is_started() const { return is_started_; }
+  // Called when a client or an orchestrator reports the owner. Replaces one that answers, but reaches no other member.
+  void check_owner();
 
   Result<ReplicateReply> handle_start(const StreamStart& start);
   Result<ReplicateReply> handle_replicate(ReplicateRequest request);
@@ -19,11 +21,13 @@ class MirrorRole {
  private:
   ReplicateReply make_reply() const;
   Task<> run_owner_watch();
+  Task<> run_owner_check();
   Task<> run_backfill();
 
   Volume& volume_;
   NodeContext& node_;
   bool is_started_ = false;
+  bool is_checking_owner_ = false;
 };
 
 }  // namespace fhv

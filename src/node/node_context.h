@@ -62,10 +62,11 @@ struct NodeContext {
     return std::max(store.get_usage().sync_stall, probe_stall) / 1ms;
   }
   bool has_hung_disk() const { return get_disk_stall_ms() >= kHungDiskStallMs; }
-  bool can_host_copy() const {
+  bool has_space_for_copy() const {
     const StoreUsage usage = store.get_usage();
-    return !is_cordoned() && !has_hung_disk() && usage.free_bytes > std::min(usage.capacity_bytes / 50, kGiB);
+    return usage.free_bytes > std::min(usage.capacity_bytes / 50, kGiB);
   }
+  bool can_host_copy() const { return !is_cordoned() && !has_hung_disk() && has_space_for_copy(); }
   void observe_step(std::string_view step) const {
     if (options.step_observer) options.step_observer(step);
   }

@@ -11,6 +11,7 @@ namespace fhv {
 namespace {
 
 constexpr Duration kSuccessorCheckInterval = 5s;
+constexpr int kMaxFailedStartCount = 10;  // They are about a second apart.
 
 }  // namespace
 
@@ -50,6 +51,7 @@ void OwnerRole::describe(VolumeStatus& status) const {
 Task<> OwnerRole::run_activation() {
   // An owner serves only once its copy covers the previous generation's final sequence (R3).
   if (!volume_.is_complete()) {
+    skip_discarded_tail(volume_);
     // The tail comes last: a copy that holds it could no longer start again from a source's older data.
     co_await fill_copy(volume_.get_configuration().committed_sequence);
     co_await fetch_tail(volume_);
@@ -81,6 +83,7 @@ Task<> OwnerRole::fill_copy(Sequence through) {
 void OwnerRole::handle_activation() {
   if (volume_.get_configuration().history.back().move) node_.observe_step("activate");
   volume_.get_change_signal().notify_all();
+  volume_.get_failed_start_count() = 0;
   changer_.update_witness_boot();
   snapshot_work_.resume();
 }
@@ -93,7 +96,10 @@ void OwnerRole::handle_pipeline_failure(const Error& error) {
   // After a refusal, another member is usually recovering or has finished. Phase 1 then learns its successor, so a
   // stale generation never starts a repair. The delay keeps a fault that survives recovery from spinning
   // generations.
-  if (!was_active && volume_.get_configuration().history.back().cause == Cause::recovery) {
+  if (!was_active && ++volume_.get_failed_start_count() >= kMaxFailedStartCount) {
+    volume_.get_failed_start_count() = 0;
+    volume_.get_proposer()->displace_other_copy("it accepts no stream");
+  } else if (!was_active && volume_.get_configuration().history.back().cause == Cause::recovery) {
     volume_.get_proposer()->await_outcome();
   } else {
     volume_.get_proposer()->start_recovery();

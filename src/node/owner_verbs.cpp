@@ -71,6 +71,11 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
       co_return co_await run_witness_replacement(request.node_name, with_cause(Cause::witness_change));
     case Verb::update:
       co_return co_await run_update(request.properties, with_cause(Cause::update));
+    case Verb::end_displacement:
+      if (!volume_.get_configuration().displacement) co_return volume_.refuse_in_state("end a displacement of");
+      if (moves_.get_move() != nullptr) co_return moves_.refuse_as_busy();
+      co_return co_await changer_.change_generation(with_cause(Cause::update),
+                                                    [](Configuration& next) { next.displacement.reset(); });
     case Verb::erase:
       FHV_TRY(co_return, request.deletes_snapshots ? Status() : co_await check_no_snapshots(volume_));
       if (pipeline_.is_active() && !co_await changer_.detach_pipeline()) co_return volume_.refuse_in_state("delete");

@@ -1,6 +1,7 @@
 // The two phases of a ballot, and the choice of a recovery successor.
 
 #include "base/log.h"
+#include "node/owner_role.h"
 #include "node/proposer.h"
 #include "node/spare.h"
 #include "placement/topology.h"
@@ -17,6 +18,11 @@ bool can_witness_become_mirror(const NodeContext& node, const Configuration& cur
                                const std::optional<ExchangeReply>& reply) {
   return reply && reply->can_host_copy &&
          !Topology(node.transport.list_nodes(), current, {}).is_same_host(node.self.name, current.witness.name);
+}
+
+bool is_mirror_complete(const Volume& volume) {
+  if (volume.get_role() == Role::mirror) return volume.is_complete();
+  return volume.get_owner() != nullptr && volume.get_owner()->get_pipeline()->is_mirror_complete();
 }
 
 }  // namespace
@@ -54,7 +60,7 @@ Task<> Proposer::collect_reply(Round& round, Member peer, ExchangeRequest reques
   const Instant send_time = get_time();
   Result<ExchangeReply> reply = co_await volume_.get_peers().exchange(peer, request, timeout);
   if (!reply && reply.error().code != ErrorCode::timeout &&
-      is_transient_failure(reply.error(), get_time() - send_time)) {
+      (is_decisive || is_transient_failure(reply.error(), get_time() - send_time))) {
     reply =
         co_await volume_.get_peers().exchange(peer, request, is_other_copy_unresponsive_ ? kBallotTimeout : timeout);
   }
@@ -113,17 +119,22 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
   RecoveryInput input{.proposer = {node_.self, get_copy_report(volume_.get_copy())},
                       .adopted_sequence = adopted_sequence_,
                       .is_other_copy_retired = node_.is_retired(volume_.get_other_copy().id),
-                      .committed_sequence = volume_.get_committed_sequence()};
+                      .committed_sequence = volume_.get_committed_sequence(),
+                      .holds_every_commit = volume_.holds_every_commit(),
+                      .was_mirror_complete = is_mirror_complete(volume_)};
   if (round.witness_reply) input.witness = round.witness_reply->node;
   // A forced failover without the witness would leave no second copy.
   const bool is_forced = forced_failover_ && input.witness;
   if (round.copy_reply && !is_forced) {
     input.other_copy = {round.copy_reply->node, round.copy_reply->copy};
-  } else if (input.proposer.copy.complete_through < get_final_sequence(current, input)) {
-    input.base_holder = co_await find_base_holder();
-    if (!input.witness && input.is_other_copy_retired) input.spare = co_await find_spare(node_, current, true);
-  } else if (current.generation > 0 && !can_witness_become_mirror(node_, current, round.witness_reply)) {
-    input.spare = co_await find_spare(node_, current, !input.witness);
+  } else {
+    const bool is_incomplete = input.proposer.copy.complete_through < get_final_sequence(current, input);
+    if (is_incomplete) input.base_holder = co_await find_base_holder();
+    const bool needs_spare =
+        is_incomplete && !input.holds_every_commit
+            ? !input.witness && input.is_other_copy_retired
+            : current.generation > 0 && !can_witness_become_mirror(node_, current, round.witness_reply);
+    if (needs_spare) input.spare = co_await find_spare(node_, current, !input.witness);
   }
   std::optional<Configuration> successor = draft_recovery_successor(volume_.get_record(), input);
   if (!successor) co_return std::nullopt;

@@ -15,12 +15,39 @@ constexpr Duration kSeedRetention = 10min;
 
 }  // namespace
 
+bool Destination::can_reclaim_role() const {
+  const Configuration& configuration = volume_.get_configuration();
+  // A node that still stores its copy receives only the changes.
+  const bool has_space =
+      !has_return_failed_ && (volume_.get_copy().get_last_sequence() > 0 || node_.has_space_for_copy());
+  // The owner can have moved to this node's host since.
+  return has_space && !Topology(node_.transport.list_nodes(), configuration, {node_.self.name})
+                           .is_same_host(node_.self.name, configuration.owner.name);
+}
+
+// Ends a displacement that only delays the backfill, and that planners and `maintenance --end` would wait for.
+Task<> Destination::run_displacement_watch() {
+  const Configuration& configuration = volume_.get_configuration();
+  const VerbRequest request{.target = {configuration.volume, configuration.owner.id, configuration.generation},
+                            .verb = Verb::end_displacement,
+                            .initiator = node_.self.name};
+  for (Backoff backoff(kInitialHoldDown, 5s);;) {
+    co_await sleep_for(backoff.draw_delay());
+    bool must_end = node_.intent.is_draining || !can_reclaim_role();
+    // Until the backfill has ended, the end of a cordon would save it.
+    if (!must_end && node_.intent.is_cordoned && !node_.intent.is_in_maintenance) {
+      const Result<ExchangeReply> mirror = co_await volume_.get_peers().notify_peer(configuration.mirror);
+      must_end = mirror && mirror->is_complete;
+    }
+    if (!must_end) continue;
+    co_await node_.transport.call(configuration.owner.name, request);
+    co_await find_later_generation();
+  }
+}
+
 Task<> Destination::reclaim_role() {
   const Configuration& configuration = volume_.get_configuration();
-  if (!configuration.displacement || configuration.displacement->node != node_.self.id) co_return;
-  // The owner can have moved to this node's host since.
-  const Topology topology(node_.transport.list_nodes(), configuration, {node_.self.name});
-  if (topology.is_same_host(node_.self.name, configuration.owner.name)) co_return;
+  if (!is_displaced(configuration, node_.self.id)) co_return;
   const Displacement& displacement = *configuration.displacement;
   const std::uint64_t now_ms = get_unix_milliseconds();
   const int failover_count =
@@ -32,10 +59,11 @@ Task<> Destination::reclaim_role() {
   Backoff backoff(100ms, 5s);
   for (Instant contact_start = get_time();;) {
     // Leaving maintenance restarts this task.
-    if (!node_.has_hung_disk() && !node_.can_host_copy()) co_return;
+    if (node_.is_cordoned()) co_return;
     // A disk that has stalled for less than the limit must not get a copy either.
     co_await node_.store.sync();
-    if (node_.has_hung_disk() || !co_await volume_.get_peers().notify_peer(configuration.owner)) {
+    if (node_.has_hung_disk() || !can_reclaim_role() ||
+        !co_await volume_.get_peers().notify_peer(configuration.owner)) {
       co_await sleep_for(backoff.draw_delay());
       contact_start = get_time();
     } else if (get_time() < contact_start + hold_down) {
@@ -44,7 +72,7 @@ Task<> Destination::reclaim_role() {
       break;
     }
   }
-  if (!node_.can_host_copy()) co_return;
+  if (node_.is_cordoned()) co_return;
   begin_move({.id = draw_id<MoveId>(),
               .source = configuration.mirror.id,
               .source_name = configuration.mirror.name,

@@ -131,6 +131,7 @@ bool is_caused_by(const HistoryEntry& entry, const VerbRequest& request, const M
     case Verb::replace_witness:
       return entry.cause == Cause::witness_change;
     case Verb::update:
+    case Verb::end_displacement:
       return entry.cause == Cause::update;
     case Verb::erase:
       return entry.cause == Cause::deletion;

@@ -50,9 +50,15 @@ void Volume::install(const Configuration& next) {
                                         find_discard_limit(get_configuration().generation, next)});
   restrict_quarantined_copies(node_.store, next.volume, next.is_deleted ? 0 : last_valid);
   if (next.displacement != get_configuration().displacement) backfill_.start_grace();
-  const bool is_expected =
-      expects_successor(record_, node_.self.id) && next.generation == get_configuration().generation + 1;
+  const bool is_consecutive = next.generation == get_configuration().generation + 1;
+  const bool is_expected = expects_successor(record_, node_.self.id) && is_consecutive;
+  if (next.mirror != get_configuration().mirror) failed_start_count_ = 0;
   record_ = make_installed_record(record_, next, node_.self.id);
+  if (!is_active_copy()) {
+    copy_start_sequence_.reset();
+  } else if (!copy_start_sequence_ || !is_consecutive) {
+    copy_start_sequence_ = next.start_sequence;
+  }
   record_.is_relearned = !is_expected && !is_in_listed_boot();
   record_.committed_sequence = committed_sequence;
   record_.needs_rebuild = needs_rebuild;
@@ -149,6 +155,11 @@ bool Volume::is_complete() const {
   return get_copy().gaps.empty() && get_copy().get_last_sequence() >= get_configuration().start_sequence;
 }
 
+bool Volume::holds_every_commit() const {
+  return copy_start_sequence_ && get_copy().gaps.empty() && get_copy().get_last_sequence() >= *copy_start_sequence_ &&
+         list_quarantined_copies(node_.store, get_configuration().volume).empty();
+}
+
 bool Volume::is_residual() const {
   return get_role() == Role::none && get_copy().get_last_sequence() == 0 && !record_.incoming_move &&
          list_quarantined_copies(node_.store, get_configuration().volume).empty();
@@ -156,8 +167,7 @@ bool Volume::is_residual() const {
 
 bool Volume::can_archive() const {
   const Configuration& configuration = get_configuration();
-  const bool may_reclaim_role =
-      !configuration.is_deleted && configuration.displacement && configuration.displacement->node == node_.self.id;
+  const bool may_reclaim_role = !configuration.is_deleted && is_displaced(configuration, node_.self.id);
   return is_residual() && !may_reclaim_role && generation_scope_.is_empty() && quarantine_scope_.is_empty() &&
          install_scope_.is_empty();
 }

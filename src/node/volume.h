@@ -53,6 +53,8 @@ class Volume {
   // An unsealed copy in its listed boot, which is the only kind that takes part in I/O.
   bool is_active_copy() const { return is_copy(get_role()) && is_in_listed_boot() && !is_sealed(record_); }
   bool is_complete() const;
+  // True if the copy has no gap, and no later mutation can have been committed, acknowledged or read.
+  bool holds_every_commit() const;
   // The node has no role, data or move. It keeps the record only to refute older ones.
   bool is_residual() const;
   // A residual record with nothing left to do, which is therefore equivalent to its stored record.
@@ -82,6 +84,9 @@ class Volume {
   Backfill& get_backfill() { return backfill_; }
   CommitReceiver& get_commit_receiver() { return commit_receiver_; }
   InterruptionLog& get_interruption_log() { return interruption_log_; }
+
+  // The consecutive generations whose streams this owner has failed to start on the current mirror.
+  int& get_failed_start_count() { return failed_start_count_; }
 
   // See VolumeStatus::damage.
   const std::string& get_damage() const { return damage_; }
@@ -113,6 +118,10 @@ class Volume {
   VolumeExchange peers_;
   Backfill backfill_;
   std::string damage_;
+  // This process has been a copy of every generation since the one that started with this sequence, so it has logged
+  // every later mutation that was committed (R7).
+  std::optional<Sequence> copy_start_sequence_;
+  int failed_start_count_ = 0;
   InterruptionLog interruption_log_;
   Signal changed_;
   CommitReceiver commit_receiver_{*this};

@@ -73,6 +73,13 @@ void plan_confirmation(Planner& planner, const VolumeView& volume) {
   if (planner.add_backfill_relocation(volume, kDrainInitiator, planner.get_drain_limits(volume)))
     return planner.add_pending(volume);
   if (volume.complete_copies.size() < 2) {
+    // A spare has replaced that node, so no change of the witness ends the mirror's wait for it.
+    for (const Member& source : configuration.backfill_sources) {
+      if (is_displaced(configuration, source.id) && planner.is_draining(source.name)) {
+        planner.add_verb(volume, {.verb = Verb::end_displacement, .initiator = std::string(kDrainInitiator)},
+                         fmt::format("start the backfill without {}", source.name));
+      }
+    }
     return planner.add_pending(
         volume, fmt::format("it waits for a backfill, with {} of 2 copies complete", volume.complete_copies.size()));
   }

@@ -310,8 +310,9 @@ bool Planner::add_backfill_relocation(const VolumeView& volume, std::string_view
 
 bool Planner::add_unresponsive_report(const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
-  if (is_unresponsive(configuration.owner) == is_unresponsive(configuration.mirror)) return false;
-  const Role unresponsive_role = is_unresponsive(configuration.owner) ? Role::owner : Role::mirror;
+  const bool has_owner_failed = is_unresponsive(configuration.owner) || is_owner_isolated(volume);
+  if (has_owner_failed == is_unresponsive(configuration.mirror)) return false;
+  const Role unresponsive_role = has_owner_failed ? Role::owner : Role::mirror;
   const Member& survivor = get_other_copy(configuration, unresponsive_role);
   plan_.actions.push_back({configuration.volume, survivor.name,
                            ReportUnresponsiveRequest{{configuration.volume, survivor.id, configuration.generation}},
@@ -412,6 +413,13 @@ void Planner::add_verb(const VolumeView& volume, VerbRequest request, std::strin
 
 const Member& get_other_copy(const Configuration& configuration, Role role) {
   return role == Role::owner ? configuration.mirror : configuration.owner;
+}
+
+bool is_owner_isolated(const VolumeView& volume) {
+  const RecordSummary* owner = find_record(volume, volume.configuration.owner.id);
+  const RecordSummary* mirror = find_record(volume, volume.configuration.mirror.id);
+  return owner != nullptr && mirror != nullptr && owner->generation == mirror->generation &&
+         owner->state == LocalState::recovering && mirror->state == LocalState::attached;
 }
 
 std::uint64_t get_uncopied_bytes(const VolumeView& volume) {

@@ -143,6 +143,8 @@ class Planner {
   bool add_unresponsive_report(const VolumeView& volume);
   // Rotates the copy with `role` out, even if the other members reach it.
   void add_failover(const VolumeView& volume, Role role);
+  // Sends `request` to the owner.
+  void add_verb(const VolumeView& volume, VerbRequest request, std::string description);
   bool add_informs(const VolumeView& volume);
   // Aborts the move of `volume` if its destination is dead, draining, cut off or full, and commits a planner's move
   // that stays ready. It never aborts a move for being slow (R4). Returns why the move makes no progress, or an empty
@@ -162,7 +164,6 @@ class Planner {
   void add_move(const VolumeView& volume, const Relocation& relocation, std::string_view initiator);
   // `reason` is a relative clause about the destination.
   void add_abort(const VolumeView& volume, std::string_view reason);
-  void add_verb(const VolumeView& volume, VerbRequest request, std::string description);
 
   const PlanInput& input_;
   Placement placement_;
@@ -177,6 +178,8 @@ class Planner {
 };
 
 const Member& get_other_copy(const Configuration& configuration, Role role);
+// True if the owner runs ballots that have not reached its mirror.
+bool is_owner_isolated(const VolumeView& volume);
 inline std::uint64_t get_planned_bytes(const VolumeView& volume) { return round_planned_bytes(volume.allocated_bytes); }
 inline CopyLoad get_copy_load(const VolumeView& volume) {
   return CopyLoad::from_volume(volume.configuration.properties, volume.allocated_bytes);

@@ -190,6 +190,9 @@ Role find_role(const Configuration& configuration, NodeId node);
 // Precondition: role != Role::none.
 const Member& get_member(const Configuration& configuration, Role role);
 inline bool is_copy(Role role) { return role == Role::owner || role == Role::mirror; }
+inline bool is_displaced(const Configuration& configuration, NodeId node) {
+  return configuration.displacement && configuration.displacement->node == node;
+}
 // Compares machines, not ids: a node with a new disk keeps its name.
 inline bool has_copy_on(const Configuration& configuration, std::string_view node_name) {
   return configuration.owner.name == node_name || configuration.mirror.name == node_name;

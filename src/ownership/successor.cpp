@@ -198,6 +198,7 @@ std::optional<Configuration> draft_recovery_successor(const Record& record, cons
   const Sequence base_sequence = input.base_holder ? input.base_holder->copy.complete_through : 0;
   const bool can_merge = input.base_holder && std::max(own.last_sequence, base_sequence) >= final_sequence;
   const bool is_best_holder = input.is_other_copy_retired && own.complete_through >= base_sequence;
+  if (!input.other_copy && input.was_mirror_complete) successor.displacement.reset();
   if (input.other_copy) {
     keep_both_copies(successor, input.proposer, *input.other_copy);
   } else if ((own.complete_through >= final_sequence || is_best_holder) && new_mirror) {
@@ -205,6 +206,10 @@ std::optional<Configuration> draft_recovery_successor(const Record& record, cons
   } else if (can_merge || (input.base_holder && input.is_other_copy_retired)) {
     // The base holder serves after it has merged the proposer's newer writes (R12).
     rotate_out(successor, input.proposer.member, input.base_holder->member, Role::owner);
+  } else if (input.holds_every_commit && own.complete_through >= successor.committed_sequence && new_mirror) {
+    // The unresponsive owner has not replicated the tail that the generation started with (R18).
+    rotate_out(successor, input.proposer.member, *new_mirror, Role::mirror);
+    successor.discarded_ranges.push_back({successor.generation, own.complete_through, final_sequence});
   } else {
     return std::nullopt;
   }

@@ -45,6 +45,8 @@ struct RecoveryInput {
   std::optional<RecoveryCandidate> base_holder;  // The most complete backfill source that answered.
   bool is_other_copy_retired = false;            // Waiting for it cannot help, whatever the others hold.
   Sequence committed_sequence = 0;               // The highest that a member knows to be committed.
+  bool holds_every_commit = false;               // The proposer does, whatever the generation started with.
+  bool was_mirror_complete = false;              // An earlier displacement is then obsolete.
 };
 
 Sequence get_final_sequence(const Configuration& current, const RecoveryInput& input);

@@ -95,13 +95,14 @@ struct SeedRequest {
 enum class Verb : std::uint8_t {
   detach,  // Keeps the generation.
   attach,
-  handoff,          // Commits `move`, which must be ready. If `node_name` is the mirror, swaps the roles instead.
-  abort,            // Ends `move`. The destination forwards this to the owner.
-  failover,         // Sent to either copy, which becomes owner and rotates the other copy out.
-  replace_witness,  // With `node_name`. Waits up to 2 s for the new witness to store its record.
-  update,           // Replaces the size and the limits with those of `properties`. A disk cannot shrink.
-  erase,            // If both copies are retired, sent to another node that has the latest record.
-  accept_loss,      // Resumes without the mutations that VolumeStatus::lost_mutation_count reports.
+  handoff,           // Commits `move`, which must be ready. If `node_name` is the mirror, swaps the roles instead.
+  abort,             // Ends `move`. The destination forwards this to the owner.
+  failover,          // Sent to either copy, which becomes owner and rotates the other copy out.
+  replace_witness,   // With `node_name`. Waits up to 2 s for the new witness to store its record.
+  update,            // Replaces the size and the limits with those of `properties`. A disk cannot shrink.
+  erase,             // If both copies are retired, sent to another node that has the latest record.
+  accept_loss,       // Resumes without the mutations that VolumeStatus::lost_mutation_count reports.
+  end_displacement,  // The displaced node will not take its role back, so the backfill starts. Refused during a move.
 };
 
 // Sent to the owner unless the verb says otherwise. Replies once the verb has taken effect.

@@ -5,7 +5,79 @@
 namespace fhv {
 namespace {
 
-using StalledFailover = VolumeFixture;
+class StalledFailover : public VolumeFixture {
+ protected:
+  // Leaves n0 stopped, with a write that the current generation starts with and that the mirror has not received.
+  void stop_owner_with_unreplicated_tail() {
+    bool has_sent_tail = false;
+    filter.is_rejected = [&](const ReceivedCall& call) {
+      if (call.method != std::to_underlying(Method::replicate)) return false;
+      has_sent_tail = true;
+      return true;
+    };
+    SimulatedHost& owner = cluster->get_host("n0");
+    const Sequence committed = owner.get_image().get_copy(volume_id).state.get_last_sequence();
+    const auto writer = cluster->create_caller("writer");
+    writer->spawn([](Transport& transport) -> Task<> {
+      const std::unique_ptr<Client> client = create_client(transport, {10s});
+      const auto volume = co_await client->open_volume("v0");
+      co_await (*volume)->execute({encode(block::Command(block::Write{})), Bytes::copy_from("unacknowledged"), true});
+    }(writer->get_transport()));
+    cluster->simulator.run_until(
+        [&] { return owner.get_durable_image().get_copy(volume_id).state.get_last_sequence() > committed; }, 1s);
+    writer->cancel_tasks();
+    stop_node("n0");
+    run_for(1min);
+    has_sent_tail = false;
+    owner.start();
+    cluster->simulator.run_until([&] { return has_sent_tail; }, 1s);
+    stop_node("n0");
+    filter.is_rejected = nullptr;
+    ASSERT_EQ(get_configuration().start_sequence, committed + 1);
+  }
+};
+
+TEST_F(StalledFailover, OwnerThatCannotCallItsPeersIsReplaced) {
+  filter.is_rejected = [](const ReceivedCall& call) { return call.client_name == "n0"; };
+  std::ignore = write_data();
+  run_for(10s);
+  EXPECT_TRUE(write_data());
+  EXPECT_EQ(format_members(), "n1 n2 n0");
+  filter.is_rejected = nullptr;
+  run_for(30s);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+  expect_redundant_data();
+}
+
+TEST_F(StalledFailover, IdleOwnerThatCannotCallItsPeersIsDrained) {
+  filter.is_rejected = [](const ReceivedCall& call) { return call.client_name == "n0"; };
+  ASSERT_FALSE(send_verb({.verb = "handoff", .node_name = "n0", .destination_name = "n1"}));
+  set_node_intent("n0", {.is_draining = true});
+  const auto orchestrator = start_orchestrator("orchestrator");
+  run_for(1min);
+  EXPECT_EQ(count_roles(get_entries("n0")), 0);
+}
+
+TEST_F(StalledFailover, MirrorThatRejectsEveryStreamIsReplaced) {
+  filter.is_rejected = [](const ReceivedCall& call) {
+    const auto method = static_cast<Method>(call.method);
+    return call.server_name == "n1" &&
+           (method == Method::start_generation || method == Method::replicate || method == Method::forward);
+  };
+  std::ignore = write_data();
+  run_for(20s);
+  EXPECT_TRUE(write_data());
+  EXPECT_EQ(format_members(), "n0 n2 n1");
+}
+
+TEST_F(StalledFailover, MirrorTakesOverWithoutATailThatItNeverReceived) {
+  stop_owner_with_unreplicated_tail();
+  EXPECT_TRUE(has_expected_data());
+  start_node("n0");
+  run_for(30s);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+  expect_redundant_data();
+}
 
 TEST_F(StalledFailover, SupersededCopyThatLacksTombstonesMergesTheLaterWrites) {
   StoreImage disk_without_data = cluster->get_host("n2").get_durable_image();

@@ -1,0 +1,120 @@
+// A displaced node takes its role back, or else its displacement ends.
+
+#include "fleet/maintenance.h"
+#include "volume_fixture.h"
+
+namespace fhv {
+namespace {
+
+class DisplacedNode : public VolumeFixture {
+ protected:
+  // Returns false unless the command succeeds within five minutes.
+  bool run_maintenance(const std::string& name, bool is_enabled) {
+    bool has_succeeded = false;
+    const auto command = cluster->create_caller("command");
+    command->spawn([](Task<Status> task, bool& result) -> Task<> {
+      result = (co_await task).has_value();
+    }(set_maintenance(command->get_transport(), get_entries(name), is_enabled), has_succeeded));
+    cluster->simulator.run_until([&] { return has_succeeded; }, 5min);
+    return has_succeeded;
+  }
+
+  void restart_without_free_space(const std::string& name) {
+    SimulatedHost& host = cluster->get_host(name);
+    stop_node(name);
+    host.store_options.capacity_bytes = host.get_image().get_copy(volume_id).state.allocated_bytes + kKiB;
+    start_node(name);
+  }
+};
+
+TEST_F(DisplacedNode, RegainsItsRoleAfterAnotherMoveIsAborted) {
+  ASSERT_TRUE(send_verb({.verb = "seed", .node_name = "n3"}));
+  stop_node("n1");
+  ASSERT_TRUE(write_data());
+  start_node("n1");
+  run_for(3s);
+  ASSERT_TRUE(send_verb({.verb = "abort", .node_name = "n0"}));
+  run_for(10s);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
+TEST_F(DisplacedNode, RegainsItsRoleWithoutFreeSpace) {
+  ASSERT_TRUE(run_maintenance("n0", true));
+  restart_without_free_space("n0");
+  EXPECT_TRUE(run_maintenance("n0", false));
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
+TEST_F(DisplacedNode, IsReplacedIfTheChangesDoNotFit) {
+  ASSERT_TRUE(run_maintenance("n0", true));
+  restart_without_free_space("n0");
+  data_size *= 4;
+  ASSERT_TRUE(write_data());
+  EXPECT_TRUE(run_maintenance("n0", false));
+  EXPECT_EQ(format_members(), "n1 n2 n0");
+  EXPECT_FALSE(get_view().move);
+  expect_redundant_data();
+}
+
+TEST_F(DisplacedNode, EndOfMaintenanceWaitsForANodeThatASpareReplaced) {
+  set_node_intent("n2", {.is_cordoned = true});
+  ASSERT_TRUE(run_maintenance("n0", true));
+  ASSERT_TRUE(write_data());
+  cluster->network.set_link_rate("n0", kDataSize);
+  EXPECT_TRUE(run_maintenance("n0", false));
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
+TEST_F(DisplacedNode, DrainOfANodeThatASpareReplacedStartsTheBackfill) {
+  set_node_intent("n2", {.is_cordoned = true});
+  ASSERT_TRUE(run_maintenance("n0", true));
+  filter.is_rejected = [](const ReceivedCall& call) { return call.client_name == "n0"; };
+  set_node_intent("n0", {.is_draining = true});
+  const auto orchestrator = start_orchestrator("orchestrator");
+  run_for(30s);
+  expect_redundant_data();
+}
+
+TEST_F(DisplacedNode, DisplacementOfACordonedNodeEndsWithTheBackfill) {
+  set_node_intent("n0", {.is_cordoned = true});
+  stop_node("n0");
+  ASSERT_TRUE(write_data());
+  start_node("n0");
+  run_for(30s);
+  EXPECT_TRUE(get_configuration().displacement);
+  run_for(1min);
+  EXPECT_FALSE(get_configuration().displacement);
+  expect_redundant_data();
+}
+
+TEST_F(DisplacedNode, RegainsItsRoleAlthoughAnEarlierOneNeverReturned) {
+  set_node_intent("n2", {.is_cordoned = true});
+  stop_node("n0");
+  ASSERT_TRUE(write_data());
+  run_for(2min);
+  const std::string expected_members = format_members();
+  stop_node("n1");
+  ASSERT_TRUE(write_data());
+  start_node("n1");
+  run_for(10s);
+  EXPECT_EQ(format_members(), expected_members);
+}
+
+// n0 and n5 share a host.
+class DisplacedNodeOnSharedHost : public DisplacedNode {
+ protected:
+  void SetUp() override { start_volume({.node_count = 6, .rack_count = 5, .machine_count = 5}); }
+};
+
+TEST_F(DisplacedNodeOnSharedHost, IsReplacedIfTheOwnerIsOnItsHost) {
+  set_node_intent("n2", {.is_cordoned = true});
+  ASSERT_TRUE(run_maintenance("n0", true));
+  move_copy("n1", "n5");
+  EXPECT_TRUE(run_maintenance("n0", false));
+  run_for(10s);
+  EXPECT_FALSE(get_configuration().displacement);
+  expect_redundant_data();
+}
+
+}  // namespace
+}  // namespace fhv
