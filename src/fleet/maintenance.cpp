@@ -7,6 +7,7 @@
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "ownership/shards.h"
+#include "placement/topology.h"
 
 namespace fhv {
 namespace {
@@ -46,17 +47,20 @@ Status check_other_members(const FleetView& view, const Member& node, const std:
   return {};
 }
 
-bool is_pending(const VolumeView& volume, NodeId node, bool is_enabled) {
+bool is_pending(const VolumeView& volume, const Topology& topology, const Member& node, bool is_enabled) {
   const Configuration& configuration = volume.configuration;
   if (!is_live(volume)) return false;
-  const Role role = find_role(configuration, node);
+  const Role role = find_role(configuration, node.id);
   if (is_enabled) {
     const RecordSummary* owner = find_record(volume, configuration.owner.id);
     const bool is_changing =
         owner != nullptr && owner->state != LocalState::attached && owner->state != LocalState::detached;
     return is_copy(role) || (role == Role::witness && is_changing);
   }
-  return is_displaced(configuration, node) || (role != Role::none && !is_redundant(volume));
+  // A node on the owner's host regains no role, and an owner up to version 0.3.0 does not end its displacement.
+  const bool is_returning =
+      is_displaced(configuration, node.id) && !topology.is_same_host(node.name, configuration.owner.name);
+  return is_returning || (role != Role::none && !is_redundant(volume));
 }
 
 }  // namespace
@@ -75,9 +79,10 @@ Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes,
   }
   FHV_TRY(co_return, require_answers(co_await set_intent(transport, nodes, {.is_in_maintenance = is_enabled})));
   if (members.empty()) co_return Status();
+  const Topology topology(transport.list_nodes());
   const auto is_volume_pending = [&](const VolumeView& volume) {
     return std::ranges::any_of(members,
-                               [&](const Member& member) { return is_pending(volume, member.id, is_enabled); });
+                               [&](const Member& member) { return is_pending(volume, topology, member, is_enabled); });
   };
   Instant answer_time = get_time();
   while (true) {
