@@ -11,8 +11,6 @@
 namespace fhv {
 namespace {
 
-// A body operation must transfer this much per HttpServerOptions::stall_timeout.
-constexpr std::uint64_t kMinimumProgressSize = 64 * kKiB;
 // An unread request body up to this size is skipped, and a larger one ends the connection.
 constexpr std::uint64_t kMaxSkippedBodySize = 256 * kKiB;
 // Closing a socket with unread input resets it, which can destroy the response before the client reads it.
@@ -213,15 +211,16 @@ class HttpConnection final : public HttpExchange {
     while (get_time() < deadline && !(co_await reader.read_available(SIZE_MAX)).value_or(Bytes()).empty()) continue;
   }
 
+  bool is_body_phase() const { return phase_ == Phase::reading_body || phase_ == Phase::writing; }
+
   void start_phase(Phase phase, Duration timeout) {
     phase_ = phase;
-    transferred_size_at_start_ = socket_.get_transferred_size();
+    if (is_body_phase()) transferred_size_at_start_ = socket_.get_transferred_size();
     timer_.set_timeout(timeout);
   }
 
   void handle_timeout() {
-    const bool has_progress = socket_.get_transferred_size() - transferred_size_at_start_ >= kMinimumProgressSize;
-    if (has_progress && (phase_ == Phase::reading_body || phase_ == Phase::writing)) {
+    if (is_body_phase() && socket_.get_transferred_size() >= transferred_size_at_start_ + kMinimumProgressSize) {
       return start_phase(phase_, options_.stall_timeout);
     }
     // After a stalled read the client still gets a response. One that keeps trickling is cut off at the next expiry.

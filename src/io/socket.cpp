@@ -1,8 +1,10 @@
 // Stream and Listener on non-blocking sockets.
 
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/un.h>
 
 #include <array>
@@ -151,7 +153,12 @@ class SocketStream final : public Stream {
   void shut_down() override { ::shutdown(socket_.get(), SHUT_RDWR); }
   std::string get_peer_host() const override { return peer_host_; }
   int get_descriptor() const override { return socket_.get(); }
-  std::uint64_t get_transferred_size() const override { return read_size_ + written_size_; }
+  // A blocked writer wakes only when a third of the send buffer is free, which can be megabytes.
+  std::uint64_t get_transferred_size() const override {
+    int queued_size = 0;
+    ::ioctl(socket_.get(), SIOCOUTQ, &queued_size);
+    return read_size_ + written_size_ - std::min<std::uint64_t>(written_size_, queued_size);
+  }
   PeerWatch* watch_peer() override {
     if (!watch_) watch_ = std::make_unique<PeerWatch>(socket_.get(), is_unix_, get_readiness(), read_size_);
     return watch_.get();

@@ -24,6 +24,13 @@ std::unexpected<Error> make_truncation_error(std::size_t received_length, std::s
 
 }  // namespace
 
+Task<> wait_for_stall(const Stream& stream, Duration timeout) {
+  for (std::uint64_t required_size = 0; stream.get_transferred_size() >= required_size;) {
+    required_size = stream.get_transferred_size() + kMinimumProgressSize;
+    co_await sleep_for(timeout);
+  }
+}
+
 std::optional<Bytes> BufferedReader::take_buffered(std::size_t length) {
   if (length > buffered_.size()) return std::nullopt;
   if (length == buffered_.size()) return std::exchange(buffered_, {});

@@ -28,7 +28,8 @@ class Stream {
   virtual std::string get_peer_host() const = 0;
   // The underlying socket, for socket options.
   virtual int get_descriptor() const = 0;
-  // The bytes read and written so far, including those of operations in progress. For telling slow from stalled.
+  // The bytes read so far, and those written that the peer has taken. For telling slow from stalled. On a Unix socket,
+  // a write can lower it slightly.
   virtual std::uint64_t get_transferred_size() const { return 0; }
   // Starts to watch for the peer's close. The result lives as long as the stream, and is null unless that is a socket.
   virtual PeerWatch* watch_peer() { return nullptr; }
@@ -40,6 +41,12 @@ class Stream {
   virtual void detach_from_loop() {}
   virtual void attach_to_loop() {}
 };
+
+// A stream that transfers less than this during a timeout is stalled.
+inline constexpr std::uint64_t kMinimumProgressSize = 64 * kKiB;
+
+// Yields after the first period of `timeout` in which `stream` is stalled.
+Task<> wait_for_stall(const Stream& stream, Duration timeout);
 
 class Listener {
  public:

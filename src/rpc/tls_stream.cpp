@@ -115,6 +115,7 @@ class OpenSslStream final : public TlsStream {
   void shut_down() override { stream_.shut_down(); }
   std::string get_peer_host() const override { return stream_.get_peer_host(); }
   int get_descriptor() const override { return stream_.get_descriptor(); }
+  std::uint64_t get_transferred_size() const override { return stream_.get_transferred_size(); }
 
  private:
   static const BIO_METHOD* get_bio_method() {
@@ -209,6 +210,7 @@ class SharedKeyStream final : public TlsStream {
   void shut_down() override { stream_.shut_down(); }
   std::string get_peer_host() const override { return stream_.get_peer_host(); }
   int get_descriptor() const override { return stream_.get_descriptor(); }
+  std::uint64_t get_transferred_size() const override { return stream_.get_transferred_size(); }
 
  private:
   Stream& stream_;

@@ -154,6 +154,18 @@ TEST_F(HttpTest, ClosesIdleConnectionsAndThoseThatDoNotRead) {
   EXPECT_TRUE(loop_.run(write_failure_.wait_for(20s)));
 }
 
+TEST_F(HttpTest, CountsProgressWhileTheWriterIsBlocked) {
+  const std::unique_ptr<Listener> listener = open_listener("127.0.0.1:0").value();
+  const std::unique_ptr<Stream> sender = loop_.run(connect_stream(listener->get_address())).value();
+  const std::unique_ptr<Stream> receiver = loop_.run(listener->accept_stream());
+  ASSERT_FALSE(loop_.run(await_with_timeout(sender->write_all({Bytes::allocate_zeroed(64 * kMiB)}), 200ms)));
+  const std::uint64_t required_size = sender->get_transferred_size() + kMinimumProgressSize;
+  BufferedReader reader(*receiver);
+  while (sender->get_transferred_size() < required_size) {
+    ASSERT_TRUE(loop_.run(await_with_timeout(reader.read_available(SIZE_MAX), 5s)));
+  }
+}
+
 TEST_F(HttpTest, NamesAMissingCertificate) {
   const auto server =
       start_http_server({.address = "127.0.0.1:0", .certificate_file = "missing.pem", .key_file = "key.pem"}, {});
