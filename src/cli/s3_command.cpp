@@ -69,7 +69,8 @@ Status run_s3_gateway(const Arguments& arguments) {
                   {},
                   arguments.get_number("--default-quota"),
                   std::make_shared<s3::ObjectCache>(arguments.get_number("--cache-size")),
-                  {create_step_observer("s3")}};
+                  {create_step_observer("s3")},
+                  arguments.get_number("--max-buckets")};
   for (const std::string& domain : arguments.get_list("--domain")) {
     plan.gateway.domains.push_back(s3::convert_to_lower_case(domain));
   }
@@ -93,6 +94,10 @@ const CommandRegistration kGatewayS3({
          {.name = "--default-quota",
           .help = "The quota of buckets that tenants create (default: none)",
           .type = ValueType::size},
+         {.name = "--max-buckets",
+          .help = "CreateBucket fails for a tenant with this many buckets",
+          .type = ValueType::integer,
+          .default_value = "10000"},
          {.name = "--cache-size",
           .help = "Memory for the data of small objects; 0 disables the cache",
           .type = ValueType::size,

@@ -58,6 +58,15 @@ void add_file_ranges(const Bytes& command, const std::vector<Operation>& operati
   }
 }
 
+// The deletion of an absent object has no operation, but an earlier put from a closed connection conflicts with it.
+void add_deleted_objects(const Bytes& command, Footprint& footprint) {
+  const Result<bucket::Command> decoded = decode<bucket::Command>(command);
+  const auto* deletion = decoded ? std::get_if<bucket::DeleteObjects>(&decoded->operation) : nullptr;
+  if (deletion == nullptr) return;
+  for (const std::string& key : deletion->keys)
+    footprint.push_back(make_key_range(bucket::make_key(bucket::Table::objects, key)));
+}
+
 void merge_ranges(Footprint& footprint) {
   std::ranges::sort(footprint);
   std::size_t count = 0;
@@ -84,6 +93,7 @@ Footprint compute_footprint(VolumeKind kind, const Bytes& command, const std::ve
     }
   }
   if (kind == VolumeKind::file && !operations.empty()) add_file_ranges(command, operations, footprint);
+  if (kind == VolumeKind::bucket && !operations.empty()) add_deleted_objects(command, footprint);
   merge_ranges(footprint);
   return footprint;
 }

@@ -3,6 +3,7 @@
 import filecmp
 import json
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -75,7 +76,11 @@ def exercise_boto3(workspace):
 
 
 def exercise_rclone(workspace):
-    remote = f":s3,provider=Other,env_auth,endpoint='{workspace.endpoint.url}':data"
+    manual = (Path(__file__).parents[2] / "docs/buckets.md").read_text()
+    remote = re.search(r'rclone ls "(.*):photos"', manual)[1].replace("URL", workspace.endpoint.url) + ":data"
+    workspace.client.put_object(Bucket="data", Key="control\x01", Body=b"")
+    assert "control" in workspace.run("timeout", "25", "rclone", "ls", remote)
+    workspace.client.delete_object(Bucket="data", Key="control\x01")
     workspace.run("rclone", "sync", "source", f"{remote}/first", "--s3-upload-cutoff", "6M")
     workspace.run("rclone", "move", f"{remote}/first", f"{remote}/second")
     workspace.run("rclone", "check", "source", f"{remote}/second")

@@ -66,8 +66,8 @@ def test_object_has_the_time_at_which_its_put_began(endpoint):
     with contextlib.closing(endpoint.connect()) as connection:
         connection.request("PUT", "/single/a", bytes(MEBIBYTE), headers)
         wait_until(lambda: get_used_bytes(client, "single") > 0, "the staging of the put")
-        time.sleep(2)
+        time.sleep(4)
         change_time = time.time()
         connection.send(bytes(MEBIBYTE))
         assert connection.getresponse().status == 200
-    assert change_time - 60 < get_modification_time(client, "single") < change_time - 0.002
+    assert change_time - 60 < get_modification_time(client, "single") < change_time - 1

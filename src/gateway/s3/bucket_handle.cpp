@@ -12,6 +12,9 @@ constexpr Duration kContinuationTimeout = 15s;
 constexpr Duration kRetryDelay = 2ms;
 constexpr Duration kLocateDelay = 100ms;
 constexpr int kMaxExtensionCount = 16;
+constexpr Duration kFirstRenewalDelay = std::chrono::milliseconds(bucket::kRetirementGraceMs / 4);
+constexpr Duration kRenewalInterval = 3s;
+static_assert(kRenewalInterval + kContinuationTimeout < std::chrono::milliseconds(2 * bucket::kReaderLeaseMs));
 
 }  // namespace
 
@@ -33,7 +36,7 @@ Task<S3Status> BucketHandle::open_volume() {
   if (const Status valid = validate_properties({.name = name_, .kind = VolumeKind::bucket}); !valid) {
     co_return make_s3_error(kInvalidBucketName, "{}", valid.error().message);
   }
-  auto volume = co_await open_bucket_volume(gateway_.client, name_, gateway_.displaced_names);
+  auto volume = co_await open_bucket_volume(gateway_.client, name_, gateway_.displaced_names, deleted_ids_);
   if (volume && is_bucket(**volume)) {
     volume_ = std::move(*volume);
     co_return S3Status();
@@ -76,19 +79,27 @@ Task<S3Status> BucketHandle::recover_from_outcome(Outcome outcome, Attempts& att
   co_return S3Status();
 }
 
-// A concurrent request can use up an extension, or return it for another bucket.
-Task<S3Status> BucketHandle::recover_allowance(std::uint64_t missing_bytes, Attempts& attempts) {
-  if (++attempts.extension_count > kMaxExtensionCount) {
-    co_return make_s3_error(kSlowDown, "Other requests compete for the rest of the tenant's quota.");
+Task<S3Status> BucketHandle::recover_quota(Outcome outcome, std::uint64_t missing_bytes, bool has_expired_data,
+                                           Attempts& attempts) {
+  if (outcome == Outcome::allowance_exhausted) {
+    // A concurrent request can use up an extension, or return it for another bucket.
+    if (attempts.extension_count == kMaxExtensionCount) {
+      co_return make_s3_error(kSlowDown, "Other requests compete for the rest of the tenant's quota.");
+    }
+    if (attempts.extension_count++ > 1) co_await sleep_for(draw_jitter(attempts.extension_count * kRetryDelay));
+    const Result<Outcome> extended = co_await extend_allowance(gateway_.client, *volume_, missing_bytes);
+    if (!extended) co_return translate_error(extended.error(), name_, false);
+    if (*extended == Outcome::ok) co_return S3Status();
+    outcome = *extended;
   }
-  const Result<bool> is_extended = co_await extend_allowance(gateway_.client, *volume_, missing_bytes);
-  if (!is_extended) co_return translate_error(is_extended.error(), name_, false);
-  if (!*is_extended) co_return translate_outcome(Outcome::allowance_exhausted, name_);
+  if (!has_expired_data || std::exchange(attempts.has_reclaimed, true)) co_return translate_outcome(outcome, name_);
+  co_await reclaim_expired_data(*volume_);
   co_return S3Status();
 }
 
 Task<S3Status> BucketHandle::recover_from_error(const Error& error, Attempts& attempts) {
-  if (error.code == ErrorCode::not_found && !is_confirmed_ && !std::exchange(attempts.has_reopened, true)) {
+  if (error.code == ErrorCode::not_found && !is_confirmed_) {
+    deleted_ids_.insert(volume_->get_configuration().volume);
     volume_.reset();
     co_return S3Status();
   }
@@ -116,7 +127,7 @@ Task<S3Status> BucketHandle::wait_before_resend(VolumeClient* volume, const Erro
 Task<S3Result<std::optional<Bytes>>> BucketHandle::follow_redirect(const bucket::ObjectReply& reply,
                                                                    Attempts& attempts) {
   TaskScope scope;
-  scope.spawn(renew_if_retired(reply.info.blob));
+  scope.spawn(renew_reader_lease(reply.info.blob));
   co_return co_await follow_redirect(bucket::ChunkReply{.redirect = reply.redirect}, attempts);
 }
 
@@ -133,13 +144,13 @@ Task<S3Result<std::optional<Bytes>>> BucketHandle::follow_redirect(const bucket:
   co_return std::unexpected(std::move(data.error()));
 }
 
-// Polls with reads, so that a get writes nothing unless its object is replaced.
-Task<> BucketHandle::renew_if_retired(bucket::BlobId blob) {
-  while (true) {
-    co_await sleep_for(std::chrono::milliseconds(bucket::kRetirementGraceMs / 4));
-    const auto state = co_await execute(bucket::ReadChunk{blob}, {}, Step::continuation);
-    if (!state || !state->reply.is_retired) continue;
-    static_cast<void>(co_await execute(bucket::RenewBlob{blob}, {}, Step::continuation));
+// A short get writes nothing. A longer one holds a lease before its object is replaced, so it outlasts a partition.
+Task<> BucketHandle::renew_reader_lease(bucket::BlobId blob) {
+  for (Duration delay = kFirstRenewalDelay;;) {
+    co_await sleep_for(delay);
+    // An owner of release 0.3 renews only a retired blob, within its grace period.
+    const auto renewed = co_await execute(bucket::RenewBlob{blob}, {}, Step::continuation);
+    delay = renewed ? kRenewalInterval : kFirstRenewalDelay;
   }
 }
 

@@ -42,8 +42,9 @@ class BucketHandle {
           continue;
         }
       }
-      if (result && result->outcome == bucket::Outcome::allowance_exhausted) {
-        FHV_TRY(co_return, co_await recover_allowance(result->missing_bytes, attempts));
+      if (result && bucket::is_quota_refusal(result->outcome)) {
+        const bool has_expired_data = result->reclaim_delay_ms == 0;
+        FHV_TRY(co_return, co_await recover_quota(result->outcome, result->missing_bytes, has_expired_data, attempts));
         continue;
       }
       if (result && result->outcome == bucket::Outcome::ok) {
@@ -84,7 +85,7 @@ class BucketHandle {
   }
 
   // Keeps `blob` readable after its object is replaced, until the task is cancelled.
-  Task<> renew_if_retired(bucket::BlobId blob);
+  Task<> renew_reader_lease(bucket::BlobId blob);
 
   // Yields true if the owner confirms that the key may read `object_key`, and that `version` is its current version.
   // False calls for a GetObject, which finds the cause.
@@ -101,7 +102,7 @@ class BucketHandle {
     Step step = Step::boundary;
     bool is_mutation = false;
     bool has_added_key = false;
-    bool has_reopened = false;
+    bool has_reclaimed = false;
     int extension_count = 0;
     std::optional<Instant> deadline;
     std::optional<bucket::ShardBlob> missing_blob;
@@ -109,7 +110,8 @@ class BucketHandle {
 
   // Each yields success if the command should be sent again.
   Task<S3Status> recover_from_outcome(bucket::Outcome outcome, Attempts& attempts);
-  Task<S3Status> recover_allowance(std::uint64_t missing_bytes, Attempts& attempts);
+  Task<S3Status> recover_quota(bucket::Outcome outcome, std::uint64_t missing_bytes, bool has_expired_data,
+                               Attempts& attempts);
   Task<S3Status> recover_from_error(const Error& error, Attempts& attempts);
   // `shard` is null if it could not be located.
   Task<S3Status> recover_from_shard_error(VolumeClient* shard, const Error& error, Attempts& attempts);
@@ -126,6 +128,7 @@ class BucketHandle {
   std::shared_ptr<VolumeClient> volume_;
   bool is_confirmed_ = false;  // The volume has answered for this key, so the handle is never reopened.
   bool is_closed_ = false;
+  std::set<VolumeId> deleted_ids_;
 };
 
 // Succeeds if the key volume of `key`'s tenant lists it as active.

@@ -13,20 +13,28 @@ Task<Result<std::shared_ptr<VolumeClient>>> open_current_volume(Client& client, 
   co_return co_await client.open_volume(name);
 }
 
+// A node that missed a deletion still reports the volume, also under the name of a live bucket.
+Task<Result<std::shared_ptr<VolumeClient>>> open_live_volume(Client& client, const std::string& name,
+                                                             const std::set<VolumeId>& deleted_ids) {
+  auto volume = co_await open_current_volume(client, name);
+  if (!volume || !deleted_ids.contains((*volume)->get_configuration().volume)) co_return volume;
+  co_return make_error(ErrorCode::not_found, "volume '{}' does not exist", name);
+}
+
 }  // namespace
 
 Task<Result<std::shared_ptr<VolumeClient>>> open_bucket_volume(Client& client, std::string name,
-                                                               std::set<std::string>& displaced_names) {
+                                                               std::set<std::string>& displaced_names,
+                                                               std::set<VolumeId> deleted_ids) {
   const std::string displaced_name = make_displaced_name(name);
   if (displaced_names.contains(name)) {
-    auto displaced = co_await client.open_volume(displaced_name);
-    if (displaced || displaced.error().code != ErrorCode::not_found) co_return displaced;
+    if (auto displaced = co_await open_live_volume(client, displaced_name, deleted_ids)) co_return displaced;
     displaced_names.erase(name);
   }
   // A displacement is permanent, so in this order one of the two lookups finds the bucket.
-  auto volume = co_await open_current_volume(client, name);
+  auto volume = co_await open_live_volume(client, name, deleted_ids);
   if ((volume && is_bucket(**volume)) || is_displaced_name(name)) co_return volume;
-  auto displaced = co_await client.open_volume(displaced_name);
+  auto displaced = co_await open_live_volume(client, displaced_name, deleted_ids);
   if (displaced && is_bucket(**displaced)) {
     displaced_names.insert(name);
     co_return displaced;

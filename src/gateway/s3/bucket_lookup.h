@@ -8,9 +8,10 @@ namespace fhv::s3 {
 
 // Opens the volume of the bucket `name`, which has that name or is displaced from it (R25). Without such a bucket, the
 // result can be a volume of another kind, which would misread a bucket command. `displaced_names` caches which of the
-// two names to try first.
+// two names to try first. A volume in `deleted_ids` counts as absent.
 Task<Result<std::shared_ptr<VolumeClient>>> open_bucket_volume(Client& client, std::string name,
-                                                               std::set<std::string>& displaced_names);
+                                                               std::set<std::string>& displaced_names,
+                                                               std::set<VolumeId> deleted_ids = {});
 
 inline bool is_bucket(const VolumeClient& volume) {
   return volume.get_configuration().properties.kind == VolumeKind::bucket;

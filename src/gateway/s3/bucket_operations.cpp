@@ -1,5 +1,7 @@
+#include "fleet/initial_content.h"
 #include "fleet/names.h"
 #include "fleet/volumes.h"
+#include "gateway/s3/bucket_admission.h"
 #include "gateway/s3/operations.h"
 #include "gateway/s3/text.h"
 
@@ -39,6 +41,23 @@ Task<S3Status> check_bucket_configuration(Context& context) {
   }
   co_return S3Status();
 }
+
+// Leaves a new bucket empty, and cancels it if its client has closed the connection (R11). The claim already holds the
+// name, so a creation that begins after a later close either finds this bucket or cancels its claim.
+class ConnectionCheck final : public InitialContent {
+ public:
+  explicit ConnectionCheck(CallerConnection& connection) : connection_(connection) {}
+
+  Task<std::vector<Status>> fill_claims(const std::vector<VolumeClaims>& volumes) override {
+    Status status;
+    if (!co_await connection_.confirm_open())
+      status = make_error(ErrorCode::conflict, "the client has closed the connection");
+    co_return std::vector(volumes.size(), status);
+  }
+
+ private:
+  CallerConnection& connection_;
+};
 
 // Erases the volume of a bucket if it is empty or already closed.
 Task<S3Status> close_and_erase(Context& context) {
@@ -125,12 +144,17 @@ Task<S3Status> list_buckets(Context& context) {
 Task<S3Status> create_bucket(Context& context) {
   const std::string& name = context.request.bucket;
   FHV_TRY(co_return, co_await check_bucket_configuration(context));
+  FHV_TRY_VALUE(co_return, lock, co_await lock_bucket_name(context.authentication.key, name));
   FHV_TRY(co_return, co_await check_name_free(context));
   FHV_TRY(co_return, validate_bucket_name(name));
   FHV_TRY(co_return, co_await check_tenant_key(context.gateway, context.authentication.key));
+  FHV_TRY(co_return, co_await admit_creation(context.gateway, context.authentication.key));
   const VolumeSpec spec{
       {name, VolumeKind::bucket, context.gateway.options.default_quota, context.authentication.key.name}};
-  const Status created = co_await create_volume(context.gateway.transport, spec, get_initiator(context));
+  ConnectionCheck check(context.connection);
+  const Status created =
+      (co_await create_filled_volumes(context.gateway.transport, std::vector(1, spec), check, get_initiator(context)))
+          .front();
   if (!created && created.error().code == ErrorCode::exists) {
     co_return make_s3_error(kSlowDown, "Another request is creating the bucket '{}'.", name);
   }
@@ -150,6 +174,7 @@ Task<S3Status> head_bucket(Context& context) {
 }
 
 Task<S3Status> delete_bucket(Context& context) {
+  FHV_TRY_VALUE(co_return, lock, co_await lock_bucket_name(context.authentication.key, context.request.bucket));
   FHV_TRY(co_return, co_await close_and_erase(context));
   co_return co_await context.send_response(context.create_response(204));
 }

@@ -14,20 +14,38 @@ Task<S3Status> Context::send_response(HttpResponse response, Bytes body) const {
   co_return S3Status();
 }
 
-Task<S3Status> Context::send_xml(XmlWriter& writer, HttpResponse response) const {
+Task<S3Status> Context::send_document(Bytes document, HttpResponse response) {
   response.headers.push_back({"Content-Type", "application/xml"});
-  return send_response(std::move(response), writer.finish());
+  if (request.http->method == "GET" && document.size() > memory.get_size()) {
+    FHV_TRY(co_return, memory.add_bytes(document.size() - memory.get_size()));
+  }
+  co_return co_await send_response(std::move(response), std::move(document));
 }
 
-Task<S3Result<std::string>> Context::read_document(bool has_object_checksum) const {
+Task<S3Status> Context::check_access_key() {
+  auto state = co_await bucket.execute(bucket::GetBucket{});
+  // CreateBucket names an absent bucket, and opening it has checked a tenant's key.
+  if (state || (state.error().has_kind(kNoSuchBucket) && request.http->method == "PUT" &&
+                authentication.key.scope == AccessKey::Scope::tenant))
+    co_return S3Status();
+  co_return std::unexpected(std::move(state.error()));
+}
+
+Task<S3Result<std::string>> Context::read_document(bool has_object_checksum) {
   constexpr std::size_t kMaxDocumentSize = 8 * kMiB;  // 1,000 keys of the greatest length, with every byte escaped.
   FHV_TRY_VALUE(co_return, format, parse_body_format(request, authentication.payload_hash, has_object_checksum));
   ContentHasher hasher(format.checksum.algorithm);
   BodyReader body(exchange, format, authentication.signer);
   std::string text;
+  // A revoked key must not use up the share of its tenant.
+  if (format.size ? *format.size > kSmallDocumentSize : request.find_header("transfer-encoding").has_value()) {
+    FHV_TRY(co_return, co_await check_access_key());
+  }
   while (std::max(text.size(), format.size.value_or(0)) <= kMaxDocumentSize) {
-    FHV_TRY_VALUE(co_return, chunk, co_await body.read_chunk(bucket::kChunkSize));
+    FHV_TRY_VALUE(co_return, chunk, co_await body.read_chunk(kSmallDocumentSize / 2));
+    const std::size_t old_capacity = text.capacity();
     text += chunk.view();
+    FHV_TRY(co_return, memory.add_bytes(text.capacity() - old_capacity));
     hasher.update(chunk.view());
     if (!chunk.empty()) continue;
     FHV_TRY(co_return, body.verify_digests(hasher.finish()));

@@ -6,6 +6,7 @@
 #include "gateway/s3/reclaimer.h"
 #include "gateway/s3/shard_grower.h"
 #include "gateway/s3/signature.h"
+#include "gateway/s3/unavailable_shards.h"
 #include "gateway/s3/version_checker.h"
 
 namespace fhv::s3 {
@@ -16,6 +17,7 @@ struct GatewayOptions {
   std::uint64_t default_quota = 0;     // For buckets that tenants create; 0 is unlimited.
   std::shared_ptr<ObjectCache> cache;  // Shared by the threads. Never null.
   StepObserver step_observer;
+  std::uint64_t max_bucket_count = UINT64_MAX;  // Per tenant, for CreateBucket.
 };
 
 // One thread's S3 gateway. It has no durable state. `transport` and `client` must outlive it, and it must outlive the
@@ -30,6 +32,7 @@ struct Gateway {
   Authenticator authenticator{options.cluster_secret};
   Reclaimer reclaimer{options.step_observer};
   ShardGrower grower{transport, options.step_observer};
+  UnavailableShards unavailable_shards;
   VersionChecker version_checker;
   std::set<std::string> displaced_names;  // For open_bucket_volume.
 };

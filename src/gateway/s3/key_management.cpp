@@ -18,63 +18,73 @@ using bucket::KeyState;
 
 constexpr std::size_t kConcurrentBucketCount = 64;
 
-Task<Result<std::shared_ptr<VolumeClient>>> open_bucket(Client& client, std::string name) {
+// A bucket's name, and its id if a listing has reported it.
+struct BucketAddress {
+  std::string name;
+  VolumeId id;
+};
+
+// A lookup by name is cheaper, but can find the record of an earlier volume, whose deletion says nothing about this
+// one.
+Task<Result<std::shared_ptr<VolumeClient>>> open_bucket(Client& client, BucketAddress address) {
   std::set<std::string> displaced_names;
-  FHV_TRY_VALUE(co_return, volume, co_await open_bucket_volume(client, name, displaced_names));
-  if (const VolumeKind kind = volume->get_configuration().properties.kind; kind != VolumeKind::bucket) {
-    co_return make_error(ErrorCode::invalid_argument, "volume '{}' has kind {}, but access keys are for buckets", name,
-                         get_kind_name(kind));
+  auto volume = co_await open_bucket_volume(client, address.name, displaced_names);
+  if (address.id &&
+      (volume ? (*volume)->get_configuration().volume != address.id : volume.error().code == ErrorCode::not_found)) {
+    co_return co_await client.open_volume_by_id(address.id);
   }
-  co_return volume;
+  if (!volume || is_bucket(**volume)) co_return volume;
+  co_return make_error(ErrorCode::invalid_argument, "volume '{}' has kind {}, but access keys are for buckets",
+                       address.name, get_kind_name((*volume)->get_configuration().properties.kind));
 }
 
 template <typename Operation>
-Task<Result<typename Operation::Reply>> execute_on_bucket(Client& client, std::string name, Operation operation) {
-  FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, std::move(name)));
+Task<Result<typename Operation::Reply>> execute_on_bucket(Client& client, BucketAddress address, Operation operation) {
+  FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, std::move(address)));
   FHV_TRY_VALUE(co_return, result, co_await bucket::execute_operation(*volume, std::move(operation)));
   co_return std::move(result.reply);
 }
 
-Task<Result<bucket::NoReply>> set_key_state(Client& client, std::string volume_name, const AccessKey& key,
+Task<Result<bucket::NoReply>> set_key_state(Client& client, BucketAddress address, const AccessKey& key,
                                             KeyState state) {
-  return execute_on_bucket(client, std::move(volume_name), bucket::PutKey{key.id, format_access_key(key), state});
+  return execute_on_bucket(client, std::move(address), bucket::PutKey{key.id, format_access_key(key), state});
 }
 
-Task<Result<std::vector<KeyEntry>>> read_keys(Client& client, std::string volume_name) {
+Task<Result<std::vector<KeyEntry>>> read_keys(Client& client, BucketAddress address) {
   std::vector<KeyEntry> keys;
   while (true) {
     const bucket::ListKeys command{keys.empty() ? bucket::KeyId() : keys.back().id};
-    FHV_TRY_VALUE(co_return, page, co_await execute_on_bucket(client, volume_name, command));
+    FHV_TRY_VALUE(co_return, page, co_await execute_on_bucket(client, address, command));
     std::ranges::move(page.keys, std::back_inserter(keys));
     if (page.keys.size() < bucket::kMaxPageSize) co_return keys;
   }
 }
 
 // Yields those of the whole cluster if `tenant` is empty.
-Task<Result<std::vector<std::string>>> list_bucket_names(Transport& transport, std::string tenant) {
-  std::vector<std::string> names;
+Task<Result<std::vector<BucketAddress>>> list_bucket_addresses(Transport& transport, std::string tenant) {
+  std::vector<BucketAddress> addresses;
   if (tenant.empty()) {
     FHV_TRY_VALUE(co_return, volumes, co_await list_volumes(transport));
-    for (Configuration& volume : volumes) {
-      if (volume.properties.kind == VolumeKind::bucket) names.push_back(std::move(volume.properties.name));
+    for (const Configuration& volume : volumes) {
+      if (volume.properties.kind == VolumeKind::bucket) addresses.push_back({volume.properties.name, volume.volume});
     }
   } else {
     FHV_TRY_VALUE(co_return, buckets, co_await list_tenant_buckets(transport, tenant));
-    for (NameEntry& bucket : buckets) names.push_back(std::move(bucket.name));
+    for (const NameEntry& bucket : buckets) addresses.push_back({bucket.name, bucket.volume});
   }
-  co_return names;
+  co_return addresses;
 }
 
-// Yields the results of `create_task(name)` for each of those buckets. One that is deleted meanwhile is skipped.
+// Yields the results of `create_task(address)` for each of those buckets. One that is deleted meanwhile is skipped.
 template <typename T, typename Factory>
 Task<Result<std::vector<T>>> visit_buckets(Transport& transport, std::string tenant, Factory create_task) {
-  FHV_TRY_VALUE(co_return, names, co_await list_bucket_names(transport, tenant));
+  FHV_TRY_VALUE(co_return, addresses, co_await list_bucket_addresses(transport, tenant));
   std::vector<T> values;
   std::optional<Error> error;
-  while (!names.empty()) {
+  while (!addresses.empty()) {
     std::vector<Task<Result<T>>> tasks;
-    for (; !names.empty() && tasks.size() < kConcurrentBucketCount; names.pop_back()) {
-      tasks.push_back(create_task(names.back()));
+    for (; !addresses.empty() && tasks.size() < kConcurrentBucketCount; addresses.pop_back()) {
+      tasks.push_back(create_task(addresses.back()));
     }
     // An unavailable bucket must not keep a revocation from reaching the others.
     for (Result<T>& result : co_await await_all(std::move(tasks))) {
@@ -87,25 +97,25 @@ Task<Result<std::vector<T>>> visit_buckets(Transport& transport, std::string ten
 }
 
 // Leaves out the tenant keys that a bucket has learned, which their key volume lists.
-Task<Result<std::vector<KeyEntry>>> read_home_keys(Client& client, std::string volume_name) {
-  FHV_TRY_VALUE(co_return, keys, co_await read_keys(client, volume_name));
+Task<Result<std::vector<KeyEntry>>> read_home_keys(Client& client, BucketAddress address) {
+  FHV_TRY_VALUE(co_return, keys, co_await read_keys(client, address));
   std::erase_if(keys, [&](const KeyEntry& entry) {
     const auto key = parse_access_key(entry.access_key);
-    return !key || get_home_volume(*key) != get_original_name(volume_name);
+    return !key || get_home_volume(*key) != get_original_name(address.name);
   });
   co_return std::move(keys);
 }
 
 Task<Result<bool>> is_known_to_tenant_buckets(Transport& transport, Client& client, const AccessKey& key) {
-  const auto read_bucket_keys = [&](const std::string& name) { return read_keys(client, name); };
+  const auto read_bucket_keys = [&](const BucketAddress& address) { return read_keys(client, address); };
   FHV_TRY_VALUE(co_return, lists, co_await visit_buckets<std::vector<KeyEntry>>(transport, key.name, read_bucket_keys));
   co_return std::ranges::any_of(lists,
                                 [&](const auto& keys) { return std::ranges::count(keys, key.id, &KeyEntry::id) != 0; });
 }
 
 Task<Status> revoke_in_tenant_buckets(Transport& transport, Client& client, const AccessKey& key) {
-  auto revoked = co_await visit_buckets<bucket::NoReply>(transport, key.name, [&](const std::string& name) {
-    return set_key_state(client, name, key, KeyState::revoked);
+  auto revoked = co_await visit_buckets<bucket::NoReply>(transport, key.name, [&](const BucketAddress& address) {
+    return set_key_state(client, address, key, KeyState::revoked);
   });
   if (revoked) co_return Status();
   co_return make_error(ErrorCode::unknown, "key {} may still open some buckets, so repeat the command: {}",
@@ -113,14 +123,15 @@ Task<Status> revoke_in_tenant_buckets(Transport& transport, Client& client, cons
 }
 
 Task<Result<std::shared_ptr<VolumeClient>>> open_tenant(Client& client, std::string tenant) {
-  auto key_volume = co_await open_bucket(client, std::string(kKeyVolumePrefix) + tenant);
+  const BucketAddress address{std::string(kKeyVolumePrefix) + tenant};
+  auto key_volume = co_await open_bucket(client, address);
   if (key_volume || key_volume.error().code != ErrorCode::not_found) co_return key_volume;
   co_return make_error(ErrorCode::not_found, "tenant '{}' does not exist; `fhv key create --tenant` creates it",
                        tenant);
 }
 
-Task<Result<bucket::NoReply>> return_named_allowance(Client& client, VolumeClient& key_volume, std::string name) {
-  FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, std::move(name)));
+Task<Result<bucket::NoReply>> return_named_allowance(Client& client, VolumeClient& key_volume, BucketAddress address) {
+  FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, std::move(address)));
   FHV_TRY(co_return, co_await return_allowance(key_volume, *volume));
   co_return bucket::NoReply{};
 }
@@ -132,16 +143,17 @@ Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, 
   const VolumeSpec home{{.name = get_home_volume(key), .kind = VolumeKind::bucket}};
   FHV_TRY(co_return, validate_properties({.name = key.name, .kind = VolumeKind::bucket}));
   FHV_TRY(co_return, check_unreserved_name(key.name));
+  const BucketAddress home_address{home.properties.name};
   key.id = draw_id<bucket::KeyId>();
   if (key.scope == AccessKey::Scope::bucket) {
-    FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, key.name));
+    FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, home_address));
     FHV_TRY(co_return, co_await apply_tenant_quota(client, *volume));
   }
-  auto added = co_await set_key_state(client, home.properties.name, key, KeyState::active);
+  auto added = co_await set_key_state(client, home_address, key, KeyState::active);
   if (!added && added.error().code == ErrorCode::not_found && key.scope == AccessKey::Scope::tenant) {
     const Status created = co_await create_volume(transport, home, "key create");
     if (!created && created.error().code != ErrorCode::exists) co_return std::unexpected(created.error());
-    added = co_await set_key_state(client, home.properties.name, key, KeyState::active);
+    added = co_await set_key_state(client, home_address, key, KeyState::active);
   }
   if (!added) co_return std::unexpected(std::move(added.error()));
   co_return key;
@@ -152,10 +164,11 @@ Task<Result<std::vector<KeyEntry>>> list_access_keys(Transport& transport, Clien
   if (volume_name.empty()) {
     FHV_TRY_VALUE(co_return, lists,
                   co_await visit_buckets<std::vector<KeyEntry>>(
-                      transport, "", [&](const std::string& name) { return read_home_keys(client, name); }));
+                      transport, "", [&](const BucketAddress& address) { return read_home_keys(client, address); }));
     for (std::vector<KeyEntry>& list : lists) std::ranges::move(list, std::back_inserter(keys));
   } else {
-    FHV_TRY_VALUE(co_return, list, co_await read_keys(client, volume_name));
+    const BucketAddress address{volume_name};
+    FHV_TRY_VALUE(co_return, list, co_await read_keys(client, address));
     keys = std::move(list);
   }
   std::erase_if(keys, [](const KeyEntry& entry) { return entry.state == KeyState::revoked; });
@@ -164,7 +177,7 @@ Task<Result<std::vector<KeyEntry>>> list_access_keys(Transport& transport, Clien
 }
 
 Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey key) {
-  const std::string home = get_home_volume(key);
+  const BucketAddress home{get_home_volume(key)};
   const bool is_tenant_key = key.scope == AccessKey::Scope::tenant;
   const auto keys = co_await read_keys(client, home);
   if (!keys && keys.error().code != ErrorCode::not_found) co_return std::unexpected(keys.error());
@@ -174,7 +187,7 @@ Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey k
       FHV_TRY_VALUE(co_return, is_known, co_await is_known_to_tenant_buckets(transport, client, key));
       if (is_known) co_return co_await revoke_in_tenant_buckets(transport, client, key);
     }
-    co_return make_error(ErrorCode::not_found, "volume '{}' lists no access key {}", home, format_access_key(key));
+    co_return make_error(ErrorCode::not_found, "volume '{}' lists no access key {}", home.name, format_access_key(key));
   }
   if (is_tenant_key) {
     // From here on no bucket learns the key, except through a check that has already passed (see BucketHandle).
@@ -197,8 +210,9 @@ Task<Status> set_tenant_quota(Transport& transport, Client& client, std::string 
   // From here on, a bucket is subjected to the quota before it learns its first key.
   FHV_TRY(co_return, co_await bucket::execute_operation(*key_volume, bucket::SetTenantQuota{quota}));
   if (quota == 0) co_return Status();
-  const auto visited = co_await visit_buckets<bucket::NoReply>(
-      transport, tenant, [&](const std::string& name) { return return_named_allowance(client, *key_volume, name); });
+  const auto visited = co_await visit_buckets<bucket::NoReply>(transport, tenant, [&](const BucketAddress& address) {
+    return return_named_allowance(client, *key_volume, address);
+  });
   if (visited) co_return Status();
   co_return make_error(ErrorCode::unknown,
                        "the quota may not yet limit every bucket of tenant '{}', so repeat the command: {}", tenant,
@@ -208,8 +222,8 @@ Task<Status> set_tenant_quota(Transport& transport, Client& client, std::string 
 Task<Result<TenantUsage>> fetch_tenant_usage(Transport& transport, Client& client, std::string tenant) {
   FHV_TRY_VALUE(co_return, key_volume, co_await open_tenant(client, tenant));
   FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(*key_volume, bucket::GetBucket{}));
-  const auto read_bucket = [&](const std::string& name) {
-    return execute_on_bucket(client, name, bucket::GetBucket{});
+  const auto read_bucket = [&](const BucketAddress& address) {
+    return execute_on_bucket(client, address, bucket::GetBucket{});
   };
   FHV_TRY_VALUE(co_return, buckets, co_await visit_buckets<bucket::BucketInfo>(transport, tenant, read_bucket));
   TenantUsage usage{state.reply.tenant_quota};

@@ -5,6 +5,11 @@
 namespace fhv::s3 {
 namespace {
 
+// Upper bounds on memory: of a fetched entry, of its XML without the key and the owner, and of the rest of a document.
+constexpr std::size_t kMaxEntrySize = bucket::kMaxObjectKeySize + 256;
+constexpr std::size_t kMaxEntryMarkupSize = 384;
+constexpr std::size_t kMaxPageMarkupSize = 32 * kKiB;
+
 // One page of any of the four listings.
 struct Page {
   bucket::ListEntries arguments;
@@ -32,10 +37,26 @@ S3Result<Page> parse_arguments(const S3Request& request, std::string_view count_
   return Page{std::move(arguments), encoding.has_value()};
 }
 
+// Clients follow a truncated page, so a lack of memory shortens it instead of failing the request.
+void fit_into_memory(Context& context, Page& page) {
+  std::vector<bucket::ListEntry>& entries = page.reply.entries;
+  while (true) {
+    std::size_t size =
+        kMaxPageMarkupSize + entries.size() * (kMaxEntryMarkupSize + 4 * context.authentication.key.name.size());
+    for (const bucket::ListEntry& entry : entries)
+      size += page.is_url_encoded ? 3 * entry.name.size() : get_max_escaped_size(entry.name);
+    if (context.memory.try_resize(size)) return;
+    entries.resize(entries.size() / 2);
+    page.reply.is_truncated = true;
+  }
+}
+
 // The owner bounds the work of each command, so a page can take several.
 Task<S3Result<Page>> fetch_page(Context& context, std::string_view count_name, bucket::ListEntries arguments) {
   FHV_TRY_VALUE(co_return, page, parse_arguments(context.request, count_name, std::move(arguments)));
   bucket::ListEntries command = page.arguments;
+  if (!context.memory.try_resize(command.max_count * kMaxEntrySize))
+    command.max_count = kSmallDocumentSize / kMaxEntrySize;
   if (command.max_count == 0) {
     FHV_TRY(co_return, co_await context.bucket.execute(bucket::GetBucket{}));
   }
@@ -48,6 +69,7 @@ Task<S3Result<Page>> fetch_page(Context& context, std::string_view count_name, b
     command.after = page.reply.entries.back().name;
     command.after_upload = page.reply.entries.back().upload;
   }
+  fit_into_memory(context, page);
   co_return std::move(page);
 }
 
@@ -67,7 +89,7 @@ XmlWriter start_document(const Context& context, const Page& page, std::string_v
   return writer;
 }
 
-Task<S3Status> send_entries(Context& context, XmlWriter& writer, const Page& page, std::string_view entry_name,
+Task<S3Status> send_entries(Context& context, XmlWriter& writer, Page& page, std::string_view entry_name,
                             bool includes_owner = true) {
   for (const bucket::ListEntry& entry : page.reply.entries) {
     if (entry.is_prefix) continue;
@@ -89,6 +111,7 @@ Task<S3Status> send_entries(Context& context, XmlWriter& writer, const Page& pag
     page.add_key(writer.open_element("CommonPrefixes"), "Prefix", entry.name);
     writer.close_element();
   }
+  page.reply = {};
   return context.send_xml(writer);
 }
 

@@ -118,6 +118,32 @@ Deletion parse_deletion(const pugi::xml_node& object) {
   return deletion;
 }
 
+struct DeletionBatch {
+  std::vector<Deletion> deletions;
+  bool is_quiet = false;
+};
+
+// The result takes over the body's memory. That of the response is added before anything is deleted.
+Task<S3Result<DeletionBatch>> read_deletions(Context& context) {
+  FHV_TRY_VALUE(co_return, text, co_await context.read_document());
+  FHV_TRY_VALUE(co_return, document, parse_xml(text, "Delete"));
+  const auto objects = document.first_child().children("Object");
+  const std::size_t object_count = std::distance(objects.begin(), objects.end());
+  if (object_count == 0 || object_count > kMaxBatchDeleteCount) {
+    co_return make_s3_error(kMalformedXml, "Delete has {} objects; it must have 1 to {}.", object_count,
+                            kMaxBatchDeleteCount);
+  }
+  DeletionBatch batch{.is_quiet = document.first_child().child("Quiet").text().as_bool()};
+  std::size_t size = 0;
+  for (const pugi::xml_node& object : objects) {
+    const Deletion& deletion = batch.deletions.emplace_back(parse_deletion(object));
+    size += sizeof deletion + get_max_escaped_size(deletion.key);
+    if (!deletion.status) size += get_max_escaped_size(deletion.status.error().message);
+  }
+  FHV_TRY(co_return, context.memory.add_bytes(size));
+  co_return batch;
+}
+
 // Each conditional deletion is a command of its own. The others share commands.
 std::vector<std::vector<Deletion*>> group_deletions(std::span<Deletion> deletions) {
   std::vector<std::vector<Deletion*>> groups(1);  // An empty group still checks the access key.
@@ -195,22 +221,12 @@ Task<S3Status> delete_object(Context& context) {
 
 Task<S3Status> delete_objects(Context& context) {
   FHV_TRY(co_return, co_await context.bucket.open_volume());
-  FHV_TRY_VALUE(co_return, text, co_await context.read_document());
-  FHV_TRY_VALUE(co_return, document, parse_xml(text, "Delete"));
-  const auto objects = document.first_child().children("Object");
-  const std::size_t object_count = std::distance(objects.begin(), objects.end());
-  if (object_count == 0 || object_count > kMaxBatchDeleteCount) {
-    co_return make_s3_error(kMalformedXml, "Delete has {} objects; it must have 1 to {}.", object_count,
-                            kMaxBatchDeleteCount);
-  }
-  std::vector<Deletion> deletions;
-  for (const pugi::xml_node& object : objects) deletions.push_back(parse_deletion(object));
-  FHV_TRY(co_return, co_await execute_deletions(context.bucket, deletions));
+  FHV_TRY_VALUE(co_return, batch, co_await read_deletions(context));
+  FHV_TRY(co_return, co_await execute_deletions(context.bucket, batch.deletions));
 
-  const bool is_quiet = document.first_child().child("Quiet").text().as_bool();
   XmlWriter writer("DeleteResult");
-  for (const auto& [key, condition, status] : deletions) {
-    if (status && is_quiet) continue;
+  for (const auto& [key, condition, status] : batch.deletions) {
+    if (status && batch.is_quiet) continue;
     writer.open_element(status ? "Deleted" : "Error").add_text("Key", key);
     if (!status) writer.add_text("Code", status.error().kind.code).add_text("Message", status.error().message);
     writer.close_element();

@@ -5,6 +5,7 @@
 #include "client/caller_connection.h"
 #include "gateway/s3/body_reader.h"
 #include "gateway/s3/bucket_handle.h"
+#include "gateway/s3/document_memory.h"
 #include "gateway/s3/xml.h"
 
 namespace fhv::s3 {
@@ -19,15 +20,22 @@ struct Context {
   Instant start_time = get_time();
   SocketConnection connection{exchange.watch_peer(), /*is_pipelined=*/false};
   BucketHandle bucket{gateway, authentication.key, request.bucket, &connection};
+  DocumentMemory memory{authentication.key};
 
   // Returns a response with the headers that every response has.
   HttpResponse create_response(int status = 200) const;
   // A client that has disconnected is not an error.
   Task<S3Status> send_response(HttpResponse response, Bytes body = {}) const;
-  Task<S3Status> send_xml(XmlWriter& writer) const { return send_xml(writer, create_response()); }
-  Task<S3Status> send_xml(XmlWriter& writer, HttpResponse response) const;
-  // Reads and verifies a body of at most 8 MiB. With `has_object_checksum`, x-amz-checksum-* is not about the body.
-  Task<S3Result<std::string>> read_document(bool has_object_checksum = false) const;
+  Task<S3Status> send_xml(XmlWriter& writer) { return send_xml(writer, create_response()); }
+  Task<S3Status> send_xml(XmlWriter& writer, HttpResponse response) {
+    return send_document(writer.finish(), std::move(response));
+  }
+  // A GET extends `memory` to the document. Any other request has had its effect, so it must do that beforehand.
+  Task<S3Status> send_document(Bytes document, HttpResponse response);
+  Task<S3Status> check_access_key();
+  // Reads and verifies a body of at most 8 MiB, and takes it from `memory`.
+  // With `has_object_checksum`, x-amz-checksum-* is not about the body.
+  Task<S3Result<std::string>> read_document(bool has_object_checksum = false);
   // Adds an element with the ID and DisplayName of the access key's tenant or bucket.
   void add_owner(XmlWriter& writer, std::string_view name, std::string_view attributes = {}) const;
 };

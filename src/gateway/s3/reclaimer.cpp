@@ -4,8 +4,16 @@ namespace fhv::s3 {
 namespace {
 
 constexpr std::uint64_t kRetryDelayMs = 2000;
+constexpr int kMaxImmediateStepCount = 256;
 
 }  // namespace
+
+Task<> reclaim_expired_data(VolumeClient& volume) {
+  for (int step = 0; step < kMaxImmediateStepCount; ++step) {
+    const auto result = co_await bucket::execute_operation(volume, bucket::ReclaimSpace{});
+    if (!result || result->reclaim_delay_ms != 0) break;
+  }
+}
 
 // Reads first, since another gateway may have done the work.
 Task<> Reclaimer::reclaim_space(const std::shared_ptr<VolumeClient>& volume) {
@@ -19,9 +27,11 @@ Task<> Reclaimer::reclaim_space(const std::shared_ptr<VolumeClient>& volume) {
 }
 
 void Reclaimer::schedule_check(const std::shared_ptr<VolumeClient>& volume, std::optional<std::uint64_t> delay_ms) {
-  const auto [entry, is_new] = schedules_.try_emplace(volume->get_configuration().volume);
-  if (!delay_ms && !is_new) return;
-  Schedule& schedule = entry->second;
+  Schedule& schedule = schedules_[volume->get_configuration().volume];
+  if (!delay_ms) {
+    if (get_time() < schedule.next_idle_check) return;
+    schedule.next_idle_check = get_time() + std::chrono::milliseconds(bucket::kLeaseMs);
+  }
   const Instant deadline = get_time() + std::chrono::milliseconds(delay_ms.value_or(0));
   if (deadline >= schedule.deadline) return;
   schedule.deadline = deadline;

@@ -7,6 +7,9 @@
 
 namespace fhv::s3 {
 
+// Frees the expired data of `volume` now, up to a bounded amount.
+Task<> reclaim_expired_data(VolumeClient& volume);
+
 // Sends ReclaimSpace to buckets when their blobs expire, so that space comes back without further writes. It keeps no
 // durable state: what a stopped gateway leaves is found by the next one that opens the bucket.
 class Reclaimer {
@@ -25,11 +28,12 @@ class Reclaimer {
  private:
   struct Schedule {
     Instant deadline = Instant::max();
+    Instant next_idle_check = Instant::min();
     bool is_running = false;
     Signal changed;
   };
 
-  // Checks `volume` after `delay_ms`. Without a delay, checks it only if it has never been seen.
+  // Checks `volume` after `delay_ms`. Without a delay, checks it once per lease, for the puts of a dead gateway.
   void schedule_check(const std::shared_ptr<VolumeClient>& volume, std::optional<std::uint64_t> delay_ms);
   Task<> reclaim_space(const std::shared_ptr<VolumeClient>& volume);
   Task<> run_checks(std::shared_ptr<VolumeClient> volume, Schedule& schedule);

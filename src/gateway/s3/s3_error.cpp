@@ -44,6 +44,11 @@ std::unexpected<S3Error> translate_outcome(bucket::Outcome outcome, std::string_
     case allowance_exhausted:
       return make_s3_error(kQuotaExceeded, "The request would exceed the quota of the tenant of the bucket '{}'.",
                            bucket_name);
+    case overhead_exceeded:
+      return make_s3_error(kSlowDown,
+                           "Replaced objects that gets still read, and recently deleted keys, exceed the quota of the "
+                           "bucket '{}' or of its tenant. End those gets, or retry later.",
+                           bucket_name);
     case shards_full:
       return make_s3_error(kInsufficientStorage, "Every shard of the bucket '{}' is full.", bucket_name);
     case ok:

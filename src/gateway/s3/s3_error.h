@@ -56,6 +56,7 @@ inline constexpr ErrorKind kRequestTimeout{"RequestTimeout", 400};
 inline constexpr ErrorKind kRequestTimeTooSkewed{"RequestTimeTooSkewed", 403};
 inline constexpr ErrorKind kSignatureDoesNotMatch{"SignatureDoesNotMatch", 403};
 inline constexpr ErrorKind kSlowDown{"SlowDown", 503};
+inline constexpr ErrorKind kTooManyBuckets{"TooManyBuckets", 400};
 
 struct S3Error {
   ErrorKind kind;

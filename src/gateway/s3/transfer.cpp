@@ -10,6 +10,7 @@ constexpr std::size_t kMaxPipelineDepth = 5;
 constexpr std::size_t kMaxSlotCount = 192;
 constexpr std::size_t kMaxPipeliningSlotCount = 128;
 constexpr int kMaxStageCount = 32;
+constexpr Duration kShardOpenTimeout = 3s;
 
 std::atomic<std::size_t> used_slot_count = 0;
 
@@ -52,7 +53,7 @@ ObjectReader::ObjectReader(BucketHandle& bucket, const std::string& key,
     unread_ = Bytes::copy_from(unread_.view().substr(0, kSmallChunkSize));
     remainder_.push_front({offset + kSmallChunkSize, length - kSmallChunkSize});
   }
-  if (!remainder_.empty() && bucket::has_blob_record(info_)) scope_.spawn(bucket_.renew_if_retired(info_.blob));
+  if (!remainder_.empty() && bucket::has_blob_record(info_)) scope_.spawn(bucket_.renew_reader_lease(info_.blob));
 }
 
 Task<S3Result<Bytes>> ObjectReader::read_chunk(std::size_t max_length) {
@@ -100,24 +101,31 @@ void ContentWriter::discard_blob() {
 
 // No content has been consumed yet, so a data shard that is full or unavailable is replaced with another.
 Task<S3Status> ContentWriter::stage_blob(bucket::StageBlob stage) {
+  UnavailableShards& unavailable_shards = bucket_.get_gateway().unavailable_shards;
   for (int attempt_count = 1;; ++attempt_count) {
-    FHV_TRY_VALUE(co_return, staged, co_await bucket_.execute(stage));
+    const VolumeId root = bucket_.get_volume()->get_configuration().volume;
+    FHV_TRY_VALUE(co_return, staged, co_await bucket_.execute(unavailable_shards.avoid_shards(root, stage)));
     blob_ = staged.reply.blob;
     shard_blob_ = staged.reply.shard_blob;
     if (!shard_blob_) co_return S3Status();
     report_step("staged");
-    auto opened = co_await bucket_.execute_on_shard(
-        shard_blob_->shard, bucket::OpenShardBlob{shard_blob_->id, stage.size}, {}, Step::boundary);
+    const std::uint32_t shard = shard_blob_->shard;
+    const std::optional<S3Result<Bytes>> answer = co_await await_with_timeout(
+        bucket_.execute_on_shard(shard, bucket::OpenShardBlob{shard_blob_->id, stage.size}, {}, Step::boundary),
+        kShardOpenTimeout);
+    S3Result<Bytes> opened = answer.value_or(make_s3_error(kSlowDown, "Data shard {} does not answer.", shard));
     if (opened) {
+      unavailable_shards.record_success(root, shard);
       report_step("opened");
       co_return S3Status();
     }
     discard_blob();
     if (attempt_count == kMaxStageCount) co_return std::unexpected(std::move(opened.error()));
     // A missing blob is no fault of the shard: it has freed a later one.
-    if (!opened.error().has_kind(kInternalError)) stage.avoided_shards.push_back(shard_blob_->shard);
+    if (!opened.error().has_kind(kInternalError)) stage.avoided_shards.push_back(shard);
     // A shard that is moving or failing over will have room again, so it is no reason to add one.
-    stage.may_overfill |= opened.error().has_kind(kSlowDown);
+    stage.may_overfill |= answer && opened.error().has_kind(kSlowDown);
+    if (!answer) unavailable_shards.record_timeout(root, shard);
   }
 }
 
@@ -129,10 +137,15 @@ Task<S3Result<ContentDigests>> ContentWriter::write_content(ContentSource& sourc
   }
   ContentHasher hasher(algorithm);
   const bool has_data_shards = is_sharded(bucket_.get_volume()->get_configuration().properties);
-  if (stage.upload != 0 || stage.size > (has_data_shards ? bucket::kMaxRootOnlySize : bucket::kChunkSize)) {
+  if (stage.upload == 0 && stage.size > kSmallChunkSize && stage.size <= bucket::kChunkSize) {
+    stage.is_required = unstaged_slot_.emplace().reserve_chunk() < stage.size;
+  }
+  if (stage.is_required || stage.upload != 0 ||
+      stage.size > (has_data_shards ? bucket::kMaxRootOnlySize : bucket::kChunkSize)) {
     FHV_TRY(co_return, co_await stage_blob(std::move(stage)));
   }
   if (blob_ != 0) {
+    unstaged_slot_.reset();
     FHV_TRY(co_return, co_await write_blob(source, hasher));
     co_return hasher.finish();
   }

@@ -62,8 +62,8 @@ class ContentWriter {
   ~ContentWriter() { discard_blob(); }
 
   // Precondition: the bucket is open.
-  // Consumes `source`, which has stage.size bytes. A small object for the root stays in memory; anything else is
-  // staged.
+  // Consumes `source`, which has stage.size bytes. A small object for the root stays in memory if the budget allows;
+  // anything else is staged.
   Task<S3Result<ContentDigests>> write_content(ContentSource& source, bucket::StageBlob stage,
                                                ChecksumAlgorithm algorithm);
   bucket::BlobId get_blob() const { return blob_; }
@@ -83,7 +83,8 @@ class ContentWriter {
   bucket::BlobId blob_ = 0;
   std::optional<bucket::ShardBlob> shard_blob_;
   ByteChain unstaged_;
-  TaskScope renewal_;  // Lasts until the publication, which can wait for the bucket's limit.
+  TaskScope renewal_;                           // Lasts until the publication, which can wait for the bucket's limit.
+  std::optional<ChunkPipeline> unstaged_slot_;  // Holds the share of the budget for unstaged_.
 };
 
 }  // namespace fhv::s3

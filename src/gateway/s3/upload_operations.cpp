@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint64_t kMinimumPartSize = 5 * kMiB;  // Except for the last part.
 constexpr std::uint64_t kMaxUploadSize = 5 * kTiB;
+constexpr std::size_t kPartMemorySize = 256;  // Of a bucket::Part with its digests.
 
 // Returns the checksum in a Part element. One that cannot be compared is an error, since ignoring it would confirm it.
 S3Result<Checksum> parse_part_checksum(const pugi::xml_node& part, std::uint64_t number) {
@@ -195,6 +196,7 @@ Task<S3Result<bucket::PartsReply>> fetch_parts(Context& context, std::uint32_t a
   if (context.request.find_parameter("uploadId") != format_upload_id(context.bucket, upload)) {
     co_return translate_outcome(bucket::Outcome::no_such_upload, context.request.bucket);
   }
+  FHV_TRY(co_return, context.memory.add_bytes(result.reply.parts.size() * kPartMemorySize));
   co_return std::move(result.reply);
 }
 
@@ -256,6 +258,7 @@ Task<S3Status> complete_upload(Context& context) {
   FHV_TRY(co_return, co_await context.bucket.open_volume());
   FHV_TRY_VALUE(co_return, text, co_await context.read_document(true));
   FHV_TRY_VALUE(co_return, parts, parse_part_list(text));
+  FHV_TRY(co_return, context.memory.add_bytes(2 * (text.size() + parts.size() * sizeof(bucket::Part))));
   auto attributes = co_await publish_upload(context, parts);
   if (!attributes && attributes.error().has_kind(kNoSuchUpload)) {
     attributes = co_await find_completed_upload(context, parts);

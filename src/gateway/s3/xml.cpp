@@ -61,7 +61,15 @@ XmlWriter& XmlWriter::add_text(std::string_view name, std::string_view text) {
 
 Bytes XmlWriter::finish() {
   while (!open_names_.empty()) close_element();
-  return Bytes::copy_from(output_);
+  return Bytes::copy_from(std::exchange(output_, {}));
+}
+
+std::size_t get_max_escaped_size(std::string_view text) {
+  constexpr std::size_t kMaxGrowth = std::string_view("&#x1F;").size() - 1;
+  return text.size() + kMaxGrowth * std::ranges::count_if(text, [](char character) {
+                         return character == '&' || character == '<' || character == '>' ||
+                                static_cast<std::uint8_t>(character) < ' ';
+                       });
 }
 
 S3Result<pugi::xml_document> parse_xml(std::string_view text, std::string_view root_name) {

@@ -18,13 +18,16 @@ class XmlWriter {
   XmlWriter& add_text(std::string_view name, std::string_view text);
   XmlWriter& add_number(std::string_view name, std::uint64_t number) { return add_text(name, std::to_string(number)); }
   XmlWriter& add_boolean(std::string_view name, bool value) { return add_text(name, value ? "true" : "false"); }
-  // Closes the open elements.
+  // Closes the open elements, and releases the buffer.
   Bytes finish();
 
  private:
   std::string output_;
   std::vector<std::string_view> open_names_;
 };
+
+// Returns an upper bound on the size of `text` in a document.
+std::size_t get_max_escaped_size(std::string_view text);
 
 // Fails with MalformedXML unless `text` is a document whose root element is `root_name`.
 S3Result<pugi::xml_document> parse_xml(std::string_view text, std::string_view root_name);

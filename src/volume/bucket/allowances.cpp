@@ -8,10 +8,13 @@ namespace {
 // A grant includes a reserve of this fraction of the free quota, so that few writes depend on the key volume.
 constexpr std::uint64_t kReserveDivisor = 8;
 constexpr std::uint64_t kUnlimitedFreeBytes = 8 * kTiB;
+// For this long after a refusal, grants have no reserve, so the refused caller gets what it collects.
+constexpr std::uint64_t kShortageDurationMs = 5000;
 
 }  // namespace
 
 Handled<SettleAllowance::Reply> handle_command(Bucket& bucket, SettleAllowance& command) {
+  reclaim_expired_blobs(bucket);
   StateRecord& state = bucket.get_state();
   Allowance allowance = state.allowance.value_or(Allowance{});
   allowance.granted_bytes = std::max(allowance.granted_bytes, command.granted_bytes);
@@ -19,7 +22,11 @@ Handled<SettleAllowance::Reply> handle_command(Bucket& bucket, SettleAllowance& 
   if (state.is_allowance_suspended)
     allowance.returned_bytes += allowance.get_size() - std::min(allowance.get_size(), state.used_bytes);
   state.allowance = allowance;
-  return SettleAllowance::Reply{allowance.granted_bytes, allowance.returned_bytes, state.used_bytes};
+  const std::uint64_t overhead_bytes = bucket.get_overhead_bytes();
+  const bool is_admitted = command.admits_overhead || command.is_suspended == false;
+  state.overhead.admitted_bytes =
+      is_admitted ? overhead_bytes : std::min(state.overhead.admitted_bytes, overhead_bytes);
+  return SettleAllowance::Reply{allowance.granted_bytes, allowance.returned_bytes, state.used_bytes, overhead_bytes};
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, SetTenantQuota& command) {
@@ -33,6 +40,7 @@ Handled<RequestAllowance::Reply> handle_command(Bucket& bucket, RequestAllowance
   AllowanceRecord record = bucket.load<AllowanceRecord>(key).value_or(AllowanceRecord{});
   Allowance& allowance = record.allowance;
   state.reserved_bytes -= allowance.get_size();
+  state.tenant_overhead_bytes -= std::min(state.tenant_overhead_bytes, record.overhead_bytes);
   if (!command.report) {
     bucket.get_transaction().delete_key(key);
     return {};
@@ -46,12 +54,18 @@ Handled<RequestAllowance::Reply> handle_command(Bucket& bucket, RequestAllowance
       state.tenant_quota == 0 ? kUnlimitedFreeBytes : state.tenant_quota - std::min(state.tenant_quota, reserved_bytes);
   const std::uint64_t added_bytes =
       command.missing_bytes - std::min(command.missing_bytes, allowance.granted_bytes - used_end);
-  const bool is_sufficient = added_bytes <= free_bytes;
-  if (added_bytes != 0 && is_sufficient)
-    allowance.granted_bytes += added_bytes + (free_bytes - added_bytes) / kReserveDivisor;
+  record.overhead_bytes = command.report->overhead_bytes;
+  state.tenant_overhead_bytes += record.overhead_bytes;
+  const bool is_overhead_exceeded = exceeds_overhead_limit(state.tenant_overhead_bytes, state.tenant_quota);
+  const bool is_sufficient = added_bytes <= free_bytes && !is_overhead_exceeded;
+  if (added_bytes > free_bytes) state.shortage_ms = bucket.get_time_ms();
+  if (added_bytes != 0 && is_sufficient) {
+    const bool has_shortage = state.shortage_ms && bucket.get_time_ms() - *state.shortage_ms < kShortageDurationMs;
+    allowance.granted_bytes += added_bytes + (has_shortage ? 0 : (free_bytes - added_bytes) / kReserveDivisor);
+  }
   state.reserved_bytes += allowance.get_size();
   bucket.store(key, record);
-  return RequestAllowance::Reply{allowance.granted_bytes, is_sufficient};
+  return RequestAllowance::Reply{allowance.granted_bytes, is_sufficient, is_overhead_exceeded};
 }
 
 Handled<ListAllowances::Reply> handle_command(Bucket& bucket, ListAllowances& command) {
@@ -62,6 +76,21 @@ Handled<ListAllowances::Reply> handle_command(Bucket& bucket, ListAllowances& co
     reply.volumes.push_back({parse_number(std::string_view(stored.key).substr(1))});
   }
   return reply;
+}
+
+Handled<AdmitCreation::Reply> handle_command(Bucket& bucket, AdmitCreation& command) {
+  using enum AdmitCreation::Verdict;
+  StateRecord& state = bucket.get_state();
+  const std::uint64_t now_ms = bucket.get_time_ms();
+  const std::uint64_t elapsed_ms = now_ms - std::min(now_ms, std::exchange(state.last_creation_ms, now_ms));
+  state.creation_debt_ms -= std::min(state.creation_debt_ms, elapsed_ms);
+  if (state.creation_debt_ms > (kCreationBurstCount - 1) * kCreationIntervalMs)
+    return AdmitCreation::Reply{too_frequent};
+  const std::optional<std::uint64_t> count = command.bucket_count ? command.bucket_count : state.bucket_count_bound;
+  if (!count || *count >= command.max_bucket_count) return AdmitCreation::Reply{too_many};
+  state.bucket_count_bound = *count + 1;
+  state.creation_debt_ms += kCreationIntervalMs;
+  return AdmitCreation::Reply{admitted};
 }
 
 }  // namespace fhv::bucket

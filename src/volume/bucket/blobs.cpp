@@ -84,33 +84,53 @@ void erase_blob(Bucket& bucket, BlobId id, const BlobRecord& blob) {
 
 void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, State state, std::uint64_t expiry_ms) {
   bucket.get_state().used_bytes -= std::exchange(blob.charged_bytes, 0);
+  bucket.set_retained_bytes(blob, 0);
   blob.state = state;
   store_blob(bucket, id, blob, expiry_ms);
+}
+
+void retire_blob(Bucket& bucket, const ObjectInfo& info) {
+  auto blob = load_blob(bucket, info.blob, State::published);
+  if (!blob) return;
+  const std::uint64_t now_ms = bucket.get_time_ms();
+  blob->state = State::retired;
+  blob->retired_ms = now_ms;
+  blob->object_size = info.size;
+  if (blob->reader_expiry_ms + kReaderLeaseMs <= now_ms) blob->reader_expiry_ms = 0;
+  if (blob->reader_expiry_ms != 0) bucket.set_retained_bytes(*blob, info.size);
+  store_blob(bucket, info.blob, *blob,
+             std::clamp(blob->reader_expiry_ms, now_ms + kRetirementGraceMs, now_ms + kReaderLeaseMs));
 }
 
 Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   if (command.size > kMaxBlobSize) return bucket.reject("blob size {} exceeds {}", command.size, kMaxBlobSize);
   const bool fits_one_put = command.upload == 0 && command.size <= kChunkSize;
-  if (auto fits = bucket.check_quota(get_charge(command.size)); !fits) {
-    if (fits_one_put) return BlobReply{};  // PutObject can use the quota of the object that it replaces.
-    return std::unexpected(fits.error());
-  }
   Handled<BlobRecord> upload;
+  std::uint64_t credited_bytes = 0;
   if (command.upload != 0) {
     upload = load_upload(bucket, command.key, command.upload);
     if (!upload) return std::unexpected(upload.error());
-  } else if (const auto replaced = find_replaced_object(bucket, command.key, command.condition); !replaced) {
-    return std::unexpected(replaced.error());
+  } else {
+    const auto replaced = find_replaced_object(bucket, command.key, command.condition);
+    if (!replaced) return std::unexpected(replaced.error());
+    if (fits_one_put && *replaced) credited_bytes = get_charge(std::min(command.size, (*replaced)->size));
   }
+  const bool is_optional = fits_one_put && !command.is_required;
+  if (is_optional && !needs_data_shard(bucket, command.size)) return BlobReply{};
+  if (credited_bytes != 0 && bucket.check_quota(get_charge(command.size))) credited_bytes = 0;
+  if (auto fits = bucket.check_quota(get_charge(command.size), credited_bytes); !fits)
+    return std::unexpected(fits.error());
+  if (auto fits = bucket.check_overhead(); !fits) return std::unexpected(fits.error());
   const auto shard = choose_shard(bucket, command);
   if (!shard) return std::unexpected(shard.error());
-  if (fits_one_put && *shard == 0) return BlobReply{};
+  if (is_optional && *shard == 0) return BlobReply{};
 
   const BlobId id = make_blob_id(bucket);
   const auto range =
       command.upload != 0 ? allocate_part_range(bucket, command, *upload) : ExtentRange{id, 0, command.size};
   if (!range) return std::unexpected(range.error());
-  BlobRecord blob{.range = *range, .charged_bytes = get_charge(command.size)};
+  BlobRecord blob{.range = *range, .charged_bytes = get_charge(command.size) - credited_bytes};
+  bucket.set_retained_bytes(blob, credited_bytes);
   bucket.get_state().used_bytes += blob.charged_bytes;
   store_blob(bucket, id, blob, bucket.get_time_ms() + kLeaseMs);
   return *shard == 0 ? BlobReply{id} : BlobReply{id, assign_range(bucket, *range, *shard)};
@@ -142,12 +162,20 @@ Handled<ChunkReply> handle_command(Bucket& bucket, ReadChunk& command) {
 
 Handled<NoReply> handle_command(Bucket& bucket, RenewBlob& command) {
   auto blob = bucket.load<BlobRecord>(make_key(Table::blobs, command.blob));
-  if (!blob || (blob->state != State::staged && blob->state != State::retired)) {
-    return std::unexpected(Outcome::blob_expired);
-  }
+  if (!blob) return std::unexpected(Outcome::blob_expired);
   const std::uint64_t now_ms = bucket.get_time_ms();
-  const std::uint64_t reader_expiry_ms = std::min(now_ms + kReaderLeaseMs, blob->retired_ms + kMaxRetirementMs);
-  store_blob(bucket, command.blob, *blob, blob->state == State::staged ? now_ms + kLeaseMs : reader_expiry_ms);
+  if (blob->state == State::staged) {
+    store_blob(bucket, command.blob, *blob, now_ms + kLeaseMs);
+    return {};
+  }
+  if (blob->state != State::published && blob->state != State::retired) return std::unexpected(Outcome::blob_expired);
+  blob->reader_expiry_ms = now_ms + kReaderLeaseMs;
+  std::uint64_t expiry_ms = 0;
+  if (blob->state == State::retired) {
+    bucket.set_retained_bytes(*blob, blob->object_size);
+    expiry_ms = std::min(blob->reader_expiry_ms, blob->retired_ms + kMaxRetirementMs);
+  }
+  store_blob(bucket, command.blob, *blob, expiry_ms);
   return {};
 }
 

@@ -37,16 +37,14 @@ class Bucket {
   bool has_grown() const { return state_ && state_->used_bytes > loaded_state_.used_bytes; }
 
   // Succeeds if the bucket's quota and its allowance let `added_bytes` replace `freed_bytes`. Shrinking always does.
-  Handled<void> check_quota(std::uint64_t added_bytes, std::uint64_t freed_bytes = 0) {
-    if (added_bytes <= freed_bytes) return {};
-    const std::uint64_t quota = transaction_.get_properties().size_bytes;
-    const std::uint64_t needed_bytes = get_state().used_bytes + added_bytes - freed_bytes;
-    if (quota != 0 && needed_bytes > quota) return std::unexpected(Outcome::quota_exceeded);
-    if (!state_->allowance || (!state_->is_allowance_suspended && needed_bytes <= state_->allowance->get_size()))
-      return {};
-    missing_bytes_ = added_bytes - freed_bytes;
-    return std::unexpected(Outcome::allowance_exhausted);
-  }
+  Handled<void> check_quota(std::uint64_t added_bytes, std::uint64_t freed_bytes = 0);
+  // Succeeds if the overhead lets the bucket take new data. check_quota includes it.
+  Handled<void> check_overhead();
+  std::uint64_t get_overhead_bytes();
+  // Makes `byte_count` the overhead of `blob`, which the caller stores.
+  void set_retained_bytes(BlobRecord& blob, std::uint64_t byte_count);
+  // Deletes an existing key that contains an object key, and adds its tombstone to the overhead.
+  void delete_named_key(std::string key);
   std::uint64_t get_missing_bytes() const { return missing_bytes_; }
 
   template <typename Record>
@@ -93,6 +91,10 @@ class Bucket {
 
 inline std::uint64_t get_charge(std::uint64_t size) { return std::max(size, kMinimumCharge); }
 
+inline bool exceeds_overhead_limit(std::uint64_t overhead_bytes, std::uint64_t quota) {
+  return quota != 0 && overhead_bytes > std::max(quota, kMinOverheadLimit);
+}
+
 inline bool contains_range(const ExtentRange& range, std::uint64_t offset, std::uint64_t length) {
   return offset <= range.length && length <= range.length - offset;
 }
@@ -129,6 +131,8 @@ void store_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t expir
 void erase_blob(Bucket& bucket, BlobId id, const BlobRecord& blob);
 // Returns the blob's quota, and stores it in `state` until `expiry_ms`.
 void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, BlobRecord::State state, std::uint64_t expiry_ms);
+// Keeps the blob of a replaced or deleted object for the gets in progress.
+void retire_blob(Bucket& bucket, const ObjectInfo& info);
 Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command);
 Handled<NoReply> handle_command(Bucket& bucket, WriteChunk& command);
 Handled<NoReply> handle_command(Bucket& bucket, AdmitChunk& command);
@@ -175,6 +179,7 @@ Handled<SettleAllowance::Reply> handle_command(Bucket& bucket, SettleAllowance& 
 Handled<NoReply> handle_command(Bucket& bucket, SetTenantQuota& command);
 Handled<RequestAllowance::Reply> handle_command(Bucket& bucket, RequestAllowance& command);
 Handled<ListAllowances::Reply> handle_command(Bucket& bucket, ListAllowances& command);
+Handled<AdmitCreation::Reply> handle_command(Bucket& bucket, AdmitCreation& command);
 
 // access_keys.cpp
 Handled<void> check_access_key(Bucket& bucket, KeyId id);

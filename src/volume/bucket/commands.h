@@ -39,9 +39,18 @@ inline constexpr std::uint64_t kMinimumCharge = kKiB;  // An object, part or upl
 // The lifetimes of blobs that no object refers to.
 inline constexpr std::uint64_t kLeaseMs = 60'000;             // From StageBlob, or from RenewBlob.
 inline constexpr std::uint64_t kRetirementGraceMs = 4000;     // From the object's deletion, for a reader to renew it.
-inline constexpr std::uint64_t kReaderLeaseMs = 10'000;       // From a reader's RenewBlob.
+inline constexpr std::uint64_t kReaderLeaseMs = 10'000;       // A reader's RenewBlob lasts two such periods.
 inline constexpr std::uint64_t kMaxRetirementMs = 3'600'000;  // From the object's deletion, however often renewed.
 inline constexpr std::uint64_t kUploadIdleMs = 7 * 86'400'000ULL;  // From a multipart upload's last part.
+
+// Overhead is what the nodes store beside the used bytes: replaced objects that gets keep, and the tombstones of keys.
+// A bucket or tenant with a quota takes no new data while that exceeds both the quota and this.
+inline constexpr std::uint64_t kMinOverheadLimit = 64 * kMiB;
+inline constexpr std::uint64_t kTombstonePeriodMs = 600'000;  // A tombstone counts in its own period and the next.
+
+// Each bucket leaves records on some nodes for good, so a tenant's rate of creations is limited.
+inline constexpr std::uint64_t kCreationIntervalMs = 10'000;
+inline constexpr std::uint64_t kCreationBurstCount = 20'000;
 
 using KeyId = StrongId<struct KeyIdTag>;
 using BlobId = std::uint64_t;  // Derived from the mutation that created it; 0 is none. Also names an upload.
@@ -62,7 +71,14 @@ enum class Outcome : std::uint8_t {
   upload_changed,       // A part was stored after the caller listed the parts.
   shards_full,          // The caller adds a shard, or sets may_overfill.
   allowance_exhausted,  // The caller gets more of the tenant's quota.
+  overhead_exceeded,
 };
+
+// True if the reclamation of expired data can change `outcome`.
+inline bool is_quota_refusal(Outcome outcome) {
+  return outcome == Outcome::quota_exceeded || outcome == Outcome::allowance_exhausted ||
+         outcome == Outcome::overhead_exceeded;
+}
 
 struct Header {
   std::string name;
@@ -270,7 +286,8 @@ struct BlobReply {
 };
 
 // Reserves `size` bytes of quota for an object, or for a part of `upload`. `condition` is checked early for `key`.
-// An object of at most kChunkSize bytes is staged only for a data shard. Otherwise the blob is 0, and nothing changes.
+// An object of at most kChunkSize bytes can use the quota of the one that it replaces. It is staged only for a data
+// shard or with `is_required`. Otherwise the blob is 0, and nothing changes.
 struct StageBlob {
   static constexpr bool kIsMutation = true;
   using Reply = BlobReply;
@@ -280,6 +297,7 @@ struct StageBlob {
   Condition condition;
   bool may_overfill = false;  // Instead of `shards_full`, a shard may exceed the shard size.
   std::vector<std::uint32_t> avoided_shards;
+  bool is_required = false;
 };
 
 // Writes the request's data, of at most kChunkSize bytes, to a staged blob.
@@ -303,7 +321,7 @@ struct ReadChunk {
   Segment segment;
 };
 
-// Extends the lifetime of a staged or retired blob.
+// Extends the lifetime of a staged or retired blob, or that which a published one has if it is retired soon.
 struct RenewBlob {
   static constexpr bool kIsMutation = true;
   using Reply = NoReply;
@@ -460,14 +478,16 @@ struct SettleAllowance {
     std::uint64_t granted_bytes = 0;
     std::uint64_t returned_bytes = 0;
     std::uint64_t used_bytes = 0;
+    std::uint64_t overhead_bytes = 0;
   };
   std::uint64_t granted_bytes = 0;
   // While suspended, the bucket cannot grow, and each settlement returns what it does not use. So deletions in a tenant
   // that is above its quota make no room. Absent means unchanged.
   std::optional<bool> is_suspended;
+  bool admits_overhead = false;  // The key volume has accepted it. Ending a suspension implies that.
 };
 
-// The following three commands go to a key volume.
+// The following four commands go to a key volume.
 
 struct SetTenantQuota {
   static constexpr bool kIsMutation = true;
@@ -481,6 +501,7 @@ struct RequestAllowance {
   struct Reply {
     std::uint64_t granted_bytes = 0;
     bool is_sufficient = false;
+    bool is_overhead_exceeded = false;
   };
   VolumeId volume;
   std::optional<SettleAllowance::Reply> report;  // Absent if the bucket is deleted, which ends its allowance.
@@ -494,6 +515,18 @@ struct ListAllowances {
     std::vector<VolumeId> volumes;  // At most kMaxPageSize, in id order; empty at the end.
   };
   VolumeId after;
+};
+
+// Counts the creation of a bucket against the tenant's limits.
+struct AdmitCreation {
+  static constexpr bool kIsMutation = true;
+  // Without bucket_count, `too_many` rests on an upper bound, so the caller counts the buckets and asks again.
+  enum class Verdict : std::uint8_t { admitted, too_many, too_frequent };
+  struct Reply {
+    Verdict verdict = Verdict::admitted;
+  };
+  std::uint64_t max_bucket_count = 0;
+  std::optional<std::uint64_t> bucket_count;
 };
 
 // The following commands go to a data shard, without an access key.
@@ -554,7 +587,7 @@ struct Command {
                ReadChunk, RenewBlob, DiscardBlob, ReclaimSpace, CreateUpload, PutPart, ListParts, CompleteUpload,
                AbortUpload, PutKey, ListKeys, CheckVersions, AdmitChunk, ListReleases, ConfirmReleases, OpenShardBlob,
                WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs, SettleAllowance, SetTenantQuota,
-               RequestAllowance, ListAllowances, ListShardBlobs>
+               RequestAllowance, ListAllowances, ListShardBlobs, AdmitCreation>
       operation;
   // False before release 0.3. Such a caller's data stays in the root, and its reads of a data shard's bytes are
   // refused.
@@ -565,7 +598,7 @@ template <typename Reply>
 struct CommandResult {
   Outcome outcome = Outcome::ok;
   Reply reply;
-  // The time until ReclaimSpace may have work. Set by mutations and by GetBucket, if anything is due to expire.
+  // The time until ReclaimSpace may have work. Set by mutations, quota refusals and GetBucket, if anything will expire.
   std::optional<std::uint64_t> reclaim_delay_ms;
   bool has_releases = false;        // ListReleases has work. Set by the same commands.
   std::uint64_t missing_bytes = 0;  // With `allowance_exhausted`: what the command would add to the used bytes.

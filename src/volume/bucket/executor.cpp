@@ -38,7 +38,7 @@ Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, std::opt
   }
   if (key) {
     if (kManagesKeys) return bucket.reject("access key {:016X} cannot manage keys", key->value);
-    if (kIsOneOf<Operation, SettleAllowance, SetTenantQuota, RequestAllowance, ListAllowances>) {
+    if (kIsOneOf<Operation, SettleAllowance, SetTenantQuota, RequestAllowance, ListAllowances, AdmitCreation>) {
       return bucket.reject("access key {:016X} cannot manage quotas", key->value);
     }
     if (kIsForDataShard || kIsOneOf<Operation, ListReleases, ConfirmReleases, ListShardBlobs>)
@@ -70,7 +70,7 @@ Result<Bytes> execute_operation(Bucket& bucket, std::optional<KeyId> key, Operat
     reclaim_expired_blobs(bucket);
     bucket.save_state();
   }
-  if (handled && (Operation::kIsMutation || kIsOneOf<Operation, GetBucket>)) {
+  if (handled ? Operation::kIsMutation || kIsOneOf<Operation, GetBucket> : is_quota_refusal(result.outcome)) {
     const std::uint64_t expiry_ms = bucket.get_state().next_expiry_ms;
     if (expiry_ms != 0) result.reclaim_delay_ms = expiry_ms - std::min(expiry_ms, bucket.get_time_ms());
     result.has_releases = bucket.get_state().release_count != 0;

@@ -10,11 +10,10 @@ constexpr std::size_t kMaxDigestSize = 64;
 void free_object(Bucket& bucket, const ObjectInfo& info) {
   bucket.get_state().object_count -= 1;
   bucket.get_state().used_bytes -= get_charge(info.size);
-  if (!has_blob_record(info)) {
-    if (info.blob != 0) bucket.get_transaction().punch_extent({info.blob, 0, info.size});
-  } else if (auto blob = load_blob(bucket, info.blob, BlobRecord::State::published)) {
-    blob->retired_ms = bucket.get_time_ms();
-    release_blob(bucket, info.blob, *blob, BlobRecord::State::retired, blob->retired_ms + kRetirementGraceMs);
+  if (has_blob_record(info)) {
+    retire_blob(bucket, info);
+  } else if (info.blob != 0) {
+    bucket.get_transaction().punch_extent({info.blob, 0, info.size});
   }
 }
 
@@ -35,6 +34,10 @@ Handled<StoredReply> put_staged_object(Bucket& bucket, PutObject& command, const
   auto blob = load_blob(bucket, command.blob, BlobRecord::State::staged);
   if (!blob) return std::unexpected(Outcome::blob_expired);
   if (blob->range.object != command.blob) return bucket.reject("blob {} was staged as a part", command.blob);
+  // The object whose quota the blob was staged with can have been deleted since.
+  const std::uint64_t freed_bytes = blob->charged_bytes + (replaced ? get_charge(replaced->size) : 0);
+  if (auto fits = bucket.check_quota(get_charge(blob->range.length), freed_bytes); !fits)
+    return std::unexpected(fits.error());
   release_blob(bucket, command.blob, *blob, BlobRecord::State::published, 0);
   ObjectInfo info{.attributes = std::move(command.attributes), .size = blob->range.length, .blob = command.blob};
   info.is_small_shard_blob = info.size <= kChunkSize;
@@ -219,9 +222,9 @@ Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command) {
   for (const std::string& key : command.keys) {
     const auto deleted = find_replaced_object(bucket, key, command.condition);
     if (!deleted) return std::unexpected(deleted.error());
-    if (*deleted) free_object(bucket, **deleted);
-    // Also for an absent object, so that an earlier put from a closed connection conflicts with the deletion (R11).
-    bucket.get_transaction().delete_key(make_key(Table::objects, key));
+    if (!*deleted) continue;  // compute_footprint covers the key without a tombstone.
+    free_object(bucket, **deleted);
+    bucket.delete_named_key(make_key(Table::objects, key));
   }
   return {};
 }

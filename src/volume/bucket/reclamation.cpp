@@ -56,6 +56,12 @@ bool delete_parts(Bucket& bucket, BlobId upload, std::uint64_t& cursor, std::int
 }
 
 void reclaim_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::int64_t& budget) {
+  // The second period starts only now, so a clock that has jumped ahead, as after a failover, never ends a lease.
+  if (blob.state == State::retired && std::exchange(blob.reader_expiry_ms, 0) != 0 &&
+      blob.expiry_ms < blob.retired_ms + kMaxRetirementMs) {
+    return store_blob(bucket, id, blob, bucket.get_time_ms() + kReaderLeaseMs);
+  }
+  bucket.set_retained_bytes(blob, 0);
   if (blob.state == State::upload) abort_upload(bucket, id, blob);
   if (blob.state == State::retired) bucket.get_transaction().delete_key(make_key(Table::manifests, id));
   if (blob.state != State::part_index) blob.state = State::dead;
@@ -83,6 +89,8 @@ void reclaim_expired_blobs(Bucket& bucket) {
         make_key(Table::expirations, next_expiry_ms), get_prefix_end(make_key(Table::expirations)), 1);
     const std::string_view key = entries.empty() ? std::string_view() : std::string_view(entries.front().key).substr(1);
     next_expiry_ms = parse_number(key);
+    // An accepted loss, or an owner of release 0.3, can leave a total that no blob accounts for.
+    if (entries.empty()) bucket.get_state().overhead.retained_bytes = 0;
     if (entries.empty() || next_expiry_ms > now_ms || budget <= 0 || blob_count == kMaxBlobsPerStep) return;
     const BlobId id = parse_number(key.substr(sizeof next_expiry_ms));
     auto blob = bucket.load<BlobRecord>(make_key(Table::blobs, id));

@@ -60,6 +60,15 @@ inline std::string get_prefix_end(std::string prefix) {
   return prefix;
 }
 
+struct Overhead {
+  std::uint64_t retained_bytes = 0;    // The sum of BlobRecord::retained_bytes.
+  std::uint64_t tombstone_period = 0;  // The Unix time of tombstone_bytes, in units of kTombstonePeriodMs.
+  std::uint64_t tombstone_bytes = 0;
+  std::uint64_t previous_tombstone_bytes = 0;
+  std::uint64_t admitted_bytes = 0;  // What the tenant's key volume has accepted.
+  bool operator==(const Overhead&) const = default;
+};
+
 // An empty volume has no StateRecord, which equals the default one.
 struct StateRecord {
   std::uint8_t version = kFormatVersion;
@@ -75,6 +84,13 @@ struct StateRecord {
   bool is_allowance_suspended = false;
   std::uint64_t tenant_quota = 0;    // Of a key volume.
   std::uint64_t reserved_bytes = 0;  // The sum of Table::allowances.
+  Overhead overhead;
+  // The following are of a key volume.
+  std::uint64_t tenant_overhead_bytes = 0;          // The sum of Table::allowances.
+  std::optional<std::uint64_t> shortage_ms;         // When an allowance was last refused for lack of free quota.
+  std::optional<std::uint64_t> bucket_count_bound;  // The last count, plus the creations since.
+  std::uint64_t creation_debt_ms = 0;               // kCreationIntervalMs per creation, less the time since.
+  std::uint64_t last_creation_ms = 0;
   bool operator==(const StateRecord&) const = default;
 };
 
@@ -101,8 +117,11 @@ struct BlobRecord {
   std::uint64_t expiry_ms = 0;      // Its entry in Table::expirations; 0 if it has none.
   std::uint64_t charged_bytes = 0;  // The quota that a staged blob or an upload holds.
   std::uint64_t retired_ms = 0;
-  std::string object_key;      // Of an upload.
-  std::uint64_t revision = 0;  // Of an upload.
+  std::string object_key;              // Of an upload.
+  std::uint64_t revision = 0;          // Of an upload.
+  std::uint64_t retained_bytes = 0;    // The overhead of a staged or retired blob.
+  std::uint64_t reader_expiry_ms = 0;  // The end of the first period of a reader's lease; 0 in the second.
+  std::uint64_t object_size = 0;       // Of a retired blob, whose range also covers unused parts.
 };
 
 // A range of the root's extents that is a hole, because a data shard holds its bytes. Manifests and parts thus address
@@ -143,6 +162,7 @@ struct PartRecord {
 struct AllowanceRecord {
   std::uint8_t version = kFormatVersion;
   Allowance allowance;
+  std::uint64_t overhead_bytes = 0;
 };
 
 struct KeyRecord {

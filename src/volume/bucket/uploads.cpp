@@ -20,7 +20,7 @@ Handled<BlobRecord> load_upload(Bucket& bucket, std::string_view key, BlobId upl
 }
 
 void abort_upload(Bucket& bucket, BlobId id, BlobRecord& upload) {
-  bucket.get_transaction().delete_key(make_upload_key(std::exchange(upload.object_key, {}), id));
+  bucket.delete_named_key(make_upload_key(std::exchange(upload.object_key, {}), id));
   release_blob(bucket, id, upload, State::part_index, bucket.get_time_ms());
 }
 
@@ -113,7 +113,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command) {
   const std::string upload_key = make_upload_key(std::exchange(upload->object_key, {}), command.upload);
   const auto record = bucket.load<UploadRecord>(upload_key);
   const std::uint64_t start_ms = record ? record->created_unix_ms : bucket.get_time_ms();
-  bucket.get_transaction().delete_key(upload_key);
+  bucket.delete_named_key(upload_key);
   release_blob(bucket, command.upload, *upload, State::published, 0);
   queue_reclamation(bucket, State::part_index, {command.upload});
   ObjectInfo info{.attributes = std::move(command.attributes),

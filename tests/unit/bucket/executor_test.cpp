@@ -69,6 +69,9 @@ TEST_F(BucketTest, KeepsReplacedBlobOnlyWhileRenewed) {
   EXPECT_TRUE(chunk.reply.is_retired);
   EXPECT_EQ(chunk.data.view(), "aa");
   reclaim_after(1);
+  reclaim_after(kReaderLeaseMs - 1);
+  execute_ok(ReadChunk{blob, {0, 1}});
+  reclaim_after(1);
   EXPECT_EQ(get_outcome(ReadChunk{blob, {0, 1}}), Outcome::blob_expired);
   expect_empty();
 }

@@ -1,0 +1,22 @@
+# A short partition or a clock jump cut a get short
+
+**Status:** fixed.
+
+**Found by:** a model-run review of the source.
+
+**Symptom:** A get whose object was replaced ended early if its gateway was cut off for 3 s, or if the next owner had a
+later clock.
+
+**Cause:** A get took its lease only after it had seen the replacement, within a grace period of 4 s. The lease was one
+wall-clock time.
+
+**Fix:** A get that lasts a second holds a lease from then on. The lease has two periods of 10 s, and the second starts
+only when the owner finds the first one expired. It thus outlasts the 15 s for which a gateway retries, and a clock jump
+of less than the one-hour limit.
+
+**Cost:** Such a get writes once per 3 s, and replaced data stays 20 s after it, not 10 s. A partition that begins in a
+get's first second still has only the grace period: a lease from the start would make every get of over 1 MiB a write,
+and keep every version that was read.
+
+**Test:** `GetKeepsAVersionThatIsDeletedDuringAPartition` in `tests/unit/bucket/gateway_fault_test.cpp`, and
+`ReaderLeaseOutlastsAPartitionAndAClockJump` in `tests/unit/bucket/overhead_test.cpp`.

@@ -1,0 +1,121 @@
+// A gateway beside dead gateways, dead shards and partitions.
+
+#include "gateway_fixture.h"
+
+namespace fhv::s3 {
+namespace {
+
+class GatewayFault : public SimulatedFleet {
+ protected:
+  GatewayFault() {
+    start_cluster(7, 7, 0);
+    process.emplace(*cluster, "gateway");
+    key = run_task(
+              create_access_key(process->gateway->transport, *process->client, {AccessKey::Scope::tenant, {}, "acme"}))
+              .value();
+  }
+
+  template <typename T>
+  T run_task(Task<T> task) {
+    return process->caller->run_task(std::move(task));
+  }
+  void create_bucket(std::string name, std::uint64_t quota = 0, std::uint64_t shard_size = 0) {
+    const VolumeSpec spec{.properties = {.name = std::move(name),
+                                         .kind = VolumeKind::bucket,
+                                         .size_bytes = quota,
+                                         .tenant = "acme",
+                                         .shard_size = shard_size},
+                          .shard_nodes = {{"n0", "n1"}}};
+    ASSERT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));
+  }
+  void set_quota(std::uint64_t quota) {
+    ASSERT_TRUE(run_task(set_tenant_quota(process->gateway->transport, *process->client, "acme", quota)));
+  }
+  template <typename Operation>
+  auto execute(std::string name, Operation operation) {
+    const ProcessContext context(process->caller->get_process());
+    BucketHandle handle(*process->gateway, key, std::move(name));
+    return run_task(handle.execute(std::move(operation)));
+  }
+
+  std::optional<GatewayProcess> process;
+  AccessKey key;
+};
+
+TEST_F(GatewayFault, RefusedPutReclaimsTheQuotaOfAbandonedPuts) {
+  create_bucket("data", 3 * kGiB);
+  for (int count = 0; count < 3; ++count) ASSERT_TRUE(execute("data", bucket::StageBlob{"a", kGiB}));
+  process.emplace(*cluster, "second");
+  EXPECT_TRUE(execute("data", bucket::StageBlob{"a", 3 * kGiB}).error().has_kind(kQuotaExceeded));
+  cluster->simulator.run_for(61s);
+  EXPECT_TRUE(execute("data", bucket::StageBlob{"a", 3 * kGiB}));
+}
+
+TEST_F(GatewayFault, RefusedPutReclaimsAbandonedPutsInTheTenantsOtherBuckets) {
+  for (const char* name : {"data", "other"}) create_bucket(name);
+  set_quota(3 * kGiB);
+  for (int count = 0; count < 3; ++count) ASSERT_TRUE(execute("other", bucket::StageBlob{"a", kGiB}));
+  process.emplace(*cluster, "second");
+  cluster->simulator.run_for(61s);
+  EXPECT_TRUE(execute("data", bucket::StageBlob{"a", 3 * kGiB}));
+}
+
+TEST_F(GatewayFault, VersionsThatGetsKeepCountOverAllBucketsOfATenant) {
+  for (const char* name : {"first", "second", "third"}) create_bucket(name);
+  set_quota(kGiB);
+  for (const char* name : {"first", "second"}) {
+    const bucket::BlobId blob = execute(name, bucket::StageBlob{"a", kGiB - kMiB}).value().reply.blob;
+    ASSERT_TRUE(execute(name, bucket::PutObject{.key = "a", .blob = blob}));
+    ASSERT_TRUE(execute(name, bucket::DeleteObjects{{"a"}}));
+    ASSERT_TRUE(execute(name, bucket::RenewBlob{blob}));
+  }
+  const auto refused = execute("third", bucket::StageBlob{"a", kGiB});
+  EXPECT_TRUE(!refused && refused.error().has_kind(kSlowDown));
+  cluster->simulator.run_for(21s);
+  EXPECT_TRUE(execute("third", bucket::StageBlob{"a", kGiB}));
+}
+
+TEST_F(GatewayFault, GetKeepsAVersionThatIsDeletedDuringAPartition) {
+  create_bucket("data");
+  ASSERT_TRUE(run_task(put_object(*process->gateway, key, "a", 'o')));
+  const bucket::BlobId blob = execute("data", bucket::GetObject{"a"}).value().reply.info.blob;
+  GatewayProcess reader(*cluster, "reader");
+  reader.caller->spawn([](Gateway& gateway, AccessKey access_key, bucket::BlobId id) -> Task<> {
+    BucketHandle handle(gateway, access_key, "data");
+    co_await handle.renew_reader_lease(id);
+  }(*reader.gateway, key, blob));
+  cluster->simulator.run_for(3s);
+  for (const SimulatedHost& host : cluster->hosts) cluster->network.block_link("reader", host.get_name());
+  ASSERT_TRUE(execute("data", bucket::DeleteObjects{{"a"}}));
+  cluster->simulator.run_for(15s);
+  EXPECT_TRUE(execute("data", bucket::ReadChunk{blob, {0, 1}}));
+  cluster->simulator.run_for(10s);
+  EXPECT_FALSE(execute("data", bucket::ReadChunk{blob, {0, 1}}));
+}
+
+TEST_F(GatewayFault, PutsAvoidADeadShardAndThenAddAnother) {
+  create_bucket("data", 0, kMiB);
+  const std::string witness_name =
+      caller->run_task(find_volume(get_transport(), "data")).value().get_configuration().witness.name;
+  std::vector<std::string> names{"n4", "n5", "n6"};
+  std::erase(names, witness_name);
+  ASSERT_TRUE(caller->run_task(
+      update_volume(get_transport(), "data", {.min_shard_count = 2, .shard_nodes = {{names[0], names[1]}}}, "test")));
+  const auto measure_put = [&](std::string object_key) {
+    const Instant start_time = cluster->simulator.get_time();
+    EXPECT_TRUE(run_task(put_object(*process->gateway, key, std::move(object_key), 'o')));
+    return cluster->simulator.get_time() - start_time;
+  };
+  measure_put("filler");
+  for (const std::string& name : {names[0], names[1]}) cluster->get_host(name).crash(true);
+  EXPECT_LT(measure_put("a"), 4s);
+  EXPECT_LT(measure_put("b"), 1s);
+  cluster->simulator.run_for(31s);
+  EXPECT_LT(measure_put("c"), 10s);
+  cluster->simulator.run_for(10s);
+  const auto root = caller->run_task(find_volume(get_transport(), "data"));
+  EXPECT_EQ(count_shards(root.value().get_configuration().properties), 3U);
+}
+
+}  // namespace
+}  // namespace fhv::s3
