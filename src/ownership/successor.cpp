@@ -61,9 +61,23 @@ void rotate_out(Configuration& successor, const Member& survivor, const Member& 
   if (!successor.displacement) successor.displacement = Displacement{unresponsive.id, unresponsive_role};
 }
 
+// The witness stores a client's position unchecked (R20). A complete copy that has not restarted has logged every
+// committed mutation, and so refutes a higher one.
+Sequence get_credible_commit(const Configuration& current, const RecoveryInput& input) {
+  Sequence sequence = input.committed_sequence;
+  for (const std::optional<RecoveryCandidate>& candidate : {std::optional(input.proposer), input.other_copy}) {
+    if (!candidate || (candidate->member != current.owner && candidate->member != current.mirror)) continue;
+    const CopyReport& copy = candidate->copy;
+    // An empty copy may have been quarantined.
+    if (copy.complete_through >= std::max({copy.last_sequence, current.start_sequence, Sequence{1}}))
+      sequence = std::min(sequence, copy.last_sequence);
+  }
+  return sequence;
+}
+
 // Separates what was committed from a tail that may have been on one copy only (R18).
 void set_committed_sequence(Configuration& successor, const Configuration& current, const RecoveryInput& input) {
-  successor.committed_sequence = std::max(current.committed_sequence, input.committed_sequence);
+  successor.committed_sequence = std::max(current.committed_sequence, get_credible_commit(current, input));
   successor.unreported_copy = current.unreported_copy;
   if (successor.start_sequence == current.start_sequence) return;
   // The generation logged mutations, so its owner was active.
@@ -175,7 +189,7 @@ void apply_move(Configuration& successor, const MovePlan& plan, const Member& de
 
 Sequence get_final_sequence(const Configuration& current, const RecoveryInput& input) {
   return std::max({current.start_sequence, input.proposer.copy.last_sequence, input.adopted_sequence,
-                   input.committed_sequence, input.other_copy ? input.other_copy->copy.last_sequence : 0});
+                   get_credible_commit(current, input), input.other_copy ? input.other_copy->copy.last_sequence : 0});
 }
 
 std::optional<Configuration> draft_recovery_successor(const Record& record, const RecoveryInput& input) {

@@ -287,6 +287,13 @@ TEST_F(LostWrites, WitnessIgnoresAnImpossiblePosition) {
   EXPECT_EQ(read_block(0).value(), 'a');
 }
 
+TEST_F(LostWrites, CopyThatHasNotRestartedRefutesAFalsePosition) {
+  const LocateRequest request{.volume = configuration.volume, .observed = {configuration.generation, 100}};
+  ASSERT_TRUE(caller->call_node(configuration.witness.name, request));
+  fail_over_to_mirror();
+  EXPECT_EQ(read_block(0).value_or('-'), 'a');
+}
+
 TEST_F(LostWrites, WitnessHearsOfAWriteThatWaitedForALimit) {
   ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.bandwidth_limit = kBlockSize / 8}, "test")));
   write_block(1, 'b');

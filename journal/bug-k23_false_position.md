@@ -1,0 +1,20 @@
+# A tenant's false position stopped its volume at the restart of one copy
+
+**Status:** fixed.
+
+**Found by:** a review of the journal, and model-run testing of membership changes.
+
+**Symptom:** A client with a tenant's credential told the witness of a sequence that the volume had not reached. After
+an orderly restart of the owner, the volume stopped with lost writes.
+
+**Cause:** The witness stores a client's position unchecked, and recovery took it for a commit although the mirror had
+not restarted.
+
+**Fix:** Recovery limits the reported commit to the last sequence of a complete copy in its listed boot. A true position
+never exceeds that, so the model, whose clients are honest, is unchanged. If both copies restart together, or the volume
+was never written, a false position still stops that tenant's own volume until `fhv volume accept-loss`. Closing that
+needs positions that the owner authenticates.
+
+**Cost:** None.
+
+**Test:** `LostWrites.CopyThatHasNotRestartedRefutesAFalsePosition`.
