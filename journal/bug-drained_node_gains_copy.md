@@ -11,10 +11,13 @@ again.
 destination did not check its cordon before the handoff.
 
 **Fix:** `check_erasable` requires each drained node's own count of incoming moves to be 0, which also covers nodes of
-earlier versions. A cordoned destination aborts its move instead of requesting the handoff.
+earlier versions. A cordoned destination aborts its move instead of requesting the handoff, and refuses the prepare; one in
+maintenance postpones the handoff. A spare or a new witness stores nothing before the vote that names it, so a vote that
+is delayed across the whole drain can still give the node a role, which an orchestrator then drains again.
 
 **Cost:** The drain of a running node that cannot reach the owner of an incoming move exits 1 after 30 s, until the path
 works or the node is stopped.
 
-**Test:** `DrainWaitsForAnIncomingMoveThatOnlyItsDestinationReports` in tests/unit/orchestrator/erasure_test.cpp. The
+**Test:** `DrainWaitsForAnIncomingMoveThatOnlyItsDestinationReports` in tests/unit/orchestrator/erasure_test.cpp, and
+`EndedMove.DestinationThatWasDrainedWhileDisconnectedGainsNoCopy` in `node_test`. The
 original case now ends at the drain's exit status 1.

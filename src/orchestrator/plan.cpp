@@ -415,7 +415,7 @@ const Member& get_other_copy(const Configuration& configuration, Role role) {
   return role == Role::owner ? configuration.mirror : configuration.owner;
 }
 
-bool is_owner_isolated(const VolumeView& volume) {
+bool Planner::is_owner_isolated(const VolumeView& volume) {
   const RecordSummary* owner = find_record(volume, volume.configuration.owner.id);
   const RecordSummary* mirror = find_record(volume, volume.configuration.mirror.id);
   return owner != nullptr && mirror != nullptr && owner->generation == mirror->generation &&

@@ -105,9 +105,11 @@ class Planner {
   }
   // A move continues from one copy, and a volume with I/O fails over by itself.
   bool is_failover_due(const VolumeView& volume) const {
-    return !volume.move || has_outlasted_brief_outage(volume.configuration.owner) ||
+    return !volume.move || is_owner_isolated(volume) || has_outlasted_brief_outage(volume.configuration.owner) ||
            has_outlasted_brief_outage(volume.configuration.mirror);
   }
+  // True if the owner runs ballots that have not reached its mirror.
+  static bool is_owner_isolated(const VolumeView& volume);
   bool has_crashed(const std::string& node_name) const { return input_.crashed_nodes.contains(node_name); }
   bool is_draining(const std::string& node_name) const { return input_.draining_nodes.contains(node_name); }
   // For the drain of nodes that cannot store NodeIntent::keeps_racks_apart, because they are unresponsive or too old.
@@ -178,8 +180,6 @@ class Planner {
 };
 
 const Member& get_other_copy(const Configuration& configuration, Role role);
-// True if the owner runs ballots that have not reached its mirror.
-bool is_owner_isolated(const VolumeView& volume);
 inline std::uint64_t get_planned_bytes(const VolumeView& volume) { return round_planned_bytes(volume.allocated_bytes); }
 inline CopyLoad get_copy_load(const VolumeView& volume) {
   return CopyLoad::from_volume(volume.configuration.properties, volume.allocated_bytes);

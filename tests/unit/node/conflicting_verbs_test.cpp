@@ -35,6 +35,16 @@ TEST_F(ConflictingVerbs, OnlyAnAbortEndsAnOfflineMoveThatARestartedOwnerAwaits) 
   EXPECT_EQ(get_view().state, VolumeState::attached);
 }
 
+TEST_F(ConflictingVerbs, SeedThatReplacesAnAbandonedOfflineMoveSucceeds) {
+  start_slow_move(true);
+  stop_node("n3");
+  run_for(2min);
+  EXPECT_TRUE(send_verb({.verb = "seed", .node_name = "n4"}));
+  run_for(5s);
+  EXPECT_EQ(get_view().state, VolumeState::attached);
+  EXPECT_TRUE(send_verb({.verb = "handoff", .node_name = "n0"}));
+}
+
 TEST_F(ConflictingVerbs, RepeatedHandoffDoesNotSwapTheRoles) {
   ASSERT_TRUE(send_verb({.verb = "seed", .node_name = "n3", .source_name = "n1", .move_id = "first"}));
   run_for(1s);

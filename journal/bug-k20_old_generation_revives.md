@@ -1,0 +1,24 @@
+# Two rollbacks revived an old generation or a deleted volume
+
+**Status:** open. It is fixed wherever a node with a later record answers. A deletion in a fleet of three nodes still
+revives.
+
+**Found by:** model-run testing of partitions, old disks and retirements.
+
+**Symptom:** After both former copies booted from old images, and their witness had missed the end of the generation, a
+scan found two authoritative copies, or a deleted volume served.
+
+**Cause:** Three original records skipped the query of the fleet, and a deletion without its witness had two records
+until an orchestrator ran.
+
+**Fix:** Unless both other members are in their listed boots, a restarted member asks every node once. The volumes of a
+node share those requests. A deletion that a member misses is sent to a spare.
+
+**Failed attempts:** No fix exists for the rest within the other promises. With three nodes, all three disks then equal
+those after a power loss before the deletion, from which the volume must resume; only refusing deletions while a member
+is down would differ. Waiting for unresponsive nodes would stop every volume after a power loss that a few hosts do not
+survive.
+
+**Cost:** After a restart of two members, I/O resumes 20 ms later, or up to 4 s later if some node does not answer.
+
+**Test:** `RolledBackCopies.LearnTheGenerationThatTheWitnessMissed` and `LearnTheDeletionThatTheWitnessMissed`.

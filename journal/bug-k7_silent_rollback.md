@@ -1,0 +1,19 @@
+# A rollback of both copies within 5 s of a write was silent
+
+**Status:** fixed. The window shrank from 5 s to 10 ms and one round trip, and remains a documented limit.
+
+**Found by:** model-run testing of partitions, old disks and retirements.
+
+**Symptom:** The volume served its earlier content, instead of stopping.
+
+**Cause:** The owner reported its committed sequence to the witness only after up to 5 s.
+
+**Fix:** The owner sends the report before the write's reply, or 10 ms after the reply to its previous report. The
+witness keeps it in memory, and saves it at once or 5 s after its previous save. A loss stays silent if all lost writes
+fall into those 10 ms and one round trip, or the witness is unreachable or crashes before its save. Closing that would
+make I/O wait for the witness.
+
+**Cost:** Up to 100 small requests per second for each volume that is written; their effect on throughput was not
+measured. The witness writes its disk no more often. An earlier witness, which syncs each report, gets one per 5 s.
+
+**Test:** `RolledBackCopies.StopIfTheyLackAWriteFromJustBeforeTheirCrash`.
