@@ -215,19 +215,26 @@ class Transmission {
 
   Task<Result<Bytes>> read_payload(std::size_t length) {
     if (length <= kGuaranteedBytes) return reader_.read_exactly(length);
-    return [](Task<Result<Bytes>> read, std::size_t expected_length) -> Task<Result<Bytes>> {
-      co_return (co_await await_with_timeout(std::move(read), kStallTimeout))
-          .value_or(make_error(ErrorCode::timeout, "a write payload of {} bytes stalled", expected_length));
-    }(reader_.read_exactly(length), length);
+    return read_large_payload(length);
+  }
+
+  Task<Result<Bytes>> read_large_payload(std::size_t length) {
+    TaskScope scope;
+    const Future<Result<Bytes>> payload = start_task(scope, reader_.read_exactly(length));
+    if (!payload.is_ready()) scope.spawn(fail_on_stall(payload, "a write payload"));
+    co_return co_await payload;
+  }
+
+  template <typename T>
+  Task<> fail_on_stall(Future<Result<T>> result, std::string_view subject) {
+    co_await wait_for_stall(stream_, kStallTimeout);
+    result.set_value(make_error(ErrorCode::timeout, "the client stalled for {} s in {}", kStallTimeout / 1s, subject));
   }
 
   // Ends the connection if the client does not take its replies.
   Task<> await_backlog(std::size_t byte_count) {
     TaskScope waiter;
-    waiter.spawn([](Future<Status> outcome) -> Task<> {
-      co_await sleep_for(kStallTimeout);
-      outcome.set_value(make_error(ErrorCode::timeout, "the client took no reply for {} s", kStallTimeout / 1s));
-    }(outcome_));
+    waiter.spawn(fail_on_stall(outcome_, "its replies"));
     co_await writer_.wait_for_backlog(byte_count);
   }
 
