@@ -3,6 +3,7 @@
 #include "base/try.h"
 #include "replication/intact_changes.h"
 #include "store/snapshots.h"
+#include "volume/bucket/records.h"
 
 namespace fhv {
 namespace {
@@ -75,6 +76,13 @@ Result<Demand> measure_demand(Store& store, VolumeId volume, const std::vector<O
   return demand;
 }
 
+// Only an operator issues access keys, so they are few. They use what tenants' deletions leave of the reserve.
+bool changes_access_key(VolumeKind kind, const std::vector<Operation>& operations) {
+  return kind == VolumeKind::bucket && std::ranges::any_of(operations, [](const Operation& operation) {
+           return operation.key.starts_with(std::to_underlying(bucket::Table::keys));
+         });
+}
+
 }  // namespace
 
 StoreUsage intersect_usage(const StoreUsage& left, const StoreUsage& right) {
@@ -87,6 +95,7 @@ Status check_space(Store& store, const Configuration& configuration, const std::
                    const StoreUsage& usage) {
   const std::uint64_t payload_bytes = get_payload_size(operations);
   if (payload_bytes <= usage.free_bytes) return {};
+  if (changes_access_key(configuration.properties.kind, operations)) return {};
   FHV_TRY_VALUE(return, demand, measure_demand(store, configuration.volume, operations));
   const std::uint64_t added_bytes = demand.extent_bytes - demand.replaced_extent_bytes +
                                     (demand.added_key_bytes > demand.key_allowance ? demand.added_key_bytes : 0);

@@ -72,7 +72,10 @@ Task<S3Status> BucketHandle::recover_from_outcome(Outcome outcome, Attempts& att
   FHV_TRY(co_return, co_await check_tenant_key(gateway_, key_));
   if (volume_->get_configuration().properties.tenant != key_.name) co_return translate_outcome(outcome, name_);
   if (const Status applied = co_await apply_tenant_quota(gateway_.client, *volume_); !applied) {
-    co_return translate_error(applied.error(), name_, false);
+    if (attempts.is_mutation || applied.error().code != ErrorCode::no_space)
+      co_return translate_error(applied.error(), name_, false);
+    attempts.omits_key = is_confirmed_ = true;
+    co_return S3Status();
   }
   const auto added = co_await bucket::execute_operation(*volume_, bucket::PutKey{key_.id, format_access_key(key_)});
   if (!added) co_return translate_error(added.error(), name_, false);

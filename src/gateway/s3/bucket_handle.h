@@ -35,7 +35,8 @@ class BucketHandle {
         FHV_TRY(co_return, co_await open_volume());
       }
       CallerConnection* const connection = kIsStaging<Operation> ? nullptr : connection_;
-      auto result = co_await bucket::execute_operation(*volume_, operation, data, key_.id, connection);
+      const std::optional<bucket::KeyId> key_id = attempts.omits_key ? std::nullopt : std::optional(key_.id);
+      auto result = co_await bucket::execute_operation(*volume_, operation, data, key_id, connection);
       if constexpr (std::is_same_v<Operation, bucket::StageBlob>) {
         if (result && result->outcome == bucket::Outcome::shards_full && !operation.may_overfill) {
           operation.may_overfill = !co_await gateway_.grower.wait_for_growth(volume_);
@@ -102,6 +103,7 @@ class BucketHandle {
     Step step = Step::boundary;
     bool is_mutation = false;
     bool has_added_key = false;
+    bool omits_key = false;  // The key volume has admitted this read, and the bucket has no space to learn the key.
     bool has_reclaimed = false;
     int extension_count = 0;
     std::optional<Instant> deadline;
