@@ -15,7 +15,7 @@ class ManualScheduler final : public Scheduler {
 
   Instant get_time() override { return time_; }
   std::chrono::system_clock::time_point get_wall_time() override {
-    return std::chrono::system_clock::time_point(time_.time_since_epoch());
+    return std::chrono::system_clock::time_point(time_.time_since_epoch() + wall_clock_offset);
   }
   std::uint64_t draw_random() override { return random_(); }
 
@@ -35,6 +35,8 @@ class ManualScheduler final : public Scheduler {
     while (!result.is_ready()) FHV_CHECK(run_step(Instant::max()));
     return std::move(result.get_value());
   }
+
+  Duration wall_clock_offset{};
 
  private:
   bool run_step(Instant end_time) {

@@ -77,6 +77,11 @@ void store_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t expir
   bucket.store(make_key(Table::blobs, id), blob);
 }
 
+void store_leased_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t expiry_ms) {
+  blob.lease_generation = bucket.get_transaction().get_generation();
+  store_blob(bucket, id, blob, expiry_ms);
+}
+
 void erase_blob(Bucket& bucket, BlobId id, const BlobRecord& blob) {
   erase_expiration(bucket, id, blob);
   bucket.get_transaction().delete_key(make_key(Table::blobs, id));
@@ -132,7 +137,7 @@ Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   BlobRecord blob{.range = *range, .charged_bytes = get_charge(command.size) - credited_bytes};
   bucket.set_retained_bytes(blob, credited_bytes);
   bucket.get_state().used_bytes += blob.charged_bytes;
-  store_blob(bucket, id, blob, bucket.get_time_ms() + kLeaseMs);
+  store_leased_blob(bucket, id, blob, bucket.get_time_ms() + kLeaseMs);
   return *shard == 0 ? BlobReply{id} : BlobReply{id, assign_range(bucket, *range, *shard)};
 }
 
@@ -165,7 +170,7 @@ Handled<NoReply> handle_command(Bucket& bucket, RenewBlob& command) {
   if (!blob) return std::unexpected(Outcome::blob_expired);
   const std::uint64_t now_ms = bucket.get_time_ms();
   if (blob->state == State::staged) {
-    store_blob(bucket, command.blob, *blob, now_ms + kLeaseMs);
+    store_leased_blob(bucket, command.blob, *blob, now_ms + kLeaseMs);
     return {};
   }
   if (blob->state != State::published && blob->state != State::retired) return std::unexpected(Outcome::blob_expired);

@@ -128,6 +128,8 @@ std::unexpected<Outcome> report_lost_data(Bucket& bucket, BlobId id);
 std::optional<BlobRecord> load_blob(Bucket& bucket, BlobId id, BlobRecord::State expected_state);
 // Stores `blob` and moves its entry in Table::expirations to `expiry_ms`; 0 removes the entry.
 void store_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t expiry_ms);
+// The same for a staged blob or an upload that is in use.
+void store_leased_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t expiry_ms);
 void erase_blob(Bucket& bucket, BlobId id, const BlobRecord& blob);
 // Returns the blob's quota, and stores it in `state` until `expiry_ms`.
 void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, BlobRecord::State state, std::uint64_t expiry_ms);

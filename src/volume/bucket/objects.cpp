@@ -5,6 +5,9 @@ namespace fhv::bucket {
 namespace {
 
 constexpr std::size_t kMaxDigestSize = 64;
+constexpr std::uint64_t kClockSlewDivisor = 16;
+// A greater lead comes from a clock that was wrong, and would date objects in the future for weeks.
+constexpr std::uint64_t kMaxClockLeadMs = 86'400'000;
 
 // Uncharges an object whose index entry is being replaced or deleted, and frees or retires its extents.
 void free_object(Bucket& bucket, const ObjectInfo& info) {
@@ -17,12 +20,31 @@ void free_object(Bucket& bucket, const ObjectInfo& info) {
   }
 }
 
+std::uint64_t get_next_second(std::uint64_t time_ms) { return (time_ms / 1000 + 1) * 1000; }
+
+// The clock never goes back. Over a slower wall clock it keeps a lead, which shrinks by a fraction of the elapsed time.
+const ObjectClock& advance_object_clock(Bucket& bucket) {
+  ObjectClock& clock = bucket.get_state().object_clock;
+  const Generation generation = bucket.get_transaction().get_generation();
+  const std::uint64_t wall_ms = bucket.get_time_ms();
+  const std::uint64_t previous_wall_ms = clock.time_ms - clock.lead_ms;
+  std::uint64_t lead_ms = 0;
+  if (generation == clock.generation && wall_ms >= previous_wall_ms) {
+    lead_ms =
+        clock.lead_ms - std::min(clock.lead_ms, wall_ms / kClockSlewDivisor - previous_wall_ms / kClockSlewDivisor);
+  } else if (wall_ms < clock.time_ms && clock.time_ms - wall_ms <= kMaxClockLeadMs) {
+    lead_ms = get_next_second(clock.time_ms) - wall_ms;  // The elapsed time is unknown.
+  }
+  return clock = {wall_ms + lead_ms, lead_ms, generation};
+}
+
 // An object has the time at which its upload began, so a source file that changes during the upload is newer. HTTP
 // dates have whole seconds, so the time advances past the second of `replaced`, as far as the clock has.
 std::uint64_t choose_modification_time(Bucket& bucket, std::uint64_t start_ms,
                                        const std::optional<ObjectInfo>& replaced) {
-  const std::uint64_t earliest_ms = replaced ? (replaced->modified_unix_ms / 1000 + 1) * 1000 : 0;
-  return std::min(bucket.get_time_ms(), std::max(start_ms, earliest_ms));
+  const std::uint64_t earliest_ms = replaced ? get_next_second(replaced->modified_unix_ms) : 0;
+  const ObjectClock& clock = advance_object_clock(bucket);
+  return std::min(clock.time_ms, std::max(start_ms + clock.lead_ms, earliest_ms));
 }
 
 std::uint64_t get_start_time(Bucket& bucket, const PutObject& command) {

@@ -69,6 +69,14 @@ struct Overhead {
   bool operator==(const Overhead&) const = default;
 };
 
+// The clock that dates objects, at its last reading.
+struct ObjectClock {
+  std::uint64_t time_ms = 0;
+  std::uint64_t lead_ms = 0;  // Over the wall clock of the owner of `generation`.
+  Generation generation = 0;
+  bool operator==(const ObjectClock&) const = default;
+};
+
 // An empty volume has no StateRecord, which equals the default one.
 struct StateRecord {
   std::uint8_t version = kFormatVersion;
@@ -85,12 +93,13 @@ struct StateRecord {
   std::uint64_t tenant_quota = 0;    // Of a key volume.
   std::uint64_t reserved_bytes = 0;  // The sum of Table::allowances.
   Overhead overhead;
-  // The following are of a key volume.
+  // The following five are of a key volume.
   std::uint64_t tenant_overhead_bytes = 0;          // The sum of Table::allowances.
   std::optional<std::uint64_t> shortage_ms;         // When an allowance was last refused for lack of free quota.
   std::optional<std::uint64_t> bucket_count_bound;  // The last count, plus the creations since.
   std::uint64_t creation_debt_ms = 0;               // kCreationIntervalMs per creation, less the time since.
   std::uint64_t last_creation_ms = 0;
+  ObjectClock object_clock;
   bool operator==(const StateRecord&) const = default;
 };
 
@@ -122,6 +131,7 @@ struct BlobRecord {
   std::uint64_t retained_bytes = 0;    // The overhead of a staged or retired blob.
   std::uint64_t reader_expiry_ms = 0;  // The end of the first period of a reader's lease; 0 in the second.
   std::uint64_t object_size = 0;       // Of a retired blob, whose range also covers unused parts.
+  Generation lease_generation = 0;     // Whose clock set the expiry of a staged blob or an upload; 0 once extended.
 };
 
 // A range of the root's extents that is a hole, because a data shard holds its bytes. Manifests and parts thus address

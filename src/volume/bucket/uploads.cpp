@@ -31,7 +31,7 @@ Handled<BlobReply> handle_command(Bucket& bucket, CreateUpload& command) {
   const BlobId id = make_blob_id(bucket);
   BlobRecord upload{.state = State::upload, .range = {id}, .charged_bytes = kMinimumCharge, .object_key = command.key};
   bucket.get_state().used_bytes += upload.charged_bytes;
-  store_blob(bucket, id, upload, bucket.get_time_ms() + kUploadIdleMs);
+  store_leased_blob(bucket, id, upload, bucket.get_time_ms() + kUploadIdleMs);
   bucket.store(make_upload_key(command.key, id),
                UploadRecord{.attributes = std::move(command.attributes), .created_unix_ms = bucket.get_time_ms()});
   return BlobReply{id};
@@ -67,7 +67,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutPart& command) {
   upload->revision += 1;
   // The expiry advances in steps of a minute, so that a busy upload does not leave one tombstone per part.
   const bool is_expiry_current = upload->expiry_ms + kLeaseMs > now_ms + kUploadIdleMs;
-  store_blob(bucket, command.upload, *upload, is_expiry_current ? upload->expiry_ms : now_ms + kUploadIdleMs);
+  store_leased_blob(bucket, command.upload, *upload, is_expiry_current ? upload->expiry_ms : now_ms + kUploadIdleMs);
   return StoredReply{now_ms};
 }
 

@@ -106,6 +106,7 @@ class BucketShardTest : public testing::Test {
       execute_ok(root_, DeleteObjects{{entry.name}});
     }
     reclaim_after(kUploadIdleMs);
+    reclaim_after(kLeaseMs);  // A lease of an earlier generation is extended once.
     EXPECT_EQ(execute_ok(root_, GetBucket{}).reply.used_bytes, 0U);
     EXPECT_LE(root_.get_allocated_bytes(), kMaxRecordBytes * (1 + shards_.size()));
     for (MemoryBucket& shard : shards_) EXPECT_LE(shard.get_allocated_bytes(), kMaxRecordBytes);

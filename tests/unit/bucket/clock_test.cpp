@@ -1,0 +1,45 @@
+// A bucket whose owners' wall clocks differ.
+
+#include "bucket_fixture.h"
+
+namespace fhv::bucket {
+namespace {
+
+class BucketClock : public BucketTest {
+ protected:
+  void change_owner(Duration wall_clock_offset) {
+    bucket_.edit_configuration().generation += 1;
+    scheduler_.wall_clock_offset = wall_clock_offset;
+  }
+  std::uint64_t put_after(Duration delay) {
+    scheduler_.advance_time(delay);
+    return execute_ok(PutObject{"key"}).reply.modified_unix_ms;
+  }
+};
+
+TEST_F(BucketClock, FasterOwnerEndsNoLeaseAtOnce) {
+  const BlobId blob = stage_blob(2 * kChunkSize, 'a');
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  change_owner(std::chrono::days(8));
+  reclaim_after(0);
+  reclaim_after(kLeaseMs / 4);
+  execute_ok(RenewBlob{blob});
+  execute_ok(ListParts{"key", upload});
+  reclaim_after(kUploadIdleMs);
+  expect_empty();
+}
+
+TEST_F(BucketClock, ModificationTimesAdvanceOnASlowerOwnerAndConverge) {
+  const std::uint64_t start_ms = put_after(0s);
+  change_owner(2min);
+  const std::uint64_t first_ms = put_after(0s);
+  change_owner(0s);
+  execute_ok(DeleteObjects{{"key"}});
+  const std::uint64_t second_ms = put_after(3s);
+  EXPECT_GT(second_ms / 1000, first_ms / 1000);
+  EXPECT_GT(put_after(2s) / 1000, second_ms / 1000);
+  EXPECT_EQ(put_after(1h), start_ms + (1h + 5s) / 1ms);
+}
+
+}  // namespace
+}  // namespace fhv::bucket
