@@ -404,6 +404,7 @@ class BatchCreator {
     for (const Item* item : items) {
       request.names.push_back(item->claim.properties.name);
       request.updates.push_back(make_name_entry(item->claim, NameState::claimed));
+      request.updates.back().requires_activation = !request.updates.back().tenant.empty();
     }
     FHV_TRY_VALUE(co_return, entries, co_await query_names(transport_, std::move(request)));
     std::erase_if(entries, [&](const auto& entry) { return own_claims_.contains(entry.first); });
@@ -459,14 +460,22 @@ class BatchCreator {
   }
 
   // No process activates the claims of `cancelled_items`. An entry that misses its update is verified when it is read.
+  // A tenant's bucket is acknowledged only once a listing must include it.
   Task<> record_outcomes(Items items, Items cancelled_items) {
-    for (const Item* item : select_items(items, true)) {
-      if (NameEntry entry = make_name_entry(item->claim, NameState::active); !entry.tenant.empty())
-        name_updates_.push_back(std::move(entry));
+    Items buckets;
+    for (Item* item : select_items(items, true)) {
+      NameEntry entry = make_name_entry(item->claim, NameState::active);
+      if (entry.tenant.empty()) continue;
+      name_updates_.push_back(std::move(entry));
+      buckets.push_back(item);
     }
     for (const Item* item : cancelled_items) name_updates_.push_back(make_name_entry(item->claim, NameState::deleted));
-    QueryNamesRequest request{.roster = roster_, .updates = std::exchange(name_updates_, {})};
-    if (!request.updates.empty()) std::ignore = co_await query_names(transport_, std::move(request));
+    const QueryNamesRequest request{.roster = roster_, .updates = std::exchange(name_updates_, {})};
+    if (request.updates.empty() || roster_.epoch == 0) co_return;
+    const auto recorded = co_await (buckets.empty() ? query_names : query_current_index)(transport_, request);
+    if (!recorded)
+      fail_items(buckets,
+                 {ErrorCode::unknown, "the bucket exists, but may not be listed yet: " + recorded.error().message});
   }
 
   // Fails each item whose name a node reports for another volume or claim.

@@ -37,7 +37,10 @@ Task<> verify_entries(Transport& transport, NameRoster roster, NameEntries& entr
     request.updates.push_back(
         make_name_entry(configuration, configuration.is_deleted ? NameState::deleted : NameState::active));
   }
-  if (!request.updates.empty()) std::ignore = co_await query_names(transport, std::move(request));
+  if (request.updates.empty() || !co_await query_names(transport, request)) co_return;
+  for (const NameEntry& update : request.updates) {
+    if (const auto entry = entries.find(update.volume); entry != entries.end()) advance_entry(entry->second, update);
+  }
 }
 
 Task<Result<std::vector<NameEntry>>> scan_buckets(Transport& transport, std::string tenant) {
@@ -106,13 +109,27 @@ Task<Result<NameEntries>> query_current_index(Transport& transport, QueryNamesRe
   co_return entries;
 }
 
-Task<> record_name_state(Transport& transport, const NodeTable& nodes, Configuration configuration, NameState state) {
+Task<Status> record_name_state(Transport& transport, const NodeTable& nodes, Configuration configuration,
+                               NameState state) {
   const NameEntry entry = make_name_entry(configuration, state);
-  if (nodes.get_name_index_status().promise == 0 || (state != NameState::deleted && entry.tenant.empty())) co_return;
+  if (nodes.get_name_index_status().promise == 0 || (state != NameState::deleted && entry.tenant.empty()))
+    co_return Status();
   QueryNamesRequest request{.updates = {entry}};
   request.roster = co_await fetch_roster(transport, nodes);
-  if (const auto recorded = co_await query_current_index(transport, std::move(request)); !recorded)
-    log_message(LogLevel::info, "volume '{}': cannot update the name index: {}", entry.name, recorded.error().message);
+  const auto recorded = co_await query_current_index(transport, std::move(request));
+  if (recorded || recorded.error().code == ErrorCode::not_found) co_return Status();
+  if (!entry.tenant.empty()) co_return std::unexpected(recorded.error());
+  log_message(LogLevel::info, "volume '{}': cannot update the name index: {}", entry.name, recorded.error().message);
+  co_return Status();
+}
+
+Task<Status> activate_name_entry(Transport& transport, Configuration bucket) {
+  QueryNamesRequest request{.updates = {make_name_entry(bucket, NameState::active)}};
+  request.roster = co_await discover_roster(transport);
+  if (request.roster.epoch != 0) {
+    FHV_TRY(co_return, co_await query_current_index(transport, std::move(request)));
+  }
+  co_return Status();
 }
 
 Task<bool> can_hide_named_volume(Transport& transport, const FleetView& view, std::string name) {
@@ -209,10 +226,18 @@ Task<Result<std::vector<NameEntry>>> list_tenant_buckets(Transport& transport, s
   }
   for (NameEntry& bucket : buckets) bucket.name = std::string(get_original_name(bucket.name));
   std::ranges::sort(buckets, [](const NameEntry& first, const NameEntry& second) {
-    return std::tie(first.name, second.created_unix_ms) < std::tie(second.name, first.created_unix_ms);
+    return std::tuple(std::string_view(first.name), first.state == NameState::claimed, second.created_unix_ms) <
+           std::tuple(std::string_view(second.name), second.state == NameState::claimed, first.created_unix_ms);
   });
   buckets.erase(std::ranges::unique(buckets, {}, &NameEntry::name).begin(), buckets.end());
   co_return buckets;
+}
+
+Task<Result<std::vector<NameEntry>>> list_created_buckets(Transport& transport, std::string tenant) {
+  FHV_TRY_VALUE(co_return, buckets, co_await list_tenant_buckets(transport, std::move(tenant)));
+  std::erase_if(buckets,
+                [](const NameEntry& entry) { return entry.requires_activation && entry.state == NameState::claimed; });
+  co_return std::move(buckets);
 }
 
 }  // namespace fhv

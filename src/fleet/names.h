@@ -13,9 +13,14 @@ namespace fhv {
 // with `not_found` if the fleet has no index yet.
 Task<Result<NameEntries>> query_current_index(Transport& transport, QueryNamesRequest request);
 
-// Records `state` for the named volume `configuration`, if the fleet has an index. A failure is only logged: the entry
-// then overstates what exists, until its name is used again or an orchestrator's hourly rebuild.
-Task<> record_name_state(Transport& transport, const NodeTable& nodes, Configuration configuration, NameState state);
+// Records `state` for the named volume `configuration`, if the fleet has an index. Only a tenant's bucket is listed
+// from the index, so for any other volume a failure is only logged: the entry then overstates what exists, until its
+// name is used again or an orchestrator's hourly rebuild.
+Task<Status> record_name_state(Transport& transport, const NodeTable& nodes, Configuration configuration,
+                               NameState state);
+
+// Records that a tenant's `bucket` exists. Its creator may have failed to, so call it before the bucket's first use.
+Task<Status> activate_name_entry(Transport& transport, Configuration bucket);
 
 // Yields true if a volume that `view` lacks may have `name`. `view` is the result of a query for that name.
 Task<bool> can_hide_named_volume(Transport& transport, const FleetView& view, std::string name);
@@ -41,5 +46,8 @@ Task<Status> release_registrars(Transport& transport, std::set<std::string> node
 // omit one. It asks the registrars, and the other nodes only about an unfinished creation or deletion. Without an index
 // it scans.
 Task<Result<std::vector<NameEntry>>> list_tenant_buckets(Transport& transport, std::string tenant);
+
+// The same without those whose creation has not taken effect for any client, as ListBuckets needs.
+Task<Result<std::vector<NameEntry>>> list_created_buckets(Transport& transport, std::string tenant);
 
 }  // namespace fhv

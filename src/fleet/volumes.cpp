@@ -359,9 +359,15 @@ Task<Status> delete_volume(Transport& transport, std::string name, std::string i
   const bool has_shards = std::ranges::any_of(located->view.volumes, [](const auto& entry) {
     return is_live(entry.second) && is_sharded(entry.second.configuration.properties);
   });
-  co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleting);
+  FHV_TRY(co_return, co_await record_name_state(transport, located->view.nodes, located->get_configuration(),
+                                                NameState::deleting));
   FHV_TRY(co_return, co_await delete_located_volume(transport, *located, initiator, deletes_snapshots));
-  co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleted);
+  const Status recorded =
+      co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleted);
+  if (!recorded) {
+    co_return make_error(ErrorCode::unknown, "bucket '{}' is deleted, but may still be listed: {}", name,
+                         recorded.error().message);
+  }
   if (!has_shards) co_return Status();
   if (const Status status = co_await correct_shards(transport, properties.name, initiator); !status) {
     log_message(LogLevel::warning, "an orchestrator will delete the remaining shards of volume '{}': {}",
@@ -418,7 +424,7 @@ Task<Status> displace_bucket(Transport& transport, const FleetView& view, Volume
                   }));
     log_message(LogLevel::warning, "the bucket '{}' of tenant '{}' is now the volume '{}'; its name in S3 is unchanged",
                 properties.name, properties.tenant, name);
-    co_await record_name_state(transport, view.nodes, status.configuration, NameState::active);
+    std::ignore = co_await record_name_state(transport, view.nodes, status.configuration, NameState::active);
   }
   co_return is_sharded(properties) ? co_await correct_shards(transport, name, initiator) : Status();
 }

@@ -61,6 +61,7 @@ bool may_have_name(const NameEntry& entry, std::string_view name) {
 
 void advance_entry(NameEntry& entry, const NameEntry& update) {
   entry.state = std::max(entry.state, update.state);
+  entry.requires_activation |= update.requires_activation;
   if (is_displaced_name(update.name)) entry.name = update.name;
 }
 

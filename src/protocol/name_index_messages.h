@@ -25,6 +25,7 @@ struct NameEntry {
   std::string tenant;  // Empty unless the volume is a bucket.
   std::uint64_t created_unix_ms = 0;
   NameState state = NameState::claimed;
+  bool requires_activation = false;  // The bucket is neither acknowledged nor used while its entry is `claimed`.
   bool operator==(const NameEntry&) const = default;
 };
 

@@ -228,12 +228,11 @@ def test_names_check_accepts_every_sequential_execution():
         assert not check_history(History([*operations, make_final_listing(names)]))
 
 
-@pytest.mark.parametrize("outcome, fault_start, is_valid", [("unknown", 2, True), ("unknown", 5, False),
-                                                            ("ok", 2, False)])
-def test_only_an_unacknowledged_bucket_may_be_listed_during_a_failure_alone(outcome, fault_start, is_valid):
+@pytest.mark.parametrize("outcome", ["unknown", "ok"])
+def test_a_listed_bucket_must_exist_also_during_a_failure(outcome):
     identity = ("tenant", "fleet", "tenant", "names")
     history = History([Operation(*identity, "write", "bucket/tenant", 0, 1, outcome),
                        Operation(*identity, "read", ["bucket/tenant"], 2, 3),
                        Operation(*identity, "read_final", [], 8, 9)])
-    history.add_event("fault", fault_start, 6)
-    assert (check_history(history) == []) == is_valid
+    history.add_event("fault", 2, 6)
+    assert check_history(history)

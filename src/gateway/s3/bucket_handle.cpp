@@ -71,6 +71,9 @@ Task<S3Status> BucketHandle::recover_from_outcome(Outcome outcome, Attempts& att
   // whether it arrives before or after the PutKey below.
   FHV_TRY(co_return, co_await check_tenant_key(gateway_, key_));
   if (volume_->get_configuration().properties.tenant != key_.name) co_return translate_outcome(outcome, name_);
+  if (const Status published = co_await publish_unused_bucket(gateway_.transport, *volume_); !published) {
+    co_return translate_error(published.error(), name_, false);
+  }
   if (const Status applied = co_await apply_tenant_quota(gateway_.client, *volume_); !applied) {
     if (attempts.is_mutation || applied.error().code != ErrorCode::no_space)
       co_return translate_error(applied.error(), name_, false);

@@ -1,5 +1,8 @@
 #include "gateway/s3/bucket_lookup.h"
 
+#include "base/try.h"
+#include "client/bucket_client.h"
+#include "fleet/names.h"
 #include "ownership/bucket_names.h"
 
 namespace fhv::s3 {
@@ -40,6 +43,14 @@ Task<Result<std::shared_ptr<VolumeClient>>> open_bucket_volume(Client& client, s
     co_return displaced;
   }
   co_return displaced || displaced.error().code == ErrorCode::not_found ? volume : displaced;
+}
+
+Task<Status> publish_unused_bucket(Transport& transport, VolumeClient& volume) {
+  if (volume.get_configuration().properties.tenant.empty()) co_return Status();
+  FHV_TRY_VALUE(co_return, listed, co_await bucket::execute_operation(volume, bucket::ListKeys{}));
+  if (std::ranges::count(listed.reply.keys, bucket::KeyState::active, &bucket::KeyEntry::state) != 0)
+    co_return Status();
+  co_return co_await activate_name_entry(transport, volume.get_configuration());
 }
 
 }  // namespace fhv::s3

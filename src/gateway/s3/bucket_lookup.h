@@ -13,6 +13,9 @@ Task<Result<std::shared_ptr<VolumeClient>>> open_bucket_volume(Client& client, s
                                                                std::set<std::string>& displaced_names,
                                                                std::set<VolumeId> deleted_ids = {});
 
+// Makes ListBuckets include `volume` before it gets its first access key.
+Task<Status> publish_unused_bucket(Transport& transport, VolumeClient& volume);
+
 inline bool is_bucket(const VolumeClient& volume) {
   return volume.get_configuration().properties.kind == VolumeKind::bucket;
 }

@@ -97,7 +97,7 @@ Task<S3Result<std::vector<NameEntry>>> find_own_buckets(Context& context) {
     co_return std::vector(1, entry);
   }
   FHV_TRY(co_return, co_await check_tenant_key(context.gateway, key));
-  auto buckets = co_await list_tenant_buckets(context.gateway.transport, key.name);
+  auto buckets = co_await list_created_buckets(context.gateway.transport, key.name);
   if (!buckets) co_return translate_error(buckets.error(), "", false);
   co_return std::move(*buckets);
 }

@@ -147,6 +147,7 @@ Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, 
   key.id = draw_id<bucket::KeyId>();
   if (key.scope == AccessKey::Scope::bucket) {
     FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, home_address));
+    FHV_TRY(co_return, co_await publish_unused_bucket(transport, *volume));
     FHV_TRY(co_return, co_await apply_tenant_quota(client, *volume));
   }
   auto added = co_await set_key_state(client, home_address, key, KeyState::active);

@@ -2,7 +2,6 @@
 
 import bisect
 import collections
-import dataclasses
 import itertools
 import math
 import operator
@@ -233,20 +232,6 @@ def check_unique_volumes(operations):
         yield from (f"P4: {count} volumes have the name {name}" for name, count in counts.items() if count > 1)
 
 
-def omit_uncreated_buckets(history):
-    """Returns the operations without what docs/guarantees.md allows ListBuckets to add during a failure.
-
-    That is a bucket whose creation was not acknowledged, and which the final listing lacks.
-    """
-    operations = [entry for entry in history.operations if entry.kind == FLEET and entry.volume != FLEET]
-    names = {entry.value for entry in operations if not entry.is_read() and entry.outcome != OK}
-    names -= {name for entry in operations if entry.action == "read_final" for name in entry.value or []}
-    listings = {id(entry): dataclasses.replace(entry, value=[name for name in entry.value if name not in names])
-                for entry in operations if entry.action == "read" and names.intersection(entry.value or [])
-                and has_failure(history, entry.start, entry.end)}
-    return [listings.get(id(entry), entry) for entry in history.operations]
-
-
 def check_stale_verbs(events):
     """Any answer of the node must be a refusal. A failure without the node's generation means no response."""
     for event in events:
@@ -257,7 +242,6 @@ def check_stale_verbs(events):
 
 def check_history(history):
     """Returns the list of violations."""
-    history = dataclasses.replace(history, operations=omit_uncreated_buckets(history))
     violations = [f"P3: undocumented answer: {operation}" for operation in history.operations
                   if operation.outcome == FAILED]
     deadlines = compute_deadlines(history.operations)
