@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "base/log.h"
-
 namespace fhv {
 
 namespace {
@@ -33,11 +31,6 @@ std::string serialize_inventory(const Inventory& inventory) {
 
 }  // namespace
 
-bool report_reload(const Status& status) {
-  if (!status) log_message(LogLevel::warning, "{}; the previous contents stay in use", status.error().message);
-  return status.has_value();
-}
-
 ClusterFiles::ClusterFiles(const std::filesystem::path& cluster_directory, Use use)
     : directory_(cluster_directory),
       use_(use),
@@ -55,8 +48,8 @@ Result<ClusterFiles> ClusterFiles::load(const std::filesystem::path& cluster_dir
 
 bool ClusterFiles::refresh_files() {
   next_check_time_ = get_time() + kFileCheckInterval;
-  const bool has_new_inventory = inventory_file_.detect_change() && report_reload(reload_inventory());
-  const bool has_new_credential = credential_file_.detect_change() && report_reload(reload_credential());
+  const bool has_new_inventory = inventory_file_.reload_if_changed([this] { return reload_inventory(); });
+  const bool has_new_credential = credential_file_.reload_if_changed([this] { return reload_credential(); });
   return has_new_inventory || has_new_credential;
 }
 
@@ -64,7 +57,12 @@ ClusterFileDigests ClusterFiles::compute_digests() const {
   std::string credential(view_as_bytes(credential_->reference));
   for (const Block256& root_key : credential_->root_keys) credential += view_as_bytes(root_key);
   credential += encode(credential_->revoked_names).view();
-  return {format_secret(compute_digest(serialize_inventory(inventory_))), format_secret(compute_digest(credential))};
+  ClusterFileDigests digests{format_secret(compute_digest(serialize_inventory(inventory_))),
+                             format_secret(compute_digest(credential)), credential_file_.get_error()};
+  if (digests.reload_error.empty()) digests.reload_error = inventory_file_.get_error();
+  for (const Block256& root_key : credential_->root_keys)
+    digests.root_key_ids.push_back(format_secret(compute_key_id(root_key)));
+  return digests;
 }
 
 const NodeEntry* ClusterFiles::find_node(const std::string& name) const {
@@ -78,7 +76,7 @@ Status ClusterFiles::reload_inventory() {
   if (!inventory) return std::unexpected(std::move(inventory.error()));
   // An editor that rewrites the file in place empties it first.
   if (inventory->nodes.empty() && !inventory_.nodes.empty()) {
-    return make_error(ErrorCode::invalid_argument, "'{}' lists no node", inventory_file_.path);
+    return make_error(ErrorCode::invalid_argument, "'{}' lists no node", inventory_file_.get_path());
   }
   inventory_ = std::move(*inventory);
   if (use_ == Use::server) inventory_.nodes = std::vector<NodeEntry>();
@@ -90,9 +88,19 @@ Status ClusterFiles::reload_inventory() {
 }
 
 Status ClusterFiles::reload_credential() {
-  Result<Credential> credential =
-      use_ == Use::server ? load_administrator_credential(directory_) : load_credential(directory_);
+  // A process keeps the role with which it started, or a higher one.
+  Result<Credential> credential = use_ == Use::server || has_started_with_root_keys_
+                                      ? load_administrator_credential(directory_)
+                                      : load_credential(directory_);
   if (!credential) return std::unexpected(std::move(credential.error()));
+  if (credential->grant.role < initial_role_) {
+    return make_error(ErrorCode::permission_denied, "'{}' holds tenant credential '{}', but this needs an operator's",
+                      directory_.string(), credential->grant.name);
+  }
+  if (!credential_) {
+    initial_role_ = credential->grant.role;
+    has_started_with_root_keys_ = !credential->root_keys.empty();
+  }
   credential_ = std::make_shared<const Credential>(std::move(*credential));
   return {};
 }

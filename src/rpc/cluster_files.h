@@ -9,9 +9,6 @@ namespace fhv {
 // A busy process notices a changed file within this time.
 inline constexpr Duration kFileCheckInterval = 1s;
 
-// Logs why a changed file is ignored, if `status` is an error. Returns true otherwise.
-bool report_reload(const Status& status);
-
 // The inventory and the credential of a cluster directory. They are checked for changes when they are used, so an idle
 // process needs neither a timer nor an inotify instance, of which a user gets only 128 by default.
 class ClusterFiles {
@@ -47,6 +44,8 @@ class ClusterFiles {
   Inventory inventory_;
   std::vector<std::uint32_t> indexes_by_name_;  // Into inventory_.nodes.
   std::shared_ptr<const Credential> credential_;
+  Identity::Role initial_role_ = Identity::Role::tenant;
+  bool has_started_with_root_keys_ = false;
 };
 
 }  // namespace fhv

@@ -71,7 +71,7 @@ Status revoke_api_token(const std::filesystem::path& cluster_directory, const st
 
 Result<ClusterSecretFile> ClusterSecretFile::load(const std::filesystem::path& cluster_directory) {
   ClusterSecretFile result;
-  result.file_.path = cluster_directory / kClusterSecretFileName;
+  result.file_ = WatchedFile(cluster_directory / kClusterSecretFileName);
   result.file_.detect_change();
   FHV_TRY_VALUE(return, secret, load_cluster_secret(cluster_directory));
   result.secret_ = std::move(secret);
@@ -80,13 +80,13 @@ Result<ClusterSecretFile> ClusterSecretFile::load(const std::filesystem::path& c
 
 bool ClusterSecretFile::refresh_if_due() {
   const Instant now = get_time();
-  if (now < next_check_time_ || file_.path.empty()) return false;
+  if (now < next_check_time_ || file_.get_path().empty()) return false;
   next_check_time_ = now + kFileCheckInterval;
-  if (!file_.detect_change()) return false;
-  Result<ClusterSecret> secret = load_cluster_secret(std::filesystem::path(file_.path).parent_path());
-  if (!secret) return report_reload(std::unexpected(secret.error()));
-  secret_ = std::move(*secret);
-  return true;
+  return file_.reload_if_changed([this]() -> Status {
+    FHV_TRY_VALUE(return, secret, load_cluster_secret(std::filesystem::path(file_.get_path()).parent_path()));
+    secret_ = std::move(secret);
+    return {};
+  });
 }
 
 }  // namespace fhv

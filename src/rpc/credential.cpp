@@ -13,8 +13,6 @@ namespace {
 constexpr std::int64_t kFormatVersion = 1;
 const Grant kAdministratorGrant{.role = Identity::Role::administrator, .name = "administrator"};
 
-Block256 compute_key_id(const Block256& root_key) { return compute_mac(root_key, "fhv root key id", {}); }
-
 Block256 compute_credential_key(const Block256& root_key, const KeyReference& reference) {
   return compute_mac(root_key, "fhv credential key", view_as_bytes(reference.grant_digest));
 }
@@ -115,6 +113,8 @@ Status prepare_output_directory(const std::filesystem::path& directory) {
 }
 
 }  // namespace
+
+Block256 compute_key_id(const Block256& root_key) { return compute_mac(root_key, "fhv root key id", {}); }
 
 std::optional<Block256> Credential::derive_key(const KeyReference& other) const {
   const auto root_key = find_root_key(*this, other.root_key_id);

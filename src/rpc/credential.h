@@ -45,6 +45,8 @@ struct Credential {
   std::optional<Block256> derive_key(const KeyReference& other) const;
 };
 
+Block256 compute_key_id(const Block256& root_key);
+
 // "administrator", "operator" or "tenant".
 std::string_view get_role_name(const Credential& credential);
 

@@ -64,6 +64,8 @@ struct Identity {
 struct ClusterFileDigests {
   std::string inventory;
   std::string credential;
+  std::string reload_error;  // Why a file on the disk is not the one in use. Empty if both are.
+  std::vector<std::string> root_key_ids;
 };
 
 // Sends requests to nodes by inventory name. A request type has a `kMethod` number and a `Reply` type.
