@@ -72,6 +72,9 @@ struct Options {
   int learns_from_banned = 0;
   int no_ban_fetch = 0;
   int trusts_partial_scan = 0;
+  // The operator's inventory lacks the unresponsive nodes, and the retired ones are powered off.
+  int has_unlisted_nodes = 0;
+  int no_last_member_query = 0;
   int quorum_ignores_restarts = 0;
   int registers_after_promise = 0;
   int ignores_proposals = 0;

@@ -35,6 +35,7 @@ RetirementState RetirementProtocol::make_initial_state() const {
 
 bool RetirementProtocol::accepts_messages(int receiver, int sender) const {
   const bool is_banned = has_node(state_.nodes_with_ban, receiver) && has_node(state_.retired_nodes, sender);
+  if (options_.has_unlisted_nodes && (state_.retired_nodes & make_set(receiver, sender)) != 0) return false;
   return receiver != sender && !is_banned && (state_.absent_nodes & make_set(receiver, sender)) == 0;
 }
 
@@ -119,13 +120,18 @@ void RetirementProtocol::expand_owner(int owner) {
 // A survivor with a vote proposes that value, so it continues the same history.
 void RetirementProtocol::expand_survivor(int node) {
   // A retirement that missed a node stores NodeIntent::excluded_nodes, which lets no member continue alone.
-  const bool trusts_partial_scan = options_.trusts_partial_scan || options_.only_operator_checks;
+  const bool trusts_partial_scan =
+      options_.trusts_partial_scan || options_.only_operator_checks || options_.has_unlisted_nodes;
   if (has_node(state_.unresponsive_nodes, node) || (state_.unresponsive_nodes != 0 && !trusts_partial_scan)) return;
   const int number = state_.known_generation[node];
   const RetirementGeneration& generation = state_.generations[number];
   if (state_.forked_generation != 0 || !has_node(get_copies(generation), node) ||
       (get_members(generation) & ~state_.retired_nodes) != 1 << node || has_node(generation.voters, node))
     return;
+  // As confirm_last_member in src/node/fleet_query.cpp.
+  for (int other = 0; options_.has_unlisted_nodes && !options_.no_last_member_query && other < kMaxNodes; ++other) {
+    if (!has_node(state_.retired_nodes, other) && state_.known_generation[other] > number) return;
+  }
   RetirementState& next = add_transition("continues alone after generation", node, number);
   next.forked_generation = number;
   check_fork(next);

@@ -61,9 +61,21 @@ void print_rotation_step(const Arguments& arguments, std::string_view distributi
 // starts.
 Task<Status> check_distribution(Transport& transport) {
   std::vector<std::string> outdated_names;
-  for (const FileComparison& node : co_await compare_cluster_files(transport)) {
-    if (node.has_other_credential) outdated_names.push_back(node.node_name);
-    if (node.error) log_message(LogLevel::warning, "cannot check node {}: {}", node.node_name, node.error->message);
+  const std::vector<FileComparison> comparisons = co_await compare_cluster_files(transport);
+  std::size_t unchecked_count = 0;
+  for (const FileComparison& node : comparisons) {
+    if (node.has_other_credential || (node.error && node.error->code == ErrorCode::permission_denied)) {
+      outdated_names.push_back(node.node_name);
+    } else if (node.error) {
+      log_message(LogLevel::warning, "cannot check node {}: {}", node.node_name, node.error->message);
+      ++unchecked_count;
+    }
+  }
+  if (outdated_names.empty() && 2 * unchecked_count > comparisons.size()) {
+    co_return make_error(
+        ErrorCode::unreachable,
+        "{} of {} nodes did not answer, and may be running with another {}: reach them, or pass --force",
+        unchecked_count, comparisons.size(), kCredentialFileName);
   }
   if (outdated_names.empty()) co_return Status();
   co_return make_error(ErrorCode::wrong_state,

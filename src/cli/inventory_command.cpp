@@ -133,11 +133,14 @@ Task<Status> check_cluster_files(const Arguments& arguments, Transport& transpor
     std::vector<std::string_view> files;
     if (node.has_other_inventory) files.push_back(kInventoryFileName);
     if (node.has_other_credential) files.push_back(kCredentialFileName);
-    nodes.push_back({{"name", node.node_name},
-                     {"different_files", files},
-                     {"error", node.error ? Json(node.error->message) : Json()}});
-    if (node.error) rows.push_back({node.node_name, node.error->message});
-    if (!files.empty()) rows.push_back({node.node_name, fmt::format("has another {}", fmt::join(files, " and "))});
+    const std::string error = node.error ? node.error->message : node.reload_error;
+    nodes.push_back(
+        {{"name", node.node_name}, {"different_files", files}, {"error", error.empty() ? Json() : Json(error)}});
+    if (!error.empty()) {
+      rows.push_back({node.node_name, error});
+    } else if (!files.empty()) {
+      rows.push_back({node.node_name, fmt::format("has another {}", fmt::join(files, " and "))});
+    }
   }
   if (arguments.is_json || rows.empty()) {
     print_result(

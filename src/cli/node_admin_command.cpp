@@ -93,12 +93,18 @@ const char* describe_cross_check(const AffectedVolume& volume) {
 
 Task<Status> run_retire(const Arguments& arguments, Transport& transport) {
   const bool is_dry_run = arguments.has_value("--dry-run");
-  const Result<Retirement> retirement = co_await prepare_retirement(transport, arguments.get_list("NODE"), is_dry_run);
+  RetirementAssertions assertions{.are_nodes_powered_off = arguments.has_value("--powered-off"),
+                                  .is_inventory_current = arguments.has_value("--current-inventory"),
+                                  .deleted_names = arguments.get_list("--deleted")};
+  const Result<Retirement> retirement =
+      co_await prepare_retirement(transport, arguments.get_list("NODE"), is_dry_run, std::move(assertions));
   if (!retirement) co_return std::unexpected(retirement.error());
   Json document = {{"retired_ids", Json::array()},
                    {"volumes", Json::array()},
                    {"dry_run", is_dry_run},
-                   {"unreachable", retirement->missed_nodes}};
+                   {"unreachable", retirement->missed_nodes},
+                   {"unidentified", retirement->unidentified_names},
+                   {"complete", !retirement->may_omit_volumes}};
   for (const NodeId id : retirement->node_ids) document["retired_ids"].push_back(format_id(id.value));
   std::vector<TableRow> rows;
   for (const AffectedVolume& volume : retirement->volumes) {
@@ -114,8 +120,19 @@ Task<Status> run_retire(const Arguments& arguments, Transport& transport) {
   if (!is_dry_run) {
     if (Status status = co_await commit_retirement(transport, *retirement); !status) co_return status;
   }
-  print_result(arguments.is_json, document,
-               fmt::format("{} {}", is_dry_run ? "Would retire" : "Retired", join_names(arguments.get_list("NODE"))));
+  std::string text =
+      fmt::format("{} {}", is_dry_run ? "Would retire" : "Retired", join_names(arguments.get_list("NODE")));
+  if (!retirement->unidentified_names.empty()) {
+    text += fmt::format("\nNOT BANNED: no node knows the id of {}; erase such a node's disk before it runs again",
+                        join_names(retirement->unidentified_names));
+  }
+  if (!retirement->assertion_check) {
+    document["refusal"] = retirement->assertion_check.error().message;
+    text = "Would be refused: " + retirement->assertion_check.error().message;
+  }
+  if (retirement->may_omit_volumes)
+    text += "\nThe name index cannot be read, so volumes whose members are all unreachable are not listed";
+  print_result(arguments.is_json, document, text);
   co_return Status();
 }
 
@@ -158,7 +175,16 @@ const CommandRegistration kRetire({
     .name = "node retire",
     .summary = "Ban nodes that will never return, so that their volumes continue without them; irreversible",
     .parameters = {{.name = "NODE", .help = "The nodes", .is_required = true, .is_repeated = true},
-                   {.name = "--dry-run", .help = "Only list the affected volumes", .type = ValueType::flag}},
+                   {.name = "--dry-run", .help = "Only list the affected volumes", .type = ValueType::flag},
+                   {.name = "--powered-off",
+                    .help = "Assert that the nodes are stopped for good, and not only cut off",
+                    .type = ValueType::flag},
+                   {.name = "--current-inventory",
+                    .help = "Assert that this cluster.toml lists every node of the fleet",
+                    .type = ValueType::flag},
+                   {.name = "--deleted",
+                    .help = "Discard the outdated copy of this volume, if the name index shows it as deleted",
+                    .is_repeated = true}},
     .run = run_with_transport<run_retire>,
 });
 

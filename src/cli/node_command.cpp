@@ -50,6 +50,7 @@ NodeOptions get_node_options(const Arguments& arguments) {
   NodeOptions options{.name = arguments.get_text("--name"), .version = FHV_VERSION};
   if (arguments.has_value("--backfill-grace")) options.backfill_grace = arguments.get_duration("--backfill-grace");
   if (arguments.has_value("--scrub-period")) options.scrub_period = arguments.get_duration("--scrub-period");
+  options.accepts_new_keys = arguments.has_value("--accept-new-keys");
   options.step_observer = create_step_observer(options.name);
   return options;
 }
@@ -142,6 +143,9 @@ std::vector<Parameter> list_run_parameters() {
        .help = "Serve Prometheus metrics on HOST:PORT; HOST:+N is the port N above the node's own",
        .type = ValueType::address},
       kMetricsAllowParameter,
+      {.name = "--accept-new-keys",
+       .help = "Assert that the data directory belongs to this cluster, whose root keys were replaced",
+       .type = ValueType::flag},
   };
   std::ranges::copy(list_node_tuning_parameters(), std::back_inserter(parameters));
   return parameters;

@@ -1,5 +1,6 @@
 #include "fleet/file_comparison.h"
 
+#include "fleet/scan.h"
 #include "protocol/admin_messages.h"
 
 namespace fhv {
@@ -7,19 +8,30 @@ namespace fhv {
 Task<std::vector<FileComparison>> compare_cluster_files(Transport& transport) {
   constexpr Duration kTimeout = 5s;
   const ClusterFileDigests expected = transport.compute_file_digests();
-  const std::vector<NodeEntry> nodes = transport.list_nodes();
+  const NodeTable nodes = co_await discover_nodes(transport);
   std::vector<Task<Result<ClusterFileDigests>>> calls;
   calls.reserve(nodes.size());
-  for (const NodeEntry& node : nodes)
-    calls.push_back(transport.call(node.name, GetFileDigestsRequest{}, {.timeout = kTimeout}));
   std::vector<FileComparison> comparisons;
-  for (const Result<ClusterFileDigests>& digests : co_await await_all(std::move(calls))) {
-    const std::string& name = nodes[comparisons.size()].name;
-    comparisons.push_back(digests ? FileComparison{name,
-                                                   {},
-                                                   digests->inventory != expected.inventory,
-                                                   digests->credential != expected.credential}
-                                  : FileComparison{name, digests.error()});
+  for (const NodeView& node : nodes) {
+    FileComparison& comparison = comparisons.emplace_back(FileComparison{node.entry.name});
+    if (node.status) {
+      calls.push_back(transport.call(node.entry.name, GetFileDigestsRequest{}, {.timeout = kTimeout}));
+    } else {
+      comparison.error =
+          Error{node.has_denied_access ? ErrorCode::permission_denied : ErrorCode::unreachable, node.error};
+    }
+  }
+  auto call = calls.begin();
+  for (FileComparison& comparison : comparisons) {
+    if (comparison.error) continue;
+    const Result<ClusterFileDigests> digests = co_await *call++;
+    if (!digests) {
+      comparison.error = digests.error();
+      continue;
+    }
+    comparison.has_other_inventory = digests->inventory != expected.inventory;
+    comparison.has_other_credential = digests->credential != expected.credential;
+    comparison.reload_error = digests->reload_error;
   }
   co_return comparisons;
 }

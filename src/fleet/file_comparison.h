@@ -10,9 +10,11 @@ struct FileComparison {
   std::optional<Error> error;  // Why the node did not answer. The flags are then false.
   bool has_other_inventory = false;
   bool has_other_credential = false;
+  std::string reload_error;  // Why it ignores a file on its disk, with which it would not start.
 };
 
-// Asks every node of the inventory. Precondition: `transport` has the administrator's credential, as the nodes do.
+// Asks every node that any inventory lists. Precondition: `transport` has the administrator's credential, as the nodes
+// do.
 Task<std::vector<FileComparison>> compare_cluster_files(Transport& transport);
 
 }  // namespace fhv

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/try.h"
+#include "fleet/completeness.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/scan.h"
 #include "fleet/shards.h"
@@ -175,7 +176,8 @@ Task<Result<bool>> release_lost_name(Transport& transport, std::string name) {
   // The records of a claim precede its entry, so the scan follows the query.
   const Result<NameEntries> entries = co_await query_current_index(transport, request);
   if (!entries || entries->empty()) co_return false;
-  const FleetView view = co_await scan_fleet(transport, {.names = {name}, .waits_for_all = true});
+  const FleetView view =
+      co_await scan_fleet(transport, {.names = {name}, .proves_absence = true, .waits_for_all = true});
   for (const auto& [id, entry] : *entries) {
     if (may_have_name(entry, name) && !view.volumes.contains(id))
       request.updates.emplace_back(entry).state = NameState::deleted;
@@ -185,6 +187,7 @@ Task<Result<bool>> release_lost_name(Transport& transport, std::string name) {
     co_return make_error(ErrorCode::unreachable, "volume '{}' may exist on the unreachable nodes {}", name,
                          fmt::join(missing_names, ", "));
   }
+  FHV_TRY(co_return, check_inventories(view));
   FHV_TRY(co_return, co_await query_current_index(transport, std::move(request)));
   co_return true;
 }

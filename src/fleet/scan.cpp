@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/try.h"
 #include "fleet/names.h"
 #include "fleet/shards.h"
 #include "protocol/admin_messages.h"
@@ -26,10 +27,13 @@ constexpr Duration kMajorityTimeoutPerNode = 20ms;
 constexpr Duration kStallCheckInterval = 100ms;
 constexpr int kMaxStalledAttemptCount = 4;
 constexpr std::size_t kMemberCount = 3;
+// Bounds the size of a reply, and the time for which a node serves nothing else.
+constexpr std::uint32_t kRecordsPerPage = 8192;
 
 void record_failure(NodeView& node, std::string error) {
   node.status.reset();
   node.error = std::move(error);
+  node.is_retired = false;
 }
 
 void record_failure(NodeView& node, Error error) {
@@ -47,6 +51,7 @@ bool record_status(NodeView& node, NodeStatus status) {
   if (node.status && status.rack_shares.empty()) status.rack_shares = std::move(node.status->rack_shares);
   node.status = std::move(status);
   node.error.clear();
+  node.is_retired = false;
   return true;
 }
 
@@ -62,7 +67,9 @@ std::set<NodeId> exclude_retired_nodes(NodeTable& nodes) {
   for (const NodeView& node : nodes) {
     if (!node.status || !retired_ids.contains(node.status->node.id)) continue;
     excluded_ids.insert(node.status->node.id);
-    record_failure(*nodes.find_node(node.entry.name), "the node is retired: stop it and empty its data directory");
+    NodeView& retired_node = *nodes.find_node(node.entry.name);
+    record_failure(retired_node, "the node is retired: stop it and empty its data directory");
+    retired_node.is_retired = true;
   }
   return excluded_ids;
 }
@@ -153,7 +160,7 @@ class RecordQuery {
       if (options_.confirms_authority && !uses_names()) {
         co_await wait_and_confirm_authority();
       } else {
-        co_await wait_for_replies(options_.timeout, !options_.names.empty());
+        co_await wait_for_replies(options_.timeout, !options_.names.empty() && !options_.proves_absence);
       }
       if (!std::exchange(has_stalled_, false)) break;
     }
@@ -281,7 +288,24 @@ class RecordQuery {
   template <typename Request>
   void send_request(const std::string& name, const Request& request) {
     pending_nodes_.insert(name);
-    calls_.spawn(receive_reply(name, transport_.call(name, request, {.timeout = kCallTimeout})));
+    calls_.spawn(receive_reply(name, fetch_all_pages(name, request)));
+  }
+
+  // The result has the node's status from the first page.
+  template <typename Request>
+  Task<Result<ScanReply>> fetch_all_pages(std::string name, Request request) {
+    request.page.max_count = kRecordsPerPage;
+    FHV_TRY_VALUE(co_return, reply, co_await transport_.call(name, request, {.timeout = kCallTimeout}));
+    while (reply.next_volume) {
+      last_page_time_ = last_reply_time_ = get_time();
+      replied_.notify_all();
+      request.page.first_volume = *reply.next_volume;
+      FHV_TRY_VALUE(co_return, page, co_await transport_.call(name, request, {.timeout = kCallTimeout}));
+      if (page.node.node != reply.node.node) co_return make_error(ErrorCode::unknown, "it restarted during the scan");
+      std::ranges::move(page.volumes, std::back_inserter(reply.volumes));
+      reply.next_volume = page.next_volume;
+    }
+    co_return std::move(reply);
   }
 
   Task<> receive_reply(std::string name, Task<Result<ScanReply>> call) {
@@ -322,7 +346,8 @@ class RecordQuery {
       // This process may have been too busy to poll, so replies may be waiting in its sockets.
       if (co_await replied_.wait_for(10ms) || get_time() < last_reply_time_ + kReplyGap) continue;
       if (may_end_early && has_required_replies() && (is_volume_found(false) || is_absence_proven())) break;
-      if (!co_await replied_.wait_until(2 * pending_nodes_.size() > asked_count ? majority_deadline : deadline)) break;
+      const Instant end_time = 2 * pending_nodes_.size() > asked_count ? majority_deadline : deadline;
+      if (!co_await replied_.wait_until(std::max(end_time, last_page_time_ + timeout))) break;
     }
     calls_.cancel();
     for (const std::string& name : std::exchange(pending_nodes_, {})) {
@@ -493,6 +518,7 @@ class RecordQuery {
   std::unordered_map<VolumeId, std::vector<VolumeStatus>> reports_;
   std::set<std::string> pending_nodes_;
   Instant last_reply_time_;
+  Instant last_page_time_ = Instant::min();  // When a further page was last requested. Each has its own timeout.
   Signal replied_;
   bool is_fleet_query_ = false;
   bool has_stalled_ = false;
@@ -544,6 +570,12 @@ Task<std::vector<VolumeId>> poll_moves(Transport& transport, FleetView& view, st
     }
   }
   co_return std::vector(outdated.begin(), outdated.end());
+}
+
+Task<NodeTable> discover_nodes(Transport& transport) {
+  // No volume has an empty name, so no record is read.
+  ScanOptions options{.names = {std::string()}, .proves_absence = true, .timeout = 5s};
+  co_return (co_await scan_fleet(transport, std::move(options))).nodes;
 }
 
 Task<NodeTable> query_nodes(Transport& transport, std::vector<NodeEntry> entries, Duration timeout) {

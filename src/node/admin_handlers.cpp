@@ -7,8 +7,11 @@
 #include "node/evacuation.h"
 #include "node/feature_gate.h"
 #include "node/handlers.h"
+#include "node/identity.h"
 #include "node/owner_role.h"
 #include "node/proposer.h"
+#include "ownership/bucket_names.h"
+#include "ownership/successor.h"
 #include "placement/topology.h"
 #include "replication/verify.h"
 #include "rpc/node_directory.h"
@@ -25,6 +28,8 @@ Task<Result<NodeStatus>> handle_get_node(HandlerContext& context, GetNodeRequest
 
 Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentRequest request) {
   NodeContext& node = context.node;
+  if (!request.receiver_names.empty() && std::ranges::count(request.receiver_names, node.self.name) == 0)
+    co_return make_error(ErrorCode::wrong_node, "its address belongs to node {:?}", node.self.name);
   NodeIntent& intent = node.intent;
   const bool was_cordoned = node.is_cordoned();
   const bool was_in_maintenance = intent.is_in_maintenance;
@@ -58,6 +63,17 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   co_return context.volumes.get_node_status();
 }
 
+// Reduces `ids` to those of `page`, and returns the cursor of the next one, if any.
+std::optional<VolumeId> select_page(std::vector<VolumeId>& ids, const ScanPage& page) {
+  if (page.max_count == 0) return std::nullopt;
+  std::erase_if(ids, [&](VolumeId id) { return id < page.first_volume; });
+  if (ids.size() <= page.max_count) return std::nullopt;
+  std::ranges::nth_element(ids, ids.begin() + page.max_count);
+  const VolumeId next_volume = ids[page.max_count];
+  ids.resize(page.max_count);
+  return next_volume;
+}
+
 Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request) {
   struct Entry {
     VolumeId id;
@@ -66,27 +82,31 @@ Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request
   };
   std::vector<Entry> entries;
   TaskScope checks;
-  // `volume` is null if it is archived or absent.
-  const auto add_entry = [&](VolumeId id, const Volume* volume) {
+  const auto& volumes = context.volumes.get_volumes();
+  // The result is null if the volume is archived or absent.
+  const auto find_volume = [&](VolumeId id) { return volumes.contains(id) ? volumes.at(id).get() : nullptr; };
+  std::vector<VolumeId> ids;
+  const auto add_id = [&](VolumeId id, const Volume* volume) {
     const bool is_residual = volume == nullptr || volume->is_residual();
-    if (is_residual ? !request.includes_residual : request.includes_only_residual) return;
+    if (is_residual ? request.includes_residual : !request.includes_only_residual) ids.push_back(id);
+  };
+  for (const VolumeId id : request.volumes) add_id(id, find_volume(id));
+  if (request.volumes.empty()) {
+    if (request.includes_residual && request.includes_archived) ids = context.volumes.list_archived_ids();
+    for (const auto& [id, volume] : volumes) add_id(id, volume.get());
+  }
+  const std::optional<VolumeId> next_volume = select_page(ids, request.page);
+  for (const VolumeId id : ids) {
+    const Volume* volume = find_volume(id);
     const bool confirms = request.confirms_authority && volume != nullptr && volume->get_owner() != nullptr;
     const std::shared_ptr<OwnerPipeline> pipeline = confirms ? volume->get_owner()->get_pipeline() : nullptr;
     entries.push_back({id, pipeline,
                        pipeline ? start_task(checks, pipeline->check_authority(kAuthorityTimeout))
                                 : Future<bool>::make_ready(false)});
-  };
-  const auto& volumes = context.volumes.get_volumes();
-  for (const VolumeId id : request.volumes) add_entry(id, volumes.contains(id) ? volumes.at(id).get() : nullptr);
-  if (request.volumes.empty()) {
-    for (const auto& [id, volume] : volumes) add_entry(id, volume.get());
-    if (request.includes_residual && request.includes_archived) {
-      for (const VolumeId id : context.volumes.list_archived_ids()) add_entry(id, nullptr);
-    }
   }
   co_await checks.join();
 
-  ScanReply reply{context.volumes.get_node_status()};
+  ScanReply reply{.node = context.volumes.get_node_status(), .next_volume = next_volume};
   if (request.includes_rack_shares) reply.node.rack_shares = context.volumes.list_rack_shares();
   reply.volumes.reserve(entries.size());
   for (const Entry& entry : entries) {
@@ -101,8 +121,17 @@ Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request
 Task<Result<ScanReply>> handle_find_names(HandlerContext& context, FindNamesRequest request) {
   ScanReply reply{context.volumes.get_node_status()};
   if (request.includes_rack_shares) reply.node.rack_shares = context.volumes.list_rack_shares();
+  std::vector<VolumeId> ids;
+  std::set<std::string_view> names;
   for (const std::string& name : request.names) {
-    std::ranges::move(context.volumes.list_by_name(name), std::back_inserter(reply.volumes));
+    if (names.insert(get_original_name(name)).second)
+      std::ranges::copy(context.volumes.list_ids_by_name_hash(name), std::back_inserter(ids));
+  }
+  reply.next_volume = select_page(ids, request.page);
+  for (const VolumeId id : ids) {
+    std::optional<VolumeStatus> status = context.volumes.find_status(id);
+    if (status && names.contains(get_original_name(status->configuration.properties.name)))
+      reply.volumes.push_back(std::move(*status));
   }
   co_return reply;
 }
@@ -203,7 +232,19 @@ Task<Result<VerifyReply>> handle_verify(HandlerContext& context, VerifyRequest r
   co_return reply;
 }
 
+Task<Result<VolumeStatus>> delete_lone_copy(HandlerContext& context, InformRequest request) {
+  NodeContext& node = context.node;
+  FHV_TRY_VALUE(co_return, volume,
+                context.volumes.find_target({request.volume, node.self.id, request.deleted_generation}));
+  if (volume->get_configuration().generation != request.deleted_generation)
+    co_return volume->refuse_in_state("discard");
+  volume->install(make_lost_volume_deletion(volume->get_record(), node.self.name, get_unix_milliseconds()));
+  co_await node.store.sync();
+  co_return volume->get_status();
+}
+
 Task<Result<VolumeStatus>> handle_inform(HandlerContext& context, InformRequest request) {
+  if (request.deleted_generation != 0) co_return co_await delete_lone_copy(context, std::move(request));
   const Result<VolumeStatus> known = co_await context.node.transport.call(
       request.source.name, LocateRequest{.volume = request.volume, .includes_history = true});
   if (!known) co_return std::unexpected(known.error());
@@ -227,7 +268,9 @@ Task<Result<MetricsReply>> handle_get_metrics(HandlerContext&, GetMetricsRequest
 }
 
 Task<Result<ClusterFileDigests>> handle_get_file_digests(HandlerContext& context, GetFileDigestsRequest) {
-  co_return context.node.transport.compute_file_digests();
+  const ClusterFileDigests digests = context.node.transport.compute_file_digests();
+  co_await store_root_key_ids(context.node);  // The next step of a rotation can remove every key stored so far.
+  co_return digests;
 }
 
 Task<Result<ScanReply>> check_scan_reply(Task<Result<ScanReply>> handler, const Identity& identity) {

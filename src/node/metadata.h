@@ -15,6 +15,8 @@ struct NodeMetadata {
   NodeId id;
   std::string name;
   NodeIntent intent;
+  std::vector<Member> known_peers;
+  std::vector<std::string> root_key_ids;  // Of the credential that the node last had. Empty up to version 0.3.0.
 };
 
 struct ScrubPosition {

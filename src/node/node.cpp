@@ -1,9 +1,11 @@
 #include "node/node.h"
 
 #include "base/log.h"
+#include "base/try.h"
 #include "node/bans.h"
 #include "node/feature_gate.h"
 #include "node/handlers.h"
+#include "node/identity.h"
 #include "node/metadata.h"
 #include "node/proposer.h"
 #include "node/scrubber.h"
@@ -25,7 +27,9 @@ class StorageNode final : public Node {
                  .ban_fetcher = {transport, [this](const NodeStatus& status) { adopt_intent(status); }},
                  .transfers = {store, transport, metadata.node->name},
                  .registrar = {store, metadata.name_index, metadata.name_entries}} {
-    context_.registrar.add_handlers(dispatcher_, context_.self);
+    context_.known_peers = std::move(metadata.node->known_peers);
+    context_.root_key_ids = std::move(metadata.node->root_key_ids);
+    context_.registrar.add_handlers(dispatcher_, context_.self, [this] { return context_.is_self_banned(); });
     add_client_handlers(dispatcher_, handlers_);
     add_peer_handlers(dispatcher_, handlers_);
     context_.transfers.add_handlers(dispatcher_);
@@ -33,9 +37,12 @@ class StorageNode final : public Node {
     add_claim_handlers(dispatcher_, handlers_);
     add_verb_handlers(dispatcher_, handlers_);
     add_limit_handler(dispatcher_, handlers_);
+    add_identity_handler(dispatcher_, context_);
     for (Record& record : metadata.records) volumes_.start_record(std::move(record));
     context_.ban_fetcher.start(context_.self.name);
     scope_.spawn(run_vacancy_probes(context_));
+    scope_.spawn(introduce_node(context_));
+    scope_.spawn(follow_root_keys(context_));
   }
 
   const Dispatcher& get_dispatcher() const override { return dispatcher_; }
@@ -81,6 +88,9 @@ Task<Result<std::unique_ptr<Node>>> start_node(NodeOptions options, Store& store
   if (metadata->node->name != options.name) {
     co_return make_error(ErrorCode::invalid_argument, "the data directory belongs to node '{}', not to '{}'",
                          metadata->node->name, options.name);
+  }
+  if (!options.accepts_new_keys) {
+    FHV_TRY(co_return, co_await check_cluster_membership(*metadata->node, transport));
   }
   log_message(LogLevel::info, "node {} ({:016x}) starts with {} records", options.name, metadata->node->id.value,
               metadata->records.size());

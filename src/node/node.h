@@ -23,6 +23,7 @@ struct NodeOptions {
   std::string version;  // Reported in NodeStatus.
   // Returns the stall of a disk probe, if there is one. Otherwise only the log's syncs reveal a hung disk.
   std::function<Duration()> get_probe_stall;
+  bool accepts_new_keys = false;  // Starts on a store without evidence that it belongs to this cluster.
 };
 
 // A storage node on the current scheduler. It does all its I/O through `store` and `transport`, which must outlive it.

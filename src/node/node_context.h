@@ -34,10 +34,14 @@ struct NodeContext {
   WriteQueue write_queue;  // For the mutations that other nodes send.
   bool may_lack_records = true;
   Signal intent_changed;
+  std::vector<Member> known_peers;  // As in NodeMetadata, like the next.
+  std::vector<std::string> root_key_ids;
 
-  // Logs `intent`. It is durable after the next sync of the store.
+  // Logs `intent` and the rest of NodeMetadata. It is durable after the next sync of the store.
   void save_intent() {
-    save_node_metadata(store, {.id = self.id, .name = self.name, .intent = intent});
+    save_node_metadata(
+        store,
+        {.id = self.id, .name = self.name, .intent = intent, .known_peers = known_peers, .root_key_ids = root_key_ids});
     intent_changed.notify_all();
   }
   // Yields the node that answers under `name`, unless another one has its address.

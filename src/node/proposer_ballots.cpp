@@ -1,6 +1,7 @@
 // The two phases of a ballot, and the choice of a recovery successor.
 
 #include "base/log.h"
+#include "node/fleet_query.h"
 #include "node/owner_role.h"
 #include "node/proposer.h"
 #include "node/spare.h"
@@ -111,6 +112,8 @@ Task<> Proposer::run_recovery_ballot() {
   } else {
     successor = co_await choose_successor(round);
   }
+  // This follows the choice of a spare, so that it covers the inventory in which that was found.
+  if (successor && !round.copy_reply && !round.witness_reply) co_await confirm_last_member(volume_);
   if (successor) co_await run_accept_phase({ballot, std::move(*successor)});
 }
 

@@ -21,15 +21,19 @@ struct Candidates {
 
 // The replaced copy, which has become the witness, has usually just failed, and its rack may have too. The copies'
 // racks would be retired with them.
-Candidates list_candidates(const std::vector<NodeEntry>& entries, const Configuration& configuration,
-                           const NodeIntent& intent) {
+Candidates list_candidates(const NodeContext& node, const Configuration& configuration) {
+  std::vector<NodeEntry> entries = node.transport.list_nodes();
   const Topology topology(entries);
+  // A retirement cannot read this node's inventory, so it relies on every registrar being a candidate.
+  for (const Member& registrar : node.registrar.get_record().chosen.registrars) {
+    if (!topology.find_location(registrar.name) && !has_copy_on(configuration, registrar.name))
+      entries.push_back({.name = registrar.name});
+  }
   const auto get_copy_proximity = [&](std::string_view name) {
     return std::max(topology.get_proximity(name, configuration.owner.name),
                     topology.get_proximity(name, configuration.mirror.name));
   };
   const std::string& witness_name = configuration.witness.name;
-  const Proximity failure_domain = topology.get_rack_count() >= 3 ? Proximity::same_rack : Proximity::same_host;
 
   Candidates candidates{.is_witness_eligible = get_copy_proximity(witness_name) != Proximity::same_host};
   // The order depends on the volume only, so that its generations reuse their recorders.
@@ -37,8 +41,8 @@ Candidates list_candidates(const std::vector<NodeEntry>& entries, const Configur
   for (const NodeEntry& entry : entries) {
     const Proximity copy_proximity = get_copy_proximity(entry.name);
     if (entry.name == witness_name || copy_proximity == Proximity::same_host) continue;
-    const bool fails_with_witness = topology.get_proximity(entry.name, witness_name) >= failure_domain;
-    const bool may_be_down = fails_with_witness || std::ranges::count(intent.vacant_names, entry.name) > 0;
+    const bool fails_with_witness = topology.is_same_failure_domain(entry.name, witness_name);
+    const bool may_be_down = fails_with_witness || std::ranges::count(node.intent.vacant_names, entry.name) > 0;
     candidates.survives_witness_failure |= !may_be_down;
     ranks.emplace_back(may_be_down, copy_proximity == Proximity::same_rack,
                        std::hash<std::string>{}(entry.name) ^ configuration.volume.value, entry.name);
@@ -71,7 +75,7 @@ Task<> record_generation(Volume& volume) {
   for (Backoff backoff(2 * kWitnessDelay, kProbeTimeout); volume.is_active_copy();) {
     // A retired node continues no generation.
     if (node.is_retired(configuration.witness.id)) co_return;
-    const Candidates candidates = list_candidates(node.transport.list_nodes(), configuration, node.intent);
+    const Candidates candidates = list_candidates(node, configuration);
     const bool is_optional = !candidates.survives_witness_failure;
     if (is_optional && (candidates.names.empty() || get_time() >= start_time + kOptionalRecordTimeout)) co_return;
     if (candidates.is_witness_eligible) requests.spawn(request_record(volume, configuration.witness, recorded));

@@ -23,8 +23,9 @@ Registrar::Registrar(Store& store, NameIndexRecord record, const std::vector<Nam
   changed_pages_.clear();
 }
 
-void Registrar::add_handlers(Dispatcher& dispatcher, const Member& self) {
+void Registrar::add_handlers(Dispatcher& dispatcher, const Member& self, std::function<bool()> is_retired) {
   self_ = self;
+  is_retired_ = std::move(is_retired);
   dispatcher.add_handler<QueryNamesRequest>(Identity::Role::tenant,
                                             [this](QueryNamesRequest request, const Identity& identity) {
                                               return handle_query(std::move(request), identity);
@@ -61,6 +62,8 @@ Task<Status> Registrar::register_claims(Transport& transport, const std::vector<
 }
 
 Task<Result<NameIndexReply>> Registrar::handle_query(QueryNamesRequest request, const Identity& identity) {
+  // Rebuilds leave out a retired node, so a majority of such nodes would serve an outdated index.
+  if (is_retired_()) co_return make_error(ErrorCode::wrong_node, "node {} is retired", self_.name);
   if (identity.role == Identity::Role::administrator) {
     adopt_roster(request.roster);
   } else if (!request.updates.empty() || !request.tenant.empty() || request.end_page != 0 ||

@@ -14,7 +14,7 @@ class Registrar {
   Registrar(Store& store, NameIndexRecord record, const std::vector<NameEntry>& entries);
 
   // The registrar must outlive `dispatcher`.
-  void add_handlers(Dispatcher& dispatcher, const Member& self);
+  void add_handlers(Dispatcher& dispatcher, const Member& self, std::function<bool()> is_retired);
   const NameIndexRecord& get_record() const { return record_; }
   NameIndexStatus get_status() const;
   // Logs the promise. Returns false if a higher epoch is promised.
@@ -39,6 +39,7 @@ class Registrar {
 
   Store& store_;
   Member self_;
+  std::function<bool()> is_retired_;
   NameIndexRecord record_;
   NameEntries entries_;
   HashIndex name_hashes_;

@@ -74,12 +74,18 @@ std::optional<VolumeStatus> VolumeTable::find_status(VolumeId id) const {
   return record ? std::optional(Volume(node_, std::move(*record)).get_status()) : std::nullopt;
 }
 
+std::vector<VolumeId> VolumeTable::list_ids_by_name_hash(const std::string& name) const {
+  std::vector<VolumeId> ids;
+  const std::size_t hash = hash_name(name);
+  for (auto entry = name_hashes_.lower_bound({hash, {}}); entry != name_hashes_.end() && entry->first == hash; ++entry)
+    ids.push_back(entry->second);
+  return ids;
+}
+
 std::vector<VolumeStatus> VolumeTable::list_by_name(const std::string& name) const {
   std::vector<VolumeStatus> matches;
-  const std::size_t hash = hash_name(name);
-  for (auto entry = name_hashes_.lower_bound({hash, {}}); entry != name_hashes_.end() && entry->first == hash;
-       ++entry) {
-    std::optional<VolumeStatus> status = find_status(entry->second);
+  for (const VolumeId id : list_ids_by_name_hash(name)) {
+    std::optional<VolumeStatus> status = find_status(id);
     if (status && get_original_name(status->configuration.properties.name) == get_original_name(name))
       matches.push_back(std::move(*status));
   }

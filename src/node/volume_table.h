@@ -31,6 +31,8 @@ class VolumeTable {
   // These do not count as lookups, so periodic queries keep nothing in memory.
   std::optional<VolumeStatus> find_status(VolumeId id) const;
   std::vector<VolumeStatus> list_by_name(const std::string& name) const;
+  // A superset of those, which reads no record.
+  std::vector<VolumeId> list_ids_by_name_hash(const std::string& name) const;
   // Omits the archived volumes.
   const std::map<VolumeId, std::unique_ptr<Volume>>& get_volumes() const { return volumes_; }
   std::vector<VolumeId> list_archived_ids() const;

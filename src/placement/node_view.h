@@ -14,6 +14,7 @@ struct NodeView {
   bool is_unlisted = false;  // The entry is from another node's inventory, since the local one lacks it.
   // The entries of its inventory that the local one lacks or contradicts. Set only by a scan that proves absence.
   std::vector<NodeEntry> differing_entries;
+  bool is_retired = false;  // It answered with a banned id, so it has no status.
 };
 
 // True if the node answered and accepts new roles.

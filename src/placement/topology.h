@@ -54,6 +54,11 @@ class Topology {
   bool is_same_host(std::string_view first_name, std::string_view second_name) const {
     return get_proximity(first_name, second_name) == Proximity::same_host;
   }
+  // True if one failure that every volume survives can stop both: that of a host or, with three racks or more, a rack.
+  bool is_same_failure_domain(std::string_view first_name, std::string_view second_name) const {
+    return get_proximity(first_name, second_name) >=
+           (get_rack_count() >= 3 ? Proximity::same_rack : Proximity::same_host);
+  }
   // Orders the placements of one volume; 0 is three racks. A shared host costs more than any shared racks, and what the
   // copies share costs more than the witness sharing it with both.
   int get_sharing_cost(const MemberNames& members) const;

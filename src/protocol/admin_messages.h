@@ -29,11 +29,19 @@ struct SetIntentRequest {
   std::vector<std::string> vacant_names;
   FeatureLevel enabled_feature_level = FeatureLevel::base;  // Never lowers the stored one.
   std::vector<NodeId> excluded_nodes;
+  std::vector<std::string> receiver_names;  // Unless empty, any other node refuses with `wrong_node`.
+};
+
+// Selects the records with the lowest ids from `first_volume` on.
+struct ScanPage {
+  VolumeId first_volume;
+  std::uint32_t max_count = 0;  // 0 selects all records.
 };
 
 struct ScanReply {
   NodeStatus node;
   std::vector<VolumeStatus> volumes;
+  std::optional<VolumeId> next_volume;  // The first_volume of the next page, if there is one.
 };
 
 // Reads records only and changes nothing.
@@ -46,6 +54,7 @@ struct ScanRequest {
   bool includes_rack_shares = false;
   bool includes_archived = true;  // Those residual records that were long unused. `volumes` selects them regardless.
   bool includes_only_residual = false;
+  ScanPage page;
 };
 
 // Returns every record, including claims and residual ones, with one of `names` (R16).
@@ -54,6 +63,7 @@ struct FindNamesRequest {
   using Reply = ScanReply;
   std::vector<std::string> names;
   bool includes_rack_shares = false;
+  ScanPage page;
 };
 
 struct BatchReply {
@@ -140,6 +150,8 @@ struct InformRequest {
   using Reply = VolumeStatus;
   VolumeId volume;
   Member source;
+  // Unless 0, no source is left: the name index shows that the volume was deleted after this generation.
+  Generation deleted_generation = 0;
 };
 
 // Clears NodeStatus::may_lack_records, if the receiver is still in the boot of `node`.

@@ -51,6 +51,7 @@ enum class Method : std::uint16_t {
   write_claim,
   query_names,
   rebuild_names,
+  exchange_identities,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

@@ -164,7 +164,7 @@ MUTATIONS = [
                 "fleet_test"),
     force_false("R21-gateway-uses-banned-owner", "client/routed_volume.cpp", "tracker_.is_owner_banned()",
                 "fleet_test"),
-    Mutation("R21-reachable-node-retired", "fleet/intent.cpp", "!ids.contains(reached.id)",
+    Mutation("R21-reachable-node-retired", "fleet/retirement.cpp", "!ids.contains(reached.id)",
              "(true || !ids.contains(reached.id))", "fleet_test"),
     force_false("R22-orphan-before-decision", "ownership/shards.cpp", "root.generation <= parent.root_generation",
                 "fleet_test"),

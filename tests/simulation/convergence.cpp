@@ -148,7 +148,8 @@ void check_retirement(SimulatedCluster& cluster, Report& report, Workload& workl
   log_message(LogLevel::info, "PHASE retirement of {} and {}", names.front(), names.back());
   for (const std::string& name : names) cluster.get_host(name).crash(true);
   const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
-  const Result<Retirement> retirement = caller->run_task(prepare_retirement(caller->get_transport(), names, false));
+  const Result<Retirement> retirement = caller->run_task(prepare_retirement(
+      caller->get_transport(), names, false, {.are_nodes_powered_off = true, .is_inventory_current = true}));
   const Status status = retirement ? caller->run_task(commit_retirement(caller->get_transport(), *retirement))
                                    : std::unexpected(retirement.error());
   if (!status) return report.record_violation("retire fails: {}", status.error().message);

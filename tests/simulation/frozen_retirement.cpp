@@ -68,7 +68,9 @@ void check_frozen_retirement(SimulatedCluster& cluster, const Scenario& scenario
   if (is_frozen && !freezes_first) freeze_pair();
 
   const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
-  const Result<Retirement> retirement = caller->run_task(prepare_retirement(caller->get_transport(), pair, false));
+  // The pair does run, so the recorders alone must prevent a fork.
+  const Result<Retirement> retirement = caller->run_task(prepare_retirement(
+      caller->get_transport(), pair, false, {.are_nodes_powered_off = true, .is_inventory_current = true}));
   const Status status = retirement ? caller->run_task(commit_retirement(caller->get_transport(), *retirement))
                                    : std::unexpected(retirement.error());
   if (!status) return report.record_violation("retire fails: {}", status.error().message);

@@ -1,0 +1,337 @@
+#include "fleet/retirement.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/try.h"
+#include "fleet/completeness.h"
+#include "fleet/intent.h"
+#include "fleet/name_index_builder.h"
+#include "fleet/scan.h"
+#include "io/partial_effect.h"
+#include "ownership/shards.h"
+#include "placement/topology.h"
+#include "protocol/identity_messages.h"
+#include "protocol/peer_messages.h"
+
+namespace fhv {
+namespace {
+
+// Returns the unresponsive members with one of `names`. A claim counts, since its survivor can cancel it only without
+// them.
+std::set<NodeId> find_unresponsive_ids(const FleetView& view, const std::set<std::string>& names) {
+  std::set<NodeId> ids;
+  for (const auto& [id, volume] : view.volumes) {
+    const Configuration& configuration = volume.configuration;
+    if (configuration.is_deleted) continue;
+    std::vector<Member> members = configuration.backfill_sources;
+    members.insert(members.end(), {configuration.owner, configuration.mirror, configuration.witness});
+    for (const Member& member : members) {
+      if (names.contains(member.name) && view.nodes.find_status(member) == nullptr) ids.insert(member.id);
+    }
+  }
+  return ids;
+}
+
+bool may_lose_backfill(const VolumeView& volume, const std::set<NodeId>& retired_ids) {
+  const Configuration& configuration = volume.configuration;
+  const std::array copies{configuration.owner, configuration.mirror};
+  const auto is_retired = [&](const Member& member) { return retired_ids.contains(member.id); };
+  const auto is_complete_survivor = [&](const Member& copy) {
+    return !is_retired(copy) && std::ranges::count(volume.complete_copies, copy.name) > 0;
+  };
+  return !configuration.backfill_sources.empty() && std::ranges::none_of(copies, is_complete_survivor) &&
+         (std::ranges::any_of(copies, is_retired) || std::ranges::any_of(configuration.backfill_sources, is_retired));
+}
+
+std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const std::set<NodeId>& retired_ids,
+                                                  bool has_missed_nodes) {
+  std::vector<AffectedVolume> volumes;
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    const Configuration& configuration = volume->configuration;
+    AffectedVolume affected{.name = get_display_name(configuration.properties),
+                            .generation = configuration.generation,
+                            .id = configuration.volume};
+    bool has_retired_member = false;
+    for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
+      const Member& member = get_member(configuration, role);
+      const bool is_retired = retired_ids.contains(member.id);
+      has_retired_member |= is_retired;
+      // A member that is erased, or was removed from the inventory, does not survive either.
+      if (is_retired || view.nodes.find_status(member) == nullptr) continue;
+      ++affected.survivor_count;
+      if (is_copy(role)) affected.surviving_copies.push_back(member.name);
+    }
+    affected.may_lose_backfill = may_lose_backfill(*volume, retired_ids);
+    // If a survivor has restarted from an old disk, a node that did not answer can hold the only sign of that.
+    affected.is_cross_checked = affected.survivor_count >= 2 && !affected.may_lose_backfill &&
+                                !(has_missed_nodes && volume->state == VolumeState::unknown);
+    if (has_retired_member || affected.may_lose_backfill) volumes.push_back(std::move(affected));
+  }
+  for (std::string& name : view.nodes.get_unreported_volumes().value_or(std::vector<std::string>()))
+    volumes.push_back({.name = std::move(name)});
+  std::ranges::sort(volumes, {},
+                    [](const AffectedVolume& volume) { return std::tie(volume.is_cross_checked, volume.name); });
+  return volumes;
+}
+
+bool has_lone_copy(const AffectedVolume& volume) {
+  return volume.survivor_count == 1 && !volume.surviving_copies.empty();
+}
+
+// Fails if a volume would keep fewer than two members while a node that is not among `names` may hold its successor.
+Status check_missed_nodes(const FleetView& view, const Retirement& retirement, const std::set<std::string>& names) {
+  // The survivors may not have heard of a new node under the name of a retired one.
+  std::vector<std::string> unnamed_nodes = view.nodes.list_unreachable();
+  std::erase_if(unnamed_nodes, [&](const std::string& name) { return names.contains(name); });
+  for (const AffectedVolume& volume : retirement.volumes) {
+    if (!retirement.missed_nodes.empty() && volume.survivor_count < 2) {
+      return make_error(ErrorCode::unreachable,
+                        "volume '{}' would keep fewer than two members, and the unreachable nodes {} may hold a later "
+                        "generation of it: start them, or retire them too",
+                        volume.name, fmt::join(retirement.missed_nodes, ", "));
+    }
+    if (!unnamed_nodes.empty() && has_lone_copy(volume)) {
+      return make_error(ErrorCode::unreachable,
+                        "one copy of volume '{}' would continue alone, and replacements of the retired nodes {} may "
+                        "hold a later generation of it: start them, or name those nodes again if they have none",
+                        volume.name, fmt::join(unnamed_nodes, ", "));
+    }
+  }
+  return retirement.missed_nodes.empty() ? Status() : check_unreported_volumes(view);
+}
+
+// True if the other two members serve without `survivor_name` only after a third node has recorded that, as in
+// node/recorder.cpp. Their inventory is unknown, so only the registrars count.
+bool requires_recorder(const Topology& topology, const std::vector<NodeEntry>& registrars,
+                       const Configuration& configuration, const std::string& survivor_name) {
+  return std::ranges::any_of(registrars, [&](const NodeEntry& registrar) {
+    const auto shares_host = [&](Role role) {
+      return topology.is_same_host(registrar.name, get_member(configuration, role).name);
+    };
+    return !topology.is_same_failure_domain(registrar.name, survivor_name) &&
+           std::ranges::none_of(std::array{Role::owner, Role::mirror, Role::witness}, shares_host);
+  });
+}
+
+// Fails if a lone copy may fork its volume, because the scan cannot have found every later generation.
+Status check_assertions(const FleetView& view, const NameRoster& roster, const Retirement& retirement,
+                        const RetirementAssertions& assertions) {
+  Topology topology;
+  std::vector<NodeEntry> registrars;  // Those that answered.
+  for (const NodeView& node : view.nodes) {
+    topology.add_node(node.entry);
+    if (node.status && std::ranges::count(roster.registrars, node.status->node.id, &Member::id) > 0)
+      registrars.push_back(node.entry);
+  }
+  // Otherwise the nodes that answered may all have missed the fleet's growth.
+  const bool has_current_inventory =
+      assertions.is_inventory_current || (!registrars.empty() && 2 * registrars.size() >= roster.registrars.size());
+  std::string volume_name;
+  std::vector<std::string> causes;
+  for (const AffectedVolume& volume : retirement.volumes | std::views::filter(has_lone_copy)) {
+    volume_name = volume.name;
+    const Configuration& configuration = view.volumes.at(volume.id).configuration;
+    if (assertions.are_nodes_powered_off ||
+        requires_recorder(topology, registrars, configuration, volume.surviving_copies.front()))
+      continue;
+    causes.emplace_back(
+        "its other members can be serving it unnoticed behind a partition: stop them for good, and pass --powered-off");
+    break;
+  }
+  if (!has_current_inventory) {
+    causes.push_back(
+        fmt::format("only {} of the name index's {} registrars answer, so this cluster.toml may lack nodes: "
+                    "use the fleet's latest file, and pass --current-inventory",
+                    registrars.size(), roster.registrars.size()));
+  }
+  if (causes.empty()) return {};
+  return make_error(ErrorCode::unreachable, "one copy of volume '{}' would continue alone, but {}", volume_name,
+                    fmt::join(causes, "; and "));
+}
+
+// A lone copy can have missed a deletion whose records are all lost. The name index then lacks its volume.
+Task<Status> plan_deletions(Transport& transport, const FleetView& view, NameRoster roster,
+                            const RetirementAssertions& assertions, Retirement& retirement) {
+  QueryNamesRequest request{std::move(roster)};
+  for (const AffectedVolume& volume : retirement.volumes | std::views::filter(has_lone_copy))
+    request.names.push_back(view.volumes.at(volume.id).configuration.properties.name);
+  const Result<NameEntries> entries = co_await query_names(transport, std::move(request));
+  if (!entries) co_return Status();
+  for (AffectedVolume& volume : retirement.volumes) {
+    if (!has_lone_copy(volume) || volume.generation == 0) continue;
+    const Configuration& configuration = view.volumes.at(volume.id).configuration;
+    if (entries->contains(get_root_id(configuration))) continue;
+    if (std::ranges::count(assertions.deleted_names, configuration.properties.name) == 0) {
+      co_return make_error(ErrorCode::wrong_state,
+                           "node {0} has a copy of a volume '{1}' (id {2:016x}) that the name index shows as deleted: "
+                           "pass '--deleted {1}' to discard it, which affects no later volume of that name",
+                           volume.surviving_copies.front(), configuration.properties.name, volume.id.value);
+    }
+    retirement.deletions.emplace_back(std::exchange(volume.surviving_copies, {}).front(),
+                                      InformRequest{.volume = volume.id, .deleted_generation = volume.generation});
+  }
+  co_return Status();
+}
+
+// Adds to `ids` those that `view` shows under `names`.
+Task<Result<Retirement>> plan_retirement(Transport& transport, const FleetView& view,
+                                         const std::set<std::string>& names, const RetirementAssertions& assertions,
+                                         std::set<NodeId>& ids) {
+  FHV_TRY(co_return, view.nodes.require_any_answer());
+  Retirement retirement{.missed_nodes = view.nodes.list_missing_names()};
+  std::erase_if(retirement.missed_nodes, [&](const std::string& name) { return names.contains(name); });
+  std::ranges::copy_if(names, std::back_inserter(retirement.vacant_names),
+                       [&](const std::string& name) { return !view.nodes.get_status(name); });
+  ids.merge(find_unresponsive_ids(view, names));
+  for (const NodeView& node : view.nodes) {
+    if (!node.status) continue;
+    retirement.survivors.push_back(node.entry);
+    // A scan of every node also completes the earlier retirements that missed some.
+    const std::vector<NodeId>& excluded_ids = node.status->intent.excluded_nodes;
+    if (retirement.missed_nodes.empty()) ids.insert(excluded_ids.begin(), excluded_ids.end());
+  }
+  retirement.node_ids.assign(ids.begin(), ids.end());
+  retirement.volumes = list_affected_volumes(view, ids, !retirement.missed_nodes.empty());
+  retirement.may_omit_volumes = !view.nodes.get_unreported_volumes() && view.nodes.can_hide_all_members();
+  FHV_TRY(co_return, check_missed_nodes(view, retirement, names));
+  if (std::ranges::none_of(retirement.volumes, has_lone_copy)) co_return retirement;
+  FHV_TRY(co_return, check_inventories(view));
+  NameRoster roster = co_await fetch_roster(transport, view.nodes);
+  retirement.assertion_check = check_assertions(view, roster, retirement, assertions);
+  if (retirement.assertion_check)
+    retirement.assertion_check = co_await plan_deletions(transport, view, std::move(roster), assertions, retirement);
+  co_return retirement;
+}
+
+// Yields the nodes under `names` that do not answer, also those that no volume lists any more.
+Task<std::vector<Member>> fetch_known_nodes(Transport& transport, const NodeTable& nodes, const NameRoster& roster,
+                                            const std::set<std::string>& names) {
+  const ExchangeIdentitiesRequest request{.names = {names.begin(), names.end()}};
+  std::vector<Task<Result<ExchangeIdentitiesRequest::Reply>>> calls;
+  for (const NodeView& node : nodes) {
+    if (node.status) calls.push_back(transport.call(node.entry.name, request));
+  }
+  std::vector<Member> members = roster.registrars;
+  for (const Result<ExchangeIdentitiesRequest::Reply>& reply : co_await await_all(std::move(calls))) {
+    if (reply) std::ranges::copy(reply->known_peers, std::back_inserter(members));
+  }
+  std::erase_if(members, [&](const Member& member) {
+    return !names.contains(member.name) || nodes.find_status(member) != nullptr;
+  });
+  co_return members;
+}
+
+bool have_all_bans(const NodeTable& nodes, const std::vector<NodeId>& ids) {
+  return std::ranges::all_of(nodes, [&](const NodeView& node) {
+    const auto is_banned = [&](NodeId id) { return std::ranges::count(node.status->intent.banned_nodes, id) > 0; };
+    return !node.status || std::ranges::all_of(ids, is_banned);
+  });
+}
+
+// Fails if one of `survivors` reaches a node with one of `names` and `ids` that it has not banned. Such a node is only
+// cut off from the caller.
+Task<Status> check_unreachable(Transport& transport, const NodeTable& nodes, const std::vector<NodeEntry>& survivors,
+                               const std::set<std::string>& names, const std::set<NodeId>& ids) {
+  const ProbeRequest request{.relayed_names = {names.begin(), names.end()}};
+  std::vector<Task<Result<ProbeReply>>> probes;
+  probes.reserve(survivors.size());
+  for (const NodeEntry& survivor : survivors) probes.push_back(transport.call(survivor.name, request));
+  for (const Result<ProbeReply>& reply : co_await await_all(std::move(probes))) {
+    const NodeStatus* status = reply ? nodes.find_status(reply->node) : nullptr;
+    if (status == nullptr) continue;
+    for (const Member& reached : reply->reached_nodes) {
+      if (!ids.contains(reached.id) || std::ranges::count(status->intent.banned_nodes, reached.id) > 0) continue;
+      co_return make_error(ErrorCode::wrong_state, "node '{}' is running, and node '{}' reaches it: stop or drain it",
+                           reached.name, reply->node.name);
+    }
+  }
+  co_return Status{};
+}
+
+Task<FleetView> scan_all_records(Transport& transport) {
+  return scan_fleet(transport, {.includes_archived = true, .proves_absence = true});
+}
+
+// A survivor that learns of a later generation only after it stops waiting for the retired nodes would fork.
+Task<Status> inform_survivors(Transport& transport, const Retirement& retirement) {
+  const FleetView view = co_await scan_all_records(transport);
+  for (const NodeEntry& survivor : retirement.survivors) FHV_TRY(co_return, view.nodes.get_status(survivor.name));
+  std::vector<std::pair<std::string, InformRequest>> requests = retirement.deletions;
+  for (const auto& [id, volume] : view.volumes)
+    std::ranges::move(list_inform_requests(volume, view.nodes), std::back_inserter(requests));
+  std::vector<Task<Result<VolumeStatus>>> calls;
+  calls.reserve(requests.size());
+  for (const auto& [name, request] : requests) calls.push_back(transport.call(name, request, {.timeout = 30s}));
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    const auto& [name, request] = requests[index];
+    const Generation expected_generation = request.deleted_generation != 0
+                                               ? request.deleted_generation + 1
+                                               : view.volumes.at(request.volume).configuration.generation;
+    const Result<VolumeStatus> reply = co_await calls[index];
+    if (reply && reply->configuration.generation >= expected_generation) continue;
+    co_return make_error(ErrorCode::unreachable, "node {} did not learn generation {} of volume {:016x}: {}", name,
+                         expected_generation, request.volume.value,
+                         reply ? "it kept its record" : reply.error().message);
+  }
+  co_return Status();
+}
+
+std::unexpected<Error> fail_after_ban(const Error& error) {
+  return make_partial_failure(error, "the nodes are banned, but not yet retired");
+}
+
+}  // namespace
+
+Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<std::string> node_names, bool is_dry_run,
+                                            RetirementAssertions assertions) {
+  const std::set<std::string> names(node_names.begin(), node_names.end());
+  FleetView view = co_await scan_all_records(transport);
+  const NameRoster roster = co_await fetch_roster(transport, view.nodes);
+  const std::set<std::string> vacant_names = view.nodes.list_vacant_names();
+  std::vector<std::string> unidentified_names;
+  for (const std::string& name : names) {
+    if (!find_unresponsive_ids(view, {name}).empty() || vacant_names.contains(name)) continue;
+    const Result<NodeStatus> status = view.nodes.get_status(name);
+    if (status) co_return make_error(ErrorCode::wrong_state, "node '{}' is running: drain it instead", name);
+    if (status.error().code == ErrorCode::not_found && std::ranges::count(roster.registrars, name, &Member::name) == 0)
+      co_return std::unexpected(status.error());
+    unidentified_names.push_back(name);
+  }
+  std::set<NodeId> ids;
+  for (const Member& member : co_await fetch_known_nodes(transport, view.nodes, roster, names)) {
+    ids.insert(member.id);
+    std::erase(unidentified_names, member.name);
+  }
+  // The scan after a ban can reveal a later generation that lists another id under one of the names.
+  for (std::size_t banned_count = 0;; banned_count = ids.size()) {
+    Result<Retirement> retirement = co_await plan_retirement(transport, view, names, assertions, ids);
+    if (retirement && !retirement->assertion_check && !is_dry_run)
+      retirement = std::unexpected(retirement->assertion_check.error());
+    if (!retirement) co_return banned_count == 0 ? std::move(retirement) : fail_after_ban(retirement.error());
+    retirement->unidentified_names = unidentified_names;
+    if (banned_count == 0) {
+      FHV_TRY(co_return, co_await check_unreachable(transport, view.nodes, retirement->survivors, names, ids));
+    }
+    // A node that is new, or back with an old disk, answered the scan without the ban.
+    if (is_dry_run || (ids.size() == banned_count && have_all_bans(view.nodes, retirement->node_ids)))
+      co_return retirement;
+    const Status status =
+        require_answers(co_await set_intent(transport, retirement->survivors, {.banned_nodes = retirement->node_ids}));
+    if (!status) co_return fail_after_ban(status.error());
+    view = co_await scan_all_records(transport);
+  }
+}
+
+Task<Status> commit_retirement(Transport& transport, const Retirement& retirement) {
+  if (const Status informed = co_await inform_survivors(transport, retirement); !informed)
+    co_return fail_after_ban(informed.error());
+  SetIntentRequest request{.vacant_names = retirement.vacant_names};
+  (retirement.missed_nodes.empty() ? request.retired_nodes : request.excluded_nodes) = retirement.node_ids;
+  const Status stored = require_answers(co_await set_intent(transport, retirement.survivors, std::move(request)));
+  co_return stored ? stored : fail_after_ban(stored.error());
+}
+
+}  // namespace fhv

@@ -1,0 +1,51 @@
+#pragma once
+
+// The retirement of nodes that will never return (R21).
+
+#include "fleet/view.h"
+#include "protocol/admin_messages.h"
+
+namespace fhv {
+
+// What the operator has verified. A retirement asks for it only if a copy would continue alone, and the nodes that
+// answer cannot prove it.
+struct RetirementAssertions {
+  bool are_nodes_powered_off = false;
+  bool is_inventory_current = false;
+  std::vector<std::string> deleted_names;  // Of volumes that the name index no longer lists. They are discarded.
+};
+
+struct AffectedVolume {
+  std::string name;
+  Generation generation = 0;  // 0 if no node that answered has a record.
+  std::vector<std::string> surviving_copies;
+  // False if fewer than two members survive, so that nothing can show whether the survivor's disk is outdated.
+  bool is_cross_checked = false;
+  // No surviving copy is known to be complete, and a retired node may hold what they lack. Clears is_cross_checked.
+  bool may_lose_backfill = false;
+  std::size_t survivor_count = 0;  // Of the three members.
+  VolumeId id;
+};
+
+struct Retirement {
+  std::vector<NodeId> node_ids;
+  std::vector<AffectedVolume> volumes;  // Those that are not cross-checked come first.
+  std::vector<NodeEntry> survivors;
+  std::vector<std::string> vacant_names;
+  std::vector<std::string> missed_nodes;  // Unreachable and not retired. If there are any, no member continues alone.
+  std::vector<std::string> unidentified_names;  // No node knows an id under these, so none is banned.
+  bool may_omit_volumes = false;  // Without the name index, nothing shows a volume whose members are all retired.
+  std::vector<std::pair<std::string, InformRequest>> deletions;  // With their receivers' names.
+  Status assertion_check;                                        // In a dry run, the refusal for a missing assertion.
+};
+
+// The first phase: bans the ids on every other node, and only then scans for later generations. `node_names` selects
+// each id that is known under that name and that does not answer. Fails if another node reaches one of them, if other
+// nodes are unreachable and a volume would keep fewer than two members, or if one of `assertions` is needed and absent.
+// With `is_dry_run`, nothing is banned, and no assertion is needed.
+Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<std::string> node_names, bool is_dry_run,
+                                            RetirementAssertions assertions = {});
+// The second phase: lets the survivors continue without the banned nodes.
+Task<Status> commit_retirement(Transport& transport, const Retirement& retirement);
+
+}  // namespace fhv
