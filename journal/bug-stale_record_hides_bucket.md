@@ -9,9 +9,11 @@
 **Cause:** A lookup by name returned the stale record of an earlier bucket. When that turned out to be deleted, the
 callers concluded that the bucket of that name was.
 
-**Fix:** The gateway repeats the lookup without the ids that it has found deleted, and so reaches the other name. Key
-and quota commands visit each listed bucket by its id.
+**Fix:** The gateway repeats the lookup without the ids that it has found deleted, and so reaches the other name. The
+locator drops a bucket's unconfirmed record if the name index has a later bucket instead. Key and quota commands visit
+each listed bucket by its id.
 
-**Cost:** None.
+**Cost:** A lookup of a bucket whose owner does not answer also asks the registrars.
 
-**Test:** `test_stale_record_does_not_hide_a_displaced_bucket` in `tests/integration/test_s3_bucket_creation.py`.
+**Test:** `test_stale_record_does_not_hide_a_displaced_bucket` in `tests/integration/test_s3_bucket_creation.py`, and
+`StaleRecordWhoseOtherMembersAreGoneHidesNoDisplacedBucket` in `tests/unit/bucket/gateway_fault_test.cpp`.

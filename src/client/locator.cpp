@@ -51,11 +51,23 @@ struct Locator::Search {
   // An outdated record can lead to a bucket that has been displaced from the name.
   bool is_match(const Configuration& configuration) const { return volume || configuration.properties.name == name; }
 
+  // Two buckets never have one name at once (R25), so a later one proves the deletion that a stale record has missed.
+  bool is_replaced_bucket(const Configuration& configuration) const {
+    if (volume || !registered || configuration.properties.kind != VolumeKind::bucket ||
+        registered->contains(configuration.volume))
+      return false;
+    return std::ranges::any_of(*registered, [&](const auto& entry) {
+      return entry.second.state != NameState::claimed &&
+             entry.second.created_unix_ms > configuration.properties.created_unix_ms;
+    });
+  }
+
   const VolumeStatus* find_live_status() const {
     const VolumeStatus* best = nullptr;
     for (const auto& [id, status] : latest) {
       const Configuration& configuration = status.configuration;
       if (configuration.is_deleted || configuration.generation == 0 || !is_match(configuration)) continue;
+      if (is_replaced_bucket(configuration)) continue;
       if (best == nullptr ||
           configuration.properties.created_unix_ms > best->configuration.properties.created_unix_ms) {
         best = &status;
@@ -103,7 +115,10 @@ Task<> Locator::run_search(std::shared_ptr<Search> search) {
   const Instant straggler_deadline = get_time() + kStragglerTimeout;
   while (!search->result && search->pending_count > 0 && co_await search->changed.wait_until(straggler_deadline)) {
   }
-  if (!search->result && search->find_live_status() == nullptr) co_await query_name_index(*search);
+  const VolumeStatus* live = search->find_live_status();
+  const bool needs_index =
+      live == nullptr || (!search->volume && live->configuration.properties.kind == VolumeKind::bucket);
+  if (!search->result && needs_index) co_await query_name_index(*search);
   while (!search->result && search->pending_count > 0) {
     const bool is_conclusive = search->find_live_status() != nullptr || !can_hide_volume(*search);
     if (is_conclusive && get_time() >= straggler_deadline) break;

@@ -8,7 +8,7 @@ namespace {
 class GatewayFault : public SimulatedFleet {
  protected:
   GatewayFault() {
-    start_cluster(7, 7, 0);
+    start_cluster(9, 9, 0);
     process.emplace(*cluster, "gateway");
     key = run_task(
               create_access_key(process->gateway->transport, *process->client, {AccessKey::Scope::tenant, {}, "acme"}))
@@ -91,6 +91,39 @@ TEST_F(GatewayFault, GetKeepsAVersionThatIsDeletedDuringAPartition) {
   EXPECT_TRUE(execute("data", bucket::ReadChunk{blob, {0, 1}}));
   cluster->simulator.run_for(10s);
   EXPECT_FALSE(execute("data", bucket::ReadChunk{blob, {0, 1}}));
+}
+
+TEST_F(GatewayFault, StaleRecordWhoseOtherMembersAreGoneHidesNoDisplacedBucket) {
+  std::set<std::string> spare_names;
+  for (const SimulatedHost& host : cluster->hosts) spare_names.insert(host.get_name());
+  const auto exclude_members = [&](std::string name) {
+    Configuration members = caller->run_task(find_volume(get_transport(), std::move(name))).value().get_configuration();
+    for (const Member& member : {members.owner, members.mirror, members.witness}) spare_names.erase(member.name);
+    return members;
+  };
+  const auto create_on_spares = [&](VolumeProperties properties) {
+    const VolumeSpec spec{std::move(properties), *spare_names.begin(), *spare_names.rbegin()};
+    return caller->run_task(create_volume(get_transport(), spec, "test"));
+  };
+  exclude_members("tenant_keys.acme");
+  ASSERT_TRUE(create_on_spares({"data", VolumeKind::bucket, 0, "acme"}));
+  const Configuration first = exclude_members("data");
+  cluster->simulator.run_for(5s);
+  SimulatedHost& witness = cluster->get_host(first.witness.name);
+  witness.crash(false);
+  ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "data", "test")));
+  ASSERT_TRUE(create_on_spares({"data", VolumeKind::bucket, 0, "acme"}));
+  ASSERT_TRUE(create_on_spares({"data", VolumeKind::block, kMiB}));
+  ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "data", "test")));
+  for (SimulatedHost& host : cluster->hosts) {
+    const ProcessContext context(caller->get_process());
+    if (caller->run_task(get_transport().call(host.get_name(), LocateRequest{.volume = first.volume})))
+      host.crash(false);
+  }
+  witness.start();
+  cluster->simulator.run_for(1s);
+  const auto state = execute("data", bucket::GetBucket{});
+  EXPECT_TRUE(state) << state.error().message;
 }
 
 TEST_F(GatewayFault, PutsAvoidADeadShardAndThenAddAnother) {
