@@ -14,6 +14,8 @@ namespace {
 // Above what both socket buffers hold with Linux's default limits. A peer that delivers this much was still writing.
 constexpr std::uint64_t kMaxBufferedSize = 16 * kMiB;
 constexpr std::size_t kMaxReadAheadSize = 2 * kMaxBufferedSize;
+// The stream's reader stops for good if all of its requests wait for a confirmation.
+constexpr Duration kReadAheadTimeout = 5s;
 constexpr std::size_t kChunkSize = 64 * kKiB;
 // Input of this size that has waited this long may have filled the receive window.
 constexpr int kMinWindowSize = 32 * kKiB;
@@ -33,12 +35,18 @@ PeerWatch::State PeerWatch::get_state() const {
 
 Task<bool> PeerWatch::confirm_open() {
   const std::uint64_t initial_read_size = read_size_;
+  std::uint64_t last_read_size = read_size_;
+  Instant progress_time = get_time();
   while (true) {
     const State state = get_state();
     if (state == State::open || state == State::closed) co_return state == State::open;
     if (read_size_ - initial_read_size > kMaxBufferedSize) co_return true;
-    if (state == State::has_input && !read_chunk()) co_return false;
-    co_await sleep_for(state == State::has_input ? 0ms : 1ms);
+    if (std::exchange(last_read_size, read_size_) != read_size_) progress_time = get_time();
+    const bool is_full = read_ahead_size_ >= kMaxReadAheadSize;
+    if (is_full && get_time() - progress_time >= kReadAheadTimeout) co_return false;
+    const bool can_read = state == State::has_input && !is_full;
+    if (can_read && !read_chunk()) co_return false;
+    co_await sleep_for(can_read ? 0ms : 1ms);
   }
 }
 
@@ -68,9 +76,8 @@ void PeerWatch::detect_stalled_input() {
   if (info.tcpi_last_data_recv * 1ms >= kStallThreshold) settle_deadline_ = now + kSettleInterval + info.tcpi_rtt * 2us;
 }
 
-// Returns false if the connection has failed, or the read-ahead is at its limit.
+// Returns false if the connection has failed.
 bool PeerWatch::read_chunk() {
-  if (read_ahead_size_ >= kMaxReadAheadSize) return false;
   detect_stalled_input();
   const Bytes chunk = Bytes::allocate(kChunkSize);
   const ssize_t count = ::recv(descriptor_, chunk.mutable_data(), chunk.size(), 0);
