@@ -4,7 +4,7 @@
 #include "backup/import.h"
 #include "client/snapshot_client.h"
 #include "fleet/snapshots.h"
-#include "io/task_pool.h"
+#include "io/partial_effect.h"
 #include "ownership/shards.h"
 
 namespace fhv::backup {
@@ -239,7 +239,8 @@ Task<Status> import_increment(Transport& transport, StreamInput& input, const St
   IncrementImporter importer(transport, *root, header);
   FHV_TRY(co_return, co_await importer.check_disk());
   const Configuration& configuration = (*root)->get_configuration();
-  if (header.size_bytes <= configuration.properties.size_bytes) {
+  const bool grows_disk = header.size_bytes > configuration.properties.size_bytes;
+  if (!grows_disk) {
     FHV_TRY(co_return, co_await input.verify_ahead(kVerifiedPrefixBytes));
   } else {
     // A disk cannot shrink, so everything that could refuse the stream precedes the growth.
@@ -250,8 +251,10 @@ Task<Status> import_increment(Transport& transport, StreamInput& input, const St
     FHV_TRY(co_return, co_await update_volume(transport, name, growth, std::move(initiator)));
   }
   // A client can have opened the disk while the input was awaited.
-  FHV_TRY(co_return, co_await importer.check_disk());
-  co_return co_await importer.run_import(&input);
+  Status status = co_await importer.check_disk();
+  if (status) status = co_await importer.run_import(&input);
+  if (status || !grows_disk) co_return status;
+  co_return make_partial_failure(status.error(), fmt::format("disk '{}' has grown, but the import failed", name));
 }
 
 }  // namespace fhv::backup

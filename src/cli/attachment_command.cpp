@@ -6,11 +6,13 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "client/block_client.h"
+#include "protocol/lease_messages.h"
 
 namespace fhv {
 namespace {
 
 constexpr Duration kRetryTimeout = 5s;
+constexpr Duration kProbeTimeout = 2s;
 
 using AttachmentChange = Task<Status> (block::DiskClient::*)();
 
@@ -60,6 +62,30 @@ Task<Status> release_attachment(const Arguments& arguments, Transport& transport
   return report_attachment(arguments, transport, &block::DiskClient::take_volume);
 }
 
+Task<Status> reset_attachment(const Arguments& arguments, Transport& transport) {
+  return report_attachment(arguments, transport, &block::DiskClient::reset_writers);
+}
+
+// Any node can become the owner, and one of version 0.2 drops the second holder. A tenant may not ask for a node's
+// version, but that version also lacks leases.
+Task<Status> check_second_holder_support(Transport& transport, std::string node_name) {
+  const Result<VolumeStatus> reply =
+      co_await transport.call(node_name, RenewOpenLeaseRequest{.is_open = false}, {.timeout = kProbeTimeout});
+  if (reply || reply.error().code != ErrorCode::unsupported) co_return Status();
+  co_return make_error(ErrorCode::unsupported, "a second holder needs every node to be upgraded, but node '{}' is not",
+                       node_name);
+}
+
+Task<Status> share_attachment(const Arguments& arguments, Transport& transport) {
+  std::vector<Task<Status>> checks;
+  for (const NodeEntry& node : transport.list_nodes())
+    checks.push_back(check_second_holder_support(transport, node.name));
+  for (const Status& status : co_await await_all(std::move(checks))) {
+    if (!status) co_return status;
+  }
+  co_return co_await admit_holder<&block::DiskClient::share_volume>(arguments, transport);
+}
+
 Parameter create_holder_parameter() {
   return {.name = "--holder", .help = "The name given to 'gateway nbd --exclusive'", .is_required = true};
 }
@@ -82,13 +108,20 @@ const CommandRegistration kShare({
     .name = "attachment share",
     .summary = "Admit a second holder of a block volume, for a live migration",
     .parameters = {create_name_parameter(), create_holder_parameter()},
-    .run = run_with_transport<admit_holder<&block::DiskClient::share_volume>, Identity::Role::tenant>,
+    .run = run_with_transport<share_attachment, Identity::Role::tenant>,
 });
 
 const CommandRegistration kRelease({.name = "attachment release",
                                     .summary = "Fence the holders of a block volume, and make it shared",
                                     .parameters = {create_name_parameter()},
                                     .run = run_with_transport<release_attachment, Identity::Role::tenant>});
+
+const CommandRegistration kReset({
+    .name = "attachment reset",
+    .summary = "Declare that every NBD client of a block volume has stopped; the holders stay",
+    .parameters = {create_name_parameter()},
+    .run = run_with_transport<reset_attachment, Identity::Role::tenant>,
+});
 
 }  // namespace
 }  // namespace fhv

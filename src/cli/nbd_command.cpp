@@ -49,7 +49,8 @@ const CommandRegistration kNbdGateway({
         {{.name = "--listen", .help = "HOST:PORT or unix:PATH", .type = ValueType::address, .is_required = true},
          make_retry_parameter("closing the connection"),
          {.name = "--allow",
-          .help = "An address or network, such as 10.1.0.0/16, that may connect; required beyond loopback",
+          .help = "An address or network, such as 10.1.0.0/16, that may connect; required beyond loopback, and for "
+                  "other users on it",
           .type = ValueType::address,
           .is_repeated = true},
          {.name = "--export", .help = "Serve only this volume and its snapshots (default: all)", .is_repeated = true},

@@ -4,6 +4,7 @@
 
 #include "base/try.h"
 #include "cli/command.h"
+#include "cli/deletion.h"
 #include "cli/output.h"
 #include "cli/units.h"
 #include "fleet/snapshots.h"
@@ -48,12 +49,9 @@ Task<Status> run_delete(const Arguments& arguments, Transport& transport) {
     FHV_TRY_VALUE(co_return, path, snapshot::parse_snapshot_path(text));
     paths.push_back(std::move(path));
   }
-  for (const snapshot::SnapshotPath& path : paths) {
-    FHV_TRY(co_return, co_await snapshot::delete_snapshot(transport, path, arguments.has_value("--force")));
-    if (!arguments.is_json) print_line("Deleted " + format_snapshot_path(path));
-  }
-  if (arguments.is_json) print_json({{"deleted", arguments.get_list(kPathArgument)}});
-  co_return Status();
+  co_return co_await delete_in_order(arguments, arguments.get_list(kPathArgument), [&](std::size_t index) {
+    return snapshot::delete_snapshot(transport, paths[index], arguments.has_value("--force"));
+  });
 }
 
 Task<Status> run_restore(const Arguments& arguments, Transport& transport) {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/try.h"
+#include "cli/deletion.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/volumes.h"
@@ -101,12 +102,10 @@ Task<Status> run_limit(const Arguments& arguments, Transport& transport) {
 }
 
 Task<Status> run_delete(const Arguments& arguments, Transport& transport) {
-  for (const std::string& name : arguments.get_list("NAME")) {
-    FHV_TRY(co_return, co_await delete_user_volume(transport, name, arguments.has_value("--force"), get_initiator()));
-    if (!arguments.is_json) print_line("Deleted " + name);
-  }
-  if (arguments.is_json) print_json({{"deleted", arguments.get_list("NAME")}});
-  co_return Status();
+  const std::vector<std::string> names = arguments.get_list("NAME");
+  co_return co_await delete_in_order(arguments, names, [&](std::size_t index) {
+    return delete_user_volume(transport, names[index], arguments.has_value("--force"), get_initiator());
+  });
 }
 
 // Yields nullopt for a volume without data shards.
@@ -185,7 +184,7 @@ const CommandRegistration kDelete({
     .summary = "Delete volumes and their data, stopping at the first failure",
     .parameters = {{.name = "NAME", .help = "The volumes", .is_required = true, .is_repeated = true},
                    {.name = "--force",
-                    .help = "Also if a client has it open, or it has snapshots",
+                    .help = "Also if a client may use it, or it has snapshots",
                     .type = ValueType::flag}},
     .run = run_with_transport<run_delete>,
 });

@@ -2,7 +2,7 @@
 
 #include "base/try.h"
 #include "client/snapshot_client.h"
-#include "io/task_pool.h"
+#include "io/partial_effect.h"
 
 namespace fhv::block {
 namespace {
@@ -40,12 +40,21 @@ Task<Result<DiskDescription>> describe_disk(VolumeClient& volume, Duration attac
   co_return co_await execute_command<DiskDescription>(volume, Describe{});
 }
 
-// A refusal of one part does not show that the request had no effect (R10).
-Task<Status> await_concurrent_parts(std::vector<Task<Status>> parts) {
-  Status status = co_await await_first_failure(std::move(parts), kMaxConcurrentShardCount);
-  if (!status && is_retryable(status.error()) && status.error().code != ErrorCode::conflict)
-    status.error().code = ErrorCode::unknown;
+Task<Status> run_part(Task<Status> part, Status& unknown_outcome) {
+  Status status = co_await part;
+  if (!status && is_outcome_unknown(status.error().code)) unknown_outcome = status;
   co_return status;
+}
+
+// A refusal of one part does not show that the request had no effect (R10). A final error such as `no_space` stays,
+// since a resend would get it again, unless another part can still take effect.
+Task<Status> await_concurrent_parts(std::vector<Task<Status>> parts) {
+  Status unknown_outcome;
+  for (Task<Status>& part : parts) part = run_part(std::move(part), unknown_outcome);
+  Status status = co_await await_first_failure(std::move(parts), kMaxConcurrentShardCount);
+  if (!unknown_outcome) co_return unknown_outcome;
+  if (status || !is_retryable(status.error()) || status.error().code == ErrorCode::conflict) co_return status;
+  co_return make_partial_failure(status.error(), "the request spans shards");
 }
 
 Task<Status> await_parts(std::vector<Task<Status>> parts) {
@@ -68,7 +77,8 @@ DiskClient::DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder,
       description_(std::move(description)),
       properties_(volume_->get_configuration().properties),
       shards_(snapshot_ ? snapshot_->shard_count : count_shards(properties_)),
-      open_epoch_(description_.attachment.epoch) {
+      open_epoch_(description_.attachment.epoch),
+      reader_epoch_(std::max(open_epoch_, description_.reader_epoch)) {
   shards_.front().volume = volume_;
 }
 
@@ -132,7 +142,14 @@ Task<Status> DiskClient::describe_shard(std::uint32_t index) {
   co_return Status();
 }
 
+// A shard that was down during the deletion serves until an orchestrator deletes it.
+Status DiskClient::check_root_exists() const {
+  if (!volume_->get_configuration().is_deleted) return {};
+  return make_error(ErrorCode::not_found, "volume '{}' was deleted", properties_.name);
+}
+
 Task<Status> DiskClient::open_shard(std::uint32_t index) {
+  FHV_TRY(co_return, check_root_exists());
   if (shards_[index].volume) co_return Status();
   FHV_TRY_VALUE(co_return, shard, co_await volume_->open_shard(get_shard_id(get_volume_id(), properties_, index)));
   shards_[index].volume = std::move(shard);
@@ -149,13 +166,33 @@ Result<ShardRange> DiskClient::find_range(std::uint64_t offset, std::uint64_t le
   return find_shard_range(properties_, offset, length);
 }
 
-void DiskClient::bind_connection(CallerConnection& connection, ProcessId process) {
+void DiskClient::bind_connection(CallerConnection& connection, ProcessId process, WriterId writer) {
   process_ = process;
+  writer_ = writer;
   connection_ = &connection;
   for (const Shard& shard : shards_) {
     if (shard.volume) shard.volume->record_base(connection);
   }
   open_hold_ = volume_->hold_open();
+}
+
+Task<> DiskClient::record_joining_writer() {
+  if (!writer_ || !is_writable() || std::ranges::all_of(description_.writers, &Writer::is_fenced)) co_return;
+  // The record of an address can belong to another of its clients, and must then outlast this one.
+  if (!process_ && std::ranges::count(description_.writers, writer_, &Writer::id) != 0) co_return;
+  may_have_recorded_writer_ = true;
+  const Command command = RecordWriter{{writer_, holder_, static_cast<bool>(process_)}};
+  co_await volume_->execute({.command = encode(command), .is_mutation = true});
+}
+
+Task<Status> DiskClient::remove_writer(std::function<bool()> is_closed) {
+  FHV_TRY_VALUE(co_return, description, co_await execute_command<DiskDescription>(*volume_, Describe{}));
+  for (const Writer& writer : description.writers) {
+    if (writer.id != writer_ || writer.holder != holder_ || writer.is_fenced || !is_closed()) continue;
+    const Command command = RemoveWriter{writer};
+    FHV_TRY(co_return, co_await volume_->execute({.command = encode(command), .is_mutation = true}));
+  }
+  co_return Status();
 }
 
 Task<Status> DiskClient::attach_writer() {
@@ -166,24 +203,39 @@ Task<Status> DiskClient::attach_writer() {
   };
   const std::unique_ptr<DiskClient, decltype(finish_attach)> guard(this);
 
-  FHV_TRY(co_return, co_await change_attachment(Attach{holder_, false, open_epoch_, process_}));
+  may_have_recorded_writer_ = true;
+  FHV_TRY(co_return, co_await change_attachment(Attach{holder_, false, open_epoch_, process_, writer_}));
   // Such an owner does not record which connections precede a claim, so exclusive ones attach when they open.
   if (!description_.tracks_admission && !holder_.empty()) open_epoch_ = description_.attachment.epoch;
   if (!is_writable()) co_return make_fenced_error();
-  FHV_TRY(co_return, co_await spread_attachment());
+  // The connection then stays admitted if a later owner, of version 0.2, drops Attachment::admission_epoch.
+  open_epoch_ = description_.attachment.epoch;
+  if (description_.attachment.unspread_epoch != 0) {
+    FHV_TRY(co_return, co_await spread_attachment());
+  }
   is_attached_ = true;
   co_return Status{};
 }
 
-Task<Status> DiskClient::take_volume() {
-  FHV_TRY(co_return, co_await change_attachment(Attach{holder_, true}));
-  co_return co_await spread_attachment();
+Task<Status> DiskClient::take_volume() { return fence_writers(Attach{holder_, true}); }
+
+Task<Status> DiskClient::reset_writers() { return fence_writers(ResetWriters{}); }
+
+// It also spreads a change that fences nobody on the root, since after an accepted loss a shard can have other holders.
+Task<Status> DiskClient::fence_writers(Command command) {
+  FHV_TRY(co_return, co_await change_attachment(std::move(command)));
+  if (!is_sharded(volume_->get_configuration().properties)) co_return Status();
+  const Status spread = co_await spread_attachment();
+  if (spread) co_return Status();
+  co_return make_partial_failure(
+      spread.error(),
+      fmt::format("the attachment of volume '{}' has changed, but not on every shard, so repeat the command",
+                  properties_.name));
 }
 
 // Completes a takeover, also one whose client has crashed. The map is at least as recent as the attachment.
 Task<Status> DiskClient::spread_attachment() {
   const Attachment attachment = description_.attachment;
-  if (attachment.unspread_epoch == 0) co_return Status();
   const VolumeProperties& root = volume_->get_configuration().properties;
   std::vector<Task<Status>> fences;
   for (std::uint32_t index = 1; index < count_shards(root); ++index)
@@ -226,7 +278,7 @@ Task<Result<Bytes>> DiskClient::read_range(std::uint64_t offset, std::uint64_t l
 }
 
 std::optional<std::uint64_t> DiskClient::get_reader_epoch() const {
-  return snapshot_ ? std::nullopt : std::optional(open_epoch_);
+  return snapshot_ ? std::nullopt : std::optional(reader_epoch_);
 }
 
 Task<Status> DiskClient::read_part(ShardRange range, ByteChain& data) {
@@ -254,6 +306,7 @@ Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification 
     }
 
     command.epoch = description_.attachment.epoch;
+    command.known_loss = shard.known_loss;
     command.attachment.reset();
     if (index > 0 && shard.epoch != command.epoch) command.attachment = description_.attachment;
     Result<IoReply> reply = co_await shard.volume->execute(
@@ -263,7 +316,11 @@ Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification 
     if (reply->result.empty()) co_return Status{};
     FHV_TRY_VALUE(co_return, attachment, decode<Attachment>(reply->result));
     shard.epoch = attachment.epoch;
-    if (index == 0 && attachment.epoch < command.epoch) {
+    if (attachment.unconfirmed_loss != 0) {
+      FHV_TRY_VALUE(co_return, root, co_await execute_command<DiskDescription>(*volume_, Describe{}));
+      adopt_attachment(std::move(root.attachment));
+      shard.known_loss = attachment.unconfirmed_loss;
+    } else if (index == 0 && attachment.epoch < command.epoch) {
       // An accepted loss has returned the root to an earlier attachment.
       description_.attachment = std::move(attachment);
       is_attached_ = false;
@@ -329,6 +386,11 @@ std::unexpected<Error> DiskClient::make_fenced_error() const {
     return make_error(ErrorCode::fenced,
                       "holder '{}' has lost volume '{}'; only `fhv attachment take` or `share` readmits it", holder_,
                       name);
+  }
+  if (holder.empty() && !holder_.empty() && description_.attachment.fenced_holders.size() >= kMaxListLength) {
+    return make_error(ErrorCode::fenced,
+                      "volume '{}' has fenced {} or more holders; only `fhv attachment take` admits '{}'", name,
+                      kMaxListLength, holder_);
   }
   if (holder.empty() || holder == holder_) {
     return make_error(ErrorCode::fenced, "volume '{}' was restored, or its holder changed, after this client opened it",

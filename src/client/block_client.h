@@ -34,13 +34,22 @@ class DiskClient {
   // after `timeout` at the latest, and continues in the background.
   Task<> prepare_shards(Duration timeout);
   // Makes the volume count as open. Modifications then carry `connection`, which must outlive them (see IoCall).
-  void bind_connection(CallerConnection& connection, ProcessId process = {});
+  void bind_connection(CallerConnection& connection, ProcessId process = {}, WriterId writer = {});
+  // Records the bound writer before its first write if the disk has others. It can be the destination of a live
+  // migration, which takes over their cache. A failure leaves that to the first write.
+  Task<> record_joining_writer();
+  // True if this client has sent a command that records its writer.
+  bool may_have_recorded_writer() const { return may_have_recorded_writer_; }
+  // Removes the record of the bound writer, if `is_closed` holds after the record has been read.
+  Task<Status> remove_writer(std::function<bool()> is_closed);
 
   // Raises the epoch, and claims a volume that has no holder. The first modification calls this unless the caller has.
   Task<Status> attach_writer();
   // Fences every other holder, or all of them if this client's holder name is empty. Success means that every shard
-  // has.
+  // has. Any failure after the root's change is `unknown`.
   Task<Status> take_volume();
+  // Runs ResetWriters, with the results of take_volume.
+  Task<Status> reset_writers();
   // Makes this client's holder the second one.
   Task<Status> share_volume();
 
@@ -60,6 +69,7 @@ class DiskClient {
   struct Shard {
     std::shared_ptr<VolumeClient> volume;  // Null until it has been located.
     std::uint64_t epoch = 0;               // Of the attachment that it is known to have.
+    Generation known_loss = 0;             // As in Write.
   };
 
   Result<ShardRange> find_range(std::uint64_t offset, std::uint64_t length) const;
@@ -69,7 +79,9 @@ class DiskClient {
   Task<Status> read_part(ShardRange range, ByteChain& data);
   template <typename Modification>
   Task<Status> execute_modification(std::uint32_t index, Modification command, Bytes data);
+  Task<Status> fence_writers(Command command);
   Task<Status> spread_attachment();
+  Status check_root_exists() const;
   Task<Status> change_attachment(Command command);
   void adopt_attachment(Attachment attachment);
   std::unexpected<Error> make_fenced_error() const;
@@ -82,8 +94,11 @@ class DiskClient {
   // growth may have fenced.
   const VolumeProperties properties_;
   std::vector<Shard> shards_;  // By index, from the root on.
-  std::uint64_t open_epoch_;
+  std::uint64_t open_epoch_;   // For writing. Each successful attach renews it.
+  const std::uint64_t reader_epoch_;
   ProcessId process_;
+  WriterId writer_;
+  bool may_have_recorded_writer_ = false;
   bool is_attached_ = false;
   bool is_attaching_ = false;
   Signal attach_finished_;

@@ -1,6 +1,15 @@
 #include "client/open_lease.h"
 
+#include <array>
+
 namespace fhv {
+namespace {
+
+std::array<std::string, 3> list_member_names(const Configuration& configuration) {
+  return {configuration.owner.name, configuration.mirror.name, configuration.witness.name};
+}
+
+}  // namespace
 
 std::shared_ptr<void> OpenLease::acquire_hold() {
   if (hold_count_++ == 0) changed_.notify_all();
@@ -14,23 +23,24 @@ void OpenLease::renew_once() {
   const Instant now = get_time();
   if (now < next_single_renewal_time_) return;
   next_single_renewal_time_ = now + kLeaseRenewalInterval;
-  scope_.spawn(send_renewal(tracker_.get_configuration().owner.name, /*is_open=*/true));
+  for (std::string& name : list_member_names(tracker_.get_configuration()))
+    scope_.spawn(send_renewal(std::move(name), /*is_open=*/true));
 }
 
 Task<> OpenLease::run_renewals() {
-  std::map<std::string, Instant> last_times_as_copy;
+  std::map<std::string, Instant> last_times_as_member;
   do {
     const Configuration& configuration = tracker_.get_configuration();
     const bool is_open = hold_count_ > 0 && !configuration.is_deleted;
     const Instant now = get_time();
-    last_times_as_copy[configuration.owner.name] = last_times_as_copy[configuration.mirror.name] = now;
-    std::erase_if(last_times_as_copy, [&](const auto& entry) {
+    for (const std::string& name : list_member_names(configuration)) last_times_as_member[name] = now;
+    std::erase_if(last_times_as_member, [&](const auto& entry) {
       const bool is_kept = is_open && now - entry.second < kLeaseDuration;
       scope_.spawn(send_renewal(entry.first, is_kept));
       return !is_kept;
     });
     if (is_open) co_await changed_.wait_for(kLeaseRenewalInterval);
-  } while (!last_times_as_copy.empty());
+  } while (!last_times_as_member.empty());
   is_running_ = false;
 }
 

@@ -12,7 +12,7 @@ class OpenLease {
       : transport_(transport), tracker_(tracker), lease_scope_(scope) {}
   // The result must not outlive this object.
   std::shared_ptr<void> acquire_hold();
-  // Renews the lease at the owner without a hold, unless it has just done so.
+  // Renews the lease without a hold, unless it has just done so.
   void renew_once();
   bool is_idle() const { return hold_count_ == 0 && scope_.is_empty(); }
 

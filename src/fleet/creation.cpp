@@ -19,6 +19,7 @@
 #include "fleet/scan.h"
 #include "fleet/shards.h"
 #include "fleet/volumes.h"
+#include "io/partial_effect.h"
 #include "ownership/bucket_names.h"
 #include "placement/placement.h"
 #include "protocol/claim_messages.h"
@@ -42,6 +43,7 @@ struct Item {
   const VolumeSpec* spec = nullptr;
   Status* result = nullptr;
   Configuration claim;
+  bool has_renamed_bucket = false;
 };
 
 using Items = std::vector<Item*>;
@@ -232,6 +234,16 @@ class BatchCreator {
       : transport_(transport), initiator_(std::move(initiator)), content_(content) {}
 
   Task<> create_batch(Items items) {
+    co_await run_attempts(items);
+    for (Item* item : select_items(items, false)) {
+      if (!item->has_renamed_bucket) continue;
+      *item->result = make_partial_failure(
+          item->result->error(), fmt::format("a tenant's bucket is now the volume '{}', but the creation failed",
+                                             make_displaced_name(item->spec->properties.name)));
+    }
+  }
+
+  Task<> run_attempts(Items items) {
     std::optional<Instant> deadline;
     for (Duration backoff = 10ms;; backoff = std::min(2 * backoff, kMaxBackoff)) {
       const Instant start_time = get_time();
@@ -271,6 +283,7 @@ class BatchCreator {
     const NodeTable nodes = std::move(view.nodes);
     if (!std::exchange(has_audited_, true)) co_await audit_records(transport_, nodes);
     co_await open_name_index(select_items(items, true), nodes);
+    co_await enable_initial_features(transport_, nodes);
     Status shard_support;
     if (std::ranges::any_of(select_items(items, true), [](const Item* item) { return uses_sharding(*item->spec); }))
       shard_support = co_await enable_feature(transport_, nodes, FeatureLevel::shards, "sharding");
@@ -381,10 +394,14 @@ class BatchCreator {
       const Configuration& bucket = root->second.configuration;
       const bool is_in_use = bucket.generation > 0 && !bucket.is_deleted && root->second.state != VolumeState::unknown;
       if (!is_in_use || !(can_displace(bucket.properties) || is_displaced_name(bucket.properties.name))) continue;
-      const Status displaced = co_await displace_bucket(transport_, view, bucket.volume, initiator_);
-      *found->second->result =
-          displaced ? make_error(ErrorCode::busy, "a tenant's bucket still has the name '{}'", found->first)
-                    : displaced;
+      Item& item = *found->second;
+      Placement placement(view.nodes);
+      const Result<Configuration> placed = place_volume(*item.spec, id, view.nodes, placement, nullptr);
+      Status displaced = placed ? Status() : std::unexpected(placed.error());
+      if (placed)
+        displaced = co_await displace_bucket(transport_, view, bucket.volume, initiator_, item.has_renamed_bucket);
+      *item.result = displaced ? make_error(ErrorCode::busy, "a tenant's bucket still has the name '{}'", found->first)
+                               : displaced;
       items_by_name.erase(found);
     }
   }

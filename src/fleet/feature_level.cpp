@@ -14,25 +14,39 @@ Status require_feature_level(const NodeTable& nodes, FeatureLevel level, std::st
   return nodes.require_any_answer();
 }
 
-Task<Status> enable_feature(Transport& transport, const NodeTable& nodes, FeatureLevel level,
-                            std::string feature_name) {
-  FHV_TRY(co_return, require_feature_level(nodes, level, feature_name));
-  std::vector<NodeEntry> entries;
+Status require_upgraded_programs(const NodeTable& nodes, FeatureLevel level, std::string_view feature_name) {
+  FHV_TRY(return, require_feature_level(nodes, level, feature_name));
   for (const NodeView& node : nodes) {
     if (!node.status) continue;
     if (const auto& caller = node.status->outdated_caller; caller && caller->feature_level < level) {
-      co_return make_error(
-          ErrorCode::unsupported,
-          "{} needs every gateway and orchestrator to be upgraded, but an earlier version is connected "
-          "to node '{}' from host '{}' with credential '{}'",
-          feature_name, node.entry.name, caller->host, caller->credential_name);
+      return make_error(ErrorCode::unsupported,
+                        "{} needs every gateway and orchestrator to be upgraded, but an earlier version is connected "
+                        "to node '{}' from host '{}' with credential '{}'",
+                        feature_name, node.entry.name, caller->host, caller->credential_name);
     }
-    if (node.status->intent.enabled_feature_level < level) entries.push_back(node.entry);
+  }
+  return {};
+}
+
+Task<Status> enable_feature(Transport& transport, const NodeTable& nodes, FeatureLevel level,
+                            std::string feature_name) {
+  FHV_TRY(co_return, require_upgraded_programs(nodes, level, feature_name));
+  std::vector<NodeEntry> entries;
+  for (const NodeView& node : nodes) {
+    if (node.status && node.status->intent.enabled_feature_level < level) entries.push_back(node.entry);
   }
   // A node that misses this adopts the level at its next start or from the next call. Until then it refuses only the
   // scans that would return a record of the feature, so an earlier program sees at most what a partition would show it.
   if (!entries.empty()) co_await set_intent(transport, std::move(entries), {.enabled_feature_level = level});
   co_return Status();
+}
+
+Task<> enable_initial_features(Transport& transport, const NodeTable& nodes) {
+  const auto is_unused = [](const NodeView& node) {
+    return node.status && node.status->owner_count + node.status->mirror_count + node.status->witness_count == 0;
+  };
+  if (std::ranges::all_of(nodes, is_unused))
+    co_await enable_feature(transport, nodes, FeatureLevel::snapshots, "a snapshot");
 }
 
 }  // namespace fhv

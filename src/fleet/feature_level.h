@@ -11,9 +11,16 @@ namespace fhv {
 // configurations that use the feature, and so stays unresponsive for those volumes.
 Status require_feature_level(const NodeTable& nodes, FeatureLevel level, std::string_view feature_name);
 
+// The same, and also if a program below `level` is connected to one of `nodes`.
+Status require_upgraded_programs(const NodeTable& nodes, FeatureLevel level, std::string_view feature_name);
+
 // To be called before a volume starts to use a feature that earlier gateways, orchestrators or commands lack
-// (get_required_feature_level). Fails like require_feature_level, and also if such a program is connected to a node.
+// (get_required_feature_level). Fails like require_upgraded_programs.
 // Otherwise it stores `level` on the nodes, which from then on refuse the scans of such programs.
 Task<Status> enable_feature(Transport& transport, const NodeTable& nodes, FeatureLevel level, std::string feature_name);
+
+// For a creator. A fleet without volumes serves no earlier program, so if all its nodes answer, this enables
+// snapshots. They then do not wait for an unresponsive node's version.
+Task<> enable_initial_features(Transport& transport, const NodeTable& nodes);
 
 }  // namespace fhv

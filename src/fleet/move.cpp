@@ -5,7 +5,7 @@
 
 #include "base/try.h"
 #include "fleet/shards.h"
-#include "io/task_pool.h"
+#include "io/partial_effect.h"
 #include "protocol/client_messages.h"
 
 namespace fhv {
@@ -182,13 +182,22 @@ Task<Result<VolumeView>> move_volume(Transport& transport, MoveRequest request, 
     for (std::size_t index = 0; index < set.get_shards().size(); ++index, shard_request.generation.reset()) {
       // The move of a shard that no node reported fails, since it may have a copy there.
       const VolumeView& shard = *set.get_shards()[index];
-      if (!is_reported(shard) || has_copy_on(shard.configuration, shard_request.source_name))
-        moves.push_back(move_shard(transport, root, index, shard_request, observer, result));
+      if (is_reported(shard) && !has_copy_on(shard.configuration, shard_request.source_name)) continue;
+      // Its move would be a swap, which leaves a copy on the source.
+      if (has_copy_on(shard.configuration, request.destination_name)) {
+        co_return make_refusal(
+            ErrorCode::wrong_state, shard,
+            fmt::format("node '{}' already has a copy of volume '{}': move that shard with --shard {}",
+                        request.destination_name, get_display_name(shard.configuration.properties), index));
+      }
+      moves.push_back(move_shard(transport, root, index, shard_request, observer, result));
     }
   }
   if (moves.empty())
     moves.push_back(move_shard(transport, root, request.shard_index.value_or(0), request, observer, result));
-  FHV_TRY(co_return, co_await await_first_failure(std::move(moves), kMaxConcurrentMoveCount));
+  FHV_TRY(co_return,
+          co_await await_changes(std::move(moves), kMaxConcurrentMoveCount,
+                                 fmt::format("only some shards of volume '{}' have moved", request.volume_name)));
   co_return result;
 }
 

@@ -54,13 +54,30 @@ Task<Result<Catalog>> poll_catalog(VolumeClient& root, std::string subject, Pred
   }
 }
 
-Task<Status> check_unused(Transport& transport, const VolumeClient& root, LeaseScope scope, std::string subject) {
-  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, root.get_configuration().properties.name));
-  const std::optional<std::string> user_name = co_await find_lease_user(transport, located.get_volume(), scope);
-  if (!user_name) co_return Status();
-  co_return make_refusal(ErrorCode::busy, located.get_volume(),
-                         fmt::format("{} is open in a gateway or a mount with the credential '{}'; stop its client{}",
-                                     subject, *user_name, scope.cut != 0 ? ", or pass --force" : ""));
+// A snapshot leaves no mark in the configuration, so a member of version 0.2 would stay one, and fail as a copy. An
+// unresponsive member is known to be upgraded only if the fleet has stored the level, which needs every node's answer.
+Task<Status> check_snapshot_support(Transport& transport, const std::string& volume_name) {
+  const ScanOptions options{.names = {volume_name}, .waits_for_all = true};
+  const FleetView view = co_await scan_fleet(transport, options);
+  FHV_TRY(co_return, require_feature_level(view.nodes, FeatureLevel::snapshots, "a snapshot"));
+  const auto has_level = [](const NodeView& node) {
+    return node.status && node.status->intent.enabled_feature_level >= FeatureLevel::snapshots;
+  };
+  if (std::ranges::any_of(view.nodes, has_level)) co_return Status();
+  const std::vector<std::string> missing_names = view.nodes.list_missing_names();
+  // This fails while an earlier gateway is connected, which does no harm to a snapshot.
+  if (missing_names.empty()) co_await enable_feature(transport, view.nodes, FeatureLevel::snapshots, "a snapshot");
+  for (const VolumeView* shard : list_live_volumes(view)) {
+    for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
+      const std::string& name = get_member(shard->configuration, role).name;
+      if (std::ranges::count(missing_names, name) == 0) continue;
+      co_return make_error(ErrorCode::unreachable,
+                           "the first snapshot needs the version of node '{}', a member of volume '{}', which does not "
+                           "answer: start it, drain it, or let an orchestrator replace it",
+                           name, get_display_name(shard->configuration.properties));
+    }
+  }
+  co_return Status();
 }
 
 // The owner refuses too, but with an error that a client retries, since a restore ends by itself. An open import lasts
@@ -94,11 +111,19 @@ Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, c
   FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog_from_any_version(transport, root));
   FHV_TRY_VALUE(co_return, source, select_snapshot(catalog, path));
   FHV_TRY(co_return, check_no_open_import(catalog, path));
-  // The clients of a restore in progress are fenced already.
-  if (!catalog.state.restore) {
+  const std::optional<PendingRestore>& restore = catalog.state.restore;
+  if (!restore) {
+    FHV_TRY_VALUE(co_return, shard, co_await execute_command(root, DescribeShard{}));
     FHV_TRY(co_return, co_await check_restorable(transport, root, source));
+    co_return co_await execute_command(root, Restore{source.name, source.id, shard.last_restore});
   }
-  co_return co_await execute_command(root, Restore{source.name, source.id});
+  if (!restore->pending_import && restore->source.id == source.id) co_return restore->number;
+  if (!restore->failure) {
+    co_return make_error(ErrorCode::busy, "the restore of '{}' has not finished",
+                         format_snapshot_path({path.volume_name, restore->source.name}));
+  }
+  // The clients of a restore in progress are fenced already.
+  co_return co_await execute_command(root, Restore{source.name, source.id, restore->number, /*is_restoring=*/true});
 }
 
 }  // namespace
@@ -116,8 +141,7 @@ Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath pa
   FHV_TRY(co_return, check_no_open_import(initial_catalog, path));
   // Only a volume's first snapshot waits for the whole fleet.
   if (initial_catalog.state.last_number == 0) {
-    const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
-    FHV_TRY(co_return, require_feature_level(nodes, FeatureLevel::snapshots, "a snapshot"));
+    FHV_TRY(co_return, co_await check_snapshot_support(transport, path.volume_name));
   }
   FHV_TRY(co_return, co_await execute_command(*root.volume, Create{path.snapshot_name, id}));
 
@@ -145,8 +169,9 @@ Task<Status> delete_snapshot(Transport& transport, SnapshotPath path, bool is_fo
     FHV_TRY(co_return, check_no_open_import(catalog, path));
   }
   if (!is_forced && is_complete(snapshot)) {
-    FHV_TRY(co_return, co_await check_unused(transport, *root.volume, {.cut = snapshot.cut},
-                                             fmt::format("snapshot '{}'", format_snapshot_path(path))));
+    FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, path.volume_name));
+    FHV_TRY(co_return,
+            co_await check_snapshot_unused(transport, std::move(located), snapshot.cut, format_snapshot_path(path)));
   }
   FHV_TRY(co_return, co_await execute_command(*root.volume, Delete{snapshot.name, snapshot.id}));
   co_return Status();
@@ -154,11 +179,8 @@ Task<Status> delete_snapshot(Transport& transport, SnapshotPath path, bool is_fo
 
 Task<Status> check_restorable(Transport& transport, VolumeClient& root, SnapshotInfo source) {
   FHV_TRY(co_return, co_await check_shards_restorable(root, source));
-  for (const bool is_stateless : {false, true}) {
-    FHV_TRY(co_return, co_await check_unused(transport, root, {.is_stateless = is_stateless},
-                                             fmt::format("volume '{}'", root.get_configuration().properties.name)));
-  }
-  co_return Status();
+  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, root.get_configuration().properties.name));
+  co_return co_await check_content_replaceable(transport, std::move(located));
 }
 
 Task<Result<CutNumber>> begin_restore(Transport& transport, SnapshotPath path) {

@@ -1,35 +1,95 @@
 #include "fleet/usage.h"
 
+#include "base/try.h"
+#include "fleet/feature_level.h"
+#include "protocol/lease_messages.h"
+
 namespace fhv {
 namespace {
 
-Task<std::optional<std::string>> query_user(Transport& transport, std::string node_name,
-                                            CheckOpenLeasesRequest request) {
-  const Result<OpenLeaseReply> reply = co_await transport.call(node_name, request, {.timeout = kLeaseDuration + 2s});
-  co_return reply ? reply->user_name : std::nullopt;
+// Sets `owner_status` if the request is for the owner and fails. Other nodes can be down for good.
+Task<std::optional<std::string>> query_user(Transport& transport, std::string node_name, CheckOpenLeasesRequest request,
+                                            Status& owner_status) {
+  Result<OpenLeaseReply> reply = co_await transport.call(node_name, request, {.timeout = kLeaseDuration + 2s});
+  if (reply) co_return reply->user_name;
+  if (is_outcome_unknown(reply.error().code)) reply.error().code = ErrorCode::unreachable;  // It changes nothing.
+  if (request.is_for_owner) owner_status = std::unexpected(std::move(reply.error()));
+  co_return std::nullopt;
+}
+
+Task<Status> query_leases(Transport& transport, const VolumeView& volume, const std::vector<LeaseScope>& scopes,
+                          const std::string& subject) {
+  const Configuration& configuration = volume.configuration;
+  std::set<std::string> node_names{configuration.owner.name};
+  for (const RecordSummary& record : volume.records) node_names.insert(record.node.name);
+  Status owner_status;
+  std::vector<Task<std::optional<std::string>>> queries;
+  for (const std::string& name : node_names) {
+    for (const LeaseScope& scope : scopes) {
+      const CheckOpenLeasesRequest request{configuration.volume, scope, name == configuration.owner.name};
+      queries.push_back(query_user(transport, name, request, owner_status));
+    }
+  }
+  for (const std::optional<std::string>& user_name : co_await await_all(std::move(queries))) {
+    if (!user_name) continue;
+    co_return make_error(ErrorCode::busy,
+                         "{} is open in a gateway or a mount with the credential '{}'; stop its client", subject,
+                         *user_name);
+  }
+  if (!owner_status && owner_status.error().code != ErrorCode::busy) {
+    std::string& message = owner_status.error().message;
+    message = fmt::format("owner {} has not confirmed that {} is unused: {}; repeat the command once it serves",
+                          configuration.owner.name, subject, message);
+  }
+  co_return owner_status;
+}
+
+Task<Status> check_unused(Transport& transport, LocatedVolume located, std::vector<LeaseScope> scopes,
+                          std::string subject) {
+  // The search can have ended before the witness answered, which alone knows the clients that it relays.
+  if (const Configuration configuration = located.get_configuration();
+      find_record(located.get_volume(), configuration.witness.id) == nullptr) {
+    Result<LocatedVolume> found =
+        co_await find_volume(transport, configuration.properties.name, configuration.witness.name);
+    if (found && found->id == located.id) located = std::move(*found);
+  }
+  Status status = co_await query_leases(transport, located.get_volume(), scopes, subject);
+  for (GenerationRetry retry; !status && co_await retry.prepare_retry(transport, located, status.error());)
+    status = co_await query_leases(transport, located.get_volume(), scopes, subject);
+  if (status || status.error().code != ErrorCode::busy) co_return status;
+  co_return make_refusal(ErrorCode::busy, located.get_volume(), std::move(status.error().message));
+}
+
+Task<Status> check_content_unused(Transport& transport, LocatedVolume located, FeatureLevel level, std::string action) {
+  FHV_TRY(co_return, require_upgraded_programs(located.view.nodes, level, action));
+  std::string subject = fmt::format("volume '{}'", located.get_configuration().properties.name);
+  std::vector<LeaseScope> scopes{{}, {.is_stateless = true}};
+  co_return co_await check_unused(transport, std::move(located), std::move(scopes), std::move(subject));
+}
+
+Status suggest_force(Status status) {
+  if (!status) status.error().message += ", or pass --force";
+  return status;
 }
 
 }  // namespace
 
-Task<std::optional<std::string>> find_lease_user(Transport& transport, const VolumeView& volume, LeaseScope scope) {
-  std::vector<Task<std::optional<std::string>>> queries;
-  queries.reserve(volume.records.size());
-  for (const RecordSummary& record : volume.records) {
-    queries.push_back(query_user(transport, record.node.name, {volume.configuration.volume, scope}));
-  }
-  for (const std::optional<std::string>& user_name : co_await await_all(std::move(queries))) {
-    if (user_name) co_return user_name;
-  }
-  co_return std::nullopt;
+Task<Status> check_volume_unused(Transport& transport, LocatedVolume located) {
+  if (located.get_configuration().properties.kind == VolumeKind::bucket) co_return Status();  // S3 opens nothing.
+  // Programs below this level have no leases.
+  co_return suggest_force(
+      co_await check_content_unused(transport, std::move(located), FeatureLevel::snapshots, "the check for clients"));
 }
 
-Task<Status> check_volume_unused(Transport& transport, const VolumeView& volume) {
-  const std::optional<std::string> user_name = co_await find_lease_user(transport, volume, {});
-  if (!user_name) co_return Status();
-  co_return make_refusal(ErrorCode::busy, volume,
-                         fmt::format("volume '{}' is open in a gateway or a mount with the credential '{}'; stop its "
-                                     "client, or pass --force",
-                                     volume.configuration.properties.name, *user_name));
+Task<Status> check_snapshot_unused(Transport& transport, LocatedVolume located, std::uint64_t cut, std::string path) {
+  std::vector<LeaseScope> scopes{{.cut = cut}};
+  co_return suggest_force(
+      co_await check_unused(transport, std::move(located), std::move(scopes), fmt::format("snapshot '{}'", path)));
+}
+
+Task<Status> check_content_replaceable(Transport& transport, LocatedVolume located) {
+  return check_content_unused(transport, std::move(located), FeatureLevel::strict_fencing,
+                              "a restore or an incremental import");
 }
 
 }  // namespace fhv

@@ -1,15 +1,18 @@
 #pragma once
 
+// The checks that precede the deletion or the replacement of content. Each fails with `busy` if a client uses it, and
+// otherwise unless the owner confirms that none does. They take up to kLeaseDuration after a client's crash, an NFS
+// client's last request or a node's restart.
+
 #include "fleet/volumes.h"
-#include "protocol/lease_messages.h"
 
 namespace fhv {
 
-// Yields the credential of a client that has a lease with `scope`. It takes up to kLeaseDuration after a client's
-// crash. A client that reaches none of the nodes that answer does not count.
-Task<std::optional<std::string>> find_lease_user(Transport& transport, const VolumeView& volume, LeaseScope scope);
-
-// Fails with `busy` if a client has the volume open.
-Task<Status> check_volume_unused(Transport& transport, const VolumeView& volume);
+// Before a deletion without --force.
+Task<Status> check_volume_unused(Transport& transport, LocatedVolume located);
+// The same for the snapshot `path` with `cut`.
+Task<Status> check_snapshot_unused(Transport& transport, LocatedVolume located, std::uint64_t cut, std::string path);
+// Before a restore. It also fails with `unsupported` unless the members and their clients can fence one another.
+Task<Status> check_content_replaceable(Transport& transport, LocatedVolume located);
 
 }  // namespace fhv

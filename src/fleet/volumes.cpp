@@ -4,12 +4,13 @@
 
 #include "base/log.h"
 #include "base/try.h"
+#include "fleet/completeness.h"
 #include "fleet/feature_level.h"
 #include "fleet/intent.h"
 #include "fleet/names.h"
 #include "fleet/scan.h"
 #include "fleet/shards.h"
-#include "io/task_pool.h"
+#include "io/partial_effect.h"
 #include "ownership/bucket_names.h"
 #include "ownership/feature_level.h"
 #include "protocol/client_messages.h"
@@ -119,7 +120,7 @@ Task<Status> send_correction(Transport& transport, const FleetView& view, VerbRe
 
 // Yields `absence` if there is none. A root's claim precedes its shards, so the second query would find it.
 Task<Status> delete_rootless_shards(Transport& transport, std::string name, std::string initiator, Error absence) {
-  const ScanOptions options{.names = {name}, .waits_for_all = true};
+  const ScanOptions options{.names = {name}, .proves_absence = true, .waits_for_all = true};
   const FleetView first_view = co_await scan_fleet(transport, options);
   if (list_live_volumes(first_view).empty()) co_return std::unexpected(std::move(absence));
   const FleetView view = co_await scan_fleet(transport, options);
@@ -127,12 +128,15 @@ Task<Status> delete_rootless_shards(Transport& transport, std::string name, std:
   for (const auto& [id, volume] : view.volumes) {
     const Configuration& shard = volume.configuration;
     if (!is_live(volume) || !first_view.volumes.contains(id) || view.volumes.contains(get_root_id(shard))) continue;
+    if (shard.properties.name != name) continue;  // The query also returns the bucket that was displaced from `name`.
+    FHV_TRY(co_return, check_inventories(view));
     FHV_TRY(co_return, require_answers(view.nodes));
     deletions.push_back(send_correction(
         transport, view, {.target = get_owner_target(shard), .verb = Verb::erase, .initiator = initiator}));
   }
   if (deletions.empty()) co_return std::unexpected(std::move(absence));
-  co_return co_await await_first_failure(std::move(deletions), kMaxConcurrentShardCount);
+  co_return co_await await_changes(std::move(deletions), kMaxConcurrentShardCount,
+                                   fmt::format("only some shards of volume '{}' were deleted", name));
 }
 
 // Returns `root` with `change` applied, and with a new group in its map if the change needs further shards.
@@ -351,7 +355,9 @@ Task<Status> delete_volume(Transport& transport, std::string name, std::string i
   if (!located && located.error().code == ErrorCode::not_found && !expected_id) {
     FHV_TRY_VALUE(co_return, is_released, co_await release_lost_name(transport, name));
     const Status deleted = co_await delete_rootless_shards(transport, name, initiator, std::move(located.error()));
-    co_return is_released && !deleted && deleted.error().code == ErrorCode::not_found ? Status() : deleted;
+    if (deleted || !is_released) co_return deleted;
+    if (deleted.error().code == ErrorCode::not_found) co_return Status();
+    co_return make_partial_failure(deleted.error(), fmt::format("the name '{}' is free, but shards remain", name));
   }
   if (!located) co_return std::unexpected(std::move(located.error()));
   if (expected_id && located->id != expected_id) co_return make_error(ErrorCode::not_found, "the volume was replaced");
@@ -410,7 +416,8 @@ Task<Status> correct_shards(Transport& transport, std::string name, std::string 
   co_return co_await await_first_failure(std::move(corrections), kMaxConcurrentShardCount);
 }
 
-Task<Status> displace_bucket(Transport& transport, const FleetView& view, VolumeId id, std::string initiator) {
+Task<Status> displace_bucket(Transport& transport, const FleetView& view, VolumeId id, std::string initiator,
+                             bool& has_renamed) {
   const VolumeProperties properties = view.volumes.at(id).configuration.properties;
   const std::string name = make_displaced_name(get_original_name(properties.name));
   if (properties.name != name) {
@@ -422,6 +429,7 @@ Task<Status> displace_bucket(Transport& transport, const FleetView& view, Volume
                     request.initiator = initiator;
                     request.properties.name = name;
                   }));
+    has_renamed = true;
     log_message(LogLevel::warning, "the bucket '{}' of tenant '{}' is now the volume '{}'; its name in S3 is unchanged",
                 properties.name, properties.tenant, name);
     std::ignore = co_await record_name_state(transport, view.nodes, status.configuration, NameState::active);
@@ -449,6 +457,8 @@ Task<Result<VolumeStatus>> accept_volume_loss(Transport& transport, std::string 
     const VerbRequest request{
         .target = get_owner_target(configuration), .verb = Verb::accept_loss, .initiator = initiator};
     reply = co_await transport.call(configuration.owner.name, request, kVerbCall);
+    if (!reply && shard != shards.rbegin())
+      co_return make_partial_failure(reply.error(), "only some shards have accepted the loss, so repeat the command");
   }
   co_return reply;
 }

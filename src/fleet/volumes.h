@@ -96,8 +96,10 @@ Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name,
 // failure.
 Task<Status> correct_shards(Transport& transport, std::string name, std::string initiator);
 
-// Gives the bucket `id` of `view` and its shards the displaced name, unless they have it (R25).
-Task<Status> displace_bucket(Transport& transport, const FleetView& view, VolumeId id, std::string initiator);
+// Gives the bucket `id` of `view` and its shards the displaced name, unless they have it (R25). Sets `has_renamed`
+// once it has renamed the root.
+Task<Status> displace_bucket(Transport& transport, const FleetView& view, VolumeId id, std::string initiator,
+                             bool& has_renamed);
 
 // Calls correct_shards for each of `names`, and logs the failures.
 Task<> correct_volumes(Transport& transport, std::set<std::string> names, std::string initiator);

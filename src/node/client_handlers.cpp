@@ -10,6 +10,8 @@
 #include "node/open_leases.h"
 #include "node/owner_role.h"
 #include "ownership/shards.h"
+#include "store/cached_reads.h"
+#include "volume/block/writers.h"
 
 namespace fhv {
 namespace {
@@ -147,20 +149,35 @@ Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportUnrespon
   co_return (*volume)->get_status();
 }
 
+Result<const Volume*> find_leased_volume(HandlerContext& context, VolumeId id) {
+  if (const Volume* volume = context.volumes.find_volume(id)) return volume;
+  return make_error(ErrorCode::not_found, "node {} has no record of volume {:016x}", context.node.self.name, id.value);
+}
+
 Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& leases, RenewOpenLeaseRequest request,
                                           const Identity& identity) {
-  const Volume* volume = context.volumes.find_volume(request.volume);
-  if (volume == nullptr) {
-    co_return make_error(ErrorCode::not_found, "node {} has no record of volume {:016x}", context.node.self.name,
-                         request.volume.value);
-  }
+  FHV_TRY_VALUE(co_return, volume, find_leased_volume(context, request.volume));
   FHV_TRY(co_return, check_access(identity, *volume));
   leases.renew_lease(request, identity.name);
   co_return volume->get_status();
 }
 
-Task<Result<OpenLeaseReply>> handle_lease_check(OpenLeases& leases, CheckOpenLeasesRequest request) {
-  co_return OpenLeaseReply{co_await leases.wait_for_user(request.volume, request.scope)};
+Task<Result<OpenLeaseReply>> handle_lease_check(HandlerContext& context, OpenLeases& leases,
+                                                CheckOpenLeasesRequest request) {
+  FHV_TRY_VALUE(co_return, volume, find_leased_volume(context, request.volume));
+  const VolumeProperties properties = volume->get_configuration().properties;
+  OpenLeaseReply reply{co_await leases.wait_for_user(request.volume, request.scope)};
+  if (reply.user_name || !request.is_for_owner) co_return reply;
+  // In any other state, the copy may lack the keys of its writers and snapshots.
+  const LocalState state = volume->get_state();
+  if (volume->get_owner() == nullptr || (state != LocalState::attached && state != LocalState::detached))
+    co_return volume->refuse_in_state("check the clients of");
+  if (properties.kind != VolumeKind::block || request.scope != LeaseScope{}) co_return reply;
+  Store& store = context.node.store;
+  Status status =
+      co_await run_cached_read(store, [&] { return block::check_no_writers(store, request.volume, properties.name); });
+  if (!status) co_return volume->attach_status(std::move(status.error()));
+  co_return reply;
 }
 
 // The owner sees this node's credential, so the caller's is checked here.
@@ -215,14 +232,17 @@ void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_tenant_handler(dispatcher, context, handle_report);
   add_tenant_handler(dispatcher, context, handle_relay_io);
   add_tenant_handler(dispatcher, context, handle_relay_locate);
-  const auto leases = std::make_shared<OpenLeases>();
+  std::set<VolumeId> stored_volumes;
+  for (const auto& [id, volume] : context.volumes.get_volumes()) stored_volumes.insert(id);
+  const auto leases = std::make_shared<OpenLeases>(std::move(stored_volumes));
   dispatcher.add_handler<RenewOpenLeaseRequest>(
       Identity::Role::tenant, [&context, leases](RenewOpenLeaseRequest request, const Identity& identity) {
         return run_pinned(context.volumes.get_pin(), handle_renewal(context, *leases, request, identity));
       });
   dispatcher.add_handler<CheckOpenLeasesRequest>(
-      Identity::Role::administrator,
-      [leases](CheckOpenLeasesRequest request, const Identity&) { return handle_lease_check(*leases, request); });
+      Identity::Role::administrator, [&context, leases](CheckOpenLeasesRequest request, const Identity&) {
+        return run_pinned(context.volumes.get_pin(), handle_lease_check(context, *leases, request));
+      });
 }
 
 }  // namespace fhv

@@ -30,7 +30,6 @@ class StorageNode final : public Node {
     context_.known_peers = std::move(metadata.node->known_peers);
     context_.root_key_ids = std::move(metadata.node->root_key_ids);
     context_.registrar.add_handlers(dispatcher_, context_.self, [this] { return context_.is_self_banned(); });
-    add_client_handlers(dispatcher_, handlers_);
     add_peer_handlers(dispatcher_, handlers_);
     context_.transfers.add_handlers(dispatcher_);
     add_admin_handlers(dispatcher_, handlers_);
@@ -39,6 +38,7 @@ class StorageNode final : public Node {
     add_limit_handler(dispatcher_, handlers_);
     add_identity_handler(dispatcher_, context_);
     for (Record& record : metadata.records) volumes_.start_record(std::move(record));
+    add_client_handlers(dispatcher_, handlers_);  // It lists the stored volumes.
     context_.ban_fetcher.start(context_.self.name);
     scope_.spawn(run_vacancy_probes(context_));
     scope_.spawn(introduce_node(context_));

@@ -23,7 +23,7 @@ void OpenLeases::renew_lease(const RenewOpenLeaseRequest& request, const std::st
 Task<std::optional<std::string>> OpenLeases::wait_for_user(VolumeId volume, LeaseScope scope) {
   const std::pair subject(volume, scope);
   for (const Instant start = get_time();; co_await sleep_for(kPollInterval)) {
-    bool has_lease = false;
+    bool has_lease = stored_volumes_.contains(volume) && get_time() - start_time_ < kLeaseDuration;
     for (auto entry = leases_.lower_bound({subject, {}}); entry != leases_.end() && entry->first.first == subject;
          ++entry) {
       if (entry->second.renewal_time > start) co_return entry->second.user_name;

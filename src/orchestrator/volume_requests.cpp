@@ -127,7 +127,7 @@ Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_
   VolumeId checked_id;
   if (!is_forced) {
     FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, name));
-    FHV_TRY(co_return, co_await check_volume_unused(transport, located.get_volume()));
+    FHV_TRY(co_return, co_await check_volume_unused(transport, located));
     checked_id = located.id;
   }
   co_return co_await delete_volume(transport, std::move(name), std::move(initiator), checked_id,

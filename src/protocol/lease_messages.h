@@ -1,6 +1,7 @@
 #pragma once
 
-// Open leases tell a deletion whether a client has the volume open. Nodes keep them in memory, and I/O ignores them.
+// Open leases tell a deletion or a restore whether a client has the volume open. Nodes keep them in memory, and I/O
+// ignores them.
 
 #include "io/scheduler.h"
 #include "protocol/methods.h"
@@ -14,11 +15,12 @@ inline constexpr Duration kLeaseDuration = 3 * kLeaseRenewalInterval;
 // What a lease covers. The default is the volume's current content.
 struct LeaseScope {
   std::uint64_t cut = 0;      // If not 0, the snapshot with this snapshot::CutNumber.
-  bool is_stateless = false;  // Renewed only by requests, since an NFS client opens nothing. Only a restore checks it.
+  bool is_stateless = false;  // Renewed only by requests, since an NFS client opens nothing.
   auto operator<=>(const LeaseScope&) const = default;
 };
 
-// Sent to both copies, and to their predecessors, so that a move or a failover leaves a node that knows of the lease.
+// Sent to all members, since any can relay the client's I/O, and to their predecessors, so that a move or a failover
+// leaves a node that knows of the lease.
 struct RenewOpenLeaseRequest {
   static constexpr Method kMethod = Method::renew_open_lease;
   using Reply = VolumeStatus;
@@ -38,6 +40,9 @@ struct CheckOpenLeasesRequest {
   using Reply = OpenLeaseReply;
   VolumeId volume;
   LeaseScope scope;
+  // Without a lease, the request then fails unless the node is the attached or detached owner. For the default scope,
+  // it also fails with `busy` if a block::Writer has not closed the disk.
+  bool is_for_owner = false;
 };
 
 }  // namespace fhv

@@ -40,6 +40,7 @@ class OwnerTransaction final : public Transaction {
   const VolumeProperties& get_properties() const override { return configuration_.properties; }
   VolumeId get_volume_id() const override { return configuration_.volume; }
   Generation get_generation() const override { return configuration_.generation; }
+  Generation get_loss_generation() const override { return configuration_.reported_loss.accepted_generation; }
   bool is_read_only() const override { return pending_ == nullptr; }
   Sequence get_sequence() const override {
     const CopyState& copy = store_.get_copy(get_volume_id());
@@ -53,7 +54,11 @@ class OwnerTransaction final : public Transaction {
   std::uint64_t get_free_bytes() const override { return free_bytes_; }
   bool is_punching() const override { return store_.get_copy(get_volume_id()).is_punching; }
 
-  void select_snapshot(Sequence snapshot) override { snapshot_ = snapshot; }
+  void select_snapshot(Sequence snapshot) override {
+    snapshot_ = snapshot;
+    is_snapshot_selected_ = true;
+  }
+  bool is_snapshot_selected() const override { return is_snapshot_selected_; }
   std::vector<ExtentRange> list_changed_extents(ExtentRange range, Sequence after, std::size_t max_count) override;
   ChangeBatch list_changes(Sequence after, Address start, std::size_t max_bytes) override;
 
@@ -98,6 +103,7 @@ class OwnerTransaction final : public Transaction {
   const PendingKeys* pending_;
   std::uint64_t free_bytes_;
   Sequence snapshot_ = kHead;
+  bool is_snapshot_selected_ = false;  // An import selects kHead.
   Sequence attached_snapshot_ = kHead;
   std::vector<Operation> operations_;
   std::size_t mutation_bytes_ = 0;

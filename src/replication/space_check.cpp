@@ -4,6 +4,7 @@
 #include "replication/intact_changes.h"
 #include "store/snapshots.h"
 #include "volume/bucket/records.h"
+#include "volume/block/commands.h"
 
 namespace fhv {
 namespace {
@@ -97,6 +98,8 @@ Status check_space(Store& store, const Configuration& configuration, const std::
   if (payload_bytes <= usage.free_bytes) return {};
   if (changes_access_key(configuration.properties.kind, operations)) return {};
   FHV_TRY_VALUE(return, demand, measure_demand(store, configuration.volume, operations));
+  // A writer attaches before it can overwrite or trim, which stores the attachment, and again as the request's result.
+  if (configuration.properties.kind == VolumeKind::block) demand.key_allowance += 2 * block::kMaxAttachmentSize;
   const std::uint64_t added_bytes = demand.extent_bytes - demand.replaced_extent_bytes +
                                     (demand.added_key_bytes > demand.key_allowance ? demand.added_key_bytes : 0);
   if (added_bytes > usage.free_bytes) {

@@ -18,6 +18,7 @@ class Transaction {
   virtual VolumeId get_volume_id() const = 0;
   // Unlike a sequence, a generation is never used again (R19).
   virtual Generation get_generation() const { return 1; }
+  virtual Generation get_loss_generation() const { return 0; }  // Of the latest accepted loss, or 0.
   virtual bool is_read_only() const = 0;
   // The sequence that this request's mutation gets. It is unique in the volume's history, so it can serve as an id.
   // A read-only request gets the one after the last mutation that it sees.
@@ -31,6 +32,7 @@ class Transaction {
   // Makes the following reads see `snapshot`, or kHead. Writes and reserved keys always concern the head. A read of a
   // snapshot that is not committed, or whose deletion is, fails the request with `not_found`.
   virtual void select_snapshot(Sequence snapshot) = 0;
+  virtual bool is_snapshot_selected() const { return false; }
   // Like list_extents, for the ranges that were written or punched after the snapshot `after`.
   virtual std::vector<ExtentRange> list_changed_extents(ExtentRange range, Sequence after, std::size_t max_count) = 0;
   // Returns a prefix, from `start` on, of the committed keys and extents that are stamped above the snapshot `after`,

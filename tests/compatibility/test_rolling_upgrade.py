@@ -282,3 +282,62 @@ def test_disk_of_the_previous_release_gains_shards_once_every_node_is_upgraded(c
     handle = connect_nbd(cluster.start_gateway("nbd", *RETRY_OPTIONS), "disk")
     handle.pwrite(b"across", (128 << 30) - 3)
     assert handle.pread(3, 99 << 30) + handle.pread(6, (128 << 30) - 3) == b"oldacross"
+
+
+def upgrade_nodes(cluster, node_names):
+    cluster.binary = BINARY
+    for name in node_names:
+        cluster.restart(name)
+        cluster.wait_until_healthy("disk")
+
+
+def test_previous_gateway_blocks_restores_deletions_and_quotas(create_cluster, previous_binary):
+    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
+    cluster.create_volume("disk")
+    gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
+    upgrade_nodes(cluster, NODE_NAMES)
+    cluster.run("key", "create", "--tenant", "acme")
+    handle = connect_nbd(gateway, "disk")
+    handle.pwrite(b"old", 0)
+
+    def expect_refusal(*arguments):
+        handle.pwrite(b"new", 0)
+        assert "an earlier version is connected" in cluster.run(*arguments, expected_status=1).stderr
+
+    expect_refusal("volume", "delete", "disk")
+    cluster.run("snapshot", "create", "disk@s")
+    expect_refusal("snapshot", "restore", "disk@s")
+    expect_refusal("tenant", "quota", "acme", "--size", "10M")
+    assert handle.pread(3, 0) == b"new"
+
+
+def test_first_snapshot_waits_for_an_unresponsive_member_of_the_previous_release(create_cluster, previous_binary):
+    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    witness = cluster.get_volume("disk")["witness"]
+    cluster.binary = BINARY
+    other_names = [name for name in NODE_NAMES if name != witness]
+    for action in (cluster.kill, cluster.start):
+        for name in other_names:
+            action(name)
+    cluster.wait_until_healthy("disk")
+    cluster.kill(witness)
+    assert f"version of node '{witness}'" in cluster.run("snapshot", "create", "disk@s", expected_status=1).stderr
+    cluster.start(witness)
+    cluster.run("snapshot", "create", "disk@s")
+
+
+def test_holder_keeps_writing_under_an_owner_of_the_previous_release(create_cluster, previous_binary):
+    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
+    with use_binary(cluster, BINARY):
+        cluster.restart("n0")
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    cluster.binary = BINARY
+    gateway = cluster.start_gateway("nbd", "--exclusive", "h1", *RETRY_OPTIONS)
+    handle = connect_nbd(gateway, "disk")
+    handle.pwrite(b"old", 0)
+    cluster.kill("n0")
+    connect_nbd(gateway, "disk").shutdown()
+    handle.pwrite(b"new", 0)
+    cluster.start("n0")
+    assert "every node" in cluster.run("attachment", "share", "disk", "--holder", "h2", expected_status=1).stderr

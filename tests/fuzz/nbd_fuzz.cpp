@@ -38,9 +38,9 @@ class MemoryDisk final : public VolumeClient, public Transaction {
   void select_snapshot(Sequence) override {}
   std::vector<ExtentRange> list_changed_extents(ExtentRange range, Sequence, std::size_t) override { return {range}; }
   ChangeBatch list_changes(Sequence, Address, std::size_t) override { return {.next = {Address::Space::end}}; }
-  std::optional<Bytes> get_value(std::string_view) override { return attachment_; }
+  std::optional<Bytes> get_value(std::string_view key) override { return values_[std::string(key)]; }
   std::vector<KeyValue> scan_keys(std::string_view, std::string_view, std::size_t) override { return {}; }
-  void put_value(std::string, Bytes value) override { attachment_ = value; }
+  void put_value(std::string key, Bytes value) override { values_[key] = value; }
   void delete_key(std::string) override {}
 
   // Reports the runs of nonzero bytes.
@@ -72,7 +72,7 @@ class MemoryDisk final : public VolumeClient, public Transaction {
 
   const Configuration configuration_{.properties = {.name = "disk", .size_bytes = kDiskSize}};
   std::vector<char> content_ = std::vector<char>(kDiskSize);
-  std::optional<Bytes> attachment_;
+  std::map<std::string, std::optional<Bytes>> values_;
   std::vector<Bytes> attached_;
   bool is_read_only_ = true;
 };

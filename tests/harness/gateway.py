@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import socket
 import subprocess
 
 from harness.environment import accepts_connections, read_process_state, reserve_port, wait_until
@@ -64,6 +65,16 @@ def freeze_gateway(gateway):
         yield
     finally:
         gateway.process.send_signal(signal.SIGCONT)
+
+
+class UnixGateway(Server):
+    def __init__(self, cluster, *arguments):
+        self.path = cluster.root / "nbd.socket"
+        super().__init__(cluster, "nbd-unix", ["gateway", "nbd", "--listen", f"unix:{self.path}", *arguments])
+
+    def is_ready(self):
+        with socket.socket(socket.AF_UNIX) as probe:
+            return probe.connect_ex(str(self.path)) == 0
 
 
 class Mount(Server):

@@ -59,3 +59,15 @@ def test_small_additions_are_refused_until_space_returns(create_cluster):
 
     cluster.run("volume", "delete", "disk", "--force")
     wait_until(lambda: put_object(0) == 200 and create_file(0) == OK, "the space to return")
+
+
+def test_disk_with_a_large_attachment_is_overwritten_trimmed_and_released(create_cluster):
+    cluster = create_cluster(3, arguments=["--capacity", "32M"])
+    cluster.create_volume("disk")
+    for holder in [f"{index:255}" for index in range(40)] + ["last"]:
+        cluster.run("attachment", "take", "disk", "--holder", holder)
+    fill_disk(connect_nbd(cluster.start_gateway("nbd", "--exclusive", "last"), "disk"))
+    handle = connect_nbd(cluster.start_gateway("nbd", "--exclusive", "last"), "disk")
+    handle.pwrite(b"x" * 512, 0)
+    handle.trim(512, 0)
+    cluster.run("attachment", "release", "disk")

@@ -2,7 +2,6 @@
 
 import concurrent.futures
 import signal
-import socket
 import subprocess
 import time
 
@@ -11,7 +10,7 @@ import pytest
 
 from harness import reserve_port, wait_until
 from harness.environment import read_metric_sum, read_process_state
-from harness.gateway import Server
+from harness.gateway import UnixGateway
 from harness.nbd_client import connect_export, get_export_uri
 
 NAME = "disk"
@@ -32,16 +31,6 @@ def start_metered_gateway(cluster, *arguments):
     address = f"127.0.0.1:{reserve_port()}"
     gateway = cluster.start_gateway("nbd", "--metrics-listen", address, *arguments)
     return gateway, lambda metric_name: read_metric_sum(address, metric_name)
-
-
-class UnixGateway(Server):
-    def __init__(self, cluster):
-        self.path = cluster.root / "nbd.socket"
-        super().__init__(cluster, "nbd-unix", ["gateway", "nbd", "--listen", f"unix:{self.path}"])
-
-    def is_ready(self):
-        with socket.socket(socket.AF_UNIX) as probe:
-            return probe.connect_ex(str(self.path)) == 0
 
 
 def start_qemu_io(gateway):
@@ -190,6 +179,8 @@ def test_exclusive_attachment_changes_only_by_takeover(cluster):
     cluster.run("attachment", "release", NAME)
     for stale_handle in (first_handles[1], second_handle, idle_shared_handle):
         expect_errno("EPERM", stale_handle.pwrite, b"!!", 0)
+    expect_errno("EPERM", connect_export(shared_gateway, NAME).pwrite, b"!!", 0)
+    cluster.run("attachment", "reset", NAME)
     new_handle = connect_export(shared_gateway, NAME)
     new_handle.pwrite(b"ok", 2)
     assert new_handle.pread(4, 0) == b"h2ok"

@@ -1,7 +1,11 @@
 """`volume delete` refuses a volume that is in use, and the volumes that hold tenants' keys."""
 
+import concurrent.futures
+
 import pytest
 
+from harness import nfs_client
+from harness.files import create_tree
 from harness.nbd_client import connect_export
 from harness.s3 import S3Endpoint
 
@@ -29,7 +33,7 @@ def test_open_disk_is_kept_through_moves_and_a_failover_until_its_client_closes(
 
 
 @pytest.mark.parametrize("ending", ["force", "crash"])
-def test_exclusively_attached_disk_is_deleted_by_force_or_after_its_gateway_crashed(cluster, ending):
+def test_exclusively_attached_disk_is_deleted_by_force_or_after_a_gateway_crash_and_a_reset(cluster, ending):
     cluster.create_volume("disk")
     gateway = cluster.start_gateway("nbd", "--exclusive", "h1")
     handle = connect_export(gateway, "disk")
@@ -37,6 +41,8 @@ def test_exclusively_attached_disk_is_deleted_by_force_or_after_its_gateway_cras
     expect_refusal(cluster, "disk")
     if ending == "crash":
         gateway.kill()
+        expect_refusal(cluster, "disk")
+        cluster.run("attachment", "reset", "disk")
     cluster.run("volume", "delete", "disk", *["--force"] * (ending == "force"))
     assert cluster.get_volume("disk") is None
 
@@ -47,6 +53,18 @@ def test_mounted_tree_is_kept_until_it_is_unmounted(cluster):
     expect_refusal(cluster, "tree")
     mount.stop()
     cluster.run("volume", "delete", "tree")
+
+
+def test_tree_is_kept_while_an_nfs_client_sends_requests(cluster):
+    name = create_tree(cluster)
+    client = nfs_client.NfsClient(cluster.start_gateway("nfs"))
+    root = client.mount(name)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        refusal = executor.submit(expect_refusal, cluster, name)
+        while concurrent.futures.wait([refusal], timeout=0.05).not_done:
+            assert client.call(nfs_client.GETATTR, root)[0] == nfs_client.OK
+        refusal.result()
+    cluster.run("volume", "delete", name)
 
 
 def test_key_volumes_cannot_be_created_or_deleted_by_name(cluster):

@@ -208,9 +208,14 @@ class Handshake {
     // A fenced writer's export stays writable: QEMU would reject a read-only one and reconnect, and never see EPERM.
     negotiation_.is_read_only = options.is_read_only || (*disk)->get_snapshot().has_value();
     if (is_selected) {
+      FHV_TRY_VALUE(co_return, peer, identify_peer(stream_));
       co_await (*disk)->prepare_shards(kShardPreparationTimeout);
       negotiation_.connection = std::make_unique<SocketConnection>(stream_.watch_peer(), /*is_pipelined=*/true);
-      (*disk)->bind_connection(*negotiation_.connection, identify_peer_process(stream_));
+      (*disk)->bind_connection(*negotiation_.connection, peer.process, peer.writer);
+      if (!negotiation_.is_read_only) {
+        negotiation_.writer_connection = std::make_unique<WriterConnection>((*disk)->get_volume_id(), peer.writer);
+        co_await (*disk)->record_joining_writer();
+      }
       negotiation_.disk = std::move(*disk);
       if (context_export_name_ == name) negotiation_.meta_contexts = std::move(selected_contexts_);
       is_finished_ = true;

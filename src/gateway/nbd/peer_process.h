@@ -5,8 +5,13 @@
 
 namespace fhv::nbd {
 
-// Identifies the process at the other end of a Unix socket, across its connections and restarts of the gateway.
-// Returns none for another kind of stream, and for a process outside the gateway's PID namespace.
-block::ProcessId identify_peer_process(const Stream& stream);
+// The client at the other end of a socket. Both ids outlast its connection and a restart of the gateway.
+struct PeerIdentity {
+  block::ProcessId process;  // Only on a Unix socket, for a process in the gateway's PID namespace.
+  block::WriterId writer;    // None for a stream without a socket.
+};
+
+// Fails with `busy` if /proc cannot be read for lack of descriptors or memory, since another id would pass a fence.
+Result<PeerIdentity> identify_peer(const Stream& stream);
 
 }  // namespace fhv::nbd

@@ -8,7 +8,9 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/try.h"
 #include "fleet/volumes.h"
+#include "gateway/nbd/peer_user.h"
 #include "http/server.h"
 #include "io/event_loop.h"
 #include "io/socket_address.h"
@@ -81,18 +83,26 @@ class Worker {
   Signal socket_accepted_;
 };
 
-bool is_peer_allowed(const ServerOptions& options, const Stream& stream) {
-  const std::string address = file::parse_export_address(stream.get_peer_host()).value_or("");
-  return is_peer_local(stream) || std::ranges::any_of(options.allowed_networks, [&](const file::ExportRule& network) {
-           return file::matches_address(network, address);
-         });
+// The mode of a Unix socket restricts its peers. On loopback, root and the gateway's user can read its credential
+// anyway.
+Status check_peer_allowed(const ServerOptions& options, const Stream& stream) {
+  const std::string host = stream.get_peer_host();
+  const std::string address = file::parse_export_address(host).value_or("");
+  const auto has_address = [&](const file::ExportRule& network) { return file::matches_address(network, address); };
+  if (std::ranges::any_of(options.allowed_networks, has_address)) return {};
+  if (!is_peer_local(stream)) return make_error(ErrorCode::permission_denied, "it is not local");
+  if (host.empty()) return {};
+  FHV_TRY_VALUE(return, user, find_peer_user(stream));
+  if (user == 0 || user == ::geteuid()) return {};
+  return make_error(ErrorCode::permission_denied, "uid {} is neither root nor the gateway's user", user);
 }
 
 void dispatch_connection(const ServerOptions& options, std::deque<Worker>& workers, const Stream& stream) {
   std::size_t connection_count = 0;
   for (const Worker& worker : workers) connection_count += worker.get_connection_count();
-  if (!is_peer_allowed(options, stream)) {
-    log_message(LogLevel::warning, "refusing NBD connection from {}: not in --allow", stream.get_peer_host());
+  if (const Status allowed = check_peer_allowed(options, stream); !allowed) {
+    log_message(LogLevel::warning, "refusing NBD connection from {}: not in --allow, and {}", stream.get_peer_host(),
+                allowed.error().message);
   } else if (connection_count >= options.max_connection_count) {
     log_message(LogLevel::warning, "refusing NBD connection: --max-connections is {}", options.max_connection_count);
   } else if (UniqueDescriptor socket(::fcntl(stream.get_descriptor(), F_DUPFD_CLOEXEC, 0)); socket) {

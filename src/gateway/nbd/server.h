@@ -12,7 +12,7 @@ struct ServerOptions {
   std::filesystem::path cluster_directory;
   std::string address;
   std::function<Result<std::unique_ptr<HttpServer>>()> start_metrics_server;  // Called on the listening thread.
-  std::vector<file::ExportRule> allowed_networks;                             // Local peers are always admitted.
+  std::vector<file::ExportRule> allowed_networks;  // Root and the gateway's user need none on loopback.
   ExportOptions exports;
   ClientOptions client;
   std::size_t thread_count = 1;

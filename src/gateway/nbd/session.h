@@ -5,6 +5,7 @@
 
 #include "client/block_client.h"
 #include "client/caller_connection.h"
+#include "gateway/nbd/writer_connection.h"
 #include "io/stream.h"
 #include "volume/snapshot/commands.h"
 
@@ -25,6 +26,7 @@ struct SessionContext {
   std::size_t buffered_bytes = 0;  // The payload of the requests in progress.
   std::map<VolumeId, std::weak_ptr<std::size_t>> buffered_bytes_by_volume;
   Signal buffer_released;
+  TaskScope closings;  // The calls of WriterConnection::close, which can outlast their sockets.
 };
 
 // What a block status request reports.
@@ -37,6 +39,7 @@ struct MetaContext {
 struct Negotiation {
   std::unique_ptr<CallerConnection> connection;
   std::unique_ptr<block::DiskClient> disk;
+  std::unique_ptr<WriterConnection> writer_connection;  // Null for a read-only export.
   bool is_read_only = false;
   bool uses_structured_replies = false;
   std::vector<MetaContext> meta_contexts;  // The id of each is its index plus 1.
@@ -45,7 +48,10 @@ struct Negotiation {
 // Runs the fixed newstyle handshake. The result has no disk if the client left without selecting an export.
 Task<Result<Negotiation>> run_handshake(SessionContext& context, Stream& stream, BufferedReader& reader);
 // Serves requests until the client disconnects, violates the protocol, or has a request refused.
-Task<Status> run_transmission(SessionContext& context, Stream& stream, BufferedReader& reader, Negotiation negotiation);
+Task<Status> run_transmission(SessionContext& context, Stream& stream, BufferedReader& reader,
+                              const Negotiation& negotiation);
+// Asks the kernel, since the receiver may not have reached the end of the stream yet. POLLHUP always counts.
+bool has_socket_event(const Stream& stream, short events);
 // Runs both phases.
 Task<> serve_connection(SessionContext& context, Stream& stream);
 

@@ -126,11 +126,11 @@ std::shared_ptr<std::size_t> share_volume_counter(SessionContext& context, Volum
 
 class Transmission {
  public:
-  Transmission(SessionContext& context, Stream& stream, BufferedReader& reader, Negotiation negotiation)
+  Transmission(SessionContext& context, Stream& stream, BufferedReader& reader, const Negotiation& negotiation)
       : context_(context),
         stream_(stream),
         reader_(reader),
-        negotiation_(std::move(negotiation)),
+        negotiation_(negotiation),
         writer_(stream),
         volume_buffered_bytes_(share_volume_counter(context, negotiation_.disk->get_volume_id())) {}
   Transmission(const Transmission&) = delete;
@@ -176,7 +176,7 @@ class Transmission {
       const std::size_t buffer_size = get_buffer_size(request);
       while (!can_buffer(buffer_size)) {
         // The requests that a reset connection leaves in the socket are not worth serving.
-        if (has_socket_event(POLLHUP)) co_return make_error(ErrorCode::io_error, "the connection was reset");
+        if (has_socket_event(stream_, POLLHUP)) co_return make_error(ErrorCode::io_error, "the connection was reset");
         co_await context_.buffer_released.wait();
       }
       ++request_count_;
@@ -263,6 +263,10 @@ class Transmission {
     if (traits.is_modification && negotiation_.is_read_only) {
       return make_error(ErrorCode::permission_denied, "the export is read-only");
     }
+    if (traits.has_data && request.length > kMaxIoSize) {
+      return make_error(ErrorCode::invalid_argument, "{} length {} exceeds {}", traits.name, request.length,
+                        kMaxIoSize);
+    }
     const std::uint64_t size = negotiation_.disk->get_description().size_bytes;
     if (request.offset > size || request.length > size - request.offset) {
       const bool is_write = request.type == CommandType::write || request.type == CommandType::write_zeroes;
@@ -296,7 +300,7 @@ class Transmission {
     ++get_metric(MetricType::counter, "fhv_nbd_failed_requests_total", "NBD requests that failed or were refused.",
                  format_metric_label("code", get_error_name(error.code)));
     // A client that has half-closed cannot resend, and its other requests must still be served.
-    const bool is_final = error.code == ErrorCode::conflict && has_socket_event(POLLRDHUP);
+    const bool is_final = error.code == ErrorCode::conflict && has_socket_event(stream_, POLLRDHUP);
     if (is_retryable(error) && !is_final) return outcome_.set_value(std::unexpected(error));
     if (!std::exchange(has_logged_failure_, true))
       log_message(LogLevel::warning, "NBD request failed: {}", error.message);
@@ -352,16 +356,10 @@ class Transmission {
     return Bytes::copy_from(pack_fields(kStructuredReplyMagic, flags, type, request.cookie, length, fields));
   }
 
-  // Asks the kernel, since the receiver may not have reached the end of the stream yet.
-  bool has_socket_event(short events) const {
-    pollfd entry{.fd = stream_.get_descriptor(), .events = events};
-    return ::poll(&entry, 1, 0) > 0;
-  }
-
   SessionContext& context_;
   Stream& stream_;
   BufferedReader& reader_;
-  const Negotiation negotiation_;
+  const Negotiation& negotiation_;
   BatchWriter writer_;
   const std::shared_ptr<std::size_t> volume_buffered_bytes_;
   std::size_t request_count_ = 0;
@@ -375,9 +373,14 @@ class Transmission {
 
 }  // namespace
 
+bool has_socket_event(const Stream& stream, short events) {
+  pollfd entry{.fd = stream.get_descriptor(), .events = events};
+  return ::poll(&entry, 1, 0) > 0;
+}
+
 Task<Status> run_transmission(SessionContext& context, Stream& stream, BufferedReader& reader,
-                              Negotiation negotiation) {
-  Transmission transmission(context, stream, reader, std::move(negotiation));
+                              const Negotiation& negotiation) {
+  Transmission transmission(context, stream, reader, negotiation);
   co_return co_await transmission.serve_requests();
 }
 

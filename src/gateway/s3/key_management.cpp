@@ -205,9 +205,9 @@ Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey k
 
 Task<Status> set_tenant_quota(Transport& transport, Client& client, std::string tenant, std::uint64_t quota) {
   FHV_TRY_VALUE(co_return, key_volume, co_await open_tenant(client, tenant));
-  // An owner of release 0.2 would drop a bucket's allowance.
-  FHV_TRY(co_return, require_feature_level(co_await query_nodes(transport, transport.list_nodes()),
-                                           FeatureLevel::shards, "a tenant's quota"));
+  // An owner of release 0.2 would drop a bucket's allowance, and its gateway would create buckets without one.
+  const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+  FHV_TRY(co_return, co_await enable_feature(transport, nodes, FeatureLevel::shards, "a tenant's quota"));
   // From here on, a bucket is subjected to the quota before it learns its first key.
   FHV_TRY(co_return, co_await bucket::execute_operation(*key_volume, bucket::SetTenantQuota{quota}));
   if (quota == 0) co_return Status();

@@ -3,6 +3,7 @@
 // The commands of a block volume, carried in IoRequest::command. The disk is object 0, and offsets are
 // relative to the shard.
 
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -15,9 +16,25 @@ namespace fhv::block {
 inline constexpr std::size_t kMaxHolderLength = 255;
 inline constexpr std::uint32_t kMaxExtentCount = 4096;
 inline constexpr std::size_t kMaxListLength = 64;  // Of each list in an Attachment. The oldest entry is dropped.
+inline constexpr std::size_t kMaxAttachmentSize = 32 * kKiB;  // Above that of full lists.
 
 // A client process on a gateway's own machine.
 using ProcessId = StrongId<struct ProcessIdTag>;
+
+// An NBD client of one gateway, across its connections: a process on a Unix socket, and otherwise an address.
+using WriterId = StrongId<struct WriterIdTag>;
+
+inline constexpr std::size_t kMaxWriterCount = 1024;
+
+// A client that has not closed the disk. QEMU reconnects only at the guest's next request, so such a client can be
+// without a connection and a lease for any time, and still rely on what it has cached.
+struct Writer {
+  WriterId id;
+  std::string holder;  // With `id`, the key of the record.
+  bool is_process = false;
+  bool is_fenced = false;  // It cannot attach.
+  Sequence sequence = 0;   // Of the latest command that recorded it.
+};
 
 // Who may write (R11). It is stored in the volume's keys, so it survives restarts, moves and failovers.
 //
@@ -37,12 +54,15 @@ struct Attachment {
   std::string second_holder;  // The destination of a live migration, which may write too.
   std::uint64_t second_admission_epoch = 0;
   // The latest holders that lost the volume, oldest first. They cannot claim it, since a fenced client reconnects.
+  // A full list may have dropped some, so then no holder can.
   std::vector<std::string> fenced_holders;
   // A writer without a holder name is recognized by its process, where the gateway can tell it.
   std::vector<ProcessId> shared_processes;  // Those that have attached since the volume last had a holder.
   std::vector<ProcessId> fenced_processes;
   // If not 0, this epoch fenced a writer, and some shard may not have it yet. Whoever attaches must spread it first.
   std::uint64_t unspread_epoch = 0;
+  // Only in a further shard's rejection: the generation of an accepted loss. The writer must ask the root again.
+  Generation unconfirmed_loss = 0;
 };
 
 // True if a connection that was opened at `open_epoch` may write, or claim the volume by writing.
@@ -56,6 +76,10 @@ struct DiskDescription {
   std::uint64_t size_bytes = 0;
   Attachment attachment;
   bool tracks_admission = false;  // False from an owner of release 0.2 or earlier, which sets no admission_epoch.
+  // Only Describe sets the following.
+  std::vector<Writer> writers;
+  // No earlier restore has a higher epoch, even if an accepted loss has removed it from the root. Every later one has.
+  std::uint64_t reader_epoch = 0;
 };
 
 // Read-only. The result is a DiskDescription.
@@ -67,6 +91,7 @@ struct Attach {
   bool takes_over = false;                  // Fences every other holder, or with an empty `holder` all of them.
   std::optional<std::uint64_t> open_epoch;  // A connection that has been fenced since then claims nothing.
   ProcessId process;
+  WriterId writer;  // If set, it is recorded. The command fails with `fenced` if its record is.
 };
 
 // Makes `holder` the second holder. The result is a DiskDescription.
@@ -79,6 +104,7 @@ struct Read {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   // The epoch at which the reader opened the disk. It fails with `fenced` if a snapshot has been restored since.
+  // Readers of a snapshot omit it. So do gateways of version 0.2, which therefore cannot read a restored disk.
   std::optional<std::uint64_t> open_epoch;
 };
 
@@ -87,6 +113,7 @@ struct Write {
   std::uint64_t epoch = 0;
   std::uint64_t offset = 0;
   std::optional<Attachment> attachment;  // For a further shard that may lack `epoch`. It is applied as by Fence.
+  std::optional<Generation> known_loss;  // The `unconfirmed_loss` after which the root was last asked, or 0.
 };
 
 // Deallocates a range, which then reads as zeros. It serves both trim and write-zeroes. The result is that of Write.
@@ -95,6 +122,7 @@ struct Zero {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   std::optional<Attachment> attachment;
+  std::optional<Generation> known_loss;
 };
 
 // Gives a further shard an attachment that its root has issued. The result is a DiskDescription.
@@ -121,6 +149,21 @@ struct MapExtents {
   std::optional<std::uint64_t> open_epoch;  // As in Read.
 };
 
-using Command = std::variant<Describe, Attach, Read, Write, Zero, MapExtents, Share, Fence, ConfirmFence>;
+// Records a client before its first write, unless that would be fenced. The result is empty.
+struct RecordWriter {
+  Writer writer;
+};
+
+// Removes a record from Describe, unless it has been renewed or fenced since. The result is empty.
+struct RemoveWriter {
+  Writer writer;
+};
+
+// Fences every connection and every recorded process, and removes the other records. The holders stay. The result is a
+// DiskDescription.
+struct ResetWriters {};
+
+using Command = std::variant<Describe, Attach, Read, Write, Zero, MapExtents, Share, Fence, ConfirmFence, RecordWriter,
+                             RemoveWriter, ResetWriters>;
 
 }  // namespace fhv::block

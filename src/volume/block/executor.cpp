@@ -5,6 +5,7 @@
 #include "ownership/shards.h"
 #include "protocol/client_messages.h"
 #include "volume/block/snapshot_support.h"
+#include "volume/block/writers.h"
 #include "volume/block/zero_runs.h"
 
 namespace fhv::block {
@@ -14,9 +15,9 @@ constexpr std::uint64_t kDiskObject = 0;
 constexpr std::string_view kAttachmentKey = "attachment";
 // The epoch of the latest restore. It is apart from the attachment, so that a read decodes nothing without one.
 constexpr std::string_view kRestoreEpochKey = "attachment_restore";
+constexpr std::string_view kConfirmedLossKey = "attachment_loss";
 constexpr std::uint64_t kMapWindowSize = 16 * kMiB;
 constexpr std::uint64_t kMaxMapLength = kGiB;
-constexpr std::size_t kMaxAttachmentSize = 32 * kKiB;  // Above that of full lists.
 
 std::uint64_t round_up_to_sector(std::uint64_t offset) {
   return (offset + kSectorSize - 1) / kSectorSize * kSectorSize;
@@ -77,9 +78,9 @@ class Executor {
   Executor(Transaction& transaction, const Bytes& data) : transaction_(transaction), data_(data) {}
 
   Result<Bytes> operator()(const Describe&) {
-    const Result<Attachment> attachment = load_attachment(transaction_);
-    if (!attachment) return std::unexpected(attachment.error());
-    return encode_description(*attachment);
+    FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
+    FHV_TRY_VALUE(return, writers, load_writers(transaction_));
+    return encode_description(attachment, std::move(writers), get_next_epoch(attachment) - 1);
   }
 
   Result<Bytes> operator()(const Attach& command) {
@@ -94,12 +95,43 @@ class Executor {
       return encode_description(*attachment);
     }
     raise_epoch(*attachment);
+    const std::pair previous_holders(attachment->holder, attachment->second_holder);
     if (command.takes_over || attachment->holder.empty()) set_sole_holder(*attachment, command.holder);
-    if (is_sharded(transaction_.get_properties()) &&
-        (command.takes_over || attachment->holder_epoch == attachment->epoch))
-      attachment->unspread_epoch = attachment->epoch;
+    if (previous_holders != std::pair(attachment->holder, attachment->second_holder)) {
+      require_spreading(*attachment);
+      FHV_TRY(return, exclude_writers(transaction_, *attachment));
+    }
     if (command.holder.empty() && command.process) append_entry(attachment->shared_processes, command.process);
+    if (command.writer) {
+      FHV_TRY(return,
+                    record_writer(transaction_, {command.writer, command.holder, static_cast<bool>(command.process)}));
+    }
     return store_attachment(*attachment);
+  }
+
+  Result<Bytes> operator()(const RecordWriter& command) {
+    FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
+    FHV_TRY(return, command.writer.holder.empty() ? Status() : validate_holder(command.writer.holder));
+    FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
+    if (admits_writer(attachment, command.writer.holder, {}, attachment.epoch)) {
+      FHV_TRY(return, record_writer(transaction_, command.writer));
+    }
+    return Bytes{};
+  }
+
+  Result<Bytes> operator()(const RemoveWriter& command) {
+    FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
+    FHV_TRY(return, remove_writer(transaction_, command.writer));
+    return Bytes{};
+  }
+
+  Result<Bytes> operator()(const ResetWriters&) {
+    FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
+    FHV_TRY(return, reset_writers(transaction_));
+    FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
+    fence_connections(attachment);
+    require_spreading(attachment);
+    return store_attachment(attachment);
   }
 
   Result<Bytes> operator()(const Share& command) {
@@ -184,7 +216,7 @@ class Executor {
   Result<std::vector<Extent>> map_changed_extents(const MapExtents& command, Sequence after) {
     FHV_TRY(return, check_request(false, command.offset, command.length, kMaxVolumeSize));
     const std::size_t max_count = std::clamp(command.max_count, 1U, kMaxExtentCount);
-    FHV_TRY(return, check_reader(command.open_epoch));
+    FHV_TRY(return, command.open_epoch ? check_reader(command.open_epoch) : Status());
     std::vector<ExtentRange> ranges =
         transaction_.list_changed_extents({kDiskObject, command.offset, command.length}, after, max_count);
     std::uint64_t end = command.offset + command.length;
@@ -200,9 +232,7 @@ class Executor {
 
   Status fence_open_clients() {
     FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
-    raise_epoch(attachment);
-    attachment.holder_epoch = attachment.second_admission_epoch = attachment.epoch;
-    attachment.admission_epoch.reset();
+    fence_connections(attachment);
     store_attachment(attachment);
     transaction_.put_value(std::string(kRestoreEpochKey), encode(attachment.epoch));
     return {};
@@ -239,17 +269,31 @@ class Executor {
   }
 
   // An accepted loss can return the root to an epoch that its shards have passed, but it starts a new generation.
-  void raise_epoch(Attachment& attachment) const {
+  std::uint64_t get_next_epoch(const Attachment& attachment) const {
     const bool has_shards = is_sharded(transaction_.get_properties());
-    attachment.epoch = std::max(attachment.epoch + 1, has_shards ? transaction_.get_generation() << 32 : 0);
+    return std::max(attachment.epoch + 1, has_shards ? transaction_.get_generation() << 32 : 0);
+  }
+
+  void raise_epoch(Attachment& attachment) const { attachment.epoch = get_next_epoch(attachment); }
+
+  // Only the connections that are opened afterwards may write.
+  void fence_connections(Attachment& attachment) const {
+    raise_epoch(attachment);
+    attachment.holder_epoch = attachment.second_admission_epoch = attachment.epoch;
+    attachment.admission_epoch.reset();
+  }
+
+  void require_spreading(Attachment& attachment) const {
+    if (is_sharded(transaction_.get_properties())) attachment.unspread_epoch = attachment.epoch;
   }
 
   // A reader from before a restore could otherwise combine the old content of one shard with the new one of another.
   Status check_reader(std::optional<std::uint64_t> open_epoch) {
-    const std::optional<Bytes> value = open_epoch ? transaction_.get_value(kRestoreEpochKey) : std::nullopt;
+    if (transaction_.is_snapshot_selected()) return {};
+    const std::optional<Bytes> value = transaction_.get_value(kRestoreEpochKey);
     if (!value) return {};
     FHV_TRY_VALUE(return, restore_epoch, decode<std::uint64_t>(*value));
-    if (*open_epoch >= restore_epoch) return {};
+    if (open_epoch.value_or(0) >= restore_epoch) return {};
     return make_error(ErrorCode::fenced, "volume '{}' was restored after this client opened it",
                       transaction_.get_properties().name);
   }
@@ -266,8 +310,10 @@ class Executor {
     return encode_description(attachment);
   }
 
-  Bytes encode_description(const Attachment& attachment) const {
-    return encode(DiskDescription{transaction_.get_properties().size_bytes, attachment, /*tracks_admission=*/true});
+  Bytes encode_description(const Attachment& attachment, std::vector<Writer> writers = {},
+                           std::uint64_t reader_epoch = 0) const {
+    return encode(DiskDescription{transaction_.get_properties().size_bytes, attachment, /*tracks_admission=*/true,
+                                  std::move(writers), reader_epoch});
   }
 
   Status check_request_type(bool is_mutation) const {
@@ -288,6 +334,19 @@ class Executor {
     return check_request_type(is_mutation);
   }
 
+  // A further shard's accepted loss can include a Fence. Returns its generation until a writer brings an attachment
+  // that it has read from the root since, and then 0. A gateway of version 0.3 cannot tell, and is trusted.
+  Result<Generation> find_unconfirmed_loss(bool has_attachment, std::optional<Generation> known_loss) {
+    const Generation loss = transaction_.get_loss_generation();
+    if (loss == 0 || !has_parent(transaction_.get_properties())) return 0;
+    const std::optional<Bytes> value = transaction_.get_value(kConfirmedLossKey);
+    FHV_TRY_VALUE(return, confirmed_loss, value ? decode<Generation>(*value) : 0);
+    if (confirmed_loss == loss) return 0;
+    if (!has_attachment || known_loss.value_or(loss) != loss) return loss;
+    transaction_.put_value(std::string(kConfirmedLossKey), encode(loss));
+    return 0;
+  }
+
   // Returns the encoded Attachment if `epoch` is not current, and otherwise no bytes. The rejection is a result rather
   // than an error so that it is deduplicated, and therefore stays definite after an attempt with an unknown outcome.
   template <typename Modification>
@@ -295,6 +354,8 @@ class Executor {
     FHV_TRY(return, check_request(true, command.offset, length, max_length));
     FHV_TRY_VALUE(return, attachment,
                         command.attachment ? adopt_attachment(*command.attachment) : load_attachment(transaction_));
+    FHV_TRY_VALUE(return, unconfirmed_loss, find_unconfirmed_loss(command.attachment.has_value(), command.known_loss));
+    if (unconfirmed_loss != 0) return encode(Attachment{.unconfirmed_loss = unconfirmed_loss});
     const bool is_unattached_shard = attachment.epoch == 0 && has_parent(transaction_.get_properties());
     return attachment.epoch == command.epoch && !is_unattached_shard ? Bytes{} : encode(attachment);
   }
@@ -330,6 +391,7 @@ bool admits_writer(const Attachment& attachment, const std::string& holder, Proc
                    std::uint64_t open_epoch) {
   if (holder.empty() && std::ranges::count(attachment.fenced_processes, process) != 0) return false;
   if (attachment.holder.empty()) {
+    if (!holder.empty() && attachment.fenced_holders.size() >= kMaxListLength) return false;
     return open_epoch >= attachment.holder_epoch && std::ranges::count(attachment.fenced_holders, holder) == 0;
   }
   if (holder == attachment.holder) return open_epoch >= attachment.admission_epoch.value_or(attachment.holder_epoch);

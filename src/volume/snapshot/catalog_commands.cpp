@@ -104,6 +104,13 @@ Result<CutNumber> run_command(Transaction& transaction, const Restore& command) 
   FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
   const std::optional<PendingRestore>& restore = catalog.state.restore;
   if (restore && !restore->pending_import && restore->source.id == command.id) return restore->number;
+  FHV_TRY_VALUE(return, shard, run_command(transaction, DescribeShard{}));
+  if (command.last_restore &&
+      (command.last_restore != shard.last_restore || command.is_restoring != restore.has_value())) {
+    return make_error(ErrorCode::fenced,
+                      "another restore or import of volume '{}' began or ended meanwhile; repeat the command",
+                      transaction.get_properties().name);
+  }
   if (restore && !restore->failure) return make_restoring_error(transaction, *restore);
   return begin_catalog_restore(transaction, catalog, command);
 }

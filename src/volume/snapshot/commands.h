@@ -108,6 +108,10 @@ struct Restore {
   using Reply = CutNumber;
   std::string name;
   SnapshotId id;
+  // The root's ShardStatus::last_restore when the caller looked for clients, and whether that restore was in progress.
+  // The command fails with `fenced` if either has changed, since a client can have opened the volume meanwhile.
+  std::optional<CutNumber> last_restore;
+  bool is_restoring = false;
 };
 
 // Users' commands to any shard. Both fail with `not_found` if the shard lacks a cut that they name.

@@ -29,8 +29,10 @@ class SnapshotLoss : public SnapshotFixture {
     host.start();
   }
 
+  bool keeps_clients = false;
+
   void accept_loss() {
-    close_clients();
+    if (!keeps_clients) close_clients();
     cluster->simulator.run_for(120s);
     ASSERT_TRUE(caller->run_task(accept_volume_loss(get_transport(), "disk", "test")));
     cluster->simulator.run_for(60s);
@@ -158,6 +160,32 @@ TEST_F(SnapshotLoss, ShardThatReturnsIntoARestoreOfADeletedSnapshotServesAgain) 
   EXPECT_EQ(read_counters("disk"), Counters({1, 1, 1}));
   EXPECT_TRUE(create("later"));
   expect_no_unused_cuts();
+}
+
+TEST_F(SnapshotLoss, NewReaderReadsEveryShardAfterTheRootLostARestore) {
+  create_disk_with_snapshot(/*is_sharded=*/true);
+  save_disks();
+  ASSERT_TRUE(restore("intact"));
+  write_all_counters(2);
+  roll_back_shard(0);
+  EXPECT_EQ(read_counters("disk"), (Counters{1, 2, 2}));
+}
+
+TEST_F(SnapshotLoss, FencedHolderStaysFencedOnAShardThatLostTheTakeover) {
+  create_disk_with_snapshot(/*is_sharded=*/true);
+  block::DiskClient& fenced = open_disk("h1");
+  ASSERT_TRUE(caller->run_task(write_counter(fenced, 1, 2)));
+  save_disks();
+  ASSERT_TRUE(caller->run_task(open_disk("h2").take_volume()));
+  block::DiskClient& holder = open_disk("h2");
+  ASSERT_TRUE(caller->run_task(write_counter(holder, 1, 3)));
+  keeps_clients = true;
+  roll_back_shard(1);
+  const Status status = caller->run_task(write_counter(fenced, 1, 4));
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::fenced);
+  EXPECT_EQ(read_counters("disk"), (Counters{1, 2, 1}));
+  EXPECT_TRUE(caller->run_task(write_counter(holder, 1, 5)));
 }
 
 }  // namespace

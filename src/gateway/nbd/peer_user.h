@@ -1,0 +1,13 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "io/stream.h"
+
+namespace fhv::nbd {
+
+// Returns the owner of the other end of a TCP connection within this network namespace; see sock_diag(7). Fails once
+// that end is closed, since the kernel then reports root.
+Result<uid_t> find_peer_user(const Stream& stream);
+
+}  // namespace fhv::nbd

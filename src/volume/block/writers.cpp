@@ -1,0 +1,89 @@
+#include "volume/block/writers.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/try.h"
+
+namespace fhv::block {
+namespace {
+
+constexpr std::string_view kWritersKey = "attachment_writers";
+
+Result<std::vector<Writer>> decode_writers(const std::optional<Bytes>& value) {
+  return value ? decode<std::vector<Writer>>(*value) : std::vector<Writer>();
+}
+
+Status store_writers(Transaction& transaction, const std::vector<Writer>& writers) {
+  transaction.put_value(std::string(kWritersKey), encode(writers));
+  return {};
+}
+
+auto find_record(std::vector<Writer>& writers, const Writer& writer) {
+  return std::ranges::find_if(
+      writers, [&](const Writer& record) { return record.id == writer.id && record.holder == writer.holder; });
+}
+
+}  // namespace
+
+Result<std::vector<Writer>> load_writers(Transaction& transaction) {
+  return decode_writers(transaction.get_value(kWritersKey));
+}
+
+Status record_writer(Transaction& transaction, Writer writer) {
+  FHV_TRY_VALUE(return, writers, load_writers(transaction));
+  const std::string& name = transaction.get_properties().name;
+  auto record = find_record(writers, writer);
+  if (record == writers.end()) record = writers.insert(record, std::move(writer));
+  if (record->is_fenced) {
+    return make_error(ErrorCode::fenced,
+                      "volume '{0}' has fenced this client's {1}; once the fenced client has stopped, run `fhv "
+                      "attachment reset {0}`",
+                      name, record->is_process ? "process" : "address");
+  }
+  if (writers.size() > kMaxWriterCount) {
+    return make_error(
+        ErrorCode::fenced,
+        "volume '{0}' has {1} writers that have not closed it, which is the limit; stop them, and run `fhv "
+        "attachment reset {0}`",
+        name, kMaxWriterCount);
+  }
+  record->sequence = transaction.get_sequence();
+  return store_writers(transaction, writers);
+}
+
+Status remove_writer(Transaction& transaction, const Writer& writer) {
+  FHV_TRY_VALUE(return, writers, load_writers(transaction));
+  const auto record = find_record(writers, writer);
+  if (record == writers.end() || record->is_fenced || record->sequence != writer.sequence) return {};
+  writers.erase(record);
+  return store_writers(transaction, writers);
+}
+
+Status exclude_writers(Transaction& transaction, const Attachment& attachment) {
+  FHV_TRY_VALUE(return, writers, load_writers(transaction));
+  if (writers.empty()) return {};
+  for (Writer& writer : writers) writer.is_fenced |= writer.holder.empty() && !attachment.holder.empty();
+  std::erase_if(writers, [&](const Writer& writer) { return !writer.is_fenced && writer.holder != attachment.holder; });
+  return store_writers(transaction, writers);
+}
+
+Status reset_writers(Transaction& transaction) {
+  FHV_TRY_VALUE(return, writers, load_writers(transaction));
+  std::erase_if(writers, [](const Writer& writer) { return writer.is_fenced || !writer.is_process; });
+  for (Writer& writer : writers) writer.is_fenced = true;
+  return store_writers(transaction, writers);
+}
+
+Status check_no_writers(Store& store, VolumeId volume, const std::string& volume_name) {
+  FHV_TRY_VALUE(return, value, store.get_value(volume, kWritersKey));
+  FHV_TRY_VALUE(return, writers, decode_writers(value));
+  const auto writer = std::ranges::find(writers, false, &Writer::is_fenced);
+  if (writer == writers.end()) return {};
+  return make_error(ErrorCode::busy,
+                    "an NBD client{1} has not closed volume '{0}', and can reconnect; once it has stopped, run `fhv "
+                    "attachment reset {0}`",
+                    volume_name, writer->holder.empty() ? "" : fmt::format(" of holder '{}'", writer->holder));
+}
+
+}  // namespace fhv::block
