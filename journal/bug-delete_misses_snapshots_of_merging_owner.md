@@ -1,0 +1,16 @@
+# A deletion missed the snapshots that a new owner had not merged yet
+
+**Status:** fixed.
+
+**Found by:** model-run testing of the core.
+
+**Symptom:** `volume delete` without `--force` deleted disks with snapshots while an outdated copy was becoming their owner.
+
+**Cause:** That owner accepts `erase`, and looked for snapshots in its incomplete copy.
+
+**Fix:** The command first needs the confirmation of an attached or detached owner, whose copy is complete
+(bug-restore_assumes_unreachable_is_unused.md).
+
+**Cost:** Such a deletion fails until the merge has ended.
+
+**Test:** `UsageTest.MergingOwnerIsNoEvidenceOfAbsentSnapshots`.
