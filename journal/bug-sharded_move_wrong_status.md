@@ -8,7 +8,8 @@
 
 **Cause:** A shard with its other copy on the destination was swapped, and one shard's refusal became the command's.
 
-**Fix:** The first case is refused before any shard moves, and the second exits 1.
+**Fix:** The first case is refused before any shard moves, and the second exits 1. Without `--from`,
+a swap stays valid, but never takes ownership from the destination.
 
 **Cost:** Such a shard must be moved with `--shard` first.
 

@@ -184,12 +184,13 @@ Task<Result<VolumeView>> move_volume(Transport& transport, MoveRequest request, 
       const VolumeView& shard = *set.get_shards()[index];
       if (is_reported(shard) && !has_copy_on(shard.configuration, shard_request.source_name)) continue;
       // Its move would be a swap, which leaves a copy on the source.
-      if (has_copy_on(shard.configuration, request.destination_name)) {
+      if (!request.source_name.empty() && has_copy_on(shard.configuration, request.destination_name)) {
         co_return make_refusal(
             ErrorCode::wrong_state, shard,
             fmt::format("node '{}' already has a copy of volume '{}': move that shard with --shard {}",
                         request.destination_name, get_display_name(shard.configuration.properties), index));
       }
+      if (index > 0 && shard.configuration.owner.name == request.destination_name) continue;
       moves.push_back(move_shard(transport, root, index, shard_request, observer, result));
     }
   }
