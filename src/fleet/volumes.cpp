@@ -316,14 +316,18 @@ Task<bool> GenerationRetry::prepare_retry(Transport& transport, LocatedVolume& l
   // Without a client or an orchestrator, nothing else informs the owner.
   const bool is_owner_uninformed = (error.code == ErrorCode::not_found || error.code == ErrorCode::wrong_state) &&
                                    is_member_uninformed(located.get_volume(), configuration.owner);
-  const bool is_transient = is_owner_uninformed || is_caused_by_generation_change(error, configuration.generation);
+  const bool is_owner_erased = (error.code == ErrorCode::wrong_node || error.code == ErrorCode::not_found) &&
+                               located.view.nodes.get_status(configuration.owner.name) &&
+                               located.view.nodes.find_status(configuration.owner) == nullptr;
+  const bool is_transient =
+      is_owner_uninformed || is_owner_erased || is_caused_by_generation_change(error, configuration.generation);
   if (get_time() >= deadline_ || !is_transient) co_return false;
   if (is_owner_uninformed) {
     for (const auto& [name, request] : list_inform_requests(located.get_volume(), located.view.nodes)) {
       co_await transport.call(name, request);
     }
   }
-  if (error.code == ErrorCode::unreachable) {
+  if (error.code == ErrorCode::unreachable || is_owner_erased) {
     // An idle volume does not notice an unresponsive owner by itself.
     const Target mirror{configuration.volume, configuration.mirror.id, configuration.generation};
     static_cast<void>(transport.call(configuration.mirror.name, ReportUnresponsiveRequest{mirror}));

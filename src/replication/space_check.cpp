@@ -3,8 +3,8 @@
 #include "base/try.h"
 #include "replication/intact_changes.h"
 #include "store/snapshots.h"
-#include "volume/bucket/records.h"
 #include "volume/block/commands.h"
+#include "volume/bucket/records.h"
 
 namespace fhv {
 namespace {

@@ -84,6 +84,14 @@ TEST_F(UsageTest, UnusedVolumeIsDeletedAfterItsOwnerFailed) {
   EXPECT_EQ(get_outcome(delete_disk()), "success");
 }
 
+TEST_F(UsageTest, UnusedVolumeIsDeletedAfterItsOwnerWasErased) {
+  SimulatedHost& owner = cluster->get_host(members.owner.name);
+  owner.crash(/*loses_power=*/false);
+  owner.replace_disk({});
+  cluster->start_hosts();
+  EXPECT_EQ(get_outcome(delete_disk()), "success");
+}
+
 TEST_F(UsageTest, UnusedVolumeIsDeletedAfterItsWitnessFailed) {
   cluster->get_host(members.witness.name).crash(/*loses_power=*/true);
   EXPECT_EQ(get_outcome(delete_disk()), "success");
