@@ -14,6 +14,13 @@ constexpr int kAveragedFraction = 8;  // Later, an eighth of the samples since t
 constexpr double kSlowLinkShare = 0.45;
 constexpr double kMinSlowLinkShare = 0.1;
 constexpr double kMinRateShare = 0.05;
+// Rates from different times show a slow link only if they differ by this much.
+constexpr double kVerySlowLinkShare = 0.25;
+
+double get_upper_quartile(std::vector<double> rates) {
+  std::ranges::sort(rates);
+  return rates.empty() ? 0 : rates[rates.size() * 3 / 4];
+}
 
 // The weight of the last of `sample_count` consecutive samples in their average.
 double get_sample_weight(int sample_count) {
@@ -47,10 +54,12 @@ void LinkRateMeter::add_sample(const NodeStatus& status, Instant time) {
     return;
   }
   const double weight = get_sample_weight(receiving_sample_count_);
+  const double measured_peak = receiving_sample_count_ == kMinSampleCount ? 0 : rates_.measured_peak;
   rates_ = {.transfer = std::lerp(rates_.transfer, transfer, weight),
             .foreground = std::lerp(rates_.foreground, foreground, weight),
             .is_measured = receiving_sample_count_ >= kMinSampleCount,
             .peak_transfer = std::max(rates_.peak_transfer, stored)};
+  rates_.measured_peak = std::max(measured_peak, rates_.is_measured ? rates_.transfer + rates_.foreground : 0);
 }
 
 std::optional<double> estimate_receive_rates(Placement& placement, const std::map<std::string, LinkRates>& rates) {
@@ -61,19 +70,29 @@ std::optional<double> estimate_receive_rates(Placement& placement, const std::ma
     if (node == rates.end()) continue;
     sum.transfer += node->second.transfer;
     sum.foreground += node->second.foreground;
+    sum.peak_transfer = std::max(sum.peak_transfer, node->second.peak_transfer);
+    sum.measured_peak += node->second.measured_peak;
     sum.is_measured |= node->second.is_measured;
   }
   std::vector<double> link_rates;
+  std::vector<double> finished_rates;
   std::size_t receiving_count = 0;
   for (const auto& [host, sum] : host_rates) {
     if (sum.is_measured) link_rates.push_back(sum.transfer + sum.foreground);
     if (host->incoming_bytes > 0) ++receiving_count;
+    if (host->incoming_bytes == 0 && sum.peak_transfer > 0) finished_rates.push_back(sum.peak_transfer);
   }
   if (2 * link_rates.size() <= receiving_count) return std::nullopt;
-  std::ranges::sort(link_rates);
-  const double typical_rate = link_rates[link_rates.size() * 3 / 4];
+  double typical_rate = get_upper_quartile(std::move(link_rates));
+  // Once the other hosts have finished, a slow link would be the typical one.
+  if (const double rate = get_upper_quartile(std::move(finished_rates)); typical_rate < kVerySlowLinkShare * rate)
+    typical_rate = rate;
   for (const auto& [host, sum] : host_rates) {
-    const bool is_slow = sum.is_measured && sum.transfer + sum.foreground < get_slow_link_share(*host) * typical_rate;
+    // A host whose moves were all redirected is no longer measured, and must not attract them again.
+    const bool was_slow =
+        host->incoming_bytes == 0 && sum.measured_peak > 0 && sum.measured_peak < kVerySlowLinkShare * typical_rate;
+    const bool is_slow =
+        sum.is_measured ? sum.transfer + sum.foreground < get_slow_link_share(*host) * typical_rate : was_slow;
     host->receive_rate =
         std::max({sum.transfer, is_slow ? 0 : typical_rate - sum.foreground, kMinRateShare * typical_rate});
   }

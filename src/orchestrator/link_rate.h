@@ -15,6 +15,7 @@ struct LinkRates {
   double foreground = 0;     // Received: tenants' writes, and requests of every other kind.
   bool is_measured = false;  // Transfers have arrived for long enough that `transfer` excludes their start.
   double peak_transfer = 0;  // Stored, in the best sample of this boot. It is known after one second.
+  double measured_peak = 0;  // The highest sum of `transfer` and `foreground` in the last period of `is_measured`.
 };
 
 // Averages one node's counters. The averaging time grows with the duration of its transfers, as does the cost of a

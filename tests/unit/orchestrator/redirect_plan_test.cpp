@@ -65,6 +65,32 @@ TEST_F(RedirectTest, RelievesHostWithTenantTrafficOrSlowLinkButNotOneWithBusySen
   EXPECT_EQ(list_aborts().count("n10"), 9);
 }
 
+TEST_F(RedirectTest, SendsNoMoveToASlowHostThatItHasRelieved) {
+  LinkRateMeter meter;
+  NodeStatus status{.incoming_move_count = 1};
+  for (int second = 1; second <= 6; ++second) {
+    if (second <= 4) status.bulk_bytes_received += 2'000'000;
+    meter.add_sample(status, Instant() + second * 1s);
+  }
+  input.link_rates["n11"] = meter.get_rates();
+  input.link_rates["n10"] = {.transfer = 40e6, .is_measured = true};
+  for (MoveStatus* move : moves) {
+    if (move->plan.destination_name == "n11") move->copied_bytes = kGiB;
+  }
+  const Plan plan = make_redirect_plan();
+  EXPECT_FALSE(plan.actions.empty());
+  EXPECT_EQ(std::ranges::count(plan.actions, "n11", &PlannedAction::node_name), 0);
+}
+
+TEST_F(RedirectTest, RelievesASlowHostAfterTheOthersHaveFinished) {
+  for (auto& [name, rates] : input.link_rates) rates = {.peak_transfer = 100e6};
+  input.link_rates["n10"] = {.transfer = 2e6, .is_measured = true};
+  for (MoveStatus* move : moves) move->copied_bytes = kGiB;
+  (*std::ranges::find(moves, "n10", [](const MoveStatus* move) { return move->plan.destination_name; }))->copied_bytes =
+      kMiB;
+  EXPECT_EQ(list_aborts(), std::multiset<std::string>{"n10"});
+}
+
 TEST_F(RedirectTest, MovesLargeVolumeOffHostWithLargeBackfillToHostWithSmallMoves) {
   for (std::size_t node_index = 10; node_index < 14; ++node_index) replace_moves(node_index, 900 * kMiB);
   const Configuration backfilled_volume = fleet.add_volume(1, 10, 11, 900 * kMiB);
