@@ -21,6 +21,7 @@ constexpr Duration kSubscribeTimeout = 3s;
 constexpr Duration kHandoffTimeout = 30s;
 // How long a displaced node waits for garbage collection to make room for the changes that it missed.
 constexpr Duration kReturnSpaceTimeout = 30s;
+constexpr Duration kMinLimitUpdateInterval = 50ms;
 constexpr Duration kLimitUpdateInterval = 2s;
 constexpr Duration kLimitTimeout = 300ms;
 constexpr Duration kComparisonInterval = 50ms;
@@ -327,7 +328,7 @@ Task<> Destination::fill_gaps(const MovePlan& plan) {
   TaskScope background;
   background.spawn(compare_behind_cursor());
   if (!plan.is_repair) {
-    if (!job_.is_catching_up) co_await fetch_limits();
+    if (!job_.is_catching_up) co_await fetch_limits(/*claims_share=*/true);
     background.spawn(run_limit_updates());
   }
   for (Backoff backoff(20ms, 2s);; co_await sleep_for(backoff.draw_delay())) {
@@ -402,10 +403,10 @@ Duration Destination::get_idle_time() const {
 
 // The operator's pause and rate limit are stored on the source. While it is unresponsive the last known ones
 // apply, but only until a failover replaces it: the move then restores redundancy, and nobody could lift them.
-Task<> Destination::fetch_limits() {
+Task<> Destination::fetch_limits(bool claims_share) {
   const MovePlan plan = *volume_.get_record().incoming_move;
   const Result<ProbeReply> reply = co_await node_.transport.call(
-      plan.source_name, ProbeRequest{job_.is_running ? plan.id : MoveId{}}, {.timeout = kLimitTimeout});
+      plan.source_name, ProbeRequest{claims_share ? plan.id : MoveId{}}, {.timeout = kLimitTimeout});
   if (reply && reply->node.name == plan.source_name) {
     apply_limits(*reply);
   } else if (!is_copy(find_role(volume_.get_configuration(), plan.source))) {
@@ -420,10 +421,19 @@ void Destination::apply_limits(const ProbeReply& source) {
   job_.rate_limit = lower != 0 ? lower : higher;
 }
 
+// The source divides its rate among the moves that have claimed a share so far, so the share of a move that has just
+// started, or has left the queue, is soon too large.
 Task<> Destination::run_limit_updates() {
-  while (true) {
-    co_await sleep_for(draw_jitter(kLimitUpdateInterval));
-    if (!has_limits_from_owner_) co_await fetch_limits();
+  for (Duration interval = kMinLimitUpdateInterval;; interval = std::min(2 * interval, kLimitUpdateInterval)) {
+    const Instant due_time = get_time() + draw_jitter(job_.rate_limit > 0 ? interval : kLimitUpdateInterval);
+    if (job_.rate_limit > 0 && !job_.is_running && !job_.is_paused) {
+      while (!job_.is_running && get_time() < due_time) co_await sleep_for(kMinLimitUpdateInterval);
+      if (job_.is_running) interval = kMinLimitUpdateInterval;
+    } else {
+      co_await sleep_until(due_time);
+    }
+    if (!has_limits_from_owner_ || (job_.rate_limit > 0 && interval < kLimitUpdateInterval))
+      co_await fetch_limits(job_.is_running);
   }
 }
 

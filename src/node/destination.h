@@ -56,7 +56,7 @@ class Destination {
   bool is_failure_current() const;
   Duration get_idle_time() const;
   Task<> run_limit_updates();
-  Task<> fetch_limits();
+  Task<> fetch_limits(bool claims_share);
   Task<> request_handoff();
   Task<> send_verb(Verb verb);
   Task<> find_later_generation();

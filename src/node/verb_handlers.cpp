@@ -13,7 +13,6 @@
 namespace fhv {
 namespace {
 
-constexpr std::uint32_t kMaxIncomingMoveCount = 256;
 // A verb's caller gets `timeout` after this. The verb itself has no deadline.
 constexpr Duration kVerbTimeout = 25s;
 constexpr Duration kSettleTimeout = 2s;

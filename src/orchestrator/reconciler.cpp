@@ -41,7 +41,6 @@ constexpr Duration kPeerFailureLifetime = 60s;
 // A volume is blocked once its owner has reached no node that could take the role for this long.
 constexpr Duration kCutOffTimeout = 20s;
 constexpr CallOptions kActionCall{.timeout = 15s};
-constexpr std::uint32_t kMaxIncomingMoveCount = 256;
 
 bool has_same_boot_and_intent(const NodeStatus& first, const NodeStatus& second) {
   return first.node == second.node && encode(first.intent) == encode(second.intent);

@@ -122,6 +122,9 @@ struct NodeStatus {
   std::optional<NameIndexStatus> name_index;      // Absent if its version has none.
 };
 
+// A node refuses further seeds with `busy`.
+inline constexpr std::uint32_t kMaxIncomingMoveCount = 256;
+
 // A node whose disk has stalled for this long takes no new role, and orchestrators treat it as unresponsive.
 inline constexpr std::uint64_t kHungDiskStallMs = 5000;
 inline bool has_hung_disk(const NodeStatus& status) { return status.disk_stall_ms >= kHungDiskStallMs; }

@@ -145,6 +145,22 @@ TEST_P(DrainOutages, CostAtMostTheirDurationAndCopyNoVolumeAgain) {
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutFailovers, DrainOutages, testing::Bool());
 
+TEST_F(DrainTiming, DrainOfManySmallVolumesKeepsItsRateLimit) {
+  constexpr std::uint64_t kRateLimit = kMiB;
+  // With 200 volumes, most moves are queued at first.
+  for (const auto& [volume_count, size] : {std::pair(60UL, kMiB), {200, 256 * kKiB}}) {
+    command.reset();
+    data_size = size;
+    start_cluster(4, 4, volume_count);
+    const auto expected_ms = static_cast<double>(1000 * count_rack_bytes()) / kRateLimit;
+    start_drain(kRateLimit);
+    const auto duration_ms = static_cast<double>(wait_for_operation() / 1ms);
+    ASSERT_TRUE(result.get_value());
+    EXPECT_GT(duration_ms, 0.9 * expected_ms) << volume_count << " volumes";
+    EXPECT_LT(duration_ms, 2 * expected_ms) << volume_count << " volumes";
+  }
+}
+
 TEST_F(DrainTiming, RebalanceKeepsItsRateLimit) {
   constexpr std::uint64_t kRateLimit = 64 * kKiB;
   data_size = kMiB;
