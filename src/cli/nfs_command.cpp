@@ -29,8 +29,10 @@ Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
 
   const std::unique_ptr<Client> client = create_gateway_client(transport, {arguments.get_duration("--retry-timeout")});
   const file::NfsService service{*client, file::FileHandleCodec(secret->nfs_secret)};
+  std::set<std::uint64_t> allowed_uids;
+  for (const std::string& uid : arguments.get_list("--allow-uid")) allowed_uids.insert(std::stoull(uid));
   TaskScope scope;
-  scope.spawn(file::serve_nfs(service, **listener));
+  scope.spawn(file::serve_nfs(service, **listener, std::move(allowed_uids)));
   print_result(arguments.is_json, {{"address", (*listener)->get_address()}},
                "Serving NFS on " + (*listener)->get_address());
   notify_readiness();
@@ -93,6 +95,10 @@ const CommandRegistration kNfsGateway({
                     .type = ValueType::address,
                     .is_required = true},
                    make_retry_parameter("answering NFS3ERR_JUKEBOX"),
+                   {.name = "--allow-uid",
+                    .help = "A further user of this machine, such as a proxy's, who may connect and state any uid",
+                    .type = ValueType::integer,
+                    .is_repeated = true},
                    kMetricsListenParameter,
                    kMetricsAllowParameter},
     .run = run_server<run_nfs_gateway>,

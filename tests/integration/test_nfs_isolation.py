@@ -1,6 +1,7 @@
 """One NFS client, or one tree, takes neither another's rights nor its resources."""
 
 import re
+import subprocess
 import time
 from pathlib import Path
 
@@ -98,3 +99,19 @@ def test_export_rules_apply_to_access_fsinfo_and_pathconf(shared_cluster, gatewa
     assert client.call(ACCESS, root, ACCESS_ALL)[1][-1] == ACCESS_READ_AND_LOOKUP
     shared_cluster.run("export", "set", tree, "--none")
     assert client.call(nfs.FSINFO, root)[0] == client.call(PATHCONF, root)[0] == nfs.ACCES
+
+
+@pytest.mark.root
+def test_another_local_user_needs_the_allow_uid_option(shared_cluster, gateway, tree):
+    client = NfsClient(gateway)
+    file = client.create_file(client.mount(tree), b"private")
+    assert client.call(nfs.WRITE, file, 0, 0, 6, nfs.FILE_SYNC, b"secret")[0] == nfs.OK
+
+    def read_file(server, uid):
+        url = f"nfs://{server.host}/{tree}/private?nfsport={server.port}&mountport={server.port}&uid={client.uid}"
+        return subprocess.run(["nfs-cat", url], user=uid, capture_output=True, timeout=60, check=False).stdout
+
+    assert read_file(gateway, 0) == b"secret"
+    assert b"secret" not in read_file(gateway, 12345)
+    assert "--allow-uid 12345" in gateway.log_file.read_text()
+    assert read_file(shared_cluster.start_gateway("nfs", "--allow-uid", "12345"), 12345) == b"secret"

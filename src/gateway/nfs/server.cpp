@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "base/try.h"
 #include "client/caller_connection.h"
+#include "gateway/nfs/local_users.h"
 #include "io/deadline_timer.h"
 #include "io/scoped_amount.h"
 #include "volume/file/export_rules.h"
@@ -182,10 +183,18 @@ Task<> serve_connection(const NfsService& service, std::unique_ptr<Stream> strea
 
 }  // namespace
 
-Task<> serve_nfs(const NfsService& service, Listener& listener) {
+Task<> serve_nfs(const NfsService& service, Listener& listener, std::set<std::uint64_t> allowed_uids) {
   Metric& connection_count = get_metric(MetricType::gauge, "fhv_nfs_connections", "Open NFS connections.");
   TaskScope connections;
-  while (true) connections.spawn(serve_connection(service, co_await listener.accept_stream(), connection_count));
+  while (true) {
+    std::unique_ptr<Stream> stream = co_await listener.accept_stream();
+    if (const Status allowed = check_local_user(*stream, allowed_uids)) {
+      connections.spawn(serve_connection(service, std::move(stream), connection_count));
+    } else {
+      log_message(LogLevel::warning, "refusing the NFS connection from {}: {}", stream->get_peer_host(),
+                  allowed.error().message);
+    }
+  }
 }
 
 }  // namespace fhv::file

@@ -4,10 +4,10 @@
 
 #include "io/stream.h"
 
-namespace fhv::nbd {
+namespace fhv {
 
 // Returns the owner of the other end of a TCP connection within this network namespace; see sock_diag(7). Fails once
 // that end is closed, since the kernel then reports root.
 Result<uid_t> find_peer_user(const Stream& stream);
 
-}  // namespace fhv::nbd
+}  // namespace fhv

@@ -1,4 +1,4 @@
-#include "gateway/nbd/peer_user.h"
+#include "io/peer_user.h"
 
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
@@ -11,7 +11,7 @@
 #include "io/event_loop.h"
 #include "io/socket_address.h"
 
-namespace fhv::nbd {
+namespace fhv {
 namespace {
 
 template <typename Body>
@@ -63,4 +63,4 @@ Result<uid_t> find_peer_user(const Stream& stream) {
   return reply.body.idiag_uid;
 }
 
-}  // namespace fhv::nbd
+}  // namespace fhv
