@@ -1,6 +1,7 @@
 # A failed asynchronous write truncated the file
 
-**Status:** fixed.
+**Status:** open. It is fixed unless an uninspectable caller or an `io_uring` worker reads `security.capability` itself, and
+its next write to that file fails within the kernel.
 
 **Found by:** model-run testing of the FUSE mount.
 
@@ -11,14 +12,13 @@ stale. The request equals that of `ftruncate`.
 
 **Fix:** A truncation through a handle needs evidence that a program asked for it: the getxattr of `security.capability` that
 `do_truncate` sends first (`TruncationIntents`), or a caller that is seen in `ftruncate` or `open`. Any other fails, which
-the rollback ignores.
+the rollback ignores. A caller that is seen in `io_submit` or `io_uring_enter` is refused even after that getxattr.
 
 **Failed attempts:** Marking the handle after a failed write was rejected: a write that fails with `EFAULT`, or with an
 earlier writeback's error, sends only the truncation.
 
 **Cost:** Callers outside the mount's PID namespace share one thread id, so one's failed write can fail another's concurrent
-`ftruncate` with `EINTR`. One case remains: a caller that reads `security.capability` itself, and whose next write to that
-file fails within the kernel.
+`ftruncate` with `EINTR`.
 
 **Test:** `tests/integration/test_file_writes.py`: `test_failed_asynchronous_write_keeps_another_mounts_data` and
 `test_asynchronous_write_that_fails_without_a_request_keeps_another_mounts_data`.

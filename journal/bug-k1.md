@@ -1,6 +1,6 @@
 # RWF_APPEND of an unidentified call overwrote data
 
-**Status:** fixed.
+**Status:** open. The overwrite is fixed. After another client's truncation, the append leaves a hole.
 
 **Found by:** model-run review of the documented limits.
 

@@ -1,6 +1,6 @@
 # Block counts and SEEK_HOLE were wrong in files of many extents
 
-**Status:** fixed. A partial punch of more than 1,048,576 extents still leaves too high a block count.
+**Status:** open. `SEEK_HOLE` is fixed, and so is the block count after a punch of up to 1,048,576 extents.
 
 **Found by:** model-run review of the documented limits.
 

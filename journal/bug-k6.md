@@ -16,8 +16,11 @@ mount's own writes cause no error. A conflict beyond 256 MiB already failed visi
 **Failed attempts:** Refusing other clients' changes to a mapped file was rejected: the mount cannot tell a writable mapping
 from a read-only one of the same descriptor, so readers would block writers.
 
-**Cost:** Mounts that store to different bytes of one page now get `EIO` too, unless they lock and call `fstat` first. A
-regular file's record grows by about 12 bytes. An owner of version 0.3 reports no conflict.
+**Cost:** Mounts that store to different bytes of one page get `EIO` too, although all bytes are kept, unless they lock the
+file. No writeback can avoid that. Let a page show `ab` while another client writes `X` over `a`. One program stores `Y` over
+`b`; another stores `aY`. Both cause the same requests, but the file must become `XY` for the first and `aY` for the second,
+so success is wrong for one of them. Only dropping the page before the other write is acknowledged would separate them, and
+the owner cannot call mounts ([bug-k8.md](bug-k8.md)). A regular file's record grows by about 12 bytes.
 
 **Test:** `tests/integration/test_file_mappings.py`:
 `test_store_of_a_stale_pages_own_value_fails_until_fstat_refreshes_the_page`.

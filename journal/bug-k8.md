@@ -10,14 +10,13 @@ can return pages that a mapping or an unidentified call has cached.
 **Cause:** `fuse_direct_IO` returns 0 for a read at or beyond the kernel's size, and `generic_copy_file_checks` does the
 same. Neither sends a request, nor does a splice of a cached page, so the mount can neither correct nor refuse them.
 
-**Fix:** Partial. Every open, read, write and copy raises the kernel's size, so a reader that starts before the stale end
-continues to the real one, unless the file is mapped. A call that starts at the stale end still returns 0.
+**Fix:** None. An open, a write or an `fstat` refreshes the kernel's size.
 
 **Failed attempts:** Raising the size before the other client's write is acknowledged was not built. An open writes nothing,
 so the owner does not know who has a file open: every extending write would have to await every mount, and one paused mount
-would stop all appends for its session timeout.
+would stop all appends for its session timeout. Raising it in every read and copy was built and removed:
+[bug-seek_end_misses_truncation.md](bug-seek_end_misses_truncation.md).
 
-**Cost:** See [bug-seek_end_returns_stale_size.md](bug-seek_end_returns_stale_size.md).
+**Cost:** None.
 
-**Test:** `tests/integration/test_file_writes.py`: `test_sequential_reads_and_copies_continue_into_appended_data`, for the
-fixed part.
+**Test:** None.

@@ -1,6 +1,6 @@
 # ".." resolved to a moved directory's old parent
 
-**Status:** fixed. The call is refused; `getcwd` remains stale.
+**Status:** open. Common identified calls with one path are refused. `getcwd` and other calls still use the old parent.
 
 **Found by:** model-run testing of the FUSE mount.
 
@@ -13,10 +13,10 @@ getattr of the former parent, that request fails with `ESTALE`. A lookup of the 
 no request, and returns the old path until then.
 
 **Failed attempts:** Only a lookup of the new path moves the kernel's entry. Making it from the mount's own process was
-rejected: a killed mount could not exit while that request is pending.
+rejected: a killed mount could not exit while that request is pending. Refusing every call failed correct ones:
+[bug-fstat_of_former_parent_is_stale.md](bug-fstat_of_former_parent_is_stale.md).
 
-**Cost:** The call fails where a local file system would resolve it. So does a call with two paths that passes from the moved
-directory to its former parent.
+**Cost:** The call fails where a local file system would resolve it.
 
 **Test:** `tests/integration/test_file_races.py`: `test_parent_of_a_directory_that_another_mount_moved_is_never_the_old_one`,
 which asserts the refusal.

@@ -8,7 +8,7 @@
 
 **Cause:** The kernel ignores attributes during whose request a write completed, so its size stayed old.
 
-**Fix:** Opens, reads and writes raise the kernel's size with `raise_kernel_size` (`src/gateway/fuse/size_refresh.cpp`).
+**Fix:** Opens, stats and writes raise the kernel's size with `raise_kernel_size` (`src/gateway/fuse/size_refresh.cpp`).
 
 **Cost:** See [bug-seek_end_returns_stale_size.md](bug-seek_end_returns_stale_size.md).
 

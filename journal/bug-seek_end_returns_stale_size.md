@@ -12,8 +12,8 @@ own size.
 **Fix:** Writes now complete under the inode's lock. A concurrent `stat` has the same effect, so the mount also raises the
 kernel's size before it answers, with `raise_kernel_size` (`src/gateway/fuse/size_refresh.cpp`). That sends
 `FUSE_NOTIFY_STORE` for the last byte with an unreadable buffer: `fuse_notify_store` sets the size before it copies, and so
-changes no page. No notification lowers the size, so a delayed `stat` could still hide another client's truncation from one
-`SEEK_END`; that was not reproduced.
+changes no page. No notification lowers the size:
+[bug-seek_end_misses_truncation.md](bug-seek_end_misses_truncation.md).
 
 **Cost:** One short-lived thread whenever a mount finds that another client has extended an open file. That thread can wait
 for a mapped page's lock. A mount that is killed at that moment stays until `umount -f`.

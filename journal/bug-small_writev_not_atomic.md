@@ -1,6 +1,6 @@
 # A small writev was not atomic
 
-**Status:** fixed. Calls that the mount cannot inspect are still split.
+**Status:** open.
 
 **Found by:** model-run testing of the FUSE mount.
 
@@ -8,12 +8,13 @@
 
 **Cause:** A request holds 256 pages, of which each buffer takes at least one, and each part was a write of its own.
 
-**Fix:** With the first part, `SplitWrites` reads all buffers from the caller's memory and writes them as one command. It
-then acknowledges the other parts. That needs an identified 64-bit call with no `RLIMIT_FSIZE`. The first part of any other
-call equals a complete write, so it can be neither completed nor refused.
+**Fix:** None. The first part equals a complete write, so it can be neither completed nor refused.
 
 **Failed attempts:** Acknowledging parts before writing them was rejected: the last part's error would become a short count.
+Completing the first part from the caller's memory was built and removed: no request says that it is a call's first. It
+corrupted files ([bug-preempted_writev_duplicates_data.md](bug-preempted_writev_duplicates_data.md)) and deadlocked
+([bug-writev_from_mapping_deadlocks_mount.md](bug-writev_from_mapping_deadlocks_mount.md)).
 
-**Cost:** A vectored write that may have been split takes a detour through a worker thread.
+**Cost:** None.
 
-**Test:** `tests/integration/test_file_writes.py`: `test_writev_with_many_buffers_appends_atomically`.
+**Test:** None.

@@ -9,7 +9,7 @@ import struct
 from harness.files import LIBC
 
 IO_SETUP, IO_DESTROY, IO_GETEVENTS, IO_SUBMIT, IO_URING_SETUP, IO_URING_ENTER = 206, 207, 208, 209, 425, 426
-IOCB_CMD_PREAD, IOCB_CMD_PWRITE, IORING_OP_WRITE = 0, 1, 23
+IOCB_CMD_PWRITE, IORING_OP_WRITE = 1, 23
 IORING_OFF_SQES, IORING_ENTER_GETEVENTS = 0x10000000, 1
 
 
@@ -35,11 +35,6 @@ def submit_operation(opcode, descriptor, address, size, offset, flags=0):
     finally:
         call_kernel(IO_DESTROY, context.value)
     return struct.unpack_from("q", event, 16)[0]
-
-
-def read_with_io_submit(descriptor, size, offset):
-    buffer = ctypes.create_string_buffer(size)
-    return submit_operation(IOCB_CMD_PREAD, descriptor, get_address(buffer), size, offset)
 
 
 def write_with_io_submit(descriptor, data, offset=0, flags=0):

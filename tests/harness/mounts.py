@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import errno
+import os
 import platform
 import re
 import subprocess
@@ -22,6 +23,13 @@ def expect_errno(expected):
     with pytest.raises(OSError) as raised:
         yield
     assert errno.errorcode[raised.value.errno] == errno.errorcode[expected]
+
+
+def flush_with_conflict(mapping, descriptor):
+    """msync must fail once with EIO. The fsync that follows lets `descriptor` be closed without that error."""
+    with expect_errno(errno.EIO):
+        mapping.flush()
+    os.fsync(descriptor)
 
 
 @contextlib.contextmanager

@@ -15,7 +15,8 @@ import pytest
 
 from harness.environment import read_process_state, wait_until
 from harness.files import LIBC, RETRY_OPTIONS, create_tree
-from harness.mounts import KERNEL_VERSION, expect_errno, needs_shared_mappings, needs_system_call_numbers
+from harness.mounts import (KERNEL_VERSION, expect_errno, flush_with_conflict, needs_shared_mappings,
+                            needs_system_call_numbers)
 
 pytestmark = pytest.mark.root
 
@@ -183,14 +184,6 @@ def test_rwf_noappend_overrides_o_append(open_on_both_mounts):
     assert read_file(reader) == b"aXc"
 
 
-def flush_despite_conflict(mapping):
-    """msync reports another mount's change to a dirty page, after it has written the stores that it can identify."""
-    try:
-        mapping.flush()
-    except OSError as error:
-        assert error.errno == errno.EIO
-
-
 @needs_shared_mappings
 @pytest.mark.parametrize("appender", [0, 1])
 def test_writeback_keeps_bytes_that_were_appended_to_its_page(open_on_both_mounts, appender):
@@ -199,7 +192,9 @@ def test_writeback_keeps_bytes_that_were_appended_to_its_page(open_on_both_mount
         mapping[:3] = b"abc"
         file.write(b"appended")
         os.fstat(descriptors[0])
-        with expect_errno(errno.EIO) if appender else contextlib.nullcontext():
+        if appender:
+            flush_with_conflict(mapping, descriptors[0])
+        else:
             mapping.flush()
     assert read_file(descriptors[1]) == b"abc3456789appended"
 
@@ -223,26 +218,48 @@ def test_store_into_a_punched_page_is_written(open_on_both_mounts):
         assert LIBC.fallocate(mapper, PUNCH_HOLE_MODE, 2, 2) == 0
         mapping[2:3] = b"2"
         os.pwrite(other, b"x", 3)
-        with expect_errno(errno.EIO):
-            mapping.flush()
+        flush_with_conflict(mapping, mapper)
     assert read_file(other) == b"012x456789"
 
 
 @needs_shared_mappings
 @pytest.mark.parametrize("stride", [2, PAGE_SIZE // 2])
 def test_two_mounts_store_into_the_same_pages(open_on_both_mounts, stride):
+    """The second writeback finds the first one's bytes, and reports that conflict after it has merged the pages."""
+    size = 16 * PAGE_SIZE
+    descriptors = open_on_both_mounts(bytes(size))
+    with mmap.mmap(descriptors[0], size) as first, mmap.mmap(descriptors[1], size) as second:
+        for value in range(1, 31):
+            for index, mapping in enumerate((first, second)):
+                os.fstat(descriptors[index])
+                mapping[index::stride] = bytes([value]) * (size // stride)
+            first.flush()
+            flush_with_conflict(second, descriptors[1])
+            assert read_file(descriptors[0]) == (bytes([value] * 2) + bytes(stride - 2)) * (size // stride)
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("stride", [2, PAGE_SIZE // 2])
+def test_concurrent_writebacks_of_two_mounts_keep_each_others_bytes(open_on_both_mounts, stride):
+    """Neither mount reads the pages again after the other's first writeback, so every later one is a conflict."""
     size = 16 * PAGE_SIZE
     descriptors = open_on_both_mounts(bytes(size))
 
-    def store_bytes(index):
-        with mmap.mmap(descriptors[index], size) as mapping:
-            for value in range(1, 31):
-                mapping[index::stride] = bytes([value]) * (size // stride)
-                flush_despite_conflict(mapping)
-                assert set(os.pread(descriptors[index], size, 0)[index::stride]) == {value}
+    def store_bytes(index, values):
+        for value in values:
+            mappings[index][index::stride] = bytes([value]) * (size // stride)
+            with expect_errno(errno.EIO) if (index, value) != (0, 1) else contextlib.nullcontext():
+                os.fsync(descriptors[index])
+            os.fsync(descriptors[index])
+            assert set(os.pread(descriptors[index], size, 0)[index::stride]) == {value}
 
-    with concurrent.futures.ThreadPoolExecutor(2) as executor:
-        list(executor.map(store_bytes, range(2)))
+    with mmap.mmap(descriptors[0], size) as first, mmap.mmap(descriptors[1], size) as second:
+        mappings = first, second
+        assert first[:] == second[:]
+        for index in range(2):
+            store_bytes(index, [1])
+        with concurrent.futures.ThreadPoolExecutor(2) as executor:
+            list(executor.map(store_bytes, range(2), [range(2, 31)] * 2))
     assert read_file(descriptors[0]) == (b"\36\36" + bytes(stride - 2)) * (size // stride)
 
 
@@ -256,14 +273,16 @@ def test_dense_writeback_ends_while_another_mount_appends_continuously(open_on_b
             return sum(iter(lambda: is_running and file.write(b"a"), False))
 
     with mmap.mmap(mapper, 0) as mapping, concurrent.futures.ThreadPoolExecutor(4) as executor:
+        assert mapping[-1] == 0
+        os.pwrite(other, b"a", PAGE_SIZE + 1)  # The cached last page lacks this byte, so each writeback is a conflict.
         counts = [executor.submit(append_bytes) for _ in range(4)]
         try:
             for value in range(1, 4):
                 mapping[::2] = bytes([value]) * (PAGE_SIZE // 2 + 1)
-                flush_despite_conflict(mapping)
+                flush_with_conflict(mapping, mapper)
         finally:
             is_running = False
-    assert read_file(other) == b"\3\0" * (PAGE_SIZE // 2) + b"\3" + b"a" * sum(count.result() for count in counts)
+    assert read_file(other) == b"\3\0" * (PAGE_SIZE // 2) + b"\3a" + b"a" * sum(count.result() for count in counts)
 
 
 @needs_shared_mappings
@@ -276,7 +295,5 @@ def test_writeback_without_a_saved_page_fails_only_if_that_page_changed(open_on_
         mapping[:4] = b"kept"
         mapping.flush()
         mapping[MIB:MIB + 4] = b"lost"
-        with pytest.raises(OSError) as raised:
-            mapping.flush()
-    assert raised.value.errno == errno.EIO
+        flush_with_conflict(mapping, mapper)
     assert (os.pread(other, 4, 0), os.pread(other, 105, MIB)) == (b"kept", bytes(100) + b"other")

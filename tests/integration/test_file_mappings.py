@@ -67,6 +67,7 @@ def test_store_to_bytes_that_were_appended_after_the_page_was_read_fails(mounts)
         os.pwrite(other, b"record", 6)
         ctypes.memmove(address + 6, b"R", 1)
         assert (sync_mapping(address), os.pread(other, 100, 0)) == (errno.EIO, b"headerrecord")
+        os.fsync(mapper)
 
 
 def test_store_of_a_stale_pages_own_value_fails_until_fstat_refreshes_the_page(mounts):
@@ -125,6 +126,7 @@ def test_stores_beside_appends_and_stats_of_two_mounts_zero_no_appended_byte(mou
     for name in "abcde":
         with contextlib.ExitStack() as stack:
             mapper, other = stack.enter_context(open_on_mounts(mounts, b"header", name))
+            stack.callback(os.fsync, mapper)
             stack.callback(ignore_conflict(os.fsync, mapper))
             address = stack.enter_context(map_without_fstat(mapper, 1))
             for descriptor in (mapper, other):

@@ -89,6 +89,20 @@ def test_parent_of_a_directory_that_another_mount_moved_is_never_the_old_one(mou
         assert os.readlink("../link", dir_fd=directory) == "old"
 
 
+def test_former_parent_of_a_moved_directory_stays_usable(mounts):
+    (mounts[0] / "queue/job").mkdir(parents=True)
+    (mounts[0] / "queue/job/file").touch()
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, parent := os.open(mounts[0] / "queue", os.O_RDONLY))
+        stack.callback(os.close, child := os.open(mounts[0] / "queue/job", os.O_RDONLY))
+        os.rename(mounts[1] / "queue/job", mounts[1] / "job")
+        for function in os.fstat, os.listdir, lambda directory: os.mkdir("next", dir_fd=directory):
+            os.fstat(child)
+            function(parent)
+        os.rename("file", "file", src_dir_fd=child, dst_dir_fd=parent)
+        assert sorted(os.listdir(parent)) == ["file", "next"]
+
+
 def test_refused_exclusive_create_leaves_no_file(cluster):
     name = create_tree(cluster)
     refusing, retrying = cluster.mount(name), cluster.mount(name, *RETRY_OPTIONS)

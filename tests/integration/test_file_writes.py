@@ -1,16 +1,15 @@
 """Writes that the kernel splits, rolls back or positions by its own copy of the file's size."""
 
-import concurrent.futures
 import errno
 import fcntl
+import mmap
 import os
 import shutil
 import subprocess
 
 import pytest
 
-from harness.asynchronous_io import (IOCB_CMD_PWRITE, read_with_io_submit, submit_operation, write_with_io_submit,
-                                     write_with_io_uring)
+from harness.asynchronous_io import IOCB_CMD_PWRITE, submit_operation, write_with_io_submit, write_with_io_uring
 from harness.files import create_tree
 from harness.mounts import (expect_errno, mount_in_pid_namespace, needs_system_call_numbers, open_on_mounts,
                             repeat_in_threads)
@@ -60,6 +59,15 @@ def test_failed_asynchronous_write_keeps_another_mounts_data(small_tree_descript
 
 def test_asynchronous_write_that_fails_without_a_request_keeps_another_mounts_data(small_tree_descriptors):
     writer, other = small_tree_descriptors
+    os.write(other, b"kept")
+    assert submit_operation(IOCB_CMD_PWRITE, writer, address=8, size=1, offset=100) == -errno.EFAULT
+    assert os.pread(other, 10, 0) == b"kept"
+
+
+def test_failed_asynchronous_write_after_a_capability_query_keeps_another_mounts_data(descriptors):
+    writer, other = descriptors
+    with expect_errno(errno.EOPNOTSUPP):
+        os.getxattr(writer, "security.capability")
     os.write(other, b"kept")
     assert submit_operation(IOCB_CMD_PWRITE, writer, address=8, size=1, offset=100) == -errno.EFAULT
     assert os.pread(other, 10, 0) == b"kept"
@@ -138,32 +146,30 @@ def test_seek_end_is_current_beside_asynchronous_overwrites(descriptors):
             assert os.lseek(seeker, 0, os.SEEK_END) == size
 
 
-def test_sequential_reads_and_copies_continue_into_appended_data(mounts):
-    with open_on_mounts(mounts, bytes(100)) as (reader, appender), (mounts[0] / "copy").open("wb") as target:
-        os.pwrite(appender, bytes(100), 100)
-        assert [read_with_io_submit(reader, 100, offset) for offset in (0, 100, 200)] == [100, 100, 0]
-        os.pwrite(appender, bytes(100), 200)
-        assert sum(iter(lambda: os.copy_file_range(reader, target.fileno(), MIB), 0)) == 300
+def test_seek_end_follows_a_truncation_beside_reads(descriptors):
+    seeker, truncator = descriptors
+    with repeat_in_threads(lambda: os.pread(seeker, 100, 0), 3):
+        for _ in range(500):
+            os.pwrite(truncator, bytes(100), 0)
+            os.ftruncate(truncator, 0)
+            assert os.lseek(seeker, 0, os.SEEK_END) == 0
 
 
-@pytest.mark.parametrize("buffer_count, buffer_size", [(300, 10), (1024, 10), (200, 4100)])
-def test_writev_with_many_buffers_appends_atomically(descriptors, buffer_count, buffer_size):
-    record_size, record_count = buffer_count * buffer_size, 20
+def test_seek_end_follows_a_truncation_to_above_the_size_at_open(descriptors):
+    seeker, truncator = descriptors
+    for size in (100, 200):
+        os.ftruncate(truncator, size)
+        assert os.fstat(seeker).st_size == size
+    os.ftruncate(truncator, 150)
+    assert os.lseek(seeker, 0, os.SEEK_END) == 150
 
-    def make_buffers(writer):
-        return [(b"%d:%d," % (writer, index)).ljust(buffer_size) for index in range(buffer_count)]
 
-    def append_records(writer):
-        fcntl.fcntl(descriptors[writer], fcntl.F_SETFL, os.O_APPEND)
-        for buffers in [make_buffers(writer)] * record_count:
-            assert os.writev(descriptors[writer], buffers) == record_size
-
-    with concurrent.futures.ThreadPoolExecutor(2) as executor:
-        list(executor.map(append_records, range(2)))
-    data = os.pread(descriptors[0], 3 * record_count * record_size, 0)
-    records = [data[offset:offset + record_size] for offset in range(0, len(data), record_size)]
-    assert len(records) == 2 * record_count
-    assert [records.count(b"".join(make_buffers(writer))) for writer in range(2)] == [record_count] * 2
+def test_split_writev_is_written_from_its_requests_alone(mounts):
+    """The call overwrites its own source file. Each part must have the bytes that the kernel has sent for it."""
+    with open_on_mounts(mounts, b"a" * mmap.PAGESIZE) as (writer, other):
+        with mmap.mmap(writer, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+            assert os.pwritev(writer, [b"b"] * 256 + [mapping], 0) == 256 + mmap.PAGESIZE
+        assert os.pread(other, MIB, 0) == b"b" * 512 + b"a" * (mmap.PAGESIZE - 256)
 
 
 def test_failed_open_does_not_truncate_a_running_executable(mounts):

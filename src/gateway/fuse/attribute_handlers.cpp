@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "gateway/fuse/size_refresh.h"
+#include "volume/file/permissions.h"
 
 namespace fhv::file {
 namespace {
@@ -17,6 +18,7 @@ void send_attributes(FuseRequest& request, const Attributes& attributes) {
 
 // For a getattr.
 void reply_attributes(FuseRequest& request, const Attributes& attributes) {
+  suppress_outdated_size(request.mount, attributes);
   request.mount.kernel_sizes.record_possible_zeroing(attributes, request.get_thread(), get_time());
   request.mount.kernel_sizes.record_size(attributes);
   request.mount.kernel_permissions.record_attributes(attributes);
@@ -36,6 +38,12 @@ bool has_current_attributes(const FuseRequest& request, InodeNumber inode) {
          request.mount.kernel_inodes.is_reached_only_by_lookup(inode);
 }
 
+// True if `file` has a change that only a reply can pass on. The kernel ignores a reply that follows a notification.
+bool must_apply_reply(const MountState& mount, const Attributes& file) {
+  const KernelPermissions::Entry* entry = mount.kernel_permissions.find_entry(file.inode);
+  return mount.kernel_sizes.has_shrunk(file) || (entry != nullptr && entry->permissions != get_permissions(file));
+}
+
 Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info file) {
   static Metric& reuse_count =
       get_metric(MetricType::counter, "fhv_mount_reused_lookups_total",
@@ -46,7 +54,10 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
   }
   // The kernel resolves ".." from its own entries, so this getattr follows that of a directory which another mount has
   // moved away from `inode`. If two system calls have caused the sequence, the kernel repeats the second one.
-  if (request.previous_step.former_parent == inode) co_return request.reply_status(ESTALE);
+  if (request.previous_step.former_parent == inode) {
+    const SystemCall call = co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/true);
+    if (call.resolves_one_path()) co_return request.reply_status(ESTALE);
+  }
   // After a create, the kernel checks the new file's permissions. An error would fail an open that has taken effect.
   // A getattr of thread 0 can also be another caller's, which needs the current attributes.
   const auto created = mount.created_files.extract({inode, request.get_thread()});
@@ -70,11 +81,12 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
   if (file.fh != 0) {
     co_await raise_kernel_size(mount, current.attributes, CachedPages::invalidate);
     mount.kernel_sizes.discard_earlier_sizes(current.attributes);
-  } else if (const std::uint64_t size = current.attributes.size; size > 0 && mount.kernel_sizes.is_open(inode)) {
-    // The caller may map this size, and a page beyond the kernel's gives SIGBUS.
-    if (!mount.kernel_sizes.is_at_least(inode, size - (size - 1) % get_page_size())) {
-      co_await raise_kernel_size(mount, current.attributes, CachedPages::invalidate);
+  } else if (mount.kernel_sizes.is_open(inode) && !must_apply_reply(mount, current.attributes)) {
+    if (mount.kernel_sizes.may_have_pages_before(inode, current.attributes.change_time)) {
+      co_await drop_outdated_pages(mount, inode);
     }
+    // The caller may map this size, and a page beyond the kernel's gives SIGBUS.
+    co_await raise_kernel_size(mount, current.attributes, CachedPages::invalidate);
   }
   if (current.attributes.link_count > 0) mount.session.record_reply(request.get_thread(), epoch, current);
   reply_attributes(request, current.attributes);
@@ -86,9 +98,9 @@ Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status
                           mount.truncation_intents.take_intent(inode, request.get_thread());
   // After a failed asynchronous write beyond its size, the kernel truncates the open file to that size, which would
   // delete what other clients have appended. It ignores the result.
-  if (fields == FUSE_SET_ATTR_SIZE && file.fh != 0 && !has_intent) {
+  if (fields == FUSE_SET_ATTR_SIZE && file.fh != 0) {
     const SystemCall call = co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/true);
-    if (!call.is_truncation()) co_return request.reply_status(EINTR);
+    if (has_intent ? call.is_asynchronous_submission() : !call.is_truncation()) co_return request.reply_status(EINTR);
   }
   AttributeChanges changes;
   if ((fields & FUSE_SET_ATTR_MODE) != 0) changes.mode = status.st_mode;

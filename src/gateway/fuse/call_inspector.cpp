@@ -21,7 +21,7 @@ constexpr Duration kMinPollInterval = 10us;
 constexpr Duration kMaxPollInterval = 200us;
 // A thread that waits for a reply sleeps within microseconds of CPU time, however long it is preempted.
 constexpr Duration kMaxCpuTimeBeforeSleep = 2ms;
-constexpr Duration kMaxTimeBeforeSleep = 2s;
+constexpr Duration kMaxTimeBeforeSleep = 2s;  // Only for a kernel that reports no CPU time.
 
 // NSpid has one number for each PID namespace from that of /proc down to the process's own.
 bool is_proc_of_own_namespace() {
@@ -72,6 +72,21 @@ bool SystemCall::is_truncation() const {
   return number == SYS_ftruncate || number == SYS_openat || number == SYS_openat2;
 }
 
+bool SystemCall::is_asynchronous_submission() const { return number == SYS_io_submit || number == SYS_io_uring_enter; }
+
+bool SystemCall::resolves_one_path() const {
+  if (number == SYS_newfstatat) return (arguments[3] & AT_EMPTY_PATH) == 0;
+  if (number == SYS_statx) return (arguments[2] & AT_EMPTY_PATH) == 0;
+  constexpr long kNumbers[] = {
+#ifdef SYS_open
+      SYS_open,      SYS_creat,    SYS_stat,      SYS_lstat,      SYS_access,  SYS_readlink, SYS_mkdir,
+      SYS_rmdir,     SYS_unlink,   SYS_symlink,   SYS_chmod,      SYS_chown,   SYS_lchown,
+#endif
+      SYS_openat,    SYS_openat2,  SYS_faccessat, SYS_readlinkat, SYS_mkdirat, SYS_mknodat,  SYS_unlinkat,
+      SYS_symlinkat, SYS_fchmodat, SYS_truncate,  SYS_chdir};
+  return std::ranges::count(kNumbers, number) != 0;
+}
+
 std::optional<std::uint64_t> SystemCall::get_write_flags() const {
   if (number == SYS_pwritev2) return arguments[5];
   const bool has_no_flags = number == SYS_write || number == SYS_pwrite64 || number == SYS_writev ||
@@ -84,10 +99,6 @@ bool SystemCall::is_write_of_size(std::size_t size) const {
   return (number == SYS_write || number == SYS_pwrite64) && arguments[2] == size;
 }
 
-std::uint64_t SystemCall::get_write_buffer_count() const {
-  return !is_32_bit && (number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2) ? arguments[2] : 0;
-}
-
 SystemCall parse_system_call(std::string_view text) {
   if (text == "running\n") return {SystemCall::kRunning};
   // An io_uring worker shows the system call number of its creator, and a program counter of 0.
@@ -95,15 +106,14 @@ SystemCall parse_system_call(std::string_view text) {
   SystemCall call;
   const char* position = std::from_chars(text.begin(), text.end(), call.number).ptr;
   constexpr std::string_view kPrefix = " 0x";
-  std::array<std::uint64_t, 7> values{};  // The arguments and the stack pointer.
+  std::array<std::uint64_t, 8> values{};  // The arguments, the stack pointer and the program counter.
   for (std::uint64_t& value : values) {
     if (!std::string_view(position, text.end()).starts_with(kPrefix)) return {};
     position = std::from_chars(position + kPrefix.size(), text.end(), value, 16).ptr;
   }
   std::copy_n(values.begin(), call.arguments.size(), call.arguments.begin());
-  // /proc does not name the ABI. A 64-bit thread with so low a stack makes mostly unknown calls, which is safe.
-  call.is_32_bit = std::ranges::max(values) <= UINT32_MAX;
-  if (call.is_32_bit) call.number = convert_32_bit_number(call.number);
+  // /proc does not name the ABI. A 64-bit thread whose stack and code are both so low makes unknown calls.
+  if (std::ranges::max(values) <= UINT32_MAX) call.number = convert_32_bit_number(call.number);
   return call;
 }
 
@@ -143,7 +153,8 @@ Task<SystemCall> CallInspector::wait_for_call(pid_t thread, bool is_synchronous)
   const Duration cpu_time_limit = read_cpu_time(thread) + kMaxCpuTimeBeforeSleep;
   for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
     co_await sleep_for(interval);
-    const bool is_late = get_time() > deadline || read_cpu_time(thread) > cpu_time_limit;
+    const Duration cpu_time = read_cpu_time(thread);
+    const bool is_late = !is_synchronous && (cpu_time > 0s ? cpu_time > cpu_time_limit : get_time() > deadline);
     call = co_await fetch_call(thread, is_synchronous);
     if (call.number != SystemCall::kRunning || is_late) co_return call;
   }

@@ -22,16 +22,16 @@ struct SystemCall {
   // True for the calls that read into the page cache without mapping it.
   bool is_cached_read() const;
   bool is_truncation() const;  // True for ftruncate and for the calls that can have O_TRUNC.
+  bool is_asynchronous_submission() const;
+  // True for the common calls that resolve exactly one path. The kernel repeats them once after ESTALE.
+  bool resolves_one_path() const;
   // The RWF_ flags of a call that writes, which the kernel does not pass on, or nullopt if its arguments lack them.
   std::optional<std::uint64_t> get_write_flags() const;
   // True for a write or pwrite of `size` bytes.
   bool is_write_of_size(std::size_t size) const;
-  // The length of the native iovec array at arguments[1], or 0 if the call writes none.
-  std::uint64_t get_write_buffer_count() const;
 
-  long number = kUnknown;
+  long number = kUnknown;  // For a 32-bit program, that of the equivalent native call.
   std::array<std::uint64_t, 6> arguments{};
-  bool is_32_bit = false;  // `number` is then that of the equivalent native call.
 };
 
 // `text` is the content of a /proc/TID/syscall.
@@ -46,7 +46,7 @@ class CallInspector {
   // `thread` must be waiting for the reply. Otherwise it could be in execve, which blocks this function, and which can
   // itself wait for the mount.
   SystemCall read_call(pid_t thread);
-  // Waits until `thread` sleeps, as it is about to if its request is synchronous. Yields kRunning if it does not.
+  // Waits until `thread` sleeps, as it must if its request is synchronous. Otherwise yields kRunning if it runs on.
   Task<SystemCall> wait_for_call(pid_t thread, bool is_synchronous);
   // True if `thread` has one of the CAP_ values `capabilities`, which are below 32, in the mount's user namespace.
   bool has_capability(pid_t thread, std::initializer_list<int> capabilities) const;

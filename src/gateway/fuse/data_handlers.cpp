@@ -31,6 +31,7 @@ Task<> fill_page_cache(FuseRequest request, InodeNumber inode, std::uint32_t len
   if (!mount.kernel_sizes.is_at_least(inode, offset + reply->data.size())) {
     co_await raise_kernel_size(mount, reply->attributes, CachedPages::ignore);
   }
+  suppress_outdated_size(mount, reply->attributes);
   mount.kernel_sizes.record_size(reply->attributes);  // A short read lowers it.
   mount.page_snapshots.record_read(offset, length, *reply, mount.kernel_sizes.list_zeroing_offsets(inode, start_time));
   fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
@@ -47,8 +48,6 @@ Task<> read_file(FuseRequest request, InodeNumber inode, std::uint32_t length, s
   }
   const auto reply = co_await request.mount.session.execute({}, Read{inode, offset, length, DataAccess::opened});
   if (!reply) co_return request.reply_status(reply);
-  // An asynchronous read at the kernel's size returns 0 without a request.
-  co_await raise_kernel_size(request.mount, reply->attributes, CachedPages::skip_file);
   fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
 }
 
@@ -76,42 +75,47 @@ Task<int> prepare_write_retry(MountState& mount, InodeNumber inode) {
   co_return EINTR;
 }
 
-struct WriteFlags {
+// One request of a call, which the kernel splits after 256 pages.
+struct WritePart {
+  std::uint64_t offset = 0;
+  Bytes data;
   bool has_append_flag = false;  // O_APPEND.
   bool keeps_privilege_bits = false;
 };
 
 // Yields 0 or an errno value.
-Task<int> apply_write(const FuseRequest& request, InodeNumber inode, SplitWrites::Part part, WriteFlags flags) {
+Task<int> apply_write(const FuseRequest& request, InodeNumber inode, WritePart part) {
   MountState& mount = request.mount;
-  const SystemCall call = co_await mount.call_inspector.wait_for_call(part.thread, /*is_synchronous=*/true);
-  const Bytes data = co_await mount.split_writes.gather_data(part, call);
+  const SystemCall call = co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/true);
+  const Bytes& data = part.data;
   Write command{inode, part.offset, DataAccess::opened};
   // The kernel gives an append its own copy of the size as the offset, which another mount may have made obsolete.
   const std::optional<std::uint64_t> call_flags = call.get_write_flags();
-  if (flags.has_append_flag ? (call_flags.value_or(0) & kNoAppendFlag) == 0
-                            : (call_flags.value_or(0) & RWF_APPEND) != 0) {
+  if (part.has_append_flag ? (call_flags.value_or(0) & kNoAppendFlag) == 0
+                           : (call_flags.value_or(0) & RWF_APPEND) != 0) {
     command.offset.reset();
   } else {
     command.must_not_overwrite = !call_flags && mount.kernel_sizes.may_be_append_offset(inode, part.offset);
   }
+  if (command.must_not_overwrite && mount.session.may_have_outdated_owner()) {
+    const auto current = co_await mount.session.execute({}, GetAttributes{inode});
+    if (!current) co_return current.error();
+    if (current->attributes.size > part.offset) co_return co_await prepare_write_retry(mount, inode);
+  }
   // The kernel turns the error of any part but a call's first into a short count, which denies that the part ran.
   const bool awaits_outcome = !call.is_write_of_size(data.size());
-  const auto reply = co_await execute_write(request, command, data, flags.keeps_privilege_bits, awaits_outcome);
+  const auto reply = co_await execute_write(request, command, data, part.keeps_privilege_bits, awaits_outcome);
   if (!reply && reply.error() == kWouldOverwrite) co_return co_await prepare_write_retry(mount, inode);
   if (!reply) co_return reply.error();
   const std::uint64_t end = part.offset + data.size();
   co_await complete_data_change(mount, *reply, end);
   if (command.must_not_overwrite) mount.kernel_sizes.add_append_offset(inode, end);
-  mount.split_writes.record_write(part, data.size());
   co_return 0;
 }
 
-Task<> send_write(FuseRequest request, InodeNumber inode, SplitWrites::Part part, WriteFlags flags) {
-  int error_number = 0;
-  if (!request.mount.split_writes.take_written_part(part))
-    error_number = co_await apply_write(request, inode, part, flags);
-  request.mount.truncation_intents.record_write(inode, part.thread, error_number != 0);
+Task<> send_write(FuseRequest request, InodeNumber inode, WritePart part) {
+  const int error_number = co_await apply_write(request, inode, part);
+  request.mount.truncation_intents.record_write(inode, request.get_thread(), error_number != 0);
   if (error_number != 0) co_return request.reply_status(error_number);
   fuse_reply_write(request.release(), part.data.size());
 }
@@ -134,9 +138,9 @@ void write_file(fuse_req_t raw_request, InodeNumber inode, const char* data, std
   const auto& arguments = *reinterpret_cast<const fuse_write_in*>(mount.message.data() + sizeof(fuse_in_header));
   const bool keeps_privilege_bits = (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) == 0 &&
                                     (fuse_req_ctx(raw_request)->uid == 0 || request.may_keep_privilege_bits() == true);
-  const WriteFlags flags{(file->flags & O_APPEND) != 0, keeps_privilege_bits};
-  const SplitWrites::Part part{file->fh, request.get_thread(), static_cast<std::uint64_t>(offset), payload};
-  mount.handlers.spawn(send_write(std::move(request), inode, part, flags));
+  const WritePart part{static_cast<std::uint64_t>(offset), payload, (file->flags & O_APPEND) != 0,
+                       keeps_privilege_bits};
+  mount.handlers.spawn(send_write(std::move(request), inode, part));
 }
 
 // Without this handler the kernel copies from its page cache.
@@ -158,7 +162,6 @@ Task<> copy_range(FuseRequest request, InodeNumber source, std::uint64_t source_
         {}, Read{source, source_offset + copied_size, part_size, DataAccess::opened});
     if (!part) error_number = part.error();
     if (!part || part->data.empty()) break;
-    if (source != target) co_await raise_kernel_size(mount, part->attributes, CachedPages::skip_file);
     const auto written = co_await execute_write(request, {target, target_offset + copied_size, DataAccess::opened},
                                                 part->data, request.may_keep_privilege_bits());
     if (!written) error_number = written.error();
@@ -189,6 +192,12 @@ Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uin
   request.reply_status(reply);
 }
 
+// The kernel sends it only after an earlier fsync or msync of the handle has reported every failed writeback.
+Task<> sync_file(FuseRequest request, InodeNumber inode, int, fuse_file_info file) {
+  request.mount.page_snapshots.clear_writeback_error(inode, file.fh);
+  co_return request.reply_status(0);
+}
+
 Task<> seek_file(FuseRequest request, InodeNumber inode, std::uint64_t offset, int whence, fuse_file_info) {
   FileResult<std::uint64_t> found = offset | Seek::kUnfinishedFlag;
   while (found && (*found & Seek::kUnfinishedFlag) != 0) {
@@ -202,7 +211,7 @@ Task<> seek_file(FuseRequest request, InodeNumber inode, std::uint64_t offset, i
 }  // namespace
 
 void add_data_handlers(fuse_lowlevel_ops& operations) {
-  operations.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info*) { fuse_reply_err(request, 0); };
+  operations.fsync = start_handler<sync_file>;
   operations.read = start_handler<read_file>;
   operations.write = write_file;
   operations.copy_file_range = start_handler<copy_range>;

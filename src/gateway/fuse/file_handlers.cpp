@@ -31,7 +31,6 @@ void assign_handle(MountState& mount, InodeNumber inode, fuse_file_info& file) {
 void discard_handle(MountState& mount, InodeNumber inode, const fuse_file_info& file) {
   mount.kernel_sizes.remove_handle(inode);
   mount.page_snapshots.remove_handle(inode, file.fh);
-  mount.split_writes.remove_handle(file.fh);
   if (mount.kernel_sizes.is_open(inode)) return;
   mount.truncation_intents.remove_file(inode);
   mount.created_files.erase(mount.created_files.lower_bound({inode, 0}),
@@ -78,7 +77,7 @@ Task<> create_file(FuseRequest request, InodeNumber directory, std::string name,
 
 Task<> flush_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
   co_await request.mount.locks.release_owner({inode, false, file.lock_owner});
-  request.reply_status(0);
+  request.reply_status(request.mount.page_snapshots.get_writeback_error(inode, file.fh));
 }
 
 Task<> release_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
@@ -122,6 +121,8 @@ Task<> acquire_lock(FuseRequest request, LockOwner owner, std::uint64_t handle, 
     conflict = co_await locks.test_lock(owner, lock);
     if (conflict && !*conflict) conflict = co_await locks.set_lock(owner, handle, lock);
   }
+  if (conflict && !*conflict && lock.type != Lock::Type::unlocked)
+    co_await drop_outdated_pages(request.mount, owner.inode);
   request.reply_status(!conflict ? conflict.error() : *conflict ? EAGAIN : 0);
 }
 

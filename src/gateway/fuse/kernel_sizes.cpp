@@ -78,6 +78,7 @@ void KernelSizes::record_size(const Attributes& file) {
   if (state->handle_count > 0 && file.change_time < state->min_time) return;
   state->lower_bound = std::min(state->lower_bound, file.size);
   state->confirmed_bound = std::min(state->confirmed_bound, file.size);
+  state->raise_limit = std::min(state->raise_limit, file.size);
   state->add_offset(file.size);
 }
 
@@ -102,13 +103,31 @@ bool KernelSizes::is_at_least(InodeNumber inode, std::uint64_t size) const {
   return state != nullptr && state->confirmed_bound >= size;
 }
 
+bool KernelSizes::has_shrunk(const Attributes& file) const {
+  const File* state = find_file(file.inode);
+  return state != nullptr && file.size < state->lower_bound;
+}
+
+bool KernelSizes::has_grown_since(const Attributes& file) const {
+  if (!is_open(file.inode)) return false;
+  const File& state = files_.at(file.inode);
+  return file.change_time < state.latest_time && file.size < state.latest_size;
+}
+
+bool KernelSizes::needs_raise(const Attributes& file, bool trusts_extensions) const {
+  const File* state = find_file(file.inode);
+  if (state == nullptr) return false;
+  const std::uint64_t size =
+      file.change_time < state->latest_time ? std::min(file.size, state->latest_size) : file.size;
+  return size > (trusts_extensions ? state->lower_bound : state->confirmed_bound);
+}
+
 std::optional<std::uint64_t> KernelSizes::begin_raise(const Attributes& file, bool trusts_extensions) {
   File* state = find_file(file.inode);
   if (state == nullptr) return std::nullopt;
   state->record_latest(file);
-  const std::uint64_t bound = trusts_extensions ? state->lower_bound : state->confirmed_bound;
-  if (std::min(file.size, state->latest_size) <= bound) return std::nullopt;
-  ++state->raise_count;
+  if (!needs_raise(file, trusts_extensions)) return std::nullopt;
+  if (state->raise_count++ == 0) state->raise_limit = kMaxFileSize;
   state->add_offset(state->latest_size);
   return state->latest_size;
 }
@@ -116,7 +135,7 @@ std::optional<std::uint64_t> KernelSizes::begin_raise(const Attributes& file, bo
 void KernelSizes::end_raise(InodeNumber inode, std::uint64_t size) {
   File& state = files_.at(inode);
   --state.raise_count;
-  size = std::min(size, state.latest_size);
+  size = std::min({size, state.latest_size, state.raise_limit});
   state.confirmed_bound = std::max(state.confirmed_bound, size);
   record_extension(inode, size);
   erase_if_unused(inode);
@@ -173,6 +192,7 @@ std::vector<std::uint64_t> KernelSizes::list_zeroing_offsets(InodeNumber inode, 
 
 void KernelSizes::begin_page_read(InodeNumber inode) {
   File& state = files_.at(inode);
+  if (!state.has_read_pages) state.page_time = state.latest_time;
   state.has_read_pages = true;
   ++state.page_read_count;
 }
@@ -182,6 +202,14 @@ void KernelSizes::end_page_read(InodeNumber inode) { --files_.at(inode).page_rea
 bool KernelSizes::may_have_cached_pages(InodeNumber inode) const {
   const File* state = find_file(inode);
   return state != nullptr && state->has_read_pages;
+}
+
+bool KernelSizes::may_have_pages_before(InodeNumber inode, Timestamp change_time) const {
+  return may_have_cached_pages(inode) && files_.at(inode).page_time < change_time;
+}
+
+void KernelSizes::record_current_pages(const Attributes& file) {
+  if (File* state = find_file(file.inode)) state->page_time = std::max(state->page_time, file.change_time);
 }
 
 }  // namespace fhv::file

@@ -36,8 +36,16 @@ class KernelSizes {
   // applies it when its caller next runs.
   bool is_at_least(InodeNumber inode, std::uint64_t size) const;
 
-  // Returns the latest known size of `file` if the kernel's may be smaller. The caller must then raise the kernel's
-  // size to it, and call end_raise. With `trusts_extensions`, a size that the kernel is about to reach needs no raise.
+  // True if the kernel's size exceeds that of `file`.
+  bool has_shrunk(const Attributes& file) const;
+  // True if `file` is open, and a later state of it with a larger size is known.
+  bool has_grown_since(const Attributes& file) const;
+
+  // True if the kernel's size may be below that of `file`. With `trusts_extensions`, a size that the kernel is about to
+  // reach needs no raise.
+  bool needs_raise(const Attributes& file, bool trusts_extensions = true) const;
+  // Returns the latest known size if `file` needs a raise. The caller must then raise the kernel's size to it, and call
+  // end_raise.
   std::optional<std::uint64_t> begin_raise(const Attributes& file, bool trusts_extensions = true);
   void end_raise(InodeNumber inode, std::uint64_t size);
   bool is_raising(InodeNumber inode) const;
@@ -59,6 +67,9 @@ class KernelSizes {
   void begin_page_read(InodeNumber inode);
   void end_page_read(InodeNumber inode);
   bool may_have_cached_pages(InodeNumber inode) const;
+  // True if a cached page may lack another client's change at `change_time`.
+  bool may_have_pages_before(InodeNumber inode, Timestamp change_time) const;
+  void record_current_pages(const Attributes& file);
 
  private:
   static constexpr std::size_t kMaxOffsetCount = 16;
@@ -76,6 +87,7 @@ class KernelSizes {
     std::uint64_t lower_bound = 0;
     std::uint64_t confirmed_bound = 0;  // Without extensions.
     std::uint64_t min_size = 0;         // Of all that the kernel has received since it has held the inode.
+    std::uint64_t raise_limit = 0;      // The smallest size that may have followed a raise in progress.
     // The possible offsets of an append, sorted. At kMaxOffsetCount, so is every value between two of them.
     std::vector<std::uint64_t> offsets;
     std::vector<Zeroing> zeroings;
@@ -83,6 +95,7 @@ class KernelSizes {
     Timestamp latest_time = std::numeric_limits<Timestamp>::min();
     // The kernel ignores attributes with an earlier change time, since a later reply has overtaken them.
     Timestamp min_time = std::numeric_limits<Timestamp>::min();
+    Timestamp page_time = 0;  // The cached pages have all changes of other clients up to this change time.
     std::uint64_t lookup_count = 0;
     std::uint32_t handle_count = 0;
     std::uint32_t raise_count = 0;

@@ -77,10 +77,26 @@ class Writeback {
       }
       written = co_await write_range(0, merge_runs(runs, current->data.view()), current->attributes.change_time);
     }
-    co_return written&& has_lost_page_ ? std::unexpected(EIO) : written;
+    if (!written) co_return written;
+    // Also after a conflict, or the next writeback would repeat these stores.
+    mount_.page_snapshots.record_writeback(inode_, offset_, (has_zeroed_tail ? restore_zeroed_tails() : data_).view());
+    co_return has_lost_page_ ? std::unexpected(EIO) : written;
   }
 
  private:
+  // Returns `data_` without the zeros that may be the kernel's, which the next writeback must recognize again.
+  Bytes restore_zeroed_tails() const {
+    Bytes restored = Bytes::copy_from(data_.view());
+    for (std::size_t start = 0; start < data_.size(); start += get_page_size()) {
+      const PageSnapshot& snapshot = snapshots_[start / get_page_size()];
+      const std::string_view page = data_.view().substr(start, get_page_size());
+      for (std::size_t index = find_zeroed_tail(snapshot, page); index < page.size(); ++index) {
+        if (page[index] == 0) restored.mutable_data()[start + index] = snapshot.content.data()[index];
+      }
+    }
+    return restored;
+  }
+
   Task<FileResult<void>> write_range(std::size_t start, Bytes data, Timestamp base) {
     const auto reply =
         co_await execute_until_answered(mount_.session, Write{inode_, offset_ + start, DataAccess::opened, base}, data);
@@ -126,7 +142,7 @@ class Writeback {
     log_message(
         LogLevel::error,
         "failing the writeback of the mapped page at offset {} of inode {}: another writer has changed the page, "
-        "and {}; use pwrite, or take a lock and call fstat before storing",
+        "and {}; use pwrite, or lock the file before storing",
         offset_ + start, inode_, consequence);
   }
 
@@ -168,9 +184,9 @@ Task<FileResult<Read::Reply>> read_pages(MountState& mount, InodeNumber inode, s
 }
 
 Task<FileResult<void>> write_back_pages(MountState& mount, InodeNumber inode, std::uint64_t offset, Bytes data) {
-  Writeback writeback(mount, inode, offset, data);
+  Writeback writeback(mount, inode, offset, std::move(data));
   const FileResult<void> written = co_await writeback.run();
-  if (written) mount.page_snapshots.record_writeback(inode, offset, data.view());
+  if (!written) mount.page_snapshots.record_writeback_error(inode, written.error());
   co_return written;
 }
 

@@ -36,6 +36,20 @@ void PageSnapshots::remove_handle(InodeNumber inode, std::uint64_t handle) {
   files_.erase(file);
 }
 
+void PageSnapshots::record_writeback_error(InodeNumber inode, int error_number) {
+  if (!may_be_mapped(inode)) return;
+  for (auto& [handle, error] : files_.at(inode).handles) error = error_number;
+}
+
+int PageSnapshots::get_writeback_error(InodeNumber inode, std::uint64_t handle) const {
+  const auto file = files_.find(inode);
+  return file != files_.end() && file->second.handles.contains(handle) ? file->second.handles.at(handle) : 0;
+}
+
+void PageSnapshots::clear_writeback_error(InodeNumber inode, std::uint64_t handle) {
+  if (get_writeback_error(inode, handle) != 0) files_.at(inode).handles.at(handle) = 0;
+}
+
 void PageSnapshots::record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply,
                                 const std::vector<std::uint64_t>& zeroing_offsets) {
   const auto file = files_.find(reply.attributes.inode);

@@ -3,7 +3,6 @@
 #include <list>
 #include <map>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "base/bytes.h"
 #include "volume/file/commands.h"
@@ -32,9 +31,14 @@ class PageSnapshots {
 
   // For a handle that is open for reading and writing. Its open has emptied the kernel's cache of the file, and its
   // mappings end before its release.
-  void add_handle(InodeNumber inode, std::uint64_t handle) { files_[inode].handles.insert(handle); }
+  void add_handle(InodeNumber inode, std::uint64_t handle) { files_[inode].handles.emplace(handle, 0); }
   void remove_handle(InodeNumber inode, std::uint64_t handle);
   bool may_be_mapped(InodeNumber inode) const { return files_.contains(inode); }
+
+  // For close. The kernel keeps one such error for the whole file, which any process's read or write consumes.
+  void record_writeback_error(InodeNumber inode, int error_number);
+  int get_writeback_error(InodeNumber inode, std::uint64_t handle) const;
+  void clear_writeback_error(InodeNumber inode, std::uint64_t handle);
 
   // Call it before the reply to a read of `length` bytes into the page cache, which starts at a page.
   void record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply,
@@ -53,8 +57,8 @@ class PageSnapshots {
     std::optional<std::list<Page*>::iterator> queue_position;
   };
   struct File {
-    std::unordered_set<std::uint64_t> handles;
-    std::map<std::uint64_t, Page> pages;  // By offset.
+    std::unordered_map<std::uint64_t, int> handles;  // With the writeback error of each, or 0.
+    std::map<std::uint64_t, Page> pages;             // By offset.
   };
 
   void set_content(Page& page, std::string_view content);

@@ -2,6 +2,7 @@
 
 #include <linux/capability.h>
 
+#include "gateway/fuse/size_refresh.h"
 #include "volume/file/permissions.h"
 
 namespace fhv::file {
@@ -85,6 +86,7 @@ struct stat convert_attributes(const Attributes& attributes) {
 
 fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attributes, bool is_lookup) {
   MountState& mount = request.mount;
+  suppress_outdated_size(mount, attributes);
   mount.kernel_sizes.record_possible_zeroing(attributes, request.get_thread(), get_time());
   if (S_ISREG(attributes.mode)) mount.kernel_sizes.add_lookup(attributes);
   mount.kernel_permissions.add_lookup(attributes);

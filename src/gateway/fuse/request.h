@@ -13,7 +13,6 @@
 #include "gateway/fuse/mount.h"
 #include "gateway/fuse/page_snapshots.h"
 #include "gateway/fuse/reply_router.h"
-#include "gateway/fuse/split_writes.h"
 #include "gateway/fuse/truncation_intents.h"
 
 namespace fhv::file {
@@ -34,9 +33,9 @@ struct MountState {
   KernelNames kernel_names;
   KernelPermissions kernel_permissions;
   KernelSizes kernel_sizes;
-  SplitWrites split_writes{kMaxFuseWriteSize};
   TruncationIntents truncation_intents;
   PageSnapshots page_snapshots;
+  std::map<int, std::size_t> notification_counts;  // Of those in progress, by FUSE_NOTIFY_ code.
   std::uint64_t last_handle = 0;
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.
   // FIFOs, directories and the like that this mount has removed, and that the kernel may still have open.

@@ -83,6 +83,7 @@ Task<> MountSession::renew() {
   if (!reply && reply.error() == kSessionFenced) record_fence(caller.session);
   if (!reply || caller.session != id_) co_return;
   observed_sequence_ = reply->sequence;
+  owner_level_ = FeatureLevel{reply->feature_level};
   next_orphan_ = reply->next_orphan;
   if (next_orphan_ == 0) ended_sessions_.clear();
   shortest_timeout_ = std::min<Duration>(timeout_, reply->shortest_timeout_ms * 1ms);

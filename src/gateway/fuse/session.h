@@ -53,6 +53,8 @@ class MountSession {
 
   SessionId get_id() const { return id_; }
   const FileClient& get_client() const { return client_; }
+  // False if the owner that answered the last renewal implements Write::must_not_overwrite.
+  bool may_have_outdated_owner() const { return owner_level_ < FeatureLevel::strict_fencing; }
   // While set, reads and mutations fail with EIO, since a lock on one file may protect any other.
   void set_lost_locks(bool has_lost_locks) { has_lost_locks_ = has_lost_locks; }
 
@@ -92,6 +94,7 @@ class MountSession {
   std::optional<Future<Done>> opening_;
   int open_error_ = 0;
   bool has_lost_locks_ = false;
+  FeatureLevel owner_level_ = FeatureLevel::base;
 
   std::unordered_map<InodeNumber, std::size_t> open_counts_;
   std::unordered_set<InodeNumber> open_orphans_;

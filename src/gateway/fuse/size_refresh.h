@@ -17,6 +17,13 @@ enum class CachedPages : std::uint8_t {
 // Yields once the kernel's size of `file` is at least `file.size`, or the size after a later truncation.
 Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_pages);
 
+// Call it before a reply with the size of `file`. Makes the kernel ignore that reply if it could undo a later growth.
+void suppress_outdated_size(const MountState& mount, const Attributes& file);
+
+// Yields once no cached page lacks an earlier change of another client. As for CachedPages::invalidate, the request
+// must hold no page lock, and must not block writebacks.
+Task<> drop_outdated_pages(MountState& mount, InodeNumber inode);
+
 // Call it before the reply to a write, a copy or a fallocate. `file` is its result, and the kernel extends its size to
 // `end`.
 Task<> complete_data_change(MountState& mount, Attributes file, std::uint64_t end);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/feature_level.h"
 
 namespace fhv::file {
 
@@ -248,8 +249,8 @@ struct Read {
   struct Reply {
     Attributes attributes;
     Bytes data;  // Shorter than `length` only at the end of the file. FileClient fills in an attached extent.
-    // No client but Caller::session has changed the file's data after this change time.
-    Timestamp foreign_change_time = 0;
+    // No client but Caller::session has changed the file's data after this change time. Version 0.3 omits it.
+    Timestamp foreign_change_time = std::numeric_limits<Timestamp>::max();
   };
   InodeNumber inode = 0;
   std::uint64_t offset = 0;
@@ -350,6 +351,7 @@ struct RenewSession {
     bool has_obsolete_locks = false;  // A further renewal may delete more locks of ended sessions.
     // Of all sessions. One expires on time only if the others renew as often as it would.
     std::uint32_t shortest_timeout_ms = kMaxSessionTimeoutMs;
+    std::uint8_t feature_level = 0;  // The owner's FeatureLevel, since version 0.4.
   };
   std::vector<InodeNumber> open_inodes;
   std::uint64_t observed_sequence = 0;  // From a reply that was received before `open_inodes` was collected.

@@ -210,7 +210,8 @@ FileResult<RenewSession::Reply> run_command(Tree& tree, const RenewSession& comm
   std::ranges::sort(open_inodes);
   SessionTable sessions(tree);
   ServiceClock clock = sessions.advance_clock();
-  RenewSession::Reply reply{.sequence = tree.transaction.get_sequence()};
+  RenewSession::Reply reply{.sequence = tree.transaction.get_sequence(),
+                            .feature_level = std::to_underlying(kFeatureLevel)};
   for (const Session& session : sessions.get_open_sessions()) {
     reply.shortest_timeout_ms = std::min(reply.shortest_timeout_ms, session.timeout_ms);
     if (session.id != id) continue;

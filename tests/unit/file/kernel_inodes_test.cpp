@@ -39,6 +39,7 @@ TEST(CallInspectorTest, OnlyABlockedStatOfAUserThreadCounts) {
 
 #ifdef __x86_64__
 TEST(CallInspectorTest, IdentifiesTheCallsOfA32BitProgram) {
+  EXPECT_TRUE(parse_system_call("40 0x3 0x4 0x0 0x1000 0x0 0x0 0x40001000 0x7f0000001549\n").is_cached_read());
   EXPECT_TRUE(parse_system_call("313 0x3 0x0 0x4 0x0 0x1000 0x0 0xffe01000 0xf7f01549\n").is_cached_read());
   EXPECT_EQ(parse_system_call("379 0x1 0x804a000 0x1 0x0 0x0 0x10 0xffe01000 0xf7f01549\n").get_write_flags(), 0x10);
 }

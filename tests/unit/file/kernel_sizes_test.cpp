@@ -69,5 +69,18 @@ TEST(KernelSizesTest, DelayedReplyDoesNotUndoATruncation) {
   EXPECT_EQ(sizes.begin_raise(make_file(150, 2)), std::nullopt);
 }
 
+TEST(KernelSizesTest, RaiseIsRepeatedIfASmallerSizeMayHaveFollowedIt) {
+  KernelSizes sizes;
+  sizes.add_lookup(make_file(0, 1));
+  sizes.add_handle(kInode);
+  ASSERT_EQ(sizes.begin_raise(make_file(100, 2)), 100);
+  sizes.record_size(make_file(0, 3));
+  sizes.record_size(make_file(100, 4));
+  sizes.end_raise(kInode, 100);
+  EXPECT_EQ(sizes.begin_raise(make_file(100, 4)), 100);
+  EXPECT_TRUE(sizes.has_grown_since(make_file(0, 3)));
+  EXPECT_FALSE(sizes.has_grown_since(make_file(0, 5)));
+}
+
 }  // namespace
 }  // namespace fhv::file
