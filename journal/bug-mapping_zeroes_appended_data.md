@@ -1,6 +1,7 @@
 # Growing a mapped file zeroed another mount's append
 
-**Status:** fixed.
+**Status:** open. Every reproduced case is fixed. By reading, the zeroing can still go unnoticed if a thread is preempted
+for more than 1 s between the kernel's change of the size and its `truncate_pagecache`; no request reports that step's end.
 
 **Found by:** model-run testing of the FUSE mount.
 

@@ -1,6 +1,7 @@
 # A mount equated privilege with uid 0
 
-**Status:** fixed.
+**Status:** open. It is fixed, except for callers outside the mount's PID namespace after another client has changed the
+inode's mode or owner. Their groups and capabilities then give no access until the kernel drops that inode.
 
 **Found by:** model-run testing of the FUSE mount.
 
@@ -11,11 +12,11 @@ of callers outside the mount's PID namespace.
 
 **Fix:** A command carries the mode and owner on which the kernel based its check (`Caller::checked_inodes`), and the owner
 accepts that check for each inode that still has them. After another client's change the kernel's copy is uncertain
-(`KernelPermissions`). Then the caller needs a capability that the mount can read, or is checked by uid and groups as before;
-a check of access to a file that is not open is trusted again after 1 s. Writes follow `FUSE_WRITE_KILL_SUIDGID`, and
-truncations `CAP_FSETID`, or uid 0 if the caller is outside the PID namespace.
+(`KernelPermissions`). Then the caller needs a capability that the mount can read, or is checked by uid and groups as before.
+Writes follow `FUSE_WRITE_KILL_SUIDGID`, and truncations `CAP_FSETID`, or uid 0 if the caller is outside the PID namespace.
 
-**Failed attempts:** Relying on the kernel alone was rejected: a file's former owner could `fchmod` it.
+**Failed attempts:** Relying on the kernel alone was rejected: a file's former owner could `fchmod` it. Trusting it again
+after 1 s was removed: a reply that is delayed for longer could restore revoked access.
 
 **Cost:** Two appended fields in `Caller`.
 

@@ -20,13 +20,13 @@ void KernelPermissions::record_attributes(const Attributes& file) {
   const auto found = entries_.find(file.inode);
   if (found == entries_.end() || file.change_time < found->second.min_time) return;
   Entry& entry = found->second;
-  if (entry.permissions.inode != 0 && entry.permissions != get_permissions(file)) entry.uncertain_since = get_time();
+  if (entry.permissions.inode != 0 && entry.permissions != get_permissions(file)) entry.is_uncertain = true;
   entry.permissions = get_permissions(file);
 }
 
 void KernelPermissions::record_exact_attributes(const Attributes& file) {
   if (const auto entry = entries_.find(file.inode); entry != entries_.end()) {
-    entry->second = {get_permissions(file), std::nullopt, file.change_time, entry->second.lookup_count};
+    entry->second = {get_permissions(file), false, file.change_time, entry->second.lookup_count};
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <unordered_map>
 
-#include "io/task.h"
 #include "volume/file/commands.h"
 
 namespace fhv::file {
@@ -14,8 +13,8 @@ class KernelPermissions {
  public:
   struct Entry {
     InodePermissions permissions;
-    // When the kernel last received other permissions than before, in a reply that it may have ignored.
-    std::optional<Instant> uncertain_since;
+    // The kernel has received other permissions than before, in a reply that it may have ignored.
+    bool is_uncertain = false;
     Timestamp min_time = std::numeric_limits<Timestamp>::min();  // The change time after this mount's last setattr.
     std::uint64_t lookup_count = 0;
   };

@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "gateway/fuse/request.h"
+#include "gateway/fuse/size_refresh.h"
 #include "io/event_loop.h"
 #include "io/threads.h"
 
@@ -177,6 +177,10 @@ Task<Result<std::unique_ptr<FuseMount>>> mount_file_tree(FileClient client, Moun
     const char* hint = error == std::errc::not_connected ? "; an earlier mount ended, so run umount on it" : "";
     co_return make_error(ErrorCode::io_error, "mountpoint '{}': {}{}", options.mountpoint.string(),
                          error ? error.message() : "not a directory", hint);
+  }
+  if (!std::filesystem::exists(kThreadStatusPath, error)) {
+    co_return make_error(ErrorCode::io_error, "a mount needs {}; mount the /proc of its PID namespace",
+                         kThreadStatusPath);
   }
   options.mountpoint = path;
   auto mount = std::make_unique<KernelMount>(std::move(client), std::move(options));

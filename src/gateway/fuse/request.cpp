@@ -18,14 +18,11 @@ timespec convert_time(Timestamp time) {
 }
 
 bool is_check_reliable(const FuseRequest& request, KernelCheck check, const KernelPermissions::Entry& entry) {
-  if (!entry.uncertain_since) return true;
+  if (!entry.is_uncertain) return true;
   const MountState& mount = request.mount;
   const pid_t thread = request.get_thread();
   // With these capabilities, the result does not depend on the attributes.
   if (check == KernelCheck::ownership) return mount.call_inspector.has_capability(thread, {CAP_FOWNER, CAP_CHOWN});
-  if (get_time() - *entry.uncertain_since > kMaxReplyDelay && !mount.kernel_sizes.is_open(entry.permissions.inode)) {
-    return true;
-  }
   return mount.call_inspector.has_capability(
       thread, {CAP_DAC_OVERRIDE, check == KernelCheck::read_access ? CAP_DAC_READ_SEARCH : CAP_DAC_OVERRIDE});
 }

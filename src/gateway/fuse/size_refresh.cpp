@@ -12,8 +12,6 @@ namespace {
 
 constexpr Duration kMinPollInterval = 20us;
 constexpr Duration kMaxPollInterval = 1ms;
-// Replaces the inspection of a thread that /proc does not show.
-constexpr Duration kMaxUninspectedWait = 100ms;
 // For each code, since an invalidation can wait for a page read, and that for a store.
 constexpr std::size_t kMaxNotificationCount = 32;
 
@@ -40,8 +38,10 @@ class Notification {
   // Stores the last byte. The kernel first raises its size, then locks that byte's page, and then copies the byte. The
   // copy could undo a store through a mapping, so the notification has no readable data, and ends with EFAULT.
   void send_size(std::uint64_t size) {
-    thread_status_ = UniqueDescriptor(::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC));
-    store_time_ = std::chrono::steady_clock::now();
+    do {  // The descriptor table can be full.
+      thread_status_ = UniqueDescriptor(::open(kThreadStatusPath, O_RDONLY | O_CLOEXEC));
+      if (!thread_status_) std::this_thread::sleep_for(kMaxPollInterval);
+    } while (!thread_status_);
     phase_ = Phase::storing;
     write_notification(device_.get(), FUSE_NOTIFY_STORE,
                        fuse_notify_store_out{.nodeid = inode_, .offset = size - 1, .size = 1}, 1);
@@ -52,7 +52,6 @@ class Notification {
   bool is_done() const { return phase_ == Phase::done; }
   bool is_store_blocked() const {
     if (phase_ != Phase::storing) return false;
-    if (!thread_status_) return std::chrono::steady_clock::now() - store_time_ > kMaxUninspectedWait;
     std::array<char, 64> text{};
     return ::pread(thread_status_.get(), text.data(), text.size() - 1, 0) > 0 &&
            std::string_view(text.data()).contains(") D ");
@@ -64,7 +63,6 @@ class Notification {
   const UniqueDescriptor device_;
   const InodeNumber inode_;
   UniqueDescriptor thread_status_;
-  Instant store_time_;
   std::atomic<Phase> phase_ = Phase::starting;
 };
 

@@ -7,6 +7,9 @@
 
 namespace fhv::file {
 
+// A mount needs it to see when the kernel has raised the size of a mapped file.
+inline constexpr const char* kThreadStatusPath = "/proc/thread-self/stat";
+
 // A cached page has zeros beyond the size at which it was read, which a larger size would expose.
 enum class CachedPages : std::uint8_t {
   ignore,      // The request itself renews that page.
