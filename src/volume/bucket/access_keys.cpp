@@ -5,12 +5,20 @@ namespace {
 
 constexpr std::size_t kMaxAccessKeySize = 256;
 
+// An accepted loss can have removed the key's revocation, which the tenant's key volume still has.
+bool must_learn_again(const Transaction& transaction, const KeyRecord& record) {
+  const std::string& access_key = record.entry.access_key;
+  return record.generation < transaction.get_loss_generation() && !transaction.get_properties().tenant.empty() &&
+         (access_key.starts_with("FHVT") || access_key.starts_with("FHVt"));
+}
+
 }  // namespace
 
 Handled<void> check_access_key(Bucket& bucket, KeyId id) {
   const auto record = bucket.load<KeyRecord>(make_key(Table::keys, id.value));
   if (!record) return std::unexpected(Outcome::key_unknown);
   if (record->entry.state != KeyState::active) return std::unexpected(Outcome::key_revoked);
+  if (must_learn_again(bucket.get_transaction(), *record)) return std::unexpected(Outcome::key_unknown);
   return {};
 }
 
@@ -23,6 +31,7 @@ Handled<NoReply> handle_command(Bucket& bucket, PutKey& command) {
   KeyRecord record = bucket.load<KeyRecord>(key).value_or(
       KeyRecord{.entry = {command.id, std::move(command.access_key), command.state, bucket.get_time_ms()}});
   record.entry.state = std::max(record.entry.state, command.state);
+  record.generation = bucket.get_transaction().get_generation();
   bucket.store(key, record);
   return {};
 }

@@ -60,7 +60,7 @@ enum class Outcome : std::uint8_t {
   ok,
   bucket_closed,
   bucket_not_empty,
-  key_unknown,  // The access key was never added to this bucket.
+  key_unknown,  // The access key was never added to this bucket, or must be added again.
   key_revoked,
   no_such_object,
   no_such_upload,

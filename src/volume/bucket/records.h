@@ -178,6 +178,7 @@ struct AllowanceRecord {
 struct KeyRecord {
   std::uint8_t version = kFormatVersion;
   KeyEntry entry;
+  Generation generation = 0;  // Of the last PutKey.
 };
 
 }  // namespace fhv::bucket

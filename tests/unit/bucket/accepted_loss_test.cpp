@@ -37,6 +37,19 @@ TEST_F(BucketLoss, RootRefusesAnObjectWithoutItsManifest) {
   EXPECT_TRUE(is_corrupt(GetObject{"key"}));
 }
 
+TEST_F(BucketLoss, TenantKeysMustBeLearnedAgain) {
+  Configuration& configuration = bucket_.edit_configuration();
+  configuration.properties.tenant = "acme";
+  const PutKey tenant_key{{1}, "FHVT0000000000000001-acme"};
+  const PutKey bucket_key{{2}, "FHVB0000000000000002-bucket"};
+  for (const PutKey& key : {tenant_key, bucket_key}) execute_ok(key);
+  configuration.reported_loss.accepted_generation = ++configuration.generation;
+  EXPECT_EQ(get_outcome(GetBucket{}, {}, tenant_key.id), Outcome::key_unknown);
+  EXPECT_EQ(get_outcome(GetBucket{}, {}, bucket_key.id), Outcome::ok);
+  execute_ok(tenant_key);
+  EXPECT_EQ(get_outcome(GetBucket{}, {}, tenant_key.id), Outcome::ok);
+}
+
 TEST_F(BucketLoss, DataShardRefusesToReadAHole) {
   Configuration& configuration = bucket_.edit_configuration();
   append_shard_group(configuration, 2, 1);
