@@ -172,11 +172,15 @@ TEST_F(LostRecord, SuccessiveOldDisksDoNotReviveAGenerationThatItsWitnessNeverLe
   restart_with_disk(missed.mirror, initial_disks[missed.mirror.name]);
   MemoryStore old_disk({}, initial_disks[missed.owner.name]);
   save_record(old_disk, {missed});
+  // A single query of the fleet finds no later record.
+  for (const Member& member : {latest.owner, latest.mirror, latest.witness}) stop_node(member);
   restart_with_disk(missed.owner, old_disk.get_image());
+  cluster->simulator.run_for(10s);
+  cluster->start_hosts();
   cluster->simulator.run_for(60s);
   const LocateRequest request{.volume = latest.volume};
-  EXPECT_EQ(caller->call_node(missed.owner.name, request).value().configuration.owner, latest.owner);
-  EXPECT_EQ(caller->call_node(missed.mirror.name, request).value().configuration.owner, latest.owner);
+  EXPECT_EQ(caller->call_node(missed.owner.name, request).value().configuration.owner.id, latest.owner.id);
+  EXPECT_EQ(caller->call_node(missed.mirror.name, request).value().configuration.owner.id, latest.owner.id);
 }
 
 }  // namespace
