@@ -135,7 +135,7 @@ def test_names_of_the_previous_release_survive_six_dead_hosts(create_cluster, pr
         cluster.restart(f"n{index}")
         if index % 8 == 7:  # The last of these creations builds the name index.
             cluster.run("volume", "create", "temporary", "--kind", "file")
-            cluster.run("volume", "delete", "temporary")
+            cluster.run("volume", "delete", "temporary", "--force")
     endpoint = S3Endpoint(cluster, *RETRY_OPTIONS)
     aws = dead_hosts.AwsCli(endpoint, key)
     # The nodes register the names of a creator that knows no index.
@@ -193,6 +193,8 @@ def test_snapshots_wait_for_the_last_node(create_cluster, previous_binary):
         assert refusal["error"] == "unsupported" and f"node '{name}' runs version" in refusal["message"]
         cluster.restart(name)
         cluster.wait_until_healthy("disk")
+    # A connected gateway keeps the cluster open to the scans of its version.
+    assert connect_nbd(gateway, "disk").pread(3, 0) == b"old"
     cluster.run("snapshot", "create", "disk@s")
 
     connect_nbd(gateway, "disk").pwrite(b"new", 0)
