@@ -12,6 +12,7 @@ drain's end.
 **Fix:** `check_selection` compares the selected racks and hosts with the inventory of every node that answers, before
 the first move and at the end. It also covers a listed node that another file assigns to them. Differences elsewhere in
 the files stop no drain.
+`node cordon --rack`, `cordon --host` and `maintenance --host` make the same check.
 
 **Cost:** One outdated file that lists a further node in the rack or on the host refuses its drain, until the file is
 replaced.

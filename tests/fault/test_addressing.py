@@ -83,6 +83,15 @@ def test_drain_of_a_rack_fails_if_the_inventory_lacks_one_of_its_nodes(create_cl
         assert "its node 'n2' is missing from this cluster.toml" in result.stderr
 
 
+def test_cordon_of_a_rack_fails_if_the_inventory_lacks_one_of_its_nodes(create_cluster):
+    cluster = create_cluster(8, racks=4)
+    directory = create_stale_directory(cluster, "n2")
+    result = cluster.run("node", "cordon", "--rack", "r2", "--cluster", directory, expected_status=1)
+    assert "its node 'n2' is missing from this cluster.toml" in result.stderr
+    cluster.run("node", "cordon", "--rack", "r1", "--cluster", directory)
+    assert [node["name"] for node in cluster.run_json("node", "list")["nodes"] if node["cordoned"]] == ["n1", "n5"]
+
+
 def test_slow_name_server_delays_no_failover_and_stops_no_drain(create_cluster):
     cluster = create_cluster(5)
     library = cluster.root / "slow_resolver.so"
