@@ -10,7 +10,8 @@ thousands of times.
 **Cause:** A planner sent all seeds at once, although a destination accepts 256, and repeated the refused ones. Each
 seed made the destination visit all its volumes.
 
-**Fix:** A planner sends a destination only as many seeds as it accepts.
+**Fix:** A planner sends a destination only as many seeds as it accepts, and the check of a seed visits only the
+volumes with incoming moves.
 
 **Cost:** The further moves start with later passes.
 

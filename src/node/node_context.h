@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 
 #include "node/ban_fetcher.h"
 #include "node/metadata.h"
@@ -34,7 +35,8 @@ struct NodeContext {
   WriteQueue write_queue;  // For the mutations that other nodes send.
   bool may_lack_records = true;
   Signal intent_changed;
-  std::vector<Member> known_peers;  // As in NodeMetadata, like the next.
+  std::set<VolumeId> seeded_volumes;  // Includes every volume that has an incoming move.
+  std::vector<Member> known_peers;    // As in NodeMetadata, like the next.
   std::vector<std::string> root_key_ids;
 
   // Logs `intent` and the rest of NodeMetadata. It is durable after the next sync of the store.

@@ -58,7 +58,7 @@ Status check_seed(const NodeContext& node, VolumeTable& volumes, const SeedReque
     return make_error(ErrorCode::wrong_state, "the disk of destination {} has not completed a write for {} ms",
                       node.self.name, node.get_disk_stall_ms());
   }
-  const NodeStatus status = volumes.get_node_status();
+  const VolumeTable::SeedCapacity status = volumes.get_seed_capacity();
   if (status.incoming_move_count >= kMaxIncomingMoveCount) {
     return make_error(ErrorCode::busy, "destination {} has the limit of {} incoming moves", node.self.name,
                       kMaxIncomingMoveCount);

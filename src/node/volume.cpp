@@ -126,6 +126,7 @@ void Volume::start_generation() {
   if (proposer_) proposer_->start();
   if (owner_) owner_->start();
   if (mirror_) mirror_->start();
+  if (record_.incoming_move) node_.seeded_volumes.insert(configuration.volume);
   if (!is_copy(role) && !configuration.is_deleted) destination_->start();
   spawn(run_maintenance(*this));
   interruption_log_.start_measurement(*this);
@@ -134,6 +135,7 @@ void Volume::start_generation() {
 }
 
 void Volume::handle_record_change() {
+  if (record_.incoming_move) node_.seeded_volumes.insert(record_.configuration.volume);
   save_record(node_.store, record_);
   if (owner_ && is_sealed(record_)) owner_->stop();
   changed_.notify_all();

@@ -38,6 +38,12 @@ class VolumeTable {
   std::vector<VolumeId> list_archived_ids() const;
 
   NodeStatus get_node_status() const;
+  // These fields of get_node_status, without a visit of every volume.
+  struct SeedCapacity {
+    std::uint32_t incoming_move_count = 0;
+    std::uint64_t free_bytes = 0;
+  };
+  SeedCapacity get_seed_capacity();
   std::vector<RackShare> list_rack_shares() const;
 
  private:
