@@ -45,6 +45,10 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   for (std::string& name : request.vacant_names) {
     if (std::ranges::count(intent.vacant_names, name) == 0) intent.vacant_names.push_back(std::move(name));
   }
+  for (const std::string& name : request.removed_draining_peers) std::erase(intent.draining_peers, name);
+  for (std::string& name : request.added_draining_peers) {
+    if (std::ranges::count(intent.draining_peers, name) == 0) intent.draining_peers.push_back(std::move(name));
+  }
   add_node_ids(request.banned_nodes, request.retired_nodes);
   add_node_ids(request.banned_nodes, request.excluded_nodes);
   add_bans(node, context.volumes, request.banned_nodes);

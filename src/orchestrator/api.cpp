@@ -202,12 +202,8 @@ ApiHandler::Response ApiHandler::get_dashboard(ApiRequest& request) {
   FHV_TRY(co_return, request.query.finish());
   const std::optional<Instant> scan_time = reconciler_.get_scan_time();
   if (!scan_time) co_return make_error(ErrorCode::unreachable, "the first scan is in progress");
-  std::set<std::string> requested_names;
-  for (const auto& [label, drain] : drains_) {
-    if (drain.is_admitted()) requested_names.insert(drain.node_names.begin(), drain.node_names.end());
-  }
   Json document = format_dashboard(reconciler_.get_view(), query);
-  document["drains"] = format_dashboard_drains(reconciler_, requested_names, drain_confirmations_);
+  document["drains"] = format_dashboard_drains(reconciler_, drain_confirmations_);
   document["scan_age_seconds"] = (get_time() - *scan_time) / 1s;
   co_return ApiReply{dump_json(document)};
 }

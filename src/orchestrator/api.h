@@ -67,7 +67,6 @@ class ApiHandler {
   struct RequestedDrain {
     Future<Status> admitted;
     bool is_running = true;
-    std::set<std::string> node_names;
     TaskScope scope;
 
     bool is_admitted() const { return admitted.is_ready() && admitted.get_value(); }

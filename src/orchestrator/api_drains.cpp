@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/try.h"
-#include "fleet/erasure.h"
 #include "fleet/intent.h"
 #include "orchestrator/api.h"
 #include "orchestrator/drain_control.h"
@@ -43,7 +42,7 @@ Task<> run_drain(Transport& transport, DrainTarget target, std::optional<std::ui
   scope.spawn(confirm_admission(reported, admitted));
   const Status status = co_await drain_nodes(
       transport, std::move(target.nodes), rate_limit, [&](const Progress&) { reported.set_value({}); },
-      allows_shared_rack);
+      allows_shared_rack, /*stores_on_peers=*/true);
   // A refusal is reported as progress too, but arrives here before confirm_admission can resume.
   admitted.set_value(status);
   log_message(LogLevel::info, "drain of {}: {}", target.label, status ? "complete" : status.error().message);
@@ -68,7 +67,6 @@ ApiHandler::Response ApiHandler::put_drain(ApiRequest& request) {
   // A new task adopts the moves of its predecessor, as a repeated command does. A refusal leaves that one running.
   auto predecessor = drains_.extract(target.label);
   RequestedDrain& drain = drains_[target.label];
-  drain.node_names = get_node_names(target.nodes);
   const Future<Status> admitted = drain.admitted;
   drain.scope.spawn(run_drain(transport_, target, rate_limit, allows_shared_rack, admitted, drain.is_running));
   if (const Status status = co_await admitted; !status) {

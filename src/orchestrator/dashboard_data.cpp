@@ -4,6 +4,7 @@
 
 #include "fleet/erasure.h"
 #include "fleet/move.h"
+#include "orchestrator/draining_peers.h"
 #include "orchestrator/summary.h"
 
 namespace fhv {
@@ -99,14 +100,13 @@ Json format_move_row(const MoveRow& row, const NodeTable& nodes) {
 
 }  // namespace
 
-Json format_dashboard_drains(const Reconciler& reconciler, const std::set<std::string>& requested_names,
-                             DrainConfirmations& confirmations) {
+Json format_dashboard_drains(const Reconciler& reconciler, DrainConfirmations& confirmations) {
   const FleetView& view = reconciler.get_view();
+  const std::set<std::string> draining_peers = list_draining_peers(view.nodes);
   std::map<std::string, std::vector<NodeEntry>> nodes_by_rack;
   for (const NodeView& node : view.nodes) {
     const NodeStatus* status = reconciler.find_last_status(node.entry.name);
-    if ((status != nullptr && status->intent.is_draining) ||
-        (!node.status && requested_names.contains(node.entry.name)))
+    if ((status != nullptr && status->intent.is_draining) || draining_peers.contains(node.entry.name))
       nodes_by_rack[node.entry.rack].push_back(node.entry);
   }
   Json drains = Json::object();

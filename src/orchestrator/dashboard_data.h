@@ -19,8 +19,7 @@ struct DashboardQuery {
 // A sharded volume is one row of each list.
 Json format_dashboard(const FleetView& view, const DashboardQuery& query);
 // The draining nodes of each rack count as one drain. An unresponsive node is among them if it was draining when it
-// last answered, or is in `requested_names`.
-Json format_dashboard_drains(const Reconciler& reconciler, const std::set<std::string>& requested_names,
-                             DrainConfirmations& confirmations);
+// last answered, or if other nodes store its drain.
+Json format_dashboard_drains(const Reconciler& reconciler, DrainConfirmations& confirmations);
 
 }  // namespace fhv

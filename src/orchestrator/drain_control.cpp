@@ -5,6 +5,7 @@
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "io/partial_effect.h"
+#include "orchestrator/draining_peers.h"
 
 namespace fhv {
 namespace {
@@ -75,6 +76,7 @@ DrainStatus describe_drain(const FleetView& view, const Plan& plan, const std::v
   }
   DrainStatus status;
   const std::size_t permanent_count = add_pending_volumes(status, view, plan, get_node_names(nodes));
+  is_requested |= std::ranges::includes(list_draining_peers(view.nodes), get_node_names(nodes));
   if (intents.empty() ? !is_requested : !std::ranges::all_of(intents, &NodeIntent::is_draining)) return status;
   status.state = DrainState::draining;
   if (status.pending_count == 0) return status;
@@ -127,6 +129,8 @@ Task<Result<std::size_t>> cancel_existing_drain(Transport& transport, std::vecto
   if (std::ranges::none_of(nodes, [&](const NodeEntry& node) { return may_be_draining(view, node.name); })) {
     co_return make_error(ErrorCode::wrong_state, "no drain of {} is in progress", label);
   }
+  if (const Status status = co_await remove_draining_peers(transport, view.nodes, get_node_names(nodes)); !status)
+    co_return make_partial_failure(status.error(), "the drain may be partly cancelled");
   co_return co_await cancel_drain(transport, std::move(nodes));
 }
 

@@ -10,6 +10,7 @@
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "io/partial_effect.h"
+#include "orchestrator/draining_peers.h"
 
 namespace fhv {
 namespace {
@@ -132,7 +133,7 @@ Plan preview_plan(const FleetView& view, std::set<std::string> draining_nodes,
 }
 
 std::set<std::string> list_draining_nodes(const NodeTable& nodes) {
-  std::set<std::string> names;
+  std::set<std::string> names = list_draining_peers(nodes);
   for (const NodeView& node : nodes) {
     if (node.status && node.status->intent.is_draining) names.insert(node.entry.name);
   }
@@ -207,7 +208,7 @@ class RecentMoves {
 }  // namespace
 
 Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
-                         ProgressObserver observer, bool allows_shared_rack) {
+                         ProgressObserver observer, bool allows_shared_rack, bool stores_on_peers) {
   Reconciler reconciler(transport, {.draining_nodes = get_node_names(nodes)});
   co_await reconciler.update_view();
   FHV_TRY(co_return, reconciler.get_view().nodes.require_any_answer());
@@ -219,6 +220,7 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
   }
   DrainIntent intent(transport, nodes, rate_limit, admission.keeps_racks_apart);
   co_await intent.store_intent(reconciler, nodes);
+  if (stores_on_peers) co_await add_draining_peers(transport, reconciler.get_view().nodes, get_node_names(nodes));
   ProgressTracker tracker(std::move(observer));
   std::set<VolumeId> tracked;
   RedirectBudget redirect_budget;

@@ -10,6 +10,7 @@
 #include "fleet/scan.h"
 #include "fleet/shards.h"
 #include "fleet/volumes.h"
+#include "orchestrator/draining_peers.h"
 #include "orchestrator/planners.h"
 
 namespace fhv {
@@ -228,6 +229,7 @@ Task<> Reconciler::run_scan() {
       audit_retry_time_ = get_time() + std::min(start_time - node_return_time_, kMaxAuditBackoff);
     }
     if (!is_updating_name_index_) actions_.spawn(maintain_name_index());
+    std::ignore = start_task(actions_, remove_draining_peers(transport_, view_.nodes));
     actions_.spawn(send_record_audit(transport_, std::move(audit)));
     actions_.spawn(correct_volumes(transport_, list_uncorrected_names(view_, get_unix_milliseconds()), "orchestrator"));
   }
@@ -286,6 +288,7 @@ Task<> Reconciler::refresh_pending() {
 
 PlanInput Reconciler::make_input() {
   PlanInput input{.view = view_, .draining_nodes = options_.draining_nodes, .grace = options_.grace};
+  if (options_.draining_nodes.empty()) input.draining_nodes = list_draining_peers(view_.nodes);
   for (const auto& [name, health] : monitor_.get_nodes()) {
     const NodeStatus* status = find_last_status(name);
     if (status && status->intent.is_in_maintenance) input.maintenance_nodes.insert(name);

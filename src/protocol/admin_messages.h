@@ -30,6 +30,8 @@ struct SetIntentRequest {
   FeatureLevel enabled_feature_level = FeatureLevel::base;  // Never lowers the stored one.
   std::vector<NodeId> excluded_nodes;
   std::vector<std::string> receiver_names;  // Unless empty, any other node refuses with `wrong_node`.
+  std::vector<std::string> added_draining_peers;
+  std::vector<std::string> removed_draining_peers;
 };
 
 // Selects the records with the lowest ids from `first_volume` on.

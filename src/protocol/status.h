@@ -77,6 +77,7 @@ struct NodeIntent {
   // Retired while further nodes were unresponsive, which may hold a later generation. A catch-up does not wait for
   // these, but no member continues alone (R21).
   std::vector<NodeId> excluded_nodes;
+  std::vector<std::string> draining_peers;  // Unresponsive nodes, which cannot store their own `is_draining`.
 };
 
 // The copies on one node whose other copies are in `rack`.

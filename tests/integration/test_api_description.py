@@ -236,3 +236,22 @@ def test_change_that_reaches_only_some_nodes_is_no_refusal(create_cluster):
     for method, body in (("patch", {"paused": True}), ("delete", None)):
         assert "n4" in api.call(method, DRAIN, body, scope="rack", name="r0", expected_status=504)["message"]
     assert api.call("get", "/nodes")["nodes"][0]["state"] == "active"
+
+
+def test_drain_of_a_dead_node_outlasts_its_orchestrator_until_the_node_returns(create_cluster):
+    cluster = create_cluster(5, orchestrator=True)
+    cluster.create_volume("disk", size="1M", owner="n0", mirror="n1")
+    api = DescribedApi(cluster)
+    target = {"scope": "node", "name": "n0"}
+    cluster.kill("n0")
+    cluster.kill("n1")  # The first orchestrator cannot finish the drain.
+    api.call("put", DRAIN, expected_status=202, **target)
+    api.call("delete", DRAIN, expected_status=504, **target)
+    assert api.call("get", DRAIN, **target)["state"] == "none"
+    api.call("put", DRAIN, expected_status=202, **target)
+    cluster.restart("orchestrator")
+    assert api.call("get", DRAIN, **target)["state"] == "blocked"
+    cluster.start("n1")
+    cluster.start("n0")
+    cluster.wait_until_healthy("disk")
+    assert api.call("get", DRAIN, **target)["state"] == "none"

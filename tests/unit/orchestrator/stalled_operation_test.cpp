@@ -1,6 +1,7 @@
 // Drains, repairs and rebalances end, or say why they cannot, whatever happens to their nodes.
 
 #include "orchestrator/drain_control.h"
+#include "orchestrator/draining_peers.h"
 #include "orchestrator/summary.h"
 #include "simulated_fleet.h"
 #include "support/fake_fleet.h"
@@ -59,6 +60,22 @@ TEST_F(StalledOperation, ChangeOfADrainThatReachesSomeNodesIsNoRefusal) {
   EXPECT_EQ(caller->run_task(cancel_existing_drain(get_transport(), get_rack("r0"), "r0")).error().code,
             ErrorCode::unknown);
   EXPECT_FALSE(scan().nodes.get_status("n0")->intent.is_draining);
+}
+
+TEST_F(StalledOperation, OrchestratorFinishesTheDrainThatPeersStoreAndForgetsItForANewDisk) {
+  start_cluster(6, 6, 0);
+  add_pinned_volumes(1);
+  cluster->get_host("n0").crash(false);
+  const NodeTable nodes = scan().nodes;
+  caller->spawn(add_draining_peers(get_transport(), nodes, {"n0"}));
+  const auto orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(20s);
+  expect_drained("r0");
+  cluster->get_host("n0").replace_disk({});
+  cluster->get_host("n0").start();
+  cluster->simulator.run_for(5s);
+  cluster->get_host("n0").crash(false);
+  EXPECT_TRUE(list_draining_peers(scan().nodes).empty());
 }
 
 TEST_F(StalledOperation, NodeThatRestartsRepeatedlyDelaysNoOtherRepairForLong) {
