@@ -80,6 +80,7 @@ void KernelSizes::record_size(const Attributes& file) {
   state->confirmed_bound = std::min(state->confirmed_bound, file.size);
   state->raise_limit = std::min(state->raise_limit, file.size);
   state->add_offset(file.size);
+  state->has_pending_shrink |= file.size < state->offsets.back();
 }
 
 void KernelSizes::record_exact_size(const Attributes& file) {
@@ -111,7 +112,7 @@ bool KernelSizes::has_shrunk(const Attributes& file) const {
 bool KernelSizes::has_grown_since(const Attributes& file) const {
   if (!is_open(file.inode)) return false;
   const File& state = files_.at(file.inode);
-  return file.change_time < state.latest_time && file.size < state.latest_size;
+  return file.change_time < state.latest_time && file.size < std::max(state.latest_size, state.lower_bound);
 }
 
 bool KernelSizes::needs_raise(const Attributes& file, bool trusts_extensions) const {
@@ -144,6 +145,10 @@ void KernelSizes::end_raise(InodeNumber inode, std::uint64_t size) {
 bool KernelSizes::is_raising(InodeNumber inode) const {
   const File* state = find_file(inode);
   return state != nullptr && state->raise_count > 0;
+}
+
+bool KernelSizes::take_pending_shrink(InodeNumber inode) {
+  return std::exchange(files_.at(inode).has_pending_shrink, false);
 }
 
 void KernelSizes::discard_earlier_sizes(const Attributes& file) {

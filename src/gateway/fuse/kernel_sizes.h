@@ -49,6 +49,8 @@ class KernelSizes {
   std::optional<std::uint64_t> begin_raise(const Attributes& file, bool trusts_extensions = true);
   void end_raise(InodeNumber inode, std::uint64_t size);
   bool is_raising(InodeNumber inode) const;
+  // Returns true if a reply since the last call may still lower the kernel's size. Call it after begin_raise.
+  bool take_pending_shrink(InodeNumber inode);
 
   // Call it for a request that holds the inode's lock. An append reads the size under that lock, so none can arrive
   // later with an earlier size.
@@ -101,6 +103,7 @@ class KernelSizes {
     std::uint32_t raise_count = 0;
     std::uint32_t page_read_count = 0;
     bool has_read_pages = false;
+    bool has_pending_shrink = false;
   };
 
   File* find_file(InodeNumber inode);

@@ -23,6 +23,12 @@ void write_notification(int device, int code, Body body, std::uint32_t data_size
   std::ignore = ::writev(device, parts.data(), parts.size());
 }
 
+// Makes the kernel ignore the attributes in the replies to all requests in progress. With a negative offset, the
+// notification touches no page and cannot block.
+void invalidate_replies(const MountState& mount, InodeNumber inode) {
+  write_notification(mount.device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode, .off = -1});
+}
+
 // A notification that can wait for a page's lock, and so needs a thread of its own. The loop's workers cannot be used,
 // since the page read that holds the lock needs them.
 class Notification {
@@ -107,14 +113,14 @@ Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_
   });
   const std::optional<std::uint64_t> size = mount.kernel_sizes.begin_raise(file, trusts_extensions);
   if (!size) co_return;
+  // While the kernel has yet to apply a smaller size, the store would change nothing, and that size would follow it.
+  if (mount.kernel_sizes.take_pending_shrink(file.inode)) invalidate_replies(mount, file.inode);
   co_await notify_kernel(mount, FUSE_NOTIFY_STORE, file.inode, *size);
   mount.kernel_sizes.end_raise(file.inode, *size);
 }
 
 void suppress_outdated_size(const MountState& mount, const Attributes& file) {
-  if (!mount.kernel_sizes.has_grown_since(file)) return;
-  // With a negative offset, it touches no page and cannot block.
-  write_notification(mount.device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = file.inode, .off = -1});
+  if (mount.kernel_sizes.has_grown_since(file)) invalidate_replies(mount, file.inode);
 }
 
 Task<> drop_outdated_pages(MountState& mount, InodeNumber inode) {

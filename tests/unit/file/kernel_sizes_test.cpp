@@ -78,6 +78,8 @@ TEST(KernelSizesTest, RaiseIsRepeatedIfASmallerSizeMayHaveFollowedIt) {
   sizes.record_size(make_file(100, 4));
   sizes.end_raise(kInode, 100);
   EXPECT_EQ(sizes.begin_raise(make_file(100, 4)), 100);
+  EXPECT_TRUE(sizes.take_pending_shrink(kInode));
+  EXPECT_FALSE(sizes.take_pending_shrink(kInode));
   EXPECT_TRUE(sizes.has_grown_since(make_file(0, 3)));
   EXPECT_FALSE(sizes.has_grown_since(make_file(0, 5)));
 }
