@@ -2,6 +2,8 @@
 
 #include "base/log.h"
 #include "node/destination.h"
+#include "replication/copy.h"
+#include "replication/quarantine.h"
 
 namespace fhv {
 namespace {
@@ -10,21 +12,16 @@ constexpr Duration kReleaseTimeout = 30s;
 // A quarantined copy leaves this fraction of the capacity to tenants and to the node's other transfers.
 constexpr std::uint64_t kHeadroomDivisor = 16;
 
-enum class ReleaseOutcome : std::uint8_t { unanswered, refused, granted };
-
-// Before it answers, a complete `copy` takes the sectors that it knows to be lost.
-Task<ReleaseOutcome> request_release(Volume& volume, Member copy) {
+// Before it agrees, a complete `copy` takes the sectors that it knows to be lost.
+Task<bool> request_release(Volume& volume, Member copy) {
   const Result<ExchangeReply> state = co_await volume.get_peers().notify_peer(copy);
-  if (!state) co_return ReleaseOutcome::unanswered;
-  if (!state->is_complete) co_return ReleaseOutcome::refused;
+  if (!state || !state->is_complete) co_return false;
   const NodeContext& node = volume.get_node();
   const Configuration& configuration = volume.get_configuration();
   const ReleaseCopyRequest request{{configuration.volume, copy.id, configuration.generation}, node.self};
   const Result<EmptyReply> reply = co_await node.transport.call(copy.name, request, {.timeout = kReleaseTimeout});
   // Version 0.2 stores no lost extents.
-  if (reply || reply.error().code == ErrorCode::unsupported) co_return ReleaseOutcome::granted;
-  const bool is_answer = !is_outcome_unknown(reply.error().code) && reply.error().code != ErrorCode::unreachable;
-  co_return is_answer ? ReleaseOutcome::refused : ReleaseOutcome::unanswered;
+  co_return reply || reply.error().code == ErrorCode::unsupported;
 }
 
 bool is_rebuilding(const Volume& volume) {
@@ -42,18 +39,44 @@ bool lacks_space_for_rebuild(const Volume& volume, const std::vector<VolumeId>& 
          expected_bytes - volume.get_copy().allocated_bytes + usage.capacity_bytes / kHeadroomDivisor;
 }
 
+// Yields true once each quarantined copy holds only what a source of the rebuild has lost.
+Task<bool> trim_quarantined_copies(Volume& volume) {
+  NodeContext& node = volume.get_node();
+  const Configuration& configuration = volume.get_configuration();
+  // It is 0 until the rebuild has joined its stream.
+  const Sequence committed = volume.get_copy().applied;
+  if (committed == 0) co_return false;
+  std::vector<Member> sources{configuration.owner, configuration.mirror};
+  sources.insert(sources.end(), configuration.backfill_sources.begin(), configuration.backfill_sources.end());
+  std::erase_if(sources, [&](const Member& source) { return source.id == node.self.id || node.is_banned(source.id); });
+  const std::vector<VolumeId> ids = list_quarantined_copies(node.store, configuration.volume);
+  std::size_t trimmed_count = 0;
+  for (const VolumeId id : ids) {
+    const Sequence through = std::min(committed, get_copy_report(node.store.get_copy(id)).complete_through);
+    for (const Member& member : sources) {
+      const RepairSource source = make_repair_source(node.store, node.transport, configuration, member);
+      if (!co_await trim_quarantined_copy(source, id, through)) continue;
+      ++trimmed_count;
+      break;
+    }
+  }
+  co_return trimmed_count == ids.size();
+}
+
 }  // namespace
 
 Task<> delete_when_released(Volume& volume, std::vector<VolumeId> ids) {
   const Configuration& configuration = volume.get_configuration();
+  bool is_trimmed = false;
   for (Backoff backoff(50ms, 10s);;) {
     co_await sleep_for(backoff.draw_delay());
     const bool was_rebuilding = is_rebuilding(volume);
     // The owner comes last, since the mirror's backfill can reveal the owner's damage.
-    const ReleaseOutcome mirror = co_await request_release(volume, configuration.mirror);
-    const ReleaseOutcome owner = co_await request_release(volume, configuration.owner);
-    if (!was_rebuilding && owner == ReleaseOutcome::granted && mirror == ReleaseOutcome::granted) break;
-    if (is_rebuilding(volume) && owner != ReleaseOutcome::unanswered && lacks_space_for_rebuild(volume, ids)) break;
+    const bool has_mirror_released = co_await request_release(volume, configuration.mirror);
+    const bool has_owner_released = co_await request_release(volume, configuration.owner);
+    if (!was_rebuilding && has_owner_released && has_mirror_released) break;
+    if (!is_trimmed && is_rebuilding(volume) && lacks_space_for_rebuild(volume, ids))
+      is_trimmed = co_await trim_quarantined_copies(volume);
   }
   log_message(LogLevel::debug, "volume '{}': deleting a released copy", volume.get_name());
   Store& store = volume.get_node().store;

@@ -10,6 +10,16 @@ bool is_corrupt(const Result<T>& result) {
   return !result && result.error().code == ErrorCode::corrupt;
 }
 
+// Precondition: [start, end) lies within `extent`.
+void clip_extent(Operation& extent, std::uint64_t start, std::uint64_t end) {
+  if (extent.data.empty()) {
+    extent.length = end - start;
+  } else {
+    extent.data = extent.data.slice(start - extent.offset, end - start);
+  }
+  extent.offset = start;
+}
+
 void append_lost_extent(std::vector<Change>& changes, Change lost) {
   lost.operation.type = Operation::Type::lose_extent;
   if (!changes.empty() && is_lost_extent(changes.back()) && changes.back().sequence == lost.sequence &&
@@ -77,6 +87,36 @@ Task<Result<ChangeBatch>> read_intact_changes(Store& store, VolumeId volume, Cha
     }
   }
   co_return batch;
+}
+
+std::vector<AddressRange> list_lost_ranges(const std::vector<Change>& changes) {
+  std::vector<AddressRange> ranges;
+  for (const Change& change : changes) {
+    if (is_lost_extent(change)) ranges.push_back(get_address_range(change.operation));
+  }
+  return ranges;
+}
+
+std::vector<Change> select_live_parts(const std::vector<Change>& changes, std::vector<AddressRange> excluded) {
+  std::ranges::sort(excluded, {}, &AddressRange::start);
+  // The ends then ascend too, and the ranges still cover the same addresses.
+  for (std::size_t index = 1; index < excluded.size(); ++index)
+    excluded[index].end = std::max(excluded[index].end, excluded[index - 1].end);
+  std::vector<Change> parts;
+  for (const Change& change : changes) {
+    const bool is_extent = change.operation.type == Operation::Type::write_extent;
+    if (!is_extent && change.operation.type != Operation::Type::put_key) continue;
+    for (auto [start, end] = get_address_range(change.operation); start < end;) {
+      const auto next_excluded = std::ranges::upper_bound(excluded, start, {}, &AddressRange::end);
+      const bool is_cut = next_excluded != excluded.end() && next_excluded->start < end;
+      if (!is_cut || start < next_excluded->start) {
+        Operation& part = parts.emplace_back(change).operation;
+        if (is_extent) clip_extent(part, start.offset, (is_cut ? next_excluded->start : end).offset);
+      }
+      start = is_cut ? next_excluded->end : end;
+    }
+  }
+  return parts;
 }
 
 AddressRange get_address_range(const Operation& operation) {

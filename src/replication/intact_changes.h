@@ -13,6 +13,10 @@ Result<ChangeBatch> list_intact_changes(Store& store, VolumeId volume, const Cha
 Task<Result<ChangeBatch>> read_intact_changes(Store& store, VolumeId volume, ChangeRange range, std::size_t max_bytes);
 
 inline bool is_lost_extent(const Change& change) { return change.operation.type == Operation::Type::lose_extent; }
+// Returns the ranges of the lost extents among `changes`.
+std::vector<AddressRange> list_lost_ranges(const std::vector<Change>& changes);
+// Returns the parts of the keys and allocated extents of `changes` that lie outside `excluded`, without lost extents.
+std::vector<Change> select_live_parts(const std::vector<Change>& changes, std::vector<AddressRange> excluded);
 AddressRange make_address_range(const ExtentRange& range);
 AddressRange get_address_range(const Operation& operation);
 std::string describe_address(const Address& address);

@@ -2,7 +2,37 @@
 
 #include <algorithm>
 
+#include "base/try.h"
+#include "replication/intact_changes.h"
+#include "store/cached_reads.h"
+
 namespace fhv {
+namespace {
+
+constexpr std::size_t kTrimStepBytes = 4 * kMiB;
+const Address kFirstExtentAddress{.space = Address::Space::extents};
+
+Task<Result<ChangeBatch>> list_trim_step(Store& store, VolumeId id, ChangeRange range) {
+  const auto list_step = [&]() -> Result<ChangeBatch> {
+    FHV_TRY_VALUE(return, chunks, store.split_changes(id, range, kTrimStepBytes, 1));
+    return store.list_changes(id, {.start = range.start, .end = chunks.front().end}, kTrimStepBytes);
+  };
+  co_return co_await run_cached_read(store, list_step);
+}
+
+// A tombstone with an equal stamp replaces a version in its own layer.
+Task<> remove_versions(Store& store, VolumeId id, std::vector<Change> versions) {
+  std::erase_if(versions, [](const Change& version) { return is_reserved_key(version.operation.key); });
+  for (auto& [stamp, operation] : versions) {
+    const bool is_key = operation.type == Operation::Type::put_key;
+    operation.type = is_key ? Operation::Type::delete_key : Operation::Type::punch_extent;
+    operation.data = {};
+  }
+  co_await store.merge(id, std::move(versions));
+  co_await sleep_for(0s);
+}
+
+}  // namespace
 
 // Volume ids are random, so a collision is as unlikely as one between two volumes.
 std::array<VolumeId, 2> get_quarantine_ids(VolumeId volume) {
@@ -41,6 +71,28 @@ void restrict_quarantined_copies(Store& store, VolumeId volume, Sequence last_va
       store.set_gaps(id, {{limit, applied}});
     }
   }
+}
+
+Task<Status> trim_quarantined_copy(RepairSource source, VolumeId id, Sequence through) {
+  Store& store = *source.store;
+  bool is_needed = false;
+  for (ChangeRange extents{.start = kFirstExtentAddress}; extents.start < extents.end;) {
+    // Where the index is damaged, the remainder is one step that frees nothing by itself.
+    const Result<ChangeBatch> listed = co_await list_trim_step(store, id, extents);
+    const ChangeRange step{0, through, extents.start, listed ? listed->next : extents.end};
+    FHV_TRY_VALUE(co_return, lost_ranges, co_await fetch_lost_ranges(source, step));
+    is_needed |= !lost_ranges.empty();
+    if (listed) co_await remove_versions(store, id, select_live_parts(listed->changes, lost_ranges));
+    extents.start = step.end;
+  }
+  if (!is_needed) store.drop(id);
+  for (ChangeRange keys{.end = kFirstExtentAddress}; is_needed && keys.start < keys.end;) {
+    FHV_TRY_VALUE(co_return, listed, co_await list_trim_step(store, id, keys));
+    std::vector<Change> versions = select_live_parts(listed.changes, {});
+    co_await remove_versions(store, id, std::move(versions));
+    keys.start = std::move(listed.next);
+  }
+  co_return Status{};
 }
 
 }  // namespace fhv

@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "store/store.h"
+#include "replication/repair.h"
 
 namespace fhv {
 
@@ -23,5 +23,9 @@ void quarantine_copy(Store& store, VolumeId volume);
 // From now on, the quarantined copies of `volume` supply no stamp above `last_valid`, since those may denote other
 // mutations. With 0 they are dropped.
 void restrict_quarantined_copies(Store& store, VolumeId volume, Sequence last_valid);
+
+// Frees the quarantined copy `id`, except for the extents that are unreadable at `source`. It frees each extent only
+// after `source` has read that range. Precondition: `through` is committed, and `id` may supply no later stamp.
+Task<Status> trim_quarantined_copy(RepairSource source, VolumeId id, Sequence through);
 
 }  // namespace fhv

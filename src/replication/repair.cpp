@@ -109,6 +109,16 @@ Task<Result<std::vector<Change>>> fetch_lost_extent(RepairSource source, Change 
   co_return parts;
 }
 
+Task<Result<std::vector<AddressRange>>> fetch_lost_ranges(RepairSource source, ChangeRange range) {
+  std::vector<AddressRange> lost_ranges;
+  while (range.start < range.end) {
+    FHV_TRY_VALUE(co_return, batch, co_await pull_chunk(source, range));
+    std::ranges::move(list_lost_ranges(batch.changes), std::back_inserter(lost_ranges));
+    range.start = std::move(batch.next);
+  }
+  co_return lost_ranges;
+}
+
 Task<Status> salvage_range(RepairSource source, AddressRange range) {
   const Sequence applied = source.store->get_copy(source.target.volume).applied;
   FHV_TRY_VALUE(co_return, lost_extents, co_await list_lost_extents(*source.store, source.target.volume, range));

@@ -32,6 +32,8 @@ Task<Result<RepairProgress>> repair_range(RepairSource source, AddressRange rang
 // Yields the parts of the lose_extent `lost` that are intact at `source` with the same stamp. Since nothing else is
 // returned, the source may be outdated. Yields none if it does not hold that stamp.
 Task<Result<std::vector<Change>>> fetch_lost_extent(RepairSource source, Change lost);
+// Has `source` read all of `range`, and yields what is unreadable there.
+Task<Result<std::vector<AddressRange>>> fetch_lost_ranges(RepairSource source, ChangeRange range);
 // Replaces the unreadable sectors in `range` with those of the source's copy or of its quarantined ones.
 Task<Status> salvage_range(RepairSource source, AddressRange range);
 

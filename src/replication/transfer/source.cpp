@@ -24,11 +24,7 @@ constexpr Duration kStagedLifetime = 30s;
 // A batch that stops before a damaged key has no lost extent. The next pull then fails at that key.
 std::vector<AddressRange> list_damaged_ranges(const ChangeRange& range, const Result<ChangeBatch>& batch) {
   if (!batch) return {{range.start, range.end}};
-  std::vector<AddressRange> ranges;
-  for (const Change& change : batch->changes) {
-    if (is_lost_extent(change)) ranges.push_back(get_address_range(change.operation));
-  }
-  return ranges;
+  return list_lost_ranges(batch->changes);
 }
 
 }  // namespace

@@ -195,6 +195,16 @@ TEST_F(StaleCopy, NodeWithoutSpaceForASecondCopySuppliesAKnownLostBlockAndIsRebu
   EXPECT_TRUE(has_copy_on(get_view().configuration, configuration.mirror.name));
 }
 
+TEST_F(StaleCopy, NodeWithoutSpaceForASecondCopySuppliesABlockWhoseDamageIsNotKnownYet) {
+  StoreImage old_disk = expire_mirror_disk();
+  damage_block(configuration.owner, kBlockCount - 1);
+  cluster->get_host(configuration.mirror.name).store_options.capacity_bytes = kBlockCount * kBlockSize * 3 / 2;
+  cluster->network.set_link_rate(configuration.mirror.name, 64 * kKiB);
+  restart_with_disk(configuration.mirror, std::move(old_disk));
+  expect_recovery();
+  EXPECT_TRUE(has_copy_on(get_view().configuration, configuration.mirror.name));
+}
+
 TEST_F(StaleCopy, DeletionOfTheVolumeDuringTheRebuildFreesEverything) {
   StoreImage old_disk = expire_mirror_disk();
   cluster->network.set_link_rate(configuration.mirror.name, 16 * kKiB);
