@@ -29,8 +29,6 @@ struct ThreadState {
 };
 thread_local ThreadState thread_state;
 
-using TaskFactory = std::move_only_function<Task<>()>;
-
 class BackgroundThreads {
  public:
   // Cancels the tasks that remain at the exit of the process.
@@ -44,24 +42,29 @@ class BackgroundThreads {
 
   ThreadLoads& get_loads() { return loads_; }
 
-  void start_task(TaskFactory create_task, std::size_t index) {
+  TaskFactory start_task(TaskFactory create_task, std::size_t index) {
     const std::lock_guard lock(mutex_);
-    if (is_stopping_) return;
+    if (is_stopping_) return {};
     Slot& slot = slots_[index];
-    if (slot.task_count++ == 0) {
-      slot.mailbox = std::make_shared<Mailbox<TaskFactory>>();
+    if (slot.task_count == 0) {
+      const auto mailbox = std::make_shared<Mailbox<TaskFactory>>();
+      EventLoop::Descriptors opened = EventLoop::open_descriptors();
+      if (!mailbox->is_open() || !opened.is_open()) return create_task;
+      slot.mailbox = mailbox;
       // The new thread joins its predecessor, so that the caller never waits for a thread of low priority.
-      slot.thread =
-          std::jthread([this, &slot, index, mailbox = slot.mailbox, predecessor = std::move(slot.thread)]() mutable {
-            ::pthread_setname_np(::pthread_self(), "fhv-bulk");
-            lower_thread_priority();
-            predecessor = {};
-            thread_state.index = index;
-            EventLoop loop;
-            loop.run(run_tasks(slot, *mailbox));
-          });
+      slot.thread = std::jthread([this, &slot, index, mailbox, descriptors = std::move(opened),
+                                  predecessor = std::move(slot.thread)]() mutable {
+        ::pthread_setname_np(::pthread_self(), "fhv-bulk");
+        lower_thread_priority();
+        predecessor = {};
+        thread_state.index = index;
+        EventLoop loop(std::move(descriptors));
+        loop.run(run_tasks(slot, *mailbox));
+      });
     }
+    ++slot.task_count;
     slot.mailbox->push(std::move(create_task));
+    return {};
   }
 
  private:
@@ -112,8 +115,8 @@ void start_interval(Instant now) {
 
 }  // namespace
 
-void start_background_task(std::move_only_function<Task<>()> create_task, std::size_t thread_index) {
-  get_threads().start_task(std::move(create_task), thread_index);
+TaskFactory start_background_task(TaskFactory create_task, std::size_t thread_index) {
+  return get_threads().start_task(std::move(create_task), thread_index);
 }
 
 void BackgroundWork::record_step() {

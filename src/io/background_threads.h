@@ -6,10 +6,13 @@
 
 namespace fhv {
 
+using TaskFactory = std::move_only_function<Task<>()>;
+
 // Runs `create_task()` on the EventLoop of a thread with low priority. The process has a few such threads, each of
 // which exists only while it has tasks. `create_task` is destroyed on that thread, after its task. Thread-safe.
 // `thread_index` is 0, or a result of BackgroundWork::choose_other_thread.
-void start_background_task(std::move_only_function<Task<>()> create_task, std::size_t thread_index);
+// Returns `create_task` itself if the process lacks the descriptors for a new thread, and otherwise an empty function.
+TaskFactory start_background_task(TaskFactory create_task, std::size_t thread_index);
 
 // Estimates the part of a background thread's load that one of its tasks causes. See io/thread_load.h.
 class BackgroundWork {

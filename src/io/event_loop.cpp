@@ -148,11 +148,11 @@ struct EventLoop::State {
 
   Scheduler* previous_scheduler = nullptr;
   std::mt19937_64 random_engine = create_random_engine();
-  UniqueDescriptor epoll{::epoll_create1(EPOLL_CLOEXEC)};
+  UniqueDescriptor epoll;
   std::unordered_map<int, Readiness> watched;
   PollPolicy poll_policy = PollPolicy::create();
 
-  UniqueDescriptor wakeup{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+  UniqueDescriptor wakeup;
   Readiness wakeup_readiness;
   AtomicQueue<WorkerPool::Function> posted;
 
@@ -163,9 +163,15 @@ struct EventLoop::State {
   WorkerPool background_workers{std::bind_front(&State::post, this), /*has_low_priority=*/true};
 };
 
-EventLoop::EventLoop() : state_(std::make_unique<State>()) {
+EventLoop::Descriptors EventLoop::open_descriptors() {
+  return {UniqueDescriptor(::epoll_create1(EPOLL_CLOEXEC)), UniqueDescriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))};
+}
+
+EventLoop::EventLoop(Descriptors descriptors) : state_(std::make_unique<State>()) {
   raise_descriptor_limit();
-  FHV_CHECK(state_->epoll && state_->wakeup);
+  FHV_CHECK(descriptors.is_open());
+  state_->epoll = std::move(descriptors.epoll);
+  state_->wakeup = std::move(descriptors.wakeup);
   state_->control_epoll(EPOLL_CTL_ADD, state_->wakeup.get(), EPOLLIN | EPOLLET, &state_->wakeup_readiness);
   state_->previous_scheduler = set_current(this);
 }

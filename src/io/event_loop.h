@@ -23,7 +23,17 @@ struct Readiness {
 // CPU while idle. Every method except post must be called on that thread.
 class EventLoop final : public Scheduler {
  public:
-  EventLoop();
+  struct Descriptors {
+    UniqueDescriptor epoll;
+    UniqueDescriptor wakeup;
+    bool is_open() const { return epoll && wakeup; }
+  };
+  // For any thread. The result is not open if the process lacks descriptors.
+  static Descriptors open_descriptors();
+
+  EventLoop() : EventLoop(open_descriptors()) {}
+  // Precondition: descriptors.is_open().
+  explicit EventLoop(Descriptors descriptors);
   ~EventLoop() override;
 
   // Precondition: the current scheduler is an EventLoop.

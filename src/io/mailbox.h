@@ -15,7 +15,8 @@ class MailboxReader;
 template <typename T>
 class Mailbox {
  public:
-  Mailbox() { FHV_CHECK(wakeup_); }
+  // False if the process had no descriptor for it. It must then not be used.
+  bool is_open() const { return static_cast<bool>(wakeup_); }
 
   void push(T value) {
     if (queue_.push(std::move(value))) wake_reader();

@@ -107,31 +107,27 @@ struct MovedConnection {
   Bytes read_ahead;
 };
 
-void start_pump(MovedConnection connection, std::size_t thread_index);
+// The result is that of start_background_task.
+TaskFactory start_pump(MovedConnection connection, std::size_t thread_index);
 
 Task<> run_pump(MovedConnection connection) {
   connection.socket->attach_to_loop();
   std::optional<FramePump> pump(std::in_place, connection.session.get_stream(), *connection.shared);
   const std::optional<std::size_t> thread_index = co_await pump->run_frames(connection.read_ahead);
   pump.reset();
-  if (thread_index) start_pump(std::move(connection), *thread_index);
+  if (!thread_index) co_return;
+  if (TaskFactory unstarted = start_pump(std::move(connection), *thread_index)) co_await unstarted();
 }
 
-void start_pump(MovedConnection connection, std::size_t thread_index) {
+TaskFactory start_pump(MovedConnection connection, std::size_t thread_index) {
   connection.socket->detach_from_loop();
-  start_background_task([connection = std::move(connection)]() mutable { return run_pump(std::move(connection)); },
-                        thread_index);
+  return start_background_task(
+      [connection = std::move(connection)]() mutable { return run_pump(std::move(connection)); }, thread_index);
 }
 
 class BulkLink final : public FrameLink {
  public:
-  BulkLink(std::unique_ptr<Stream> socket, Session& session, Bytes read_ahead) : descriptor_(socket->get_descriptor()) {
-    start_pump({shared_,
-                std::move(socket),
-                {std::exchange(session.socket, nullptr), std::move(session.tls_stream)},
-                std::move(read_ahead)},
-               0);
-  }
+  BulkLink(int descriptor, std::shared_ptr<SharedState> shared) : descriptor_(descriptor), shared_(std::move(shared)) {}
   ~BulkLink() override {
     shut_down();
     shared_->outgoing.push({});
@@ -166,14 +162,22 @@ class BulkLink final : public FrameLink {
 
  private:
   int descriptor_;  // The background thread keeps it open until the destructor releases it.
-  std::shared_ptr<SharedState> shared_ = std::make_shared<SharedState>();
+  std::shared_ptr<SharedState> shared_;
   MailboxReader<Result<Frame>> incoming_{shared_->incoming};
 };
 
 }  // namespace
 
 std::unique_ptr<FrameLink> create_bulk_link(std::unique_ptr<Stream> socket, Session& session, Bytes read_ahead) {
-  return std::make_unique<BulkLink>(std::move(socket), session, std::move(read_ahead));
+  const int descriptor = socket->get_descriptor();
+  const auto shared = std::make_shared<SharedState>();
+  MovedConnection connection{shared,
+                             std::move(socket),
+                             {std::exchange(session.socket, nullptr), std::move(session.tls_stream)},
+                             std::move(read_ahead)};
+  if (!shared->incoming.is_open() || !shared->outgoing.is_open() || start_pump(std::move(connection), 0))
+    return nullptr;
+  return std::make_unique<BulkLink>(descriptor, shared);
 }
 
 }  // namespace fhv

@@ -147,6 +147,7 @@ Task<Error> ClientConnection::exchange_frames() {
   const std::unique_ptr<FrameLink> link = channel_ == Channel::bulk
                                               ? create_bulk_link(std::move(*socket), *session)
                                               : std::make_unique<DirectLink>(session->get_stream());
+  if (!link) co_return Error{ErrorCode::unreachable, "the process has no descriptors for a bulk connection"};
   session_ = &*session;
   link_ = link.get();
   setup_ended_.set_value({});

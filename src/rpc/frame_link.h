@@ -45,7 +45,8 @@ class DirectLink final : public FrameLink {
 
 // Moves `socket` and the TLS stream of `session` to a thread of low priority, which reads, writes, encrypts and frames.
 // The caller's loop only passes pointers. `read_ahead` holds the bytes that it has already read from the session.
-// Precondition: no read or write is in progress.
+// Closes the socket and returns nullptr if the process lacks descriptors. Precondition: no read or write is in
+// progress.
 std::unique_ptr<FrameLink> create_bulk_link(std::unique_ptr<Stream> socket, Session& session, Bytes read_ahead = {});
 
 }  // namespace fhv

@@ -61,8 +61,10 @@ class ServerConnection {
       Result<Frame> frame = co_await link_->receive_frame();
       if (!frame) break;
       if (frame->header.kind == FrameKind::request) {
-        if (!std::exchange(has_request, true) && frame->header.channel == Channel::bulk)
+        if (!std::exchange(has_request, true) && frame->header.channel == Channel::bulk) {
           switch_to_bulk_link(std::move(socket));
+          if (link_ == nullptr) co_return;
+        }
         const bool is_large = frame->body.size() >= kLargeRequestSize;
         start_request(std::move(*frame));
         if (is_large) co_await sleep_for(0s);

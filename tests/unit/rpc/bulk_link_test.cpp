@@ -78,6 +78,24 @@ TEST_P(BulkLinkTest, CompletesSingleCallsOfEverySize) {
   }
 }
 
+TEST_P(BulkLinkTest, LackOfDescriptorsFailsOnlyTheConnection) {
+  const EchoRequest request{Bytes::copy_from("data")};
+  ASSERT_TRUE(call_echo(*transport_, request, {}));
+  rlimit original_limit{};
+  ::getrlimit(RLIMIT_NOFILE, &original_limit);
+  const rlimit limit{256, original_limit.rlim_max};
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  std::vector<UniqueDescriptor> descriptors;
+  while (UniqueDescriptor descriptor{::dup(STDERR_FILENO)}) descriptors.push_back(std::move(descriptor));
+  int failure_count = 0;
+  for (; !descriptors.empty() && !call_echo(*transport_, request, {Channel::bulk, 200ms}); descriptors.pop_back())
+    ++failure_count;
+  descriptors.clear();
+  ::setrlimit(RLIMIT_NOFILE, &original_limit);
+  EXPECT_GE(failure_count, 4);
+  EXPECT_TRUE(call_echo(*transport_, request, kBulkCall));
+}
+
 TEST_P(BulkLinkTest, ServerResumesReadingAfterABacklogOfReplies) {
   const EchoRequest request{Bytes::allocate_zeroed(kMiB), 0, 40};
   std::vector<Task<Result<EchoReply>>> calls;
