@@ -33,6 +33,11 @@ constexpr std::array<std::uint64_t, 2> kFormatOffsets = {0, 2 * kBlockSize};
 constexpr const char* kIndexName = "index";
 constexpr const char* kSegmentsName = "segments";
 constexpr const char* kReserveName = "reserve";
+constexpr const char* kInodeReserveName = "reserved-inodes";
+// Empty files, whose inodes a start takes for those that the index creates.
+constexpr std::uint64_t kReservedInodeCount = 32;
+// With fewer, the file system counts as full.
+constexpr std::uint64_t kMinFreeInodeCount = 64;
 // The reserve and the garbage in the open segments are a few segments each, so a store needs many more than that.
 constexpr std::uint64_t kMinSegmentsPerCapacity = 256;
 // A start writes a checkpoint of the log that it has replayed. With less space, it releases the reserve for that.
@@ -58,6 +63,11 @@ bool is_present(const fs::path& path) { return ::access(path.c_str(), F_OK) == 0
 Status check_error_code(const std::error_code& code, std::string_view operation, const fs::path& path) {
   if (code) return make_system_error(code.value(), fmt::format("{} {}", operation, resolve_descriptor_paths(path)));
   return {};
+}
+
+// A file system without a limit reports no inodes at all.
+bool lacks_inodes(const struct statvfs& usage, std::uint64_t count) {
+  return usage.f_files != 0 && usage.f_favail < count;
 }
 
 // Creates `path` and its missing ancestors, and syncs the parent of each.
@@ -119,6 +129,7 @@ Result<Directory> Directory::open(const DiskStoreOptions& options, const IndexFo
   if (status && !is_present(directory.path_)) status = make_error(ErrorCode::io_error, "the store needs /proc mounted");
   directory.is_new_ = !is_present(directory.path_ / kFormatName);
   if (status && directory.is_new_) status = directory.format(options, format_index);
+  if (status) directory.adjust_inode_reserve();
   if (status && directory.get_available_bytes() < kStartupSpace) status = directory.resize_reserve_file(0);
   if (status) status = directory.load_format_file();
   if (status) status = directory.root_->sync();
@@ -221,8 +232,23 @@ fs::path Directory::get_segment_path(SegmentId segment) const {
 
 std::uint64_t Directory::get_available_bytes() const {
   struct statvfs usage{};
-  if (::fstatvfs(root_->get_descriptor(), &usage) != 0) return 0;
+  if (::fstatvfs(root_->get_descriptor(), &usage) != 0 || lacks_inodes(usage, kMinFreeInodeCount)) return 0;
   return usage.f_blocks == 0 ? kUnlimitedSpace : usage.f_bavail * usage.f_frsize;
+}
+
+// The store works without these files, so a failure is ignored.
+void Directory::adjust_inode_reserve() const {
+  struct statvfs usage{};
+  if (::fstatvfs(root_->get_descriptor(), &usage) != 0 || usage.f_files == 0) return;
+  const fs::path directory = path_ / kInodeReserveName;
+  std::error_code code;
+  if (lacks_inodes(usage, kReservedInodeCount)) {
+    fs::remove_all(directory, code);
+  } else if (!lacks_inodes(usage, 2 * kMinFreeInodeCount)) {
+    fs::create_directory(directory, code);
+    for (std::uint64_t index = 0; index < kReservedInodeCount; ++index)
+      std::ignore = File::open(directory / std::to_string(index), O_WRONLY | O_CREAT);
+  }
 }
 
 Result<std::vector<SegmentId>> Directory::list_segments() const {

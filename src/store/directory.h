@@ -58,6 +58,8 @@ class Directory {
   Status format(const DiskStoreOptions& options, const IndexFormatter& format_index) const;
   Status load_format_file();
   void probe_direct_io();
+  // Releases the reserved inodes if the file system lacks others, and restores them if it has many.
+  void adjust_inode_reserve() const;
 
   std::filesystem::path path_;  // Once locked, the descriptor path of root_.
   std::shared_ptr<File> root_;

@@ -66,6 +66,21 @@ class FileSystemFaultTest : public RandomWorkloadTest {
   fs::path mount_point_ = root_ / "mount";
 };
 
+TEST_F(FileSystemFaultTest, AStoreWithoutFreeInodesStartsAndCountsAsFull) {
+  run_command("truncate -s 64M image && /usr/sbin/mkfs.ext4 -q -m 0 -N 512 image && mount -o loop image mount");
+  open_store();
+  const Bytes data = make_random_bytes(64 * kKiB);
+  commit({make_write(0, data)});
+  sync_store();
+  store_.reset();
+  for (int index = 0; UniqueDescriptor(::creat((mount_point_ / std::to_string(index)).c_str(), 0600));) ++index;
+  open_store();
+  EXPECT_TRUE(read_extent({0, 0, data.size()}).value() == data);
+  EXPECT_EQ(store_->get_usage().free_bytes, 0);
+  store_->put_metadata("vote", Bytes::copy_from("value"));
+  sync_store();
+}
+
 class PowerLossTest : public FileSystemFaultTest, public testing::WithParamInterface<const char*> {
  protected:
   // Leaves syncs in progress. Returns the states from the last one that was acknowledged on.
