@@ -130,7 +130,11 @@ class IncrementImporter {
     if (!status && is_outcome_unknown(status.error().code) && outcome == ImportStage::aborted)
       status.error().code = ErrorCode::unreachable;
     const Result<Catalog> catalog = co_await wait_until_unlocked(*root_, number_);
-    if (!status || catalog) co_return status;
+    if (catalog) co_return status;
+    if (!status) {
+      co_return make_error(ErrorCode::unknown, "{}; the disk refuses I/O until this is resolved: {}",
+                           status.error().message, catalog.error().message);
+    }
     co_return make_error(ErrorCode::unknown, "the import into disk '{}' ends once this is resolved: {}", get_name(),
                          catalog.error().message);
   }

@@ -33,7 +33,9 @@ class StreamContent final : public InitialContent {
 
  private:
   Task<Status> fill_disk(const VolumeClaims& claims) {
+    std::map<VolumeId, std::uint64_t> allocated_bytes;
     const auto write_batch = [&](ShardBatch batch) {
+      allocated_bytes[claims[batch.shard_index].volume] += get_total_size(batch.payload);
       PackedChanges changes{.payload = std::move(batch.payload)};
       changes.payload_checksum = compute_payload_checksum(changes.payload);
       for (Operation& operation : batch.operations) {
@@ -46,7 +48,8 @@ class StreamContent final : public InitialContent {
     snapshot_.shard_count = static_cast<std::uint32_t>(claims.size());
     std::vector<Task<Status>> completions;
     for (const Configuration& claim : claims) {
-      ChangeBatch keys = snapshot::make_initial_keys(snapshot_, kImportSequence, !has_parent(claim.properties));
+      ChangeBatch keys = snapshot::make_initial_keys(snapshot_, kImportSequence, !has_parent(claim.properties),
+                                                     allocated_bytes[claim.volume]);
       completions.push_back(write_claim(claim, pack_changes(std::move(keys)), /*is_last=*/true));
     }
     co_return co_await await_first_failure(std::move(completions), kMaxConcurrentShardCount);

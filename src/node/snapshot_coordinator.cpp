@@ -14,6 +14,8 @@ constexpr Duration kMaxHoldTime = 2s;
 constexpr Duration kCreationTimeout = 30s;
 // An importer renews every second. It also bounds how long a disk refuses I/O after its importer was killed.
 constexpr Duration kImportTimeout = 10s;
+constexpr Duration kMinIdleStoreInterval = 5ms;
+constexpr Duration kMaxIdleStoreInterval = 2s;
 
 template <typename Reply>
 Task<Status> discard_reply(Task<Result<Reply>> task) {
@@ -110,11 +112,26 @@ Task<Status> Coordinator::attempt_cut(const Catalog& catalog, const SnapshotInfo
       execute_command(root_, CommitCut{snapshot.name, snapshot.id, cut, catalog.state.version}));
 }
 
+// The next generation continues from the stored idle time. The intervals between its updates start short and double, so
+// even a short generation contributes half of its time.
 Task<Result<Coordinator::Progress>> Coordinator::watch_import(const PendingRestore& restore) {
-  const std::uint64_t count = restore.pending_import->renewal_count;
-  if (import_renewal_.number != restore.number || import_renewal_.count != count)
-    import_renewal_ = {restore.number, count, get_time()};
-  if (get_time() < import_renewal_.time + kImportTimeout) co_return Progress::waiting;
+  const PendingImport& pending = *restore.pending_import;
+  const Instant now = get_time();
+  ImportRenewal& renewal = import_renewal_;
+  if (renewal.number != restore.number || renewal.count != pending.renewal_count) {
+    const Duration store_delay = renewal.number == restore.number ? kMaxIdleStoreInterval : kMinIdleStoreInterval;
+    renewal = {restore.number, pending.renewal_count, now - std::chrono::milliseconds(pending.idle_ms), now,
+               now + store_delay};
+  }
+  if (const Duration idle_time = now - renewal.time; idle_time < kImportTimeout) {
+    if (now < renewal.next_store_time) co_return Progress::waiting;
+    renewal.next_store_time = now + std::min(now - renewal.observation_time, kMaxIdleStoreInterval);
+    const AdvanceImport update{.number = restore.number,
+                               .idle_ms = static_cast<std::uint64_t>(idle_time / 1ms),
+                               .renewal_count = renewal.count};
+    FHV_TRY(co_return, co_await execute_command(root_, update));
+    co_return Progress::waiting;
+  }
   FHV_TRY(co_return, co_await execute_command(root_, AdvanceImport{restore.number, ImportStage::aborted}));
   co_return Progress::advanced;
 }

@@ -27,7 +27,9 @@ class Coordinator {
   struct ImportRenewal {
     CutNumber number = 0;
     std::uint64_t count = 0;
-    Instant time;
+    Instant time;  // It excludes the periods in which the root did not serve.
+    Instant observation_time;
+    Instant next_store_time;  // Of PendingImport::idle_ms.
   };
 
   Task<Status> synchronize_shards(const Catalog& catalog);

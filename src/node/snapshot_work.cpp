@@ -58,14 +58,47 @@ class LocalVolume final : public VolumeClient {
   std::optional<RoutedRoot> routed_root_;
 };
 
+// It bisects a step that fails with `corrupt`. A sector that both copies have lost stays lost in the restored content.
 Task<Status> copy_difference(VolumeClient& shard, CutNumber number) {
+  std::uint64_t max_bytes = ReadDifference::kMaxBytes;
   for (Address cursor; cursor.space != Address::Space::end;) {
-    FHV_TRY_VALUE(co_return, reply, co_await shard.execute(make_call(ReadDifference{number})));
-    FHV_TRY_VALUE(co_return, difference, decode<Difference>(reply.result));
+    ReadDifference read{.number = number, .max_bytes = max_bytes};
+    Result<IoReply> reply = co_await shard.execute(make_call(read));
+    if (reply || reply.error().code != ErrorCode::corrupt) {
+      max_bytes = std::min(2 * max_bytes, ReadDifference::kMaxBytes);
+    } else if (max_bytes > kSectorSize) {
+      max_bytes /= 2;
+      continue;
+    } else {
+      // If the index is readable before the data fails again, the damage is that of the sector.
+      const ReadDifference lost_read{number, ReadDifference::Mode::lost_data, max_bytes};
+      FHV_TRY_VALUE(co_return, lost_reply, co_await shard.execute(make_call(lost_read)));
+      reply = co_await shard.execute(make_call(read));
+      if (!reply && reply.error().code == ErrorCode::corrupt) reply = std::move(lost_reply);
+    }
+    FHV_TRY(co_return, reply);
+    FHV_TRY_VALUE(co_return, difference, decode<Difference>(reply->result));
     cursor = difference.next;
     IoCall call = make_call(WriteDifference{number, std::move(difference)});
-    call.data = Bytes::concatenate(reply.data);
+    call.data = Bytes::concatenate(reply->data);
     FHV_TRY(co_return, co_await shard.execute(std::move(call)));
+  }
+  co_return Status();
+}
+
+// Frees what lies after the cursor and is absent from the source. The cursor stays, so this can be repeated.
+Task<Status> remove_later_content(VolumeClient& shard) {
+  FHV_TRY_VALUE(co_return, status, co_await execute_command(shard, DescribeShard{}));
+  if (!status.restore) co_return Status();
+  const ShardRestore& restore = *status.restore;
+  ReadDifference read{
+      .number = restore.number, .mode = ReadDifference::Mode::removals, .removal_start = restore.cursor};
+  while (read.removal_start.space != Address::Space::end) {
+    FHV_TRY_VALUE(co_return, removals, co_await execute_command(shard, read));
+    read.removal_start = std::move(removals.next);
+    if (removals.operations.empty()) continue;
+    const WriteDifference write{restore.number, {restore.cursor, restore.cursor, std::move(removals.operations)}};
+    FHV_TRY(co_return, co_await execute_command(shard, write));
   }
   co_return Status();
 }
@@ -88,7 +121,8 @@ Task<Result<Progress>> end_orphaned_restore(VolumeClient& shard, ShardRestore re
   co_return Progress::advanced;
 }
 
-Task<Result<Progress>> run_restore_step(VolumeClient& shard) {
+// `freed_restore` is the last restore for which remove_later_content has finished.
+Task<Result<Progress>> run_restore_step(VolumeClient& shard, CutNumber& freed_restore) {
   const Configuration& configuration = shard.get_configuration();
   const Result<ShardStatus> shard_status = co_await execute_command(shard, DescribeShard{});
   if (!shard_status && shard_status.error().code == ErrorCode::busy && has_accepted_loss(configuration)) {
@@ -104,7 +138,11 @@ Task<Result<Progress>> run_restore_step(VolumeClient& shard) {
     if (!may_be_orphaned) co_return Progress::idle;
     co_return co_await end_orphaned_restore(shard, *restore);
   }
-  const Status status = co_await copy_difference(shard, restore->number);
+  Status status = co_await copy_difference(shard, restore->number);
+  if (!status && status.error().code == ErrorCode::no_space && freed_restore != restore->number) {
+    status = co_await remove_later_content(shard);
+    if (status) freed_restore = restore->number;
+  }
   if (status) co_return Progress::advanced;
   // Without the source's cut, the rest keeps its earlier content, like any range whose writes are lost.
   if (may_be_orphaned && status.error().code == ErrorCode::not_found && restore->failure)
@@ -171,7 +209,8 @@ class SnapshotWork::Workers {
   LocalVolume restored_shard_{volume_};
   LocalVolume root_{volume_};
   Coordinator coordinator_{root_};
-  StepLoop restore_loop_{volume_, [this] { return run_restore_step(restored_shard_); }};
+  CutNumber freed_restore_ = 0;
+  StepLoop restore_loop_{volume_, [this] { return run_restore_step(restored_shard_, freed_restore_); }};
   StepLoop coordinator_loop_{volume_, [this] { return coordinator_.run_step(); }};
 };
 

@@ -153,10 +153,9 @@ void OwnerTransaction::write_extent(std::uint64_t object, std::uint64_t offset, 
   add_operation({.type = Operation::Type::write_extent, .object = object, .offset = offset, .data = std::move(data)});
 }
 
-void OwnerTransaction::punch_extent(ExtentRange range) {
+void OwnerTransaction::add_range_operation(Operation::Type type, ExtentRange range) {
   if (!check_range(range) || range.length == 0) return;
-  add_operation(
-      {.type = Operation::Type::punch_extent, .object = range.object, .offset = range.offset, .length = range.length});
+  add_operation({.type = type, .object = range.object, .offset = range.offset, .length = range.length});
 }
 
 void OwnerTransaction::reject(std::unexpected<Error> error) {

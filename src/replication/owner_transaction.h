@@ -71,7 +71,8 @@ class OwnerTransaction final : public Transaction {
   void put_value(std::string key, Bytes value) override;
   void delete_key(std::string key) override;
   void write_extent(std::uint64_t object, std::uint64_t offset, Bytes data) override;
-  void punch_extent(ExtentRange range) override;
+  void punch_extent(ExtentRange range) override { add_range_operation(Operation::Type::punch_extent, range); }
+  void lose_extent(ExtentRange range) override { add_range_operation(Operation::Type::lose_extent, range); }
 
   // The first store error or violated limit. If it is set, the transaction must be discarded.
   const std::optional<Error>& get_error() const { return error_; }
@@ -95,6 +96,7 @@ class OwnerTransaction final : public Transaction {
   void reject(std::unexpected<Error> error);
   bool check_range(const ExtentRange& range);
   void add_operation(Operation operation);
+  void add_range_operation(Operation::Type type, ExtentRange range);
   // Brings own_keys_ up to date. It is built lazily, because most requests never read after they write.
   void index_own_keys();
 

@@ -54,6 +54,8 @@ class Transaction {
   virtual void delete_key(std::string key) = 0;
   virtual void write_extent(std::uint64_t object, std::uint64_t offset, Bytes data) = 0;
   virtual void punch_extent(ExtentRange range) = 0;
+  // Reads of `range` then fail with `corrupt` until it is overwritten.
+  virtual void lose_extent(ExtentRange range) = 0;
 };
 
 // Runs one IoRequest and returns its IoReply::result. `command` and `data` are untrusted. An error discards the writes

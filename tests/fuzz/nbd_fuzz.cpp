@@ -61,6 +61,7 @@ class MemoryDisk final : public VolumeClient, public Transaction {
   void write_extent(std::uint64_t object, std::uint64_t offset, Bytes data) override {
     std::ranges::copy(data.view(), access_range({object, offset, data.size()}, true).begin());
   }
+  void lose_extent(ExtentRange) override { std::abort(); }
   void punch_extent(ExtentRange range) override { std::ranges::fill(access_range(range, true), 0); }
 
  private:

@@ -45,6 +45,7 @@ struct PendingImport {
   SnapshotInfo snapshot;  // Its cut will be the number of the restore.
   ImportStage stage = ImportStage::checking;
   std::uint64_t renewal_count = 0;
+  std::uint64_t idle_ms = 0;  // How long the root has served since the last renewal, at least.
 };
 
 struct PendingRestore {
@@ -261,7 +262,17 @@ struct Difference {
 struct ReadDifference {
   static constexpr Access kAccess = Access::administrator_read;
   using Reply = Difference;
+  enum class Mode : std::uint8_t {
+    data,
+    lost_data,  // Each write_extent becomes a lose_extent, and no data is read.
+    removals,   // Starts at `removal_start` instead, and has only the punches and the deletions.
+  };
+  // One step takes the event loop about as long as a tenant's large write.
+  static constexpr std::uint64_t kMaxBytes = 2 * kMiB;
   CutNumber number = 0;
+  Mode mode = Mode::data;
+  std::uint64_t max_bytes = kMaxBytes;  // With kSectorSize, the data lies within one sector.
+  Address removal_start;
 };
 
 // IoRequest::data is the concatenated bytes of each write_extent.
@@ -283,7 +294,7 @@ struct ReportShardFailure {
 
 struct CutDescription {
   Sequence sequence = 0;
-  std::uint64_t allocated_bytes = 0;  // Of the current content, as an estimate.
+  std::uint64_t allocated_bytes = 0;  // For a cut of version 0.3, those of the current content.
 };
 
 struct DescribeCut {
@@ -308,6 +319,9 @@ struct AdvanceImport {
   using Reply = EmptyReply;
   CutNumber number = 0;
   ImportStage stage = ImportStage::checking;
+  // Unless 0, this is no renewal: the root's owner stores PendingImport::idle_ms, if `renewal_count` is current.
+  std::uint64_t idle_ms = 0;
+  std::uint64_t renewal_count = 0;
 };
 
 // To any shard, once the root is in the stage `writing`. IoRequest::data is the concatenated bytes of each

@@ -63,12 +63,14 @@ Result<bool> run_command(Transaction& transaction, const CheckCut& command) {
 
 Result<CutDescription> run_command(Transaction& transaction, const DescribeCut& command) {
   FHV_TRY_VALUE(return, sequence, load_cut_sequence(transaction, command.cut));
-  return CutDescription{sequence, transaction.get_allocated_bytes()};
+  FHV_TRY_VALUE(return, record, find_record<CutRecord>(transaction, make_cut_key(command.cut)));
+  return CutDescription{sequence,
+                        record.value_or(CutRecord{}).allocated_bytes.value_or(transaction.get_allocated_bytes())};
 }
 
 Status add_cut(Transaction& transaction, CutNumber cut) {
   FHV_TRY_VALUE(return, sequence, add_snapshot_sequence(transaction));
-  transaction.put_value(make_cut_key(cut), encode(CutRecord{cut, sequence}));
+  transaction.put_value(make_cut_key(cut), encode(CutRecord{cut, sequence, transaction.get_allocated_bytes()}));
   return {};
 }
 

@@ -38,7 +38,12 @@ Result<EmptyReply> run_command(Transaction& transaction, const AdvanceImport& co
     return EmptyReply{};
   }
   pending.stage = std::max(pending.stage, command.stage);
-  ++pending.renewal_count;
+  if (command.idle_ms == 0) {
+    ++pending.renewal_count;
+    pending.idle_ms = 0;
+  } else if (command.renewal_count == pending.renewal_count) {
+    pending.idle_ms = command.idle_ms;
+  }
   transaction.put_value(make_key(KeyType::catalog_state), encode(catalog.state));
   return EmptyReply{};
 }
@@ -66,14 +71,14 @@ Result<EmptyReply> run_command(Transaction& transaction, const WriteImport& comm
   return EmptyReply{};
 }
 
-ChangeBatch make_initial_keys(SnapshotInfo snapshot, Sequence sequence, bool is_root) {
+ChangeBatch make_initial_keys(SnapshotInfo snapshot, Sequence sequence, bool is_root, std::uint64_t allocated_bytes) {
   snapshot.cut = 1;
   ChangeBatch batch{.snapshots = SnapshotSet{sequence, {sequence}}};
   const auto add_key = [&](std::string key, const auto& record) {
     batch.changes.push_back({sequence, {.key = std::move(key), .data = encode(record)}});
   };
   if (is_root) add_key(make_key(KeyType::catalog_state), CatalogState{.last_number = snapshot.cut});
-  add_key(make_cut_key(snapshot.cut), CutRecord{snapshot.cut, sequence});
+  add_key(make_cut_key(snapshot.cut), CutRecord{snapshot.cut, sequence, allocated_bytes});
   if (is_root) add_key(make_key(KeyType::name, snapshot.name), snapshot);
   add_key(make_key(KeyType::shard_state), ShardState{.horizon = snapshot.cut});
   return batch;

@@ -5,6 +5,6 @@
 namespace fhv::snapshot {
 
 // Returns the records of a new root or shard whose content, all stamped with `sequence`, is its only snapshot.
-ChangeBatch make_initial_keys(SnapshotInfo snapshot, Sequence sequence, bool is_root);
+ChangeBatch make_initial_keys(SnapshotInfo snapshot, Sequence sequence, bool is_root, std::uint64_t allocated_bytes);
 
 }  // namespace fhv::snapshot

@@ -23,7 +23,8 @@ enum class KeyType : char {
 
 struct CutRecord {
   CutNumber cut = 0;
-  Sequence sequence = 0;  // An element of the store's snapshot set.
+  Sequence sequence = 0;                         // An element of the store's snapshot set.
+  std::optional<std::uint64_t> allocated_bytes;  // Of the content that it sees. Version 0.3 stored none.
 };
 
 struct ShardState {

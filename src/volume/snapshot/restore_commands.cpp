@@ -9,8 +9,6 @@
 namespace fhv::snapshot {
 namespace {
 
-// One step takes the event loop about as long as a tenant's large write.
-constexpr std::uint64_t kMaxStepBytes = 2 * kMiB;
 constexpr std::size_t kMaxStepOperationCount = 256;
 constexpr std::size_t kMaxListedKeyBytes = 64 * kKiB;
 
@@ -33,8 +31,8 @@ bool is_restored_key(const Transaction& transaction, std::string_view key) {
 // Collects one step's operations from the selected snapshot.
 class DifferenceBuilder {
  public:
-  DifferenceBuilder(Transaction& transaction, bool is_source_empty)
-      : transaction_(transaction), is_source_empty_(is_source_empty) {}
+  DifferenceBuilder(Transaction& transaction, bool is_source_empty, std::uint64_t max_bytes)
+      : transaction_(transaction), is_source_empty_(is_source_empty), max_bytes_(max_bytes) {}
 
   // Each returns the address at which the step became full, or nullopt if it took all of the change.
 
@@ -61,12 +59,14 @@ class DifferenceBuilder {
     std::uint64_t position = change.offset;
     for (const ExtentRange& extent : extents) {
       add_hole(change, position, extent.offset);
-      const std::uint64_t length = std::min(extent.length, kMaxStepBytes - byte_count_);
+      const bool is_one_sector = max_bytes_ == kSectorSize;
+      const std::uint64_t length =
+          std::min(extent.length, max_bytes_ - (is_one_sector ? extent.offset % kSectorSize : byte_count_));
       append_extent(Operation::Type::write_extent, {change.object, extent.offset, length});
       byte_count_ += length;
       position = extent.offset + length;
       // An empty extent marks where the listing stopped.
-      if (length < extent.length || extent.length == 0) return make_address(position);
+      if (is_one_sector || length < extent.length || extent.length == 0) return make_address(position);
     }
     if (extents.size() == kMaxStepOperationCount) return make_address(position);
     add_hole(change, position, end);
@@ -76,7 +76,7 @@ class DifferenceBuilder {
   std::vector<Operation> take_operations() { return std::move(operations_); }
 
  private:
-  bool is_full() const { return byte_count_ >= kMaxStepBytes || lookup_count_ >= kMaxStepOperationCount; }
+  bool is_full() const { return byte_count_ >= max_bytes_ || lookup_count_ >= kMaxStepOperationCount; }
 
   void add_hole(const Operation& change, std::uint64_t start, std::uint64_t end) {
     if (change.type != Operation::Type::punch_extent)
@@ -96,6 +96,7 @@ class DifferenceBuilder {
 
   Transaction& transaction_;
   const bool is_source_empty_;
+  const std::uint64_t max_bytes_;
   std::vector<Operation> operations_;
   std::uint64_t byte_count_ = 0;
   std::size_t lookup_count_ = 0;
@@ -147,19 +148,31 @@ Result<EmptyReply> run_command(Transaction& transaction, const EndRestore& comma
 Result<Difference> run_command(Transaction& transaction, const ReadDifference& command) {
   FHV_TRY_VALUE(return, restore, load_restore(transaction, command.number));
   FHV_TRY_VALUE(return, source, restore.source_cut != 0 ? load_cut_sequence(transaction, restore.source_cut) : 0);
-  const ChangeBatch batch = transaction.list_changes(source, restore.cursor, kMaxListedKeyBytes);
+  using Mode = ReadDifference::Mode;
+  const Address& start = command.mode == Mode::removals ? command.removal_start : restore.cursor;
+  const ChangeBatch batch = transaction.list_changes(source, start, kMaxListedKeyBytes);
   if (source != 0) transaction.select_snapshot(source);
-  DifferenceBuilder builder(transaction, /*is_source_empty=*/source == 0);
+  DifferenceBuilder builder(transaction, /*is_source_empty=*/source == 0,
+                            std::clamp<std::uint64_t>(command.max_bytes, kSectorSize, ReadDifference::kMaxBytes));
   std::optional<Address> stop;
   for (auto change = batch.changes.begin(); change != batch.changes.end() && !stop; ++change) {
     const Operation& operation = change->operation;
     const bool is_key = operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key;
     stop = is_key ? builder.add_key(operation.key) : builder.add_range(operation);
   }
-  Difference difference{restore.cursor, stop.value_or(batch.next), builder.take_operations()};
-  for (const Operation& operation : difference.operations) {
-    if (operation.type == Operation::Type::write_extent)
+  Difference difference{start, stop.value_or(batch.next), builder.take_operations()};
+  if (command.mode == Mode::removals) {
+    std::erase_if(difference.operations, [](const Operation& operation) {
+      return operation.type == Operation::Type::write_extent || operation.type == Operation::Type::put_key;
+    });
+  }
+  for (Operation& operation : difference.operations) {
+    if (operation.type != Operation::Type::write_extent) continue;
+    if (command.mode == Mode::lost_data) {
+      operation.type = Operation::Type::lose_extent;
+    } else {
       transaction.attach_extent({operation.object, operation.offset, operation.length});
+    }
   }
   return difference;
 }
@@ -176,6 +189,8 @@ Result<EmptyReply> run_command(Transaction& transaction, const WriteDifference& 
       position += operation.length;
     } else if (operation.type == Operation::Type::punch_extent) {
       transaction.punch_extent({operation.object, operation.offset, operation.length});
+    } else if (operation.type == Operation::Type::lose_extent) {
+      transaction.lose_extent({operation.object, operation.offset, operation.length});
     } else if ((is_put || operation.type == Operation::Type::delete_key) &&
                is_restored_key(transaction, operation.key)) {
       FHV_TRY(
