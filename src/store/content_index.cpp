@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "store/log_record.h"
+#include "store/snapshots.h"
 
 namespace fhv::store {
 namespace {
@@ -262,7 +263,9 @@ void ContentIndex::remove_tombstones(ContentSummary& copy, const Layers& layers,
   std::size_t budget = get_tombstone_budget(layers);
   const std::vector<std::string> queue_keys = list_queued_tombstones(copy, horizon, budget, copy.lowest_queued_stamp);
   const auto is_expired = [&](const Extent& extent) {
-    return extent.stamp <= horizon && !is_range_in_layers(layers, extent.range);
+    return extent.stamp <= horizon &&
+           !marks_change_since_snapshot(layers.get_snapshots(), extent.range.object, extent.stamp) &&
+           !is_range_in_layers(layers, extent.range);
   };
   for (const std::string& queue_key : queue_keys) {
     const Sequence stamp = get_key_number(queue_key, 1);

@@ -59,7 +59,11 @@ void change_snapshots(MemoryCopy& copy, SnapshotSet snapshots) {
 
 void remove_expired_tombstones(MemoryCopy& copy, bool is_merging) {
   if (!copy.state.gaps.empty() || is_merging) return;
-  copy.content.remove_tombstones(copy.state.tombstone_horizon, [&](const Operation& tombstone) {
+  copy.content.remove_tombstones(copy.state.tombstone_horizon, [&](const Change& change) {
+    const Operation& tombstone = change.operation;
+    if (tombstone.type == Operation::Type::punch_extent &&
+        marks_change_since_snapshot(copy.state.snapshots.sequences, tombstone.object, change.sequence))
+      return true;
     bool has_older_version = false;
     for (const auto& [snapshot, content] : copy.layers) {
       content.visit_entries(get_start_address(tombstone), get_end_address(tombstone),

@@ -109,10 +109,10 @@ void StampedContent::store_entry(const Entry& entry) {
   write_until(end.offset);
 }
 
-void StampedContent::remove_tombstones(Sequence horizon, const std::function<bool(const Operation&)>& is_needed) {
+void StampedContent::remove_tombstones(Sequence horizon, const std::function<bool(const Change&)>& is_needed) {
   std::erase_if(entries_, [&](const auto& element) {
     const auto& [stamp, operation] = element.second.change;
-    return is_tombstone(operation) && stamp <= horizon && !is_needed(operation);
+    return is_tombstone(operation) && stamp <= horizon && !is_needed(element.second.change);
   });
 }
 

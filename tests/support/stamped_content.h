@@ -21,7 +21,7 @@ class StampedContent {
   void store_change(const Change& change);
   // The same. A corrupt entry replaces only lower stamps.
   void store_entry(const Entry& entry);
-  void remove_tombstones(Sequence horizon, const std::function<bool(const Operation&)>& is_needed);
+  void remove_tombstones(Sequence horizon, const std::function<bool(const Change&)>& is_needed);
   // Marks the entry that starts at `address`, if any.
   void mark_corrupt(const Address& address);
 

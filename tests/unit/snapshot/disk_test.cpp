@@ -185,6 +185,47 @@ TEST_F(DiskSnapshot, ChangesIncludeDiscardsAndEndAtTheLaterSnapshot) {
   EXPECT_EQ(list_changes("disk@second", second), Ranges{});
 }
 
+TEST_F(DiskSnapshot, ChangesKeepADiscardedHoleAfterTombstonesExpire) {
+  create_separated_disk();
+  block::DiskClient& disk = open_disk();
+  const SnapshotInfo first = create("first").value();
+  ASSERT_TRUE(write_text(disk, 8192, std::string(4096, 'a')));
+  ASSERT_TRUE(caller->run_task(disk.zero_range(8192, 4096)));
+  ASSERT_TRUE(create("second"));
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(write_text(disk, 0, "later"));
+    cluster->simulator.run_for(11min);
+  }
+  const CopyState& copy = cluster->get_host("n0").get_store().get_copy(get_shard(0).volume);
+  ASSERT_GT(copy.tombstone_horizon, copy.snapshots.sequences.back());
+  EXPECT_EQ(list_changes("disk@second", first), (Ranges{{8192, 4096}}));
+}
+
+TEST_F(DiskSnapshot, CutIsDescribedByItsOwnSize) {
+  create_separated_disk();
+  block::DiskClient& disk = open_disk();
+  ASSERT_TRUE(write_text(disk, 0, std::string(kShardSize, 'a')));
+  const SnapshotInfo full = create("full").value();
+  ASSERT_TRUE(caller->run_task(disk.zero_range(0, kShardSize)));
+  const SnapshotInfo empty = create("empty").value();
+  ASSERT_TRUE(write_text(disk, 0, std::string(kShardSize / 2, 'b')));
+  EXPECT_NEAR(send_to_shard(0, DescribeCut{full.cut}).value().allocated_bytes, kShardSize, 4096);
+  EXPECT_LT(send_to_shard(0, DescribeCut{empty.cut}).value().allocated_bytes, 4096);
+}
+
+TEST_F(DiskSnapshot, AbandonedImportIsRolledBackWhileGenerationsKeepChanging) {
+  create_separated_disk();
+  const SnapshotInfo base = create("base").value();
+  ASSERT_TRUE(send_to_shard(
+      0, BeginImport{base.name, base.id, {.name = "next", .id = SnapshotId{1}, .size_bytes = kShardSize}}));
+  for (int count = 0; count < 100; ++count) {
+    if (count == 30) ASSERT_TRUE(list().state.restore);
+    cluster->simulator.run_for(250ms);
+    ASSERT_TRUE(update_disk({.iops_limit = 1000 + count}));
+  }
+  EXPECT_FALSE(list().state.restore);
+}
+
 TEST_F(DiskSnapshot, RestoreFencesAClientThatNoLeaseRevealed) {
   create_separated_disk();
   for (const std::string holder : {"", "host"}) {
