@@ -5,6 +5,9 @@
 namespace fhv {
 namespace {
 
+// A failing disk is slow, and a pull must return within its timeout.
+constexpr Duration kMaxBisectionTime = 2s;
+
 template <typename T>
 bool is_corrupt(const Result<T>& result) {
   return !result && result.error().code == ErrorCode::corrupt;
@@ -30,33 +33,44 @@ void append_lost_extent(std::vector<Change>& changes, Change lost) {
   }
 }
 
-// Appends the listed `extent` to `changes`, bisecting it down to the unreadable sectors. It selects by stamp, so bytes
-// that are overwritten meanwhile are omitted.
-Task<Status> read_sectors(Store& store, VolumeId volume, Change extent, std::vector<Change>& changes) {
+// Appends the part of the listed `extent` before result.next to `result`, bisecting it down to the unreadable sectors.
+// It selects by stamp, so bytes that are overwritten meanwhile are omitted. After `deadline`, it lowers result.next to
+// the end of the next unreadable sector.
+Task<Status> read_sectors(Store& store, VolumeId volume, Change extent, Instant deadline, ChangeBatch& result) {
   const auto [start, end] = get_address_range(extent.operation);
-  for (ChangeRange range{.after = extent.sequence - 1, .through = extent.sequence, .start = start, .end = end};
-       range.start < range.end;) {
+  for (ChangeRange range{.after = extent.sequence - 1, .through = extent.sequence, .start = start};
+       range.start < std::min(end, result.next);) {
+    range.end = std::min(end, result.next);
     Result<ChangeBatch> batch = co_await store.read_changes(volume, range, extent.operation.length);
     if (batch) {
-      std::ranges::move(batch->changes, std::back_inserter(changes));
+      std::ranges::move(batch->changes, std::back_inserter(result.changes));
       range.start = std::move(batch->next);
       continue;
     }
     if (!is_corrupt(batch)) co_return std::unexpected(std::move(batch.error()));
     const std::uint64_t offset = range.start.offset;
     const std::uint64_t midpoint =
-        std::max((offset + (end.offset - offset) / 2) / kSectorSize, offset / kSectorSize + 1) * kSectorSize;
+        std::max((offset + (range.end.offset - offset) / 2) / kSectorSize, offset / kSectorSize + 1) * kSectorSize;
     Change first = extent;
-    first.operation.offset = offset;
-    first.operation.length = std::min(midpoint, end.offset) - offset;
+    clip_extent(first.operation, offset, std::min(midpoint, range.end.offset));
     range.start.offset += first.operation.length;
-    if (midpoint >= end.offset) {
-      append_lost_extent(changes, std::move(first));
+    if (midpoint >= range.end.offset) {
+      append_lost_extent(result.changes, std::move(first));
+      if (get_time() >= deadline) result.next = range.start;
     } else {
-      FHV_TRY(co_return, co_await read_sectors(store, volume, std::move(first), changes));
+      FHV_TRY(co_return, co_await read_sectors(store, volume, std::move(first), deadline, result));
     }
   }
   co_return Status{};
+}
+
+// Removes the extents and tombstones from batch.next on.
+void clip_batch(ChangeBatch& batch) {
+  std::erase_if(batch.changes,
+                [&](const Change& change) { return get_address_range(change.operation).start >= batch.next; });
+  for (auto& [stamp, operation] : batch.changes) {
+    if (get_address_range(operation).end > batch.next) clip_extent(operation, operation.offset, batch.next.offset);
+  }
 }
 
 }  // namespace
@@ -70,6 +84,7 @@ Result<ChangeBatch> list_intact_changes(Store& store, VolumeId volume, const Cha
 }
 
 Task<Result<ChangeBatch>> read_intact_changes(Store& store, VolumeId volume, ChangeRange range, std::size_t max_bytes) {
+  const Instant deadline = get_time() + kMaxBisectionTime;
   if (Result<ChangeBatch> batch = co_await store.read_changes(volume, range, max_bytes); !is_corrupt(batch)) {
     co_return batch;
   }
@@ -81,11 +96,12 @@ Task<Result<ChangeBatch>> read_intact_changes(Store& store, VolumeId volume, Cha
   FHV_TRY_VALUE(co_return, batch, store.list_changes(volume, range, max_bytes));
   for (Change& change : std::exchange(batch.changes, {})) {
     if (change.operation.type == Operation::Type::write_extent) {
-      FHV_TRY(co_return, co_await read_sectors(store, volume, std::move(change), batch.changes));
+      FHV_TRY(co_return, co_await read_sectors(store, volume, std::move(change), deadline, batch));
     } else {
       batch.changes.push_back(std::move(change));
     }
   }
+  clip_batch(batch);
   co_return batch;
 }
 

@@ -13,6 +13,14 @@ namespace {
 constexpr std::size_t kMaxRequestCount = 32;
 constexpr std::uint64_t kMaxMergedSize = kMiB;
 
+constexpr Duration kUnreadableBlockLifetime = 10min;
+constexpr std::size_t kMaxUnreadableBlockCount = 65536;
+
+std::pair<std::uint64_t, std::uint64_t> get_block_bounds(const ReadRequest& request) {
+  const std::uint64_t start = request.first_frame * kFrameSize;
+  return {start / kBlockSize, (start + request.size - 1) / kBlockSize};
+}
+
 struct ReadJobResult {
   Bytes output;
   std::optional<std::uint64_t> checksum;  // Absent after a failure.
@@ -114,12 +122,27 @@ bool Streams::has_media_error(const DiskRead& read) {
   return size < 0 && classify_disk_error(static_cast<int>(-size)) == DiskErrorKind::media;
 }
 
+bool Streams::covers_unreadable_blocks(const ReadRequest& request) const {
+  const auto [first, last] = get_block_bounds(request);
+  return std::any_of(unreadable_blocks_.lower_bound({first, first}), unreadable_blocks_.upper_bound({last, last}),
+                     [](const auto& entry) { return get_time() < entry.second + kUnreadableBlockLifetime; });
+}
+
+void Streams::record_unreadable_blocks(const ReadRequest& request) {
+  const auto bounds = get_block_bounds(request);
+  if (bounds.second > bounds.first + 1) return;
+  if (unreadable_blocks_.size() == kMaxUnreadableBlockCount) unreadable_blocks_.clear();
+  unreadable_blocks_[bounds] = get_time();
+}
+
 Task<Status> Streams::retry_read(DiskRead read, Bytes output, ErrorCode media_error_code) {
   // The bad sector can lie between two pieces.
   if (read.request.pieces.size() > 1) {
     FHV_TRY(co_return, co_await read_written_pieces(read.request.pieces, output, /*merged_size=*/0, media_error_code));
     co_return Status();
   }
+  // A search for the bad sectors reads each bad block many times, and would wait for the retries each time.
+  if (covers_unreadable_blocks(read.request)) co_return finish_read(read, output, media_error_code);
   for (const Duration delay : kReadRetryDelays) {
     if (!has_media_error(read)) break;
     co_await sleep_for(delay);
@@ -127,6 +150,7 @@ Task<Status> Streams::retry_read(DiskRead read, Bytes output, ErrorCode media_er
     read = std::move(repeated);
     co_await read.result;
   }
+  if (has_media_error(read)) record_unreadable_blocks(read.request);
   co_return finish_read(read, output, media_error_code);
 }
 

@@ -46,6 +46,8 @@ class Streams {
                                           std::uint64_t merged_size, ErrorCode media_error_code);
   Result<DiskRead> start_read(const ReadRequest& request, bool is_blocking = false);
   static bool has_media_error(const DiskRead& read);
+  bool covers_unreadable_blocks(const ReadRequest& request) const;
+  void record_unreadable_blocks(const ReadRequest& request);
   Task<Status> retry_read(DiskRead read, Bytes output, ErrorCode media_error_code);
   Status finish_read(const DiskRead& read, const Bytes& output, ErrorCode media_error_code) const;
 
@@ -55,6 +57,8 @@ class Streams {
   DiskScheduler scheduler_;
   LogWriter log_;
   BulkWriter bulk_;
+  // When a request of one or two blocks, given by the first and the last, failed all of its retries.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, Instant> unreadable_blocks_;
 };
 
 }  // namespace fhv::store
