@@ -2,6 +2,7 @@
 
 #include "replication/owner_pipeline.h"
 
+#include "io/scoped_amount.h"
 #include "replication/copy.h"
 
 namespace fhv {
@@ -168,6 +169,7 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
   if (!co_await wait_for_mirror(reply)) co_return;
   co_await synced;
   co_await prefetched;
+  if (through > committed_ && store_.find_stepped_read(configuration_.volume)) co_await wait_for_stepped_reads();
   if (is_stopped_) co_return;
   const Result<ReplicateReply> mirror = decode<ReplicateReply>(*reply.get_value());
   if (!mirror) co_return events_.on_failure(mirror.error());
@@ -175,6 +177,8 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
   mirror_usage_ = {.free_bytes = mirror->free_bytes,
                    .overwrite_bytes = mirror->overwrite_bytes,
                    .is_reserve_exhausted = mirror->is_reserve_exhausted};
+  mirror_usage_time_ = get_time();
+  progress_.notify_all();
   has_mirror_neighbour_ = mirror->has_active_neighbour;
   if (through > committed_) shared_window_.record_commit_time(get_time() - send_time);
   commit(through);
@@ -195,6 +199,12 @@ Task<bool> OwnerPipeline::wait_for_mirror(Future<Result<Bytes>> reply) {
   last_mirror_reply_ = get_time();
   if (!reply.get_value()) events_.on_failure(reply.get_value().error());
   co_return reply.get_value().has_value();
+}
+
+// A commit would fail such a read. No further read starts meanwhile.
+Task<> OwnerPipeline::wait_for_stepped_reads() {
+  const ScopedAmount delayed(delayed_commit_count_, 1, progress_);
+  while (const std::optional<Future<Done>> read = store_.find_stepped_read(configuration_.volume)) co_await *read;
 }
 
 void OwnerPipeline::commit(Sequence through) {

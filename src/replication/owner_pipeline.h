@@ -83,10 +83,22 @@ class OwnerPipeline {
     cut,          // Never waits.
   };
 
+  // From the best to the worst.
+  enum class RepairOutcome : std::uint8_t {
+    supplied,    // By the mirror.
+    incomplete,  // What remains unreadable is lost.
+    unanswered,  // A node that may hold the data did not answer.
+  };
+
   Result<Priority> observe_request(const IoRequest& request);
   Task<> report_snapshot_work(Sequence sequence);
   bool must_wait(bool is_mutation, Priority priority) const;
   bool exceeds_fair_share(bool is_mutation) const;
+  // True if the mirror's space could refuse a mutation, and was last reported long before `arrival_time`.
+  bool is_mirror_usage_outdated(Instant arrival_time) const;
+  // Charges the time since `start_time` to the volume's share of a pass of the event loop.
+  void charge_loop_time(Instant start_time);
+  Task<> renew_time_slice();
   Status check_admission(const IoRequest& request);
   // Yields nullopt after it has waited for the index or another connection's reservation. The request must then be
   // admitted again.
@@ -95,8 +107,8 @@ class OwnerPipeline {
   Task<Result<IoReply>> execute_read(const IoRequest& request, Priority priority);
   // Yields true if the read now succeeds.
   Task<bool> repair_index(DamagedRead read);
-  // Yields true if the mirror supplied every byte.
-  Task<bool> repair_extents(std::vector<ExtentRange> ranges);
+  Task<RepairOutcome> repair_extents(std::vector<ExtentRange> ranges);
+  Task<RepairOutcome> repair_addresses(AddressRange addresses);
   // Only for damage in a range that the mirror has just supplied, so that the client can repeat its request there.
   Task<> give_up_copy();
   // The space that both copies have for this volume's next mutation.
@@ -112,6 +124,7 @@ class OwnerPipeline {
   void send_mutations();
   Task<> track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync);
   Task<bool> wait_for_mirror(Future<Result<Bytes>> reply);
+  Task<> wait_for_stepped_reads();
   void commit(Sequence through);
   void advance_tombstone_horizon();
 
@@ -131,6 +144,7 @@ class OwnerPipeline {
   bool is_stopped_ = false;
   bool is_mirror_complete_ = false;
   StoreUsage mirror_usage_;
+  Instant mirror_usage_time_;
   Instant last_mirror_reply_;
 
   // committed_ <= sent_ <= the copy's last sequence, and committed_ equals its applied sequence.
@@ -140,6 +154,8 @@ class OwnerPipeline {
   std::size_t uncommitted_bytes_ = 0;
   std::size_t reading_bytes_ = 0;
   std::size_t reading_count_ = 0;
+  std::size_t delayed_commit_count_ = 0;  // Of those that wait for a stepped read.
+  Duration used_loop_time_{};
   std::uint64_t written_bytes_ = 0;
   bool is_flush_scheduled_ = false;
   bool is_commit_notice_scheduled_ = false;

@@ -27,18 +27,35 @@ Task<bool> OwnerPipeline::repair_index(DamagedRead read) {
   co_return false;
 }
 
-Task<bool> OwnerPipeline::repair_extents(std::vector<ExtentRange> ranges) {
-  const RepairSource mirror = make_repair_source(store_, transport_, configuration_, configuration_.mirror);
-  bool is_mirror_intact = true;
+Task<OwnerPipeline::RepairOutcome> OwnerPipeline::repair_extents(std::vector<ExtentRange> ranges) {
+  RepairOutcome worst = RepairOutcome::supplied;
   for (const ExtentRange& range : ranges) {
     const std::uint64_t start = range.offset - std::min(range.offset, kRepairMargin);
     const std::uint64_t end = std::min(range.offset + range.length + kRepairMargin, kMaxObjectSize);
     const AddressRange addresses = make_address_range({range.object, start, end - start});
-    const Result<RepairProgress> progress = co_await repair_range(mirror, addresses);
-    if (!progress || !is_active()) co_return false;
-    is_mirror_intact &= !progress->is_source_damaged;
+    worst = std::max(worst, co_await repair_addresses(addresses));
+    if (worst == RepairOutcome::unanswered || !is_active()) co_return RepairOutcome::unanswered;
   }
-  co_return is_mirror_intact;
+  co_return worst;
+}
+
+Task<OwnerPipeline::RepairOutcome> OwnerPipeline::repair_addresses(AddressRange addresses) {
+  const bool was_mirror_complete = is_mirror_complete_;
+  const RepairSource mirror = make_repair_source(store_, transport_, configuration_, configuration_.mirror);
+  const Result<RepairProgress> progress = co_await repair_range(mirror, addresses);
+  // A copy without space for the repair is given up, like one that stays unreadable.
+  if (progress ? !progress->is_source_damaged : progress.error().code == ErrorCode::no_space)
+    co_return RepairOutcome::supplied;
+  // An incomplete mirror refuses what it lacks.
+  bool is_unanswered = was_mirror_complete && !progress && progress.error().code != ErrorCode::corrupt;
+  for (const Member& member : configuration_.backfill_sources) {
+    if (was_mirror_complete) break;
+    const RepairSource superseded = make_repair_source(store_, transport_, configuration_, member);
+    const Status salvaged = co_await salvage_range(superseded, addresses);
+    is_unanswered |=
+        !salvaged && salvaged.error().code != ErrorCode::corrupt && salvaged.error().code != ErrorCode::wrong_node;
+  }
+  co_return is_unanswered ? RepairOutcome::unanswered : RepairOutcome::incomplete;
 }
 
 Task<> OwnerPipeline::give_up_copy() {

@@ -19,6 +19,9 @@ constexpr std::size_t kMaxUncommittedBytes = 16 * kMiB;
 constexpr Sequence kMaxUncommittedCount = 4096;
 constexpr std::size_t kMaxReadingBytes = 32 * kMiB;
 constexpr Duration kPunchPollInterval = 1ms;
+// After a volume's requests have executed for this long, the others wait for the next pass of the event loop.
+constexpr Duration kTimeSlice = 2ms;
+constexpr Duration kMirrorUsageLifetime = 100ms;
 
 std::unexpected<Error> make_detached_error(const Configuration& configuration) {
   return make_error(ErrorCode::wrong_state, "volume '{}' is not attached at generation {}",
@@ -36,6 +39,7 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
                                 request.command.size() + request.snapshot_command.size() + request.data.size()};
   FHV_TRY_VALUE(co_return, priority, observe_request(request));
   CachedReads index_reads(store_);
+  const Instant arrival_time = get_time();
   for (bool needs_space = is_mutation;;) {
     const bool may_wait = is_serving() && priority != Priority::cut;
     Instant start = priority == Priority::tenant ? get_next_start() : Instant::min();
@@ -43,6 +47,12 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
     if (may_wait && start != Instant::min() && start > get_time()) {
       co_await progress_.wait_until(start);
     } else if (may_wait && must_wait(is_mutation, priority)) {
+      co_await progress_.wait();
+    } else if (const auto stepped_read = store_.find_stepped_read(configuration_.volume);
+               stepped_read && may_wait && !is_mutation && priority == Priority::tenant) {
+      co_await *stepped_read;
+    } else if (may_wait && is_mutation && is_mirror_usage_outdated(arrival_time)) {
+      schedule_flush();
       co_await progress_.wait();
     } else if (may_wait && std::exchange(needs_space, false) && !write_queue_.try_admit(store_, write)) {
       co_await write_queue_.wait_for_admission(store_, write, [this] { return !is_serving(); });
@@ -75,7 +85,8 @@ Task<> OwnerPipeline::report_snapshot_work(Sequence sequence) {
 bool OwnerPipeline::must_wait(bool is_mutation, Priority priority) const {
   // Control requests have a reserve, so that they overtake the data that waits here.
   const std::size_t scale = priority == Priority::control ? 2 : 1;
-  if (priority != Priority::control && exceeds_fair_share(is_mutation)) return true;
+  if (priority != Priority::control && (used_loop_time_ >= kTimeSlice || exceeds_fair_share(is_mutation))) return true;
+  if (priority == Priority::tenant && !is_mutation && delayed_commit_count_ > 0) return true;
   if (!is_mutation) return reading_bytes_ >= scale * kMaxReadingBytes;
   // Uncommitted mutations count as forwarded. Otherwise all waiting writes would be admitted at once, and then none.
   return uncommitted_bytes_ >= scale * kMaxUncommittedBytes || get_copy().tail.size() >= kMaxUncommittedCount ||
@@ -86,6 +97,23 @@ bool OwnerPipeline::exceeds_fair_share(bool is_mutation) const {
   const bool is_full = is_mutation ? shared_window_.is_full(get_copy().tail.size(), uncommitted_bytes_)
                                    : shared_window_.is_full(reading_count_, reading_bytes_);
   return is_full && ((is_mutation && has_mirror_neighbour_) || neighbours_.has_active_neighbour(configuration_.volume));
+}
+
+bool OwnerPipeline::is_mirror_usage_outdated(Instant arrival_time) const {
+  return mirror_usage_.free_bytes < uncommitted_bytes_ + kMaxMutationSize &&
+         mirror_usage_time_ + kMirrorUsageLifetime < arrival_time;
+}
+
+void OwnerPipeline::charge_loop_time(Instant start_time) {
+  const bool was_expired = used_loop_time_ >= kTimeSlice;
+  used_loop_time_ += get_time() - start_time;
+  if (!was_expired && used_loop_time_ >= kTimeSlice) scope_.spawn(renew_time_slice());
+}
+
+Task<> OwnerPipeline::renew_time_slice() {
+  co_await sleep_for(0s);
+  used_loop_time_ = {};
+  progress_.notify_all();
 }
 
 Status OwnerPipeline::check_admission(const IoRequest& request) {
@@ -103,6 +131,7 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
   const StoreUsage usage = get_usage();
   OwnerTransaction transaction(store_, configuration_, &pending_keys_, usage.free_bytes);
   Mutation mutation{transaction.get_sequence()};
+  const Instant start_time = get_time();
   Result<Bytes> result = index_reads.try_read([&] {
     Result<Bytes> outcome = run_command(transaction, configuration_, request);
     mutation.operations = transaction.take_operations();
@@ -111,6 +140,7 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
     }
     return outcome;
   });
+  charge_loop_time(start_time);
   if (index_reads.has_missed()) {
     co_await index_reads.get_load();
     co_return std::nullopt;
@@ -165,10 +195,11 @@ Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request, Prio
   const Future<bool> confirmation = confirm_generation();
   Result<IoReply> reply;
   CachedReads index_reads(store_);
-  for (std::optional<bool> is_mirror_intact; is_active();) {
+  for (std::optional<RepairOutcome> repair; is_active();) {
     OwnerTransaction transaction(store_, configuration_, nullptr, get_usage().free_bytes);
     std::vector<Future<Result<Bytes>>> reads;
     std::size_t byte_count = 0;
+    const Instant start_time = get_time();
     Result<Bytes> result = index_reads.try_read([&] {
       Result<Bytes> outcome = run_command(transaction, configuration_, request);
       if (!outcome) return outcome;
@@ -178,9 +209,11 @@ Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request, Prio
       }
       return outcome;
     });
+    charge_loop_time(start_time);
     if (index_reads.has_missed()) {
       reply = make_detached_error(configuration_);  // The result if the generation ends during the load.
       co_await index_reads.get_load();
+      while (used_loop_time_ >= kTimeSlice && is_active()) co_await progress_.wait();
       continue;
     }
     if (!result) {
@@ -205,11 +238,13 @@ Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request, Prio
       reply->data.push_back(std::move(*data));
     }
     if (!is_corrupt(reply)) break;
-    if (!is_mirror_intact) {
-      is_mirror_intact = co_await repair_extents(transaction.get_attached_extents());
+    if (!repair) {
+      repair = co_await repair_extents(transaction.get_attached_extents());
       continue;
     }
-    if (*is_mirror_intact) co_await give_up_copy();
+    if (repair == RepairOutcome::supplied) co_await give_up_copy();
+    // The data may exist on another node, so the failure is not final.
+    if (repair != RepairOutcome::incomplete && is_active()) reply.error().code = ErrorCode::busy;
     break;
   }
   if (!co_await confirmation || (is_corrupt(reply) && !is_active())) co_return make_detached_error(configuration_);

@@ -12,6 +12,7 @@ namespace fhv {
 namespace {
 
 constexpr std::size_t kChunkBytes = 256 * kKiB;
+constexpr Duration kSpaceCheckInterval = 1s;
 constexpr CallOptions kPullOptions{Channel::data, 10s};
 
 Task<Result<ChangeBatch>> pull_chunk(const RepairSource& source, ChangeRange range) {
@@ -29,7 +30,18 @@ Task<Status> merge_repair(const RepairSource& source, Sequence through, std::vec
   if (copy.applied < through || copy.tombstone_horizon > through) {
     co_return make_error(ErrorCode::wrong_state, "the copy changed during its repair at sequence {}", through);
   }
-  co_await source.store->merge(source.target.volume, std::move(changes));
+  std::uint64_t byte_count = 0;
+  for (const auto& [stamp, operation] : changes) {
+    if (operation.type == Operation::Type::write_extent) byte_count += operation.data.size();
+  }
+  // The store would wait for the space indefinitely.
+  const auto check_space = [&]() -> Status {
+    if (byte_count <= source.store->get_usage().get_write_limit()) return {};
+    return make_error(ErrorCode::no_space, "the node has no space to repair {} bytes", byte_count);
+  };
+  FHV_TRY(co_return, check_space());
+  const Future<Done> merged = source.store->merge(source.target.volume, std::move(changes));
+  while (!co_await merged.wait_for(kSpaceCheckInterval)) FHV_TRY(co_return, check_space());
   co_return Status{};
 }
 
@@ -107,6 +119,17 @@ Task<Result<std::vector<Change>>> fetch_lost_extent(RepairSource source, Change 
     range.start = std::move(batch->next);
   }
   co_return parts;
+}
+
+Task<Result<Address>> merge_tombstones(RepairSource source, ChangeRange range) {
+  FHV_TRY_VALUE(co_return, batch, co_await pull_chunk(source, range));
+  std::erase_if(batch.changes, [](const Change& change) {
+    return change.operation.type != Operation::Type::delete_key &&
+           change.operation.type != Operation::Type::punch_extent;
+  });
+  if (batch.snapshots) source.store->merge_snapshots(source.target.volume, *batch.snapshots);
+  if (!batch.changes.empty()) co_await source.store->merge(source.target.volume, std::move(batch.changes));
+  co_return std::move(batch.next);
 }
 
 Task<Result<std::vector<AddressRange>>> fetch_lost_ranges(RepairSource source, ChangeRange range) {

@@ -24,7 +24,8 @@ struct RepairProgress {
 };
 
 // Rewrites a prefix of `range` with whatever is intact at `source`. It has no effect if the local copy is dropped
-// meanwhile. Fails with `corrupt` if the indexes of both are damaged at the range's start.
+// meanwhile. Fails with `corrupt` if the indexes of both are damaged at the range's start, and with `no_space` if
+// the local node cannot store the data.
 Task<Result<RepairProgress>> repair_chunk(RepairSource source, AddressRange range);
 // The same for all of `range`.
 Task<Result<RepairProgress>> repair_range(RepairSource source, AddressRange range);
@@ -32,6 +33,8 @@ Task<Result<RepairProgress>> repair_range(RepairSource source, AddressRange rang
 // Yields the parts of the lose_extent `lost` that are intact at `source` with the same stamp. Since nothing else is
 // returned, the source may be outdated. Yields none if it does not hold that stamp.
 Task<Result<std::vector<Change>>> fetch_lost_extent(RepairSource source, Change lost);
+// Merges the tombstones that `source` has in a prefix of `range`, and yields the end of that prefix.
+Task<Result<Address>> merge_tombstones(RepairSource source, ChangeRange range);
 // Has `source` read all of `range`, and yields what is unreadable there.
 Task<Result<std::vector<AddressRange>>> fetch_lost_ranges(RepairSource source, ChangeRange range);
 // Replaces the unreadable sectors in `range` with those of the source's copy or of its quarantined ones.

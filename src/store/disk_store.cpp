@@ -3,10 +3,12 @@
 #include "base/log.h"
 #include "base/try.h"
 #include "store/change_scan.h"
+#include "store/extent_reader.h"
 #include "store/index_salvage.h"
 #include "store/packed_changes.h"
 #include "store/reclaimer.h"
 #include "store/recovery.h"
+#include "store/snapshot_key_scanner.h"
 #include "store/snapshots.h"
 #include "store/write_admission.h"
 
@@ -31,12 +33,6 @@ MergeRecord take_merge_step(VolumeId volume, std::span<Change>& changes, Positio
   return record;
 }
 
-ExtentRange clamp_range(ExtentRange range) {
-  range.offset = std::min(range.offset, kMaxObjectSize);
-  range.length = std::min(range.length, kMaxObjectSize - range.offset);
-  return range;
-}
-
 template <typename T>
 Task<T> await_future(Future<T> future) {
   co_return co_await future;
@@ -51,6 +47,7 @@ class DiskStore final : public Store {
 
   ~DiskStore() override {
     scope_.cancel();
+    key_scanner_.reset();
     reclaimer_.reset();
     loader_.reset();
     checkpointer_.reset();
@@ -70,6 +67,8 @@ class DiskStore final : public Store {
     checkpointer_.emplace(components, recovered->checkpoint_number, options);
     admission_.emplace(components, *checkpointer_);
     loader_.emplace(*database_, index_, catalog_, worker_);
+    reader_.emplace(*this, catalog_, index_, *loader_, *streams_);
+    key_scanner_.emplace(*this);
     reclaimer_.emplace(components, *checkpointer_, *loader_, recovered->damaged_ranges);
     return {};
   }
@@ -172,7 +171,10 @@ class DiskStore final : public Store {
 
   Future<Done> prefetch_tail(VolumeId volume) override { return loader_->prefetch_tail(volume); }
   void begin_cached_reads() override { loader_->begin_cached_reads(); }
-  std::optional<Future<Done>> end_cached_reads() override { return loader_->end_cached_reads(); }
+  std::optional<Future<Done>> end_cached_reads() override {
+    const std::optional<Future<Done>> load = loader_->end_cached_reads(), scan = key_scanner_->take_awaited_scan();
+    return scan ? scan : load;
+  }
 
   Result<std::optional<Bytes>> get_value(ContentView view, std::string_view key) override {
     const Copy& copy = access_copy(view.volume);
@@ -183,6 +185,8 @@ class DiskStore final : public Store {
 
   Result<std::vector<KeyValue>> scan_keys(ContentView view, std::string_view start, std::string_view end,
                                           std::size_t max_count) override {
+    if (view.snapshot != kHead && loader_->is_restricted())
+      return key_scanner_->scan_keys(access_copy(view.volume).content.id, view, start, end, max_count);
     if (view.snapshot != kHead) return scan_snapshot_keys(*this, view, start, end, max_count);
     return loader_->run_read(
         [&] { return index_.scan_keys(access_copy(view.volume).content.id, start, end, max_count); });
@@ -190,8 +194,11 @@ class DiskStore final : public Store {
 
   Future<Result<Bytes>> read_extent(ContentView view, ExtentRange range) override {
     streams_->get_scheduler().record_tenant_activity();
-    return start_task(scope_, run_extent_read(view, range));
+    checkpointer_->record_activity();
+    return start_task(scope_, reader_->read_extent(view, range));
   }
+
+  std::optional<Future<Done>> find_stepped_read(VolumeId volume) override { return reader_->find_stepped_read(volume); }
 
   Result<std::vector<ExtentRange>> list_extents(ContentView view, ExtentRange range, std::size_t max_count) override {
     if (view.snapshot != kHead) return list_changed_extents(*this, view, clamp_range(range), 0, max_count);
@@ -302,38 +309,6 @@ class DiskStore final : public Store {
     co_return Status();
   }
 
-  Task<Result<Bytes>> run_extent_read(ContentView view, ExtentRange range) {
-    const Copy& copy = access_copy(view.volume);
-    FHV_TRY(co_return, check_snapshot(copy.state, view.snapshot));
-    Bytes output = Bytes::allocate(range.length);
-    std::vector<ReadPiece> pieces;
-    std::uint64_t filled_size = 0;
-    Status status;
-    const ExtentRange clamped = clamp_range(range);
-    const DeferredPunches punches = copy.punches.select_range(clamped, view.snapshot);
-    const auto find_extents = [&] {
-      ExtentIndex& extents = index_.get_extent_index();
-      return view.snapshot == kHead
-                 ? extents.find_extents(copy.content.id, clamped)
-                 : copy.layers.find_snapshot_extents(extents, copy.content.id, view.snapshot, clamped);
-    };
-    for (const Extent& whole : loader_->run_read(find_extents)) {
-      if (!whole.is_allocated()) continue;
-      for (const Extent& extent :
-           punches.find_visible_parts(whole.clip(clamped.offset, clamped.offset + clamped.length))) {
-        if (!extent.has_data()) status = make_lost_extent_error(extent.range);
-        const std::uint64_t offset = extent.range.offset - range.offset;
-        std::fill(output.mutable_data() + filled_size, output.mutable_data() + offset, 0);
-        filled_size = offset + extent.range.length;
-        pieces.push_back({{extent.position, extent.range.length}, offset});
-      }
-    }
-    if (Status index_status = index_.take_status(); !index_status) status = std::move(index_status);
-    if (!status) co_return std::unexpected(status.error());
-    std::fill(output.mutable_data() + filled_size, output.mutable_data() + output.size(), 0);
-    co_return co_await streams_->read_pieces(std::move(pieces), std::move(output));
-  }
-
   Task<Result<PackedChanges>> read_planned_changes(Result<ChangePlan> plan, IoClass io_class) {
     if (!plan) co_return std::unexpected(plan.error());
     FHV_TRY_VALUE(co_return, payload,
@@ -356,6 +331,8 @@ class DiskStore final : public Store {
   std::optional<Checkpointer> checkpointer_;
   std::optional<WriteAdmission> admission_;
   std::optional<IndexLoader> loader_;
+  std::optional<ExtentReader> reader_;
+  std::optional<SnapshotKeyScanner> key_scanner_;
   std::optional<Reclaimer> reclaimer_;
 
   DamagedTails damaged_tails_;

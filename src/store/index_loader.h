@@ -21,6 +21,7 @@ class IndexLoader {
   Future<Done> prefetch_tail(VolumeId volume);
   void begin_cached_reads() { is_restricted_ = true; }
   std::optional<Future<Done>> end_cached_reads();
+  bool is_restricted() const { return is_restricted_; }
   // Returns the result of `read`, which may only read the index, in the mode that Store's caller has chosen.
   template <typename Read>
   auto run_read(Read&& read) {

@@ -2,6 +2,7 @@
 
 // An index key is a KeyKind, then big-endian 64-bit numbers, then optional text. docs/formats.md lists the values.
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 

@@ -5,6 +5,9 @@
 namespace fhv::store {
 namespace {
 
+// Passing an extent through this many layers costs as much as reading it.
+constexpr std::size_t kLayersPerExtentCost = 8;
+
 Extent intersect_extents(const Extent& extent, const Extent& other) {
   return extent.clip(other.range.offset, other.get_end());
 }
@@ -27,10 +30,27 @@ void append_extent(std::vector<Extent>& extents, const Extent& extent) {
   extents.push_back(extent);
 }
 
-ExtentList find_clipped_extents(ExtentIndex& index, CopyId copy, ExtentRange range) {
-  ExtentList extents = index.find_extents(copy, range);
+// Keeps the first `max_count` of `extents`. If there were more, `range` then ends with those.
+void truncate_extents(ExtentList& extents, ExtentRange& range, std::size_t max_count) {
+  if (extents.size() <= max_count) return;
+  extents.resize(max_count);
+  range.length = extents.back().get_end() - range.offset;
+}
+
+ExtentList find_clipped_extents(ExtentIndex& index, CopyId copy, ExtentRange& range, std::size_t max_count) {
+  ExtentList extents = index.find_extents(copy, range, max_count + 1);
   for (Extent& extent : extents) extent = intersect_extents(extent, {range});
+  truncate_extents(extents, range, max_count);
   return extents;
+}
+
+std::uint64_t sum_lengths(const ExtentList& extents, ExtentRange range, Sequence after) {
+  std::uint64_t length = 0;
+  for (const Extent& extent : extents) {
+    if (extent.range.offset >= range.offset + range.length) break;
+    if (extent.stamp > after) length += intersect_extents(extent, {range}).range.length;
+  }
+  return length;
 }
 
 }  // namespace
@@ -100,27 +120,28 @@ void Layers::load_extents(ExtentIndex& index, CopyId head, const Extent& extent,
   }
 }
 
-ExtentList Layers::find_snapshot_extents(ExtentIndex& index, CopyId head, Sequence snapshot, ExtentRange range) const {
-  ExtentList visible = find_clipped_extents(index, head, range);
-  const auto sum_lengths = [&](Sequence after) {
-    std::uint64_t length = 0;
-    for (const Extent& extent : visible) length += extent.stamp > after ? extent.range.length : 0;
-    return length;
-  };
-  const std::uint64_t head_length = sum_lengths(0);
-  if (sum_lengths(snapshot) == 0) return visible;
-  visible.erase(std::ranges::remove_if(visible, [&](const Extent& extent) { return extent.stamp > snapshot; }).begin(),
-                visible.end());
+ExtentList Layers::find_visible_extents(ExtentIndex& index, CopyId head, Sequence snapshot, ExtentRange& range,
+                                        std::size_t max_count) const {
+  if (snapshot == kHead) return find_clipped_extents(index, head, range, max_count);
+  max_count = std::max<std::size_t>(max_count / (1 + layers_.size() / kLayersPerExtentCost), 1);
+  const ExtentList head_extents = find_clipped_extents(index, head, range, max_count);
+  ExtentList visible;
+  std::ranges::copy_if(head_extents, std::back_inserter(visible),
+                       [&](const Extent& extent) { return extent.stamp <= snapshot; });
+  if (visible.size() == head_extents.size()) return visible;
   for (const Layer& layer : layers_ | std::views::reverse) {
     if (layer.snapshot > snapshot || layer.content.highest_stamp == 0) continue;
-    const ExtentList found = find_clipped_extents(index, layer.content.id, range);
+    const ExtentList found = find_clipped_extents(index, layer.content.id, range, max_count);
     if (found.empty()) continue;
     const std::vector<Extent> combined =
         overlay_extents({visible.data(), visible.size()}, {found.data(), found.size()});
     visible.assign(combined.begin(), combined.end());
+    while (visible.back().range.offset >= range.offset + range.length) visible.pop_back();
+    visible.back() = intersect_extents(visible.back(), {range});
+    truncate_extents(visible, range, max_count);
     // The older layers hold no stamp above their snapshots.
     const Sequence older_snapshot = &layer == layers_.data() ? 0 : std::prev(&layer)->snapshot;
-    if (sum_lengths(older_snapshot) == head_length) break;
+    if (sum_lengths(visible, range, older_snapshot) == sum_lengths(head_extents, range, 0)) break;
   }
   return visible;
 }

@@ -61,8 +61,10 @@ class Layers {
   // Loads the pages that those will change with a budget of `max_count`.
   void load_extents(ExtentIndex& index, CopyId head, const Extent& extent, std::size_t max_count) const;
 
-  // Returns what `snapshot` sees of `range`, clipped to it, with tombstones.
-  ExtentList find_snapshot_extents(ExtentIndex& index, CopyId head, Sequence snapshot, ExtentRange range) const;
+  // Shortens `range` to a prefix that takes about as long as `max_count` extents, and returns what `snapshot`, or
+  // kHead, sees of it, clipped to it, with tombstones.
+  ExtentList find_visible_extents(ExtentIndex& index, CopyId head, Sequence snapshot, ExtentRange& range,
+                                  std::size_t max_count) const;
 
  private:
   void index_layers();

@@ -9,7 +9,8 @@ namespace {
 // A scan of keys starts with this many bytes per requested key, and doubles that while it needs more.
 constexpr std::size_t kScanBytesPerKey = 256;
 constexpr std::size_t kMaxScanBytes = kMiB;
-// Bounds the time of listing a range that is longer than kMaxMutationSize.
+// Bounds the time of listing a range that is longer than kMaxCompleteListingLength.
+constexpr std::uint64_t kMaxCompleteListingLength = kMiB;
 constexpr int kMaxListingScanCount = 4;
 
 }  // namespace
@@ -47,20 +48,28 @@ Status check_snapshot(const CopyState& copy, Sequence snapshot) {
   return make_error(ErrorCode::not_found, "the copy has no snapshot at sequence {}", snapshot);
 }
 
+SnapshotKeyScan::SnapshotKeyScan(ContentView view, std::string_view start, std::string_view end, std::size_t max_count)
+    : volume_(view.volume),
+      range_{0, view.snapshot, {.key = std::string(start)}, {.key = std::string(end)}, /*is_flattened=*/true},
+      max_count_(max_count),
+      step_bytes_(std::min(max_count, kMaxScanBytes / kScanBytesPerKey) * kScanBytesPerKey) {}
+
+Status SnapshotKeyScan::run_step(Store& store) {
+  FHV_TRY_VALUE(return, batch, store.list_changes(volume_, range_, step_bytes_));
+  for (auto& [stamp, operation] : batch.changes) {
+    if (rows_.size() < max_count_) rows_.push_back({std::move(operation.key), std::move(operation.data)});
+  }
+  range_.start = std::move(batch.next);
+  step_bytes_ = std::min(2 * step_bytes_, kMaxScanBytes);
+  return {};
+}
+
 Result<std::vector<KeyValue>> scan_snapshot_keys(Store& store, ContentView view, std::string_view start,
                                                  std::string_view end, std::size_t max_count) {
   FHV_TRY(return, check_snapshot(store.get_copy(view.volume), view.snapshot));
-  std::vector<KeyValue> rows;
-  ChangeRange range{0, view.snapshot, {.key = std::string(start)}, {.key = std::string(end)}, /*is_flattened=*/true};
-  for (std::size_t max_bytes = std::min(max_count, kMaxScanBytes / kScanBytesPerKey) * kScanBytesPerKey;
-       range.start < range.end && rows.size() < max_count; max_bytes = std::min(2 * max_bytes, kMaxScanBytes)) {
-    FHV_TRY_VALUE(return, batch, store.list_changes(view.volume, range, max_bytes));
-    for (auto& [stamp, operation] : batch.changes) {
-      if (rows.size() < max_count) rows.push_back({std::move(operation.key), std::move(operation.data)});
-    }
-    range.start = std::move(batch.next);
-  }
-  return rows;
+  SnapshotKeyScan scan(view, start, end, max_count);
+  while (!scan.is_finished()) FHV_TRY(return, scan.run_step(store));
+  return std::move(scan.get_rows());
 }
 
 Result<std::vector<ExtentRange>> list_changed_extents(Store& store, ContentView view, ExtentRange range, Sequence after,
@@ -73,7 +82,7 @@ Result<std::vector<ExtentRange>> list_changed_extents(Store& store, ContentView 
                         {Address::Space::extents, {}, range.object, range.offset + range.length},
                         /*is_flattened=*/true};
   for (int scan_count = 0; selection.start < selection.end; ++scan_count) {
-    if (range.length > kMaxMutationSize && scan_count == kMaxListingScanCount) {
+    if (range.length > kMaxCompleteListingLength && scan_count == kMaxListingScanCount) {
       ranges.push_back({range.object, selection.start.offset, 0});
       break;
     }

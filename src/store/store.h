@@ -51,7 +51,7 @@ struct ContentView {
 };
 
 struct Operation {
-  // lose_extent occurs only in a Change. It stands for allocated bytes that are unreadable at its source.
+  // lose_extent stands for allocated bytes that are unreadable at the source of a transfer or a restore.
   enum class Type : std::uint8_t { put_key, delete_key, write_extent, punch_extent, lose_extent };
   Type type = Type::put_key;
   std::string key;
@@ -217,8 +217,9 @@ class Store {
   virtual void skip_to(VolumeId volume, Sequence through) = 0;
   // Records the progress of a transfer.
   virtual void set_gaps(VolumeId volume, std::vector<Gap> gaps) = 0;
-  // Raises the horizon; a lower value has no effect. No tombstone is removed above an older version, while the copy has
-  // gaps, or while a merge that started before the horizon was raised is in progress.
+  // Raises the horizon; a lower value has no effect. No tombstone is removed above an older version, if
+  // marks_change_since_snapshot holds, while the copy has gaps, or while a merge that started before the horizon was
+  // raised is in progress.
   virtual void raise_tombstone_horizon(VolumeId volume, Sequence horizon) = 0;
   // Stores `snapshots` as kSnapshotSetKey, if their stamp is above the current one. If it is also above the applied
   // sequence, it stores only the snapshots up to that sequence, provided that the copy lacks one.
@@ -243,7 +244,8 @@ class Store {
   // disk.
   virtual Future<Done> prefetch_tail(VolumeId /*volume*/) { return Future<Done>::make_ready({}); }
   // Between these two calls, which no suspension may separate, a read fails with `busy` instead of waiting for the disk
-  // to deliver index entries. If any did, the second returns the loading of those entries. See store/cached_reads.h.
+  // to deliver index entries, or of scanning very many deleted keys of a snapshot. If any did, the second returns the
+  // background work after which it succeeds. See store/cached_reads.h.
   virtual void begin_cached_reads() {}
   virtual std::optional<Future<Done>> end_cached_reads() { return std::nullopt; }
 
@@ -253,10 +255,14 @@ class Store {
   // Returns the first `max_count` live keys in [start, end).
   virtual Result<std::vector<KeyValue>> scan_keys(ContentView view, std::string_view start, std::string_view end,
                                                   std::size_t max_count) = 0;
-  // Yields range.length bytes. Holes read as zeros.
+  // Yields range.length bytes. Holes read as zeros. A range of very many extents is read in steps, with a pass of the
+  // event loop between them. Such a read of the head fails with `busy` if a mutation is applied meanwhile.
   virtual Future<Result<Bytes>> read_extent(ContentView view, ExtentRange range) = 0;
-  // Returns the first `max_count` maximal allocated ranges within `range`. If that is longer than kMaxMutationSize and
-  // has very many extents, the result can stop early. It then ends with a further, empty range where it stopped.
+  // Returns the end of one such read of the head, if any is in progress.
+  virtual std::optional<Future<Done>> find_stepped_read(VolumeId /*volume*/) { return std::nullopt; }
+  // Returns the first `max_count` maximal allocated ranges within `range`. If that is longer than kMaxMutationSize, or
+  // 1 MiB for a snapshot, and has very many extents, the result can stop early. It then ends with a further, empty
+  // range where it stopped.
   virtual Result<std::vector<ExtentRange>> list_extents(ContentView view, ExtentRange range, std::size_t max_count) = 0;
 
   // These bound the index entries that they examine, so they can stop early, even with no change, but always advance.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/repair.h"
 #include "replication/transfer/gap_fill.h"
 #include "replication/transfer/host_share.h"
 
@@ -46,10 +47,36 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
       co_await jobs_changed_.wait_for(kPausePollInterval);
       continue;
     }
-    GapFill fill(*this, job);
-    if (Status filled = co_await fill.run(); !filled) co_return filled;
+    std::optional<GapFill> fill(std::in_place, *this, job);
+    const Status filled = co_await fill->run();
+    fill.reset();
+    if (filled) continue;
+    if (filled.error().code != ErrorCode::no_space || !co_await merge_gap_tombstones(job)) co_return filled;
   }
   co_return Status{};
+}
+
+// A gap is pulled in address order, so the deletions that would make room can follow the data that does not fit.
+Task<bool> TransferEngine::merge_gap_tombstones(TransferJob& job) {
+  const Sequence previous = job.tombstones_through;
+  for (const std::vector<Gap> gaps = store_.get_copy(job.volume).gaps; const Gap& gap : gaps) {
+    if (gap.after == 0 || gap.through <= job.tombstones_through) continue;
+    ChangeRange range{gap.after, gap.through, gap.cursor};
+    for (auto source = job.sources.begin(); source != job.sources.end() && range.start < range.end;) {
+      const RepairSource other{
+          &store_, &transport_, {job.volume, source->member.id, job.generation}, source->member.name};
+      if (Result<Address> next = co_await merge_tombstones(other, range)) {
+        range.start = std::move(*next);
+        source->retry_time = {};
+        job.last_progress = get_time();
+      } else {
+        ++source;
+      }
+    }
+    if (range.start < range.end) break;
+    job.tombstones_through = gap.through;
+  }
+  co_return job.tombstones_through != previous;
 }
 
 bool TransferEngine::is_backfilling(VolumeId volume) const {

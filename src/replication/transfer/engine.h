@@ -45,6 +45,7 @@ struct TransferJob {
   bool is_running = false;
   std::uint64_t remaining_bytes = 0;
   Instant last_progress;
+  Sequence tombstones_through = 0;  // The gaps up to this sequence have received their tombstones ahead of the cursor.
 };
 
 // Schedules all bulk transfers into and out of one node.
@@ -70,6 +71,8 @@ class TransferEngine {
   friend class GapFill;
   Task<Result<WindowState>> serve_window_state() const;
   WindowState get_window_state() const;
+  // Yields true if it has merged the tombstones of a further gap.
+  Task<bool> merge_gap_tombstones(TransferJob& job);
   bool may_run(const TransferJob& job) const;
   void update_remaining_bytes(TransferJob& job) const;
   double compute_weight(const TransferJob& job) const;

@@ -219,14 +219,7 @@ class Executor {
     FHV_TRY(return, command.open_epoch ? check_reader(command.open_epoch) : Status());
     std::vector<ExtentRange> ranges =
         transaction_.list_changed_extents({kDiskObject, command.offset, command.length}, after, max_count);
-    std::uint64_t end = command.offset + command.length;
-    if (!ranges.empty() && ranges.back().length == 0) {
-      // The listing stopped there. The rest of a sector that it has examined in part counts as changed.
-      const std::uint64_t stop = ranges.back().offset;
-      end = std::min(end, round_up_to_sector(stop));
-      ranges.back().length = end - stop;
-      if (end == stop) ranges.pop_back();
-    }
+    const std::uint64_t end = take_listing_end(ranges, command.offset + command.length);
     return convert_ranges(ranges, command.offset, end, max_count);
   }
 
@@ -250,6 +243,17 @@ class Executor {
   }
 
  private:
+  // Returns `end`, or where the listing `ranges` has stopped early. The rest of a sector that it has examined in part
+  // then counts as listed.
+  static std::uint64_t take_listing_end(std::vector<ExtentRange>& ranges, std::uint64_t end) {
+    if (ranges.empty() || ranges.back().length != 0) return end;
+    const std::uint64_t stop = ranges.back().offset;
+    end = std::min(end, round_up_to_sector(stop));
+    ranges.back().length = end - stop;
+    if (end == stop) ranges.pop_back();
+    return end;
+  }
+
   // Returns the allocated ranges in a prefix of the command's range, and the end of that prefix. The index may hold one
   // extent per 4 KiB of a range, so the prefix is limited to what the event loop lists in about a millisecond.
   std::pair<std::vector<ExtentRange>, std::uint64_t> list_allocated_ranges(const MapExtents& command,
@@ -264,6 +268,7 @@ class Executor {
            transaction_.list_extents({kDiskObject, start, end - start}, max_count - ranges.size())) {
         allocated_bytes += ranges.emplace_back(range).length;
       }
+      if (const std::uint64_t stop = take_listing_end(ranges, end); stop < end) return {std::move(ranges), stop};
     }
     return {std::move(ranges), end};
   }

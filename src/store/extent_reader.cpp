@@ -1,0 +1,87 @@
+#include "store/extent_reader.h"
+
+#include "base/try.h"
+#include "store/cached_reads.h"
+#include "store/change_scan.h"
+#include "store/snapshots.h"
+
+namespace fhv::store {
+namespace {
+
+// About 3 ms of the event loop. The largest read of 4 KiB extents is one step.
+constexpr std::size_t kMaxStepExtentCount = 16384;
+
+}  // namespace
+
+ExtentRange clamp_range(ExtentRange range) {
+  range.offset = std::min(range.offset, kMaxObjectSize);
+  range.length = std::min(range.length, kMaxObjectSize - range.offset);
+  return range;
+}
+
+Task<Result<Bytes>> ExtentReader::read_extent(ContentView view, ExtentRange range) {
+  Read read{view, range, Bytes::allocate(range.length)};
+  FHV_TRY_VALUE(co_return, pieces, plan_step(read));
+  if (read.planned_size == range.length)
+    co_return co_await streams_.read_pieces(std::move(pieces), std::move(read.output));
+  if (view.snapshot != kHead) co_return co_await read_in_steps(std::move(read), std::move(pieces));
+  const auto entry = stepped_reads_.emplace(view.volume, Future<Done>());
+  Result<Bytes> result = co_await read_in_steps(std::move(read), std::move(pieces));
+  stepped_reads_.extract(entry).mapped().set_value({});
+  co_return result;
+}
+
+std::optional<Future<Done>> ExtentReader::find_stepped_read(VolumeId volume) const {
+  const auto entry = stepped_reads_.find(volume);
+  return entry == stepped_reads_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+Result<std::vector<ReadPiece>> ExtentReader::plan_step(Read& read) {
+  const Copy& copy = catalog_.get_copy(read.view.volume);
+  FHV_TRY(return, check_snapshot(copy.state, read.view.snapshot));
+  const ExtentRange remainder =
+      clamp_range({read.range.object, read.range.offset + read.planned_size, read.range.length - read.planned_size});
+  ExtentRange step = remainder;
+  const ExtentList extents = loader_.run_read([&] {
+    return copy.layers.find_visible_extents(index_.get_extent_index(), copy.content.id, read.view.snapshot, step,
+                                            kMaxStepExtentCount);
+  });
+  FHV_TRY(return, index_.take_status());
+  const DeferredPunches punches = copy.punches.select_range(step, read.view.snapshot);
+  char* const output = read.output.mutable_data();
+  std::vector<ReadPiece> pieces;
+  std::uint64_t filled_size = read.planned_size;
+  for (const Extent& stored : extents) {
+    if (!stored.is_allocated()) continue;
+    for (const Extent& extent : punches.find_visible_parts(stored)) {
+      if (!extent.has_data()) return make_lost_extent_error(extent.range);
+      const std::uint64_t offset = extent.range.offset - read.range.offset;
+      std::fill(output + filled_size, output + offset, 0);
+      filled_size = offset + extent.range.length;
+      pieces.push_back({{extent.position, extent.range.length}, offset});
+    }
+  }
+  read.planned_size = step.length == remainder.length ? read.range.length : read.planned_size + step.length;
+  std::fill(output + filled_size, output + read.planned_size, 0);
+  return pieces;
+}
+
+Task<Result<Bytes>> ExtentReader::read_in_steps(Read read, std::vector<ReadPiece> pieces) {
+  const auto get_version = [&] {
+    const Copy& copy = catalog_.get_copy(read.view.volume);
+    return std::pair(copy.content.id, std::min(copy.state.applied, read.view.snapshot));
+  };
+  const auto plan_next_step = [&, version = get_version()]() -> Result<std::vector<ReadPiece>> {
+    if (get_version() == version) return plan_step(read);
+    return make_error(ErrorCode::busy, "the copy changed during a read of {} bytes", read.range.length);
+  };
+  while (true) {
+    Result<Bytes> result = co_await streams_.read_pieces(std::move(pieces), read.output);
+    if (!result || read.planned_size == read.range.length) co_return result;
+    co_await sleep_for(0s);
+    FHV_TRY_VALUE(co_return, next_pieces, co_await run_cached_read(store_, plan_next_step));
+    pieces = std::move(next_pieces);
+  }
+}
+
+}  // namespace fhv::store

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "store/index_loader.h"
+#include "store/streams.h"
+
+namespace fhv::store {
+
+// Implements Store::read_extent and Store::find_stepped_read.
+class ExtentReader {
+ public:
+  ExtentReader(Store& store, Catalog& catalog, ContentIndex& index, IndexLoader& loader, Streams& streams)
+      : store_(store), catalog_(catalog), index_(index), loader_(loader), streams_(streams) {}
+
+  // The first step is planned when the task starts.
+  Task<Result<Bytes>> read_extent(ContentView view, ExtentRange range);
+  std::optional<Future<Done>> find_stepped_read(VolumeId volume) const;
+
+ private:
+  struct Read {
+    ContentView view;
+    ExtentRange range;
+    Bytes output;
+    std::uint64_t planned_size = 0;
+  };
+
+  // Advances read.planned_size, zeroes the holes up to there, and returns where the data between them is stored.
+  Result<std::vector<ReadPiece>> plan_step(Read& read);
+  // `pieces` are those of the first step.
+  Task<Result<Bytes>> read_in_steps(Read read, std::vector<ReadPiece> pieces);
+
+  Store& store_;
+  Catalog& catalog_;
+  ContentIndex& index_;
+  IndexLoader& loader_;
+  Streams& streams_;
+  std::multimap<VolumeId, Future<Done>> stepped_reads_;
+};
+
+// Returns the part of `range` below kMaxObjectSize.
+ExtentRange clamp_range(ExtentRange range);
+
+}  // namespace fhv::store

@@ -1,0 +1,43 @@
+// Reads of a damaged block while the mirror lacks the old data.
+
+#include "damage_fixture.h"
+
+namespace fhv {
+namespace {
+
+class DegradedRead : public DamageFixture {
+ protected:
+  void expect_readable_block() {
+    const Result<IoReply> reply = read_blocks(kBlockCount - 1, 1);
+    ASSERT_TRUE(reply) << reply.error().message;
+    EXPECT_EQ(Bytes::concatenate(reply->data).view(),
+              std::string(kBlockSize, static_cast<char>('a' + kBlockCount - 1)));
+  }
+};
+
+TEST_F(DegradedRead, NodeInMaintenanceSuppliesTheBlock) {
+  const std::vector<NodeEntry> entries = select_nodes(get_transport(), "", {configuration.mirror.name}).value();
+  caller->run_task(set_intent(get_transport(), entries, {.is_in_maintenance = true}));
+  cluster->simulator.run_for(10s);
+  ASSERT_EQ(get_view().configuration.mirror.id, configuration.witness.id);
+  cluster->network.set_link_rate(configuration.witness.name, 16 * kKiB);
+  damage_block(configuration.owner, kBlockCount - 1);
+  expect_readable_block();
+  EXPECT_FALSE(is_redundant(get_view()));
+}
+
+TEST_F(DegradedRead, FailureIsNotFinalWhileTheSupersededCopyIsDown) {
+  stop_node(configuration.mirror);
+  replace_mirror();
+  cluster->simulator.run_for(1s);
+  cluster->get_host(configuration.witness.name).get_store().set_full(true);  // It holds up the backfill.
+  damage_block(configuration.owner, kBlockCount - 1);
+  const Result<IoReply> reply = read_blocks(kBlockCount - 1, 1);
+  ASSERT_FALSE(reply);
+  EXPECT_TRUE(is_retryable(reply.error())) << reply.error().message;
+  start_node(configuration.mirror);
+  expect_readable_block();
+}
+
+}  // namespace
+}  // namespace fhv

@@ -1,0 +1,58 @@
+// Nodes without free space: what they refuse, and what must still succeed.
+
+#include "damage_fixture.h"
+
+namespace fhv {
+namespace {
+
+class FullNode : public DamageFixture {
+ protected:
+  MemoryStore& get_store(const Member& node) { return cluster->get_host(node.name).get_store(); }
+
+  Result<IoReply> try_write_block(std::uint64_t index) {
+    const Bytes data = Bytes::copy_from(std::string(kBlockSize, static_cast<char>('a' + index)));
+    return caller->run_task(execute_command(block::Write{.offset = index * kBlockSize}, data));
+  }
+
+  Task<Result<IoReply>> discard_blocks(std::uint64_t first_index, std::uint64_t count) {
+    const std::unique_ptr<Client> client = create_client(get_transport(), {10s});
+    const block::Command command = block::Zero{.offset = first_index * kBlockSize, .length = count * kBlockSize};
+    const auto volume = co_await client->open_volume("v0");
+    co_return co_await volume.value()->execute({encode(command), {}, true});
+  }
+};
+
+TEST_F(FullNode, WriteSucceedsOnceTheMirrorHasRegainedItsSpace) {
+  get_store(configuration.mirror).set_full(true);
+  write_block(kBlockCount);
+  cluster->simulator.run_for(20s);
+  EXPECT_EQ(try_write_block(kBlockCount + 1).error().code, ErrorCode::no_space);
+  cluster->simulator.run_for(20s);
+  get_store(configuration.mirror).set_full(false);
+  EXPECT_TRUE(try_write_block(kBlockCount + 1));
+}
+
+TEST_F(FullNode, OwnerThatCannotRepairABlockHandsTheReadToTheMirror) {
+  damage_block(configuration.owner, 3);
+  get_store(configuration.owner).set_full(true);
+  const Result<IoReply> reply = read_blocks(3, 1);
+  ASSERT_TRUE(reply) << reply.error().message;
+  EXPECT_EQ(Bytes::concatenate(reply->data).view(), std::string(kBlockSize, 'd'));
+  EXPECT_EQ(get_view().configuration.owner.id, configuration.mirror.id);
+}
+
+TEST_F(FullNode, ResynchronizationFreesLaterAddressesForTheDataOfEarlierOnes) {
+  for (std::uint64_t index = kBlockCount; index < 2 * kBlockCount; ++index) write_block(index);
+  ASSERT_TRUE(caller->run_task(discard_blocks(0, kBlockCount)));
+  cluster->simulator.run_for(10s);
+  stop_node(configuration.mirror);
+  ASSERT_TRUE(caller->run_task(discard_blocks(kBlockCount, kBlockCount)));
+  for (std::uint64_t index = 0; index < kBlockCount; ++index) write_block(index);
+  cluster->get_host(configuration.mirror.name).store_options.capacity_bytes = kBlockCount * kBlockSize * 3 / 2;
+  start_node(configuration.mirror);
+  expect_original_content();
+  EXPECT_TRUE(has_copy_on(get_view().configuration, configuration.mirror.name));
+}
+
+}  // namespace
+}  // namespace fhv
