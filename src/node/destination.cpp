@@ -36,6 +36,19 @@ bool is_final_refusal(const Error& error) {
   return !error.detail.empty() && (error.code == ErrorCode::not_found || error.code == ErrorCode::busy);
 }
 
+// Returns the sequence up to which a displaced node has kept its own data, or 0 for any other node.
+Sequence find_retained_sequence(const Volume& volume) {
+  const Configuration& configuration = volume.get_configuration();
+  const Member& self = volume.get_node().self;
+  if (!configuration.displacement || configuration.displacement->node != self.id) return 0;
+  Sequence sequence = std::min(volume.get_copy().applied, get_copy_report(volume.get_copy()).complete_through);
+  for (const HistoryEntry& entry : configuration.history | std::views::reverse) {
+    if (entry.owner == self.name || entry.mirror == self.name) return sequence;
+    sequence = std::min(sequence, entry.start_sequence);
+  }
+  return 0;
+}
+
 }  // namespace
 
 void Destination::start() {
@@ -75,6 +88,7 @@ void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
   last_error_.clear();
   forwarded_bytes_ = 0;
   compared_end_ = {};
+  if (!retained_sequence_) retained_sequence_ = find_retained_sequence(volume_);
   has_restarted_seed_ = false;
   volume_.update_record([&](Record& record) { record.incoming_move = plan; });
 }
@@ -190,8 +204,11 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
   if (request.start) {
     const bool is_rebuilt = quarantine_copy_for_rebuild(volume_);
     if (volume_.join_stream(*request.start) || is_rebuilt) transfer_scope_.cancel();
-    // Whatever emptied the copy, an earlier comparison no longer applies.
-    if (const auto& gaps = volume_.get_copy().gaps; !gaps.empty() && gaps.front().after == 0) compared_end_ = {};
+    if (const auto& gaps = volume_.get_copy().gaps; !gaps.empty()) {
+      // Whatever emptied the copy, an earlier comparison no longer applies.
+      if (gaps.front().after == 0) compared_end_ = {};
+      retained_sequence_ = std::min(retained_sequence_.value_or(0), gaps.front().after);
+    }
     follow_stream();
   }
   const std::string& owner_name = volume_.get_configuration().owner.name;
@@ -319,6 +336,7 @@ Task<> Destination::run_transfer() {
   // A stream that restarts during the sync can add a gap.
   co_await node_.store.sync();
   if (!is_ready()) co_return co_await run_transfer();
+  retained_sequence_.reset();
   node_.observe_step("seed");
   changed_.notify_all();
 }
@@ -350,7 +368,7 @@ Task<> Destination::compare_behind_cursor() {
     compared_bytes = copy.allocated_bytes;
     for (const Address end = copy.gaps.front().cursor; compared_end_ < end;) {
       const AddressRange range{compared_end_, end};
-      std::optional<Address> next = co_await match_index_prefix(source, range);
+      std::optional<Address> next = co_await match_index_prefix(source, range, {retained_sequence_.value_or(0)});
       if (!next || compared_end_ != range.start) co_return;
       compared_end_ = std::move(*next);
     }
@@ -365,7 +383,7 @@ Task<> Destination::compare_with_sources() {
     sources.push_back(make_repair_source(node_.store, node_.transport, configuration, source.member));
   if (job_.sources.back().state == JobSource::State::failed) std::ranges::reverse(sources);
   for (Backoff backoff(20ms, 2s); compared_end_.space != Address::Space::end && volume_.get_copy().gaps.empty();) {
-    Result<Address> next = co_await compare_index_chunk(sources, compared_end_);
+    Result<Address> next = co_await compare_index_chunk(sources, compared_end_, {retained_sequence_.value_or(0)});
     if (next) {
       compared_end_ = std::move(*next);
       job_.last_progress = get_time();

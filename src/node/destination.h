@@ -72,7 +72,9 @@ class Destination {
   std::string last_error_;
   std::optional<Instant> disconnection_time_;  // Since then, the owner has not answered or its stream has not arrived.
   std::optional<TransferFailure> failure_;
-  Address compared_end_;             // Up to here, the seed is known to equal a source.
+  Address compared_end_;  // Up to here, the seed is known to equal a source.
+  // Data up to this stamp is from when the node was a copy, so its comparison reads only the index. Absent counts as 0.
+  std::optional<Sequence> retained_sequence_;
   bool has_restarted_seed_ = false;  // After a difference. It happens at most once per move.
   bool has_return_failed_ = false;   // For lack of space, during the current displacement.
   std::optional<MovePlan> last_plan_;

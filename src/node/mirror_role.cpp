@@ -43,10 +43,13 @@ Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
 
 ReplicateReply MirrorRole::make_reply() const {
   const StoreUsage usage = node_.store.get_usage();
+  // What the owner counts as an overwrite allocates on a copy without the old data.
+  const std::vector<Gap>& gaps = volume_.get_copy().gaps;
+  const bool lacks_old_data = !gaps.empty() && gaps.front().after == 0;
   return {.is_complete = volume_.is_complete(),
           .free_bytes = usage.free_bytes,
           .has_active_neighbour = node_.neighbours.has_active_neighbour(volume_.get_configuration().volume),
-          .overwrite_bytes = usage.overwrite_bytes,
+          .overwrite_bytes = lacks_old_data ? 0 : usage.overwrite_bytes,
           .is_reserve_exhausted = usage.is_reserve_exhausted};
 }
 

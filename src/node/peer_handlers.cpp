@@ -273,11 +273,13 @@ Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesR
 }
 
 Task<Result<CompareIndexReply>> handle_compare_index(HandlerContext& context, CompareIndexRequest request) {
-  const auto serve = [&]() -> Result<CompareIndexReply> {
-    FHV_TRY(return, prepare_source(context, request.target, request.range.through));
-    return serve_index_comparison(context.node.store, request);
+  const std::function<Status()> prepare = [&] {
+    return prepare_source(context, request.target, request.range.through);
   };
-  Result<CompareIndexReply> reply = co_await run_cached_read(context.node.store, serve);
+  Result<CompareIndexReply> reply = co_await serve_comparison(context.node.store, request, prepare);
+  if (reply) {
+    for (const auto& [start, end] : reply->lost) context.scrubber.report_damage(request.target.volume, start, end);
+  }
   if (!reply && reply.error().code == ErrorCode::corrupt)
     context.scrubber.report_damage(request.target.volume, request.range.start, request.range.end);
   co_return reply;

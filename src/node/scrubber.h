@@ -33,7 +33,8 @@ class Scrubber {
   using Ranges = std::map<Address, PendingRange>;  // By their ends.
   struct MirrorComparison {
     Generation generation = 0;
-    Future<Status> result;
+    Address cursor;  // Up to here, the copies were equal in `generation`.
+    std::optional<Future<Status>> result;
   };
 
   // In address order, with adjacent ranges joined.

@@ -37,26 +37,25 @@ Task<Status> Scrubber::release_superseded_copy(Volume& volume, Member superseded
   co_return Status{};
 }
 
-// Succeeds once a comparison of this generation has. After a failure, the next call starts another.
+// Succeeds once a comparison of this generation has. After a failure, the next call resumes it.
 Status Scrubber::check_mirror(Volume& volume) {
   const Configuration& configuration = volume.get_configuration();
   MirrorComparison& comparison = mirror_comparisons_[configuration.volume];
-  if (comparison.generation != configuration.generation) {
-    comparison = {configuration.generation};
-    volume.spawn(compare_with_owner(volume, comparison.result));
-  }
-  if (!comparison.result.is_ready())
+  if (comparison.generation != configuration.generation) comparison = {configuration.generation};
+  if (!comparison.result) volume.spawn(compare_with_owner(volume, comparison.result.emplace()));
+  if (!comparison.result->is_ready())
     return make_error(ErrorCode::busy, "volume '{}' is being compared", volume.get_name());
-  const Status result = comparison.result.get_value();
-  if (!result) mirror_comparisons_.erase(configuration.volume);
+  const Status result = comparison.result->get_value();
+  if (!result) comparison.result.reset();
   return result;
 }
 
 Task<> Scrubber::compare_with_owner(Volume& volume, Future<Status> result) {
   const VolumeId id = volume.get_configuration().volume;
   std::vector<RepairSource> sources{make_repair_source(volume, volume.get_other_copy())};
-  for (Address cursor; cursor.space != Address::Space::end;) {
-    Result<Address> next = co_await compare_index_chunk(sources, cursor);
+  for (Address& cursor = mirror_comparisons_.at(id).cursor; cursor.space != Address::Space::end;) {
+    // Both are current copies, so nothing says which one has the right data.
+    Result<Address> next = co_await compare_index_chunk(sources, cursor, {.may_repair = false});
     if (!next) {
       if (next.error().code == ErrorCode::corrupt) differences_[id] = cursor;
       publish_findings(id);

@@ -193,6 +193,8 @@ struct PullChangesReply {
   std::optional<std::uint64_t> checksum;  // Of the batch with all its changes. Version 0.2 sends none.
   // If present, this is a PackedChanges: batch.changes has the descriptors, and the staged bytes are the payload.
   std::optional<std::uint64_t> payload_checksum;
+  // If not 0, the batch ends with the newest versions of the key at batch.next, and omits those up to this stamp.
+  Sequence omitted_through = 0;
 };
 
 struct PullChangesRequest {
@@ -205,6 +207,7 @@ struct PullChangesRequest {
   bool accepts_lost_extents = false;  // Otherwise unreadable extent data fails the pull with `corrupt`.
   bool accepts_packed_changes = false;
   bool is_repair = false;
+  bool accepts_partial_key = false;  // See PullChangesReply::omitted_through.
 };
 
 // Only version 0.2 reads these two. Their further fields are not sent.
@@ -274,14 +277,18 @@ struct CompareIndexReply {
   // Those up to range.through that not even a logged mutation deletes. If the receiver has more, the digests may
   // differ.
   std::uint64_t snapshot_count = 0;
+  std::vector<AddressRange> lost;  // Requested extent data that is unreadable.
+  // Of the requested extent data outside `changed` and `lost`. Version 0.3 sends none.
+  std::optional<std::uint64_t> data_digest;
 };
 
-// To a node that has applied range.through or more. It reads no extent data.
+// To a node that has applied range.through or more.
 struct CompareIndexRequest {
   static constexpr Method kMethod = Method::compare_index;
   using Reply = CompareIndexReply;
   Target target;
   ChangeRange range;
+  std::optional<Sequence> data_after;  // If present, the node reads the extent data with higher stamps.
 };
 
 // From a superseded copy to each current one. Succeeds once the receiver no longer needs the sender's data (R6), and

@@ -1,18 +1,24 @@
 #include "replication/index_comparison.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/try.h"
 #include "replication/change_checksum.h"
 #include "replication/intact_changes.h"
 #include "store/cached_reads.h"
+#include "store/packed_changes.h"
 #include "store/snapshots.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::size_t kChunkBytes = 256 * kKiB;
+constexpr std::size_t kDataChunkBytes = 2 * kMiB;
 constexpr CallOptions kCompareOptions{Channel::bulk, 5s};
+// The source's read waits behind its other transfers.
+constexpr CallOptions kCompareDataOptions{Channel::bulk, 15s};
 
 // Joins the adjacent parts of an extent, which each copy splits differently.
 void append_change(std::vector<Change>& changes, Change change) {
@@ -27,30 +33,38 @@ void append_change(std::vector<Change>& changes, Change change) {
   changes.push_back(std::move(change));
 }
 
-// Hashes the live part of `listed` that lies outside `excluded`. That is sorted by its start addresses.
-std::uint64_t compute_index_digest(const std::vector<Change>& listed, std::vector<AddressRange> excluded) {
-  // The ends then ascend too, and the ranges still cover the same addresses.
-  for (std::size_t index = 1; index < excluded.size(); ++index)
-    excluded[index].end = std::max(excluded[index].end, excluded[index - 1].end);
+// Hashes the live part of `listed` that lies outside `excluded`.
+std::uint64_t compute_index_digest(const std::vector<Change>& listed, const std::vector<AddressRange>& excluded) {
   std::vector<Change> included;
-  for (const Change& change : listed) {
-    const bool is_extent = change.operation.type == Operation::Type::write_extent;
-    if (!is_extent && change.operation.type != Operation::Type::put_key) continue;
-    for (auto [start, end] = get_address_range(change.operation); start < end;) {
-      const auto next_excluded = std::ranges::upper_bound(excluded, start, {}, &AddressRange::end);
-      const bool is_cut = next_excluded != excluded.end() && next_excluded->start < end;
-      if (!is_cut || start < next_excluded->start) {
-        Change part = change;
-        if (is_extent) {
-          part.operation.offset = start.offset;
-          part.operation.length = (is_cut ? next_excluded->start : end).offset - start.offset;
-        }
-        append_change(included, std::move(part));
-      }
-      start = is_cut ? next_excluded->end : end;
-    }
-  }
+  for (Change& part : select_live_parts(listed, excluded)) append_change(included, std::move(part));
   return compute_checksum(included);
+}
+
+// Hashes the extent data of `changes` outside the ranges that `reply` lists as changed or lost.
+Task<std::uint64_t> compute_data_digest(Store& store, const std::vector<Change>& changes,
+                                        const CompareIndexReply& reply) {
+  std::vector<AddressRange> excluded = reply.changed;
+  excluded.insert(excluded.end(), reply.lost.begin(), reply.lost.end());
+  ByteChain parts;
+  for (Change& part : select_live_parts(changes, std::move(excluded))) parts.push_back(std::move(part.operation.data));
+  const auto digest = std::make_shared<std::uint64_t>();
+  const Future<Done> hashed =
+      store.run_background_job([digest, data = std::move(parts)] { *digest = compute_payload_checksum(data); });
+  co_await hashed;
+  co_return *digest;
+}
+
+ChangeRange select_extents(ChangeRange range, Sequence after) {
+  range.after = after;
+  range.start = std::max(range.start, {.space = Address::Space::extents});
+  return range;
+}
+
+Task<Result<ChangeBatch>> read_extent_data(Store& store, VolumeId volume, ChangeRange range) {
+  const auto start_read = [&] { return store.read_packed_changes(volume, range, 2 * kDataChunkBytes, IoClass::drain); };
+  Task<Result<PackedChanges>> read = co_await run_cached_read(store, start_read);
+  if (Result<PackedChanges> packed = co_await read) co_return unpack_changes(std::move(*packed));
+  co_return co_await read_intact_changes(store, volume, range, 2 * kDataChunkBytes);
 }
 
 std::uint64_t count_snapshots(const std::vector<Sequence>& sequences, Sequence through) {
@@ -77,13 +91,16 @@ bool covers_range(const std::vector<AddressRange>& ranges, AddressRange uncovere
   return uncovered.start >= uncovered.end;
 }
 
+enum class Verdict : std::uint8_t { equal, different_index, different_data, unreadable_local_data };
+
 struct Comparison {
   Address next;
-  bool is_equal = false;
+  Verdict verdict = Verdict::different_index;
+  bool is_equal() const { return verdict == Verdict::equal; }
 };
 
 // Only a failure of the local copy is `corrupt` or `wrong_state`.
-Task<Result<Comparison>> compare_with_source(const RepairSource& source, AddressRange addresses) {
+Task<Result<Comparison>> compare_with_source(const RepairSource& source, AddressRange addresses, Sequence data_after) {
   const VolumeId volume = source.target.volume;
   CompareIndexRequest request{source.target, {.start = addresses.start, .end = addresses.end}};
   std::vector<AddressRange> tail_ranges;
@@ -93,13 +110,32 @@ Task<Result<Comparison>> compare_with_source(const RepairSource& source, Address
       return make_error(ErrorCode::wrong_state, "the copy has {} gaps", copy.gaps.size());
     request.range.through = copy.applied;
     tail_ranges = list_tail_ranges(copy, addresses);
+    request.range.end = addresses.end;
+    if (addresses.start.space == Address::Space::extents) {
+      const auto chunks =
+          source.store->split_changes(volume, select_extents(request.range, data_after), kDataChunkBytes, 1);
+      if (chunks) request.range.end = chunks->front().end;
+    }
     return list_intact_changes(*source.store, volume, request.range, kChunkBytes);
   };
   FHV_TRY_VALUE(co_return, local, co_await run_cached_read(*source.store, list_local_changes));
   request.range.end = local.next;
-  Result<CompareIndexReply> remote = co_await source.transport->call(source.node_name, request, kCompareOptions);
+  std::vector<Change> local_data;
+  const auto needs_read = [&](const Change& change) {
+    return change.operation.type == Operation::Type::write_extent && change.sequence > data_after;
+  };
+  if (std::ranges::any_of(local.changes, needs_read)) {
+    // It ends before the request is sent, so the source lists as changed whatever is overwritten meanwhile.
+    const ChangeRange extents = select_extents(request.range, data_after);
+    FHV_TRY_VALUE(co_return, batch, co_await read_extent_data(*source.store, volume, extents));
+    local_data = std::move(batch.changes);
+    request.range.end = std::move(batch.next);
+    request.data_after = data_after;
+  }
+  const CallOptions options = request.data_after ? kCompareDataOptions : kCompareOptions;
+  Result<CompareIndexReply> remote = co_await source.transport->call(source.node_name, request, options);
   // Version 0.2 cannot compare, and a move between versions must still finish.
-  if (!remote && remote.error().code == ErrorCode::unsupported) co_return Comparison{addresses.end, true};
+  if (!remote && remote.error().code == ErrorCode::unsupported) co_return Comparison{addresses.end, Verdict::equal};
   if (!remote) {
     co_return make_error(ErrorCode::unreachable, "node {} did not compare its copy: {}", source.node_name,
                          remote.error().message);
@@ -109,7 +145,13 @@ Task<Result<Comparison>> compare_with_source(const RepairSource& source, Address
     co_return make_error(ErrorCode::unreachable, "node {} has deleted a snapshot since sequence {}", source.node_name,
                          request.range.through);
   remote->changed.push_back({remote->next, {.space = Address::Space::end}});
-  if (compute_index_digest(local.changes, remote->changed) == remote->digest) co_return Comparison{remote->next, true};
+  if (compute_index_digest(local.changes, remote->changed) == remote->digest) {
+    if (!remote->data_digest ||
+        co_await compute_data_digest(*source.store, local_data, *remote) == *remote->data_digest)
+      co_return Comparison{remote->next, Verdict::equal};
+    const bool is_readable = std::ranges::none_of(local_data, is_lost_extent);
+    co_return Comparison{remote->next, is_readable ? Verdict::different_data : Verdict::unreadable_local_data};
+  }
   // The local tail can replace omitted data too, and a new owner can still lack that tail.
   for (AddressRange& range : tail_ranges) {
     range.start = std::max(range.start, addresses.start);
@@ -117,24 +159,32 @@ Task<Result<Comparison>> compare_with_source(const RepairSource& source, Address
     co_return make_error(ErrorCode::unreachable, "node {} lacks mutations after sequence {}", source.node_name,
                          request.range.through);
   }
-  co_return Comparison{remote->next, false};
+  co_return Comparison{remote->next, Verdict::different_index};
 }
 
-Task<Result<Address>> repair_difference(const std::vector<RepairSource>& sources, AddressRange range) {
-  const VolumeId volume = sources.front().target.volume;
+void report_difference(const RepairSource& source, const Address& start) {
   log_message(LogLevel::error, "volume {:016x}: the copy differs from that on {} after {}; fetching the range again",
-              volume.value, sources.front().node_name, describe_address(range.start));
+              source.target.volume.value, source.node_name, describe_address(start));
   ++get_metric(MetricType::counter, "fhv_transfer_differences_total",
                "Ranges in which a new copy differed from its source.");
+}
+
+std::unexpected<Error> make_difference_error(const RepairSource& source, const Address& start) {
+  return make_error(ErrorCode::corrupt, "the copy differs from that on {} after {}", source.node_name,
+                    describe_address(start));
+}
+
+Task<Result<Address>> repair_difference(const std::vector<RepairSource>& sources, AddressRange range,
+                                        Sequence data_after) {
   bool is_repaired = false;
-  for (const RepairSource& source : sources) is_repaired |= (co_await repair_range(source, range)).has_value();
+  // If the sources differ, the data of the first one remains, since a move deletes that copy.
+  for (const RepairSource& source : sources | std::views::reverse)
+    is_repaired |= (co_await repair_range(source, range)).has_value();
   if (!is_repaired) co_return make_error(ErrorCode::unreachable, "no node supplied {}", describe_address(range.start));
-  Error error = make_error(ErrorCode::corrupt, "the copy differs from that on {} after {}", sources.front().node_name,
-                           describe_address(range.start))
-                    .error();
+  Error error = make_difference_error(sources.front(), range.start).error();
   for (const RepairSource& source : sources) {
-    Result<Comparison> comparison = co_await compare_with_source(source, range);
-    if (comparison && comparison->is_equal) co_return std::move(comparison->next);
+    Result<Comparison> comparison = co_await compare_with_source(source, range, data_after);
+    if (comparison && comparison->is_equal()) co_return std::move(comparison->next);
     if (!comparison && &source == &sources.front()) error = std::move(comparison.error());
   }
   co_return std::unexpected(std::move(error));
@@ -168,21 +218,44 @@ Result<CompareIndexReply> serve_index_comparison(Store& store, const CompareInde
   return reply;
 }
 
-Task<std::optional<Address>> match_index_prefix(RepairSource source, AddressRange range) {
-  Result<Comparison> comparison = co_await compare_with_source(source, std::move(range));
-  if (!comparison || !comparison->is_equal) co_return std::nullopt;
+Task<Result<CompareIndexReply>> serve_comparison(Store& store, CompareIndexRequest request,
+                                                 std::function<Status()> prepare) {
+  const auto serve_index = [&]() -> Result<CompareIndexReply> {
+    FHV_TRY(return, prepare());
+    return serve_index_comparison(store, request);
+  };
+  FHV_TRY_VALUE(co_return, listed, co_await run_cached_read(store, serve_index));
+  request.range.end = listed.next;
+  const ChangeRange extents = select_extents(request.range, request.data_after.value_or(0));
+  if (!request.data_after || extents.start >= extents.end) co_return listed;
+  FHV_TRY_VALUE(co_return, batch, co_await read_extent_data(store, request.target.volume, extents));
+  // The second listing includes what has changed during the read.
+  request.range.end = batch.next;
+  FHV_TRY_VALUE(co_return, reply, co_await run_cached_read(store, serve_index));
+  reply.lost = list_lost_ranges(batch.changes);
+  const std::vector<Change> data = select_live_parts(batch.changes, {{reply.next, {.space = Address::Space::end}}});
+  reply.data_digest = co_await compute_data_digest(store, data, reply);
+  co_return reply;
+}
+
+Task<std::optional<Address>> match_index_prefix(RepairSource source, AddressRange range, DataComparison data) {
+  Result<Comparison> comparison = co_await compare_with_source(source, std::move(range), data.after);
+  if (!comparison || !comparison->is_equal()) co_return std::nullopt;
   co_return std::move(comparison->next);
 }
 
-Task<Result<Address>> compare_index_chunk(std::vector<RepairSource>& sources, Address start) {
+Task<Result<Address>> compare_index_chunk(std::vector<RepairSource>& sources, Address start, DataComparison data) {
   FHV_CHECK(!sources.empty());
   const AddressRange range{std::move(start), {.space = Address::Space::end}};
   for (std::size_t attempt_count = 1;; ++attempt_count) {
-    Result<Comparison> comparison = co_await compare_with_source(sources.front(), range);
-    if (comparison && comparison->is_equal) co_return std::move(comparison->next);
+    Result<Comparison> comparison = co_await compare_with_source(sources.front(), range, data.after);
+    if (comparison && comparison->is_equal()) co_return std::move(comparison->next);
     if (comparison) {
+      if (comparison->verdict == Verdict::different_data && !data.may_repair)
+        co_return make_difference_error(sources.front(), range.start);
+      if (comparison->verdict != Verdict::unreadable_local_data) report_difference(sources.front(), range.start);
       const AddressRange different{range.start, comparison->next};
-      co_return co_await repair_difference(sources, different);
+      co_return co_await repair_difference(sources, different, data.after);
     }
     if (comparison.error().code != ErrorCode::unreachable || attempt_count == sources.size())
       co_return std::unexpected(std::move(comparison.error()));

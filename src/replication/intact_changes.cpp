@@ -135,6 +135,11 @@ std::vector<Change> select_live_parts(const std::vector<Change>& changes, std::v
   return parts;
 }
 
+std::optional<ChangeRange> find_omitted_range(const ChangeRange& range, const PullChangesReply& reply) {
+  if (reply.omitted_through == 0) return std::nullopt;
+  return ChangeRange{range.after, reply.omitted_through, reply.batch.next, {.key = reply.batch.next.key + '\0'}};
+}
+
 AddressRange get_address_range(const Operation& operation) {
   if (operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key)
     return {{.key = operation.key}, {.key = operation.key + '\0'}};

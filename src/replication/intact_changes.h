@@ -17,6 +17,8 @@ inline bool is_lost_extent(const Change& change) { return change.operation.type 
 std::vector<AddressRange> list_lost_ranges(const std::vector<Change>& changes);
 // Returns the parts of the keys and allocated extents of `changes` that lie outside `excluded`, without lost extents.
 std::vector<Change> select_live_parts(const std::vector<Change>& changes, std::vector<AddressRange> excluded);
+// Returns the versions of a key that `reply`, to a pull of `range`, has omitted.
+std::optional<ChangeRange> find_omitted_range(const ChangeRange& range, const PullChangesReply& reply);
 AddressRange make_address_range(const ExtentRange& range);
 AddressRange get_address_range(const Operation& operation);
 std::string describe_address(const Address& address);

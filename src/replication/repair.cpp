@@ -17,11 +17,19 @@ constexpr CallOptions kPullOptions{Channel::data, 10s};
 
 Task<Result<ChangeBatch>> pull_chunk(const RepairSource& source, ChangeRange range) {
   PullChangesRequest request{
-      .target = source.target, .range = std::move(range), .max_bytes = kChunkBytes, .accepts_lost_extents = true};
+      .target = source.target, .max_bytes = kChunkBytes, .accepts_lost_extents = true, .accepts_partial_key = true};
   if (source.quarantine_id) request.target.volume = source.quarantine_id;
-  FHV_TRY_VALUE(co_return, reply, co_await source.transport->call(source.node_name, request, kPullOptions));
-  FHV_TRY(co_return, verify_checksum(reply.checksum, compute_checksum(request.range, reply.batch), source.node_name));
-  co_return std::move(reply.batch);
+  ChangeBatch batch;
+  for (std::optional<ChangeRange> remainder = std::move(range); remainder;) {
+    request.range = std::move(*remainder);
+    FHV_TRY_VALUE(co_return, reply, co_await source.transport->call(source.node_name, request, kPullOptions));
+    FHV_TRY(co_return, verify_checksum(reply.checksum, compute_checksum(request.range, reply.batch), source.node_name));
+    remainder = find_omitted_range(request.range, reply);
+    std::ranges::move(reply.batch.changes, std::back_inserter(batch.changes));
+    batch.next = std::move(reply.batch.next);
+    batch.snapshots = std::move(reply.batch.snapshots);
+  }
+  co_return batch;
 }
 
 // Content that was deleted after `through` must not return, which its tombstone prevents only above the horizon.

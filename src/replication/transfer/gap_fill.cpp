@@ -240,14 +240,15 @@ Task<> GapFill::run_pull(Pipeline& pipeline, std::shared_ptr<Chunk> chunk) {
 
 Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
   const Member& source = worker.source.member;
-  while (!chunk->is_received() && chunk->worker == &worker) {
+  for (std::optional<ChangeRange> omitted; !chunk->is_received() && chunk->worker == &worker;) {
     const PullChangesRequest request{.target = get_target(job_, worker.source),
-                                     .range = get_source_range(chunk->range, worker.source),
+                                     .range = get_source_range(omitted.value_or(chunk->range), worker.source),
                                      .max_bytes = kMaxPullBytes,
                                      .may_stage = true,
                                      .accepts_lost_extents = !worker.source.origin,
                                      .accepts_packed_changes = true,
-                                     .is_repair = job_.is_repair};
+                                     .is_repair = job_.is_repair,
+                                     .accepts_partial_key = true};
     Result<PullChangesReply> reply = co_await engine_.transport_.call(source.name, request, kPullOptions);
     if (!reply && reply.error().code == ErrorCode::busy && may_follow_backfill(worker.source)) {
       worker.source.state = JobSource::State::backfilling;
@@ -263,6 +264,7 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
     if (chunk->worker != &worker) break;
     // Nothing suspends between this check and the payload's checksum, which the store checks as it writes.
     FHV_TRY(co_return, verify_checksum(reply->checksum, compute_checksum(request.range, reply->batch), source.name));
+    omitted = find_omitted_range(request.range, *reply);
     std::ranges::move(recovered, std::back_inserter(reply->batch.changes));
     PackedChanges changes = reply->payload_checksum
                                 ? PackedChanges{std::move(reply->batch), std::move(payload), *reply->payload_checksum}

@@ -27,6 +27,24 @@ std::vector<AddressRange> list_damaged_ranges(const ChangeRange& range, const Re
   return list_lost_ranges(batch->changes);
 }
 
+// Only the versions of its last key can take a batch of keys far beyond the requested size. This removes the oldest of
+// them, and returns PullChangesReply::omitted_through.
+Sequence omit_excess_versions(ChangeBatch& batch) {
+  std::size_t byte_count = 0;
+  for (auto change = batch.changes.begin(); change != batch.changes.end(); ++change) {
+    const Operation& operation = change->operation;
+    if (byte_count > kMaxPullBytes && operation.type == Operation::Type::put_key &&
+        operation.key == std::prev(change)->operation.key) {
+      const Sequence omitted_through = change->sequence;
+      batch.next = {.key = operation.key};
+      batch.changes.erase(change, batch.changes.end());
+      return omitted_through;
+    }
+    byte_count += get_payload_size(operation);
+  }
+  return 0;
+}
+
 }  // namespace
 
 Result<SplitChangesReply> TransferSource::serve_split(const SplitChangesRequest& request) {
@@ -97,6 +115,7 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
     FHV_TRY(co_return, check_copy());
   }
   if (!batch) co_return std::unexpected(std::move(batch.error()));
+  if (request.accepts_partial_key) reply.omitted_through = omit_excess_versions(*batch);
   reply.checksum = compute_checksum(range, *batch);
   reply.batch = std::move(*batch);
   const std::size_t inline_size = estimate_plain_size(reply.batch.changes);

@@ -30,7 +30,7 @@ TEST_F(DegradedRead, FailureIsNotFinalWhileTheSupersededCopyIsDown) {
   stop_node(configuration.mirror);
   replace_mirror();
   cluster->simulator.run_for(1s);
-  cluster->get_host(configuration.witness.name).get_store().set_full(true);  // It holds up the backfill.
+  cluster->network.set_link_rate(configuration.witness.name, 8 * kKiB);
   damage_block(configuration.owner, kBlockCount - 1);
   const Result<IoReply> reply = read_blocks(kBlockCount - 1, 1);
   ASSERT_FALSE(reply);

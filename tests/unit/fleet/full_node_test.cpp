@@ -32,6 +32,21 @@ TEST_F(FullNode, WriteSucceedsOnceTheMirrorHasRegainedItsSpace) {
   EXPECT_TRUE(try_write_block(kBlockCount + 1));
 }
 
+TEST_F(FullNode, OverwriteThatAllocatesOnANewMirrorNeedsFreeBytes) {
+  stop_node(configuration.witness);
+  cluster->get_host(configuration.witness.name).store_options.overwrite_bytes = kMiB;
+  start_node(configuration.witness);
+  cluster->simulator.run_for(1min);
+  stop_node(configuration.mirror);
+  write_block(0);
+  get_store(get_view().configuration.mirror).set_full(true);
+  ASSERT_EQ(get_view().configuration.mirror.id, configuration.witness.id);
+  write_block(1);  // The reply has the mirror's new figures.
+  const Result<IoReply> reply = try_write_block(2);
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::no_space);
+}
+
 TEST_F(FullNode, OwnerThatCannotRepairABlockHandsTheReadToTheMirror) {
   damage_block(configuration.owner, 3);
   get_store(configuration.owner).set_full(true);

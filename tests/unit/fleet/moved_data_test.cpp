@@ -164,6 +164,80 @@ TEST_F(MovedData, SeedWithABlockThatNoSourceHasIsRestarted) {
   EXPECT_EQ(caller->run_task(verify_volume(get_transport(), get_view().configuration)).value().difference, "");
 }
 
+TEST_F(MovedData, SeedWithWrongDataUnderValidChecksumsIsRepairedBeforeTheHandoff) {
+  const Member destination = find_unused_node();
+  send_verb("seed", destination);
+  alter_during_transfer(destination, [&] { alter_block(destination, 0, Operation::Type::write_extent); });
+  cluster->simulator.run_for(10s);
+  send_verb("handoff", configuration.owner);
+  expect_original_content();
+}
+
+TEST_F(MovedData, SeedGetsTheDataOfTheCopyThatItReplacesIfTheOtherOneDiffers) {
+  for (std::uint64_t index = 0; index < kBlockCount; ++index)
+    alter_block(configuration.mirror, index, Operation::Type::write_extent);
+  ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {"v0", find_unused_node().name})));
+  expect_original_content();
+}
+
+TEST_F(MovedData, ReturningNodeReadsOnlyTheDataThatItHasReceived) {
+  stop_node(configuration.mirror);
+  write_block(7);
+  write_block(8);
+  Sequence lowest_after = kHead;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) -> ReplyObserver {
+    if (call.method == std::to_underlying(Method::compare_index))
+      lowest_after = std::min(lowest_after, decode<CompareIndexRequest>(call.body)->data_after.value_or(kHead));
+    return {};
+  });
+  start_node(configuration.mirror);
+  expect_original_content();
+  cluster->network.set_call_observer({});
+  EXPECT_GE(lowest_after, kBlockCount - 1);
+  EXPECT_LE(lowest_after, kBlockCount);
+}
+
+TEST_F(MovedData, SupersededCopyIsKeptWhileTheNewMirrorHasWrongDataUnderValidChecksums) {
+  stop_node(configuration.mirror);
+  replace_mirror();
+  cluster->simulator.run_for(5min);
+  alter_block(get_view().configuration.mirror, 70, Operation::Type::write_extent);
+  start_node(configuration.mirror);
+  const std::vector<NodeEntry> entries = select_nodes(get_transport(), "", {configuration.mirror.name}).value();
+  caller->run_task(set_intent(get_transport(), entries, {.is_cordoned = true}));
+  cluster->simulator.run_for(5min);
+  EXPECT_TRUE(has_data(configuration.mirror));
+  EXPECT_TRUE(get_view().damage.starts_with("the copies differ")) << get_view().damage;
+  write_block(70);
+  cluster->simulator.run_for(5min);
+  EXPECT_FALSE(has_data(configuration.mirror));
+}
+
+TEST_F(MovedData, KeyWhoseVersionsExceedTheLargestPullIsMoved) {
+  constexpr Sequence kVersionCount = 44;
+  std::vector<Sequence> snapshots;
+  std::vector<Change> versions;
+  for (Sequence stamp = 1; stamp <= kVersionCount; ++stamp) {
+    snapshots.push_back(stamp);
+    versions.push_back(
+        {stamp, {.key = "large", .data = Bytes::copy_from(std::string(kMaxValueSize, static_cast<char>(stamp)))}});
+  }
+  for (const Member& copy : {configuration.owner, configuration.mirror}) {
+    SimulatedHost& host = cluster->get_host(copy.name);
+    const ProcessContext context(host.get_process());
+    host.get_store().merge_snapshots(configuration.volume, {kVersionCount, snapshots});
+    std::ignore = host.get_store().merge(configuration.volume, versions);
+  }
+  cluster->simulator.run_for(1s);
+  const Member destination = find_unused_node();
+  send_verb("seed", destination);
+  cluster->simulator.run_for(20s);
+  ASSERT_NO_FATAL_FAILURE(send_verb("handoff", configuration.owner));
+  Store& store = cluster->get_host(destination.name).get_store();
+  for (const auto& [stamp, operation] : versions)
+    EXPECT_TRUE(store.get_value({configuration.volume, stamp}, "large").value() == operation.data) << stamp;
+}
+
 TEST_F(MovedData, SupersededCopyIsKeptWhileTheNewMirrorDiffersFromTheOwner) {
   stop_node(configuration.mirror);
   replace_mirror();

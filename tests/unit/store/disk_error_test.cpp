@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "crash_fixture.h"
+#include "replication/intact_changes.h"
 
 namespace fhv {
 namespace {
@@ -62,6 +63,39 @@ TEST_F(DiskErrorTest, AnOutageDuringCollectionLosesNothing) {
     ASSERT_EQ(run_round(2000), EXIT_SUCCESS) << read_worker_log();
   }
   expect_recovery();
+}
+
+class BadRangeWorker : public CrashWorker {};
+
+TEST_F(BadRangeWorker, DISABLED_FindsUnreadableSectors) {
+  open_store();
+  const Bytes data = make_random_bytes(64 * kKiB);
+  commit({make_write(0, data)});
+  sync_store();
+  history_->phase = History::Phase::verifying;
+  std::uint64_t position = 0, lost_bytes = 0, batch_count = 0;
+  for (ChangeRange range; position < data.size(); ++batch_count) {
+    const ChangeBatch batch = loop_.run(read_intact_changes(*store_, kVolume, range, kMiB)).value();
+    for (const auto& [stamp, operation] : batch.changes) {
+      ASSERT_EQ(operation.offset, position);
+      EXPECT_TRUE(operation.data == data.slice(position, operation.data.size()));
+      position += operation.data.size() + operation.length;
+      lost_bytes += operation.length;
+    }
+    range.start = batch.next;
+  }
+  EXPECT_NEAR(lost_bytes, 16 * kKiB, kKiB);
+  // The retries of four blocks take longer than one batch may.
+  EXPECT_GT(batch_count, 1);
+}
+
+TEST_F(DiskErrorTest, AnUnreadableRangeIsReportedInBatchesOfBoundedTime) {
+  file_system_.set_read_policy([&](std::string_view name, std::uint64_t offset, std::uint64_t size) {
+    const bool is_hit = is_segment(name) && offset < 32 * kKiB && offset + size > 16 * kKiB;
+    return history_.phase == History::Phase::verifying && is_hit ? EIO : 0;
+  });
+  EXPECT_EQ(run_worker("FindsUnreadableSectors", [](const Request&) { return Response(); }), EXIT_SUCCESS)
+      << read_worker_log();
 }
 
 TEST_F(DiskErrorTest, ShortAndInterruptedWritesAreContinued) {

@@ -65,11 +65,12 @@ TEST_F(SnapshotTest, ReadOfADeletedSnapshotFailsAtOnce) {
 }
 
 TEST_F(SnapshotTest, TombstoneExpiresOnlyOnceNoSnapshotIsBelowIt) {
+  constexpr std::uint64_t kObject = 1;  // A file's. A disk's tombstones also mark its changes.
   open_store();
-  commit({make_write(0, make_random_bytes(kBlockSize)), make_put("old", {})});
+  commit({make_write(0, make_random_bytes(kBlockSize), kObject), make_put("old", {})});
   const Sequence first = add_snapshot();
-  commit({make_write(2 * kBlockSize, make_random_bytes(kBlockSize)), make_put("new", {})});
-  commit({make_punch({0, 0, kBlockSize}), make_punch({0, 2 * kBlockSize, kBlockSize}), make_delete("old"),
+  commit({make_write(2 * kBlockSize, make_random_bytes(kBlockSize), kObject), make_put("new", {})});
+  commit({make_punch({kObject, 0, kBlockSize}), make_punch({kObject, 2 * kBlockSize, kBlockSize}), make_delete("old"),
           make_delete("new")});
   const Sequence second = add_snapshot();
   store_->raise_tombstone_horizon(kVolume, second);
@@ -77,10 +78,10 @@ TEST_F(SnapshotTest, TombstoneExpiresOnlyOnceNoSnapshotIsBelowIt) {
   sync_store();
   open_store();
   run_for(10 * options_.maintenance_interval);
-  EXPECT_TRUE(read_snapshot(second, {0, 0, kBlockSize}).value() == Bytes::allocate_zeroed(kBlockSize));
+  EXPECT_TRUE(read_snapshot(second, {kObject, 0, kBlockSize}).value() == Bytes::allocate_zeroed(kBlockSize));
   EXPECT_FALSE(store_->get_value({kVolume, second}, "old").value());
-  EXPECT_TRUE(encode(list_changed_extents(*store_, {kVolume, second}, {0, 0, kMiB}, first, 9).value()) ==
-              encode(std::vector<ExtentRange>{{0, 0, kBlockSize}}));
+  EXPECT_TRUE(encode(list_changed_extents(*store_, {kVolume, second}, {kObject, 0, kMiB}, first, 9).value()) ==
+              encode(std::vector<ExtentRange>{{kObject, 0, kBlockSize}}));
   remove_snapshot(first);
   EXPECT_TRUE(wait_until([&] { return count_tombstones() == 0; }));
 }
