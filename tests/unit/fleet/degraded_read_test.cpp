@@ -27,10 +27,10 @@ TEST_F(DegradedRead, NodeInMaintenanceSuppliesTheBlock) {
 }
 
 TEST_F(DegradedRead, FailureIsNotFinalWhileTheSupersededCopyIsDown) {
+  cluster->network.set_link_rate(configuration.witness.name, 8 * kKiB);
   stop_node(configuration.mirror);
   replace_mirror();
   cluster->simulator.run_for(1s);
-  cluster->network.set_link_rate(configuration.witness.name, 8 * kKiB);
   damage_block(configuration.owner, kBlockCount - 1);
   const Result<IoReply> reply = read_blocks(kBlockCount - 1, 1);
   ASSERT_FALSE(reply);

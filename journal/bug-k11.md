@@ -1,0 +1,23 @@
+# A new copy with wrong data under valid checksums passed its comparison
+
+**Status:** fixed.
+
+**Found by:** a model-run review of the source and the journal.
+
+**Symptom:** After a simulated fault changed a block of a seed, the move finished, the source was deleted, and reads returned
+the wrong block.
+
+**Cause:** The comparison read only the indexes (end-to-end-checks.md).
+
+**Fix:** Both nodes now read their extent data, 2 MiB at a time, and compare a hash of it without the ranges that have
+changed since or that the source has lost. A seed that differs fetches the range again, from the copy that it replaces last.
+A backfilled mirror that differs from the owner is reported, and the superseded copy is kept. A node that takes its role back
+reads only the stamps that it has received. Writes that arrive after their range was compared have only the checksums of the
+transfer.
+
+**Cost:** A move reads its data once more on the source and on the destination, and so does a backfill before the superseded
+copy is deleted. The handoff is later, and no longer. The effect on drain times was not measured. `CompareIndexRequest` and
+its reply have appended fields; with a source of version 0.3, only the indexes are compared.
+
+**Test:** `MovedData.*UnderValidChecksums*`, `MovedData.SeedGetsTheDataOfTheCopyThatItReplacesIfTheOtherOneDiffers` and
+`MovedData.ReturningNodeReadsOnlyTheDataThatItHasReceived`.

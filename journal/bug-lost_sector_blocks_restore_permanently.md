@@ -1,0 +1,18 @@
+# One lost sector of a snapshot blocked its restore for good
+
+**Status:** fixed.
+
+**Found by:** model-run testing of the operator's tools.
+
+**Symptom:** The restore of the only snapshot, or the rollback of an import, stopped at a sector that both copies had lost.
+The disk refused all I/O.
+
+**Cause:** `copy_difference` could not pass a `corrupt` read.
+
+**Fix:** It bisects the step down to the sector, and writes a lost extent there, whose reads fail until it is overwritten. A
+read is `corrupt` only if no node that may hold the data failed to answer.
+
+**Cost:** A mutation can hold `lose_extent`. Such a restore replaces a readable sector of the current content with an
+unreadable one.
+
+**Test:** `BlockedRestore.SectorThatBothCopiesHaveLostStaysLostAndTheRestIsRestored`.
