@@ -199,7 +199,8 @@ class StorageDaemon:
         self.export_path = cluster.root / "guest.socket"
         self.process = subprocess.Popen(
             ["qemu-storage-daemon", "--chardev", "stdio,id=monitor", "--monitor", "chardev=monitor",
-             "--blockdev", f"driver=nbd,node-name=root,server.type=unix,server.path={gateway_path},export=vm1-root",
+             "--blockdev", f"driver=nbd,node-name=root-nbd,server.type=unix,server.path={gateway_path},export=vm1-root",
+             "--blockdev", "driver=raw,node-name=root,file=root-nbd",
              "--nbd-server", f"addr.type=unix,addr.path={self.export_path}",
              "--export", "type=nbd,id=guest,node-name=root,name=guest,writable=on"],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
@@ -217,7 +218,7 @@ class StorageDaemon:
 def test_runbook_converts_a_running_disk(cluster):
     runbook = (REPOSITORY / "docs/shards.md").read_text().partition("## Converting a whole disk")[2]
     gateway_path = cluster.root / "nbd.socket"
-    add_target, start_mirror, query_jobs, complete_mirror, close_source = (
+    add_export, add_target, start_mirror, query_jobs, complete_mirror, close_source, close_export = (
         json.loads(text.replace("/run/fhv-nbd/socket", str(gateway_path)))
         for text in re.findall(r"^qmp '(\{.*?\})'", runbook, re.MULTILINE | re.DOTALL))
     create_target, delete_source = (line.split() for line in re.findall(r"^fhv ([^#\n]*)", runbook, re.MULTILINE))
@@ -239,12 +240,14 @@ def test_runbook_converts_a_running_disk(cluster):
 
     write_blocks()
     cluster.run(*create_target)
+    daemon.execute_command(add_export)
     daemon.execute_command(add_target)
     daemon.execute_command(start_mirror)
     wait_until(lambda: write_blocks()[0]["ready"], "the mirror", timeout=300)
     daemon.execute_command(complete_mirror)
     wait_until(lambda: not write_blocks(), "the switch")
     daemon.execute_command(close_source)
+    daemon.execute_command(close_export)
     cluster.run(*delete_source)
     write_blocks()
 
