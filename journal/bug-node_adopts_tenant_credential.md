@@ -13,3 +13,4 @@
 **Cost:** Lowering the role of a gateway needs its restart.
 
 **Test:** `test_node_keeps_its_credential_when_a_tenant_credential_replaces_it` in tests/integration/test_cluster_files.py.
+The original case issues a credential for an absent volume, which now needs `--volume-name`.

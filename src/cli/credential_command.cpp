@@ -6,28 +6,62 @@
 #include "base/try.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "fleet/feature_level.h"
 #include "fleet/file_comparison.h"
+#include "fleet/scan.h"
+#include "ownership/shards.h"
 #include "rpc/cluster_secret.h"
 #include "rpc/credential.h"
 
 namespace fhv {
 namespace {
 
-Status create_credential(const Arguments& arguments) {
+// Yields the entries of a grant that cover the current volumes with `names`.
+Task<Result<std::vector<std::string>>> bind_volume_names(Transport& transport, std::vector<std::string> names) {
+  if (names.empty()) co_return names;
+  const FleetView view = co_await scan_fleet(transport, {.names = names, .waits_for_all = true});
+  FHV_TRY(co_return,
+          require_feature_level(view.nodes, FeatureLevel::strict_fencing, "--volume, unlike --volume-name,"));
+  std::map<std::string_view, VolumeId> ids;
+  for (const VolumeView* volume : list_live_volumes(view)) {
+    const Configuration& configuration = volume->configuration;
+    if (has_parent(configuration.properties)) continue;
+    // An outdated record of a deleted volume can share the name, and is then `unknown`.
+    VolumeId& id = ids[configuration.properties.name];
+    if (!id || volume->state != VolumeState::unknown) id = configuration.volume;
+  }
+  for (std::string& name : names) {
+    if (!ids.contains(name)) {
+      co_return make_error(ErrorCode::not_found,
+                           "no reachable volume is named {:?}: create it first, or pass --volume-name to cover every "
+                           "volume that ever has this name",
+                           name);
+    }
+    name = bind_volume_name(name, ids.at(name));
+  }
+  co_return names;
+}
+
+Task<Status> create_credential(const Arguments& arguments, Transport& transport) {
   const std::string name = arguments.get_text("NAME");
   const std::string directory = arguments.get_text("--output");
-  const std::vector<std::string>& volumes = arguments.get_list("--volume");
   const bool is_operator = arguments.has_value("--operator");
-  if (is_operator != volumes.empty())
-    return make_error(ErrorCode::invalid_argument, "pass either --volume or --operator");
-  const Grant grant{is_operator ? Identity::Role::administrator : Identity::Role::tenant, name, volumes};
-  FHV_TRY(return, issue_credential(arguments.cluster_directory, grant, directory));
+  std::vector<std::string> volumes = arguments.get_list("--volume");
+  const std::vector<std::string>& unbound_names = arguments.get_list("--volume-name");
+  if (is_operator != (volumes.empty() && unbound_names.empty()))
+    co_return make_error(ErrorCode::invalid_argument, "pass either --volume or --operator");
+  FHV_TRY(co_return, load_administrator_credential(arguments.cluster_directory));
+  FHV_TRY_VALUE(co_return, bound_names, co_await bind_volume_names(transport, volumes));
+  Grant grant{is_operator ? Identity::Role::administrator : Identity::Role::tenant, name, std::move(bound_names)};
+  std::ranges::copy(unbound_names, std::back_inserter(grant.volumes));
+  std::ranges::copy(unbound_names, std::back_inserter(volumes));
+  FHV_TRY(co_return, issue_credential(arguments.cluster_directory, grant, directory));
   print_result(
       arguments.is_json,
       {{"name", name}, {"role", is_operator ? "operator" : "tenant"}, {"volumes", volumes}, {"directory", directory}},
       fmt::format("Wrote credential {} for {} to {}. Use that directory as --cluster.", name,
                   is_operator ? "an operator" : fmt::to_string(fmt::join(volumes, ", ")), directory));
-  return {};
+  co_return Status();
 }
 
 Status run_revoke(const Arguments& arguments) {
@@ -37,6 +71,12 @@ Status run_revoke(const Arguments& arguments) {
   }
   FHV_TRY_VALUE(return, lock, lock_cluster_directory(arguments.cluster_directory));
   FHV_TRY(return, revoke_credential(arguments.cluster_directory, name));
+  if (!arguments.has_value("--force") && !is_issued_name(arguments.cluster_directory, name)) {
+    return make_error(ErrorCode::unknown,
+                      "the name {:?} is now revoked, but '{}' has no record of issuing it: check its spelling; for a "
+                      "credential from another directory or from version 0.3 or earlier, pass --force",
+                      name, arguments.cluster_directory.string());
+  }
   print_result(arguments.is_json, {{"name", name}, {"revoked", true}},
                fmt::format("Revoked {}. Each node refuses it once it has the updated {}: see 'fhv cluster check'.",
                            name, kCredentialFileName));
@@ -118,18 +158,24 @@ const CommandRegistration kCreate({
     .summary = "Write a cluster directory with a revocable credential for a tenant or an operator",
     .parameters =
         {{.name = "NAME", .help = "The holder, such as a hypervisor's host name", .is_required = true},
-         {.name = "--volume", .help = "A volume on which the tenant may do I/O", .is_repeated = true},
+         {.name = "--volume", .help = "An existing volume on which the tenant may do I/O", .is_repeated = true},
+         {.name = "--volume-name",
+          .help = "Like --volume, for every volume that ever has this name",
+          .is_repeated = true},
          {.name = "--operator",
           .help = "Allow every request, but not issuing credentials or running a node",
           .type = ValueType::flag},
          {.name = "--output", .help = "The directory to write", .type = ValueType::path, .is_required = true}},
-    .run = create_credential,
+    .run = run_with_transport<create_credential>,
 });
 
 const CommandRegistration kRevoke({
     .name = "credential revoke",
     .summary = "Refuse every tenant's and operator's credential with a name",
-    .parameters = {{.name = "NAME", .help = "The name given to 'credential create'", .is_required = true}},
+    .parameters = {{.name = "NAME", .help = "The name given to 'credential create'", .is_required = true},
+                   {.name = "--force",
+                    .help = "Accept a name that this directory has no record of issuing",
+                    .type = ValueType::flag}},
     .run = run_revoke,
 });
 

@@ -23,7 +23,8 @@ std::unexpected<Error> deny_access(const Identity& identity) {
 }
 
 Status check_access(const Identity& identity, const Volume& volume) {
-  if (!identity.may_access(volume.get_root_name())) return deny_access(identity);
+  if (!identity.may_access(volume.get_root_name(), get_root_id(volume.get_configuration())))
+    return deny_access(identity);
   return check_volume_support(identity, volume.get_configuration().properties);
 }
 
@@ -91,10 +92,11 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
 }
 
 // Among records with one name, a live one is preferred, then one of which this node is a member, then the newest.
-Volume* find_best_record(HandlerContext& context, const std::string& name) {
+Volume* find_best_record(HandlerContext& context, const std::string& name, const Identity& identity) {
   std::vector<VolumeStatus> matches = context.volumes.list_by_name(name);
   std::erase_if(matches, [&](const VolumeStatus& status) {
-    return has_parent(status.configuration.properties) || status.configuration.properties.name != name;
+    return has_parent(status.configuration.properties) || status.configuration.properties.name != name ||
+           !identity.may_access(name, status.configuration.volume);
   });
   const auto best = std::ranges::max_element(matches, {}, [](const VolumeStatus& status) {
     const Configuration& configuration = status.configuration;
@@ -107,7 +109,7 @@ Volume* find_best_record(HandlerContext& context, const std::string& name) {
 Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest request, const Identity& identity) {
   if (!request.volume && !identity.may_access(request.name)) co_return deny_access(identity);
   Volume* volume =
-      request.volume ? context.volumes.find_volume(request.volume) : find_best_record(context, request.name);
+      request.volume ? context.volumes.find_volume(request.volume) : find_best_record(context, request.name, identity);
   if (volume == nullptr) {
     auto absence = make_error(
         ErrorCode::not_found, "node {} has no record of volume {:?}", context.node.self.name,
@@ -115,7 +117,8 @@ Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest 
     const VolumeStatus detail{.node = context.node.self,
                               .may_lack_records = !request.volume && context.node.may_lack_records,
                               .banned_nodes = context.node.intent.banned_nodes};
-    if (detail.may_lack_records || !detail.banned_nodes.empty()) absence.error().detail = encode(detail);
+    if (request.volume || detail.may_lack_records || !detail.banned_nodes.empty())
+      absence.error().detail = encode(detail);
     co_return absence;
   }
   FHV_TRY(co_return, check_access(identity, *volume));

@@ -97,7 +97,11 @@ Task<Result<NameIndexReply>> Registrar::handle_query(QueryNamesRequest request, 
   for (const NameEntry* entry : list_hash_matches(tenant_hashes_, request.tenant)) {
     if (entry->tenant == request.tenant) reply.entries.push_back(*entry);
   }
-  std::erase_if(reply.entries, [&](const NameEntry& entry) { return updated_ids.contains(entry.volume); });
+  std::erase_if(reply.entries, [&](const NameEntry& entry) {
+    const auto is_covered = [&](const std::string& name) { return identity.may_access(name, entry.volume); };
+    return updated_ids.contains(entry.volume) ||
+           (!request.names.empty() && std::ranges::none_of(request.names, is_covered));
+  });
   if (!request.updates.empty()) co_await store_.sync();
   co_return reply;
 }

@@ -103,6 +103,11 @@ std::unexpected<Error> refuse_role(const std::filesystem::path& directory, const
                     directory.string(), get_role_name(credential), credential.grant.name, required);
 }
 
+// A name can have any characters, so its digest names the file.
+std::filesystem::path get_issue_record_path(const std::filesystem::path& cluster_directory, const std::string& name) {
+  return cluster_directory / "issued" / format_secret(compute_digest(name));
+}
+
 Status prepare_output_directory(const std::filesystem::path& directory) {
   std::error_code error;
   if (!std::filesystem::exists(directory / kCredentialFileName, error)) return create_directory_tree(directory);
@@ -181,8 +186,16 @@ Status issue_credential(const std::filesystem::path& cluster_directory, Grant gr
   if (Status status = validate_grant(credential.grant); !status) return status;
   bind_to_root_key(credential, *find_root_key(*issuer, issuer->reference.root_key_id));
   if (Status status = prepare_output_directory(output_directory); !status) return status;
+  const std::filesystem::path record_path = get_issue_record_path(cluster_directory, credential.grant.name);
+  FHV_TRY(return, create_directory_tree(record_path.parent_path()));
+  FHV_TRY(return, write_file_atomically(record_path, credential.grant.name + '\n', kSecretMode));
   if (Status status = save_inventory(output_directory, *inventory); !status) return status;
   return save_credential(output_directory, credential);
+}
+
+bool is_issued_name(const std::filesystem::path& cluster_directory, const std::string& name) {
+  std::error_code error;
+  return std::filesystem::exists(get_issue_record_path(cluster_directory, name), error);
 }
 
 Status revoke_credential(const std::filesystem::path& cluster_directory, const std::string& name) {

@@ -59,6 +59,8 @@ Result<Credential> load_administrator_credential(const std::filesystem::path& cl
 // issued credential there, but never the administrator's.
 Status issue_credential(const std::filesystem::path& cluster_directory, Grant grant,
                         const std::filesystem::path& output_directory);
+// True if issue_credential has recorded `name` in this directory, which it does since version 0.4.0.
+bool is_issued_name(const std::filesystem::path& cluster_directory, const std::string& name);
 // Makes nodes that read this directory refuse every issued credential with `name`.
 Status revoke_credential(const std::filesystem::path& cluster_directory, const std::string& name);
 

@@ -1,6 +1,17 @@
 #include "rpc/transport.h"
 
 namespace fhv {
+
+// No volume name has an '@'.
+std::string bind_volume_name(std::string_view name, VolumeId id) { return fmt::format("{}@{:016x}", name, id.value); }
+
+bool Identity::may_access(std::string_view volume_name, VolumeId id) const {
+  return role == Role::administrator || std::ranges::any_of(volumes, [&](std::string_view granted) {
+           if (!granted.starts_with(volume_name)) return false;
+           if (granted.size() == volume_name.size()) return true;
+           return granted[volume_name.size()] == '@' && (!id || granted == bind_volume_name(volume_name, id));
+         });
+}
 namespace {
 
 Task<Result<ByteChain>> reject_request(std::unexpected<Error> error) { co_return error; }

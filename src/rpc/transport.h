@@ -52,13 +52,15 @@ struct Identity {
   enum class Role : std::uint8_t { tenant, administrator };  // Nodes and orchestrators are administrators.
   Role role = Role::tenant;
   std::string name;
-  std::vector<std::string> volumes;            // The volume names that a tenant may locate and use for I/O.
+  std::vector<std::string> volumes;  // What a tenant may locate and use for I/O: names, or results of bind_volume_name.
   FeatureLevel feature_level = kFeatureLevel;  // Of the calling program.
 
-  bool may_access(const std::string& volume_name) const {
-    return role == Role::administrator || std::ranges::find(volumes, volume_name) != volumes.end();
-  }
+  // Without `id`, true if the credential may cover some volume with that name.
+  bool may_access(std::string_view volume_name, VolumeId id = {}) const;
 };
+
+// Returns the element of Identity::volumes that covers only the volume `id`, and no later one with its name.
+std::string bind_volume_name(std::string_view name, VolumeId id);
 
 // Identifies the contents of cluster.toml and credential.toml, whatever their formatting.
 struct ClusterFileDigests {

@@ -31,7 +31,7 @@ def create_stale_directory(cluster, *missing_names):
 
 def test_tenant_follows_a_drain_to_a_node_that_its_inventory_lacks(cluster):
     directory = cluster.root / "tenant"
-    volume_options = [word for name in ("busy-0", "busy-1", "idle-0", "idle-1") for word in ("--volume", name)]
+    volume_options = [word for name in ("busy-0", "busy-1", "idle-0", "idle-1") for word in ("--volume-name", name)]
     cluster.run("credential", "create", "tenant", *volume_options, "--output", directory)
     write_stale_inventory(cluster, directory, "n3")
     with run_pinned_volumes(cluster, "--cluster", directory) as writers:

@@ -43,7 +43,7 @@ def test_check_reports_a_file_that_a_node_ignores(cluster):
 def test_node_keeps_its_credential_when_a_tenant_credential_replaces_it(cluster):
     cluster.create_volume("disk", owner="n0", mirror="n1")
     workstation = create_workstation(cluster)
-    cluster.run("credential", "create", "tenant", "--volume", "other", "--output", cluster.root / "tenant")
+    cluster.run("credential", "create", "tenant", "--volume", "disk", "--output", cluster.root / "tenant")
     replace_node_file(cluster, cluster.root / "tenant" / "credential.toml")
     try:
         cluster.run("cluster", "check", "--cluster", workstation, expected_status=1)
