@@ -495,6 +495,14 @@ class BatchCreator {
                  {ErrorCode::unknown, "the bucket exists, but may not be listed yet: " + recorded.error().message});
   }
 
+  static bool has_only_former_members(const VolumeView& volume) {
+    return volume.configuration.generation > 0 && !volume.configuration.is_deleted &&
+           std::ranges::all_of(volume.records, [&](const RecordSummary& record) {
+             return record.state == LocalState::superseded && !record.has_data &&
+                    find_role(volume.configuration, record.node.id) == Role::none;
+           });
+  }
+
   // Fails each item whose name a node reports for another volume or claim.
   Task<FleetView> find_conflicts(Items items, ScanOptions options) {
     std::unordered_map<std::string_view, Item*> items_by_name;
@@ -505,7 +513,11 @@ class BatchCreator {
         options.required_nodes.insert({requested.owner_name, requested.mirror_name});
       items_by_name.emplace(item->spec->properties.name, item);
     }
+    const bool may_use_index = options.relies_on_name_index || roster_.epoch != 0;
     FleetView view = co_await scan_fleet(transport_, std::move(options));
+    // Former members do not hear of a deletion, so the index decides whether such a volume still exists.
+    if (may_use_index && view.nodes.get_name_index_status().chosen_epoch != 0)
+      std::erase_if(view.volumes, [](const auto& entry) { return has_only_former_members(entry.second); });
     for (const auto& [id, volume] : view.volumes) {
       const auto found = items_by_name.find(get_original_name(volume.configuration.properties.name));
       if (found == items_by_name.end() || volume.configuration.is_deleted) continue;

@@ -353,15 +353,21 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
                        configuration.generation, configuration.properties.name);
 }
 
+bool is_lost(const LocatedVolume& located) { return find_lost_volume_record(located) != nullptr; }
+
+Task<Status> delete_unreported_volume(Transport& transport, std::string name, std::string initiator, Error absence) {
+  FHV_TRY_VALUE(co_return, is_released, co_await release_lost_name(transport, name));
+  const Status deleted = co_await delete_rootless_shards(transport, name, initiator, std::move(absence));
+  if (deleted || !is_released) co_return deleted;
+  if (deleted.error().code == ErrorCode::not_found) co_return Status();
+  co_return make_partial_failure(deleted.error(), fmt::format("the name '{}' is free, but shards remain", name));
+}
+
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id,
                            bool deletes_snapshots) {
   Result<LocatedVolume> located = co_await find_volume(transport, name);
   if (!located && located.error().code == ErrorCode::not_found && !expected_id) {
-    FHV_TRY_VALUE(co_return, is_released, co_await release_lost_name(transport, name));
-    const Status deleted = co_await delete_rootless_shards(transport, name, initiator, std::move(located.error()));
-    if (deleted || !is_released) co_return deleted;
-    if (deleted.error().code == ErrorCode::not_found) co_return Status();
-    co_return make_partial_failure(deleted.error(), fmt::format("the name '{}' is free, but shards remain", name));
+    co_return co_await delete_unreported_volume(transport, name, initiator, std::move(located.error()));
   }
   if (!located) co_return std::unexpected(std::move(located.error()));
   if (expected_id && located->id != expected_id) co_return make_error(ErrorCode::not_found, "the volume was replaced");

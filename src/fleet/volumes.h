@@ -78,6 +78,10 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
 // `deletes_snapshots`, it fails with `busy` if the volume has any.
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id = {},
                            bool deletes_snapshots = false);
+// The part of that for a name that find_volume did not find. Yields `absence` if there is nothing to delete.
+Task<Status> delete_unreported_volume(Transport& transport, std::string name, std::string initiator, Error absence);
+// True if both copies are retired.
+bool is_lost(const LocatedVolume& located);
 
 struct PropertyChange {
   std::optional<std::uint64_t> size_bytes;

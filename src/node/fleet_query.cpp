@@ -1,6 +1,7 @@
 #include "node/fleet_query.h"
 
 #include "base/log.h"
+#include "placement/topology.h"
 #include "protocol/client_messages.h"
 #include "rpc/node_directory.h"
 
@@ -8,12 +9,27 @@ namespace fhv {
 namespace {
 
 constexpr CallOptions kQueryCall{.timeout = 2s};
-// A later generation has three records, and the disk that revived this one may have lost one of them.
-constexpr std::size_t kMaxUnresponsiveNodeCount = 1;
+// A later generation has records on three hosts, and the disk that revived this one may have lost one of them.
+constexpr std::size_t kMaxUnresponsiveHostCount = 1;
 // Each volume has a query of its own, so in a large fleet it reads only a random sample of the inventories.
 constexpr std::size_t kInventorySampleSize = 16;
 
 using Names = std::vector<std::string>;
+
+// A node that the inventory lacks is a host of its own.
+std::size_t count_hosts(Transport& transport, const Names& names) {
+  const Topology topology(transport.list_nodes());
+  std::set<std::size_t> host_indexes;
+  std::size_t unlisted_count = 0;
+  for (const std::string& name : names) {
+    if (const std::optional<Location> location = topology.find_location(name)) {
+      host_indexes.insert(location->host_index);
+    } else {
+      ++unlisted_count;
+    }
+  }
+  return host_indexes.size() + unlisted_count;
+}
 
 class FleetQuery {
  public:
@@ -28,9 +44,10 @@ class FleetQuery {
         return std::ranges::count(node_.intent.vacant_names, name) == 0;
       });
       if (missing == unresponsive_names.end() || is_sufficient(unresponsive_names)) co_return;
-      log_message(LogLevel::warning,
-                  "volume '{}': {} unresponsive nodes may know a successor of generation {}, such as {}",
-                  volume_.get_name(), unresponsive_names.size(), volume_.get_configuration().generation, *missing);
+      log_message(
+          LogLevel::warning,
+          "volume '{}': {} unresponsive nodes may know a successor of generation {}, such as {}: start or retire them",
+          volume_.get_name(), unresponsive_names.size(), volume_.get_configuration().generation, *missing);
       co_await sleep_for(backoff.draw_delay());
     }
   }
@@ -106,7 +123,7 @@ Task<> query_fleet_for_successor(Volume& volume, std::set<std::string> answered_
   FleetQuery query(volume, std::move(answered_names));
   // A retirement scans the fleet and informs this node first.
   co_await query.query_until([&](const Names& unresponsive_names) {
-    return unresponsive_names.size() <= kMaxUnresponsiveNodeCount ||
+    return count_hosts(volume.get_node().transport, unresponsive_names) <= kMaxUnresponsiveHostCount ||
            volume.get_node().intent.retired_nodes.size() > initial_retired_count;
   });
 }

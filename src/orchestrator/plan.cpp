@@ -36,8 +36,10 @@ VerbRequest make_abort(const VolumeView& volume) {
 Planner::Planner(const PlanInput& input)
     : input_(input), placement_(input.view.nodes, input.draining_nodes), maintenance_nodes_(input.maintenance_nodes) {
   for (const NodeView& node : input.view.nodes) {
-    if (node.status)
-      retired_nodes_.insert(node.status->intent.retired_nodes.begin(), node.status->intent.retired_nodes.end());
+    if (!node.status) continue;
+    const NodeIntent& intent = node.status->intent;
+    retired_nodes_.insert(intent.retired_nodes.begin(), intent.retired_nodes.end());
+    retired_nodes_.insert(intent.excluded_nodes.begin(), intent.excluded_nodes.end());
   }
   for (const auto& [id, volume] : input.view.volumes) {
     const Configuration& configuration = volume.configuration;
@@ -140,7 +142,7 @@ bool Planner::is_drain_limited() const {
 Duration Planner::get_unresponsive_duration(const Member& member) const {
   const NodeView* node = input_.view.nodes.find_node(member.name);
   if (node == nullptr) return Duration::max();
-  if (retired_nodes_.contains(member.id)) return Duration::max();
+  if (node->is_retired || retired_nodes_.contains(member.id)) return Duration::max();
   if (node->status) return node->status->node.id == member.id ? Duration() : Duration::max();
   const auto found = input_.unresponsive_durations.find(member.name);
   return found == input_.unresponsive_durations.end() ? Duration() : found->second;

@@ -123,12 +123,17 @@ Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<
 }
 
 Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator) {
-  FHV_TRY(co_return, check_unreserved_name(name));
+  const Status name_check = check_unreserved_name(name);
   VolumeId checked_id;
-  if (!is_forced) {
-    FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, name));
-    FHV_TRY(co_return, co_await check_volume_unused(transport, located));
-    checked_id = located.id;
+  if (!is_forced || !name_check) {
+    Result<LocatedVolume> located = co_await find_volume(transport, name);
+    if (!located && located.error().code == ErrorCode::not_found)
+      co_return co_await delete_unreported_volume(transport, name, initiator,
+                                                  name_check ? located.error() : name_check.error());
+    if (!located) co_return std::unexpected(std::move(located.error()));
+    if (!is_lost(*located)) FHV_TRY(co_return, name_check);
+    if (!is_forced) FHV_TRY(co_return, co_await check_volume_unused(transport, *located));
+    checked_id = located->id;
   }
   co_return co_await delete_volume(transport, std::move(name), std::move(initiator), checked_id,
                                    /*deletes_snapshots=*/is_forced);
