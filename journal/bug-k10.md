@@ -5,7 +5,7 @@
 **Found by:** a review of the documented limits.
 
 **Symptom:** Even with `noac`, a buffered read misses another client's write while this client has the file open for
-writing. It was not reproduced again here.
+writing.
 
 **Cause:** `nfs_update_inode` in Linux's fs/nfs/inode.c takes a changed attribute for a race with its own writeback if
 `nfs_file_has_buffered_writers` holds. For the change attribute and for the size alike, it then does not invalidate the
@@ -16,4 +16,4 @@ that the gateway could refuse. `O_DIRECT` and `fhv mount` are not affected.
 
 **Cost:** None.
 
-**Test:** None.
+**Test:** `k10.py` in `tests/known_bugs` shows it in a guest.

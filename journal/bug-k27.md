@@ -5,7 +5,8 @@
 **Found by:** a review of the code.
 
 **Symptom:** After a move or a failover, a volume may run one request early. Shards that cannot reach their root use
-their shares while the others use the whole limit. Neither was reproduced.
+their shares while the others use the whole limit. A debt of 8 s ended with a swap after 0.1 s, and a disk with two of
+its three shards cut off from the root wrote 1.7 times its limit.
 
 **Cause:** The token bucket is in the memory of one generation's pipeline. The root cannot tell a partitioned shard from
 an idle one.
@@ -15,4 +16,4 @@ report while it is idle.
 
 **Cost:** None.
 
-**Test:** None.
+**Test:** `k27.py` in `tests/known_bugs` shows both.

@@ -22,5 +22,5 @@ resends after such an outage, and a TCP acknowledgement of the reply proves no r
 
 **Cost:** None.
 
-**Test:** None passes. `test_resent_calls_run_once_across_a_move_and_another_gateway` in `tests/integration/test_nfs.py`
-sends the same bytes, and requires the stored replies.
+**Test:** `k3.py` in `tests/known_bugs` shows it. `test_resent_calls_run_once_across_a_move_and_another_gateway` in
+`tests/integration/test_nfs.py` sends the same bytes, and requires the stored replies.

@@ -4,8 +4,9 @@
 
 **Found by:** a review of the simulation's exemptions.
 
-**Symptom:** While a volume's owner still runs 0.2.0, a write that waits in a frozen gateway can take effect after its
-client has closed the connection and written again. This follows from the code, and was not run against that release.
+**Symptom:** While a volume's owner still runs 0.2.0, a write that is delayed after it left its gateway can take
+effect after its client has closed the connection and written again. A write that a frozen gateway of this release
+had not yet read did not show it.
 
 **Cause:** That release ignores `IoRequest::base`, and its gateways send none.
 
@@ -19,4 +20,5 @@ forbids, and gateways of 0.2.0 would keep the bug.
 
 **Cost:** None.
 
-**Test:** `Workload::check_abandoned_writes` in the simulation covers the upgraded owners.
+**Test:** `k34.py` in `tests/known_bugs` shows it. `Workload::check_abandoned_writes` in the simulation covers
+the upgraded owners.

@@ -1,0 +1,18 @@
+# Index damage beyond the parity ends the process
+
+**Status:** open.
+
+**Found by:** a review of the documented limits.
+
+**Symptom:** 20 consecutive blocks of an index table are overwritten on a mirror. The next put of an object in that
+range ends the node with `terminating after a storage failure`, so its undamaged copies stop too.
+
+**Cause:** The store cannot apply a logged mutation without its index entries, and has one index for all copies. It
+salvages that index only at its start.
+
+**Fix:** None was attempted. [store-format-2.md](store-format-2.md) has the reasons against a repair while running. The
+next start keeps the readable entries, and the other copies supply the rest.
+
+**Cost:** None.
+
+**Test:** `k33.py` in `tests/known_bugs`.
