@@ -27,6 +27,12 @@ constexpr std::size_t kMaxNamedRangeCount = 3;
 
 bool can_scrub(const Volume& volume) { return volume.is_active_copy() && volume.is_complete(); }
 
+// True for a copy that lacks only its recovery, or the role that a failover or a maintenance has displaced it from.
+bool is_awaiting_role(const Volume& volume) {
+  const auto& displacement = volume.get_configuration().displacement;
+  return is_copy(volume.get_role()) || (displacement && displacement->node == volume.get_node().self.id);
+}
+
 void count_scrubbed_bytes(std::uint64_t byte_count) {
   get_metric(MetricType::counter, "fhv_scrubbed_bytes_total", "Bytes verified by the scrub.") += byte_count;
 }
@@ -236,10 +242,11 @@ Task<> Scrubber::scrub_volume(std::uint64_t total_bytes) {
     VolumeTable::Pin pin = volumes_.get_pin();
     Volume* volume = volumes_.find_volume(id);
     if (volume == nullptr || !can_scrub(*volume)) {
-      const bool has_started =
-          volume != nullptr && position_.cursor != Address{} && volume->get_copy().allocated_bytes > 0;
+      const bool may_resume = volume != nullptr && volume->get_copy().allocated_bytes > 0 &&
+                              (position_.cursor != Address{} || is_awaiting_role(*volume));
       if (node_.store.get_copy(id).get_last_sequence() == 0 && differences_.erase(id) > 0) publish_findings(id);
-      if (!has_started || get_time() >= deadline) co_return;
+      if (node_.intent.is_in_maintenance) deadline = get_time() + kMaximumRecoveryWait;
+      if (!may_resume || get_time() >= deadline) co_return;
       pin.reset();
       co_await sleep_for(kMinimumRetryDelay);
       continue;
@@ -262,6 +269,7 @@ Task<> Scrubber::scrub_volume(std::uint64_t total_bytes) {
 }
 
 // A pass visits the volumes in the order of their ids, after a pause that keeps the nodes from scrubbing in step.
+// It then returns once to each volume that it could not finish.
 Task<> Scrubber::run_periodic_scrub() {
   const auto max_pause_ms = static_cast<std::uint64_t>(node_.options.scrub_period / 10 / 1ms);
   while (true) {
@@ -279,8 +287,14 @@ Task<> Scrubber::run_periodic_scrub() {
     }
     std::ranges::sort(order);
     const std::uint64_t total_bytes = volumes_.get_node_status().allocated_bytes + 1;
+    std::vector<ScrubPosition> skipped_positions;
     for (const VolumeId id : order) {
       if (id != position_.volume) position_ = {.pass_start_ms = position_.pass_start_ms, .volume = id};
+      co_await scrub_volume(total_bytes);
+      if (position_.cursor.space != Address::Space::end) skipped_positions.push_back(position_);
+    }
+    for (ScrubPosition& position : skipped_positions) {
+      position_ = std::move(position);
       co_await scrub_volume(total_bytes);
     }
     position_.pass_start_ms = 0;
