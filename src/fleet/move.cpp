@@ -146,6 +146,21 @@ Result<SeedRequest> make_seed_request(const RawVerb& verb, const VolumeView& vol
   return SeedRequest{target, plan, configuration.owner};
 }
 
+// Sends `request` to the owner through a member that answered the scan. Yields `owner_error` if there is none, or if
+// that member does not relay the request.
+Task<Result<VolumeStatus>> send_relayed_verb(Transport& transport, const LocatedVolume& located, VerbRequest request,
+                                             Error owner_error) {
+  const Configuration& configuration = located.get_configuration();
+  const NodeTable& nodes = located.view.nodes;
+  const Member& relay =
+      nodes.find_status(configuration.mirror) != nullptr ? configuration.mirror : configuration.witness;
+  if (nodes.find_status(relay) != nullptr) {
+    Result<VolumeStatus> reply = co_await transport.call(relay.name, request, kVerbCall);
+    if (reply || reply.error().code != ErrorCode::wrong_node) co_return reply;
+  }
+  co_return std::unexpected(std::move(owner_error));
+}
+
 Task<Status> move_shard(Transport& transport, const LocatedVolume& root, std::uint64_t index, MoveRequest request,
                         const MoveObserver& observer, VolumeView& result) {
   FHV_TRY_VALUE(co_return, located, select_shard(root, index));
@@ -219,11 +234,12 @@ Task<Result<VolumeStatus>> send_raw_verb(Transport& transport, RawVerb verb) {
       co_await find_shard(transport, verb.volume_name, verb.shard_index, verb.node_name);
   if (!located) co_return std::unexpected(located.error());
   const Result<NodeStatus> receiver = located->view.nodes.get_status(verb.node_name);
-  if (!receiver) co_return std::unexpected(receiver.error());
+  const Member& owner = located->get_configuration().owner;
+  if (!receiver && (verb.node_name != owner.name || verb.verb == "seed")) co_return std::unexpected(receiver.error());
   if (!verb.destination_name.empty() && located->view.nodes.find_node(verb.destination_name) == nullptr) {
     co_return std::unexpected(located->view.nodes.get_status(verb.destination_name).error());
   }
-  const Target target{located->id, receiver->node.id, verb.generation};
+  const Target target{located->id, receiver ? receiver->node.id : owner.id, verb.generation};
   if (verb.verb == "seed") {
     const Result<SeedRequest> request = make_seed_request(verb, located->get_volume(), target);
     if (!request) co_return std::unexpected(request.error());
@@ -234,6 +250,7 @@ Task<Result<VolumeStatus>> send_raw_verb(Transport& transport, RawVerb verb) {
                             .move = parse_move_id(verb.move_id),
                             .node_name = verb.destination_name,
                             .initiator = verb.initiator};
+  if (!receiver) co_return co_await send_relayed_verb(transport, *located, request, receiver.error());
   co_return co_await transport.call(verb.node_name, request, kVerbCall);
 }
 

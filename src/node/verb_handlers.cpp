@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kVerbTimeout = 25s;
 constexpr Duration kSettleTimeout = 2s;
 constexpr Duration kPeerTimeout = 2s;
+constexpr CallOptions kForwardedVerbCall{.timeout = kVerbTimeout + 2 * kSettleTimeout};
 
 Status check_seed(const NodeContext& node, VolumeTable& volumes, const SeedRequest& request,
                   const VolumeStatus& owner) {
@@ -243,7 +244,23 @@ bool must_forward(const Volume& volume, const VerbRequest& request) {
          (request.verb == Verb::handoff || request.verb == Verb::abort);
 }
 
+// Passes on a verb whose target is the owner, for a caller that cannot reach it. Fails with `wrong_node`, without
+// sending the verb, unless that owner answers a probe.
+Task<Result<VolumeStatus>> relay_verb(HandlerContext& context, VerbRequest request, Error wrong_node) {
+  const Volume* volume = context.volumes.find_volume(request.target.volume);
+  if (volume != nullptr && volume->get_configuration().owner.id == request.target.node) {
+    const Member owner = volume->get_configuration().owner;
+    const Result<ProbeReply> probe =
+        co_await context.node.transport.call(owner.name, ProbeRequest{}, {.timeout = kPeerTimeout});
+    if (probe && probe->node.id == owner.id && context.node.check_peer(probe->node))
+      co_return co_await context.node.transport.call(owner.name, request, kForwardedVerbCall);
+  }
+  co_return std::unexpected(std::move(wrong_node));
+}
+
 Task<Result<VolumeStatus>> handle_verb(HandlerContext& context, VerbRequest request) {
+  if (Status checked = context.volumes.check_receiver(request.target.node); !checked)
+    co_return co_await relay_verb(context, std::move(request), std::move(checked.error()));
   const Result<Volume*> found = find_current_volume(context, request.target);
   if (!found) co_return std::unexpected(found.error());
   Volume& volume = **found;
@@ -256,7 +273,7 @@ Task<Result<VolumeStatus>> handle_verb(HandlerContext& context, VerbRequest requ
     const Member owner = volume.get_configuration().owner;
     if (!request.move) request.move = volume.get_record().incoming_move->id;
     request.target.node = owner.id;
-    co_return co_await context.node.transport.call(owner.name, request, {.timeout = kVerbTimeout + 2 * kSettleTimeout});
+    co_return co_await context.node.transport.call(owner.name, request, kForwardedVerbCall);
   }
   if (volume.get_owner() == nullptr) co_return volume.refuse_in_state("run a verb on");
   co_return co_await await_verb(volume, request, volume.get_owner()->get_verbs().start_verb(request));

@@ -170,8 +170,7 @@ class Campaign:
         with self.hold_fault(fault, names):
             time.sleep(seconds)
             if starts_redundant and fault in MASKED_FAULTS:
-                # Gateways reach such an owner through another node, so it stays the owner, but no attach verb arrives.
-                self.workload.wait_for_progress(skips_detached=fault == "cut_clients")
+                self.workload.wait_for_progress()
             if self.is_compound and fault in COMPOUND_FAULTS:
                 self.run_inner_fault(fault, names[2:])
         if fault in DESTRUCTIVE_FAULTS:

@@ -68,7 +68,6 @@ class OperatorLoad:
             return time.monotonic(), client_names
 
     def detach_briefly(self, volume):
-        self.workload.detached_names.add(volume["name"])
         if self.send_verb("detach", volume, volume["generation"]).returncode == 0:
             start = time.monotonic()
             time.sleep(0.3)
@@ -76,7 +75,6 @@ class OperatorLoad:
             event_type = "detached_until_handoff" if self.has_manual_handoff(volume) else "detached"
             self.workload.history.add_event(event_type, start, end, volume=volume["name"], awaited_clients=client_names)
         self.attach_volume(volume["name"])
-        self.workload.detached_names.remove(volume["name"])
 
     def attach_volume(self, name):
         """A detach with an unknown outcome may have taken effect, so this waits for a scan that proves the state."""

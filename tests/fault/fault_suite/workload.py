@@ -118,7 +118,6 @@ class Workload:
         self.success_times = {}
         self.endpoints, self.access_keys = {}, {}
         self.transient_names = set()  # Further volumes, which need not exist.
-        self.detached_names = set()  # From an operator's detach verb until a scan finds the volume attached.
         self.retry_timeouts = retry_timeouts
         self.has_sharded_disks = any(spec["kind"] == "block" and "shard_size" in spec for spec in specs)
         self.final_steps = []  # Each runs during `check`, and returns a part of the report.
@@ -287,13 +286,11 @@ class Workload:
             states = [self.volumes.get(name, name) for name in pending[:3]]
             raise AssertionError(f"{error}; {len(pending)} volumes are pending, such as {states}") from None
 
-    def wait_for_progress(self, skips_detached=False):
+    def wait_for_progress(self):
         """Returns once every volume has acknowledged, through each protocol, a mutation sent after this call."""
         start = time.monotonic()
 
         def is_stalled(name):
-            if skips_detached and name in self.detached_names:
-                return False
             return any(self.success_times.get((name, type(client)), 0) < start for client in self.list_tenants(name))
 
         self.wait_for_volumes(lambda: list(filter(is_stalled, self.active_names)),
