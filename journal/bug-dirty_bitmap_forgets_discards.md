@@ -13,4 +13,5 @@
 **Cost:** Such a tombstone stays in the index until its range is written, also after the snapshots are deleted. The disk's
 size bounds their number.
 
-**Test:** `DiskSnapshot.ChangesKeepADiscardedHoleAfterTombstonesExpire`.
+**Test:** `DiskSnapshot.ChangesKeepADiscardedHoleAfterTombstonesExpire` and
+`SnapshotTest.TombstoneOfADiskStaysIfItFollowsASnapshot`.

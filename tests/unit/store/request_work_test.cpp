@@ -29,12 +29,12 @@ class RequestWork : public DiskStoreTest {
     scope_.spawn(count_passes());
   }
 
-  // Writes `data` as extents of one byte, `stride` bytes apart.
-  void write_fragments(const Bytes& data, std::uint64_t stride = 1) {
+  // Writes `data` as extents of `extent_size` bytes, which divides its size.
+  void write_fragments(const Bytes& data, std::size_t extent_size = 1) {
     for (const std::size_t first_index : {0, 1}) {
       std::vector<Operation> operations;
-      for (std::size_t index = first_index; index < data.size(); index += 2)
-        operations.push_back(make_write(index * stride, data.slice(index, 1)));
+      for (std::size_t offset = first_index * extent_size; offset < data.size(); offset += 2 * extent_size)
+        operations.push_back(make_write(offset, data.slice(offset, extent_size)));
       commit(std::move(operations));
     }
     sync_store();
@@ -122,8 +122,8 @@ TEST_F(RequestWork, QueueOfExpensiveRequestsTakesManyPassesOfTheEventLoop) {
 }
 
 TEST_F(RequestWork, BlockStatusOfAFragmentedSnapshotStopsEarlyAndReportsNoDataAsAHole) {
-  constexpr std::uint64_t kStride = 100, kLength = kStride * kFragmentedSize;
-  write_fragments(make_random_bytes(kFragmentedSize), kStride);
+  constexpr std::uint64_t kExtentSize = 100, kLength = kExtentSize * kFragmentedSize;
+  write_fragments(make_random_bytes(kLength), kExtentSize);
   add_snapshot();
   start_pipeline();
   int request_count = 0;

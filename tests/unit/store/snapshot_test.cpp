@@ -64,6 +64,19 @@ TEST_F(SnapshotTest, ReadOfADeletedSnapshotFailsAtOnce) {
             ErrorCode::not_found);
 }
 
+TEST_F(SnapshotTest, TombstoneOfADiskStaysIfItFollowsASnapshot) {
+  open_store();
+  const Sequence first = add_snapshot();
+  commit({make_write(0, make_random_bytes(kBlockSize)), make_put("key", {})});
+  commit({make_punch({0, 0, kBlockSize})});
+  commit({make_delete("key")});  // Tombstones expire in the order of their stamps.
+  const Sequence second = add_snapshot();
+  store_->raise_tombstone_horizon(kVolume, second);
+  ASSERT_TRUE(wait_until([&] { return count_tombstones() < 2; }));
+  EXPECT_TRUE(encode(list_changed_extents(*store_, {kVolume, second}, {0, 0, kMiB}, first, 9).value()) ==
+              encode(std::vector<ExtentRange>{{0, 0, kBlockSize}}));
+}
+
 TEST_F(SnapshotTest, TombstoneExpiresOnlyOnceNoSnapshotIsBelowIt) {
   constexpr std::uint64_t kObject = 1;  // A file's. A disk's tombstones also mark its changes.
   open_store();
