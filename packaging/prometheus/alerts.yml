@@ -20,7 +20,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} volumes have copies that differ, or sectors that both copies lost. See fhv status."
+          summary: "{{ $value }} volumes have differing copies, lost sectors or a blocked restore. See fhv status."
       - alert: FhvVolumeDegraded
         expr: max(fhv_fleet_volumes{state="degraded"}) > 0
         for: 30m

@@ -46,6 +46,7 @@ void OwnerRole::describe(VolumeStatus& status) const {
   status.is_mirror_complete = pipeline_->is_mirror_complete();
   status.written_bytes = pipeline_->get_written_bytes();
   if (const OutgoingMove* move = moves_.get_move()) status.move = move->status;
+  snapshot_work_.describe_blocked_restore(status);
 }
 
 Task<> OwnerRole::run_activation() {

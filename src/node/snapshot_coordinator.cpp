@@ -54,6 +54,7 @@ Task<Status> Coordinator::execute_on_shards(Request command, std::uint32_t first
 
 Task<Result<Coordinator::Progress>> Coordinator::run_step() {
   FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(root_));
+  restore_failure_ = catalog.state.restore ? catalog.state.restore->failure : std::nullopt;
   if (const auto next = std::ranges::find_if_not(catalog.snapshots, is_complete); next != catalog.snapshots.end()) {
     FHV_TRY(co_return, co_await create_snapshot(catalog, *next));
     co_return Progress::advanced;

@@ -15,6 +15,8 @@ class Coordinator {
   enum class Progress : std::uint8_t { idle, advanced, waiting };
   // Does the next part of the work. The caller repeats it, also after a failure, until it yields `idle`.
   Task<Result<Progress>> run_step();
+  // Why the pending restore cannot continue, according to the catalog of the last step.
+  const std::optional<Failure>& get_restore_failure() const { return restore_failure_; }
 
  private:
   struct Creation {
@@ -50,6 +52,7 @@ class Coordinator {
   VolumeClient& root_;
   Creation creation_;
   ImportRenewal import_renewal_;
+  std::optional<Failure> restore_failure_;
 };
 
 }  // namespace fhv::snapshot

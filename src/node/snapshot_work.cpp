@@ -203,6 +203,7 @@ class SnapshotWork::Workers {
     restore_loop_.notify();
     if (!has_parent(volume_.get_configuration().properties)) coordinator_loop_.notify();
   }
+  const std::optional<Failure>& get_restore_failure() const { return coordinator_.get_restore_failure(); }
 
  private:
   Volume& volume_;
@@ -224,6 +225,12 @@ void SnapshotWork::resume() {
 void SnapshotWork::notify_change() {
   if (!workers_) workers_ = std::make_unique<Workers>(volume_);
   workers_->notify();
+}
+
+void SnapshotWork::describe_blocked_restore(VolumeStatus& status) const {
+  if (!workers_ || !workers_->get_restore_failure()) return;
+  status.damage = fmt::format("STOPPED: a restore is blocked: {}{}{}", workers_->get_restore_failure()->message,
+                              status.damage.empty() ? "" : "; ", status.damage);
 }
 
 // The workers' own reads repair a damaged index.

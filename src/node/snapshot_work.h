@@ -7,6 +7,7 @@
 namespace fhv {
 
 class Volume;
+struct VolumeStatus;
 
 // The owner's background work on the snapshots of a volume, for one generation: the copy of a restore, and on a root
 // the snapshot::Coordinator. It allocates nothing for a volume that has never had a snapshot.
@@ -19,6 +20,8 @@ class SnapshotWork {
   void resume();
   // Call it once a command for which snapshot::starts_work holds is committed.
   void notify_change();
+  // Adds a restore that cannot continue to `status.damage`.
+  void describe_blocked_restore(VolumeStatus& status) const;
 
  private:
   class Workers;

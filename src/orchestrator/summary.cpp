@@ -257,7 +257,7 @@ std::string format_fleet_metrics(const FleetView& view) {
   const auto is_damaged = [](const ShardSet& set) {
     return std::ranges::any_of(set.get_shards(), [](const VolumeView* shard) { return !shard->damage.empty(); });
   };
-  writer.add_gauge("fhv_fleet_volumes_damaged", "Volumes whose copies differ, or have both lost a sector",
+  writer.add_gauge("fhv_fleet_volumes_damaged", "Volumes with differing copies, a lost sector or a blocked restore",
                    std::ranges::count_if(summary.volumes, is_damaged));
   writer.add_gauge("fhv_fleet_moves", "Moves in progress", summary.move_count);
   writer.add_gauge("fhv_fleet_stalled_moves", "Moves that make no progress", summary.stalled_moves.size());

@@ -1,0 +1,34 @@
+"""A restore that cannot continue is visible to an operator who did not start it."""
+
+import os
+
+from harness import wait_until
+from harness.block_writer import connect_nbd
+from harness.files import RETRY_OPTIONS
+
+MIB = 1 << 20
+SIZE = 40 * MIB
+
+
+def test_volume_is_at_risk_while_its_restore_lacks_space(create_cluster):
+    cluster = create_cluster(3, arguments=["--capacity", "128M"])
+    gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
+    for name in ("disk", "filler"):
+        cluster.create_volume(name, size=SIZE, owner="n0", mirror="n1")
+        handle = connect_nbd(gateway, name)
+        for offset in range(0, SIZE, MIB):
+            handle.pwrite(os.urandom(MIB), offset)
+        if name == "disk":
+            cluster.run("snapshot", "create", "disk@first")
+            handle.trim(SIZE, 0)
+        handle.shutdown()
+
+    assert "bytes free" in cluster.run("snapshot", "restore", "disk@first", expected_status=1).stderr
+    damage = wait_until(lambda: cluster.run_json("volume", "show", "disk")["damage"], "the report of the restore")
+    assert "a restore is blocked" in damage and "bytes free" in damage
+    status = cluster.run_json("status", expected_status=None)
+    assert status["at_risk_count"] == 1 and "a restore is blocked" in str(status["at_risk"])
+
+    cluster.run("volume", "delete", "filler", "--force")
+    wait_until(lambda: not cluster.run_json("snapshot", "list", "disk")["restore"], "the end of the restore")
+    wait_until(lambda: cluster.run_json("status")["at_risk_count"] == 0, "the end of the report")
