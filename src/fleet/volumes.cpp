@@ -102,6 +102,21 @@ LocatedVolume select_volume(const FleetView& view, VolumeId id) {
   return located;
 }
 
+// Fails if both copies of a shard are retired, since no owner is left that could accept that loss.
+Status check_shards_resumable(const FleetView& view, const ShardSet& set) {
+  for (const VolumeView* shard : set.get_shards()) {
+    const Configuration& configuration = shard->configuration;
+    if (shard->state != VolumeState::unknown || !is_reported(*shard)) continue;
+    if (!is_lost(select_volume(view, configuration.volume))) continue;
+    return make_error(ErrorCode::wrong_state,
+                      "volume '{}' cannot resume, since its copies on {} and {} are both retired: copy what is "
+                      "readable to a new volume, or restore a backup, and delete '{}'",
+                      get_display_name(configuration.properties), configuration.owner.name, configuration.mirror.name,
+                      configuration.properties.name);
+  }
+  return {};
+}
+
 Task<Status> send_correction(Transport& transport, const FleetView& view, VerbRequest correction) {
   // The first attempt needs no copy of the nodes, which is large in a large fleet.
   const std::string& owner_name = view.volumes.at(correction.target.volume).configuration.owner.name;
@@ -460,7 +475,10 @@ Task<Result<VolumeStatus>> accept_volume_loss(Transport& transport, std::string 
   const ShardSet set(located->view, located->get_volume());
   std::vector<const VolumeView*> shards = set.get_shards();
   std::erase_if(shards, [](const VolumeView* shard) { return shard->lost_mutation_count == 0; });
-  if (shards.empty()) shards.push_back(&set.get_root());  // Its owner explains the refusal.
+  if (shards.empty()) {
+    FHV_TRY(co_return, check_shards_resumable(located->view, set));
+    shards.push_back(&set.get_root());  // Its owner explains the refusal.
+  }
   Result<VolumeStatus> reply;
   for (auto shard = shards.rbegin(); shard != shards.rend() && reply; ++shard) {
     const Configuration& configuration = (*shard)->configuration;

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "fleet/move.h"
+#include "fleet/retirement.h"
 #include "orchestrator/json.h"
 #include "shard_fixture.h"
 #include "support/manual_connection.h"
@@ -198,6 +199,15 @@ TEST_F(ShardedDisk, DropsAWriteOfAClosedConnectionThatWouldOverwriteALaterOne) {
   EXPECT_EQ(write_text(disk, kShardSize, "early").error().code, ErrorCode::conflict);
   EXPECT_TRUE(write_text(disk, 2 * kShardSize, "last"));  // As before an orderly close.
   EXPECT_EQ(read_text(disk, kShardSize, 5), "later");
+}
+
+TEST_F(ShardedDisk, AcceptLossNamesAShardWhoseCopiesAreRetired) {
+  crash_nodes({"n2", "n3"});
+  const Retirement retirement = caller->run_task(prepare_retirement(get_transport(), {"n2", "n3"}, false)).value();
+  ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
+  const Result<VolumeStatus> status = caller->run_task(accept_volume_loss(get_transport(), "disk", "test"));
+  ASSERT_FALSE(status);
+  EXPECT_TRUE(status.error().message.contains("'disk#1' cannot resume")) << status.error().message;
 }
 
 class RewoundRoot : public ShardedDisk {
