@@ -59,6 +59,22 @@ def test_multipart_object_has_the_time_of_its_initiation(endpoint, replaces_newe
         assert change_time - 60 < get_modification_time(client, name) <= change_time
 
 
+def test_date_condition_sees_an_object_whose_upload_began_before_a_deleted_one(endpoint):
+    target = {"Bucket": "deleted", "Key": "a"}
+    client = endpoint.create_client(endpoint.create_bucket("deleted"))
+    upload = {**target, "UploadId": client.create_multipart_upload(**target)["UploadId"]}
+    part = {"PartNumber": 1, "ETag": client.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]}
+    time.sleep(1.1)
+    client.put_object(**target, Body=b"other")
+    cached_time = client.head_object(**target)["LastModified"]
+    client.delete_object(**target)
+    time.sleep(1.1)
+    client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+    response = client.get_object(**target, IfModifiedSince=cached_time)
+    assert response["Body"].read() == b"part"
+    assert client.get_object(**target, IfUnmodifiedSince=response["LastModified"])["Body"].read() == b"part"
+
+
 def test_object_has_the_time_at_which_its_put_began(endpoint):
     key = endpoint.create_bucket("single")
     headers = {**endpoint.sign_request(key, "PUT", "/single/a")[0].headers, "Content-Length": str(2 * MEBIBYTE)}

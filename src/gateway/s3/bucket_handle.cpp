@@ -152,11 +152,17 @@ Task<S3Result<std::optional<Bytes>>> BucketHandle::follow_redirect(const bucket:
 
 // A short get writes nothing. A longer one holds a lease before its object is replaced, so it outlasts a partition.
 Task<> BucketHandle::renew_reader_lease(bucket::BlobId blob) {
-  for (Duration delay = kFirstRenewalDelay;;) {
-    co_await sleep_for(delay);
+  co_await sleep_for(kFirstRenewalDelay);
+  const bucket::RenewBlob renewal{blob, draw_random()};
+  const std::shared_ptr<void> release_guard(nullptr,
+                                            [&reclaimer = gateway_.reclaimer, volume = volume_, renewal](void*) {
+                                              if (volume)
+                                                reclaimer.release_reader(volume, renewal.blob, renewal.reader);
+                                            });
+  while (true) {
     // An owner of release 0.3 renews only a retired blob, within its grace period.
-    const auto renewed = co_await execute(bucket::RenewBlob{blob}, {}, Step::continuation);
-    delay = renewed ? kRenewalInterval : kFirstRenewalDelay;
+    const auto renewed = co_await execute(renewal, {}, Step::continuation);
+    co_await sleep_for(renewed ? kRenewalInterval : kFirstRenewalDelay);
   }
 }
 

@@ -85,7 +85,7 @@ class BucketHandle {
     }
   }
 
-  // Keeps `blob` readable after its object is replaced, until the task is cancelled.
+  // Keeps `blob` readable after its object is replaced, until the task is cancelled, which releases the lease.
   Task<> renew_reader_lease(bucket::BlobId blob);
 
   // Yields true if the owner confirms that the key may read `object_key`, and that `version` is its current version.

@@ -158,12 +158,17 @@ ReadCondition evaluate_read_condition(const S3Request& request, std::string_view
     if (name == "if-unmodified-since") unmodified_since = parse_http_date(header.value);
   });
   const auto modified_seconds = static_cast<std::int64_t>(info.modified_unix_ms / 1000);
+  const auto published_seconds = std::max(modified_seconds, static_cast<std::int64_t>(info.published_unix_ms / 1000));
+  // A date during the upload belongs to an earlier object, unless it is this one's Last-Modified.
+  const auto is_modified_since = [&](std::int64_t seconds) {
+    return seconds != modified_seconds && seconds < published_seconds;
+  };
   const std::string& etag = info.attributes.etag;
-  if (if_match ? !matches_etag(*if_match, etag, false) : unmodified_since && modified_seconds > *unmodified_since) {
+  if (if_match ? !matches_etag(*if_match, etag, false) : unmodified_since && is_modified_since(*unmodified_since)) {
     return ReadCondition::failed;
   }
   const bool is_unchanged =
-      if_none_match ? matches_etag(*if_none_match, etag, true) : modified_since && modified_seconds <= *modified_since;
+      if_none_match ? matches_etag(*if_none_match, etag, true) : modified_since && !is_modified_since(*modified_since);
   return is_unchanged ? ReadCondition::not_modified : ReadCondition::met;
 }
 

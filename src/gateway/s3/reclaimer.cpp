@@ -49,13 +49,18 @@ Task<> Reclaimer::run_checks(std::shared_ptr<VolumeClient> volume, Schedule& sch
 }
 
 void Reclaimer::discard_blob(std::shared_ptr<VolumeClient> volume, bucket::BlobId blob) {
-  scope_.spawn(send_discard(std::move(volume), blob));
+  scope_.spawn(send_release(std::move(volume), bucket::DiscardBlob{blob}));
 }
 
-Task<> Reclaimer::send_discard(std::shared_ptr<VolumeClient> volume, bucket::BlobId blob) {
-  auto result = co_await bucket::execute_operation(*volume, bucket::DiscardBlob{blob});
+void Reclaimer::release_reader(std::shared_ptr<VolumeClient> volume, bucket::BlobId blob, std::uint64_t reader) {
+  scope_.spawn(send_release(std::move(volume), bucket::RenewBlob{blob, reader, /*is_release=*/true}));
+}
+
+template <typename Operation>
+Task<> Reclaimer::send_release(std::shared_ptr<VolumeClient> volume, Operation operation) {
+  auto result = co_await bucket::execute_operation(*volume, operation);
   if (!result && co_await volume->wait_until_attached(10s)) {
-    result = co_await bucket::execute_operation(*volume, bucket::DiscardBlob{blob});
+    result = co_await bucket::execute_operation(*volume, operation);
   }
   if (result) observe_result(volume, *result);
 }

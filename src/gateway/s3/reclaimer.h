@@ -24,6 +24,8 @@ class Reclaimer {
   }
   // Frees a staged blob in the background. If that fails, the blob's lease ends it.
   void discard_blob(std::shared_ptr<VolumeClient> volume, bucket::BlobId blob);
+  // Ends the lease of `reader` in the background. If that fails, the lease expires.
+  void release_reader(std::shared_ptr<VolumeClient> volume, bucket::BlobId blob, std::uint64_t reader);
 
  private:
   struct Schedule {
@@ -37,7 +39,8 @@ class Reclaimer {
   void schedule_check(const std::shared_ptr<VolumeClient>& volume, std::optional<std::uint64_t> delay_ms);
   Task<> reclaim_space(const std::shared_ptr<VolumeClient>& volume);
   Task<> run_checks(std::shared_ptr<VolumeClient> volume, Schedule& schedule);
-  Task<> send_discard(std::shared_ptr<VolumeClient> volume, bucket::BlobId blob);
+  template <typename Operation>
+  Task<> send_release(std::shared_ptr<VolumeClient> volume, Operation operation);
 
   std::unordered_map<VolumeId, Schedule> schedules_;
   ShardReclaimer shard_reclaimer_;

@@ -9,6 +9,7 @@ using State = BlobRecord::State;
 constexpr std::uint64_t kPartAlignment = 4 * kKiB;
 
 constexpr int kBlobIdSequenceBits = 48;
+constexpr std::size_t kMaxReaderCount = 32;
 
 void erase_expiration(Bucket& bucket, BlobId id, const BlobRecord& blob) {
   if (blob.expiry_ms != 0) bucket.get_transaction().delete_key(make_key(Table::expirations, blob.expiry_ms, id));
@@ -21,6 +22,24 @@ Handled<ExtentRange> allocate_part_range(Bucket& bucket, const StageBlob& comman
   upload.range.length += (command.size / kPartAlignment + 1) * kPartAlignment;
   store_blob(bucket, command.upload, upload, upload.expiry_ms);
   return range;
+}
+
+void add_reader(BlobRecord& blob, std::uint64_t reader, std::uint64_t now_ms) {
+  if (blob.state == State::published && blob.reader_expiry_ms + kReaderLeaseMs <= now_ms) blob.readers.clear();
+  if (std::ranges::count(blob.readers, reader) == 0 && blob.readers.size() >= kMaxReaderCount) reader = 0;
+  if (std::ranges::count(blob.readers, reader) == 0) blob.readers.push_back(reader);
+}
+
+// After its last reader, a retired blob keeps only the grace period of the gets without a lease.
+void remove_reader(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t reader) {
+  if (reader == 0 || std::erase(blob.readers, reader) == 0) return;
+  std::uint64_t expiry_ms = blob.expiry_ms;
+  if (blob.readers.empty()) {
+    blob.reader_expiry_ms = 0;
+    bucket.set_retained_bytes(blob, 0);
+    expiry_ms = std::min(expiry_ms, bucket.get_time_ms() + kRetirementGraceMs);
+  }
+  store_blob(bucket, id, blob, expiry_ms);
 }
 
 }  // namespace
@@ -174,6 +193,11 @@ Handled<NoReply> handle_command(Bucket& bucket, RenewBlob& command) {
     return {};
   }
   if (blob->state != State::published && blob->state != State::retired) return std::unexpected(Outcome::blob_expired);
+  if (command.is_release) {
+    remove_reader(bucket, command.blob, *blob, command.reader);
+    return {};
+  }
+  add_reader(*blob, command.reader, now_ms);
   blob->reader_expiry_ms = now_ms + kReaderLeaseMs;
   std::uint64_t expiry_ms = 0;
   if (blob->state == State::retired) {

@@ -109,8 +109,9 @@ struct ObjectInfo {
   std::uint64_t size = 0;
   std::uint64_t modified_unix_ms = 0;
   BlobId blob = 0;
-  std::uint32_t part_count = 0;      // 0 unless a multipart upload created the object.
-  bool is_small_shard_blob = false;  // The object has at most kChunkSize bytes, but was staged for a data shard.
+  std::uint32_t part_count = 0;         // 0 unless a multipart upload created the object.
+  bool is_small_shard_blob = false;     // The object has at most kChunkSize bytes, but was staged for a data shard.
+  std::uint64_t published_unix_ms = 0;  // When it became visible; 0 before release 0.4.
   bool operator==(const ObjectInfo&) const = default;
 };
 
@@ -326,6 +327,8 @@ struct RenewBlob {
   static constexpr bool kIsMutation = true;
   using Reply = NoReply;
   BlobId blob = 0;
+  std::uint64_t reader = 0;  // A random id of the get; 0 if it will not release its lease.
+  bool is_release = false;   // Ends the lease of `reader` instead.
 };
 
 // Frees a staged blob. Has no effect on a published one.
