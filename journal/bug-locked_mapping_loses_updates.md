@@ -9,7 +9,7 @@
 **Cause:** Only the kernel dropped the pages, and it ignores a reply during which a write has completed.
 
 **Fix:** A lock of the file drops them explicitly ([bug-sqlite_mmap_loses_rows.md](bug-sqlite_mmap_loses_rows.md)). So does
-`fstat`, unless the file has shrunk or its permissions have changed: a notification would make the kernel ignore that.
+`fstat`, unless the file has shrunk: a notification would make the kernel ignore that.
 
 **Cost:** One more round trip for a `stat` of a mapped file that has changed.
 

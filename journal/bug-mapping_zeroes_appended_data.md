@@ -1,25 +1,37 @@
 # Growing a mapped file zeroed another mount's append
 
-**Status:** open. Every reproduced case is fixed. By reading, the zeroing can still go unnoticed if a thread is preempted
-for more than 1 s between the kernel's change of the size and its `truncate_pagecache`; no request reports that step's end.
+**Status:** open. Every reproduced case is fixed, and no guard depends on a timeout. By reading, a store can still be lost:
+a reply that has to change the kernel's size (see Fix) is delayed before its `truncate_pagecache`, the file grows again, and a
+program stores beyond the first size. The kernel drops that dirty page without a request.
 
-**Found by:** model-run testing of the FUSE mount.
+**Found by:** model-run testing of the FUSE mount, and again by a test run at a load average of 130.
 
-**Symptom:** After `fallocate` or `ftruncate` and `msync`, appended bytes read as zeros. Truncated bytes could also return.
+**Symptom:** After `msync` beside `fallocate`, `ftruncate` or `stat`, appended bytes read as zeros. Truncated bytes could
+also return.
 
-**Cause:** A page read returned bytes beyond the kernel's size. The kernel zeroes those, and the writeback took the zeros for
-stores.
+**Cause:** The writeback took the kernel's zeros for stores. The kernel zeroes the bytes of a page beyond its size. And a
+thread whose reply changes that size calls `truncate_pagecache` afterwards, without a lock, so also on a page that has been
+read at a larger size meanwhile.
 
-**Fix:** Before it serves such a page, the mount raises the kernel's size with `raise_kernel_size`
-(`src/gateway/fuse/size_refresh.cpp`). In a conflict, a zero never replaces a byte that another client has changed.
+**Fix:**
 
-**Failed attempts:** The raise alone still zeroed records in a load of appends from two mounts, stats and stores. The mount had
-counted its own write's extension before the kernel applied it, and a getattr's `truncate_pagecache` can follow a later page
-read. Page reads now trust only raises. A snapshot also lists the sizes of the last second's replies, and a writeback whose
-tail is zeroed from one of them keeps the file's bytes and fails with `EIO`.
+- Other clients' growth of an open file reaches the kernel by `raise_kernel_size`, which zeroes nothing. A page read and a
+  getattr wait for it. A lookup carries the kernel's own size, or is cancelled (`prepare_attribute_reply`).
+- Replies still change the size after a truncation or a change of permissions, for a setattr, and for a closed file. Each is a
+  `PendingZeroing` until its thread sends another request, sleeps or ends. A writeback whose tail is zeroed from such a size
+  keeps the file's bytes and fails with `EIO`.
+- In a conflict, a zero never replaces a byte that another client has changed.
 
-**Cost:** See [bug-seek_end_returns_stale_size.md](bug-seek_end_returns_stale_size.md).
+**Failed attempts:** The raise before page reads alone still zeroed records. So did a list of the last second's replies: it
+omitted a reply with the size after the mount's own append, which does change the kernel's size until the appender runs
+again. A stress run with a low-priority appender reproduced the loss. Failing every writeback beyond a
+`PendingZeroing` was rejected, since that of an unidentified thread lasts as long as the inode.
 
-**Test:** `tests/integration/test_file_mappings.py`: `test_growing_a_mapped_file_keeps_another_mounts_append` and
-`test_truncated_bytes_of_a_mapped_page_do_not_return`.
-`test_stores_beside_appends_and_stats_of_two_mounts_zero_no_appended_byte` runs that load.
+**Cost:** A short-lived thread for the first `stat` or `SEEK_END` after an extending write; see also
+[bug-seek_end_returns_stale_size.md](bug-seek_end_returns_stale_size.md). Zeros that a program stores across a `PendingZeroing`
+fail with `EIO`. The reply to a truncation now has the previous size for a mount too.
+
+**Test:** `tests/integration/test_file_size_replies.py`: the two `test_lookup_` tests.
+`KernelSizesTest.ReplyCanZeroPagesUntilARaiseHasConfirmedTheExtensionOfAWrite`. `tests/integration/test_file_mappings.py`:
+`test_growing_a_mapped_file_keeps_another_mounts_append`, `test_truncated_bytes_of_a_mapped_page_do_not_return` and
+`test_stores_beside_appends_and_stats_of_two_mounts_zero_no_appended_byte`.

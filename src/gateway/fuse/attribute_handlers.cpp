@@ -18,8 +18,7 @@ void send_attributes(FuseRequest& request, const Attributes& attributes) {
 
 // For a getattr.
 void reply_attributes(FuseRequest& request, const Attributes& attributes) {
-  suppress_outdated_size(request.mount, attributes);
-  request.mount.kernel_sizes.record_possible_zeroing(attributes, request.get_thread(), get_time());
+  prepare_attribute_reply(request.mount, attributes, request.get_thread());
   request.mount.kernel_sizes.record_size(attributes);
   request.mount.kernel_permissions.record_attributes(attributes);
   send_attributes(request, attributes);
@@ -36,12 +35,6 @@ bool has_current_attributes(const FuseRequest& request, InodeNumber inode) {
   if (request.mount.options.cache_timeout > 0s || !request.follows_reply_for(inode)) return false;
   return request.previous_reply->type == ThreadReply::Type::lookup &&
          request.mount.kernel_inodes.is_reached_only_by_lookup(inode);
-}
-
-// True if `file` has a change that only a reply can pass on. The kernel ignores a reply that follows a notification.
-bool must_apply_reply(const MountState& mount, const Attributes& file) {
-  const KernelPermissions::Entry* entry = mount.kernel_permissions.find_entry(file.inode);
-  return mount.kernel_sizes.has_shrunk(file) || (entry != nullptr && entry->permissions != get_permissions(file));
 }
 
 Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info file) {
@@ -77,16 +70,20 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
       mount.kernel_names.record_step(request.get_thread(), {.inode = inode, .former_parent = former_parent});
     }
   }
+  mount.kernel_sizes.record_request(inode, request.get_thread());
   // Only SEEK_END names a handle. It uses the kernel's size even if the kernel ignores this reply.
   if (file.fh != 0) {
+    mount.kernel_sizes.record_inode_lock(inode);
     co_await raise_kernel_size(mount, current.attributes, CachedPages::invalidate);
     mount.kernel_sizes.discard_earlier_sizes(current.attributes);
-  } else if (mount.kernel_sizes.is_open(inode) && !must_apply_reply(mount, current.attributes)) {
+  } else if (mount.kernel_sizes.is_open(inode) && !mount.kernel_sizes.has_shrunk(current.attributes)) {
     if (mount.kernel_sizes.may_have_pages_before(inode, current.attributes.change_time)) {
       co_await drop_outdated_pages(mount, inode);
     }
     // The caller may map this size, and a page beyond the kernel's gives SIGBUS.
-    co_await raise_kernel_size(mount, current.attributes, CachedPages::invalidate);
+    if (!must_apply_reply(mount, current.attributes)) {
+      co_await raise_kernel_size(mount, current.attributes, CachedPages::invalidate);
+    }
   }
   if (current.attributes.link_count > 0) mount.session.record_reply(request.get_thread(), epoch, current);
   reply_attributes(request, current.attributes);
@@ -116,12 +113,16 @@ Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status
   const DataAccess access = file.fh != 0 ? DataAccess::opened : DataAccess::by_mode;
   Caller caller = request.get_caller(changes.size ? KernelCheck::write_access : KernelCheck::ownership, {inode});
   if (changes.size) caller.keeps_privilege_bits = request.may_keep_privilege_bits();
-  const auto reply = co_await mount.session.execute(caller, SetAttributes{inode, changes, access});
+  std::vector<PreviousAttributes> previous;
+  const auto reply = co_await mount.session.execute(caller, SetAttributes{inode, changes, access}, {},
+                                                    /*awaits_outcome=*/false, &previous);
   if (!reply) co_return request.reply_status(reply);
-  co_await complete_attribute_change(mount, *reply);
-  mount.kernel_permissions.record_exact_attributes(*reply);
-  if (changes.size) mount.page_snapshots.record_zeroing(inode, *changes.size, kMaxFileSize + 1);
-  send_attributes(request, *reply);
+  std::uint64_t previous_size = changes.size ? kMaxFileSize : reply->size;  // An owner of version 0.3 reports none.
+  if (!previous.empty()) previous_size = previous.front().size;
+  const Attributes result = co_await complete_attribute_change(mount, *reply, request.get_thread(), previous_size);
+  mount.kernel_permissions.record_exact_attributes(result);
+  if (changes.size) mount.page_snapshots.record_zeroing(inode, result.size, kMaxFileSize + 1);
+  send_attributes(request, result);
 }
 
 Task<> get_usage(FuseRequest request, InodeNumber) {

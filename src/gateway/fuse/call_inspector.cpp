@@ -160,6 +160,19 @@ Task<SystemCall> CallInspector::wait_for_call(pid_t thread, bool is_synchronous)
   }
 }
 
+Task<bool> CallInspector::check_idle(pid_t thread) const {
+  if (!can_identify(thread)) co_return false;
+  const auto status = std::make_shared<std::string>();
+  // On a worker, because the read can drop the last reference to an address space, which writes its mappings back.
+  auto read_on_worker = [status, thread] {
+    *status = read_small_file(fmt::format("/proc/{}/status", thread), 64 * kKiB).value_or("");
+  };
+  co_await EventLoop::get_current().run_blocking(std::move(read_on_worker));
+  const auto has_state = [&](char state) { return status->contains(fmt::format("\nState:\t{}", state)); };
+  co_return std::ranges::any_of(std::string_view("STtZ"), has_state) ||
+      (::sched_getscheduler(thread) < 0 && errno == ESRCH);
+}
+
 bool CallInspector::has_capability(pid_t thread, std::initializer_list<int> capabilities) const {
   __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, thread};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};

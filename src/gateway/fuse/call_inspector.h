@@ -48,6 +48,9 @@ class CallInspector {
   SystemCall read_call(pid_t thread);
   // Waits until `thread` sleeps, as it must if its request is synchronous. Otherwise yields kRunning if it runs on.
   Task<SystemCall> wait_for_call(pid_t thread, bool is_synchronous);
+  // Yields true if `thread` has ended, is stopped or sleeps interruptibly, as none does while it truncates cached
+  // pages.
+  Task<bool> check_idle(pid_t thread) const;
   // True if `thread` has one of the CAP_ values `capabilities`, which are below 32, in the mount's user namespace.
   bool has_capability(pid_t thread, std::initializer_list<int> capabilities) const;
 

@@ -18,7 +18,8 @@ constexpr std::uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, of Linux 6.9.
 
 Task<> fill_page_cache(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset) {
   MountState& mount = request.mount;
-  const Instant start_time = get_time();
+  mount.kernel_sizes.record_page_read(inode);
+  mount.kernel_sizes.record_request(inode, request.get_thread());
   const auto reply = co_await read_pages(mount, inode, offset, length);
   if (!reply) co_return request.reply_status(reply);
   // The kernel would answer the next sendfile or splice from these pages without a request, whatever another mount has
@@ -31,21 +32,17 @@ Task<> fill_page_cache(FuseRequest request, InodeNumber inode, std::uint32_t len
   if (!mount.kernel_sizes.is_at_least(inode, offset + reply->data.size())) {
     co_await raise_kernel_size(mount, reply->attributes, CachedPages::ignore);
   }
+  co_await remove_finished_zeroings(mount, inode, offset + reply->data.size());
   suppress_outdated_size(mount, reply->attributes);
   mount.kernel_sizes.record_size(reply->attributes);  // A short read lowers it.
-  mount.page_snapshots.record_read(offset, length, *reply, mount.kernel_sizes.list_zeroing_offsets(inode, start_time));
+  mount.page_snapshots.record_read(offset, length, *reply, mount.kernel_sizes.list_zeroings(inode));
   fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
 }
 
 Task<> read_file(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset,
                  fuse_file_info file) {
   // Only a direct read names its lock owner.
-  if (file.lock_owner == 0) {
-    KernelSizes& sizes = request.mount.kernel_sizes;
-    sizes.begin_page_read(inode);
-    co_await fill_page_cache(std::move(request), inode, length, offset);
-    co_return sizes.end_page_read(inode);
-  }
+  if (file.lock_owner == 0) co_return co_await fill_page_cache(std::move(request), inode, length, offset);
   const auto reply = co_await request.mount.session.execute({}, Read{inode, offset, length, DataAccess::opened});
   if (!reply) co_return request.reply_status(reply);
   fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
@@ -149,10 +146,7 @@ Task<> copy_range(FuseRequest request, InodeNumber source, std::uint64_t source_
   MountState& mount = request.mount;
   mount.truncation_intents.take_intent(target, request.get_thread());
   // After a successful reply the kernel discards the target's pages, with any store to their other bytes.
-  const auto may_lose_stores = [&] {
-    return mount.page_snapshots.may_be_mapped(target) && mount.kernel_sizes.may_have_cached_pages(target);
-  };
-  if (may_lose_stores()) co_return request.reply_status(EINVAL);
+  if (mount.may_have_stores(target)) co_return request.reply_status(EINVAL);
   Attributes result;
   std::size_t copied_size = 0;
   int error_number = 0;
@@ -173,7 +167,7 @@ Task<> copy_range(FuseRequest request, InodeNumber source, std::uint64_t source_
   if (error_number == kOutcomeUnknown || (error_number != 0 && copied_size == 0)) {
     co_return request.reply_status(error_number);
   }
-  if (may_lose_stores()) co_return request.reply_status(EIO);
+  if (mount.may_have_stores(target)) co_return request.reply_status(EIO);
   if (copied_size > 0) co_await complete_data_change(mount, result, target_offset + copied_size);
   fuse_reply_write(request.release(), copied_size);
 }
@@ -187,6 +181,10 @@ Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uin
   Caller caller = request.get_caller();
   caller.keeps_privilege_bits = request.may_keep_privilege_bits();
   const auto reply = co_await request.mount.session.execute(caller, command);
+  // Recent kernels zero the cached bytes from their own size to the end of the range.
+  if (reply && request.mount.page_snapshots.may_be_mapped(inode)) {
+    co_await raise_kernel_size(request.mount, *reply, CachedPages::invalidate);
+  }
   if (reply) co_await complete_data_change(request.mount, *reply, command.extends_size ? offset + length : 0);
   if (reply && command.punches_hole) request.mount.page_snapshots.record_zeroing(inode, offset, offset + length);
   request.reply_status(reply);

@@ -1,6 +1,7 @@
 #include "gateway/fuse/kernel_sizes.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fhv::file {
 
@@ -24,6 +25,15 @@ void KernelSizes::File::discard_earlier_offsets() {
   }
 }
 
+void KernelSizes::File::remove_zeroings(const std::function<bool(const PendingZeroing&)>& predicate) {
+  for (const PendingZeroing& zeroing : zeroings) {
+    // The kernel may have applied the size of a setattr after a later raise.
+    if (zeroing.holds_inode_lock && predicate(zeroing))
+      confirmed_bound = std::min(confirmed_bound, zeroing.offsets.last);
+  }
+  std::erase_if(zeroings, predicate);
+}
+
 KernelSizes::File* KernelSizes::find_file(InodeNumber inode) {
   const auto entry = files_.find(inode);
   return entry != files_.end() ? &entry->second : nullptr;
@@ -40,7 +50,11 @@ void KernelSizes::erase_if_unused(InodeNumber inode) {
 }
 
 void KernelSizes::add_lookup(const Attributes& file) {
-  ++files_.try_emplace(file.inode, File{.lower_bound = file.size, .confirmed_bound = file.size, .min_size = file.size})
+  ++files_
+        .try_emplace(file.inode, File{.lower_bound = file.size,
+                                      .confirmed_bound = file.size,
+                                      .min_size = file.size,
+                                      .upper_bound = file.size})
         .first->second.lookup_count;
   record_size(file);
 }
@@ -83,11 +97,19 @@ void KernelSizes::record_size(const Attributes& file) {
   state->has_pending_shrink |= file.size < state->offsets.back();
 }
 
-void KernelSizes::record_exact_size(const Attributes& file) {
+void KernelSizes::record_exact_size(const Attributes& file, pid_t thread, std::uint64_t previous_size) {
   File* state = find_file(file.inode);
   if (state == nullptr) return;
+  record_inode_lock(file.inode);
+  state->zeroings.push_back({thread, {file.size, file.size}, /*holds_inode_lock=*/true});
+  // Recent kernels also zero from their old size, beyond which another client may have written.
+  for (const std::uint64_t offset : state->offsets) {
+    if (offset >= previous_size) break;
+    const std::uint64_t last = state->offsets.size() == kMaxOffsetCount ? previous_size : offset;
+    state->zeroings.push_back({thread, {offset, last}, /*holds_inode_lock=*/true});
+  }
   record_size(file);
-  state->lower_bound = file.size;
+  state->lower_bound = state->upper_bound = file.size;
   state->offsets = {file.size};
   state->min_time = file.change_time;
 }
@@ -96,6 +118,7 @@ void KernelSizes::record_extension(InodeNumber inode, std::uint64_t end) {
   File* state = find_file(inode);
   if (state == nullptr || end <= state->lower_bound) return;
   state->lower_bound = end;
+  state->upper_bound = std::max(state->upper_bound, end);
   state->add_offset(end);
 }
 
@@ -104,9 +127,20 @@ bool KernelSizes::is_at_least(InodeNumber inode, std::uint64_t size) const {
   return state != nullptr && state->confirmed_bound >= size;
 }
 
+std::optional<std::uint64_t> KernelSizes::find_exact_size(InodeNumber inode) const {
+  if (!is_open(inode) || is_raising(inode)) return std::nullopt;
+  const File& state = files_.at(inode);
+  return state.confirmed_bound == state.upper_bound ? std::optional(state.upper_bound) : std::nullopt;
+}
+
 bool KernelSizes::has_shrunk(const Attributes& file) const {
   const File* state = find_file(file.inode);
-  return state != nullptr && file.size < state->lower_bound;
+  return state != nullptr && file.size < state->lower_bound && !has_grown_since(file);
+}
+
+bool KernelSizes::may_have_shrunk(const Attributes& file) const {
+  const File* state = find_file(file.inode);
+  return state != nullptr && file.size < state->upper_bound;
 }
 
 bool KernelSizes::has_grown_since(const Attributes& file) const {
@@ -114,6 +148,8 @@ bool KernelSizes::has_grown_since(const Attributes& file) const {
   const File& state = files_.at(file.inode);
   return file.change_time < state.latest_time && file.size < std::max(state.latest_size, state.lower_bound);
 }
+
+std::uint64_t KernelSizes::get_latest_size(InodeNumber inode) const { return files_.at(inode).latest_size; }
 
 bool KernelSizes::needs_raise(const Attributes& file, bool trusts_extensions) const {
   const File* state = find_file(file.inode);
@@ -130,6 +166,7 @@ std::optional<std::uint64_t> KernelSizes::begin_raise(const Attributes& file, bo
   if (!needs_raise(file, trusts_extensions)) return std::nullopt;
   if (state->raise_count++ == 0) state->raise_limit = kMaxFileSize;
   state->add_offset(state->latest_size);
+  state->upper_bound = std::max(state->upper_bound, state->latest_size);
   return state->latest_size;
 }
 
@@ -156,7 +193,7 @@ void KernelSizes::discard_earlier_sizes(const Attributes& file) {
   if (state == nullptr) return;
   state->record_latest(file);
   state->discard_earlier_offsets();
-  std::erase_if(state->zeroings, [](const Zeroing& zeroing) { return zeroing.thread == kLockHolder; });
+  record_inode_lock(file.inode);
   if (state->lower_bound >= file.size) state->min_time = file.change_time;
 }
 
@@ -172,37 +209,51 @@ bool KernelSizes::may_be_append_offset(InodeNumber inode, std::uint64_t offset) 
   return std::ranges::binary_search(offsets, offset);
 }
 
-void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread, Instant time) {
+void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread) {
   File* state = find_file(file.inode);
   if (state == nullptr) return;
-  const bool may_change_size = file.change_time >= state->min_time && state->offsets != std::vector{file.size};
-  std::erase_if(state->zeroings, [&](const Zeroing& zeroing) {
-    // A thread has processed its previous reply, but thread 0 stands for many. Each waits for the pages being read.
-    const bool is_replaced =
-        zeroing.thread == thread && (thread != 0 || (may_change_size && zeroing.offset == file.size));
-    return is_replaced || (state->page_read_count == 0 && time - zeroing.time > kMaxReplyDelay);
+  // Every extension of a closed file has been applied.
+  const bool keeps_size = state->handle_count > 0
+                              ? state->confirmed_bound == file.size && state->upper_bound == file.size
+                              : state->offsets == std::vector{file.size};
+  if (keeps_size) return;
+  state->upper_bound = std::max(state->upper_bound, file.size);
+  std::vector<PendingZeroing>& zeroings = state->zeroings;
+  const OffsetRange offsets{file.size, file.size};
+  std::erase_if(zeroings, [&](const PendingZeroing& zeroing) {
+    return zeroing.thread == thread && zeroing.offsets == offsets && !zeroing.holds_inode_lock;
   });
-  if (may_change_size) state->zeroings.push_back({thread, file.size, time});
+  zeroings.push_back({.thread = thread, .offsets = offsets, .id = ++last_zeroing_id_});
+  if (zeroings.size() <= kMaxZeroingCount) return;
+  zeroings[1] = {.offsets = {std::min(zeroings[0].offsets.first, zeroings[1].offsets.first),
+                             std::max(zeroings[0].offsets.last, zeroings[1].offsets.last)}};
+  zeroings.erase(zeroings.begin());
 }
 
-std::vector<std::uint64_t> KernelSizes::list_zeroing_offsets(InodeNumber inode, Instant time) const {
-  std::vector<std::uint64_t> offsets;
-  if (const File* state = find_file(inode)) {
-    for (const Zeroing& zeroing : state->zeroings) {
-      if (time - zeroing.time <= kMaxReplyDelay) offsets.push_back(zeroing.offset);
-    }
-  }
-  return offsets;
+void KernelSizes::record_request(InodeNumber inode, pid_t thread) {
+  File* state = find_file(inode);
+  if (state == nullptr || thread == 0) return;
+  state->remove_zeroings([thread](const PendingZeroing& zeroing) { return zeroing.thread == thread; });
 }
 
-void KernelSizes::begin_page_read(InodeNumber inode) {
+void KernelSizes::record_inode_lock(InodeNumber inode) {
+  if (File* state = find_file(inode)) state->remove_zeroings(&PendingZeroing::holds_inode_lock);
+}
+
+std::vector<PendingZeroing> KernelSizes::list_zeroings(InodeNumber inode) const {
+  const File* state = find_file(inode);
+  return state != nullptr ? state->zeroings : std::vector<PendingZeroing>{};
+}
+
+void KernelSizes::remove_zeroing(InodeNumber inode, std::uint64_t id) {
+  files_.at(inode).remove_zeroings([id](const PendingZeroing& zeroing) { return zeroing.id == id; });
+}
+
+void KernelSizes::record_page_read(InodeNumber inode) {
   File& state = files_.at(inode);
   if (!state.has_read_pages) state.page_time = state.latest_time;
   state.has_read_pages = true;
-  ++state.page_read_count;
 }
-
-void KernelSizes::end_page_read(InodeNumber inode) { --files_.at(inode).page_read_count; }
 
 bool KernelSizes::may_have_cached_pages(InodeNumber inode) const {
   const File* state = find_file(inode);

@@ -2,23 +2,33 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <unordered_map>
 
-#include "io/task.h"
 #include "volume/file/commands.h"
 
 namespace fhv::file {
 
-// After this long, the kernel is assumed to have processed a reply.
-inline constexpr Duration kMaxReplyDelay = 1s;
+// The offsets from `first` to `last`, inclusive.
+struct OffsetRange {
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+  bool operator==(const OffsetRange&) const = default;
+};
+
+// A reply that may change the kernel's size. Its thread then zeroes the cached bytes beyond an offset in `offsets`,
+// after any delay, and even those of a page that has been read at a larger size meanwhile.
+struct PendingZeroing {
+  pid_t thread = 0;  // 0 stands for any number of unidentified threads.
+  OffsetRange offsets;
+  bool holds_inode_lock = false;
+  std::uint64_t id = 0;
+};
 
 // Tracks the values that the kernel's copy of each regular file's size can have. It cannot be known exactly, since the
 // kernel ignores a reply during which another one has changed the inode.
 class KernelSizes {
  public:
-  // In place of a thread, for a reply that the kernel processes under the inode's lock.
-  static constexpr pid_t kLockHolder = -1;
-
   // Call it before each reply that gives `file` to the kernel, which takes the first such size unconditionally.
   void add_lookup(const Attributes& file);
   void remove_lookups(InodeNumber inode, std::uint64_t lookup_count);
@@ -28,18 +38,23 @@ class KernelSizes {
 
   // Call it before each reply that can set the kernel's size to that of `file`.
   void record_size(const Attributes& file);
-  // The same for the reply to a setattr, which the kernel never ignores.
-  void record_exact_size(const Attributes& file);
+  // The same for the reply to a setattr of `thread`, which the kernel never ignores. The file had `previous_size`.
+  void record_exact_size(const Attributes& file, pid_t thread, std::uint64_t previous_size);
   // Call it before each reply after which the kernel's size is at least `end`.
   void record_extension(InodeNumber inode, std::uint64_t end);
   // True if the kernel's size has reached `size` already. An extension counts only after a raise, since the kernel
   // applies it when its caller next runs.
   bool is_at_least(InodeNumber inode, std::uint64_t size) const;
+  // Returns the kernel's size of an open file, if only one is possible.
+  std::optional<std::uint64_t> find_exact_size(InodeNumber inode) const;
 
-  // True if the kernel's size exceeds that of `file`.
+  // True if the kernel's size exceeds that of `file`, and no later growth explains that.
   bool has_shrunk(const Attributes& file) const;
+  // True if the kernel's size may exceed that of `file`.
+  bool may_have_shrunk(const Attributes& file) const;
   // True if `file` is open, and a later state of it with a larger size is known.
   bool has_grown_since(const Attributes& file) const;
+  std::uint64_t get_latest_size(InodeNumber inode) const;
 
   // True if the kernel's size may be below that of `file`. With `trusts_extensions`, a size that the kernel is about to
   // reach needs no raise.
@@ -60,14 +75,16 @@ class KernelSizes {
   // True if the kernel may have chosen `offset` as the end of the file.
   bool may_be_append_offset(InodeNumber inode, std::uint64_t offset) const;
 
-  // Call it before record_size. If the reply changes the kernel's size, `thread` zeroes the cached bytes beyond it,
-  // even those of a page that has been read at a larger size meanwhile.
-  void record_possible_zeroing(const Attributes& file, pid_t thread, Instant time);
-  // The offsets from which a page whose read began at `time` may thus be zeroed.
-  std::vector<std::uint64_t> list_zeroing_offsets(InodeNumber inode, Instant time) const;
+  // Call it before record_size, for a reply to `thread` that the kernel may apply.
+  void record_possible_zeroing(const Attributes& file, pid_t thread);
+  // A request of `thread` shows that it has processed its earlier replies.
+  void record_request(InodeNumber inode, pid_t thread);
+  // A request that holds the inode's lock shows the same for every setattr.
+  void record_inode_lock(InodeNumber inode);
+  std::vector<PendingZeroing> list_zeroings(InodeNumber inode) const;
+  void remove_zeroing(InodeNumber inode, std::uint64_t id);
 
-  void begin_page_read(InodeNumber inode);
-  void end_page_read(InodeNumber inode);
+  void record_page_read(InodeNumber inode);
   bool may_have_cached_pages(InodeNumber inode) const;
   // True if a cached page may lack another client's change at `change_time`.
   bool may_have_pages_before(InodeNumber inode, Timestamp change_time) const;
@@ -75,24 +92,22 @@ class KernelSizes {
 
  private:
   static constexpr std::size_t kMaxOffsetCount = 16;
+  static constexpr std::size_t kMaxZeroingCount = 64;
 
-  struct Zeroing {
-    pid_t thread = 0;
-    std::uint64_t offset = 0;
-    Instant time;
-  };
   struct File {
     void record_latest(const Attributes& file);
     void add_offset(std::uint64_t offset);
     void discard_earlier_offsets();
+    void remove_zeroings(const std::function<bool(const PendingZeroing&)>& predicate);
 
     std::uint64_t lower_bound = 0;
     std::uint64_t confirmed_bound = 0;  // Without extensions.
     std::uint64_t min_size = 0;         // Of all that the kernel has received since it has held the inode.
+    std::uint64_t upper_bound = 0;      // Without cancelled replies.
     std::uint64_t raise_limit = 0;      // The smallest size that may have followed a raise in progress.
     // The possible offsets of an append, sorted. At kMaxOffsetCount, so is every value between two of them.
     std::vector<std::uint64_t> offsets;
-    std::vector<Zeroing> zeroings;
+    std::vector<PendingZeroing> zeroings;
     std::uint64_t latest_size = 0;
     Timestamp latest_time = std::numeric_limits<Timestamp>::min();
     // The kernel ignores attributes with an earlier change time, since a later reply has overtaken them.
@@ -101,7 +116,6 @@ class KernelSizes {
     std::uint64_t lookup_count = 0;
     std::uint32_t handle_count = 0;
     std::uint32_t raise_count = 0;
-    std::uint32_t page_read_count = 0;
     bool has_read_pages = false;
     bool has_pending_shrink = false;
   };
@@ -111,6 +125,7 @@ class KernelSizes {
   void erase_if_unused(InodeNumber inode);
 
   std::unordered_map<InodeNumber, File> files_;
+  std::uint64_t last_zeroing_id_ = 0;
 };
 
 }  // namespace fhv::file

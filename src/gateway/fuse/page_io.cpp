@@ -35,14 +35,18 @@ Task<FileResult<typename Request::Reply>> execute_until_answered(MountSession& s
 std::size_t find_zeroed_tail(const PageSnapshot& snapshot, std::string_view page) {
   const std::string_view original = snapshot.content.view().substr(0, page.size());
   std::size_t first_index = page.size();
-  for (const std::size_t offset : snapshot.zeroing_offsets) {
-    bool has_zeroed_byte = false;
-    bool has_kept_byte = false;
-    for (std::size_t index = offset; index < original.size() && !has_kept_byte; ++index) {
-      has_zeroed_byte |= original[index] != 0 && page[index] == 0;
-      has_kept_byte |= original[index] != 0 && page[index] == original[index];
-    }
-    if (has_zeroed_byte && !has_kept_byte) first_index = std::min(first_index, offset);
+  if (snapshot.zeroing_offsets.empty()) return first_index;
+  // The tail is the longest suffix that has kept no nonzero byte.
+  std::size_t tail_start = original.size();
+  std::size_t zeroed_end = 0;
+  for (; tail_start > 0; --tail_start) {
+    if (original[tail_start - 1] == 0) continue;
+    if (page[tail_start - 1] == original[tail_start - 1]) break;
+    if (page[tail_start - 1] == 0) zeroed_end = std::max(zeroed_end, tail_start);
+  }
+  for (const OffsetRange& offsets : snapshot.zeroing_offsets) {
+    const std::size_t index = std::max<std::size_t>(offsets.first, tail_start);
+    if (index <= offsets.last && index < zeroed_end) first_index = std::min(first_index, index);
   }
   return first_index;
 }
@@ -62,7 +66,9 @@ class Writeback {
     bool has_zeroed_tail = false;
     for (std::size_t start = 0; start < data_.size(); start += get_page_size()) {
       const std::string_view page = data_.view().substr(start, get_page_size());
-      has_zeroed_tail |= find_zeroed_tail(snapshots_[start / get_page_size()], page) < page.size();
+      const PageSnapshot& snapshot = snapshots_[start / get_page_size()];
+      has_zeroed_tail |=
+          snapshot.content.empty() ? !snapshot.zeroing_offsets.empty() : find_zeroed_tail(snapshot, page) < page.size();
     }
     FileResult<void> written = std::unexpected(ECANCELED);
     if (!has_zeroed_tail) written = co_await write_range(0, data_, read_time);
@@ -109,7 +115,7 @@ class Writeback {
     const std::string_view current = reply.data.view();
     const std::size_t size = std::min(data_.size(), current.size());
     for (std::size_t start = 0; start < size; start += get_page_size()) {
-      const PageSnapshot& snapshot = snapshots_[start / get_page_size()];
+      PageSnapshot& snapshot = snapshots_[start / get_page_size()];
       const std::string_view page = current.substr(start, get_page_size());
       const bool has_changed =
           snapshot.content.empty() ? hash_page(page) != snapshot.hash : !snapshot.content.view().starts_with(page);
@@ -117,6 +123,7 @@ class Writeback {
         report_lost_page(start, "its snapshot was evicted, so all stores to it are discarded");
         continue;
       }
+      if (snapshot.content.empty()) snapshot.content = pad_page(page);
       // A write of this mount invalidates the page before it returns, so it is concurrent with every store to it.
       const bool has_conflict =
           reply.foreign_change_time > snapshot.change_time && (has_changed || start + page.size() > data_.size());
@@ -124,7 +131,7 @@ class Writeback {
       const std::string_view stored = data_.view().substr(start, get_page_size());
       const std::size_t zeroed_index = find_zeroed_tail(snapshot, stored);
       if (zeroed_index < stored.size()) report_lost_page(start, "zeros that were stored at its end are discarded");
-      const std::string_view original = snapshot.content.empty() ? page : snapshot.content.view();
+      const std::string_view original = snapshot.content.view();
       for (std::size_t index = start; index < std::min(size, start + get_page_size()); ++index) {
         if (data_.data()[index] == original[index - start]) continue;
         // The kernel itself zeroes the end of a page when its size changes.
@@ -171,7 +178,7 @@ class Writeback {
   const InodeNumber inode_;
   const std::uint64_t offset_;
   const Bytes data_;
-  const std::vector<PageSnapshot> snapshots_;
+  std::vector<PageSnapshot> snapshots_;
   bool has_lost_page_ = false;
 };
 

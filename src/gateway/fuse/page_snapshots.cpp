@@ -10,10 +10,15 @@
 namespace fhv::file {
 namespace {
 
-Bytes pad_page(std::string_view content) {
-  Bytes page = Bytes::allocate_zeroed(get_page_size());
-  std::ranges::copy(content, page.mutable_data());
-  return page;
+// `offsets` are relative to the file, in which the page starts at `page_start`.
+void add_zeroing_offsets(PageSnapshot& snapshot, std::uint64_t page_start, OffsetRange offsets) {
+  // A page that is zeroed from its start leaves the cache.
+  if (offsets.last <= page_start) return;
+  const OffsetRange indexes{std::max(offsets.first, page_start + 1) - page_start, offsets.last - page_start};
+  const std::string_view content = snapshot.content.view();
+  if (!content.empty() && content.find_first_not_of('\0', indexes.first) == std::string_view::npos) return;
+  std::erase(snapshot.zeroing_offsets, indexes);
+  snapshot.zeroing_offsets.push_back(indexes);
 }
 
 }  // namespace
@@ -21,6 +26,12 @@ Bytes pad_page(std::string_view content) {
 std::size_t get_page_size() {
   static const auto page_size = static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));
   return page_size;
+}
+
+Bytes pad_page(std::string_view content) {
+  Bytes page = Bytes::allocate_zeroed(get_page_size());
+  std::ranges::copy(content, page.mutable_data());
+  return page;
 }
 
 std::uint64_t hash_page(std::string_view content) {
@@ -51,7 +62,7 @@ void PageSnapshots::clear_writeback_error(InodeNumber inode, std::uint64_t handl
 }
 
 void PageSnapshots::record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply,
-                                const std::vector<std::uint64_t>& zeroing_offsets) {
+                                const std::vector<PendingZeroing>& zeroings) {
   const auto file = files_.find(reply.attributes.inode);
   if (file == files_.end()) return;
   for (std::uint64_t start = 0; start < length; start += get_page_size()) {
@@ -60,13 +71,8 @@ void PageSnapshots::record_read(std::uint64_t offset, std::uint64_t length, cons
     const std::string_view content =
         reply.data.view().substr(std::min<std::uint64_t>(start, reply.data.size()), get_page_size());
     page.snapshot.zeroing_offsets.clear();
-    for (const std::uint64_t zeroing_offset : zeroing_offsets) {
-      const std::size_t index = zeroing_offset % get_page_size();
-      if (index == 0 || zeroing_offset - index != offset + start) continue;
-      if (content.find_first_not_of('\0', index) != std::string_view::npos)
-        page.snapshot.zeroing_offsets.push_back(index);
-    }
     set_content(page, content);
+    for (const PendingZeroing& zeroing : zeroings) add_zeroing_offsets(page.snapshot, offset + start, zeroing.offsets);
   }
 }
 
@@ -79,8 +85,7 @@ void PageSnapshots::record_writeback(InodeNumber inode, std::uint64_t offset, st
     // The kernel has cut the page at its size, beyond which some versions zero it.
     if (const std::string_view previous = page.snapshot.content.view();
         previous.find_first_not_of('\0', content.size()) != std::string_view::npos) {
-      std::erase(page.snapshot.zeroing_offsets, content.size());
-      page.snapshot.zeroing_offsets.push_back(content.size());
+      add_zeroing_offsets(page.snapshot, offset + start, {offset + data.size(), offset + data.size()});
       content += previous.substr(content.size());
     }
     set_content(page, content);
@@ -100,6 +105,13 @@ void PageSnapshots::record_zeroing(InodeNumber inode, std::uint64_t start, std::
               content.data() + std::min<std::uint64_t>(end - offset, content.size()), '\0');
     set_content(page->second, content);
   }
+}
+
+void PageSnapshots::record_possible_zeroing(InodeNumber inode, std::uint64_t position) {
+  const auto file = files_.find(inode);
+  if (file == files_.end()) return;
+  const auto page = file->second.pages.find(position - position % get_page_size());
+  if (page != file->second.pages.end()) add_zeroing_offsets(page->second.snapshot, page->first, {position, position});
 }
 
 std::vector<PageSnapshot> PageSnapshots::get_snapshots(InodeNumber inode, std::uint64_t offset,

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/bytes.h"
+#include "gateway/fuse/kernel_sizes.h"
 #include "volume/file/commands.h"
 
 namespace fhv::file {
@@ -15,11 +16,12 @@ struct PageSnapshot {
   std::uint64_t hash = 0;
   Bytes content;  // Empty if only the hash is left.
   // Offsets within the page from which the kernel may have zeroed it to its end.
-  std::vector<std::size_t> zeroing_offsets;
+  std::vector<OffsetRange> zeroing_offsets;
 };
 
 std::size_t get_page_size();
-// `content` is padded with zeros to a page, as in the kernel's cache.
+// Both pad `content` with zeros to a page, as in the kernel's cache.
+Bytes pad_page(std::string_view content);
 std::uint64_t hash_page(std::string_view content);
 
 // The snapshots of the files that can have a writable shared mapping. The kernel writes whole pages back, and only a
@@ -42,11 +44,13 @@ class PageSnapshots {
 
   // Call it before the reply to a read of `length` bytes into the page cache, which starts at a page.
   void record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply,
-                   const std::vector<std::uint64_t>& zeroing_offsets);
+                   const std::vector<PendingZeroing>& zeroings);
   // `data` starts at a page.
   void record_writeback(InodeNumber inode, std::uint64_t offset, std::string_view data);
   // The kernel zeroes the cached bytes in [start, end) after a truncation or a hole punch.
   void record_zeroing(InodeNumber inode, std::uint64_t start, std::uint64_t end);
+  // The kernel may zero the cached page at `position` from there to its end.
+  void record_possible_zeroing(InodeNumber inode, std::uint64_t position);
 
   // One for each page of the range. A page that was never read has a default snapshot.
   std::vector<PageSnapshot> get_snapshots(InodeNumber inode, std::uint64_t offset, std::uint64_t length) const;

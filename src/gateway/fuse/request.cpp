@@ -83,8 +83,15 @@ struct stat convert_attributes(const Attributes& attributes) {
 
 fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attributes, bool is_lookup) {
   MountState& mount = request.mount;
-  suppress_outdated_size(mount, attributes);
-  mount.kernel_sizes.record_possible_zeroing(attributes, request.get_thread(), get_time());
+  struct stat status = convert_attributes(attributes);
+  // Without a cache timeout, a stat takes no size from this reply. With the kernel's own size it needs no cancellation,
+  // and so still passes on the permissions.
+  const std::optional<std::uint64_t> kernel_size = mount.kernel_sizes.find_exact_size(attributes.inode);
+  if (mount.options.cache_timeout == 0s && kernel_size && *kernel_size < attributes.size) {
+    status.st_size = static_cast<off_t>(*kernel_size);
+  } else {
+    prepare_attribute_reply(mount, attributes, request.get_thread());
+  }
   if (S_ISREG(attributes.mode)) mount.kernel_sizes.add_lookup(attributes);
   mount.kernel_permissions.add_lookup(attributes);
   std::uint64_t generation = 0;
@@ -97,7 +104,7 @@ fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attri
   }
   return {.ino = attributes.inode,
           .generation = generation,
-          .attr = convert_attributes(attributes),
+          .attr = status,
           .attr_timeout = get_cache_seconds(mount),
           .entry_timeout = get_cache_seconds(mount)};
 }

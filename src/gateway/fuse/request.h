@@ -25,6 +25,11 @@ struct MountState {
       : options(std::move(mount_options)),
         session(std::move(client), options.session_timeout, [this] { locks.update_lost_locks(); }) {}
 
+  // True if the kernel's cache of `inode` can hold stores through a mapping.
+  bool may_have_stores(InodeNumber inode) const {
+    return page_snapshots.may_be_mapped(inode) && kernel_sizes.may_have_cached_pages(inode);
+  }
+
   const MountOptions options;
   MountSession session;
   LockTable locks{session};

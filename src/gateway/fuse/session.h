@@ -26,10 +26,12 @@ class MountSession {
   Task<FileResult<void>> start();
   Task<> close();
 
-  // Runs `command` in the current session, and again in a new one if that was fenced. `awaits_outcome` is as in IoCall.
+  // Runs `command` in the current session, and again in a new one if that was fenced. `awaits_outcome` is as in IoCall,
+  // and `previous` as in FileClient::execute.
   template <typename Request>
   Task<FileResult<typename Request::Reply>> execute(Caller caller, Request command, Bytes payload = {},
-                                                    bool awaits_outcome = false) {
+                                                    bool awaits_outcome = false,
+                                                    std::vector<PreviousAttributes>* previous = nullptr) {
     constexpr bool kMayRelyOnLocks = Request::kIsMutation || std::is_same_v<Request, Read>;
     while (true) {
       if (const FileResult<void> opened = co_await ensure_open(); !opened) co_return std::unexpected(opened.error());
@@ -40,7 +42,8 @@ class MountSession {
         if (uses_content && stale_inodes_.contains(command.inode)) co_return std::unexpected(ESTALE);
       }
       caller.session = id_;
-      auto reply = co_await (awaits_outcome ? resending_client_ : client_).execute(caller, command, payload);
+      auto reply =
+          co_await (awaits_outcome ? resending_client_ : client_).execute(caller, command, payload, {}, previous);
       if (reply || reply.error() != kSessionFenced) co_return reply;
       record_fence(caller.session);
     }

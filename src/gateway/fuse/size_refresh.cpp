@@ -7,6 +7,8 @@
 #include <atomic>
 #include <thread>
 
+#include "volume/file/permissions.h"
+
 namespace fhv::file {
 namespace {
 
@@ -100,12 +102,15 @@ Task<> notify_kernel(MountState& mount, int code, InodeNumber inode, std::uint64
 }  // namespace
 
 Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_pages) {
-  // Opens and page reads need the size at once, and do not wait for an extending write's lock.
-  const bool trusts_extensions = cached_pages != CachedPages::ignore;
+  // Only a write can rely on an extension, which the kernel applies when that write's caller next runs.
+  const bool trusts_extensions = cached_pages == CachedPages::skip_file;
   if (cached_pages != CachedPages::ignore && mount.kernel_sizes.may_have_cached_pages(file.inode)) {
     if (cached_pages == CachedPages::skip_file) co_return;
     // Before begin_raise, because a truncation waits for raises while it blocks the writebacks that this awaits.
-    if (mount.kernel_sizes.needs_raise(file)) co_await notify_kernel(mount, FUSE_NOTIFY_INVAL_INODE, file.inode);
+    // It would cancel a reply that has to lower the size.
+    if (mount.kernel_sizes.needs_raise(file) && !mount.kernel_sizes.may_have_shrunk(file)) {
+      co_await notify_kernel(mount, FUSE_NOTIFY_INVAL_INODE, file.inode);
+    }
   }
   // One raise at a time serves all requests that wait for its size.
   co_await poll_until([&] {
@@ -121,6 +126,36 @@ Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_
 
 void suppress_outdated_size(const MountState& mount, const Attributes& file) {
   if (mount.kernel_sizes.has_grown_since(file)) invalidate_replies(mount, file.inode);
+}
+
+bool must_apply_reply(const MountState& mount, const Attributes& file) {
+  if (mount.kernel_sizes.has_shrunk(file)) return true;
+  const KernelPermissions::Entry* entry = mount.kernel_permissions.find_entry(file.inode);
+  if (entry == nullptr) return false;
+  // The kernel may have ignored every reply since the permissions changed.
+  return entry->permissions != get_permissions(file) || (entry->is_uncertain && !mount.may_have_stores(file.inode));
+}
+
+void prepare_attribute_reply(MountState& mount, const Attributes& file, pid_t thread) {
+  KernelSizes& sizes = mount.kernel_sizes;
+  sizes.record_request(file.inode, thread);
+  const bool may_raise_size = sizes.is_open(file.inode) && !sizes.is_at_least(file.inode, file.size);
+  if (sizes.has_grown_since(file) || (may_raise_size && !must_apply_reply(mount, file))) {
+    invalidate_replies(mount, file.inode);
+  } else {
+    sizes.record_possible_zeroing(file, thread);
+    mount.page_snapshots.record_possible_zeroing(file.inode, file.size);
+  }
+}
+
+Task<> remove_finished_zeroings(MountState& mount, InodeNumber inode, std::uint64_t end) {
+  if (!mount.page_snapshots.may_be_mapped(inode)) co_return;
+  for (const PendingZeroing& zeroing : mount.kernel_sizes.list_zeroings(inode)) {
+    // No raise cancels a setattr, whose thread may still be waiting for the reply.
+    if (zeroing.holds_inode_lock || zeroing.offsets.last >= end) continue;
+    const bool is_idle = co_await mount.call_inspector.check_idle(zeroing.thread);
+    if (is_idle) mount.kernel_sizes.remove_zeroing(inode, zeroing.id);
+  }
 }
 
 Task<> drop_outdated_pages(MountState& mount, InodeNumber inode) {
@@ -141,11 +176,17 @@ Task<> complete_data_change(MountState& mount, Attributes file, std::uint64_t en
   mount.kernel_sizes.discard_earlier_sizes(file);
 }
 
-Task<> complete_attribute_change(MountState& mount, Attributes file) {
+Task<Attributes> complete_attribute_change(MountState& mount, Attributes file, pid_t thread,
+                                           std::uint64_t previous_size) {
   mount.kernel_sizes.record_size(file);
   co_await poll_until([&] { return !mount.kernel_sizes.is_raising(file.inode); });
-  mount.kernel_sizes.record_possible_zeroing(file, KernelSizes::kLockHolder, get_time());
-  mount.kernel_sizes.record_exact_size(file);
+  // The kernel never ignores this reply, and would take an outgrown size for a truncation.
+  if (file.size >= previous_size && mount.kernel_sizes.has_grown_since(file)) {
+    file.size = mount.kernel_sizes.get_latest_size(file.inode);
+  }
+  mount.kernel_sizes.record_exact_size(file, thread, previous_size);
+  mount.page_snapshots.record_possible_zeroing(file.inode, file.size);
+  co_return file;
 }
 
 }  // namespace fhv::file

@@ -23,6 +23,17 @@ Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_
 // Call it before a reply with the size of `file`. Makes the kernel ignore that reply if it could undo a later growth.
 void suppress_outdated_size(const MountState& mount, const Attributes& file);
 
+// True if `file` has a change that only a reply can pass on. The kernel ignores a reply that follows a notification.
+bool must_apply_reply(const MountState& mount, const Attributes& file);
+
+// Call it before a lookup or a getattr of `thread` is answered with `file`. Unless must_apply_reply, it keeps that
+// reply from changing the size of an open file, which would discard later stores (see PendingZeroing).
+void prepare_attribute_reply(MountState& mount, const Attributes& file, pid_t thread);
+
+// Forgets the zeroings below `end` whose threads have left the kernel's truncation. Call it after raise_kernel_size,
+// which cancels those that have yet to start.
+Task<> remove_finished_zeroings(MountState& mount, InodeNumber inode, std::uint64_t end);
+
 // Yields once no cached page lacks an earlier change of another client. As for CachedPages::invalidate, the request
 // must hold no page lock, and must not block writebacks.
 Task<> drop_outdated_pages(MountState& mount, InodeNumber inode);
@@ -31,7 +42,9 @@ Task<> drop_outdated_pages(MountState& mount, InodeNumber inode);
 // `end`.
 Task<> complete_data_change(MountState& mount, Attributes file, std::uint64_t end);
 
-// Call it before the reply to a setattr, so that no earlier size replaces that of `file`.
-Task<> complete_attribute_change(MountState& mount, Attributes file);
+// Call it before the reply to a setattr of `thread`, so that no earlier size replaces that of `file`, which had
+// `previous_size`. Yields the attributes for that reply.
+Task<Attributes> complete_attribute_change(MountState& mount, Attributes file, pid_t thread,
+                                           std::uint64_t previous_size);
 
 }  // namespace fhv::file

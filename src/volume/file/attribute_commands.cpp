@@ -98,6 +98,10 @@ FileResult<Attributes> run_command(Tree& tree, const SetAttributes& command) {
     return std::unexpected(ECANCELED);
   }
   FHV_RETURN_IF_ERROR(check_changes(tree.caller, inode->attributes, command.changes, command.access));
+  // For an NFS call, store_inode adds them.
+  if (const Attributes& file = inode->attributes; command.changes.size && tree.caller.export_address.empty()) {
+    tree.previous_attributes.push_back({file.inode, file.size, file.modify_time, file.change_time});
+  }
   apply_changes(tree, *inode, command.changes);
   tree.store_inode(*inode);
   return inode->attributes;

@@ -451,6 +451,7 @@ struct FileResponse {
   std::uint32_t error_number = 0;
   std::optional<Reply> reply;
   // For a caller with an export_address: the existing inodes that the command changed, as they were before it.
+  // For any other caller, only the file of a SetAttributes with a size.
   std::vector<PreviousAttributes> previous_attributes;
 };
 

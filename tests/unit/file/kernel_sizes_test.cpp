@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace fhv::file {
 namespace {
 
@@ -65,7 +67,7 @@ TEST(KernelSizesTest, DelayedReplyDoesNotUndoATruncation) {
   KernelSizes sizes;
   sizes.add_lookup(make_file(100, 1));
   sizes.add_handle(kInode);
-  sizes.record_exact_size(make_file(10, 3));
+  sizes.record_exact_size(make_file(10, 3), 1, /*previous_size=*/100);
   EXPECT_EQ(sizes.begin_raise(make_file(150, 2)), std::nullopt);
 }
 
@@ -82,6 +84,54 @@ TEST(KernelSizesTest, RaiseIsRepeatedIfASmallerSizeMayHaveFollowedIt) {
   EXPECT_FALSE(sizes.take_pending_shrink(kInode));
   EXPECT_TRUE(sizes.has_grown_since(make_file(0, 3)));
   EXPECT_FALSE(sizes.has_grown_since(make_file(0, 5)));
+}
+
+std::vector<OffsetRange> list_zeroing_offsets(const KernelSizes& sizes) {
+  std::vector<OffsetRange> offsets;
+  std::ranges::transform(sizes.list_zeroings(kInode), std::back_inserter(offsets), &PendingZeroing::offsets);
+  return offsets;
+}
+
+TEST(KernelSizesTest, ReplyCanZeroPagesUntilARaiseHasConfirmedTheExtensionOfAWrite) {
+  KernelSizes sizes;
+  sizes.add_lookup(make_file(100, 1));
+  sizes.add_handle(kInode);
+  sizes.record_extension(kInode, 106);
+  sizes.discard_earlier_sizes(make_file(106, 2));
+  EXPECT_EQ(sizes.find_exact_size(kInode), std::nullopt);
+  sizes.record_possible_zeroing(make_file(106, 2), 1);
+  EXPECT_EQ(list_zeroing_offsets(sizes), (std::vector<OffsetRange>{{106, 106}}));
+
+  sizes.record_request(kInode, 1);
+  ASSERT_EQ(sizes.begin_raise(make_file(106, 2), /*trusts_extensions=*/false), 106);
+  sizes.end_raise(kInode, 106);
+  EXPECT_EQ(sizes.find_exact_size(kInode), 106);
+  sizes.record_possible_zeroing(make_file(106, 2), 2);
+  EXPECT_TRUE(sizes.list_zeroings(kInode).empty());
+}
+
+TEST(KernelSizesTest, ForgetsNoZeroingOfUnidentifiedThreads) {
+  KernelSizes sizes;
+  sizes.add_lookup(make_file(0, 0));
+  for (Timestamp size = 1; size <= 1000; ++size) sizes.record_possible_zeroing(make_file(size, size), 0);
+  sizes.record_request(kInode, 0);
+  const std::vector<OffsetRange> offsets = list_zeroing_offsets(sizes);
+  EXPECT_LT(offsets.size(), 100);
+  for (std::uint64_t size = 1; size <= 1000; ++size) {
+    EXPECT_TRUE(std::ranges::any_of(offsets, [size](OffsetRange range) {
+      return range.first <= size && size <= range.last;
+    })) << size;
+  }
+}
+
+TEST(KernelSizesTest, GrowingTruncationCanZeroFromTheOldSizeOnlyAfterAnotherClientsAppend) {
+  KernelSizes sizes;
+  sizes.add_lookup(make_file(100, 1));
+  sizes.add_handle(kInode);
+  sizes.record_exact_size(make_file(200, 2), 1, /*previous_size=*/100);
+  EXPECT_EQ(list_zeroing_offsets(sizes), (std::vector<OffsetRange>{{200, 200}}));
+  sizes.record_exact_size(make_file(300, 4), 1, /*previous_size=*/206);
+  EXPECT_EQ(list_zeroing_offsets(sizes), (std::vector<OffsetRange>{{300, 300}, {200, 200}}));
 }
 
 }  // namespace

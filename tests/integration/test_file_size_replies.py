@@ -1,0 +1,95 @@
+"""Which replies change the kernel's size of an open file. Each one that does can zero mapped bytes, after any delay."""
+
+import ctypes
+import mmap
+import os
+import struct
+
+import pytest
+
+from harness.files import LIBC, create_tree
+from harness.mounts import mount_in_pid_namespace, needs_shared_mappings, open_on_mounts, repeat_in_threads
+
+pytestmark = [pytest.mark.root, needs_shared_mappings]
+
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_BASIC_STATS = 0x1000, 0x4000, 0x7FF
+
+
+def get_cached_mode_and_size(descriptor):
+    """Returns the kernel's copies, without a request to the mount."""
+    status = ctypes.create_string_buffer(256)
+    assert LIBC.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, status) == 0
+    mode, size = struct.unpack_from("28xH10xQ", status)
+    return mode & 0o777, size
+
+
+def look_up_path(path):
+    os.close(os.open(path, os.O_PATH))
+
+
+def test_lookup_of_an_open_file_passes_on_the_mode_and_not_a_larger_size(mounts):
+    with open_on_mounts(mounts, b"header") as (mapper, other):
+        os.fstat(mapper)
+        os.pwrite(other, b"record", 6)
+        os.fchmod(other, 0o604)
+        look_up_path(mounts[0] / "file")
+        assert get_cached_mode_and_size(mapper) == (0o604, 6)
+        assert os.fstat(mapper).st_size == 12
+        assert get_cached_mode_and_size(mapper) == (0o604, 12)
+
+
+def test_lookup_after_the_mounts_own_append_does_not_pass_on_a_larger_size(mounts):
+    with open_on_mounts(mounts, b"header") as (mapper, other):
+        os.pwrite(mapper, b"record", 6)
+        os.pwrite(other, b"record", 12)
+        look_up_path(mounts[0] / "file")
+        assert get_cached_mode_and_size(mapper)[1] == 12
+        assert (mounts[0] / "file").stat().st_size == 18
+
+
+def test_mode_of_a_growing_file_reaches_the_kernel_after_an_ignored_reply(mounts):
+    with open_on_mounts(mounts, b"header") as (reader, other):
+        os.fchmod(other, 0o604)
+        os.pwrite(other, b"record", 6)
+        assert os.lseek(reader, 0, os.SEEK_END) == 12
+        os.pwrite(other, b"record", 12)
+        os.fstat(reader)
+        assert get_cached_mode_and_size(reader) == (0o604, 18)
+
+
+@pytest.mark.parametrize("changes_mode", [False, True], ids=["lookup", "chmod"])
+def test_seek_end_of_a_mapped_file_follows_a_growth_and_a_truncation(mounts, changes_mode):
+    with open_on_mounts(mounts, b"a" * 100) as (seeker, other), mmap.mmap(seeker, 0) as mapping:
+        assert mapping[:1] == b"a"
+        os.ftruncate(other, 200)
+        if changes_mode:
+            os.pwrite(seeker, b"b", 100)
+            os.fchmod(other, 0o604)
+        look_up_path(mounts[0] / "file")
+        os.ftruncate(other, 150)
+        assert os.lseek(seeker, 0, os.SEEK_END) == 150
+
+
+def test_fstat_refreshes_mapped_pages_after_a_write_and_a_chmod(mounts):
+    with open_on_mounts(mounts, b"old") as (mapper, other), mmap.mmap(mapper, 0) as mapping:
+        os.utime(mapper, (1, 1))
+        assert mapping[:] == b"old"
+        os.pwrite(other, b"new", 0)
+        os.fchmod(other, 0o604)
+        os.utime(other, (1, 1))
+        os.fstat(mapper)
+        assert mapping[:] == b"new"
+
+
+def test_unidentified_caller_stores_zeros_over_records_that_it_appended_beside_stats(shared_cluster):
+    with mount_in_pid_namespace(shared_cluster, create_tree(shared_cluster)) as mount:
+        with open_on_mounts([mount]) as (mapper,):
+            with repeat_in_threads((mount / "file").stat, 2):
+                for index in range(50):
+                    os.pwrite(mapper, b"record", 6 * index)
+            os.ftruncate(mapper, 400)
+            with mmap.mmap(mapper, 0) as mapping:
+                for content in bytes(400), b"a" * 400, bytes(400):
+                    mapping[:] = content
+                    mapping.flush()
+                    assert (mount / "file").read_bytes() == content
