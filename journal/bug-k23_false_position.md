@@ -1,6 +1,6 @@
 # A tenant's false position stopped its volume at the restart of one copy
 
-**Status:** fixed.
+**Status:** open. It is fixed unless both copies restart together, or the volume was never written.
 
 **Found by:** a review of the journal, and model-run testing of membership changes.
 

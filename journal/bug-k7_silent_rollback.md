@@ -1,6 +1,6 @@
 # A rollback of both copies within 5 s of a write was silent
 
-**Status:** fixed. The window shrank from 5 s to 10 ms and one round trip, and remains a documented limit.
+**Status:** open. The window shrank from 5 s to 10 ms and one round trip, and remains while the witness is unreachable.
 
 **Found by:** model-run testing of partitions, old disks and retirements.
 

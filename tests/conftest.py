@@ -5,6 +5,8 @@ import faulthandler
 import os
 import shutil
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 import xdist.scheduler
@@ -13,6 +15,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness import BINARY, REPOSITORY, Cluster  # noqa: E402
 
+PREVIOUS_RELEASE_COMMIT = "8336441"
 TEST_TIMEOUT_SECONDS = 900
 UNCAPTURED_STDERR = pytest.StashKey[int]()
 
@@ -97,3 +100,15 @@ def package_file(tmp_path_factory):
     output_directory = tmp_path_factory.mktemp("package")
     yield subprocess.check_output([REPOSITORY / "packaging/build-package", BINARY, output_directory], text=True).strip()
     shutil.rmtree(output_directory)
+
+
+@pytest.fixture(scope="session")
+def previous_binary(tmp_path_factory):
+    """$FHV_PREVIOUS_BINARY, or else a build of PREVIOUS_RELEASE_COMMIT."""
+    if path := os.environ.get("FHV_PREVIOUS_BINARY"):
+        return Path(path).resolve()
+    checkout = tmp_path_factory.mktemp("previous")
+    subprocess.run(["git", "clone", "--no-checkout", REPOSITORY, checkout], check=True)
+    subprocess.run(["git", "-C", checkout, "checkout", "--detach", PREVIOUS_RELEASE_COMMIT], check=True)
+    subprocess.run(["make", "-C", checkout, "build"], check=True, stdout=sys.stderr)
+    return checkout / "build/fhv"

@@ -6,9 +6,7 @@ import os
 import random
 import signal
 import subprocess
-import sys
 import time
-from pathlib import Path
 
 import nbd
 import pytest
@@ -21,7 +19,6 @@ from harness.gateway import Server
 from harness.s3 import S3Endpoint
 
 pytestmark = [pytest.mark.large, pytest.mark.root]
-PREVIOUS_RELEASE_COMMIT = "8336441"
 NODE_NAMES = ("n0", "n1", "n2", "n3")
 VOLUME_NAMES = ("disk", "tree", "bucket")
 SHARD_SIZE_COMMAND = ("volume", "resize", "bucket", "--size", "1G", "--shard-size", "2M")
@@ -29,18 +26,6 @@ OUTDATED_CALLER_MESSAGE = "sharding needs every gateway and orchestrator to be u
 UPGRADE_MESSAGE = "upgrade fhv and restart it"
 ORCHESTRATOR_GRACE_SECONDS = 2
 MAX_IDLE_CONNECTION_SECONDS = 120
-
-
-@pytest.fixture(scope="module")
-def previous_binary(tmp_path_factory):
-    """$FHV_PREVIOUS_BINARY, or else a build of PREVIOUS_RELEASE_COMMIT."""
-    if path := os.environ.get("FHV_PREVIOUS_BINARY"):
-        return Path(path).resolve()
-    checkout = tmp_path_factory.mktemp("previous")
-    subprocess.run(["git", "clone", "--no-checkout", REPOSITORY, checkout], check=True)
-    subprocess.run(["git", "-C", checkout, "checkout", "--detach", PREVIOUS_RELEASE_COMMIT], check=True)
-    subprocess.run(["make", "-C", checkout, "build"], check=True, stdout=sys.stderr)
-    return checkout / "build/fhv"
 
 
 @contextlib.contextmanager

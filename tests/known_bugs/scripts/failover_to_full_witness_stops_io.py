@@ -1,0 +1,59 @@
+"""OWN-9, DSK-10: if the mirror crashes with writes in flight and the witness is full, the volume serves not even reads.
+
+Another program fills the witness's file system. --control has no write in flight at the crash.
+"""
+
+import contextlib
+import subprocess
+import time
+
+from fhv_cluster import MIB, WRITE, Cluster, NbdClient, run_main
+
+RESUME_TIMEOUT = 40
+
+
+def fill_file_system(path):
+    with contextlib.suppress(OSError), open(path, "wb", buffering=0) as file:
+        while True:
+            file.write(bytes(MIB))
+
+
+def observe_failover(cluster, mount_point, is_control):
+    cluster.run_command("volume", "create", "disk", "--kind", "block", "--size", "64M", "--owner", "n0",
+                        "--mirror", "n1")
+    gateway = cluster.add_gateway("gateway", "--retry-timeout", f"{RESUME_TIMEOUT}s")
+    writer = NbdClient(gateway, "disk")
+    writer.write_data(0, b"a" * 4096)
+    fill_file_system(mount_point / "filler")
+    time.sleep(6)
+    cluster.pause_process("n1")  # Keeps the writes in flight until the crash.
+    for index in range(0 if is_control else 8):
+        writer.send_request(WRITE, (1 + index) * MIB, MIB, b"b" * MIB)
+    time.sleep(0.2)
+    cluster.kill_process("n1")
+    start_time = time.monotonic()
+    try:
+        data = NbdClient(gateway, "disk").read_data(0, 4)
+        print(f"the read returned {data!r} after {time.monotonic() - start_time:.2f} s")
+        return False
+    except OSError as error:
+        print(f"no read after {time.monotonic() - start_time:.0f} s: {error}")
+        print(cluster.run_command("status").stdout)
+        return True
+
+
+def run_scenario(is_control):
+    with Cluster(3) as cluster:
+        cluster.kill_process("n2")
+        mount_point = cluster.root / "n2"
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1G", "none", mount_point], check=True)
+        try:
+            cluster.arguments["n2"] = ("node", "run", "--name", "n2", "--data-directory", mount_point / "data")
+            cluster.start_process("n2")
+            return observe_failover(cluster, mount_point, is_control)
+        finally:
+            cluster.kill_process("n2")
+            subprocess.run(["umount", "--lazy", mount_point], check=True)
+
+
+run_main(run_scenario)
