@@ -9,13 +9,13 @@
 **Cause:** A volume must survive the failure of a rack, so the recorder is optional if that rack has every candidate. No scan
 can then tell a dead pair from a serving one.
 
-**Fix:** The command evaluates the same condition, and refuses without `--powered-off`. It cannot read the pair's inventory,
-so it counts only registrars as candidates, and a node counts the registrars that it knows even if its file lacks them. The
-remaining cases of K21 are in docs/guarantees.md.
+**Fix:** The command refuses a lone copy without `--powered-off`. A node also counts the registrars that it knows as
+recorders, even if its file lacks them. What a false assertion can cause is in docs/guarantees.md.
 
-**Failed attempts:** A refused connection is not taken as proof of a stopped node, since a firewall can send one.
+**Failed attempts:** A refused connection is not taken as proof of a stopped node, since a firewall can send one. Requiring
+the flag only where the recorder is optional was unsound (bug-retire_assumes_recorder_forks.md).
 
-**Cost:** Small fleets need the flag. In a fleet of three hosts, a fourth registrar that was removed with `--force` holds up
+**Cost:** A lone copy needs the flag. In a fleet of three hosts, a fourth registrar that was removed with `--force` holds up
 failovers until it is retired.
 
 **Test:** `RetirementEvidence.PairThatNeedsNoRecorderMustBePoweredOff` and

@@ -13,4 +13,4 @@
 **Cost:** None.
 
 **Test:** `RetirementEvidence.RestartedSurvivorDoesNotWaitForRetiredNodes`. With three hosts, the original case now needs
-`--powered-off` and `--current-inventory`.
+`--powered-off`, `--current-inventory` and `--not-deleted`.

@@ -12,7 +12,7 @@ index.
 
 **Fix:** A deletion that a member misses is copied to another node at once.
 The audit counts only reported records. If all are lost, the retirement refuses a lone copy whose volume the index
-lacks, until `--deleted NAME` discards it. Without a majority of the registrars, it cannot make that check.
+lacks, until `--deleted NAME` discards it. Without a majority of the registrars, it needs `--not-deleted`.
 
 **Failed attempts:** Discarding such a copy without a flag was rejected: a defect of the index would then destroy the last
 copy of a live volume.

@@ -15,10 +15,16 @@ TEST(Model, SmallBoundsHaveNoViolation) {
         "discards restarts=0 old_disk=0 data_losses=1 ballots=1",
         "discards generations=2 restarts=0 old_disk=0 data_losses=2 ballots=1", "names nodes=5 restarts=0", "racks=2",
         "racks=3", "racks=4", "revival nodes=4", "lineage generations=5 writes=2 replacements=5", "retired=2",
-        "retired=2 unresponsive generations=2", "retired=2 unresponsive unlisted generations=2", "builders=1",
+        "retired=2 unresponsive generations=2", "retired=2 unresponsive unlisted generations=2", "retired=3 plain",
+        "retired=3 nodes=5 plain generations=2", "retired=2 nodes=3 no_recorder plain", "builders=1",
         "builders=2 old_disk=0"}) {
     EXPECT_TRUE(run_search(bounds).is_exhaustive) << bounds;
   }
+}
+
+TEST(Model, RetirementForksIfItRunsWithAFalseAssertion) {
+  for (const char* bounds : {"retired=3", "retired=2 nodes=3 no_recorder"})
+    EXPECT_EQ(run_search(bounds).violation, Violation::two_authoritative) << bounds;
 }
 
 TEST(Model, RejectsInvalidOptions) {

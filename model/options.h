@@ -25,9 +25,11 @@ struct Options {
   int client_count = 1;        // Its clients that survive and present their position.
   int retired_count = 0;       // Unless 0, searches RetirementProtocol instead.
   int unresponsive_count = 0;  // Its further nodes, which the retirement does not reach.
-  int builder_count = 0;       // Unless 0, searches NameIndexProtocol instead.
-  int table_bits = 26;         // The table of visited states has 2^table_bits slots.
-  int depth_first = 0;         // Needs less memory, but gives no trace.
+  int is_plain_retirement =
+      0;                  // Its operator does not pass --powered-off. Otherwise that assertion is made, and false.
+  int builder_count = 0;  // Unless 0, searches NameIndexProtocol instead.
+  int table_bits = 26;    // The table of visited states has 2^table_bits slots.
+  int depth_first = 0;    // Needs less memory, but gives no trace.
 
   // Each switch removes one rule, to show that the search then finds a violation. docs/testing.md lists them.
   int no_witness = 0;

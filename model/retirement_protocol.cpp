@@ -173,6 +173,10 @@ void RetirementProtocol::expand_retirement() {
   if (options_.only_operator_checks && state_.unresponsive_nodes != 0 && (members & state_.retired_nodes) != 0 &&
       std::popcount<NodeSet>(members & survivors) < 2)
     return;
+  // As check_assertions.
+  const bool has_lone_copy = std::popcount<NodeSet>(members & survivors) == 1 &&
+                             (get_copies(state_.generations[state_.scanned_generation]) & survivors) != 0;
+  if (options_.is_plain_retirement && has_lone_copy) return;
   RetirementState& next = add_transition("the operator informs the survivors and commits");
   for (int node = 0; node < options_.node_count; ++node) {
     if (has_node(survivors, node)) install_generation(next, node, state_.scanned_generation);

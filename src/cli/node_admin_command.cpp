@@ -105,6 +105,7 @@ Task<Status> run_retire(const Arguments& arguments, Transport& transport) {
   const bool is_dry_run = arguments.has_value("--dry-run");
   RetirementAssertions assertions{.are_nodes_powered_off = arguments.has_value("--powered-off"),
                                   .is_inventory_current = arguments.has_value("--current-inventory"),
+                                  .are_volumes_undeleted = arguments.has_value("--not-deleted"),
                                   .deleted_names = arguments.get_list("--deleted")};
   const Result<Retirement> retirement =
       co_await prepare_retirement(transport, arguments.get_list("NODE"), is_dry_run, std::move(assertions));
@@ -132,17 +133,18 @@ Task<Status> run_retire(const Arguments& arguments, Transport& transport) {
   }
   std::string text =
       fmt::format("{} {}", is_dry_run ? "Would retire" : "Retired", join_names(arguments.get_list("NODE")));
-  if (!retirement->unidentified_names.empty()) {
-    text += fmt::format("\nNOT BANNED: no node knows the id of {}; erase such a node's disk before it runs again",
-                        join_names(retirement->unidentified_names));
-  }
   if (!retirement->assertion_check) {
     document["refusal"] = retirement->assertion_check.error().message;
     text = "Would be refused: " + retirement->assertion_check.error().message;
   }
-  if (retirement->may_omit_volumes)
-    text += "\nThe name index cannot be read, so volumes whose members are all unreachable are not listed";
   print_result(arguments.is_json, document, text);
+  if (arguments.is_json) co_return Status();
+  if (!retirement->unidentified_names.empty()) {
+    print_line(fmt::format("NOT BANNED: no node knows the id of {}; erase such a node's disk before it runs again",
+                           join_names(retirement->unidentified_names)));
+  }
+  if (retirement->may_omit_volumes)
+    print_line("The name index cannot be read, so volumes whose members are all unreachable are not listed");
   co_return Status();
 }
 
@@ -192,8 +194,11 @@ const CommandRegistration kRetire({
                    {.name = "--current-inventory",
                     .help = "Assert that this cluster.toml lists every node of the fleet",
                     .type = ValueType::flag},
+                   {.name = "--not-deleted",
+                    .help = "Assert that no volume that --dry-run lists was deleted, except those given with --deleted",
+                    .type = ValueType::flag},
                    {.name = "--deleted",
-                    .help = "Discard the outdated copy of this volume, if the name index shows it as deleted",
+                    .help = "Discard the outdated copy of this volume, if the fleet shows it as deleted",
                     .is_repeated = true}},
     .run = run_with_transport<run_retire>,
 });

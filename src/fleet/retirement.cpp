@@ -12,7 +12,6 @@
 #include "fleet/scan.h"
 #include "io/partial_effect.h"
 #include "ownership/shards.h"
-#include "placement/topology.h"
 #include "protocol/identity_messages.h"
 #include "protocol/peer_messages.h"
 
@@ -21,18 +20,19 @@ namespace {
 
 // Returns the unresponsive members with one of `names`. A claim counts, since its survivor can cancel it only without
 // them.
-std::set<NodeId> find_unresponsive_ids(const FleetView& view, const std::set<std::string>& names) {
-  std::set<NodeId> ids;
+std::vector<Member> list_unresponsive_members(const FleetView& view, const std::set<std::string>& names) {
+  std::vector<Member> unresponsive_members;
   for (const auto& [id, volume] : view.volumes) {
     const Configuration& configuration = volume.configuration;
     if (configuration.is_deleted) continue;
     std::vector<Member> members = configuration.backfill_sources;
     members.insert(members.end(), {configuration.owner, configuration.mirror, configuration.witness});
     for (const Member& member : members) {
-      if (names.contains(member.name) && view.nodes.find_status(member) == nullptr) ids.insert(member.id);
+      if (names.contains(member.name) && view.nodes.find_status(member) == nullptr)
+        unresponsive_members.push_back(member);
     }
   }
-  return ids;
+  return unresponsive_members;
 }
 
 bool may_lose_backfill(const VolumeView& volume, const std::set<NodeId>& retired_ids) {
@@ -103,77 +103,71 @@ Status check_missed_nodes(const FleetView& view, const Retirement& retirement, c
   return retirement.missed_nodes.empty() ? Status() : check_unreported_volumes(view);
 }
 
-// True if the other two members serve without `survivor_name` only after a third node has recorded that, as in
-// node/recorder.cpp. Their inventory is unknown, so only the registrars count.
-bool requires_recorder(const Topology& topology, const std::vector<NodeEntry>& registrars,
-                       const Configuration& configuration, const std::string& survivor_name) {
-  return std::ranges::any_of(registrars, [&](const NodeEntry& registrar) {
-    const auto shares_host = [&](Role role) {
-      return topology.is_same_host(registrar.name, get_member(configuration, role).name);
-    };
-    return !topology.is_same_failure_domain(registrar.name, survivor_name) &&
-           std::ranges::none_of(std::array{Role::owner, Role::mirror, Role::witness}, shares_host);
-  });
-}
-
-// Fails if a lone copy may fork its volume, because the scan cannot have found every later generation.
-Status check_assertions(const FleetView& view, const NameRoster& roster, const Retirement& retirement,
-                        const RetirementAssertions& assertions) {
-  Topology topology;
-  std::vector<NodeEntry> registrars;  // Those that answered.
-  for (const NodeView& node : view.nodes) {
-    topology.add_node(node.entry);
-    if (node.status && std::ranges::count(roster.registrars, node.status->node.id, &Member::id) > 0)
-      registrars.push_back(node.entry);
-  }
-  // Otherwise the nodes that answered may all have missed the fleet's growth.
-  const bool has_current_inventory =
-      assertions.is_inventory_current || (!registrars.empty() && 2 * registrars.size() >= roster.registrars.size());
-  std::string volume_name;
+// Fails if a lone copy may fork or revive its volume, because the scan cannot have found every later generation.
+Status check_assertions(const FleetView& view, const NameRoster& roster, bool has_read_index,
+                        const AffectedVolume& volume, const RetirementAssertions& assertions) {
   std::vector<std::string> causes;
-  for (const AffectedVolume& volume : retirement.volumes | std::views::filter(has_lone_copy)) {
-    volume_name = volume.name;
-    const Configuration& configuration = view.volumes.at(volume.id).configuration;
-    if (assertions.are_nodes_powered_off ||
-        requires_recorder(topology, registrars, configuration, volume.surviving_copies.front()))
-      continue;
+  if (!assertions.are_nodes_powered_off) {
     causes.emplace_back(
         "its other members can be serving it unnoticed behind a partition: stop them for good, and pass --powered-off");
-    break;
   }
-  if (!has_current_inventory) {
+  const std::size_t answer_count = std::ranges::count_if(
+      roster.registrars, [&](const Member& registrar) { return view.nodes.find_status(registrar) != nullptr; });
+  // The nodes that answered may then all have missed the fleet's growth.
+  if (!assertions.is_inventory_current && (answer_count == 0 || 2 * answer_count < roster.registrars.size())) {
     causes.push_back(
         fmt::format("only {} of the name index's {} registrars answer, so this cluster.toml may lack nodes: "
                     "use the fleet's latest file, and pass --current-inventory",
-                    registrars.size(), roster.registrars.size()));
+                    answer_count, roster.registrars.size()));
+  }
+  if (!has_read_index && !assertions.are_volumes_undeleted) {
+    causes.emplace_back(
+        "the name index cannot be read, so a lone copy may have missed its volume's deletion: check that no volume "
+        "that --dry-run lists was deleted, and pass --not-deleted");
   }
   if (causes.empty()) return {};
-  return make_error(ErrorCode::unreachable, "one copy of volume '{}' would continue alone, but {}", volume_name,
+  return make_error(ErrorCode::unreachable, "one copy of volume '{}' would continue alone, but {}", volume.name,
                     fmt::join(causes, "; and "));
 }
 
+// True if another volume, whose generation is known to be current, has the name of `configuration`.
+bool is_name_reused(const FleetView& view, const Configuration& configuration) {
+  return std::ranges::any_of(std::views::values(view.volumes), [&](const VolumeView& other) {
+    return other.configuration.properties.name == configuration.properties.name && is_live(other) &&
+           other.state != VolumeState::unknown && !has_parent(other.configuration.properties) &&
+           other.configuration.volume != get_root_id(configuration);
+  });
+}
+
 // A lone copy can have missed a deletion whose records are all lost. The name index then lacks its volume.
-Task<Status> plan_deletions(Transport& transport, const FleetView& view, NameRoster roster,
-                            const RetirementAssertions& assertions, Retirement& retirement) {
-  QueryNamesRequest request{std::move(roster)};
-  for (const AffectedVolume& volume : retirement.volumes | std::views::filter(has_lone_copy))
-    request.names.push_back(view.volumes.at(volume.id).configuration.properties.name);
-  const Result<NameEntries> entries = co_await query_names(transport, std::move(request));
-  if (!entries) co_return Status();
+Status plan_deletions(const FleetView& view, const Result<NameEntries>& entries, const RetirementAssertions& assertions,
+                      Retirement& retirement) {
   for (AffectedVolume& volume : retirement.volumes) {
     if (!has_lone_copy(volume) || volume.generation == 0) continue;
     const Configuration& configuration = view.volumes.at(volume.id).configuration;
-    if (entries->contains(get_root_id(configuration))) continue;
+    if (entries ? entries->contains(get_root_id(configuration)) : !is_name_reused(view, configuration)) continue;
     if (std::ranges::count(assertions.deleted_names, configuration.properties.name) == 0) {
-      co_return make_error(ErrorCode::wrong_state,
-                           "node {0} has a copy of a volume '{1}' (id {2:016x}) that the name index shows as deleted: "
-                           "pass '--deleted {1}' to discard it, which affects no later volume of that name",
-                           volume.surviving_copies.front(), configuration.properties.name, volume.id.value);
+      return make_error(ErrorCode::wrong_state,
+                        "node {0} has a copy of a volume '{1}' (id {2:016x}) that {3} shows as deleted: "
+                        "pass '--deleted {1}' to discard it, which affects no later volume of that name",
+                        volume.surviving_copies.front(), configuration.properties.name, volume.id.value,
+                        entries ? "the name index" : "the reuse of its name");
     }
     retirement.deletions.emplace_back(std::exchange(volume.surviving_copies, {}).front(),
                                       InformRequest{.volume = volume.id, .deleted_generation = volume.generation});
   }
-  co_return Status();
+  return {};
+}
+
+Task<Status> check_lone_copies(Transport& transport, const FleetView& view, const RetirementAssertions& assertions,
+                               Retirement& retirement) {
+  auto volumes = retirement.volumes | std::views::filter(has_lone_copy);
+  QueryNamesRequest request{co_await fetch_roster(transport, view.nodes)};
+  for (const AffectedVolume& volume : volumes)
+    request.names.push_back(view.volumes.at(volume.id).configuration.properties.name);
+  const Result<NameEntries> entries = co_await query_names(transport, request);
+  FHV_TRY(co_return, check_assertions(view, request.roster, entries.has_value(), volumes.front(), assertions));
+  co_return plan_deletions(view, entries, assertions, retirement);
 }
 
 // Adds to `ids` those that `view` shows under `names`.
@@ -185,7 +179,7 @@ Task<Result<Retirement>> plan_retirement(Transport& transport, const FleetView& 
   std::erase_if(retirement.missed_nodes, [&](const std::string& name) { return names.contains(name); });
   std::ranges::copy_if(names, std::back_inserter(retirement.vacant_names),
                        [&](const std::string& name) { return !view.nodes.get_status(name); });
-  ids.merge(find_unresponsive_ids(view, names));
+  for (const Member& member : list_unresponsive_members(view, names)) ids.insert(member.id);
   for (const NodeView& node : view.nodes) {
     if (!node.status) continue;
     retirement.survivors.push_back(node.entry);
@@ -199,10 +193,7 @@ Task<Result<Retirement>> plan_retirement(Transport& transport, const FleetView& 
   FHV_TRY(co_return, check_missed_nodes(view, retirement, names));
   if (std::ranges::none_of(retirement.volumes, has_lone_copy)) co_return retirement;
   FHV_TRY(co_return, check_inventories(view));
-  NameRoster roster = co_await fetch_roster(transport, view.nodes);
-  retirement.assertion_check = check_assertions(view, roster, retirement, assertions);
-  if (retirement.assertion_check)
-    retirement.assertion_check = co_await plan_deletions(transport, view, std::move(roster), assertions, retirement);
+  retirement.assertion_check = co_await check_lone_copies(transport, view, assertions, retirement);
   co_return retirement;
 }
 
@@ -293,7 +284,7 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
   const std::set<std::string> vacant_names = view.nodes.list_vacant_names();
   std::vector<std::string> unidentified_names;
   for (const std::string& name : names) {
-    if (!find_unresponsive_ids(view, {name}).empty() || vacant_names.contains(name)) continue;
+    if (!list_unresponsive_members(view, {name}).empty() || vacant_names.contains(name)) continue;
     const Result<NodeStatus> status = view.nodes.get_status(name);
     if (status) co_return make_error(ErrorCode::wrong_state, "node '{}' is running: drain it instead", name);
     if (status.error().code == ErrorCode::not_found && std::ranges::count(roster.registrars, name, &Member::name) == 0)
@@ -332,6 +323,25 @@ Task<Status> commit_retirement(Transport& transport, const Retirement& retiremen
   (retirement.missed_nodes.empty() ? request.retired_nodes : request.excluded_nodes) = retirement.node_ids;
   const Status stored = require_answers(co_await set_intent(transport, retirement.survivors, std::move(request)));
   co_return stored ? stored : fail_after_ban(stored.error());
+}
+
+Task<std::set<std::string>> select_retired_names(Transport& transport, const FleetView& view,
+                                                 std::set<std::string> node_names) {
+  const std::set<std::string> vacant_names = view.nodes.list_vacant_names();
+  std::erase_if(node_names, [&](const std::string& name) { return !vacant_names.contains(name); });
+  if (node_names.empty()) co_return node_names;
+  std::set<NodeId> banned_ids;
+  for (const NodeView& node : view.nodes) {
+    if (node.status)
+      banned_ids.insert(node.status->intent.banned_nodes.begin(), node.status->intent.banned_nodes.end());
+  }
+  const NameRoster roster = co_await fetch_roster(transport, view.nodes);
+  std::vector<Member> members = co_await fetch_known_nodes(transport, view.nodes, roster, node_names);
+  std::ranges::move(list_unresponsive_members(view, node_names), std::back_inserter(members));
+  for (const Member& member : members) {
+    if (!banned_ids.contains(member.id)) node_names.erase(member.name);
+  }
+  co_return node_names;
 }
 
 }  // namespace fhv

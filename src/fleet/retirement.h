@@ -10,9 +10,10 @@ namespace fhv {
 // What the operator has verified. A retirement asks for it only if a copy would continue alone, and the nodes that
 // answer cannot prove it.
 struct RetirementAssertions {
-  bool are_nodes_powered_off = false;
+  bool are_nodes_powered_off = false;  // No answer proves this: any set of nodes can be serving behind a partition.
   bool is_inventory_current = false;
-  std::vector<std::string> deleted_names;  // Of volumes that the name index no longer lists. They are discarded.
+  bool are_volumes_undeleted = false;      // Other than those of `deleted_names`.
+  std::vector<std::string> deleted_names;  // Of volumes that are shown to be deleted. Their copies are discarded.
 };
 
 struct AffectedVolume {
@@ -47,5 +48,9 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
                                             RetirementAssertions assertions = {});
 // The second phase: lets the survivors continue without the banned nodes.
 Task<Status> commit_retirement(Transport& transport, const Retirement& retirement);
+
+// Yields those of `node_names` that are vacant, and under which neither a record nor a node knows an unbanned id.
+Task<std::set<std::string>> select_retired_names(Transport& transport, const FleetView& view,
+                                                 std::set<std::string> node_names);
 
 }  // namespace fhv

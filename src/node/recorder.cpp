@@ -24,7 +24,7 @@ struct Candidates {
 Candidates list_candidates(const NodeContext& node, const Configuration& configuration) {
   std::vector<NodeEntry> entries = node.transport.list_nodes();
   const Topology topology(entries);
-  // A retirement cannot read this node's inventory, so it relies on every registrar being a candidate.
+  // The registrars count too, so that an outdated inventory does not make the recorder optional.
   for (const Member& registrar : node.registrar.get_record().chosen.registrars) {
     if (!topology.find_location(registrar.name) && !has_copy_on(configuration, registrar.name))
       entries.push_back({.name = registrar.name});

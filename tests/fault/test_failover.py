@@ -160,7 +160,7 @@ def test_survivor_continues_after_two_members_are_retired(create_machines):
     with workload:
         machines.kill("n0", "n2")
         assert all(volume["state"] == "unknown" for volume in workload.scan_volumes().values())
-        machines.cluster.run("node", "retire", "n0", "n2")
+        machines.cluster.run("node", "retire", "n0", "n2", "--powered-off", "--not-deleted")
         for name in ("n0", "n2"):
             machines.disks[name].erase()
         machines.start("n0", "n2")

@@ -27,7 +27,8 @@ def test_retired_members_that_resume_serve_nothing(cluster):
     retired_names = ["n0", cluster.get_volume("disk")["witness"]]
     for name in retired_names:
         cluster.pause(name)
-    cluster.run("node", "retire", *retired_names)
+    assert "--powered-off" in cluster.run("node", "retire", *retired_names, expected_status=1).stderr
+    cluster.run("node", "retire", *retired_names, "--powered-off")
     new_route = connect_through_new_gateway(cluster)
     new_route.pwrite(SECOND, 0)
     for name in retired_names:

@@ -120,11 +120,18 @@ def test_unresponsive_members_make_volume_unknown_until_they_are_retired(create_
     assert "disk: unknown without n0" in cluster.run("status").stdout
     cluster.run("volume", "create", "disk", "--kind", "file", expected_status=1)
     assert witness in cluster.run("node", "retire", "n0", expected_status=1).stderr
-    assert cluster.run_json("node", "retire", "n0", witness)["volumes"] == [
+    assert cluster.run_json("node", "retire", "n0", witness, "--powered-off")["volumes"] == [
         {"name": "disk", "generation": 1, "surviving_copies": ["n1"], "cross_checked": False,
          "may_lose_backfill": False}]
     assert cluster.wait_until_healthy("disk")["owner"] == "n1"
     assert connect_nbd(gateway, "disk").pread(4096, 0) == b"x" * 4096
+
+
+def test_retire_prints_its_warning_on_a_separate_line(cluster):
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    for name in ("n0", "n1", "n2"):
+        cluster.kill(name)
+    assert "\nThe name index cannot be read" in cluster.run("node", "retire", "n0", "n1", "n2").stdout
 
 
 def test_retire_does_not_count_an_erased_copy_as_a_survivor(cluster):

@@ -147,12 +147,11 @@ void check_retirement(SimulatedCluster& cluster, Report& report, Workload& workl
                       const std::vector<std::string>& names) {
   log_message(LogLevel::info, "PHASE retirement of {} and {}", names.front(), names.back());
   for (const std::string& name : names) cluster.get_host(name).crash(true);
-  const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
-  const Result<Retirement> retirement = caller->run_task(prepare_retirement(
-      caller->get_transport(), names, false, {.are_nodes_powered_off = true, .is_inventory_current = true}));
-  const Status status = retirement ? caller->run_task(commit_retirement(caller->get_transport(), *retirement))
-                                   : std::unexpected(retirement.error());
-  if (!status) return report.record_violation("retire fails: {}", status.error().message);
+  Result<Retirement> retirement = run_retirement(cluster, names, /*makes_assertions=*/false);
+  if (retirement) report.increment_counter("plain_retirements.accepted");
+  if (!retirement && retirement.error().message.contains("--powered-off"))
+    retirement = run_retirement(cluster, names, /*makes_assertions=*/true);
+  if (!retirement) return report.record_violation("retire fails: {}", retirement.error().message);
   report.increment_counter("retirements_of_two_hosts");
   workload.check_availability(kFailoverTimeout);
 }
@@ -260,6 +259,7 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
   if (cluster.hosts.size() >= 5 && has_recorder_for_any_volume(cluster.network.get_inventory()) &&
       cluster.simulator.draw_chance(0.4))
     return check_frozen_retirement(cluster, scenario, oracle, report, workload);
+  if (cluster.simulator.draw_chance(0.15)) return check_plain_retirement(cluster, scenario, oracle, report, workload);
   const std::vector<std::string> pair = draw_dispensable_pair(cluster, oracle);
   pair.empty() ? check_failover(cluster, workload) : check_retirement(cluster, report, workload, pair);
 }

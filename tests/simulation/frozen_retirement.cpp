@@ -1,6 +1,8 @@
 #include "simulation/frozen_retirement.h"
 
-#include "fleet/intent.h"
+#include <fmt/ranges.h>
+
+#include "base/try.h"
 #include "ownership/shards.h"
 
 namespace fhv::simulation {
@@ -10,17 +12,17 @@ constexpr Duration kAvailabilityTimeout = 60s;
 
 using Link = std::pair<std::string, std::string>;
 
-// Returns the links in both directions between `pair` and every other node and the operator.
-std::vector<Link> block_links_gradually(SimulatedCluster& cluster, const std::vector<std::string>& pair) {
+// Returns the links in both directions between `side` and every other node and the operator.
+std::vector<Link> block_links_gradually(SimulatedCluster& cluster, const std::vector<std::string>& side) {
   std::vector<std::string> others{"op"};
   for (const SimulatedHost& host : cluster.hosts) {
-    if (std::ranges::count(pair, host.get_name()) == 0) others.push_back(host.get_name());
+    if (std::ranges::count(side, host.get_name()) == 0) others.push_back(host.get_name());
   }
   std::vector<Link> links;
   const Duration max_interval = cluster.simulator.draw_duration(1ms, 3s);
   while (!others.empty()) {
     std::swap(others.back(), others[cluster.simulator.draw_below(others.size())]);
-    for (const std::string& name : pair) {
+    for (const std::string& name : side) {
       for (const Link& link : {Link{name, others.back()}, Link{others.back(), name}}) {
         cluster.network.block_link(link.first, link.second);
         links.push_back(link);
@@ -32,7 +34,28 @@ std::vector<Link> block_links_gradually(SimulatedCluster& cluster, const std::ve
   return links;
 }
 
+// The retired nodes may choose generations of their own, as long as none serves beside the survivor's.
+void start_load_without_oracle(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle,
+                               Workload& workload) {
+  oracle.is_suspended = true;
+  cluster.network.set_call_observer(nullptr);
+  for (std::size_t index = 0; index < scenario.client_count; ++index) workload.restart_client(index);
+  cluster.simulator.run_for(scenario.think_time);
+}
+
 }  // namespace
+
+Result<Retirement> run_retirement(SimulatedCluster& cluster, const std::vector<std::string>& names,
+                                  bool makes_assertions) {
+  const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
+  const RetirementAssertions assertions{.are_nodes_powered_off = makes_assertions,
+                                        .is_inventory_current = makes_assertions,
+                                        .are_volumes_undeleted = makes_assertions};
+  FHV_TRY_VALUE(return, retirement,
+                      caller->run_task(prepare_retirement(caller->get_transport(), names, false, assertions)));
+  FHV_TRY(return, caller->run_task(commit_retirement(caller->get_transport(), retirement)));
+  return retirement;
+}
 
 bool has_recorder_for_any_volume(const std::vector<NodeEntry>& inventory) {
   std::map<std::string, std::set<std::string>> hosts_by_rack;
@@ -52,11 +75,7 @@ void check_frozen_retirement(SimulatedCluster& cluster, const Scenario& scenario
   const Configuration latest = random.draw_element(oracle.get_volumes()).second.get_latest();
   const std::vector pair{random.draw_chance(0.7) ? latest.owner.name : latest.mirror.name, latest.witness.name};
   log_message(LogLevel::info, "PHASE retirement of the running {} and {}", pair.front(), pair.back());
-  // The pair may choose generations of its own, as long as none serves beside the survivor's.
-  oracle.is_suspended = true;
-  cluster.network.set_call_observer(nullptr);
-  for (std::size_t index = 0; index < scenario.client_count; ++index) workload.restart_client(index);
-  random.run_for(scenario.think_time);
+  start_load_without_oracle(cluster, scenario, oracle, workload);
 
   const bool is_frozen = random.draw_chance(0.5);
   const bool freezes_first = is_frozen && random.draw_chance(0.5);
@@ -67,13 +86,9 @@ void check_frozen_retirement(SimulatedCluster& cluster, const Scenario& scenario
   const std::vector<Link> links = block_links_gradually(cluster, pair);
   if (is_frozen && !freezes_first) freeze_pair();
 
-  const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
-  // The pair does run, so the recorders alone must prevent a fork.
-  const Result<Retirement> retirement = caller->run_task(prepare_retirement(
-      caller->get_transport(), pair, false, {.are_nodes_powered_off = true, .is_inventory_current = true}));
-  const Status status = retirement ? caller->run_task(commit_retirement(caller->get_transport(), *retirement))
-                                   : std::unexpected(retirement.error());
-  if (!status) return report.record_violation("retire fails: {}", status.error().message);
+  // The assertion is false: the pair does run, so the recorders alone must prevent a fork.
+  const Result<Retirement> retirement = run_retirement(cluster, pair, /*makes_assertions=*/true);
+  if (!retirement) return report.record_violation("retire fails: {}", retirement.error().message);
   std::set<VolumeId> lost_volumes;
   for (const AffectedVolume& volume : retirement->volumes) {
     if (!volume.surviving_copies.empty() && !volume.may_lose_backfill) continue;
@@ -95,6 +110,31 @@ void check_frozen_retirement(SimulatedCluster& cluster, const Scenario& scenario
   random.run_for(2 * scenario.think_time);
   workload.stop_clients();
   workload.check_availability(kAvailabilityTimeout, lost_volumes);
+}
+
+void check_plain_retirement(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
+                            Workload& workload) {
+  Simulator& random = cluster.simulator;
+  const Configuration latest = random.draw_element(oracle.get_volumes()).second.get_latest();
+  std::vector names{random.draw_chance(0.5) ? latest.owner.name : latest.mirror.name, latest.witness.name};
+  for (const SimulatedHost& host : cluster.hosts) {
+    const std::string& name = host.get_name();
+    if (!has_copy_on(latest, name) && name != latest.witness.name && random.draw_chance(0.4)) names.push_back(name);
+  }
+  log_message(LogLevel::info, "PHASE plain retirement of the running {}", fmt::join(names, ", "));
+  start_load_without_oracle(cluster, scenario, oracle, workload);
+  const std::vector<Link> links = block_links_gradually(cluster, names);
+  random.run_for(random.draw_duration(100ms, 10s));
+
+  const Result<Retirement> retirement = run_retirement(cluster, names, /*makes_assertions=*/false);
+  random.run_for(8 * scenario.think_time + 10s);
+  for (const auto& [from, to] : links) cluster.network.unblock_link(from, to);
+  random.run_for(2 * scenario.think_time);
+  workload.stop_clients();
+  // After a ban, too few hosts may remain.
+  if (retirement || retirement.error().code == ErrorCode::unknown) return;
+  report.increment_counter("plain_retirements.refused");
+  workload.check_availability(kAvailabilityTimeout);
 }
 
 }  // namespace fhv::simulation

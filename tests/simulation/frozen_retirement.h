@@ -1,8 +1,13 @@
 #pragma once
 
+#include "fleet/retirement.h"
 #include "simulation/workload.h"
 
 namespace fhv::simulation {
+
+// As `fhv node retire`, with all of its assertions or with none.
+Result<Retirement> run_retirement(SimulatedCluster& cluster, const std::vector<std::string>& names,
+                                  bool makes_assertions);
 
 // True if, whichever hosts a volume has, a fourth one survives the failure domain of any member. In other fleets R21
 // does not apply (docs/guarantees.md).
@@ -13,5 +18,10 @@ bool has_recorder_for_any_volume(const std::vector<NodeEntry>& inventory);
 // cluster is healthy and has at least five hosts. No check of the oracle may follow.
 void check_frozen_retirement(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
                              Workload& workload);
+
+// Like check_frozen_retirement, in any fleet and with further nodes behind the partition, but the operator asserts
+// nothing and accepts a refusal.
+void check_plain_retirement(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
+                            Workload& workload);
 
 }  // namespace fhv::simulation

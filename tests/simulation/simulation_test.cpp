@@ -41,6 +41,8 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
                               "compared_shard_blobs",
                               "sweeps.during_faults",
                               "frozen_retirements.survivor_serves",
+                              "plain_retirements.accepted",
+                              "plain_retirements.refused",
                               "growths.ok",
                               "snapshots.created",
                               "snapshots.deleted",

@@ -18,7 +18,8 @@ class PartialRetirement : public LostDiskFixture {
   }
 
   Result<Retirement> retire_nodes(std::vector<std::string> names) {
-    Result<Retirement> retirement = caller->run_task(prepare_retirement(get_transport(), names, false));
+    Result<Retirement> retirement = caller->run_task(prepare_retirement(
+        get_transport(), names, false, {.are_nodes_powered_off = true, .are_volumes_undeleted = true}));
     if (retirement) {
       EXPECT_TRUE(caller->run_task(commit_retirement(get_transport(), *retirement)));
     }
@@ -61,6 +62,15 @@ TEST_F(PartialRetirement, LetsNoMemberContinueAlone) {
 }
 
 TEST_F(PartialRetirement, NeedsNoAnswerFromNodesThatWereRetiredEarlier) {
+  for (const Member& node : other_nodes) ASSERT_TRUE(retire_nodes({node.name}));
+  stop_node(configuration.owner);
+  const Result<Retirement> retirement = retire_nodes({configuration.owner.name});
+  ASSERT_TRUE(retirement) << retirement.error().message;
+  EXPECT_TRUE(retirement->missed_nodes.empty());
+  EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
+}
+
+TEST_F(PartialRetirement, CopyContinuesAloneOnceTheNodesThatWereRetiredEarlierAreNamedAgain) {
   for (const Member& node : other_nodes) ASSERT_TRUE(retire_nodes({node.name}));
   stop_node(configuration.owner);
   stop_node(configuration.witness);

@@ -8,7 +8,9 @@
 namespace fhv {
 namespace {
 
-const RetirementAssertions kAllAssertions{.are_nodes_powered_off = true, .is_inventory_current = true};
+const RetirementAssertions kAllAssertions{
+    .are_nodes_powered_off = true, .is_inventory_current = true, .are_volumes_undeleted = true};
+const RetirementAssertions kPoweredOff{.are_nodes_powered_off = true};
 
 // The fleet starts with n0 to n2, the members of v0 and the registrars. The other nodes are added by grow_fleet.
 class RetirementEvidence : public StaleInventoryFixture {
@@ -85,6 +87,21 @@ class RetirementEvidence : public StaleInventoryFixture {
     start_node(configuration.mirror);
   }
 
+  // Cuts `names`, which include n1 and n2, off from the other nodes, writes to v0, and then cuts the operator off too.
+  void fail_over_behind_partition(const std::set<std::string>& names) {
+    const auto block_links = [&](const std::string& other_name) {
+      for (const std::string& name : names) {
+        cluster->network.block_link(name, other_name);
+        cluster->network.block_link(other_name, name);
+      }
+    };
+    for (const SimulatedHost& host : cluster->hosts) {
+      if (!names.contains(host.get_name())) block_links(host.get_name());
+    }
+    ASSERT_EQ(caller->run_task(access_volumes(true)), 1);
+    block_links("operator");
+  }
+
   std::size_t count_live_volumes() {
     cluster->simulator.run_for(10s);
     const FleetView view = scan();
@@ -107,7 +124,7 @@ TEST_F(RetirementEvidence, LastMemberAsksTheNodesThatTheScanDidNotCover) {
   leave_outdated_owner();
   limit_inventory("n0", 3);
   limit_inventory("operator", 3);
-  expect_refusal({"n1", "n2"}, {.are_nodes_powered_off = true}, "--current-inventory");
+  expect_refusal({"n1", "n2"}, kPoweredOff, "--current-inventory");
   ASSERT_TRUE(retire_nodes({"n1", "n2"}, kAllAssertions));
 
   // It finds a spare, but none of the current members in its own file.
@@ -152,7 +169,7 @@ TEST_F(RetirementEvidence, UnreachableReplacementOfARetiredNodeMustBeNamed) {
 
   expect_refusal({"n1", "n2"}, kAllAssertions, "replacements of the retired nodes n8");
 
-  ASSERT_TRUE(retire_nodes({"n1", "n2", "n8"}));
+  ASSERT_TRUE(retire_nodes({"n1", "n2", "n8"}, kPoweredOff));
   EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
 }
 
@@ -164,8 +181,24 @@ TEST_F(RetirementEvidence, PairThatNeedsNoRecorderMustBePoweredOff) {
   expect_refusal({"n1", "n2"}, {.is_inventory_current = true}, "--powered-off");
   EXPECT_TRUE(scan().nodes.get_status("n0").value().intent.banned_nodes.empty());
 
-  ASSERT_TRUE(retire_nodes({"n1", "n2"}, {.are_nodes_powered_off = true}));
+  ASSERT_TRUE(retire_nodes({"n1", "n2"}, kAllAssertions));
   EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
+}
+
+TEST_F(RetirementEvidence, PairThatServesWithItsRecorderBehindAPartitionIsNotRetired) {
+  grow_fleet(9);
+  extend_name_index();
+  fail_over_behind_partition({"n1", "n2", "n4"});
+  expect_refusal({"n1", "n2", "n4"}, {}, "--powered-off");
+}
+
+TEST_F(RetirementEvidence, GrowthOfTheFleetIsNoEvidenceOfARecorder) {
+  fail_over_behind_partition({"n1", "n2"});
+  grow_fleet(9);
+  const std::unique_ptr<SimulatedCaller> builder = cluster->create_caller("builder");
+  Transport& transport = builder->get_transport();
+  ASSERT_TRUE(builder->run_task(update_name_index(transport, builder->run_task(scan_fleet(transport)).nodes)));
+  expect_refusal({"n1", "n2"}, {}, "--powered-off");
 }
 
 TEST_F(RetirementEvidence, PairWithAnOldInventoryUsesARegistrarAsItsRecorder) {
@@ -218,16 +251,40 @@ TEST_F(RetirementEvidence, NameIndexRefutesACopyWhoseDeletionRecordsAreLost) {
     grow_fleet(9);
     extend_name_index();
   });
-  expect_refusal({"n0", "n2"}, {}, "--deleted v0");
-  ASSERT_TRUE(retire_nodes({"n0", "n2"}, {.deleted_names = {"v0"}}));
+  expect_refusal({"n0", "n2"}, kPoweredOff, "--deleted v0");
+  ASSERT_TRUE(retire_nodes({"n0", "n2"}, {.are_nodes_powered_off = true, .deleted_names = {"v0"}}));
   EXPECT_EQ(count_live_volumes(), 0);
+}
+
+TEST_F(RetirementEvidence, UnreadableNameIndexIsNoEvidenceAgainstADeletion) {
+  leave_mirror_of_deleted_volume([] {});
+  expect_refusal({"n0", "n2"}, {.are_nodes_powered_off = true, .is_inventory_current = true}, "--not-deleted");
+}
+
+TEST_F(RetirementEvidence, ReusedNameRefutesACopyWithoutTheNameIndex) {
+  leave_mirror_of_deleted_volume([&] {
+    cluster->simulator.run_for(10s);
+    grow_fleet(6);
+    for (const char* name : {"n0", "n2"}) ASSERT_TRUE(caller->call_node(name, SetIntentRequest{.is_cordoned = true}));
+    ASSERT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("v0"), "test")));
+  });
+  report_filter.is_rejected = [](const ReceivedCall& call) {
+    return call.method == std::to_underlying(QueryNamesRequest::kMethod);
+  };
+  cluster->network.set_call_filter(&report_filter);
+  RetirementAssertions assertions = kAllAssertions;
+  expect_refusal({"n0", "n2"}, assertions, "the reuse of its name");
+  assertions.deleted_names = {"v0"};
+  ASSERT_TRUE(retire_nodes({"n0", "n2"}, assertions));
+  EXPECT_EQ(count_live_volumes(), 1);
+  EXPECT_TRUE(scan().volumes.at(configuration.volume).configuration.is_deleted);
 }
 
 TEST_F(RetirementEvidence, RegisteredVolumeIsNotDiscarded) {
   grow_fleet(9);
   extend_name_index();
   stop_nodes({configuration.owner, configuration.witness});
-  ASSERT_TRUE(retire_nodes({"n0", "n2"}, {.deleted_names = {"v0"}}));
+  ASSERT_TRUE(retire_nodes({"n0", "n2"}, {.are_nodes_powered_off = true, .deleted_names = {"v0"}}));
   EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
 }
 

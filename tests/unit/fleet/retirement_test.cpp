@@ -41,7 +41,9 @@ class FrozenRetirement : public LostDiskFixture {
     std::vector<std::string> names;
     names.reserve(members.size());
     for (const Member& member : members) names.push_back(member.name);
-    const Result<Retirement> retirement = caller->run_task(prepare_retirement(get_transport(), names, false));
+    // The assertion is false, so only the bans and the recorders prevent a fork.
+    const Result<Retirement> retirement =
+        caller->run_task(prepare_retirement(get_transport(), names, false, {.are_nodes_powered_off = true}));
     if (!retirement) return std::unexpected(retirement.error());
     return caller->run_task(commit_retirement(get_transport(), *retirement));
   }

@@ -304,7 +304,9 @@ TEST_F(SimulatedFleet, RetireListsUncheckedVolumesFirstAndLetsSurvivorsContinue)
   cluster->simulator.run_for(1s);
   for (const char* name : {"n0", "n1"}) cluster->get_host(name).crash(false);
   EXPECT_EQ(caller->run_task(prepare_retirement(get_transport(), {"n0"}, false)).error().code, ErrorCode::unreachable);
-  const Retirement retirement = caller->run_task(prepare_retirement(get_transport(), {"n0", "n1"}, false)).value();
+  const Retirement retirement =
+      caller->run_task(prepare_retirement(get_transport(), {"n0", "n1"}, false, {.are_nodes_powered_off = true}))
+          .value();
   EXPECT_FALSE(retirement.volumes.front().is_cross_checked);
   EXPECT_TRUE(retirement.volumes.back().is_cross_checked);
   ASSERT_OK(caller->run_task(commit_retirement(get_transport(), retirement)));
@@ -410,7 +412,8 @@ class LostVolume : public SimulatedFleet {
     for (const std::string& name : names) {
       if (cluster->get_host(name).is_running()) cluster->get_host(name).crash(false);
     }
-    const Retirement retirement = caller->run_task(prepare_retirement(get_transport(), names, false)).value();
+    const Retirement retirement =
+        caller->run_task(prepare_retirement(get_transport(), names, false, {.are_nodes_powered_off = true})).value();
     ASSERT_OK(caller->run_task(commit_retirement(get_transport(), retirement)));
     cluster->simulator.run_for(30s);
   }
