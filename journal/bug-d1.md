@@ -11,7 +11,7 @@
 **Fix:** All use `depends_on_nodes` and `check_erasable`. An orchestrator's own view proves no absence, so
 `DrainConfirmations` runs that check in the background while a page is open.
 
-**Cost:** The label appears a second or two later. An open page repeats the check, with its scans, every 5 minutes, or
+**Cost:** The label appears a second or two later. An open page repeats the check, with its scans, every minute, or
 every 5 s while it fails.
 
 **Test:** `test_drain_has_not_ended_while_its_rack_has_the_only_complete_running_copy` in

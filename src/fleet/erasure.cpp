@@ -4,8 +4,10 @@
 
 #include "base/try.h"
 #include "fleet/completeness.h"
+#include "fleet/name_index_builder.h"
 #include "fleet/names.h"
 #include "fleet/record_audit.h"
+#include "fleet/retirement.h"
 #include "fleet/scan.h"
 #include "fleet/shards.h"
 #include "fleet/volumes.h"
@@ -65,7 +67,11 @@ Task<Status> check_former_copies(Transport& transport, const FleetView& view, st
     if (volume.damage.empty() && volume.lost_mutation_count == 0) continue;
     FHV_TRY_VALUE(co_return, configuration, co_await fetch_history(transport, volume));
     const std::vector<HistoryEntry>& history = configuration.history;
-    const bool is_truncated = history.empty() || history.front().generation > 1;
+    const auto is_gap = [](const HistoryEntry& entry, const HistoryEntry& next) {
+      return next.generation > entry.generation + 1;
+    };
+    const bool is_truncated = history.empty() || history.front().generation > 1 ||
+                              std::ranges::adjacent_find(history, is_gap) != history.end();
     for (const std::string& name : missing_names) {
       const auto lists_copy = [&](const HistoryEntry& entry) { return entry.owner == name || entry.mirror == name; };
       if (!is_truncated && std::ranges::none_of(history, lists_copy)) continue;
@@ -103,7 +109,7 @@ Task<Status> check_live_volumes(Transport& transport, const FleetView& view, std
   FHV_TRY(co_return, view.nodes.require_any_answer());
   const auto is_unresponsive = [&](const std::string& name) { return !view.nodes.get_status(name); };
   const bool has_unresponsive_node = std::ranges::any_of(node_names, is_unresponsive);
-  for (const std::string& name : view.nodes.list_vacant_names()) node_names.erase(name);
+  for (const std::string& name : co_await select_retired_names(transport, view, node_names)) node_names.erase(name);
   FHV_TRY(co_return, check_dependent_volumes(view, node_names));
   std::vector<std::string> missing_names;
   std::ranges::copy_if(node_names, std::back_inserter(missing_names), is_unresponsive);
@@ -117,6 +123,20 @@ Task<Status> check_live_volumes(Transport& transport, const FleetView& view, std
     FHV_TRY(co_return, check_answering_node(view, *node.status));
   }
   co_return Status();
+}
+
+// Like check_live_volumes, but first rebuilds a name index that has lost its majority to retirements, if that is
+// needed.
+Task<Status> check_live_volumes_with_index(Transport& transport, const FleetView& view,
+                                           const std::set<std::string>& node_names) {
+  const NodeTable& nodes = view.nodes;
+  const auto is_unresponsive = [&](const std::string& name) { return !nodes.get_status(name); };
+  const bool lacks_index = !nodes.get_unreported_volumes() && nodes.can_hide_all_members();
+  if (!lacks_index || !nodes.list_missing_names().empty() || std::ranges::none_of(node_names, is_unresponsive))
+    co_return co_await check_live_volumes(transport, view, node_names);
+  FHV_TRY(co_return, co_await update_name_index(transport, nodes));
+  const FleetView later_view = co_await scan_fleet(transport, {.proves_absence = true});
+  co_return co_await check_live_volumes(transport, later_view, node_names);
 }
 
 // Without the record of a deletion, the residual record of an earlier member would show the volume as `unknown`.
@@ -205,7 +225,7 @@ Task<Status> check_erasable(Transport& transport, const FleetView& view, std::se
 
 Task<Status> prepare_erasure(Transport& transport, const FleetView& view, std::set<std::string> node_names,
                              bool keeps_registrar_minority) {
-  FHV_TRY(co_return, co_await check_live_volumes(transport, view, node_names));
+  FHV_TRY(co_return, co_await check_live_volumes_with_index(transport, view, node_names));
   FHV_TRY_VALUE(co_return, copies, co_await list_needed_deletion_copies(transport, view.nodes, node_names));
   // In batches, so that a node that has stopped answering costs one timeout.
   while (!copies.empty()) {

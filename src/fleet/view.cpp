@@ -54,6 +54,7 @@ std::vector<std::string> NodeTable::list_unreachable() const {
 
 std::set<std::string> NodeTable::list_vacant_names() const {
   // Only the nodes that took part in every retirement know all names, and each removes a name once it is in use.
+  // A new node may have been heard from by only one of them.
   std::pair<std::size_t, bool> highest_rank;
   std::vector<const NodeIntent*> intents;
   for (const NodeView& node : nodes_) {
@@ -72,7 +73,7 @@ std::set<std::string> NodeTable::list_vacant_names() const {
   std::set<std::string> names;
   for (const auto& [name, count] : counts) {
     const NodeView* node = find_node(std::string(name));
-    if (2 * count > intents.size() && (node == nullptr || !node->status)) names.emplace(name);
+    if (count == intents.size() && (node == nullptr || !node->status)) names.emplace(name);
   }
   return names;
 }

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "node/fleet_query.h"
 #include "node/lost_tail.h"
 #include "node/move_machine.h"
 #include "replication/change_checksum.h"
@@ -19,6 +20,9 @@ namespace {
 constexpr Duration kSubscribeInterval = 2s;
 constexpr Duration kSubscribeTimeout = 3s;
 constexpr Duration kHandoffTimeout = 30s;
+// Between the searches of the fleet by a disconnected destination, whose known members may all have lost their records.
+constexpr Duration kMinSearchInterval = 10s;
+constexpr Duration kMaxSearchInterval = 1min;
 // How long a displaced node waits for garbage collection to make room for the changes that it missed.
 constexpr Duration kReturnSpaceTimeout = 30s;
 constexpr Duration kMinLimitUpdateInterval = 50ms;
@@ -245,6 +249,7 @@ Task<> Destination::run_move() {
   if (job_.last_progress == Instant()) job_.last_progress = get_time();
   // Each rollback logs a record, so a hung disk causes at most one.
   co_await node_.store.sync();
+  Instant next_search_time = get_time();
   for (Backoff backoff(5ms, kSubscribeInterval);;) {
     const SubscribeRequest request = make_subscription();
     const Result<SubscribeReply> reply = co_await send_subscription(request);
@@ -256,6 +261,11 @@ Task<> Destination::run_move() {
     if (!reply) {
       last_error_ = reply.error().message;
       co_await find_later_generation();
+      const Duration disconnected_duration = get_time() - disconnection_time_.value_or(get_time());
+      if (disconnected_duration >= kMinSearchInterval && get_time() >= next_search_time) {
+        co_await search_for_successor(volume_);
+        next_search_time = get_time() + std::min(disconnected_duration, kMaxSearchInterval);
+      }
       co_await sleep_for(backoff.draw_delay());
       continue;
     }

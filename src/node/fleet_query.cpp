@@ -16,21 +16,6 @@ constexpr std::size_t kInventorySampleSize = 16;
 
 using Names = std::vector<std::string>;
 
-// A node that the inventory lacks is a host of its own.
-std::size_t count_hosts(Transport& transport, const Names& names) {
-  const Topology topology(transport.list_nodes());
-  std::set<std::size_t> host_indexes;
-  std::size_t unlisted_count = 0;
-  for (const std::string& name : names) {
-    if (const std::optional<Location> location = topology.find_location(name)) {
-      host_indexes.insert(location->host_index);
-    } else {
-      ++unlisted_count;
-    }
-  }
-  return host_indexes.size() + unlisted_count;
-}
-
 class FleetQuery {
  public:
   FleetQuery(Volume& volume, std::set<std::string> answered_names)
@@ -44,12 +29,22 @@ class FleetQuery {
         return std::ranges::count(node_.intent.vacant_names, name) == 0;
       });
       if (missing == unresponsive_names.end() || is_sufficient(unresponsive_names)) co_return;
-      log_message(
-          LogLevel::warning,
-          "volume '{}': {} unresponsive nodes may know a successor of generation {}, such as {}: start or retire them",
-          volume_.get_name(), unresponsive_names.size(), volume_.get_configuration().generation, *missing);
+      log_message(LogLevel::warning,
+                  "volume '{}': {} unresponsive nodes may know a successor of generation {}, such as {}: start or "
+                  "retire them, or update each cluster.toml that still lists removed nodes",
+                  volume_.get_name(), unresponsive_names.size(), volume_.get_configuration().generation, *missing);
       co_await sleep_for(backoff.draw_delay());
     }
+  }
+
+  // A node that no inventory lists is a host of its own.
+  std::size_t count_hosts(const Names& names) const {
+    std::set<std::string> host_names;
+    for (const std::string& name : names) {
+      const auto found = host_by_node_.find(name);
+      host_names.insert(found == host_by_node_.end() ? name : found->second);
+    }
+    return host_names.size();
   }
 
  private:
@@ -58,11 +53,16 @@ class FleetQuery {
   Task<Names> query_all_nodes() {
     const InventoryComparison comparison(node_.transport);
     std::set<std::string> known_names = answered_names_;
-    for (NodeEntry& entry : node_.transport.list_nodes()) known_names.insert(std::move(entry.name));
+    host_by_node_.clear();
+    const auto add_node = [&](const NodeEntry& entry) {
+      host_by_node_.emplace(entry.name, get_host_name(entry));
+      return known_names.insert(entry.name).second;
+    };
+    for (const NodeEntry& entry : node_.transport.list_nodes()) add_node(entry);
     for (Names names(known_names.begin(), known_names.end()); !names.empty();) {
       co_await query_records(names);
-      for (std::string& name : co_await fetch_unlisted_names(comparison, std::exchange(names, {}))) {
-        if (known_names.insert(name).second) names.push_back(std::move(name));
+      for (const NodeEntry& entry : co_await fetch_differing_entries(comparison, std::exchange(names, {}))) {
+        if (add_node(entry)) names.push_back(entry.name);
       }
     }
     Names unresponsive_names;
@@ -90,7 +90,7 @@ class FleetQuery {
   }
 
   // A node whose inventory cannot be read counts as unresponsive.
-  Task<Names> fetch_unlisted_names(const InventoryComparison& comparison, Names informants) {
+  Task<std::vector<NodeEntry>> fetch_differing_entries(const InventoryComparison& comparison, Names informants) {
     std::erase_if(informants,
                   [&](const std::string& name) { return !answered_names_.contains(name) || name == node_.self.name; });
     std::vector<Task<InventoryComparison::Entries>> calls;
@@ -99,21 +99,22 @@ class FleetQuery {
       std::swap(informants[index], informants[index + draw_random() % (informants.size() - index)]);
       calls.push_back(comparison.fetch_differing_entries(informants[index], kQueryCall));
     }
-    Names names;
+    std::vector<NodeEntry> differing_entries;
     for (std::size_t index = 0; index < calls.size(); ++index) {
       InventoryComparison::Entries entries = co_await calls[index];
       if (entries) {
-        std::ranges::transform(*entries, std::back_inserter(names), &NodeEntry::name);
+        std::ranges::move(*entries, std::back_inserter(differing_entries));
       } else {
         answered_names_.erase(informants[index]);
       }
     }
-    co_return names;
+    co_return differing_entries;
   }
 
   Volume& volume_;
   NodeContext& node_;
   std::set<std::string> answered_names_;
+  std::map<std::string, std::string> host_by_node_;  // This node's inventory takes precedence over those of its peers.
 };
 
 }  // namespace
@@ -123,9 +124,23 @@ Task<> query_fleet_for_successor(Volume& volume, std::set<std::string> answered_
   FleetQuery query(volume, std::move(answered_names));
   // A retirement scans the fleet and informs this node first.
   co_await query.query_until([&](const Names& unresponsive_names) {
-    return count_hosts(volume.get_node().transport, unresponsive_names) <= kMaxUnresponsiveHostCount ||
+    return query.count_hosts(unresponsive_names) <= kMaxUnresponsiveHostCount ||
            volume.get_node().intent.retired_nodes.size() > initial_retired_count;
   });
+}
+
+Task<> search_for_successor(Volume& volume) {
+  NodeContext& node = volume.get_node();
+  const Configuration& configuration = volume.get_configuration();
+  const LocateRequest request{.volume = configuration.volume, .includes_history = true};
+  for (Backoff backoff(100ms, 10s);; co_await sleep_for(backoff.draw_delay())) {
+    const std::optional<std::string> holder =
+        co_await node.successor_search.find_holder(configuration.volume, configuration.generation);
+    if (!holder) co_return;
+    Result<VolumeStatus> status = co_await node.transport.call(*holder, request, kQueryCall);
+    if (status && !node.is_banned(status->node.id) && status->configuration.generation > configuration.generation)
+      co_await volume.learn(std::move(status->configuration));
+  }
 }
 
 Task<> confirm_last_member(Volume& volume) {

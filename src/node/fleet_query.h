@@ -14,6 +14,9 @@ namespace fhv {
 Task<> query_fleet_for_successor(Volume& volume, std::set<std::string> answered_names,
                                  std::size_t initial_retired_count);
 
+// For a task of the volume. Asks every node once, and never resumes if one that answers knows a later generation.
+Task<> search_for_successor(Volume& volume);
+
 // For a task spawned on a copy that is about to choose a successor alone (R21). The retirement's scan covered only the
 // nodes known at that time, so this resumes only once every node that is not retired has answered without a later
 // generation.

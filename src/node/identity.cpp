@@ -1,5 +1,6 @@
 #include "node/identity.h"
 
+#include "node/bans.h"
 #include "protocol/identity_messages.h"
 
 namespace fhv {
@@ -12,6 +13,7 @@ constexpr Duration kRootKeyCheckInterval = 10s;
 using Reply = ExchangeIdentitiesRequest::Reply;
 
 void remember_peer(NodeContext& node, Member peer) {
+  observe_live_peer(node, peer);
   if (std::ranges::count(node.known_peers, peer.id, &Member::id) > 0) return;
   node.known_peers.push_back(std::move(peer));
   node.save_intent();

@@ -87,7 +87,7 @@ Task<> Proposer::run_catch_up() {
   if (!is_generation_confirmed && count_excluded_peers() == initial_excluded_count)
     co_await query_fleet_for_successor(volume_, answered_names_, initial_retired_count);
   // Two restarted members may both have old disks, and the third may have missed the end of the generation.
-  if (is_generation_confirmed && listed_peer_count_ < 2) co_await search_for_successor();
+  if (is_generation_confirmed && listed_peer_count_ < 2) co_await search_for_successor(volume_);
   has_caught_up_ = true;
   volume_.get_change_signal().notify_all();
   if (volume_.get_role() == Role::witness) {
@@ -120,20 +120,6 @@ Task<> Proposer::catch_up_from(Member peer) {
     const bool may_skip_peer = has_listed_copy_ || volume_.get_configuration().generation == 0;
     if (may_skip_peer && reply.error().code == ErrorCode::wrong_node && co_await has_lost_disk(peer)) co_return;
     co_await contacts_[peer.id].wait_for(backoff.draw_delay());
-  }
-}
-
-// Never resumes if a node that answers knows a later generation.
-Task<> Proposer::search_for_successor() {
-  const Configuration& configuration = volume_.get_configuration();
-  const LocateRequest request{.volume = configuration.volume, .includes_history = true};
-  for (Backoff backoff(100ms, 10s);; co_await sleep_for(backoff.draw_delay())) {
-    const std::optional<std::string> holder =
-        co_await node_.successor_search.find_holder(configuration.volume, configuration.generation);
-    if (!holder) co_return;
-    Result<VolumeStatus> status = co_await node_.transport.call(*holder, request, {.timeout = kCatchUpTimeout});
-    if (status && !node_.is_banned(status->node.id) && status->configuration.generation > configuration.generation)
-      co_await volume_.learn(std::move(status->configuration));
   }
 }
 
@@ -176,7 +162,7 @@ Task<> Proposer::cancel_orphaned_claim() {
   const std::size_t retired_count = node_.intent.retired_nodes.size();
   co_await query_fleet_for_successor(volume_, std::move(skipped_names), retired_count);
   if (node_.intent.retired_nodes.size() > retired_count) co_return;  // That has ended the query early.
-  co_await search_for_successor();                                   // New nodes can have the skipped names.
+  co_await search_for_successor(volume_);                            // New nodes can have the skipped names.
   log_message(LogLevel::warning, "volume '{}': cancelling the claim, because both copies are retired",
               volume_.get_name());
   co_await volume_.learn(make_lost_volume_deletion(volume_.get_record(), node_.self.name, get_unix_milliseconds()));

@@ -49,7 +49,6 @@ class Proposer {
   Task<> run_catch_up();
   Task<> catch_up_from(Member peer);
   Task<bool> has_lost_disk(const Member& peer);
-  Task<> search_for_successor();
   Task<> run_claim_expiry();
   Task<> cancel_orphaned_claim();
   Task<> run_delayed_recovery(Duration delay);

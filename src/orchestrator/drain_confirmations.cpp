@@ -7,15 +7,28 @@ namespace {
 
 constexpr Duration kMaxRequestInterval = 10s;
 constexpr Duration kRetryInterval = 5s;
-// A successful check reads every archived record of the fleet, and cordoned nodes gain nothing that it would find.
-constexpr Duration kRefreshInterval = 5min;
+// A successful check reads every archived record of the fleet. It is repeated for what no key shows: the inventories.
+constexpr Duration kRefreshInterval = 1min;
 
 }  // namespace
+
+DrainConfirmations::Key DrainConfirmations::make_key(const FleetView& view, const std::set<std::string>& node_names) {
+  Key key{.node_names = node_names, .unresponsive_names = view.nodes.list_unreachable()};
+  for (const NodeView& node : view.nodes) {
+    if (node.status && node.status->intent.is_draining) key.draining_names.push_back(node.entry.name);
+  }
+  for (const auto& [id, volume] : view.volumes) {
+    if (is_live(volume) &&
+        (!volume.damage.empty() || volume.lost_mutation_count > 0 || volume.state == VolumeState::unknown))
+      key.impaired_volumes.push_back(id);
+  }
+  return key;
+}
 
 Status DrainConfirmations::get_result(const FleetView& view, const std::set<std::string>& node_names) {
   std::erase_if(entries_,
                 [](const auto& entry) { return get_time() > entry.second.request_time + kMaxRequestInterval; });
-  Entry& entry = entries_[{node_names, view.nodes.list_unreachable()}];
+  Entry& entry = entries_[make_key(view, node_names)];
   entry.request_time = get_time();
   if (get_time() >= entry.due_time && checks_.is_empty()) checks_.spawn(run_due_checks());
   return entry.result;
@@ -28,7 +41,7 @@ Task<> DrainConfirmations::run_due_checks() {
   }
   const FleetView view = co_await scan_fleet(transport_, {.proves_absence = true});
   for (const Key& key : keys) {
-    Status result = co_await check_drain_end(transport_, view, key.first);
+    Status result = co_await check_drain_end(transport_, view, key.node_names);
     const auto entry = entries_.find(key);
     if (entry == entries_.end()) continue;
     entry->second.due_time = get_time() + (result ? kRefreshInterval : kRetryInterval);

@@ -11,7 +11,8 @@ class DrainConfirmations {
   explicit DrainConfirmations(Transport& transport) : transport_(transport) {}
 
   // Returns the last result of check_drain_end for `node_names`, on which no volume of `view` depends, or `busy` until
-  // there is one. A result is discarded after a pause in the calls, or when other nodes are unresponsive in `view`.
+  // there is one. A result is discarded after a pause in the calls, or when `view` shows a change of what it
+  // depends on.
   Status get_result(const FleetView& view, const std::set<std::string>& node_names);
 
  private:
@@ -20,9 +21,15 @@ class DrainConfirmations {
     Instant request_time = get_time();
     Instant due_time = get_time();
   };
-  // The names of the drained nodes, and of all unresponsive ones.
-  using Key = std::pair<std::set<std::string>, std::vector<std::string>>;
+  struct Key {
+    std::set<std::string> node_names;
+    std::vector<std::string> unresponsive_names;
+    std::vector<std::string> draining_names;
+    std::vector<VolumeId> impaired_volumes;  // Damaged, lacking writes, or in an unknown state.
+    auto operator<=>(const Key&) const = default;
+  };
 
+  static Key make_key(const FleetView& view, const std::set<std::string>& node_names);
   Task<> run_due_checks();
 
   Transport& transport_;

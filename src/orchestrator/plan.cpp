@@ -393,6 +393,12 @@ std::string Planner::supervise_move(const VolumeView& volume) {
   }
   if (!plan.hands_off_when_ready)
     return fmt::format("{}, seeded by {}, waits for a handoff or an abort", move_name, plan.initiator);
+  // A destination in maintenance postpones the handoff without a time limit.
+  if (destination->status->intent.is_in_maintenance && (is_planned_move(plan) || has_draining_member(volume)) &&
+      std::chrono::milliseconds(move.idle_ms) >= get_maintenance_timeout()) {
+    add_abort(volume, "which is still in maintenance");
+    return {};
+  }
   if (is_planned_move(plan) && move.phase == MovePhase::ready && move.idle_ms >= kReadyTimeoutMs) {
     add_verb(volume, {.verb = Verb::handoff, .move = plan.id, .initiator = "orchestrator"}, "commit " + move_name);
   }

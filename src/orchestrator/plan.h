@@ -93,10 +93,10 @@ class Planner {
   // Zero if the member answers. A node that was retired, removed or replaced by an empty disk is unresponsive forever.
   Duration get_unresponsive_duration(const Member& member) const;
   bool is_unresponsive(const Member& member) const { return input_.view.nodes.find_status(member) == nullptr; }
+  Duration get_maintenance_timeout() const { return kMaintenanceGraceFactor * std::max<Duration>(input_.grace, 1s); }
   // False for a node that has been away for longer than a maintenance may take.
   bool is_in_maintenance(const Member& member) const {
-    return maintenance_nodes_.contains(member.name) &&
-           get_unresponsive_duration(member) < kMaintenanceGraceFactor * std::max<Duration>(input_.grace, 1s);
+    return maintenance_nodes_.contains(member.name) && get_unresponsive_duration(member) < get_maintenance_timeout();
   }
   // How long a drain waits for the unresponsive node before it gives up that node's copies and incoming moves.
   Duration get_outage_timeout(const std::string& node_name) const;

@@ -14,6 +14,29 @@ class DeadHost : public StaleInventoryFixture {
     const FleetView view = caller->run_task(scan_fleet(get_transport(), {.proves_absence = true}));
     return caller->run_task(prepare_erasure(get_transport(), view, {node.name}, false));
   }
+
+  std::vector<Member> stop_host_with_three_nodes() {
+    std::vector<Member> dead_nodes = list_other_nodes();
+    dead_nodes.resize(3);
+    std::vector<NodeEntry> entries = cluster->network.get_inventory();
+    for (NodeEntry& entry : entries) {
+      if (std::ranges::count(dead_nodes, entry.name, &Member::name) > 0) entry.host = "dead";
+    }
+    for (const NodeEntry& entry : entries) cluster->network.set_inventory(entry.name, entries);
+    stop_nodes(dead_nodes);
+    return dead_nodes;
+  }
+
+  void expect_restart_after_missed_generations() {
+    stop_node(configuration.owner);
+    ASSERT_EQ(caller->run_task(access_volumes(true)), 1);
+    ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.size_bytes = 2 * kGiB}, "test")));
+
+    stop_nodes(list_members());
+    for (const Member& member : list_members()) start_node(member);
+
+    EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
+  }
 };
 
 TEST_F(DeadHost, RetiredWitnessThatRunsIsReplaced) {
@@ -35,22 +58,14 @@ TEST_F(DeadHost, RetiredNodesCanBeRemoved) {
 }
 
 TEST_F(DeadHost, HostWithSeveralNodesDoesNotDelayARestartOfAllMembers) {
-  std::vector<Member> dead_nodes = list_other_nodes();
-  dead_nodes.resize(3);
-  std::vector<NodeEntry> entries = cluster->network.get_inventory();
-  for (NodeEntry& entry : entries) {
-    if (std::ranges::count(dead_nodes, entry.name, &Member::name) > 0) entry.host = "dead";
-  }
-  for (const NodeEntry& entry : entries) cluster->network.set_inventory(entry.name, entries);
-  stop_nodes(dead_nodes);
-  stop_node(configuration.owner);
-  ASSERT_EQ(caller->run_task(access_volumes(true)), 1);
-  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.size_bytes = 2 * kGiB}, "test")));
+  stop_host_with_three_nodes();
+  expect_restart_after_missed_generations();
+}
 
-  stop_nodes(list_members());
-  for (const Member& member : list_members()) start_node(member);
-
-  EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
+TEST_F(DeadHost, RemovedHostInTheInventoryOfAPeerDoesNotDelayARestartOfAllMembers) {
+  const std::vector<Member> removed_nodes = stop_host_with_three_nodes();
+  for (const Member& member : list_members()) omit_from_inventory(member.name, removed_nodes);
+  expect_restart_after_missed_generations();
 }
 
 TEST_F(DeadHost, ResidualRecordReservesOnlyARegisteredName) {

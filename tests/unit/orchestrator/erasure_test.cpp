@@ -2,7 +2,8 @@
 
 #include "../fleet/stale_inventory_fixture.h"
 #include "fleet/move.h"
-#include "orchestrator/drain_control.h"
+#include "fleet/name_index_builder.h"
+#include "orchestrator/drain_confirmations.h"
 
 namespace fhv {
 namespace {
@@ -45,6 +46,16 @@ class Erasure : public StaleInventoryFixture {
     for (const Member& node : erased_nodes) restart_with_disk(node, {});
     EXPECT_TRUE(list_live_volumes(caller->run_task(scan_fleet(get_transport(), {.includes_archived = true}))).empty());
     EXPECT_TRUE(create_first_volume());
+  }
+
+  bool seed_owner_copy(const Member& destination, MovePlan plan = {}) {
+    plan.id = MoveId{1};
+    plan.source = configuration.owner.id;
+    plan.source_name = configuration.owner.name;
+    plan.destination_name = destination.name;
+    const SeedRequest request{
+        {configuration.volume, destination.id, configuration.generation}, plan, configuration.owner};
+    return caller->call_node(destination.name, request).has_value();
   }
 
   // The owner's disk then has the only readable copy of the first sector.
@@ -103,13 +114,7 @@ TEST_F(Erasure, DrainOfADeadNodeSucceedsBesideOtherDeadHosts) {
 
 TEST_F(Erasure, DrainWaitsForAnIncomingMoveThatOnlyItsDestinationReports) {
   const Member destination = list_other_nodes().front();
-  const MovePlan plan{.id = MoveId{1},
-                      .source = configuration.owner.id,
-                      .source_name = configuration.owner.name,
-                      .destination_name = destination.name};
-  ASSERT_TRUE(caller->call_node(
-      destination.name,
-      SeedRequest{{configuration.volume, destination.id, configuration.generation}, plan, configuration.owner}));
+  ASSERT_TRUE(seed_owner_copy(destination));
   cluster->simulator.run_for(1s);
   const auto set_links_blocked = [&](bool is_blocked) {
     for (const Member& member : list_members()) {
@@ -151,6 +156,99 @@ TEST_F(Erasure, LostSectorBlocksNoDrainOfARetiredOrUnrelatedNode) {
   const Member unrelated = list_other_nodes().front();
   stop_node(unrelated);
   EXPECT_EQ(run_drain({unrelated}), "");
+}
+
+TEST_F(Erasure, ReplacementOfARetiredNodeIsNotTakenAsErased) {
+  const Member replaced = list_other_nodes().front();
+  ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test")));
+  retire_members({replaced});
+  // Most nodes never hear from the replacement.
+  for (const Member& node : list_other_nodes()) {
+    cluster->network.block_link(node.name, replaced.name);
+    cluster->network.block_link(replaced.name, node.name);
+  }
+  caller->run_task(set_intent(get_transport(), get_entries(list_other_nodes()), {.is_cordoned = true}));
+  restart_with_disk(replaced, {});
+  specs.front().owner_name = replaced.name;
+  ASSERT_TRUE(create_first_volume());
+  ASSERT_EQ(caller->run_task(access_volumes(true)), 1);
+  caller->run_task(set_intent(get_transport(), get_transport().list_nodes(), {.is_cordoned = false}));
+  configuration = caller->run_task(find_volume(get_transport(), "v0")).value().get_configuration();
+  damage_mirror_and_stop_owner();
+
+  EXPECT_CONTAINS(run_drain({replaced}), "LOST on both copies");
+
+  retire_members({replaced});
+  EXPECT_EQ(run_drain({replaced}), "");
+}
+
+TEST_F(Erasure, DrainFailsForAFormerCopyThatWasTrimmedFromTheMiddleOfTheHistory) {
+  ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {"v0", list_other_nodes().front().name})));
+  configuration = scan().volumes.begin()->second.configuration;
+  damage_mirror_and_stop_owner();
+  EXPECT_CONTAINS(run_drain({configuration.owner}), "LOST on both copies");
+  for (std::size_t index = 0; index < kHistoryLimit; ++index)
+    ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.size_bytes = (2 + index) * kGiB}, "test")));
+
+  EXPECT_CONTAINS(run_drain({configuration.owner}), "LOST on both copies");
+}
+
+TEST_F(Erasure, RetiredMajorityOfTheRegistrarsCanBeDrained) {
+  const NodeTable nodes = scan().nodes;
+  std::vector<Member> registrars = caller->run_task(fetch_roster(get_transport(), nodes)).registrars;
+  std::erase_if(registrars, [&](const Member& node) { return find_role(configuration, node.id) != Role::none; });
+  retire_members(registrars);
+  EXPECT_EQ(run_drain(registrars), "");
+  expect_redundant_data();
+}
+
+TEST_F(Erasure, AbortedIncomingMoveEndsAfterAllOfItsMembersWereErased) {
+  const Member destination = list_other_nodes().front();
+  ASSERT_TRUE(seed_owner_copy(destination));
+  stop_node(destination);
+  ASSERT_EQ(run_drain(list_members()), "");
+  for (const Member& member : list_members()) restart_with_disk(member, {});
+  cluster->simulator.run_for(6min);
+  start_node(destination);
+  ASSERT_EQ(scan().nodes.get_status(destination.name)->incoming_move_count, 1);
+
+  cluster->simulator.run_for(20s);
+
+  EXPECT_EQ(scan().nodes.get_status(destination.name)->incoming_move_count, 0);
+  EXPECT_EQ(run_drain({destination}), "");
+}
+
+TEST_F(Erasure, DrainReplacesADestinationThatStaysInMaintenance) {
+  const Member destination = list_other_nodes().front();
+  const auto set_paused = [&](bool is_paused) {
+    const SetIntentRequest request{.is_cordoned = true, .is_draining = true, .is_drain_paused = is_paused};
+    return caller->call_node(configuration.owner.name, request).has_value();
+  };
+  ASSERT_TRUE(set_paused(true));
+  ASSERT_TRUE(seed_owner_copy(destination, {.hands_off_when_ready = true, .initiator = std::string(kDrainInitiator)}));
+  ASSERT_TRUE(caller->call_node(destination.name, SetIntentRequest{.is_in_maintenance = true}));
+  ASSERT_TRUE(set_paused(false));
+  const auto orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(10s);
+  ASSERT_EQ(scan().nodes.get_status(destination.name)->incoming_move_count, 1);
+
+  cluster->simulator.run_for(16min);
+
+  EXPECT_EQ(get_drain_state({configuration.owner}), DrainState::drained);
+}
+
+Task<bool> is_confirmed_after_damage(Transport& transport, FleetView view, std::set<std::string> names) {
+  DrainConfirmations confirmations(transport);
+  for (int attempt = 0; attempt < 60 && !confirmations.get_result(view, names); ++attempt) co_await sleep_for(1s);
+  EXPECT_TRUE(confirmations.get_result(view, names));
+  view.volumes.begin()->second.damage = "a lost sector";
+  co_return confirmations.get_result(view, names).has_value();
+}
+
+TEST_F(Erasure, ConfirmationOfADrainEndsWithTheReportOfALostSector) {
+  stop_node(configuration.owner);
+  ASSERT_EQ(run_drain({configuration.owner}), "");
+  EXPECT_FALSE(caller->run_task(is_confirmed_after_damage(get_transport(), scan(), {configuration.owner.name})));
 }
 
 TEST_F(Erasure, DrainsCopyArchivedDeletionRecordsToNodesThatAreNotDrained) {
