@@ -82,6 +82,8 @@ Task<Status> run_create(const Arguments& arguments, Transport& transport) {
   document.update({{"created", created}, {"failed", failed}});
   print_result(arguments.is_json, document,
                fmt::format("Created {} of {}", created.size(), format_count(results.size(), "volume")));
+  if (!first_failure && results.size() > 1 && !arguments.is_json)
+    first_failure.error().message.insert(0, failed.front()["name"].get<std::string>() + ": ");
   co_return first_failure;
 }
 
@@ -97,7 +99,8 @@ const CommandRegistration kCreate({
                     .help = "The size of a shard of a disk or bucket, 64G by default; 0 keeps the volume whole",
                     .type = ValueType::size},
                    {.name = "--owner",
-                    .help = "The owner's node, instead of the emptiest; keeps the volume whole",
+                    .help = "The owner's node, instead of the emptiest; keeps the volume whole, unless it is a clone "
+                            "of a sharded disk",
                     .type = ValueType::node},
                    {.name = "--mirror",
                     .help = "The mirror's node, instead of the emptiest in another rack",

@@ -38,6 +38,7 @@ constexpr Duration kMaxBackoff = 2s;
 // Another creator's claim that lasts this long counts as abandoned, and is cancelled if its owner still can.
 constexpr Duration kAbandonedClaimAge = 3s;
 constexpr Duration kClaimRenewalInterval = 1s;
+constexpr CallOptions kConfirmationCall{.timeout = 20s};
 
 struct Item {
   const VolumeSpec* spec = nullptr;
@@ -306,12 +307,14 @@ class BatchCreator {
     }
     co_await shard_steps.join();
     for (Item* item : sharded_items) *item->result = get_shards(item).result;
-    const Items failed_items = select_items(items, false);
+    Items failed_items = select_items(items, false);
     const Items claimed_items = select_items(items, true);
     co_await resolve_claims(claimed_items, true);
-    // A competing creator, or the members' timer, cancelled these claims first.
+    // Safe to retry: the activation was not sent, or a competing creator or the members cancelled the claim first.
     for (Item* item : select_items(claimed_items, false)) {
-      if (item->result->error().code == ErrorCode::wrong_state) item->result->error().code = ErrorCode::busy;
+      ErrorCode& code = item->result->error().code;
+      if (code == ErrorCode::unreachable) failed_items.push_back(item);
+      if (code == ErrorCode::unreachable || code == ErrorCode::wrong_state) code = ErrorCode::busy;
     }
     co_await resolve_claims(failed_items, false);
     co_await record_outcomes(items, failed_items);
@@ -331,8 +334,34 @@ class BatchCreator {
     TaskScope renewal;
     renewal.spawn(renew_claims(volumes));
     std::vector<Status> results = co_await content_->fill_claims(volumes);
+    co_await confirm_copies(volumes, results);
     for (std::size_t index = 0; index < items.size(); ++index) *items[index]->result = std::move(results[index]);
     fill_time_ = get_time() - start_time;
+  }
+
+  // A copy's node can fail while other copies are still being filled. An activation would then have an unknown outcome,
+  // which cannot be retried, so this sets the `results` of that node's volumes to `busy` beforehand.
+  Task<> confirm_copies(const std::vector<VolumeClaims>& volumes, std::vector<Status>& results) {
+    std::map<std::string, std::vector<Status*>> results_by_node;
+    for (std::size_t index = 0; index < volumes.size(); ++index) {
+      if (!results[index]) continue;
+      for (const Configuration& claim : volumes[index]) {
+        for (const Member* copy : {&claim.owner, &claim.mirror}) results_by_node[copy->name].push_back(&results[index]);
+      }
+    }
+    TaskScope probes;
+    for (const auto& [name, node_results] : results_by_node) probes.spawn(confirm_node(name, node_results));
+    co_await probes.join();
+  }
+
+  Task<> confirm_node(const std::string& node_name, const std::vector<Status*>& results) {
+    const RenewClaimsRequest probe;
+    const Result<EmptyReply> reply = co_await transport_.call(node_name, probe, kConfirmationCall);
+    if (reply) co_return;
+    for (Status* result : results) {
+      *result = make_error(ErrorCode::busy, "node {} failed after its copy was complete: {}", node_name,
+                           reply.error().message);
+    }
   }
 
   Task<> renew_claims(const std::vector<VolumeClaims>& volumes) {
