@@ -15,6 +15,10 @@ A backfilled mirror that differs from the owner is reported, and the superseded 
 reads only the stamps that it has received. Writes that arrive after their range was compared have only the checksums of the
 transfer.
 
+**Failed attempts:** Always comparing with the copy that leaves made the drain of a failing disk as slow as that disk: 283 s
+instead of 1.3 s with 4 MiB of bad sectors, in model-run testing. A slow source now yields to the other copy
+(`MovedData.ComparisonDoesNotWaitForASlowDiskOfTheCopyThatLeaves`). The seed then equals that one, even if the two differ.
+
 **Cost:** A move reads its data once more on the source and on the destination, and so does a backfill before the superseded
 copy is deleted. The handoff is later, and no longer. The effect on drain times was not measured. `CompareIndexRequest` and
 its reply have appended fields; with a source of version 0.3, only the indexes are compared.

@@ -16,6 +16,8 @@ namespace {
 
 constexpr std::size_t kChunkBytes = 256 * kKiB;
 constexpr std::size_t kDataChunkBytes = 2 * kMiB;
+// A slower source, such as the failing disk that is being drained, yields to one that may be twice as fast.
+constexpr Duration kSlowComparisonTime = 20ms;
 constexpr CallOptions kCompareOptions{Channel::bulk, 5s};
 // The source's read waits behind its other transfers.
 constexpr CallOptions kCompareDataOptions{Channel::bulk, 15s};
@@ -100,7 +102,7 @@ struct Comparison {
 };
 
 // Only a failure of the local copy is `corrupt` or `wrong_state`.
-Task<Result<Comparison>> compare_with_source(const RepairSource& source, AddressRange addresses, Sequence data_after) {
+Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange addresses, Sequence data_after) {
   const VolumeId volume = source.target.volume;
   CompareIndexRequest request{source.target, {.start = addresses.start, .end = addresses.end}};
   std::vector<AddressRange> tail_ranges;
@@ -133,7 +135,9 @@ Task<Result<Comparison>> compare_with_source(const RepairSource& source, Address
     request.data_after = data_after;
   }
   const CallOptions options = request.data_after ? kCompareDataOptions : kCompareOptions;
+  const Instant start_time = get_time();
   Result<CompareIndexReply> remote = co_await source.transport->call(source.node_name, request, options);
+  if (request.data_after) source.comparison_time = remote ? get_time() - start_time : options.timeout;
   // Version 0.2 cannot compare, and a move between versions must still finish.
   if (!remote && remote.error().code == ErrorCode::unsupported) co_return Comparison{addresses.end, Verdict::equal};
   if (!remote) {
@@ -174,15 +178,14 @@ std::unexpected<Error> make_difference_error(const RepairSource& source, const A
                     describe_address(start));
 }
 
-Task<Result<Address>> repair_difference(const std::vector<RepairSource>& sources, AddressRange range,
-                                        Sequence data_after) {
+Task<Result<Address>> repair_difference(std::vector<RepairSource>& sources, AddressRange range, Sequence data_after) {
   bool is_repaired = false;
   // If the sources differ, the data of the first one remains, since a move deletes that copy.
   for (const RepairSource& source : sources | std::views::reverse)
     is_repaired |= (co_await repair_range(source, range)).has_value();
   if (!is_repaired) co_return make_error(ErrorCode::unreachable, "no node supplied {}", describe_address(range.start));
   Error error = make_difference_error(sources.front(), range.start).error();
-  for (const RepairSource& source : sources) {
+  for (RepairSource& source : sources) {
     Result<Comparison> comparison = co_await compare_with_source(source, range, data_after);
     if (comparison && comparison->is_equal()) co_return std::move(comparison->next);
     if (!comparison && &source == &sources.front()) error = std::move(comparison.error());
@@ -246,6 +249,8 @@ Task<std::optional<Address>> match_index_prefix(RepairSource source, AddressRang
 
 Task<Result<Address>> compare_index_chunk(std::vector<RepairSource>& sources, Address start, DataComparison data) {
   FHV_CHECK(!sources.empty());
+  if (sources.front().comparison_time > std::max(kSlowComparisonTime, 2 * sources.back().comparison_time))
+    std::swap(sources.front(), sources.back());
   const AddressRange range{std::move(start), {.space = Address::Space::end}};
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     Result<Comparison> comparison = co_await compare_with_source(sources.front(), range, data.after);

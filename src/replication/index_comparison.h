@@ -25,7 +25,7 @@ Task<std::optional<Address>> match_index_prefix(RepairSource source, AddressRang
 // Compares the next chunk after `start` of the local copy with the first of `sources` that can answer. If they differ,
 // it merges that chunk from all of them, and compares it with each. Yields the end of the chunk. Fails with `corrupt`
 // if the local copy still equals none, and with `wrong_state` if it has gaps.
-// A source that does not answer is moved to the end of `sources`.
+// A source that does not answer, or reads its data slowly, is moved to the end of `sources`.
 Task<Result<Address>> compare_index_chunk(std::vector<RepairSource>& sources, Address start, DataComparison data = {});
 
 }  // namespace fhv

@@ -13,7 +13,8 @@ struct RepairSource {
   Transport* transport = nullptr;
   Target target;
   std::string node_name;
-  VolumeId quarantine_id;  // Unless 0, that quarantined copy supplies it.
+  VolumeId quarantine_id;      // Unless 0, that quarantined copy supplies it.
+  Duration comparison_time{};  // Of its last answer to compare_index_chunk.
 };
 RepairSource make_repair_source(Store& store, Transport& transport, const Configuration& configuration,
                                 const Member& member);

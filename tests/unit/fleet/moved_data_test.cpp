@@ -180,6 +180,33 @@ TEST_F(MovedData, SeedGetsTheDataOfTheCopyThatItReplacesIfTheOtherOneDiffers) {
   expect_original_content();
 }
 
+TEST_F(MovedData, ComparisonDoesNotWaitForASlowDiskOfTheCopyThatLeaves) {
+  constexpr std::uint64_t kSize = 64 * kMiB;
+  const Bytes data = Bytes::copy_from(std::string(kMiB, 'x'));
+  for (std::uint64_t offset = kMiB; offset < kSize; offset += kMiB) {
+    for (const Member& copy : {configuration.owner, configuration.mirror}) {
+      SimulatedHost& host = cluster->get_host(copy.name);
+      const ProcessContext context(host.get_process());
+      const Operation write{.type = Operation::Type::write_extent, .offset = offset, .data = data};
+      std::ignore = host.get_store().merge(configuration.volume, {{1, write}});
+    }
+  }
+  write_block(0);
+  cluster->simulator.run_for(5s);
+  write_block(0);  // The merges are durable after it.
+  stop_node(configuration.owner);
+  cluster->get_host(configuration.owner.name).store_options.read_latency = 2s;
+  start_node(configuration.owner);
+  cluster->simulator.run_for(2min);
+  ASSERT_EQ(get_view().configuration.owner.id, configuration.owner.id);
+  const Member destination = find_unused_node();
+  const Instant start_time = cluster->simulator.get_time();
+  ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {"v0", destination.name})));
+  EXPECT_LT(cluster->simulator.get_time() - start_time, 15s);
+  EXPECT_GE(cluster->get_host(destination.name).get_store().get_copy(configuration.volume).allocated_bytes,
+            kSize - kMiB);
+}
+
 TEST_F(MovedData, ReturningNodeReadsOnlyTheDataThatItHasReceived) {
   stop_node(configuration.mirror);
   write_block(7);
