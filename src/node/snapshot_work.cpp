@@ -2,9 +2,12 @@
 
 #include "base/log.h"
 #include "client/routed_volume.h"
+#include "node/former_copies.h"
 #include "node/owner_role.h"
+#include "node/scrubber.h"
 #include "node/snapshot_coordinator.h"
 #include "ownership/shards.h"
+#include "replication/intact_changes.h"
 #include "store/cached_reads.h"
 #include "volume/snapshot/records.h"
 
@@ -58,8 +61,24 @@ class LocalVolume final : public VolumeClient {
   std::optional<RoutedRoot> routed_root_;
 };
 
+// A restored extent has a new stamp, so no node could supply it later. This succeeds once every node has supplied what
+// it holds of `lost`.
+Task<Status> salvage_difference(Volume& volume, Difference lost) {
+  FHV_TRY(co_return, co_await require_no_former_copy(volume));
+  // The current copies' nodes can have quarantined ones.
+  for (const Member& copy : {volume.get_configuration().owner, volume.get_configuration().mirror}) {
+    const RepairSource source = make_repair_source(volume, copy);
+    for (const Operation& operation : lost.operations) {
+      if (operation.type != Operation::Type::lose_extent) continue;
+      const AddressRange range = get_address_range(operation);
+      FHV_TRY(co_return, co_await salvage_range(source, range));
+    }
+  }
+  co_return Status();
+}
+
 // It bisects a step that fails with `corrupt`. A sector that both copies have lost stays lost in the restored content.
-Task<Status> copy_difference(VolumeClient& shard, CutNumber number) {
+Task<Status> copy_difference(Volume& volume, VolumeClient& shard, CutNumber number) {
   std::uint64_t max_bytes = ReadDifference::kMaxBytes;
   for (Address cursor; cursor.space != Address::Space::end;) {
     ReadDifference read{.number = number, .max_bytes = max_bytes};
@@ -73,6 +92,8 @@ Task<Status> copy_difference(VolumeClient& shard, CutNumber number) {
       // If the index is readable before the data fails again, the damage is that of the sector.
       const ReadDifference lost_read{number, ReadDifference::Mode::lost_data, max_bytes};
       FHV_TRY_VALUE(co_return, lost_reply, co_await shard.execute(make_call(lost_read)));
+      FHV_TRY_VALUE(co_return, lost, decode<Difference>(lost_reply.result));
+      FHV_TRY(co_return, co_await salvage_difference(volume, std::move(lost)));
       reply = co_await shard.execute(make_call(read));
       if (!reply && reply.error().code == ErrorCode::corrupt) reply = std::move(lost_reply);
     }
@@ -122,7 +143,7 @@ Task<Result<Progress>> end_orphaned_restore(VolumeClient& shard, ShardRestore re
 }
 
 // `freed_restore` is the last restore for which remove_later_content has finished.
-Task<Result<Progress>> run_restore_step(VolumeClient& shard, CutNumber& freed_restore) {
+Task<Result<Progress>> run_restore_step(Volume& volume, VolumeClient& shard, CutNumber& freed_restore) {
   const Configuration& configuration = shard.get_configuration();
   const Result<ShardStatus> shard_status = co_await execute_command(shard, DescribeShard{});
   if (!shard_status && shard_status.error().code == ErrorCode::busy && has_accepted_loss(configuration)) {
@@ -138,7 +159,7 @@ Task<Result<Progress>> run_restore_step(VolumeClient& shard, CutNumber& freed_re
     if (!may_be_orphaned) co_return Progress::idle;
     co_return co_await end_orphaned_restore(shard, *restore);
   }
-  Status status = co_await copy_difference(shard, restore->number);
+  Status status = co_await copy_difference(volume, shard, restore->number);
   if (!status && status.error().code == ErrorCode::no_space && freed_restore != restore->number) {
     status = co_await remove_later_content(shard);
     if (status) freed_restore = restore->number;
@@ -211,7 +232,7 @@ class SnapshotWork::Workers {
   LocalVolume root_{volume_};
   Coordinator coordinator_{root_};
   CutNumber freed_restore_ = 0;
-  StepLoop restore_loop_{volume_, [this] { return run_restore_step(restored_shard_, freed_restore_); }};
+  StepLoop restore_loop_{volume_, [this] { return run_restore_step(volume_, restored_shard_, freed_restore_); }};
   StepLoop coordinator_loop_{volume_, [this] { return coordinator_.run_step(); }};
 };
 

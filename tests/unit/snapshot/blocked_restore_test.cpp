@@ -23,7 +23,51 @@ class BlockedRestore : public SnapshotFixture {
       visit(host.get_store(), configuration.volume);
     }
   }
+
+  // The owner loses the only sector of the snapshot "base" while the mirror is down. Returns that mirror.
+  Member damage_owner_without_mirror() {
+    block::DiskClient& disk = open_disk();
+    EXPECT_TRUE(write_text(disk, 0, "old"));
+    EXPECT_TRUE(create("base"));
+    EXPECT_TRUE(write_text(disk, 0, "new"));
+    cluster->simulator.run_for(5s);
+    const Configuration configuration = get_shard(0);
+    cluster->get_host(configuration.mirror.name).crash(false);
+    EXPECT_TRUE(write_text(disk, 0, "end"));
+    close_clients();
+    cluster->simulator.run_for(30s);
+    SimulatedHost& owner = cluster->get_host(configuration.owner.name);
+    const ProcessContext context(owner.get_process());
+    const Sequence layer = owner.get_store().get_copy(configuration.volume).snapshots.sequences.at(0);
+    owner.get_store().inject_corruption(configuration.volume, make_extent_address(0, 0), layer);
+    return configuration.mirror;
+  }
+
+  void expect_restore_to_wait_for(const Member& node) {
+    EXPECT_FALSE(restore("base"));
+    cluster->simulator.run_for(2min);
+    const std::optional<PendingRestore> pending = list().state.restore;
+    ASSERT_TRUE(pending && pending->failure);
+    EXPECT_TRUE(pending->failure->message.contains("fhv node retire " + node.name)) << pending->failure->message;
+  }
 };
+
+TEST_F(BlockedRestore, WaitsForTheSectorOfAFormerCopyThatIsDown) {
+  const Member mirror = damage_owner_without_mirror();
+  expect_restore_to_wait_for(mirror);
+  cluster->get_host(mirror.name).start();
+  cluster->simulator.run_for(2min);
+  EXPECT_EQ(read_text(open_disk(), 0, 3), "old");
+}
+
+TEST_F(BlockedRestore, GivesUpTheSectorOnceThatCopyIsRetired) {
+  const Member mirror = damage_owner_without_mirror();
+  expect_restore_to_wait_for(mirror);
+  const Retirement retirement = caller->run_task(prepare_retirement(get_transport(), {mirror.name}, false)).value();
+  ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
+  cluster->simulator.run_for(2min);
+  EXPECT_EQ(read_text(open_disk(), 0, 3), "corrupt");
+}
 
 TEST_F(BlockedRestore, SectorThatBothCopiesHaveLostStaysLostAndTheRestIsRestored) {
   block::DiskClient& disk = open_disk();

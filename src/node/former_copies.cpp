@@ -1,0 +1,41 @@
+#include "node/former_copies.h"
+
+#include "protocol/client_messages.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kLocateTimeout = 3s;
+
+// Any node may have been a copy in a generation that the history no longer has.
+bool may_have_been_copy(const Configuration& configuration, const std::string& name) {
+  const std::vector<HistoryEntry>& history = configuration.history;
+  const auto lists_copy = [&](const HistoryEntry& entry) { return entry.owner == name || entry.mirror == name; };
+  return history.size() >= kHistoryLimit || std::ranges::any_of(history, lists_copy);
+}
+
+}  // namespace
+
+Task<Status> require_no_former_copy(Volume& volume) {
+  const NodeContext& node = volume.get_node();
+  const Configuration& configuration = volume.get_configuration();
+  const LocateRequest request{.volume = configuration.volume};
+  std::vector<std::pair<std::string, Task<Result<VolumeStatus>>>> calls;
+  for (const NodeEntry& entry : node.transport.list_nodes()) {
+    const std::string& name = entry.name;
+    if (name == configuration.owner.name || name == configuration.mirror.name) continue;
+    if (may_have_been_copy(configuration, name) && std::ranges::count(node.intent.vacant_names, name) == 0)
+      calls.emplace_back(name, node.transport.call(name, request, {.timeout = kLocateTimeout}));
+  }
+  for (auto& [name, call] : calls) {
+    const Result<VolumeStatus> status = co_await call;
+    if (status ? !status->has_data : status.error().code == ErrorCode::not_found) continue;
+    co_return make_error(ErrorCode::corrupt,
+                         "node {0} may have a sector that both copies have lost: keep it running, or run "
+                         "'fhv node retire {0}' if its disk is dead",
+                         name);
+  }
+  co_return Status();
+}
+
+}  // namespace fhv
