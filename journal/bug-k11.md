@@ -18,6 +18,8 @@ transfer.
 **Failed attempts:** Always comparing with the copy that leaves made the drain of a failing disk as slow as that disk: 283 s
 instead of 1.3 s with 4 MiB of bad sectors, in model-run testing. A slow source now yields to the other copy
 (`MovedData.ComparisonDoesNotWaitForASlowDiskOfTheCopyThatLeaves`). The seed then equals that one, even if the two differ.
+Comparing one chunk at a time doubled the time of a move on a fast link, so up to eight now run at once
+(`MovedData.ConcurrentComparisonsFindADifferenceInALaterChunk`).
 
 **Cost:** A move reads its data once more on the source and on the destination, and so does a backfill before the superseded
 copy is deleted. The handoff is later, and no longer. The effect on drain times was not measured. `CompareIndexRequest` and

@@ -368,7 +368,7 @@ Task<> Destination::fill_gaps(const MovePlan& plan) {
 
 // Overlaps most of the comparison with the transfer. Whatever fails here is left to compare_with_sources.
 Task<> Destination::compare_behind_cursor() {
-  const RepairSource source =
+  RepairSource source =
       make_repair_source(node_.store, node_.transport, volume_.get_configuration(), job_.sources.back().member);
   for (std::uint64_t compared_bytes = 0;;) {
     co_await sleep_for(kComparisonInterval);

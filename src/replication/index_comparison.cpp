@@ -18,6 +18,9 @@ constexpr std::size_t kChunkBytes = 256 * kKiB;
 constexpr std::size_t kDataChunkBytes = 2 * kMiB;
 // A slower source, such as the failing disk that is being drained, yields to one that may be twice as fast.
 constexpr Duration kSlowComparisonTime = 20ms;
+constexpr std::size_t kMaxConcurrentChunkCount = 8;
+// Beyond it, a disk is saturated, and further chunks would only take memory.
+constexpr Duration kMaxConcurrentComparisonTime = 100ms;
 constexpr CallOptions kCompareOptions{Channel::bulk, 5s};
 // The source's read waits behind its other transfers.
 constexpr CallOptions kCompareDataOptions{Channel::bulk, 15s};
@@ -166,6 +169,32 @@ Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange 
   co_return Comparison{remote->next, Verdict::different_index};
 }
 
+// Compares several chunks at once if `source` answers quickly, so that the comparison keeps up with a fast transfer.
+// Yields the equal prefix, or else the result of the first chunk.
+Task<Result<Comparison>> compare_chunks(RepairSource& source, AddressRange range, Sequence data_after) {
+  if (range.start.space != Address::Space::extents || source.comparison_time == Duration() ||
+      source.comparison_time > kMaxConcurrentComparisonTime) {
+    co_return co_await compare_with_source(source, std::move(range), data_after);
+  }
+  const ChangeRange extents{.after = data_after, .start = range.start, .end = range.end};
+  const auto split = [&] {
+    return source.store->split_changes(source.target.volume, extents, kDataChunkBytes, kMaxConcurrentChunkCount);
+  };
+  const Result<std::vector<ChangeChunk>> planned = co_await run_cached_read(*source.store, split);
+  const std::vector<ChangeChunk> chunks = planned.value_or(std::vector<ChangeChunk>{{range.end}});
+  std::vector<Task<Result<Comparison>>> tasks;
+  tasks.reserve(chunks.size());
+  for (const ChangeChunk& chunk : chunks)
+    tasks.push_back(compare_with_source(source, {std::exchange(range.start, chunk.end), chunk.end}, data_after));
+  std::vector<Result<Comparison>> results = co_await await_all(std::move(tasks));
+  const auto is_equal = [&](std::size_t index) {
+    return index < results.size() && results[index] && results[index]->is_equal();
+  };
+  std::size_t last = 0;
+  while (is_equal(last) && results[last]->next == chunks[last].end && is_equal(last + 1)) ++last;
+  co_return std::move(results[last]);
+}
+
 void report_difference(const RepairSource& source, const Address& start) {
   log_message(LogLevel::error, "volume {:016x}: the copy differs from that on {} after {}; fetching the range again",
               source.target.volume.value, source.node_name, describe_address(start));
@@ -241,8 +270,8 @@ Task<Result<CompareIndexReply>> serve_comparison(Store& store, CompareIndexReque
   co_return reply;
 }
 
-Task<std::optional<Address>> match_index_prefix(RepairSource source, AddressRange range, DataComparison data) {
-  Result<Comparison> comparison = co_await compare_with_source(source, std::move(range), data.after);
+Task<std::optional<Address>> match_index_prefix(RepairSource& source, AddressRange range, DataComparison data) {
+  Result<Comparison> comparison = co_await compare_chunks(source, std::move(range), data.after);
   if (!comparison || !comparison->is_equal()) co_return std::nullopt;
   co_return std::move(comparison->next);
 }
@@ -253,7 +282,7 @@ Task<Result<Address>> compare_index_chunk(std::vector<RepairSource>& sources, Ad
     std::swap(sources.front(), sources.back());
   const AddressRange range{std::move(start), {.space = Address::Space::end}};
   for (std::size_t attempt_count = 1;; ++attempt_count) {
-    Result<Comparison> comparison = co_await compare_with_source(sources.front(), range, data.after);
+    Result<Comparison> comparison = co_await compare_chunks(sources.front(), range, data.after);
     if (comparison && comparison->is_equal()) co_return std::move(comparison->next);
     if (comparison) {
       if (comparison->verdict == Verdict::different_data && !data.may_repair)

@@ -20,7 +20,7 @@ Task<Result<CompareIndexReply>> serve_comparison(Store& store, CompareIndexReque
 
 // Yields the end of a prefix of `range` in which the local copy equals `source`, or nullopt if that is not shown. The
 // copy may have gaps after `range`.
-Task<std::optional<Address>> match_index_prefix(RepairSource source, AddressRange range, DataComparison data = {});
+Task<std::optional<Address>> match_index_prefix(RepairSource& source, AddressRange range, DataComparison data = {});
 
 // Compares the next chunk after `start` of the local copy with the first of `sources` that can answer. If they differ,
 // it merges that chunk from all of them, and compares it with each. Yields the end of the chunk. Fails with `corrupt`

@@ -14,7 +14,7 @@ struct RepairSource {
   Target target;
   std::string node_name;
   VolumeId quarantine_id;      // Unless 0, that quarantined copy supplies it.
-  Duration comparison_time{};  // Of its last answer to compare_index_chunk.
+  Duration comparison_time{};  // Of its last answer to a comparison of data.
 };
 RepairSource make_repair_source(Store& store, Transport& transport, const Configuration& configuration,
                                 const Member& member);

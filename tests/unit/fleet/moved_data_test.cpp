@@ -58,6 +58,23 @@ class MovedData : public DamageFixture {
     start_node(node);
   }
 
+  static constexpr std::uint64_t kLargeSize = 64 * kMiB;
+  // Adds data with stamp 1 from 1 MiB on.
+  void fill_large_volume() {
+    const Bytes data = Bytes::copy_from(std::string(kMiB, 'x'));
+    for (std::uint64_t offset = kMiB; offset < kLargeSize; offset += kMiB) {
+      for (const Member& copy : {configuration.owner, configuration.mirror}) {
+        SimulatedHost& host = cluster->get_host(copy.name);
+        const ProcessContext context(host.get_process());
+        const Operation write{.type = Operation::Type::write_extent, .offset = offset, .data = data};
+        std::ignore = host.get_store().merge(configuration.volume, {{1, write}});
+      }
+    }
+    write_block(0);
+    cluster->simulator.run_for(5s);
+    write_block(0);  // The merges are durable after it.
+  }
+
   bool has_flipped_bit = false;
 };
 
@@ -181,19 +198,7 @@ TEST_F(MovedData, SeedGetsTheDataOfTheCopyThatItReplacesIfTheOtherOneDiffers) {
 }
 
 TEST_F(MovedData, ComparisonDoesNotWaitForASlowDiskOfTheCopyThatLeaves) {
-  constexpr std::uint64_t kSize = 64 * kMiB;
-  const Bytes data = Bytes::copy_from(std::string(kMiB, 'x'));
-  for (std::uint64_t offset = kMiB; offset < kSize; offset += kMiB) {
-    for (const Member& copy : {configuration.owner, configuration.mirror}) {
-      SimulatedHost& host = cluster->get_host(copy.name);
-      const ProcessContext context(host.get_process());
-      const Operation write{.type = Operation::Type::write_extent, .offset = offset, .data = data};
-      std::ignore = host.get_store().merge(configuration.volume, {{1, write}});
-    }
-  }
-  write_block(0);
-  cluster->simulator.run_for(5s);
-  write_block(0);  // The merges are durable after it.
+  fill_large_volume();
   stop_node(configuration.owner);
   cluster->get_host(configuration.owner.name).store_options.read_latency = 2s;
   start_node(configuration.owner);
@@ -204,7 +209,40 @@ TEST_F(MovedData, ComparisonDoesNotWaitForASlowDiskOfTheCopyThatLeaves) {
   ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {"v0", destination.name})));
   EXPECT_LT(cluster->simulator.get_time() - start_time, 15s);
   EXPECT_GE(cluster->get_host(destination.name).get_store().get_copy(configuration.volume).allocated_bytes,
-            kSize - kMiB);
+            kLargeSize - kMiB);
+}
+
+TEST_F(MovedData, ConcurrentComparisonsFindADifferenceInALaterChunk) {
+  constexpr std::uint64_t kOffset = 13 * kMiB;
+  fill_large_volume();
+  const Member destination = find_unused_node();
+  const SimulatedHost& host = cluster->get_host(destination.name);
+  int running_count = 0, max_running_count = 0;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) -> ReplyObserver {
+    if (call.method != std::to_underlying(Method::compare_index)) return {};
+    max_running_count = std::max(max_running_count, ++running_count);
+    return [&](const Result<Bytes>&) { --running_count; };
+  });
+  send_verb("seed", destination);
+  const auto find_byte = [&] {
+    char byte = '?';
+    host.get_image()
+        .get_copy(configuration.volume)
+        .content.visit_entries(make_extent_address(0, kOffset), make_extent_address(0, kOffset + 1),
+                               [&](const auto& entry) {
+                                 byte = entry.change.operation.data.view().front();
+                                 return false;
+                               });
+    return byte;
+  };
+  for (int step = 0; step < 1'000'000 && find_byte() != 'x'; ++step) cluster->simulator.run_for(20us);
+  alter_block(destination, kOffset / kBlockSize, Operation::Type::write_extent, 1);
+  for (int step = 0; step < 1'000'000 && find_byte() == 'x'; ++step) cluster->simulator.run_for(20us);
+  ASSERT_EQ(find_byte(), 0);
+  cluster->simulator.run_for(20s);
+  cluster->network.set_call_observer({});
+  EXPECT_EQ(find_byte(), 'x');
+  EXPECT_GE(max_running_count, 4);
 }
 
 TEST_F(MovedData, ReturningNodeReadsOnlyTheDataThatItHasReceived) {
