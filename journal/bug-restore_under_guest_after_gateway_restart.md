@@ -16,7 +16,7 @@ and fences it if it is a known process. Refusing every disk with a holder would 
 a `release` after every clean shutdown.
 
 **Cost:** One small durable write when a writer closes. After a hypervisor crash, a restore or a deletion needs `reset`,
-`take` or `release`. A new key and three new block commands. A disconnected client that has never written is still not
-detected, and TCP clients with one address share a record.
+`take` or `release`. A new key and three new block commands.
+TCP clients with one address share a record.
 
 **Test:** `tests/integration/test_unclosed_writers.py`.

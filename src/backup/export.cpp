@@ -166,8 +166,11 @@ Task<Status> export_snapshot(Client& client, snapshot::SnapshotPath path, std::s
   }
   enlarge_pipe(descriptor);
   snapshot::OpenHold hold(root, exported.cut);
+  std::optional<snapshot::OpenHold> base_hold;
+  if (base) base_hold.emplace(root, base->cut);
   const Status status = co_await Exporter(*disk, std::move(base), descriptor).write_stream(header, observer);
   co_await hold.release();
+  if (base_hold) co_await base_hold->release();
   co_return status;
 }
 

@@ -166,9 +166,8 @@ Result<ShardRange> DiskClient::find_range(std::uint64_t offset, std::uint64_t le
   return find_shard_range(properties_, offset, length);
 }
 
-void DiskClient::bind_connection(CallerConnection& connection, ProcessId process, WriterId writer) {
-  process_ = process;
-  writer_ = writer;
+void DiskClient::bind_connection(CallerConnection& connection, const WriterIdentity& identity) {
+  identity_ = identity;
   connection_ = &connection;
   for (const Shard& shard : shards_) {
     if (shard.volume) shard.volume->record_base(connection);
@@ -176,19 +175,32 @@ void DiskClient::bind_connection(CallerConnection& connection, ProcessId process
   open_hold_ = volume_->hold_open();
 }
 
-Task<> DiskClient::record_joining_writer() {
-  if (!writer_ || !is_writable() || std::ranges::all_of(description_.writers, &Writer::is_fenced)) co_return;
-  // The record of an address can belong to another of its clients, and must then outlast this one.
-  if (!process_ && std::ranges::count(description_.writers, writer_, &Writer::id) != 0) co_return;
-  may_have_recorded_writer_ = true;
-  const Command command = RecordWriter{{writer_, holder_, static_cast<bool>(process_)}};
-  co_await volume_->execute({.command = encode(command), .is_mutation = true});
+Writer DiskClient::make_writer_record() const {
+  return {.id = identity_.writer,
+          .holder = holder_,
+          .is_process = static_cast<bool>(identity_.process),
+          .peer = identity_.peer,
+          .group = identity_.group};
+}
+
+Task<Status> DiskClient::record_writer(Duration timeout) {
+  if (!identity_.writer || !is_writable()) co_return Status();
+  const Instant deadline = get_time() + timeout;
+  const Command command = RecordWriter{make_writer_record()};
+  while (true) {
+    Result<IoReply> reply = co_await volume_->execute({.command = encode(command), .is_mutation = true});
+    // A later owner would take a mutation beyond the base for another connection's write.
+    if (reply) volume_->record_base(*connection_);
+    if (reply || !is_retryable(reply.error())) co_return Status();
+    if (get_time() >= deadline) co_return std::unexpected(std::move(reply.error()));
+    co_await sleep_for(kBusyRetryInterval);
+  }
 }
 
 Task<Status> DiskClient::remove_writer(std::function<bool()> is_closed) {
   FHV_TRY_VALUE(co_return, description, co_await execute_command<DiskDescription>(*volume_, Describe{}));
   for (const Writer& writer : description.writers) {
-    if (writer.id != writer_ || writer.holder != holder_ || writer.is_fenced || !is_closed()) continue;
+    if (writer.id != identity_.writer || writer.group != identity_.group || writer.is_fenced || !is_closed()) continue;
     const Command command = RemoveWriter{writer};
     FHV_TRY(co_return, co_await volume_->execute({.command = encode(command), .is_mutation = true}));
   }
@@ -203,8 +215,9 @@ Task<Status> DiskClient::attach_writer() {
   };
   const std::unique_ptr<DiskClient, decltype(finish_attach)> guard(this);
 
-  may_have_recorded_writer_ = true;
-  FHV_TRY(co_return, co_await change_attachment(Attach{holder_, false, open_epoch_, process_, writer_}));
+  const Attach command{
+      holder_, false, open_epoch_, identity_.process, make_writer_record(), identity_.predates_gateway};
+  FHV_TRY(co_return, co_await change_attachment(command));
   // Such an owner does not record which connections precede a claim, so exclusive ones attach when they open.
   if (!description_.tracks_admission && !holder_.empty()) open_epoch_ = description_.attachment.epoch;
   if (!is_writable()) co_return make_fenced_error();

@@ -6,6 +6,15 @@
 
 namespace fhv::block {
 
+// The client of a gateway that a connection belongs to.
+struct WriterIdentity {
+  WriterId writer;  // None for a stream without a socket.
+  PeerId peer;
+  ProcessId process;              // Only on a Unix socket, for a process in the gateway's PID namespace.
+  bool predates_gateway = false;  // As in Attach.
+  ConnectionGroupId group;
+};
+
 // One writer's access to a block volume, such as one NBD connection. Any number of calls may be in progress. Errors are
 // those of VolumeClient::execute, and `fenced` after a restore, or for a modification while another holder has the
 // volume. A request that spans shards is split, so a failure can leave some of its parts applied.
@@ -28,18 +37,18 @@ class DiskClient {
   const DiskDescription& get_description() const { return description_; }
   // False if the holder's name is not admitted, or has not been at some time since the disk was opened.
   bool is_writable() const {
-    return !snapshot_ && admits_writer(description_.attachment, holder_, process_, open_epoch_);
+    return !snapshot_ && admits_writer(description_.attachment, holder_, identity_.process, open_epoch_);
   }
   // Asks every further shard for its position, so that bind_connection can give the connection a base in each. Yields
   // after `timeout` at the latest, and continues in the background.
   Task<> prepare_shards(Duration timeout);
   // Makes the volume count as open. Modifications then carry `connection`, which must outlive them (see IoCall).
-  void bind_connection(CallerConnection& connection, ProcessId process = {}, WriterId writer = {});
-  // Records the bound writer before its first write if the disk has others. It can be the destination of a live
-  // migration, which takes over their cache. A failure leaves that to the first write.
-  Task<> record_joining_writer();
-  // True if this client has sent a command that records its writer.
-  bool may_have_recorded_writer() const { return may_have_recorded_writer_; }
+  void bind_connection(CallerConnection& connection, const WriterIdentity& identity = {});
+  // Lets this object outlive the connection. Precondition: no modification is in progress.
+  void unbind_connection() { connection_ = nullptr; }
+  // Records the bound writer before it can cache any data. Fails if the disk is unavailable for `timeout`. Any other
+  // refusal, such as that of a full node, must not prevent reads, and leaves the record to the first write.
+  Task<Status> record_writer(Duration timeout);
   // Removes the record of the bound writer, if `is_closed` holds after the record has been read.
   Task<Status> remove_writer(std::function<bool()> is_closed);
 
@@ -79,6 +88,7 @@ class DiskClient {
   Task<Status> read_part(ShardRange range, ByteChain& data);
   template <typename Modification>
   Task<Status> execute_modification(std::uint32_t index, Modification command, Bytes data);
+  Writer make_writer_record() const;
   Task<Status> fence_writers(Command command);
   Task<Status> spread_attachment();
   Status check_root_exists() const;
@@ -96,9 +106,7 @@ class DiskClient {
   std::vector<Shard> shards_;  // By index, from the root on.
   std::uint64_t open_epoch_;   // For writing. Each successful attach renews it.
   const std::uint64_t reader_epoch_;
-  ProcessId process_;
-  WriterId writer_;
-  bool may_have_recorded_writer_ = false;
+  WriterIdentity identity_;
   bool is_attached_ = false;
   bool is_attaching_ = false;
   Signal attach_finished_;

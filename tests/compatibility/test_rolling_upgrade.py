@@ -15,7 +15,7 @@ from harness import BINARY, REPOSITORY, dead_hosts
 from harness.block_writer import BlockWriter, connect_nbd
 from harness.environment import accepts_connections, reserve_port, wait_until
 from harness.files import RETRY_OPTIONS
-from harness.gateway import Server
+from harness.gateway import Server, UnixGateway
 from harness.s3 import S3Endpoint
 
 pytestmark = [pytest.mark.large, pytest.mark.root]
@@ -328,3 +328,24 @@ def test_holder_keeps_writing_under_an_owner_of_the_previous_release(create_clus
     handle.pwrite(b"new", 0)
     cluster.start("n0")
     assert "every node" in cluster.run("attachment", "share", "disk", "--holder", "h2", expected_status=1).stderr
+
+
+def test_guest_that_runs_through_the_upgrade_counts_until_it_closes(create_cluster, previous_binary):
+    def write_disk():
+        handle = nbd.NBD()
+        handle.connect_uri(uri)
+        handle.pwrite(b"guest", 0)
+        return handle
+
+    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
+    cluster.create_volume("disk")
+    gateway = UnixGateway(cluster, "--exclusive", "h1").start()
+    uri = f"nbd+unix:///disk?socket={gateway.path}"
+    write_disk()
+    upgrade_nodes(cluster, NODE_NAMES)
+    gateway.stop()
+    gateway.start()
+    subprocess.run(["qemu-io", "-f", "raw", "-c", "write 4k 512", uri], check=True)
+    assert "before 0.4" in cluster.run("volume", "delete", "disk", expected_status=3).stderr
+    write_disk().shutdown()
+    cluster.run("volume", "delete", "disk")

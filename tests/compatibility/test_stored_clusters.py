@@ -136,7 +136,7 @@ def test_disk_snapshots_keep_their_content_after_a_new_write(cluster):
 
 
 @use_snapshot_samples
-def test_snapshots_of_a_sharded_disk_are_read_exported_deleted_and_restored(cluster, manifest):
+def test_snapshots_of_a_sharded_disk_are_read_exported_deleted_and_restored(cluster, manifest, request):
     cluster.run("node", "uncordon", manifest["cordoned_node"])
     gateway = cluster.start_gateway("nbd", "--retry-timeout", "30s")
     writes, expected = [], {}
@@ -151,6 +151,9 @@ def test_snapshots_of_a_sharded_disk_are_read_exported_deleted_and_restored(clus
         import_stream(cluster, "imported", cluster.root / "stream")
     assert_content(gateway, "imported", expected["second"])
     cluster.run("snapshot", "delete", "--force", "sharded@second")
+    if "cluster_0.3." in request.node.name:  # That release did not record whether the disk's writers closed it.
+        assert "before 0.4" in cluster.run("snapshot", "restore", "sharded@first", expected_status=3).stderr
+        cluster.run("attachment", "reset", "sharded")
     cluster.run("snapshot", "restore", "sharded@first")
     assert_content(gateway, "sharded", expected["first"])
 

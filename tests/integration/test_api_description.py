@@ -93,7 +93,9 @@ def restore_snapshot_through_api(api, gateway, name):
     handle.shutdown()
     api.call("post", SNAPSHOT + "/restore", expected_status=202, **snapshot)
     wait_until(lambda: api.call("get", SNAPSHOTS, name=name)["restore"] is None, "the end of the restore")
-    assert connect_nbd(gateway, name).pread(3, 2 << 20) == b"old"
+    handle = connect_nbd(gateway, name)
+    assert handle.pread(3, 2 << 20) == b"old"
+    handle.shutdown()
     assert "snapshot" in api.call("delete", VOLUME, name=name, expected_status=409)["message"]
     api.call("delete", SNAPSHOT, query="?force=false", **snapshot)
 

@@ -231,6 +231,19 @@ def test_export_fails_without_an_end_record_if_its_snapshot_is_deleted(shared_cl
                                         expected_status=1).stderr
 
 
+def test_incremental_export_keeps_its_base_open(shared_cluster, gateway):
+    disk = ModelDisk(shared_cluster, gateway, 16 * MIB)
+    base_path = disk.create_snapshot("a")
+    disk.modify([(0, 16 * MIB)])
+    exporter = shared_cluster.spawn("snapshot", "export", disk.create_snapshot("b"), "--since", "a", text=False,
+                                    bufsize=0)
+    assert exporter.stdout.read(1)
+    assert "is open" in shared_cluster.run("snapshot", "delete", base_path, expected_status=3).stderr
+    exporter.stdout.readall()
+    assert exporter.wait() == 0
+    shared_cluster.run("snapshot", "delete", base_path)
+
+
 @LAYOUTS
 def test_increment_that_is_smaller_than_its_base_discards_the_rest(shared_cluster, gateway, shard_size):
     disk = ModelDisk(shared_cluster, gateway, 8 * MIB, shard_size=shard_size)

@@ -2,14 +2,17 @@
 
 import resource
 import socket
+import subprocess
 
 import nbd
 import pytest
 
+from harness import wait_until
 from harness.gateway import UnixGateway
-from harness.nbd_client import connect_export
+from harness.nbd_client import connect_export, get_export_uri
 
 REFUSED = 3
+with_both_sockets = pytest.mark.parametrize("is_unix", [True, False], ids=["unix", "tcp"])
 
 
 @pytest.fixture(autouse=True)
@@ -17,11 +20,20 @@ def create_disk(cluster):
     cluster.create_volume("disk", owner="n0", mirror="n1")
 
 
+def start_gateway(cluster, is_unix, *options):
+    return UnixGateway(cluster, *options).start() if is_unix else cluster.start_gateway("nbd", *options)
+
+
+def get_disk_uri(gateway):
+    is_unix = isinstance(gateway, UnixGateway)
+    return f"nbd+unix:///disk?socket={gateway.path}" if is_unix else get_export_uri(gateway, "disk")
+
+
 def connect_disk(gateway):
     if not isinstance(gateway, UnixGateway):
         return connect_export(gateway, "disk")
     handle = nbd.NBD()
-    handle.connect_uri(f"nbd+unix:///disk?socket={gateway.path}")
+    handle.connect_uri(get_disk_uri(gateway))
     return handle
 
 
@@ -41,9 +53,10 @@ def expect_fenced_write(gateway):
     assert failure.value.errno == "EPERM"
 
 
+@with_both_sockets
 @pytest.mark.parametrize("options", [(), ("--exclusive", "host17")], ids=["shared", "exclusive"])
-def test_writer_is_remembered_across_a_gateway_restart_until_it_closes(cluster, options):
-    gateway = cluster.start_gateway("nbd", *options)
+def test_writer_is_remembered_across_a_gateway_restart_until_it_closes(cluster, options, is_unix):
+    gateway = start_gateway(cluster, is_unix, *options)
     guest, second_connection = connect_disk(gateway), connect_disk(gateway)
     second_connection.pwrite(b"first", 0)
     second_connection.shutdown()
@@ -52,14 +65,16 @@ def test_writer_is_remembered_across_a_gateway_restart_until_it_closes(cluster, 
 
     expect_refusal(cluster, "volume", "delete", "disk")
     cluster.run("snapshot", "create", "disk@s")
-    reader = connect_disk(gateway)
-    assert reader.pread(5, 0) == b"first"
-    reader.shutdown()
+    for command in ("read 0 512", "write 4k 512"):
+        subprocess.run(["qemu-io", "-f", "raw", "-c", command, get_disk_uri(gateway)], check=True)
     expect_refusal(cluster, "snapshot", "restore", "disk@s")
 
     guest = connect_disk(gateway)
     guest.pwrite(b"later", 0)
     guest.shutdown()
+    if not is_unix:  # That can have been another client with the guest's address.
+        expect_refusal(cluster, "snapshot", "restore", "disk@s")
+        cluster.run("attachment", "reset", "disk")
     cluster.run("snapshot", "restore", "disk@s")
     assert connect_disk(gateway).pread(5, 0) == b"first"
 
@@ -79,14 +94,16 @@ def test_destination_of_a_migration_counts_before_its_first_write(cluster):
     cluster.run("volume", "delete", "disk")
 
 
-def test_reset_permits_a_restore_and_fences_the_process(cluster):
+@pytest.mark.parametrize("reset_count", [1, 2])
+def test_reset_permits_a_restore_and_fences_the_process(cluster, reset_count):
     cluster.run("snapshot", "create", "disk@s")
     gateway = UnixGateway(cluster).start()
     guest = connect_disk(gateway)
     guest.pwrite(b"first", 0)
     restart_gateway(gateway)
     expect_refusal(cluster, "snapshot", "restore", "disk@s")
-    cluster.run("attachment", "reset", "disk")
+    for _ in range(reset_count):
+        cluster.run("attachment", "reset", "disk")
     cluster.run("snapshot", "restore", "disk@s")
     expect_fenced_write(gateway)
     assert connect_disk(gateway).pread(5, 0) == bytes(5)
@@ -99,6 +116,7 @@ def test_fenced_tcp_writer_stays_fenced_until_a_reset(cluster):
     cluster.run("attachment", "take", "disk", "--holder", "h2")
     cluster.run("attachment", "release", "disk")
     expect_fenced_write(gateway)
+    expect_fenced_write(cluster.start_gateway("nbd"))
     cluster.run("attachment", "reset", "disk")
     connect_disk(gateway).pwrite(b"later", 0)
     with pytest.raises(nbd.Error):
@@ -135,3 +153,72 @@ def test_process_that_the_gateway_cannot_identify_is_refused(cluster):
         handle.pwrite(b"stale", 0)
     resource.prlimit(gateway.process.pid, resource.RLIMIT_NOFILE, limits)
     expect_fenced_write(gateway)
+
+
+@with_both_sockets
+def test_connection_that_ends_without_a_disconnect_request_is_no_close(cluster, is_unix):
+    handle = connect_disk(start_gateway(cluster, is_unix))
+    handle.pwrite(b"first", 0)
+    del handle
+    # Until the gateway ends its lease, the refusal is for that.
+    wait_until(lambda: "attachment reset" in cluster.run("volume", "delete", "disk", expected_status=REFUSED).stderr,
+               "the refusal for the record")
+
+
+def test_client_of_the_same_address_does_not_replace_an_interrupted_connection(cluster):
+    gateway = cluster.start_gateway("nbd")
+    guest, second_client = connect_disk(gateway), connect_disk(gateway)
+    with socket.fromfd(guest.aio_get_fd(), socket.AF_INET, socket.SOCK_STREAM) as stream:
+        stream.settimeout(60)
+        stream.shutdown(socket.SHUT_WR)
+        assert stream.recv(1) == b""
+    for client in (connect_disk(gateway), second_client):
+        client.pwrite(b"other", 0)
+        client.shutdown()
+    expect_refusal(cluster, "volume", "delete", "disk")
+
+
+@with_both_sockets
+def test_client_counts_before_its_first_write(cluster, is_unix):
+    cluster.run("snapshot", "create", "disk@s")
+    gateway = start_gateway(cluster, is_unix)
+    guest = connect_disk(gateway)
+    guest.pread(5, 0)
+    restart_gateway(gateway)
+    expect_refusal(cluster, "snapshot", "restore", "disk@s")
+
+
+@with_both_sockets
+def test_stock_tools_leave_no_record(cluster, is_unix):
+    cluster.run("snapshot", "create", "disk@s")
+    uri, image = get_disk_uri(start_gateway(cluster, is_unix)), cluster.root / "image"
+    image.write_bytes(b"x" * 65536)
+    for command in (["qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", image, uri], ["nbdcopy", image, uri],
+                    ["qemu-img", "info", "-f", "raw", uri], ["nbdcopy", uri, "null:"], ["nbdinfo", uri],
+                    ["nbdinfo", "--map", uri], ["nbdinfo", "--list", uri]):
+        subprocess.run(command, check=True)
+        cluster.run("snapshot", "restore", "disk@s")
+
+
+def test_exit_of_a_local_process_is_its_close(cluster):
+    gateway = UnixGateway(cluster).start()
+    subprocess.run(["qemu-io", "-f", "raw", "-c", "write -P 1 0 512", "-c", "sigraise 9", get_disk_uri(gateway)])
+    assert cluster.get_volume("disk")["allocated_bytes"] > 0
+    cluster.run("volume", "delete", "disk")
+
+
+def test_process_of_a_deleted_disk_cannot_use_the_next_one_until_it_closes(cluster):
+    gateway = UnixGateway(cluster).start()
+    guest = connect_disk(gateway)
+    guest.pwrite(b"first", 0)
+    restart_gateway(gateway)
+    cluster.run("volume", "delete", "disk", "--force")
+    cluster.create_volume("disk")
+    subprocess.run(["qemu-io", "-f", "raw", "-c", "write -P 1 0 512", get_disk_uri(gateway)], check=True)
+    guest = connect_disk(gateway)
+    for send_request in (lambda: guest.pwrite(b"stale", 0), lambda: guest.pread(5, 0)):
+        with pytest.raises(nbd.Error) as failure:
+            send_request()
+        assert failure.value.errno == "EIO"
+    guest.shutdown()
+    assert connect_disk(gateway).pread(5, 0) == b"\1" * 5

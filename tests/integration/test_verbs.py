@@ -23,7 +23,9 @@ class Volume:
         self.name = f"disk-{next(volume_numbers)}"
         self.data = os.urandom(1 << 20)
         cluster.create_volume(self.name, size="1M")
-        connect_nbd(gateway, self.name).pwrite(self.data, 0)
+        handle = connect_nbd(gateway, self.name)
+        handle.pwrite(self.data, 0)
+        handle.shutdown()
         cluster.run("volume", "resize", self.name, "--size", "2M")
         record = cluster.wait_until_healthy(self.name)
         self.owner, self.mirror, self.witness = record["owner"], record["mirror"], record["witness"]

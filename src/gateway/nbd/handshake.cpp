@@ -211,11 +211,19 @@ class Handshake {
       FHV_TRY_VALUE(co_return, peer, identify_peer(stream_));
       co_await (*disk)->prepare_shards(kShardPreparationTimeout);
       negotiation_.connection = std::make_unique<SocketConnection>(stream_.watch_peer(), /*is_pipelined=*/true);
-      (*disk)->bind_connection(*negotiation_.connection, peer.process, peer.writer);
+      std::unique_ptr<WriterConnection> writer;
       if (!negotiation_.is_read_only) {
-        negotiation_.writer_connection = std::make_unique<WriterConnection>((*disk)->get_volume_id(), peer.writer);
-        co_await (*disk)->record_joining_writer();
+        writer = std::make_unique<WriterConnection>(peer, name, (*disk)->get_volume_id());
+        peer.ids.group = writer->get_group_id();
       }
+      negotiation_.is_for_deleted_volume = writer && writer->get_bound_volume_id() != (*disk)->get_volume_id();
+      if (!negotiation_.is_for_deleted_volume) {
+        (*disk)->bind_connection(*negotiation_.connection, peer.ids);
+        if (writer) {
+          FHV_TRY(co_return, co_await (*disk)->record_writer(options.attach_timeout));
+        }
+      }
+      negotiation_.writer_connection = std::move(writer);
       negotiation_.disk = std::move(*disk);
       if (context_export_name_ == name) negotiation_.meta_contexts = std::move(selected_contexts_);
       is_finished_ = true;

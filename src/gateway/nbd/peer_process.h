@@ -1,17 +1,26 @@
 #pragma once
 
+#include "client/block_client.h"
 #include "io/stream.h"
-#include "volume/block/commands.h"
 
 namespace fhv::nbd {
 
-// The client at the other end of a socket. Both ids outlast its connection and a restart of the gateway.
+struct LocalProcess {
+  pid_t pid = 0;
+  std::uint64_t start_ticks = 0;  // Distinguishes processes that reuse a pid. It is 0 if /proc hides the process.
+};
+
+// The client at the other end of a socket. Its ids outlast its connection and a restart of the gateway.
 struct PeerIdentity {
-  block::ProcessId process;  // Only on a Unix socket, for a process in the gateway's PID namespace.
-  block::WriterId writer;    // None for a stream without a socket.
+  block::WriterIdentity ids;            // Without a group.
+  std::optional<LocalProcess> process;  // Set with `ids.process`.
+  std::string socket_path;              // Of the gateway's Unix socket, if `process` is set.
 };
 
 // Fails with `busy` if /proc cannot be read for lack of descriptors or memory, since another id would pass a fence.
 Result<PeerIdentity> identify_peer(const Stream& stream);
+
+// True if `process` has exited or is exiting, and false if that is unknown.
+bool has_exited(const LocalProcess& process);
 
 }  // namespace fhv::nbd

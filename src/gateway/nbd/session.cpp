@@ -1,7 +1,5 @@
 #include "gateway/nbd/session.h"
 
-#include <poll.h>
-
 #include "base/log.h"
 
 namespace fhv::nbd {
@@ -10,8 +8,15 @@ namespace {
 // A client that awaits the end of its connection finds its close recorded, unless the disk is unavailable.
 constexpr Duration kCloseTimeout = 1s;
 
-Task<Done> close_writer(Negotiation negotiation) {
-  co_await negotiation.writer_connection->close(*negotiation.disk);
+// How long after the end of its connection the exit of a process still counts as its close.
+constexpr Duration kExitTimeout = 1s;
+
+// Without NBD_CMD_DISC, the network or a proxy may have ended the connection, and a client that runs can reconnect.
+Task<Done> close_writer(Negotiation negotiation, bool has_disconnect_request) {
+  WriterConnection& connection = *negotiation.writer_connection;
+  bool is_closed = has_disconnect_request;
+  if (!is_closed) is_closed = co_await connection.wait_for_exit(kExitTimeout);
+  if (is_closed) co_await connection.close(*negotiation.disk);
   negotiation.disk.reset();  // Ends the lease.
   co_return Done{};
 }
@@ -26,11 +31,12 @@ Task<> serve_connection(SessionContext& context, Stream& stream) {
     status = std::unexpected(std::move(negotiation.error()));
   } else if (negotiation->disk) {
     status = co_await run_transmission(context, stream, reader, *negotiation);
-    // A client can reconnect after any other end.
-    const bool is_closed_by_client = status || has_socket_event(stream, POLLRDHUP);
-    if (is_closed_by_client && negotiation->writer_connection) {
-      const Future<Done> closed = start_task(context.closings, close_writer(std::move(*negotiation)));
-      co_await closed.wait_for(kCloseTimeout);
+    const bool has_disconnect_request = status.has_value();
+    if (negotiation->writer_connection) {
+      negotiation->disk->unbind_connection();
+      const Future<Done> closed =
+          start_task(context.closings, close_writer(std::move(*negotiation), has_disconnect_request));
+      if (has_disconnect_request) co_await closed.wait_for(kCloseTimeout);
     }
   }
   if (status) co_return;

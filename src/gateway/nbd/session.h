@@ -40,6 +40,7 @@ struct Negotiation {
   std::unique_ptr<CallerConnection> connection;
   std::unique_ptr<block::DiskClient> disk;
   std::unique_ptr<WriterConnection> writer_connection;  // Null for a read-only export.
+  bool is_for_deleted_volume = false;  // The client expects a predecessor of `disk`, so every request fails.
   bool is_read_only = false;
   bool uses_structured_replies = false;
   std::vector<MetaContext> meta_contexts;  // The id of each is its index plus 1.
@@ -50,8 +51,6 @@ Task<Result<Negotiation>> run_handshake(SessionContext& context, Stream& stream,
 // Serves requests until the client disconnects, violates the protocol, or has a request refused.
 Task<Status> run_transmission(SessionContext& context, Stream& stream, BufferedReader& reader,
                               const Negotiation& negotiation);
-// Asks the kernel, since the receiver may not have reached the end of the stream yet. POLLHUP always counts.
-bool has_socket_event(const Stream& stream, short events);
 // Runs both phases.
 Task<> serve_connection(SessionContext& context, Stream& stream);
 

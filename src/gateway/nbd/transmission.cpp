@@ -124,6 +124,12 @@ std::shared_ptr<std::size_t> share_volume_counter(SessionContext& context, Volum
   return counter;
 }
 
+// Asks the kernel, since the receiver may not have reached the end of the stream yet. POLLHUP always counts.
+bool has_socket_event(const Stream& stream, short events) {
+  pollfd entry{.fd = stream.get_descriptor(), .events = events};
+  return ::poll(&entry, 1, 0) > 0;
+}
+
 class Transmission {
  public:
   Transmission(SessionContext& context, Stream& stream, BufferedReader& reader, const Negotiation& negotiation)
@@ -252,6 +258,11 @@ class Transmission {
   }
 
   Status validate_request(const Request& request) const {
+    if (negotiation_.is_for_deleted_volume) {
+      return make_error(ErrorCode::not_found,
+                        "the volume that this process opened was deleted; close the export and open it again to use "
+                        "the new volume of that name");
+    }
     const CommandTraits& traits = kCommandTraits[get_command_index(request.type)];
     if (!traits.is_supported || (request.flags & ~traits.valid_flags) != 0) {
       return make_error(ErrorCode::invalid_argument, "unsupported command {} with flags {:#x}",
@@ -372,11 +383,6 @@ class Transmission {
 };
 
 }  // namespace
-
-bool has_socket_event(const Stream& stream, short events) {
-  pollfd entry{.fd = stream.get_descriptor(), .events = events};
-  return ::poll(&entry, 1, 0) > 0;
-}
 
 Task<Status> run_transmission(SessionContext& context, Stream& stream, BufferedReader& reader,
                               const Negotiation& negotiation) {

@@ -4,78 +4,91 @@
 #include <mutex>
 
 #include "base/log.h"
+#include "gateway/nbd/export_binding.h"
 
 namespace fhv::nbd {
+
+// It lasts until its close is recorded, so a connection that arrives meanwhile joins it.
+struct ConnectionGroup {
+  bool is_closed() const { return connection_count == 0 && !is_interrupted; }
+
+  block::ConnectionGroupId id = draw_id<block::ConnectionGroupId>();
+  ExportBinding binding;
+  std::size_t connection_count = 0;
+  bool is_interrupted = false;  // A connection has ended without a close, and its client may not have replaced it.
+};
+
 namespace {
 
 constexpr Duration kRemovalTimeout = 10min;
 constexpr Duration kMaxBackoff = 1s;
+constexpr Duration kExitPollInterval = 20ms;
 
-// The writers that have a connection to this process.
-class WriterTable {
- public:
-  using Key = std::pair<VolumeId, block::WriterId>;
-
-  static WriterTable& get_instance() {
-    static WriterTable table;
-    return table;
-  }
-
-  void add_connection(const Key& key) {
-    const std::lock_guard lock(mutex_);
-    Entry& entry = entries_[key];
-    ++entry.connection_count;
-    entry.is_interrupted = false;
-  }
-
-  // Returns true if the writer's record is to be removed.
-  bool remove_connection(const Key& key, bool is_interrupted, bool has_recorded) {
-    const std::lock_guard lock(mutex_);
-    Entry& entry = entries_.at(key);
-    entry.is_interrupted |= is_interrupted;
-    entry.is_recorded |= has_recorded;
-    if (--entry.connection_count > 0) return false;
-    const bool needs_removal = entry.is_recorded && !entry.is_interrupted;
-    entries_.erase(key);
-    return needs_removal;
-  }
-
-  // Returns true if the writer has connected again. The close of that connection then removes the record.
-  bool defer_removal(const Key& key) {
-    const std::lock_guard lock(mutex_);
-    const auto entry = entries_.find(key);
-    if (entry != entries_.end()) entry->second.is_recorded = true;
-    return entry != entries_.end();
-  }
-
- private:
-  struct Entry {
-    std::size_t connection_count = 0;
-    bool is_interrupted = false;  // The gateway has ended a connection, which the writer has not replaced yet.
-    bool is_recorded = false;
-  };
-
-  std::mutex mutex_;
-  std::map<Key, Entry> entries_;
+struct GroupTable {
+  std::mutex mutex;  // Also guards the groups.
+  std::map<std::pair<VolumeId, block::WriterId>, std::weak_ptr<ConnectionGroup>> groups;
 };
+
+GroupTable& get_table() {
+  static GroupTable table;
+  return table;
+}
 
 }  // namespace
 
-WriterConnection::WriterConnection(VolumeId volume, block::WriterId writer) : key_(volume, writer) {
-  WriterTable::get_instance().add_connection(key_);
+WriterConnection::WriterConnection(const PeerIdentity& peer, const std::string& export_name, VolumeId volume)
+    : process_(peer.process) {
+  GroupTable& table = get_table();
+  const std::lock_guard lock(table.mutex);
+  std::erase_if(table.groups, [](const auto& entry) { return entry.second.expired(); });
+  ExportBinding binding(peer, export_name, volume);
+  std::weak_ptr<ConnectionGroup>& entry = table.groups[{binding.get_volume_id(), peer.ids.writer}];
+  group_ = entry.lock();
+  if (!group_) entry = group_ = std::make_shared<ConnectionGroup>(ConnectionGroup{.binding = std::move(binding)});
+  ++group_->connection_count;
+  if (process_) group_->is_interrupted = false;  // A connection from an address can be that of another client.
 }
 
-WriterConnection::~WriterConnection() {
-  if (!is_closed_) WriterTable::get_instance().remove_connection(key_, /*is_interrupted=*/true, /*has_recorded=*/false);
+WriterConnection::~WriterConnection() { leave_group(/*is_interrupted=*/true); }
+
+void WriterConnection::leave_group(bool is_interrupted) {
+  if (std::exchange(has_left_group_, true)) return;
+  const std::lock_guard lock(get_table().mutex);
+  --group_->connection_count;
+  group_->is_interrupted |= is_interrupted;
+}
+
+block::ConnectionGroupId WriterConnection::get_group_id() const { return group_->id; }
+
+VolumeId WriterConnection::get_bound_volume_id() const { return group_->binding.get_volume_id(); }
+
+Task<bool> WriterConnection::wait_for_exit(Duration timeout) {
+  leave_group(/*is_interrupted=*/true);
+  if (!process_) co_return false;
+  const Instant deadline = get_time() + timeout;
+  while (!has_exited(*process_)) {
+    if (get_time() >= deadline) co_return false;
+    co_await sleep_for(kExitPollInterval);
+  }
+  const std::lock_guard lock(get_table().mutex);
+  group_->is_interrupted = false;
+  co_return true;
 }
 
 Task<> WriterConnection::close(block::DiskClient& disk) {
-  WriterTable& table = WriterTable::get_instance();
-  is_closed_ = true;
-  if (!table.remove_connection(key_, /*is_interrupted=*/false, disk.may_have_recorded_writer())) co_return;
+  leave_group(/*is_interrupted=*/false);
+  {
+    const std::lock_guard lock(get_table().mutex);
+    if (!group_->is_closed()) co_return;
+    group_->binding.remove_link();
+  }
+  const auto is_group_closed = [this] {
+    const std::lock_guard lock(get_table().mutex);
+    return group_->is_closed();
+  };
   const Instant deadline = get_time() + kRemovalTimeout;
   for (Duration backoff = 10ms;; backoff = std::min(2 * backoff, kMaxBackoff)) {
-    const Status status = co_await disk.remove_writer([&] { return !table.defer_removal(key_); });
+    const Status status = co_await disk.remove_writer(is_group_closed);
     if (status || status.error().code == ErrorCode::not_found) co_return;
     if (!is_retryable(status.error()) || get_time() >= deadline) {
       co_return log_message(LogLevel::warning, "cannot record the close of an NBD client: {}", status.error().message);

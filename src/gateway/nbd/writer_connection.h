@@ -1,25 +1,36 @@
 #pragma once
 
-#include "client/block_client.h"
+#include "gateway/nbd/peer_process.h"
 
 namespace fhv::nbd {
+
+struct ConnectionGroup;
 
 // Counts one connection of a block::Writer, which can have several, on any threads of the gateway.
 class WriterConnection {
  public:
-  WriterConnection(VolumeId volume, block::WriterId writer);
+  WriterConnection(const PeerIdentity& peer, const std::string& export_name, VolumeId volume);
   WriterConnection(const WriterConnection&) = delete;
   WriterConnection& operator=(const WriterConnection&) = delete;
   // Without `close`, the connection counts as interrupted, and the writer stays recorded.
   ~WriterConnection();
 
+  block::ConnectionGroupId get_group_id() const;
+  // Differs from `volume` if the process has not closed an earlier volume with the export's name.
+  VolumeId get_bound_volume_id() const;
+
+  // Counts the connection as interrupted. Yields true if the client is a local process that exits within `timeout`.
+  Task<bool> wait_for_exit(Duration timeout);
   // For a connection that its client has closed. If it was the writer's last, removes the record from `disk`, and
   // retries while that is unavailable.
   Task<> close(block::DiskClient& disk);
 
  private:
-  const std::pair<VolumeId, block::WriterId> key_;
-  bool is_closed_ = false;
+  void leave_group(bool is_interrupted);
+
+  const std::optional<LocalProcess> process_;
+  std::shared_ptr<ConnectionGroup> group_;
+  bool has_left_group_ = false;
 };
 
 }  // namespace fhv::nbd

@@ -24,7 +24,14 @@ using ProcessId = StrongId<struct ProcessIdTag>;
 // An NBD client of one gateway, across its connections: a process on a Unix socket, and otherwise an address.
 using WriterId = StrongId<struct WriterIdTag>;
 
+// The same process or address at every gateway.
+using PeerId = StrongId<struct PeerIdTag>;
+
+// A writer's overlapping connections to one gateway process, which counts them in memory.
+using ConnectionGroupId = StrongId<struct ConnectionGroupIdTag>;
+
 inline constexpr std::size_t kMaxWriterCount = 1024;
+inline constexpr std::size_t kMaxResetProcessCount = 512;  // ResetWriters drops the oldest records beyond this.
 
 // A client that has not closed the disk. QEMU reconnects only at the guest's next request, so such a client can be
 // without a connection and a lease for any time, and still rely on what it has cached.
@@ -32,8 +39,12 @@ struct Writer {
   WriterId id;
   std::string holder;  // With `id`, the key of the record.
   bool is_process = false;
-  bool is_fenced = false;  // It cannot attach.
+  bool is_fenced = false;  // No writer with this `peer` and `holder` can attach.
   Sequence sequence = 0;   // Of the latest command that recorded it.
+  PeerId peer;
+  // The group whose close removes the record. An address has none once a second group has recorded it, since that
+  // can be another client, while the first has yet to reconnect.
+  ConnectionGroupId group;
 };
 
 // Who may write (R11). It is stored in the volume's keys, so it survives restarts, moves and failovers.
@@ -63,6 +74,8 @@ struct Attachment {
   std::uint64_t unspread_epoch = 0;
   // Only in a further shard's rejection: the generation of an accepted loss. The writer must ask the root again.
   Generation unconfirmed_loss = 0;
+  // False if a writer may have attached without a record. An owner before version 0.4 drops the field.
+  bool are_writers_recorded = false;
 };
 
 // True if a connection that was opened at `open_epoch` may write, or claim the volume by writing.
@@ -91,7 +104,9 @@ struct Attach {
   bool takes_over = false;                  // Fences every other holder, or with an empty `holder` all of them.
   std::optional<std::uint64_t> open_epoch;  // A connection that has been fenced since then claims nothing.
   ProcessId process;
-  WriterId writer;  // If set, it is recorded. The command fails with `fenced` if its record is.
+  // It is recorded if it has an id, and the command fails with `fenced` if it is. Gateways before version 0.4 omit it.
+  std::optional<Writer> writer;
+  bool predates_gateway = false;  // The process is older than its gateway, so it can have used an earlier version.
 };
 
 // Makes `holder` the second holder. The result is a DiskDescription.

@@ -73,6 +73,15 @@ void set_sole_holder(Attachment& attachment, const std::string& holder) {
   attachment.holder_epoch = attachment.epoch;
 }
 
+// Precondition: `attachment` admits `command`.
+bool are_writers_recorded_after(const Attachment& attachment, const Attach& command) {
+  if (!command.takes_over && !command.writer) return false;
+  if (attachment.are_writers_recorded || attachment.holder.empty()) return attachment.are_writers_recorded;
+  // An unrecorded writer belongs to a holder. Either all holders are fenced, or the only one's guest has reconnected.
+  if (!command.takes_over) return command.predates_gateway && attachment.second_holder.empty();
+  return command.holder.empty() || (command.holder != attachment.holder && command.holder != attachment.second_holder);
+}
+
 class Executor {
  public:
   Executor(Transaction& transaction, const Bytes& data) : transaction_(transaction), data_(data) {}
@@ -95,6 +104,7 @@ class Executor {
       return encode_description(*attachment);
     }
     raise_epoch(*attachment);
+    attachment->are_writers_recorded = are_writers_recorded_after(*attachment, command);
     const std::pair previous_holders(attachment->holder, attachment->second_holder);
     if (command.takes_over || attachment->holder.empty()) set_sole_holder(*attachment, command.holder);
     if (previous_holders != std::pair(attachment->holder, attachment->second_holder)) {
@@ -102,9 +112,10 @@ class Executor {
       FHV_TRY(return, exclude_writers(transaction_, *attachment));
     }
     if (command.holder.empty() && command.process) append_entry(attachment->shared_processes, command.process);
-    if (command.writer) {
-      FHV_TRY(return,
-                    record_writer(transaction_, {command.writer, command.holder, static_cast<bool>(command.process)}));
+    if (command.writer && command.writer->id) {
+      Writer writer = *command.writer;
+      writer.holder = command.holder;
+      FHV_TRY(return, record_writer(transaction_, std::move(writer)));
     }
     return store_attachment(*attachment);
   }
@@ -129,6 +140,7 @@ class Executor {
     FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
     FHV_TRY(return, reset_writers(transaction_));
     FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
+    attachment.are_writers_recorded = true;
     fence_connections(attachment);
     require_spreading(attachment);
     return store_attachment(attachment);
@@ -369,15 +381,33 @@ class Executor {
   const Bytes& data_;
 };
 
-}  // namespace
-
-Result<Attachment> load_attachment(Transaction& transaction) {
-  const std::optional<Bytes> value = transaction.get_value(kAttachmentKey);
-  Result<Attachment> attachment = value ? decode<Attachment>(*value) : Attachment{};
+Result<Attachment> decode_attachment(const std::optional<Bytes>& value) {
+  Result<Attachment> attachment = value ? decode<Attachment>(*value) : Attachment{.are_writers_recorded = true};
   if (attachment && attachment->format_version != Attachment{}.format_version) {
     return make_error(ErrorCode::unsupported, "unknown attachment format version {}", attachment->format_version);
   }
   return attachment;
+}
+
+}  // namespace
+
+Result<Attachment> load_attachment(Transaction& transaction) {
+  return decode_attachment(transaction.get_value(kAttachmentKey));
+}
+
+Status check_no_writers(Store& store, VolumeId volume, const std::string& volume_name) {
+  FHV_TRY_VALUE(return, value, store.get_value(volume, kAttachmentKey));
+  FHV_TRY_VALUE(return, attachment, decode_attachment(value));
+  FHV_TRY_VALUE(return, writers, load_writers(store, volume));
+  return check_writers_closed(attachment, writers, volume_name);
+}
+
+Status check_no_writers(Transaction& transaction) {
+  FHV_TRY_VALUE(return, attachment, load_attachment(transaction));
+  FHV_TRY_VALUE(return, writers, load_writers(transaction));
+  Status status = check_writers_closed(attachment, writers, transaction.get_properties().name);
+  if (!status) status.error().code = ErrorCode::fenced;
+  return status;
 }
 
 Status adopt_restore_fence(Transaction& transaction, const Attachment& issued) {

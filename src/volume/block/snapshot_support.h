@@ -8,6 +8,8 @@
 namespace fhv::block {
 
 Result<Attachment> load_attachment(Transaction& transaction);
+// For a root. Fails if a writer may not have closed the disk: with `fenced`, since a client would resend after `busy`.
+Status check_no_writers(Transaction& transaction);
 // For a root. The holders stay, but only the connections that are opened afterwards may read or write.
 Status fence_open_clients(Transaction& transaction);
 // The same for a further shard, with the attachment that the root then has.

@@ -30,16 +30,28 @@ Result<std::vector<Writer>> load_writers(Transaction& transaction) {
   return decode_writers(transaction.get_value(kWritersKey));
 }
 
+Result<std::vector<Writer>> load_writers(Store& store, VolumeId volume) {
+  FHV_TRY_VALUE(return, value, store.get_value(volume, kWritersKey));
+  return decode_writers(value);
+}
+
 Status record_writer(Transaction& transaction, Writer writer) {
   FHV_TRY_VALUE(return, writers, load_writers(transaction));
   const std::string& name = transaction.get_properties().name;
-  auto record = find_record(writers, writer);
-  if (record == writers.end()) record = writers.insert(record, std::move(writer));
-  if (record->is_fenced) {
+  for (const Writer& other : writers) {
+    if (!other.is_fenced || other.peer != writer.peer || other.holder != writer.holder) continue;
+    if (other.is_process)
+      return make_error(ErrorCode::fenced, "volume '{}' has fenced this client's process; restart the client", name);
     return make_error(ErrorCode::fenced,
-                      "volume '{0}' has fenced this client's {1}; once the fenced client has stopped, run `fhv "
+                      "volume '{0}' has fenced this client's address; once the fenced client has stopped, run `fhv "
                       "attachment reset {0}`",
-                      name, record->is_process ? "process" : "address");
+                      name);
+  }
+  auto record = find_record(writers, writer);
+  if (record == writers.end()) {
+    record = writers.insert(record, std::move(writer));
+  } else if (record->group != writer.group) {
+    record->group = record->is_process ? writer.group : ConnectionGroupId{};
   }
   if (writers.size() > kMaxWriterCount) {
     return make_error(
@@ -70,14 +82,20 @@ Status exclude_writers(Transaction& transaction, const Attachment& attachment) {
 
 Status reset_writers(Transaction& transaction) {
   FHV_TRY_VALUE(return, writers, load_writers(transaction));
-  std::erase_if(writers, [](const Writer& writer) { return writer.is_fenced || !writer.is_process; });
+  std::erase_if(writers, [](const Writer& writer) { return !writer.is_process; });
+  if (writers.size() > kMaxResetProcessCount) writers.erase(writers.begin(), writers.end() - kMaxResetProcessCount);
   for (Writer& writer : writers) writer.is_fenced = true;
   return store_writers(transaction, writers);
 }
 
-Status check_no_writers(Store& store, VolumeId volume, const std::string& volume_name) {
-  FHV_TRY_VALUE(return, value, store.get_value(volume, kWritersKey));
-  FHV_TRY_VALUE(return, writers, decode_writers(value));
+Status check_writers_closed(const Attachment& attachment, const std::vector<Writer>& writers,
+                            const std::string& volume_name) {
+  if (!attachment.are_writers_recorded) {
+    return make_error(ErrorCode::busy,
+                      "an NBD client wrote volume '{0}' under a release before 0.4, which recorded no close, and may "
+                      "reconnect; once every client has stopped, run `fhv attachment reset {0}`",
+                      volume_name);
+  }
   const auto writer = std::ranges::find(writers, false, &Writer::is_fenced);
   if (writer == writers.end()) return {};
   return make_error(ErrorCode::busy,

@@ -9,7 +9,8 @@
 namespace fhv::block {
 
 Result<std::vector<Writer>> load_writers(Transaction& transaction);
-// Fails with `fenced` if the record is, or if it would exceed kMaxWriterCount.
+Result<std::vector<Writer>> load_writers(Store& store, VolumeId volume);
+// Fails with `fenced` if the writer is, or if it would exceed kMaxWriterCount.
 Status record_writer(Transaction& transaction, Writer writer);
 // As RemoveWriter.
 Status remove_writer(Transaction& transaction, const Writer& writer);
@@ -18,7 +19,10 @@ Status exclude_writers(Transaction& transaction, const Attachment& attachment);
 // As ResetWriters.
 Status reset_writers(Transaction& transaction);
 
-// Fails with `busy` if the applied state of a copy has a writer that is not fenced.
+// Fails with `busy` if one of `writers` is not fenced, or if `attachment` may have an unrecorded writer.
+Status check_writers_closed(const Attachment& attachment, const std::vector<Writer>& writers,
+                            const std::string& volume_name);
+// The same for the applied state of a copy. It is implemented in executor.cpp.
 Status check_no_writers(Store& store, VolumeId volume, const std::string& volume_name);
 
 }  // namespace fhv::block

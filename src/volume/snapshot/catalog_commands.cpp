@@ -127,6 +127,10 @@ Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catal
     FHV_TRY(return, load_cut_sequence(transaction, source.cut));
   }
   CatalogState& state = catalog.state;
+  // A writer can have opened the disk since the caller's check, and a caller before version 0.4 makes none.
+  if (!state.restore && transaction.get_properties().kind == VolumeKind::block) {
+    FHV_TRY(return, block::check_no_writers(transaction));
+  }
   if (state.restore && state.restore->pending_import) ++state.version;  // Some shards may have made its cut.
   if (state.restore) state.superseded_restore = state.restore->number;
   state.restore = {issue_number(transaction, state), source, std::nullopt, std::move(pending_import)};

@@ -147,6 +147,8 @@ class RestoreCycle:
         """Returns the set of byte values. It is empty if the disk was not served, which needs retries=False."""
         def read_values(handle):
             content = handle.pread(self.size, 0)
+            with contextlib.suppress(nbd.Error):
+                handle.shutdown()
             return {content[0]} if content == content[:1] * self.size else set(content)
 
         start, values = time.monotonic(), set()
@@ -158,6 +160,10 @@ class RestoreCycle:
                                             possible_values=sorted(possible_values), values=sorted(values))
         return values
 
+    def reset_clients(self, name):
+        """An interrupted connection of read_disk leaves a record, which would prevent every later restore."""
+        self.workload.record_command("attachment_reset", "attachment", "reset", name)
+
     def run_restores(self):
         """The restore of a killed command has not begun, or finishes by itself."""
         commands, possible_values = ProbedCommands(self.workload, self.generator), {self.values[-1]}
@@ -165,6 +171,7 @@ class RestoreCycle:
             value = self.generator.choice(self.values)
             # The request of a killed command can still arrive, until a later restore has ended.
             possible_values.add(value)
+            self.reset_clients(self.name)
             if commands.run_command("restore", ["snapshot", "restore", f"{self.name}@{value}"],
                                     lambda: self.read_disk("restore", self.name, possible_values, retries=False)):
                 possible_values = {value}

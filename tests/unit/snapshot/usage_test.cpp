@@ -41,6 +41,12 @@ class UsageTest : public SnapshotFixture {
     return caller->run_task(delete_user_volume(get_transport(), "disk", is_forced, "test"));
   }
 
+  // Without a `writer`, the command is that of a gateway before version 0.4.
+  void send_attach(const block::Attach& attach) {
+    const IoCall call{.command = encode(block::Command{attach}), .is_mutation = true};
+    ASSERT_TRUE(caller->run_task(open_disk().get_root().execute(call)));
+  }
+
   template <typename T>
   static std::string_view get_outcome(const Result<T>& status) {
     return status ? "success" : get_error_name(status.error().code);
@@ -136,6 +142,34 @@ TEST_F(UsageTest, ReaderWithoutAnEpochIsFencedByARestore) {
   EXPECT_EQ(get_outcome(read_sector()), "fenced");
   ASSERT_TRUE(create("later"));
   EXPECT_EQ(read_counters("disk@later"), Counters{1});
+}
+
+TEST_F(UsageTest, UnrecordedWriterCountsUntilAReset) {
+  const SnapshotInfo snapshot = create("s").value();
+  send_attach({});
+  send_attach({.writer = block::Writer{}, .predates_gateway = true});
+  ASSERT_EQ(get_outcome(restore("s")), "busy");
+  const Restore unchecked{snapshot.name, snapshot.id};
+  ASSERT_EQ(get_outcome(caller->run_task(execute_command(open_disk().get_root(), unchecked))), "fenced");
+  ASSERT_TRUE(caller->run_task(open_disk().reset_writers()));
+  EXPECT_EQ(get_outcome(restore("s")), "success");
+}
+
+TEST_F(UsageTest, UnrecordedWriterCountsUntilItsHolderIsFenced) {
+  send_attach({.holder = "h1"});
+  ASSERT_TRUE(caller->run_task(open_disk("h2").share_volume()));
+  ASSERT_TRUE(caller->run_task(open_disk("h2").take_volume()));
+  ASSERT_EQ(get_outcome(delete_disk()), "busy");
+  ASSERT_TRUE(caller->run_task(open_disk("h3").take_volume()));
+  EXPECT_EQ(get_outcome(delete_disk()), "success");
+}
+
+TEST_F(UsageTest, UnrecordedWriterCountsUntilTheGuestOfItsHolderWritesAgain) {
+  send_attach({.holder = "h1"});
+  send_attach({.holder = "h1", .writer = block::Writer{}});
+  ASSERT_EQ(get_outcome(delete_disk()), "busy");
+  send_attach({.holder = "h1", .writer = block::Writer{}, .predates_gateway = true});
+  EXPECT_EQ(get_outcome(delete_disk()), "success");
 }
 
 TEST_F(UsageTest, RestoreDoesNotQueueBehindAnother) {

@@ -1,0 +1,18 @@
+# A TCP client that has reconnected and closed stays recorded
+
+**Status:** open. It is a safe refusal that names its remedy.
+
+**Found by:** model-run testing of the gateways.
+
+**Symptom:** After a gateway restart and a clean exit of QEMU, `volume delete` is refused until `attachment reset`.
+
+**Cause:** A reconnection followed by a close is the same sequence of messages as the visit of a second client with that
+address.
+
+**Fix:** None is possible over TCP without bug-second_client_removes_writer_record.md. docs/block.md states the rule. A
+Unix socket is not affected.
+
+**Cost:** One command.
+
+**Test:** `test_writer_is_remembered_across_a_gateway_restart_until_it_closes` in
+`tests/integration/test_unclosed_writers.py`.

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+
+#include "gateway/nbd/peer_process.h"
+
+namespace fhv::nbd {
+
+// The volume that a local process has open under an export name. A reconnection states only the name, which can have
+// passed to another volume. The binding is a symbolic link in the directory SOCKET.clients, since it must outlast both
+// the gateway and the volume, but not the machine's processes.
+class ExportBinding {
+ public:
+  // Binds the name to `volume`, unless it is bound already or `peer` is not a local process. A failure is logged.
+  ExportBinding(const PeerIdentity& peer, std::string_view export_name, VolumeId volume);
+
+  VolumeId get_volume_id() const { return volume_; }
+  void remove_link() const;
+
+ private:
+  std::filesystem::path path_;
+  VolumeId volume_;
+};
+
+}  // namespace fhv::nbd
