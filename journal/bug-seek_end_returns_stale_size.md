@@ -16,6 +16,6 @@ changes no page. No notification lowers the size:
 [bug-seek_end_misses_truncation.md](bug-seek_end_misses_truncation.md).
 
 **Cost:** One short-lived thread whenever a mount finds that another client has extended an open file. That thread can wait
-for a mapped page's lock. A mount that is killed at that moment stays until `umount -f`.
+for a mapped page's lock: [bug-sigterm_deadlocks_mount.md](bug-sigterm_deadlocks_mount.md).
 
 **Test:** `tests/integration/test_file_writes.py`: `test_seek_end_is_current_beside_asynchronous_overwrites`.

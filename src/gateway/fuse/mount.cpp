@@ -13,7 +13,6 @@
 namespace fhv::file {
 namespace {
 
-constexpr std::size_t kMessageBufferSize = kMaxFuseWriteSize + 4 * kKiB;
 constexpr unsigned kMaxBackgroundRequestCount = 256;
 // The commands of a pass leave together at its end. A short pass lets the owner work while the mount reads further
 // messages and wakes their callers (journal/file-throughput.md).

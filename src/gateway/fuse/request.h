@@ -5,6 +5,7 @@
 #include <fuse3/fuse_lowlevel.h>
 
 #include "gateway/fuse/call_inspector.h"
+#include "gateway/fuse/cleanup_process.h"
 #include "gateway/fuse/kernel_inodes.h"
 #include "gateway/fuse/kernel_names.h"
 #include "gateway/fuse/kernel_permissions.h"
@@ -18,6 +19,7 @@
 namespace fhv::file {
 
 inline constexpr std::size_t kMaxFuseWriteSize = kMiB;
+inline constexpr std::size_t kMessageBufferSize = kMaxFuseWriteSize + 4 * kKiB;
 
 // The libfuse session's user data.
 struct MountState {
@@ -40,6 +42,7 @@ struct MountState {
   KernelSizes kernel_sizes;
   TruncationIntents truncation_intents;
   PageSnapshots page_snapshots;
+  CleanupProcess cleanup_process;
   std::map<int, std::size_t> notification_counts;  // Of those in progress, by FUSE_NOTIFY_ code.
   std::uint64_t last_handle = 0;
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.

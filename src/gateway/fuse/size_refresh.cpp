@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <atomic>
@@ -31,6 +32,13 @@ void invalidate_replies(const MountState& mount, InodeNumber inode) {
   write_notification(mount.device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode, .off = -1});
 }
 
+// Returns the start of a file in /proc, or nothing after an error.
+std::string read_thread_file(const UniqueDescriptor& file) {
+  std::array<char, 256> text{};
+  std::ignore = ::pread(file.get(), text.data(), text.size() - 1, 0);
+  return text.data();
+}
+
 // A notification that can wait for a page's lock, and so needs a thread of its own. The loop's workers cannot be used,
 // since the page read that holds the lock needs them.
 class Notification {
@@ -50,6 +58,7 @@ class Notification {
       thread_status_ = UniqueDescriptor(::open(kThreadStatusPath, O_RDONLY | O_CLOEXEC));
       if (!thread_status_) std::this_thread::sleep_for(kMaxPollInterval);
     } while (!thread_status_);
+    thread_call_ = UniqueDescriptor(::open("/proc/thread-self/syscall", O_RDONLY | O_CLOEXEC));
     phase_ = Phase::storing;
     write_notification(device_.get(), FUSE_NOTIFY_STORE,
                        fuse_notify_store_out{.nodeid = inode_, .offset = size - 1, .size = 1}, 1);
@@ -60,9 +69,10 @@ class Notification {
   bool is_done() const { return phase_ == Phase::done; }
   bool is_store_blocked() const {
     if (phase_ != Phase::storing) return false;
-    std::array<char, 64> text{};
-    return ::pread(thread_status_.get(), text.data(), text.size() - 1, 0) > 0 &&
-           std::string_view(text.data()).contains(") D ");
+    // The thread can also sleep in a page fault before its system call. Not every mount may read its own calls.
+    const std::string call = read_thread_file(thread_call_);
+    return (call.empty() || parse_system_call(call).number == SYS_writev) &&
+           read_thread_file(thread_status_).contains(") D ");
   }
 
  private:
@@ -71,6 +81,7 @@ class Notification {
   const UniqueDescriptor device_;
   const InodeNumber inode_;
   UniqueDescriptor thread_status_;
+  UniqueDescriptor thread_call_;
   std::atomic<Phase> phase_ = Phase::starting;
 };
 
@@ -85,6 +96,13 @@ Task<> notify_kernel(MountState& mount, int code, InodeNumber inode, std::uint64
   std::size_t& count = mount.notification_counts[code];
   while (count >= kMaxNotificationCount) co_await sleep_for(kMaxPollInterval);
   ++count;
+  // Returns true if the notification can wait for a page.
+  const auto prepare_for_blocking = [&] {
+    const bool may_block = mount.kernel_sizes.may_have_cached_pages(inode);
+    if (may_block) mount.cleanup_process.ensure_started(mount.device);
+    return may_block;
+  };
+  prepare_for_blocking();
   const auto notification = std::make_shared<Notification>(mount.device, inode);
   if (code == FUSE_NOTIFY_STORE) {
     std::thread(&Notification::send_size, notification, size).detach();
@@ -92,10 +110,8 @@ Task<> notify_kernel(MountState& mount, int code, InodeNumber inode, std::uint64
     std::thread(&Notification::send_invalidation, notification).detach();
   }
   // A blocked store has raised the size, and the page's lock can belong to a request that awaits this function.
-  co_await poll_until([&] {
-    return notification->is_done() ||
-           (mount.kernel_sizes.may_have_cached_pages(inode) && notification->is_store_blocked());
-  });
+  co_await poll_until(
+      [&] { return notification->is_done() || (prepare_for_blocking() && notification->is_store_blocked()); });
   --count;
 }
 
