@@ -20,18 +20,22 @@ read at a larger size meanwhile.
 - Replies still change the size after a truncation or a change of permissions, for a setattr, and for a closed file. Each is a
   `PendingZeroing` until its thread sends another request, sleeps or ends. A writeback whose tail is zeroed from such a size
   keeps the file's bytes and fails with `EIO`.
+- A raise does not count while the kernel may have yet to apply an earlier setattr.
 - In a conflict, a zero never replaces a byte that another client has changed.
 
 **Failed attempts:** The raise before page reads alone still zeroed records. So did a list of the last second's replies: it
 omitted a reply with the size after the mount's own append, which does change the kernel's size until the appender runs
-again. A stress run with a low-priority appender reproduced the loss. Failing every writeback beyond a
+again. With a low-priority appender, that zeroed 43 ranges in 190 files, and the fix none.
+Failing every writeback beyond a
 `PendingZeroing` was rejected, since that of an unidentified thread lasts as long as the inode.
 
 **Cost:** A short-lived thread for the first `stat` or `SEEK_END` after an extending write; see also
 [bug-seek_end_returns_stale_size.md](bug-seek_end_returns_stale_size.md). Zeros that a program stores across a `PendingZeroing`
 fail with `EIO`. The reply to a truncation now has the previous size for a mount too.
 
-**Test:** `tests/integration/test_file_size_replies.py`: the two `test_lookup_` tests.
+**Test:** `tests/integration/test_file_mapping_delays.py`: `test_stat_that_overtakes_a_delayed_appender_zeroes_no_appended_byte`.
+`KernelSizesTest.RaiseCountsOnlyIfAnEarlierSetattrHadFinishedAtItsStart`.
+`tests/integration/test_file_size_replies.py`: the two `test_lookup_` tests.
 `KernelSizesTest.ReplyCanZeroPagesUntilARaiseHasConfirmedTheExtensionOfAWrite`. `tests/integration/test_file_mappings.py`:
 `test_growing_a_mapped_file_keeps_another_mounts_append`, `test_truncated_bytes_of_a_mapped_page_do_not_return` and
 `test_stores_beside_appends_and_stats_of_two_mounts_zero_no_appended_byte`.

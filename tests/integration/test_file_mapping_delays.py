@@ -59,6 +59,8 @@ def test_stat_that_overtakes_a_delayed_appender_zeroes_no_appended_byte(mounts):
         callers = [(append_after_delay, other_path, None), (append_byte, path, 5), (store_byte, path, None),
                    (lambda *_: None, path, 0)]
         callers += [(lambda file, *_: file.stat(), path, niceness) for niceness in (0, 0, 0, None, None)]
+        if name in "ef":
+            callers.append((lambda _path, descriptor, _mapping: os.utime(descriptor), path, 0))
         processes = [FORK_CONTEXT.Process(target=repeat_call, args=caller) for caller in callers]
         for process in processes:
             process.start()

@@ -67,6 +67,7 @@ Task<FileResult<Attributes>> execute_write(const FuseRequest& request, Write com
 Task<int> prepare_write_retry(MountState& mount, InodeNumber inode) {
   const auto current = co_await mount.session.execute({}, GetAttributes{inode});
   if (!current) co_return current.error();
+  mount.kernel_sizes.record_inode_lock(inode);
   co_await raise_kernel_size(mount, current->attributes, CachedPages::invalidate);
   mount.kernel_sizes.discard_earlier_sizes(current->attributes);
   co_return EINTR;

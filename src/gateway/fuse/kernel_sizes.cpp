@@ -1,6 +1,7 @@
 #include "gateway/fuse/kernel_sizes.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace fhv::file {
@@ -23,15 +24,6 @@ void KernelSizes::File::discard_earlier_offsets() {
   } else if (std::erase_if(offsets, [this](std::uint64_t offset) { return offset <= lower_bound; }) > 0) {
     add_offset(lower_bound);
   }
-}
-
-void KernelSizes::File::remove_zeroings(const std::function<bool(const PendingZeroing&)>& predicate) {
-  for (const PendingZeroing& zeroing : zeroings) {
-    // The kernel may have applied the size of a setattr after a later raise.
-    if (zeroing.holds_inode_lock && predicate(zeroing))
-      confirmed_bound = std::min(confirmed_bound, zeroing.offsets.last);
-  }
-  std::erase_if(zeroings, predicate);
 }
 
 KernelSizes::File* KernelSizes::find_file(InodeNumber inode) {
@@ -109,7 +101,7 @@ void KernelSizes::record_exact_size(const Attributes& file, pid_t thread, std::u
     state->zeroings.push_back({thread, {offset, last}, /*holds_inode_lock=*/true});
   }
   record_size(file);
-  state->lower_bound = state->upper_bound = file.size;
+  state->lower_bound = state->upper_bound = state->setattr_size = file.size;
   state->offsets = {file.size};
   state->min_time = file.change_time;
 }
@@ -165,6 +157,10 @@ std::optional<std::uint64_t> KernelSizes::begin_raise(const Attributes& file, bo
   state->record_latest(file);
   if (!needs_raise(file, trusts_extensions)) return std::nullopt;
   if (state->raise_count++ == 0) state->raise_limit = kMaxFileSize;
+  // The kernel may have yet to apply a setattr, whose size would then replace that of the raise.
+  if (std::ranges::any_of(state->zeroings, &PendingZeroing::holds_inode_lock)) {
+    state->raise_limit = std::min(state->raise_limit, state->setattr_size);
+  }
   state->add_offset(state->latest_size);
   state->upper_bound = std::max(state->upper_bound, state->latest_size);
   return state->latest_size;
@@ -193,7 +189,6 @@ void KernelSizes::discard_earlier_sizes(const Attributes& file) {
   if (state == nullptr) return;
   state->record_latest(file);
   state->discard_earlier_offsets();
-  record_inode_lock(file.inode);
   if (state->lower_bound >= file.size) state->min_time = file.change_time;
 }
 
@@ -225,19 +220,21 @@ void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread) 
   });
   zeroings.push_back({.thread = thread, .offsets = offsets, .id = ++last_zeroing_id_});
   if (zeroings.size() <= kMaxZeroingCount) return;
-  zeroings[1] = {.offsets = {std::min(zeroings[0].offsets.first, zeroings[1].offsets.first),
-                             std::max(zeroings[0].offsets.last, zeroings[1].offsets.last)}};
-  zeroings.erase(zeroings.begin());
+  const auto oldest = std::ranges::find_if_not(zeroings, &PendingZeroing::holds_inode_lock);
+  const auto next = std::ranges::find_if_not(oldest + 1, zeroings.end(), &PendingZeroing::holds_inode_lock);
+  *next = {.offsets = {std::min(oldest->offsets.first, next->offsets.first),
+                       std::max(oldest->offsets.last, next->offsets.last)}};
+  zeroings.erase(oldest);
 }
 
 void KernelSizes::record_request(InodeNumber inode, pid_t thread) {
   File* state = find_file(inode);
   if (state == nullptr || thread == 0) return;
-  state->remove_zeroings([thread](const PendingZeroing& zeroing) { return zeroing.thread == thread; });
+  std::erase_if(state->zeroings, [thread](const PendingZeroing& zeroing) { return zeroing.thread == thread; });
 }
 
 void KernelSizes::record_inode_lock(InodeNumber inode) {
-  if (File* state = find_file(inode)) state->remove_zeroings(&PendingZeroing::holds_inode_lock);
+  if (File* state = find_file(inode)) std::erase_if(state->zeroings, std::mem_fn(&PendingZeroing::holds_inode_lock));
 }
 
 std::vector<PendingZeroing> KernelSizes::list_zeroings(InodeNumber inode) const {
@@ -246,7 +243,7 @@ std::vector<PendingZeroing> KernelSizes::list_zeroings(InodeNumber inode) const 
 }
 
 void KernelSizes::remove_zeroing(InodeNumber inode, std::uint64_t id) {
-  files_.at(inode).remove_zeroings([id](const PendingZeroing& zeroing) { return zeroing.id == id; });
+  std::erase_if(files_.at(inode).zeroings, [id](const PendingZeroing& zeroing) { return zeroing.id == id; });
 }
 
 void KernelSizes::record_page_read(InodeNumber inode) {

@@ -2,7 +2,6 @@
 
 #include <sys/types.h>
 
-#include <functional>
 #include <unordered_map>
 
 #include "volume/file/commands.h"
@@ -98,13 +97,13 @@ class KernelSizes {
     void record_latest(const Attributes& file);
     void add_offset(std::uint64_t offset);
     void discard_earlier_offsets();
-    void remove_zeroings(const std::function<bool(const PendingZeroing&)>& predicate);
 
     std::uint64_t lower_bound = 0;
     std::uint64_t confirmed_bound = 0;  // Without extensions.
     std::uint64_t min_size = 0;         // Of all that the kernel has received since it has held the inode.
     std::uint64_t upper_bound = 0;      // Without cancelled replies.
     std::uint64_t raise_limit = 0;      // The smallest size that may have followed a raise in progress.
+    std::uint64_t setattr_size = 0;     // In the reply to the last setattr.
     // The possible offsets of an append, sorted. At kMaxOffsetCount, so is every value between two of them.
     std::vector<std::uint64_t> offsets;
     std::vector<PendingZeroing> zeroings;

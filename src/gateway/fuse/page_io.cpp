@@ -31,22 +31,32 @@ Task<FileResult<typename Request::Reply>> execute_until_answered(MountSession& s
   }
 }
 
+// Returns the first zeroing offset from which `page` has lost nonzero bytes and kept none before `end`, or else its
+// size.
+std::size_t find_zeroed_range(const PageSnapshot& snapshot, std::string_view page, std::size_t end) {
+  const std::string_view original = snapshot.content.view();
+  std::size_t start = std::min({end, page.size(), original.size()});
+  std::size_t zeroed_end = 0;
+  for (; start > 0; --start) {
+    if (original[start - 1] == 0) continue;
+    if (page[start - 1] == original[start - 1]) break;
+    if (page[start - 1] == 0) zeroed_end = std::max(zeroed_end, start);
+  }
+  std::size_t first_index = page.size();
+  for (const OffsetRange& offsets : snapshot.zeroing_offsets) {
+    const std::size_t index = std::max<std::size_t>(offsets.first, start);
+    if (index <= offsets.last && index < zeroed_end) first_index = std::min(first_index, index);
+  }
+  return first_index;
+}
+
 // Returns the index from which the kernel, and not a program, may have zeroed the bytes of `page`, or else its size.
 std::size_t find_zeroed_tail(const PageSnapshot& snapshot, std::string_view page) {
-  const std::string_view original = snapshot.content.view().substr(0, page.size());
-  std::size_t first_index = page.size();
-  if (snapshot.zeroing_offsets.empty()) return first_index;
-  // The tail is the longest suffix that has kept no nonzero byte.
-  std::size_t tail_start = original.size();
-  std::size_t zeroed_end = 0;
-  for (; tail_start > 0; --tail_start) {
-    if (original[tail_start - 1] == 0) continue;
-    if (page[tail_start - 1] == original[tail_start - 1]) break;
-    if (page[tail_start - 1] == 0) zeroed_end = std::max(zeroed_end, tail_start);
-  }
+  if (snapshot.zeroing_offsets.empty()) return page.size();
+  std::size_t first_index = find_zeroed_range(snapshot, page, page.size());
+  // A setattr zeroes up to its new size first, and a writeback can precede its second step.
   for (const OffsetRange& offsets : snapshot.zeroing_offsets) {
-    const std::size_t index = std::max<std::size_t>(offsets.first, tail_start);
-    if (index <= offsets.last && index < zeroed_end) first_index = std::min(first_index, index);
+    first_index = std::min(first_index, find_zeroed_range(snapshot, page, offsets.first));
   }
   return first_index;
 }

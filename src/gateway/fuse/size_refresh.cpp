@@ -187,6 +187,7 @@ Task<> drop_outdated_pages(MountState& mount, InodeNumber inode) {
 }
 
 Task<> complete_data_change(MountState& mount, Attributes file, std::uint64_t end) {
+  mount.kernel_sizes.record_inode_lock(file.inode);
   mount.kernel_sizes.record_extension(file.inode, end);
   co_await raise_kernel_size(mount, file, CachedPages::skip_file);
   mount.kernel_sizes.discard_earlier_sizes(file);
@@ -198,7 +199,7 @@ Task<Attributes> complete_attribute_change(MountState& mount, Attributes file, p
   co_await poll_until([&] { return !mount.kernel_sizes.is_raising(file.inode); });
   // The kernel never ignores this reply, and would take an outgrown size for a truncation.
   if (file.size >= previous_size && mount.kernel_sizes.has_grown_since(file)) {
-    file.size = mount.kernel_sizes.get_latest_size(file.inode);
+    previous_size = file.size = mount.kernel_sizes.get_latest_size(file.inode);
   }
   mount.kernel_sizes.record_exact_size(file, thread, previous_size);
   mount.page_snapshots.record_possible_zeroing(file.inode, file.size);

@@ -134,5 +134,19 @@ TEST(KernelSizesTest, GrowingTruncationCanZeroFromTheOldSizeOnlyAfterAnotherClie
   EXPECT_EQ(list_zeroing_offsets(sizes), (std::vector<OffsetRange>{{300, 300}, {200, 200}}));
 }
 
+TEST(KernelSizesTest, RaiseCountsOnlyIfAnEarlierSetattrHadFinishedAtItsStart) {
+  KernelSizes sizes;
+  sizes.add_lookup(make_file(100, 1));
+  sizes.add_handle(kInode);
+  sizes.record_exact_size(make_file(100, 2), 1, /*previous_size=*/100);
+  ASSERT_EQ(sizes.begin_raise(make_file(106, 3)), 106);
+  sizes.record_request(kInode, 1);
+  sizes.end_raise(kInode, 106);
+  EXPECT_FALSE(sizes.is_at_least(kInode, 106));
+  ASSERT_EQ(sizes.begin_raise(make_file(106, 3)), 106);
+  sizes.end_raise(kInode, 106);
+  EXPECT_TRUE(sizes.is_at_least(kInode, 106));
+}
+
 }  // namespace
 }  // namespace fhv::file
