@@ -183,6 +183,8 @@ TEST_F(Erasure, ReplacementOfARetiredNodeIsNotTakenAsErased) {
 }
 
 TEST_F(Erasure, DrainFailsForAFormerCopyThatWasTrimmedFromTheMiddleOfTheHistory) {
+  // The history keeps generations 1 and 2 for the mirror, so the former copy must appear after those.
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.size_bytes = kGiB + kMiB}, "test")));
   ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {"v0", list_other_nodes().front().name})));
   configuration = scan().volumes.begin()->second.configuration;
   damage_mirror_and_stop_owner();
