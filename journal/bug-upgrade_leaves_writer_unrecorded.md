@@ -13,10 +13,10 @@
 `Attach` clears. Without it, the disk counts as open. It is set by `attachment reset`, by fencing every holder, and by a
 write of the sole holder from a process that is older than its gateway. Without that last rule, every guest that ran
 through the upgrade would need a `reset`, and operators would run it unconditionally. The transaction that begins a
-restore or an import checks the records too.
+restore or an import checks the records too, and so does the owner just before an unforced deletion.
 
 **Cost:** Any other disk that an earlier release has written needs one `reset` before a restore or a deletion. Earlier
 releases stored no process for a holder, so if two guests of one host share an exclusive disk, the write of one hides
-the other until its next request. `volume delete` of 0.3.0 checks no records.
+the other until its next request.
 
 **Test:** `UsageTest.UnrecordedWriter*`, and the restore in `tests/compatibility/test_stored_clusters.py`.

@@ -4,6 +4,7 @@
 #include "ownership/shards.h"
 #include "placement/topology.h"
 #include "store/cached_reads.h"
+#include "volume/block/writers.h"
 #include "volume/snapshot/records.h"
 
 namespace fhv {
@@ -18,6 +19,17 @@ Task<Status> check_no_snapshots(Volume& volume) {
   if (!*name) co_return Status();
   co_return volume.refuse(ErrorCode::busy, "volume '{}' has snapshots, such as '{}'; delete them, or pass --force",
                           volume.get_name(), **name);
+}
+
+// A writer can have opened the disk since the caller's check, and a caller before version 0.4 makes none.
+Task<Status> check_no_writers(Volume& volume) {
+  const VolumeProperties properties = volume.get_configuration().properties;
+  if (properties.kind != VolumeKind::block || has_parent(properties)) co_return Status();
+  Store& store = volume.get_node().store;
+  const VolumeId id = volume.get_configuration().volume;
+  Status status = co_await run_cached_read(store, [&] { return block::check_no_writers(store, id, properties.name); });
+  if (!status) co_return volume.attach_status(std::move(status.error()));
+  co_return Status();
 }
 
 }  // namespace
@@ -78,6 +90,7 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
                                                     [](Configuration& next) { next.displacement.reset(); });
     case Verb::erase:
       FHV_TRY(co_return, request.deletes_snapshots ? Status() : co_await check_no_snapshots(volume_));
+      FHV_TRY(co_return, request.deletes_snapshots ? Status() : co_await check_no_writers(volume_));
       if (pipeline_.is_active() && !co_await changer_.detach_pipeline()) co_return volume_.refuse_in_state("delete");
       co_return co_await changer_.propose_successor(with_cause(Cause::deletion),
                                                     [](Configuration& next) { next.is_deleted = true; });

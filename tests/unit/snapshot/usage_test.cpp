@@ -155,6 +155,12 @@ TEST_F(UsageTest, UnrecordedWriterCountsUntilAReset) {
   EXPECT_EQ(get_outcome(restore("s")), "success");
 }
 
+TEST_F(UsageTest, OwnerRefusesADeletionForAWriterThatAttachedAfterTheCheck) {
+  send_attach({.writer = block::Writer{.id = {1}}});
+  ASSERT_EQ(get_outcome(caller->run_task(delete_volume(get_transport(), "disk", "test"))), "busy");
+  EXPECT_EQ(get_outcome(delete_disk(/*is_forced=*/true)), "success");
+}
+
 TEST_F(UsageTest, UnrecordedWriterCountsUntilItsHolderIsFenced) {
   send_attach({.holder = "h1"});
   ASSERT_TRUE(caller->run_task(open_disk("h2").share_volume()));
