@@ -32,8 +32,11 @@ void run_step(ManualScheduler& scheduler, MemoryBucket& bucket, std::uint8_t con
 void check_reclamation(ManualScheduler& scheduler, MemoryBucket& bucket) {
   const auto execute = [&](auto operation) { return scheduler.run_task(execute_operation(bucket, operation)).value(); };
   for (const ListEntry& entry : execute(ListEntries{}).reply.entries) execute(DeleteObjects{{entry.name}});
-  scheduler.advance_time(std::chrono::milliseconds(kUploadIdleMs));
-  while (execute(ReclaimSpace{}).reclaim_delay_ms == 0) {
+  // The second period of a reader's lease starts only when a mutation finds the first one expired.
+  for (const std::uint64_t duration_ms : {kReaderLeaseMs, kUploadIdleMs - kReaderLeaseMs}) {
+    scheduler.advance_time(std::chrono::milliseconds(duration_ms));
+    while (execute(ReclaimSpace{}).reclaim_delay_ms == 0) {
+    }
   }
   const auto state = execute(GetBucket{});
   if (state.outcome == Outcome::bucket_closed) return;
