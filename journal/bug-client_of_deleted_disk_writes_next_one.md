@@ -1,6 +1,6 @@
 # The client of a deleted disk wrote to the next volume of that name
 
-**Status:** fixed. It remains for TCP clients, and for processes outside the gateway's PID namespace.
+**Status:** open. It is fixed for Unix sockets, and remains for TCP clients, and for processes outside the gateway's PID namespace.
 
 **Found by:** model-run testing of the gateways.
 
