@@ -4,6 +4,7 @@
 #include "io/background_threads.h"
 #include "io/threads.h"
 #include "rpc/frame_link.h"
+#include "support/sanitizers.h"
 #include "unit/rpc/rpc_fixture.h"
 
 namespace fhv {
@@ -79,6 +80,7 @@ TEST_P(BulkLinkTest, CompletesSingleCallsOfEverySize) {
 }
 
 TEST_P(BulkLinkTest, LackOfDescriptorsFailsOnlyTheConnection) {
+  if (!kCanExhaustDescriptors) GTEST_SKIP() << "UBSan needs free descriptors";
   const EchoRequest request{Bytes::copy_from("data")};
   ASSERT_TRUE(call_echo(*transport_, request, {}));
   rlimit original_limit{};

@@ -3,12 +3,14 @@
 
 #include "rpc/cluster_files.h"
 #include "rpc/cluster_secret.h"
+#include "support/sanitizers.h"
 #include "support/simulator.h"
 
 namespace fhv {
 namespace {
 
 TEST(FileReload, IsRetriedAfterALackOfDescriptors) {
+  if (!kCanExhaustDescriptors) GTEST_SKIP() << "UBSan needs free descriptors";
   std::string directory = testing::TempDir() + "fhv-reload-XXXXXX";
   ASSERT_NE(::mkdtemp(directory.data()), nullptr);
   ASSERT_TRUE(create_credentials(directory) && save_inventory(directory, {}));
