@@ -70,6 +70,24 @@ def test_seek_end_of_a_mapped_file_follows_a_growth_and_a_truncation(mounts, cha
         assert os.lseek(seeker, 0, os.SEEK_END) == 150
 
 
+def test_seek_end_follows_each_truncation_between_the_mounts_own_writes(mounts):
+    with open_on_mounts(mounts) as (seeker, other):
+        for size in range(10, 70, 10):
+            os.ftruncate(other, size)
+            assert os.lseek(seeker, 0, os.SEEK_END) == size
+            os.write(seeker, b"a" * 200)
+
+
+def test_seek_end_follows_a_second_truncation_after_a_chmod(mounts):
+    with open_on_mounts(mounts, b"a" * 100) as (seeker, other):
+        os.fchmod(other, 0o604)
+        for size in 100, 20, 200:
+            os.ftruncate(other, size)
+            assert os.fstat(seeker).st_size == size
+        os.ftruncate(other, 150)
+        assert os.lseek(seeker, 0, os.SEEK_END) == 150
+
+
 def test_fstat_refreshes_mapped_pages_after_a_write_and_a_chmod(mounts):
     with open_on_mounts(mounts, b"old") as (mapper, other), mmap.mmap(mapper, 0) as mapping:
         os.utime(mapper, (1, 1))

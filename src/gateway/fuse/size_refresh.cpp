@@ -115,6 +115,14 @@ Task<> notify_kernel(MountState& mount, int code, InodeNumber inode, std::uint64
   --count;
 }
 
+// True if `file` was truncated after the last size that the kernel may have applied. Call it before begin_raise, which
+// records `file` as the latest state.
+bool follows_truncation(const KernelSizes& sizes, const Attributes& file) {
+  if (!sizes.is_open(file.inode) || !sizes.may_have_shrunk(file) || sizes.has_grown_since(file)) return false;
+  // has_shrunk does not count a growth that only a reply has passed on.
+  return sizes.has_shrunk(file) || file.size < sizes.get_latest_size(file.inode);
+}
+
 }  // namespace
 
 Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_pages) {
@@ -132,10 +140,12 @@ Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_
   co_await poll_until([&] {
     return !mount.kernel_sizes.is_raising(file.inode) || !mount.kernel_sizes.needs_raise(file, trusts_extensions);
   });
+  const bool must_lower_size = follows_truncation(mount.kernel_sizes, file);
   const std::optional<std::uint64_t> size = mount.kernel_sizes.begin_raise(file, trusts_extensions);
   if (!size) co_return;
   // While the kernel has yet to apply a smaller size, the store would change nothing, and that size would follow it.
-  if (mount.kernel_sizes.take_pending_shrink(file.inode)) invalidate_replies(mount, file.inode);
+  // The invalidation also cancels this request's reply, and only a reply can lower the size.
+  if (!must_lower_size && mount.kernel_sizes.take_pending_shrink(file.inode)) invalidate_replies(mount, file.inode);
   co_await notify_kernel(mount, FUSE_NOTIFY_STORE, file.inode, *size);
   mount.kernel_sizes.end_raise(file.inode, *size);
 }
