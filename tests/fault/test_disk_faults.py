@@ -251,11 +251,13 @@ def test_idle_volume_is_deleted_after_a_disk_that_predates_it(create_cluster):
     assert cluster.run_json("scan")["volumes"] == []
 
 
-def create_owner_with_residual_record(cluster):
+def create_owner_with_residual_record(cluster, closes_client=False):
     """The idle volume's owner n0 returns with a disk from a generation in which it had no role."""
     machines = Machines(cluster, 5, disk_names=["n0"])
     cluster.run("node", "cordon", "n3", "n4")
     workload = Workload(cluster, list_volume_specs(1, owner="n0", mirror="n1"), key_count=4)
+    if closes_client:
+        workload.clients["volume-0"][-1].handle.shutdown()
     cluster.run("node", "uncordon", "n3", "n4")
     cluster.run("move", "volume-0", "--from", "n0", "--to", "n3")
     wait_until(lambda: cluster.run_json("node", "list")["nodes"][0]["allocated_bytes"] == 0, "the cleanup on n0")
@@ -282,5 +284,5 @@ def test_idle_volume_is_drained_after_a_disk_that_predates_its_move(create_clust
                                      "move volume-0 --to n4"])
 def test_command_succeeds_after_a_disk_that_predates_the_last_move(create_cluster, command):
     cluster = create_cluster(None)
-    create_owner_with_residual_record(cluster)
+    create_owner_with_residual_record(cluster, closes_client=True)
     cluster.run(*command.split())
