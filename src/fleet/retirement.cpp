@@ -130,6 +130,19 @@ Status check_assertions(const FleetView& view, const NameRoster& roster, bool ha
                     fmt::join(causes, "; and "));
 }
 
+// Fails if the ban may destroy a volume whose copies are only cut off.
+Status check_lost_volumes(const Retirement& retirement, const RetirementAssertions& assertions) {
+  if (assertions.are_nodes_powered_off) return {};
+  for (const AffectedVolume& volume : retirement.volumes) {
+    if (!volume.surviving_copies.empty()) continue;
+    return make_error(ErrorCode::unreachable,
+                      "no copy of volume '{}' would survive, but its copies can be serving it unnoticed behind a "
+                      "partition: reconnect them, or accept its loss, stop them for good, and pass --powered-off",
+                      volume.name);
+  }
+  return {};
+}
+
 // True if another volume, whose generation is known to be current, has the name of `configuration`.
 bool is_name_reused(const FleetView& view, const Configuration& configuration) {
   return std::ranges::any_of(std::views::values(view.volumes), [&](const VolumeView& other) {
@@ -191,7 +204,10 @@ Task<Result<Retirement>> plan_retirement(Transport& transport, const FleetView& 
   retirement.volumes = list_affected_volumes(view, ids, !retirement.missed_nodes.empty());
   retirement.may_omit_volumes = !view.nodes.get_unreported_volumes() && view.nodes.can_hide_all_members();
   FHV_TRY(co_return, check_missed_nodes(view, retirement, names));
-  if (std::ranges::none_of(retirement.volumes, has_lone_copy)) co_return retirement;
+  if (std::ranges::none_of(retirement.volumes, has_lone_copy)) {
+    retirement.assertion_check = check_lost_volumes(retirement, assertions);
+    co_return retirement;
+  }
   FHV_TRY(co_return, check_inventories(view));
   retirement.assertion_check = co_await check_lone_copies(transport, view, assertions, retirement);
   co_return retirement;

@@ -197,7 +197,7 @@ def test_outages_promise_no_impossible_repair_and_show_no_unknown_figure_as_zero
     cluster.start("n2")
     wait_for_text(browser, "volumes", "disk block unknown - - unknown of 1.0 MiB")
     wait_for_text(browser, "notices", "lacks two members cannot be repaired")
-    cluster.run("node", "retire", "n0", "n1")
+    cluster.run("node", "retire", "n0", "n1", "--powered-off")
     wait_for_text(browser, "notices", r"^Retired: n0 .*fhv volume delete")
 
 

@@ -30,7 +30,7 @@ def run_scenario(cluster, is_control):
     cluster.restore_disk_images(COPY_NAMES)
     time.sleep(8)
     if not is_control:
-        cluster.run_command("node", "retire", *COPY_NAMES)
+        cluster.run_command("node", "retire", *COPY_NAMES, "--powered-off")
         time.sleep(8)
     has_failure = False
     for command in ("volume accept-loss logs", "volume accept-loss disk", "attachment take disk --holder host18"):

@@ -60,7 +60,8 @@ class LostDiskFixture : public SimulatedFleet {
       stop_node(member);
       names.push_back(member.name);
     }
-    const Retirement retirement = caller->run_task(prepare_retirement(get_transport(), names, false)).value();
+    const Retirement retirement =
+        caller->run_task(prepare_retirement(get_transport(), names, false, {.are_nodes_powered_off = true})).value();
     ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
   }
 

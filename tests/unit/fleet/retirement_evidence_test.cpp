@@ -210,7 +210,18 @@ TEST_F(RetirementEvidence, PairWithAnOldInventoryUsesARegistrarAsItsRecorder) {
   stop_nodes({configuration.mirror, configuration.witness});
   start_node(configuration.owner);
 
-  EXPECT_TRUE(retire_nodes({"n1", "n2"}).value().volumes.at(0).surviving_copies.empty());
+  EXPECT_TRUE(retire_nodes({"n1", "n2"}, kPoweredOff).value().volumes.at(0).surviving_copies.empty());
+}
+
+TEST_F(RetirementEvidence, BothCopiesAreRetiredOnlyIfPoweredOff) {
+  grow_fleet(9);
+  extend_name_index();
+  stop_nodes({configuration.owner, configuration.mirror});
+
+  expect_refusal({"n0", "n1"}, {}, "--powered-off");
+
+  EXPECT_TRUE(scan().nodes.get_status("n2").value().intent.banned_nodes.empty());
+  EXPECT_TRUE(retire_nodes({"n0", "n1"}, kPoweredOff).value().volumes.at(0).surviving_copies.empty());
 }
 
 TEST_F(RetirementEvidence, VolumeThatNoNodeReportsIsProtectedAndListed) {
@@ -219,8 +230,9 @@ TEST_F(RetirementEvidence, VolumeThatNoNodeReportsIsProtectedAndListed) {
   stop_nodes(list_members());
 
   expect_refusal({"n0", "n1"}, kAllAssertions, "volume 'v0' would keep fewer than two members");
+  expect_refusal({"n0", "n1", "n2"}, {}, "--powered-off");
 
-  EXPECT_EQ(retire_nodes({"n0", "n1", "n2"}).value().volumes.at(0).name, "v0");
+  EXPECT_EQ(retire_nodes({"n0", "n1", "n2"}, kPoweredOff).value().volumes.at(0).name, "v0");
 }
 
 TEST_F(RetirementEvidence, NameOnUnresponsiveUnlistedNodesIsNotReleased) {
@@ -312,7 +324,7 @@ TEST_F(RetirementEvidence, RetiredRegistrarsThatReturnServeNoNames) {
   const NodeTable nodes = scan().nodes;
   const NameRoster old_roster = caller->run_task(fetch_roster(get_transport(), nodes));
   stop_nodes(list_members());
-  ASSERT_TRUE(retire_nodes({"n0", "n1", "n2"}));
+  ASSERT_TRUE(retire_nodes({"n0", "n1", "n2"}, kPoweredOff));
   ASSERT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("v1"), "test")));
   for (const Member& member : list_members()) start_node(member);
 

@@ -182,7 +182,8 @@ TEST_F(FrozenRetirement, RetirementFindsAGenerationThatThePairServed) {
   start_node(configuration.mirror);
   const Retirement retirement =
       caller
-          ->run_task(prepare_retirement(get_transport(), {configuration.owner.name, configuration.witness.name}, false))
+          ->run_task(prepare_retirement(get_transport(), {configuration.owner.name, configuration.witness.name}, false,
+                                        {.are_nodes_powered_off = true}))
           .value();
   ASSERT_EQ(retirement.volumes.size(), 1);
   EXPECT_EQ(retirement.volumes.front().surviving_copies, std::vector<std::string>{});

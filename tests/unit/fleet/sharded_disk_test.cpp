@@ -203,7 +203,9 @@ TEST_F(ShardedDisk, DropsAWriteOfAClosedConnectionThatWouldOverwriteALaterOne) {
 
 TEST_F(ShardedDisk, AcceptLossNamesAShardWhoseCopiesAreRetired) {
   crash_nodes({"n2", "n3"});
-  const Retirement retirement = caller->run_task(prepare_retirement(get_transport(), {"n2", "n3"}, false)).value();
+  const Retirement retirement =
+      caller->run_task(prepare_retirement(get_transport(), {"n2", "n3"}, false, {.are_nodes_powered_off = true}))
+          .value();
   ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
   const Result<VolumeStatus> status = caller->run_task(accept_volume_loss(get_transport(), "disk", "test"));
   ASSERT_FALSE(status);

@@ -107,7 +107,10 @@ TEST_F(UsageTest, LostVolumeWithSnapshotsIsDeletedOnlyByForce) {
   ASSERT_TRUE(create("s"));
   for (const Member& copy : {members.owner, members.mirror}) cluster->get_host(copy.name).crash(/*loses_power=*/true);
   const Retirement retirement =
-      caller->run_task(prepare_retirement(get_transport(), {members.owner.name, members.mirror.name}, false)).value();
+      caller
+          ->run_task(prepare_retirement(get_transport(), {members.owner.name, members.mirror.name}, false,
+                                        {.are_nodes_powered_off = true}))
+          .value();
   ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
   ASSERT_FALSE(delete_disk());
   EXPECT_EQ(get_outcome(delete_disk(/*is_forced=*/true)), "success");
