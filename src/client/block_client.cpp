@@ -91,12 +91,14 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, 
       FHV_TRY_VALUE(co_return, root, co_await client.open_volume(path.volume_name));
       Result<std::unique_ptr<DiskClient>> disk = co_await open_snapshot(root, path.snapshot_name);
       // The name of a cached volume that was deleted may have a new one.
-      if (!disk && root->get_configuration().is_deleted && is_first_attempt) continue;
+      const bool may_be_deleted =
+          !disk && (root->get_configuration().is_deleted || disk.error().code == ErrorCode::permission_denied);
+      if (may_be_deleted && is_first_attempt) continue;
       if (disk || !is_retryable(disk.error()) || get_time() >= deadline) co_return disk;
       if (!co_await root->wait_until_attached(deadline - get_time())) co_return disk;
     }
   }
-  while (true) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
     Result<std::shared_ptr<VolumeClient>> volume = co_await client.open_volume(name);
     if (!volume) co_return std::unexpected(std::move(volume.error()));
     // Locating a volume in a large fleet can use up the timeout, and the owner must still be asked once.
@@ -105,6 +107,8 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, 
     if (description) {
       co_return std::unique_ptr<DiskClient>(new DiskClient(*volume, std::move(holder), std::move(*description)));
     }
+    // The credential may cover a later volume of the name instead of the cached one.
+    if (description.error().code == ErrorCode::permission_denied && is_first_attempt) continue;
     // Either the cached volume was deleted and the name may have a new one, or a handoff began just now.
     const bool is_transient = description.error().code == ErrorCode::not_found || is_retryable(description.error());
     if (!is_transient || get_time() >= deadline) co_return std::unexpected(std::move(description.error()));

@@ -11,9 +11,14 @@ class CachingClient final : public Client {
       : transport_(transport), options_(options), locator_(transport) {}
 
   Task<Result<std::shared_ptr<VolumeClient>>> open_volume(std::string name) override {
-    if (auto cached = find_live_handle(name)) co_return cached;
+    if (auto cached = find_live_handle(name); cached && !cached->is_access_denied()) co_return cached;
     Result<VolumeStatus> status = co_await locator_.locate_volume(name);
-    if (auto cached = find_live_handle(name)) co_return cached;  // A concurrent call finished first.
+    // Either a concurrent call finished first, or access was denied. A credential for a later volume of the name cannot
+    // read the cached volume's deletion record.
+    if (auto cached = find_live_handle(name)) {
+      const bool has_other_id = status && status->configuration.volume != cached->get_configuration().volume;
+      if (!cached->is_access_denied() || !has_other_id) co_return cached;
+    }
     if (!status) co_return std::unexpected(std::move(status.error()));
     co_return handles_[name] =
         std::make_shared<RoutedVolume>(transport_, locator_, options_, status->configuration, limited_traffic_);
@@ -30,7 +35,7 @@ class CachingClient final : public Client {
   }
 
  private:
-  std::shared_ptr<VolumeClient> find_live_handle(const std::string& name) {
+  std::shared_ptr<RoutedVolume> find_live_handle(const std::string& name) {
     const auto entry = handles_.find(name);
     if (entry == handles_.end()) return nullptr;
     const Configuration& configuration = entry->second->get_configuration();
@@ -43,7 +48,7 @@ class CachingClient final : public Client {
   const ClientOptions options_;
   Locator locator_;
   const std::shared_ptr<LimitedTraffic> limited_traffic_ = std::make_shared<LimitedTraffic>();
-  std::map<std::string, std::shared_ptr<VolumeClient>> handles_;
+  std::map<std::string, std::shared_ptr<RoutedVolume>> handles_;
   std::map<VolumeId, std::shared_ptr<VolumeClient>> handles_by_id_;
 };
 

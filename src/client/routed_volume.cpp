@@ -88,6 +88,7 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
                                                                  : send_attempt(request));
     if (reply) {
       if (guard) guard->mark_settled();
+      is_access_denied_ = false;
       does_owner_check_bases_ = reply->checks_bases;
       tracker_.observe_position({request.target.generation, reply->committed});
       if (!reply->next_owner_name.empty()) std::ignore = transport_.open_channel(reply->next_owner_name, Channel::data);
@@ -95,6 +96,7 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     }
     error = std::move(reply.error());
     if (error.code == ErrorCode::conflict) break;
+    is_access_denied_ |= error.code == ErrorCode::permission_denied && !is_handshake_refusal(error);
     if (is_handshake_refusal(error) && co_await tracker_.is_credential_accepted()) error.code = ErrorCode::unreachable;
     count_failure(error.code);
     const bool may_still_arrive = call.is_mutation && is_outcome_unknown(error.code);

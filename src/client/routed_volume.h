@@ -23,6 +23,8 @@ class RoutedVolume final : public VolumeClient {
   std::shared_ptr<void> hold_snapshot_open(std::uint64_t cut) override;
   void record_stateless_use() override { stateless_lease_.renew_once(); }
   Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId shard) override;
+  // True if a node has accepted the credential but denied a request, and no request has succeeded since.
+  bool is_access_denied() const { return is_access_denied_; }
 
  private:
   // One transmission of a request.
@@ -54,6 +56,7 @@ class RoutedVolume final : public VolumeClient {
   std::uint64_t epoch_ = 1;
   std::uint64_t last_request_number_ = 0;
   Instant last_send_time_;
+  bool is_access_denied_ = false;
   bool does_owner_check_bases_ = true;  // As of the latest reply.
   // The volume stores one result per slot, so the most recently freed slot is reused first.
   std::vector<std::uint32_t> free_slots_;

@@ -1,5 +1,10 @@
 """A credential covers the volumes, and a revocation the credential, that the administrator meant."""
 
+import nbd
+
+from harness import wait_until
+from harness.block_writer import connect_nbd
+
 REFUSED = 3
 
 
@@ -16,6 +21,29 @@ def test_credential_does_not_cover_a_later_volume_with_the_same_name(cluster):
     assert refusal["error"] == "not_found"
     cluster.run("credential", "create", "host", "--volume", "disk", "--output", tenant)
     cluster.run("attachment", "show", "disk", "--cluster", tenant)
+
+
+def test_running_gateway_opens_a_recreated_volume_with_a_reissued_credential(cluster):
+    cluster.create_volume("disk")
+    cluster.create_volume("probe")
+    tenant = cluster.root / "tenant"
+    cluster.run("credential", "create", "host", "--volume", "disk", "--output", tenant)
+    gateway = cluster.start_gateway("nbd", "--cluster", tenant, "--threads", 1)
+    handle = connect_nbd(gateway, "disk")
+    handle.pwrite(b"a" * 512, 0)
+    handle.shutdown()
+    cluster.run("volume", "delete", "disk", "--force")
+    cluster.create_volume("disk")
+    cluster.run("credential", "create", "host", "--volume", "disk", "--volume", "probe", "--output", tenant)
+
+    def read_sector(name):
+        try:
+            return connect_nbd(gateway, name).pread(512, 0)
+        except nbd.Error:
+            return None
+
+    wait_until(lambda: read_sector("probe"))  # The gateway has loaded the new credential.
+    wait_until(lambda: read_sector("disk") == bytes(512))
 
 
 def test_credential_for_a_future_volume_must_be_requested(cluster):
