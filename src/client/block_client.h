@@ -46,6 +46,8 @@ class DiskClient {
   void bind_connection(CallerConnection& connection, const WriterIdentity& identity = {});
   // Lets this object outlive the connection. Precondition: no modification is in progress.
   void unbind_connection() { connection_ = nullptr; }
+  // The volume no longer counts as open on behalf of this object. The writer stays recorded.
+  void release_lease() { open_hold_.reset(); }
   // Records the bound writer before it can cache any data. Fails if the disk is unavailable for `timeout`. Any other
   // refusal, such as that of a full node, must not prevent reads, and leaves the record to the first write.
   Task<Status> record_writer(Duration timeout);

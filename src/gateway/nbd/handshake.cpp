@@ -33,8 +33,10 @@ class Handshake {
       if (status) status = co_await handle_option();
     }
     if (status) status = co_await apply_timeout(flush_output());
-    if (!status) co_return std::unexpected(std::move(status.error()));
-    co_return std::move(negotiation_);
+    if (status) co_return std::move(negotiation_);
+    if (negotiation_.writer_connection)
+      std::ignore = start_writer_close(context_, std::move(negotiation_), /*has_disconnect_request=*/false);
+    co_return std::unexpected(std::move(status.error()));
   }
 
  private:
@@ -219,8 +221,12 @@ class Handshake {
       negotiation_.is_for_deleted_volume = writer && writer->get_bound_volume_id() != (*disk)->get_volume_id();
       if (!negotiation_.is_for_deleted_volume) {
         (*disk)->bind_connection(*negotiation_.connection, peer.ids);
-        if (writer) {
-          FHV_TRY(co_return, co_await (*disk)->record_writer(options.attach_timeout));
+        Status status;
+        if (writer) status = co_await (*disk)->record_writer(options.attach_timeout);
+        if (!status) {  // The record can exist nevertheless.
+          std::ignore = start_writer_close(context_, {.disk = std::move(*disk), .writer_connection = std::move(writer)},
+                                           /*has_disconnect_request=*/false);
+          co_return std::unexpected(std::move(status.error()));
         }
       }
       negotiation_.writer_connection = std::move(writer);

@@ -8,7 +8,7 @@ namespace {
 // A client that awaits the end of its connection finds its close recorded, unless the disk is unavailable.
 constexpr Duration kCloseTimeout = 1s;
 
-// How long after the end of its connection the exit of a process still counts as its close.
+// How long the lease outlasts an interrupted connection, whose process may be exiting.
 constexpr Duration kExitTimeout = 1s;
 
 // Without NBD_CMD_DISC, the network or a proxy may have ended the connection, and a client that runs can reconnect.
@@ -16,12 +16,21 @@ Task<Done> close_writer(Negotiation negotiation, bool has_disconnect_request) {
   WriterConnection& connection = *negotiation.writer_connection;
   bool is_closed = has_disconnect_request;
   if (!is_closed) is_closed = co_await connection.wait_for_exit(kExitTimeout);
+  if (!is_closed) {
+    negotiation.disk->release_lease();
+    is_closed = co_await connection.watch_process();
+  }
   if (is_closed) co_await connection.close(*negotiation.disk);
   negotiation.disk.reset();  // Ends the lease.
   co_return Done{};
 }
 
 }  // namespace
+
+Future<Done> start_writer_close(SessionContext& context, Negotiation negotiation, bool has_disconnect_request) {
+  negotiation.disk->unbind_connection();
+  return start_task(context.closings, close_writer(std::move(negotiation), has_disconnect_request));
+}
 
 Task<> serve_connection(SessionContext& context, Stream& stream) {
   BufferedReader reader(stream);
@@ -33,9 +42,7 @@ Task<> serve_connection(SessionContext& context, Stream& stream) {
     status = co_await run_transmission(context, stream, reader, *negotiation);
     const bool has_disconnect_request = status.has_value();
     if (negotiation->writer_connection) {
-      negotiation->disk->unbind_connection();
-      const Future<Done> closed =
-          start_task(context.closings, close_writer(std::move(*negotiation), has_disconnect_request));
+      const Future<Done> closed = start_writer_close(context, std::move(*negotiation), has_disconnect_request);
       if (has_disconnect_request) co_await closed.wait_for(kCloseTimeout);
     }
   }

@@ -51,6 +51,8 @@ Task<Result<Negotiation>> run_handshake(SessionContext& context, Stream& stream,
 // Serves requests until the client disconnects, violates the protocol, or has a request refused.
 Task<Status> run_transmission(SessionContext& context, Stream& stream, BufferedReader& reader,
                               const Negotiation& negotiation);
+// Ends a connection that has a `writer_connection`. The result is set once the writer's record needs no further step.
+Future<Done> start_writer_close(SessionContext& context, Negotiation negotiation, bool has_disconnect_request);
 // Runs both phases.
 Task<> serve_connection(SessionContext& context, Stream& stream);
 

@@ -15,7 +15,8 @@ struct ConnectionGroup {
   block::ConnectionGroupId id = draw_id<block::ConnectionGroupId>();
   ExportBinding binding;
   std::size_t connection_count = 0;
-  bool is_interrupted = false;  // A connection has ended without a close, and its client may not have replaced it.
+  bool is_interrupted = false;    // A connection has ended without a close, and its client may not have replaced it.
+  std::uint64_t watch_count = 0;  // Only the latest call of watch_process continues.
 };
 
 namespace {
@@ -23,6 +24,7 @@ namespace {
 constexpr Duration kRemovalTimeout = 10min;
 constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kExitPollInterval = 20ms;
+constexpr Duration kWatchInterval = 500ms;
 
 struct GroupTable {
   std::mutex mutex;  // Also guards the groups.
@@ -73,6 +75,21 @@ Task<bool> WriterConnection::wait_for_exit(Duration timeout) {
   const std::lock_guard lock(get_table().mutex);
   group_->is_interrupted = false;
   co_return true;
+}
+
+Task<bool> WriterConnection::watch_process() {
+  if (!process_) co_return false;
+  std::uint64_t watch_number = 0;
+  {
+    const std::lock_guard lock(get_table().mutex);
+    watch_number = ++group_->watch_count;
+  }
+  while (true) {
+    co_await sleep_for(kWatchInterval);
+    const bool is_exited = co_await wait_for_exit(0s);
+    const std::lock_guard lock(get_table().mutex);
+    if (is_exited || !group_->is_interrupted || group_->watch_count != watch_number) co_return is_exited;
+  }
 }
 
 Task<> WriterConnection::close(block::DiskClient& disk) {

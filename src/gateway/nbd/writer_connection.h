@@ -21,6 +21,9 @@ class WriterConnection {
 
   // Counts the connection as interrupted. Yields true if the client is a local process that exits within `timeout`.
   Task<bool> wait_for_exit(Duration timeout);
+  // Continues a wait_for_exit that yielded false, without a timeout. Yields false if the client is no local process, or
+  // once another of its connections has replaced this one or calls this.
+  Task<bool> watch_process();
   // For a connection that its client has closed. If it was the writer's last, removes the record from `disk`, and
   // retries while that is unavailable.
   Task<> close(block::DiskClient& disk);
