@@ -3,6 +3,7 @@
 import subprocess
 import sys
 
+import nbd
 import pytest
 
 from harness import wait_until
@@ -28,9 +29,19 @@ def get_disk_uri(gateway):
     return f"nbd+unix:///disk?socket={gateway.path}"
 
 
+def connect_disk(gateway):
+    handle = nbd.NBD()
+    handle.connect_uri(get_disk_uri(gateway))
+    return handle
+
+
 def is_deletion_refused_for_record(cluster):
     """The deletion must be refused. Returns False if the reason is a lease."""
     return "attachment reset" in cluster.run("volume", "delete", "disk", expected_status=REFUSED).stderr
+
+
+def wait_for_deletion(cluster):
+    wait_until(lambda: cluster.run("volume", "delete", "disk", expected_status=None).returncode == 0, "the deletion")
 
 
 def test_exit_after_the_end_of_the_lease_removes_the_record(cluster):
@@ -38,4 +49,16 @@ def test_exit_after_the_end_of_the_lease_removes_the_record(cluster):
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as client:
         assert client.stdout.readline() == "disconnected\n"
         wait_until(lambda: is_deletion_refused_for_record(cluster), "the refusal for the record")
-    wait_until(lambda: cluster.run("volume", "delete", "disk", expected_status=None).returncode == 0, "the deletion")
+    wait_for_deletion(cluster)
+
+
+def test_record_lasts_until_each_connection_from_before_a_restart_is_closed(cluster):
+    gateway = UnixGateway(cluster).start()
+    handles = [connect_disk(gateway), connect_disk(gateway)]
+    handles[0].pwrite(b"first", 0)
+    gateway.stop()
+    gateway.start()
+    connect_disk(gateway).shutdown()
+    wait_until(lambda: is_deletion_refused_for_record(cluster), "the refusal for the record")
+    connect_disk(gateway).shutdown()
+    wait_for_deletion(cluster)

@@ -36,12 +36,24 @@ ExportBinding::ExportBinding(const PeerIdentity& peer, std::string_view export_n
                                   XXH64(export_name.data(), export_name.size(), peer.ids.process.value));
   std::error_code error;
   if (const std::filesystem::path target = std::filesystem::read_symlink(path_, error); !error) {
-    volume_ = {std::strtoull(target.c_str(), nullptr, 16)};
+    char* suffix = nullptr;
+    volume_ = {std::strtoull(target.c_str(), &suffix, 16)};
+    inherited_count_ = *suffix == '_' ? std::strtoull(suffix + 1, nullptr, 10) : 1;
     return;
   }
   ::mkdir(directory.c_str(), S_IRWXU);
   std::filesystem::create_symlink(fmt::format("{:016x}", volume.value), path_, error);
   if (error) log_message(LogLevel::warning, "cannot create {}: {}", path_.string(), error.message());
+}
+
+void ExportBinding::store_connection_count(std::size_t connection_count) const {
+  if (path_.empty()) return;
+  const std::string new_path = path_.string() + ".new";
+  ::unlink(new_path.c_str());
+  std::error_code error;
+  std::filesystem::create_symlink(fmt::format("{:016x}_{}", volume_.value, connection_count), new_path, error);
+  if (!error) std::filesystem::rename(new_path, path_, error);
+  if (error) log_message(LogLevel::warning, "cannot update {}: {}", path_.string(), error.message());
 }
 
 void ExportBinding::remove_link() const {

@@ -15,11 +15,16 @@ class ExportBinding {
   ExportBinding(const PeerIdentity& peer, std::string_view export_name, VolumeId volume);
 
   VolumeId get_volume_id() const { return volume_; }
+  // The count that the link held at construction, or 0 if there was no link.
+  std::size_t get_inherited_count() const { return inherited_count_; }
+  // Stores how many connections the process has not closed. Calls for one link must not overlap.
+  void store_connection_count(std::size_t connection_count) const;
   void remove_link() const;
 
  private:
   std::filesystem::path path_;
   VolumeId volume_;
+  std::size_t inherited_count_ = 0;
 };
 
 }  // namespace fhv::nbd

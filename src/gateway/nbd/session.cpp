@@ -16,12 +16,10 @@ Task<Done> close_writer(Negotiation negotiation, bool has_disconnect_request) {
   WriterConnection& connection = *negotiation.writer_connection;
   bool is_closed = has_disconnect_request;
   if (!is_closed) is_closed = co_await connection.wait_for_exit(kExitTimeout);
-  if (!is_closed) {
-    negotiation.disk->release_lease();
-    is_closed = co_await connection.watch_process();
-  }
   if (is_closed) co_await connection.close(*negotiation.disk);
-  negotiation.disk.reset();  // Ends the lease.
+  negotiation.disk->release_lease();
+  if (co_await connection.watch_process()) co_await connection.close(*negotiation.disk);
+  negotiation.disk.reset();
   co_return Done{};
 }
 

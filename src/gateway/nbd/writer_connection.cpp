@@ -10,13 +10,14 @@ namespace fhv::nbd {
 
 // It lasts until its close is recorded, so a connection that arrives meanwhile joins it.
 struct ConnectionGroup {
-  bool is_closed() const { return connection_count == 0 && !is_interrupted; }
+  bool is_closed() const { return connection_count == 0 && interrupted_count == 0; }
+  void store_count() const { binding.store_connection_count(connection_count + interrupted_count); }
 
   block::ConnectionGroupId id = draw_id<block::ConnectionGroupId>();
   ExportBinding binding;
   std::size_t connection_count = 0;
-  bool is_interrupted = false;    // A connection has ended without a close, and its client may not have replaced it.
-  std::uint64_t watch_count = 0;  // Only the latest call of watch_process continues.
+  std::size_t interrupted_count = 0;  // Connections that have ended without a close, and have not been replaced.
+  std::uint64_t watch_count = 0;      // Only the latest call of watch_process continues.
 };
 
 namespace {
@@ -46,9 +47,14 @@ WriterConnection::WriterConnection(const PeerIdentity& peer, const std::string& 
   ExportBinding binding(peer, export_name, volume);
   std::weak_ptr<ConnectionGroup>& entry = table.groups[{binding.get_volume_id(), peer.ids.writer}];
   group_ = entry.lock();
-  if (!group_) entry = group_ = std::make_shared<ConnectionGroup>(ConnectionGroup{.binding = std::move(binding)});
+  if (!group_) {
+    entry = group_ = std::make_shared<ConnectionGroup>(ConnectionGroup{.binding = std::move(binding)});
+    group_->interrupted_count = group_->binding.get_inherited_count();
+  }
   ++group_->connection_count;
-  if (process_) group_->is_interrupted = false;  // A connection from an address can be that of another client.
+  // A connection from an address replaces none, since it can be that of another client.
+  if (process_ && group_->interrupted_count > 0) --group_->interrupted_count;
+  group_->store_count();
 }
 
 WriterConnection::~WriterConnection() { leave_group(/*is_interrupted=*/true); }
@@ -57,7 +63,8 @@ void WriterConnection::leave_group(bool is_interrupted) {
   if (std::exchange(has_left_group_, true)) return;
   const std::lock_guard lock(get_table().mutex);
   --group_->connection_count;
-  group_->is_interrupted |= is_interrupted;
+  if (is_interrupted) ++group_->interrupted_count;
+  group_->store_count();
 }
 
 block::ConnectionGroupId WriterConnection::get_group_id() const { return group_->id; }
@@ -73,7 +80,7 @@ Task<bool> WriterConnection::wait_for_exit(Duration timeout) {
     co_await sleep_for(kExitPollInterval);
   }
   const std::lock_guard lock(get_table().mutex);
-  group_->is_interrupted = false;
+  group_->interrupted_count = 0;
   co_return true;
 }
 
@@ -82,13 +89,14 @@ Task<bool> WriterConnection::watch_process() {
   std::uint64_t watch_number = 0;
   {
     const std::lock_guard lock(get_table().mutex);
+    if (group_->interrupted_count == 0) co_return false;
     watch_number = ++group_->watch_count;
   }
   while (true) {
     co_await sleep_for(kWatchInterval);
     const bool is_exited = co_await wait_for_exit(0s);
     const std::lock_guard lock(get_table().mutex);
-    if (is_exited || !group_->is_interrupted || group_->watch_count != watch_number) co_return is_exited;
+    if (is_exited || group_->interrupted_count == 0 || group_->watch_count != watch_number) co_return is_exited;
   }
 }
 

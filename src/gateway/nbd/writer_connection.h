@@ -21,8 +21,8 @@ class WriterConnection {
 
   // Counts the connection as interrupted. Yields true if the client is a local process that exits within `timeout`.
   Task<bool> wait_for_exit(Duration timeout);
-  // Continues a wait_for_exit that yielded false, without a timeout. Yields false if the client is no local process, or
-  // once another of its connections has replaced this one or calls this.
+  // Follows wait_for_exit or close. Yields true when a local process with an interrupted connection exits. Yields false
+  // if it has none, or once another of its connections calls this.
   Task<bool> watch_process();
   // For a connection that its client has closed. If it was the writer's last, removes the record from `disk`, and
   // retries while that is unavailable.
