@@ -62,3 +62,16 @@ def test_record_lasts_until_each_connection_from_before_a_restart_is_closed(clus
     wait_until(lambda: is_deletion_refused_for_record(cluster), "the refusal for the record")
     connect_disk(gateway).shutdown()
     wait_for_deletion(cluster)
+
+
+def test_take_keeps_the_record_of_a_holder_name_that_it_does_not_fence(cluster):
+    gateway = UnixGateway(cluster, "--exclusive", "host17").start()
+    reader = connect_disk(gateway)
+    reader.pread(512, 0)
+    gateway.stop()
+    gateway.start()
+    cluster.run("attachment", "take", "disk", "--holder", "host18")
+    cluster.run("attachment", "release", "disk")
+    wait_until(lambda: is_deletion_refused_for_record(cluster), "the refusal for the record")
+    connect_disk(gateway).shutdown()
+    wait_for_deletion(cluster)

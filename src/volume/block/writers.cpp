@@ -76,7 +76,9 @@ Status exclude_writers(Transaction& transaction, const Attachment& attachment) {
   FHV_TRY_VALUE(return, writers, load_writers(transaction));
   if (writers.empty()) return {};
   for (Writer& writer : writers) writer.is_fenced |= writer.holder.empty() && !attachment.holder.empty();
-  std::erase_if(writers, [&](const Writer& writer) { return !writer.is_fenced && writer.holder != attachment.holder; });
+  std::erase_if(writers, [&](const Writer& writer) {
+    return !writer.is_fenced && std::ranges::count(attachment.fenced_holders, writer.holder) != 0;
+  });
   return store_writers(transaction, writers);
 }
 
