@@ -2,6 +2,7 @@
 
 import contextlib
 import faulthandler
+import functools
 import os
 import shutil
 import subprocess
@@ -103,12 +104,22 @@ def package_file(tmp_path_factory):
 
 
 @pytest.fixture(scope="session")
-def previous_binary(tmp_path_factory):
+def build_release(tmp_path_factory):
+    """A function that returns the program of a commit."""
+    @functools.cache
+    def build_commit(commit):
+        checkout = tmp_path_factory.mktemp("previous")
+        subprocess.run(["git", "clone", "--no-checkout", REPOSITORY, checkout], check=True)
+        subprocess.run(["git", "-C", checkout, "checkout", "--detach", commit], check=True)
+        subprocess.run(["make", "-C", checkout, "build"], check=True, stdout=sys.stderr)
+        return checkout / "build/fhv"
+
+    return build_commit
+
+
+@pytest.fixture(scope="session")
+def previous_binary(build_release):
     """$FHV_PREVIOUS_BINARY, or else a build of PREVIOUS_RELEASE_COMMIT."""
     if path := os.environ.get("FHV_PREVIOUS_BINARY"):
         return Path(path).resolve()
-    checkout = tmp_path_factory.mktemp("previous")
-    subprocess.run(["git", "clone", "--no-checkout", REPOSITORY, checkout], check=True)
-    subprocess.run(["git", "-C", checkout, "checkout", "--detach", PREVIOUS_RELEASE_COMMIT], check=True)
-    subprocess.run(["make", "-C", checkout, "build"], check=True, stdout=sys.stderr)
-    return checkout / "build/fhv"
+    return build_release(PREVIOUS_RELEASE_COMMIT)
