@@ -9,7 +9,7 @@
 **Cause:** Idle time was the elapsed time of the read that awaited the call.
 
 **Fix:** The gateway samples the connection every 100 ms. A sample counts for at most 200 ms, and only if there is no
-input and no call in progress. A partition of over 5 s that begins exactly between two resends still looks like idle
+input. A partition of over 5 s that begins exactly between two resends still looks like idle
 time.
 
 **Cost:** A timer per connection during its resend period.

@@ -279,6 +279,18 @@ def test_detached_tree_gives_jukebox_except_to_a_possible_resend(shared_cluster,
         assert b"fhv_nfs_jukebox_total 3\n" in response.read()
 
 
+def test_resend_period_ends_while_a_call_waits(shared_cluster, tree):
+    gateway = shared_cluster.start_gateway("nfs")
+    root = NfsClient(gateway).mount(tree)
+    send_verb(shared_cluster, "detach", tree)
+    reconnected = NfsClient(gateway)
+    reconnected.send_call(nfs.MKDIR, root, b"held", *nfs.NO_ATTRIBUTES)
+    time.sleep(10)  # Twice the resend period.
+    assert reconnected.call(nfs.MKDIR, root, b"refused", *nfs.NO_ATTRIBUTES)[0] == nfs.JUKEBOX
+    send_verb(shared_cluster, "attach", tree)
+    assert reconnected.receive_result()[0] == nfs.OK
+
+
 def test_altered_handles_are_rejected(shared_cluster, gateway, tree):
     client = NfsClient(gateway)
     root, other_root = client.mount(tree), client.mount(create_tree(shared_cluster))

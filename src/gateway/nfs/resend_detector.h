@@ -46,7 +46,7 @@ class ResendDetector {
   void record_empty_input();
 
   bool is_in_resend_period() const;
-  // For time in which the connection had no input and no call in progress.
+  // For time in which the connection was read and had no input. A client resends without awaiting replies.
   void record_idle_time(Duration duration);
 
  private:

@@ -146,7 +146,7 @@ class Connection {
     while (peer_.resends.is_in_resend_period()) {
       const Instant start_time = get_time();
       co_await sleep_for(kIdleSampleInterval);
-      if (pending_count_ > 0 || !is_input_empty()) continue;
+      if (!is_input_empty()) continue;
       peer_.resends.record_empty_input();
       peer_.resends.record_idle_time(std::min(get_time() - start_time, 2 * kIdleSampleInterval));
     }
