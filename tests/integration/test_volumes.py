@@ -128,6 +128,7 @@ def test_unresponsive_members_make_volume_unknown_until_they_are_retired(create_
 
 
 def test_retire_prints_its_warning_on_a_separate_line(cluster):
+    cluster.run("node", "cordon", "n3")  # As the witness, it would report the volume, which needs --powered-off.
     cluster.create_volume("disk", owner="n0", mirror="n1")
     for name in ("n0", "n1", "n2"):
         cluster.kill(name)
