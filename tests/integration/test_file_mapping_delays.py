@@ -22,6 +22,16 @@ MNT_FORCE, MNT_DETACH, MS_BIND = 1, 2, 4096
 FORK_CONTEXT = multiprocessing.get_context("fork")
 
 
+def start_child(function, *arguments):
+    """The normal exit of a child fails with status 1 if it was forked outside the main thread, as a worker may do."""
+    def run_and_exit():
+        function(*arguments)
+        os._exit(0)
+
+    (process := FORK_CONTEXT.Process(target=run_and_exit)).start()
+    return process
+
+
 def test_stat_that_overtakes_a_delayed_appender_zeroes_no_appended_byte(mounts):
     def repeat_call(function, path, niceness):
         descriptor = os.open(path, os.O_RDWR | os.O_APPEND)
@@ -61,9 +71,7 @@ def test_stat_that_overtakes_a_delayed_appender_zeroes_no_appended_byte(mounts):
         callers += [(lambda file, *_: file.stat(), path, niceness) for niceness in (0, 0, 0, None, None)]
         if name in "ef":
             callers.append((lambda _path, descriptor, _mapping: os.utime(descriptor), path, 0))
-        processes = [FORK_CONTEXT.Process(target=repeat_call, args=caller) for caller in callers]
-        for process in processes:
-            process.start()
+        processes = [start_child(repeat_call, *caller) for caller in callers]
         for process in processes:
             process.join()
         assert {process.exitcode for process in processes} == {0}
@@ -96,7 +104,7 @@ def test_mount_and_caller_exit_after_a_signal_while_fstat_drops_dirty_pages(shar
     mount, other_path = shared_cluster.start_mount(tree, *RETRY_OPTIONS), shared_cluster.mount(tree, *RETRY_OPTIONS)
     # After SIGTERM, only another path lets MNT_FORCE end a deadlock.
     assert LIBC.mount(bytes(mount.path), bytes(tmp_path), None, MS_BIND, None) == 0
-    (caller := FORK_CONTEXT.Process(target=store_and_stat)).start()
+    caller = start_child(store_and_stat)
     try:
         wait_until(is_waiting_for_page, "a notification, which is a writev of 3 buffers, to wait for a page")
         mount.process.send_signal(signal_number)
