@@ -1,5 +1,6 @@
 """The dashboard in headless Chromium."""
 
+import contextlib
 import os
 import re
 
@@ -10,13 +11,16 @@ from harness import reserve_port, wait_until
 from harness.block_writer import connect_nbd
 from harness.browser import open_browser
 from harness.environment import accepts_connections
+from harness.network_namespace import enter_network_namespace
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
 
 @pytest.fixture(scope="module")
 def browser(tmp_path_factory):
-    with open_browser(tmp_path_factory.mktemp("profile")) as driver:
+    """Chromium aborts its requests if an address of its network namespace changes, as in root's `--link-rate` tests."""
+    namespace = enter_network_namespace() if os.geteuid() == 0 else contextlib.nullcontext()
+    with namespace, open_browser(tmp_path_factory.mktemp("profile")) as driver:
         yield driver
 
 
