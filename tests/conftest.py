@@ -105,9 +105,11 @@ def package_file(tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def build_release(tmp_path_factory):
-    """A function that returns the program of a commit."""
+    """A function that returns the program of a commit: $FHV_RELEASE_DIRECTORY/fhv-COMMIT, or else a new build."""
     @functools.cache
     def build_commit(commit):
+        if directory := os.environ.get("FHV_RELEASE_DIRECTORY"):
+            return Path(directory, f"fhv-{commit}").resolve()
         checkout = tmp_path_factory.mktemp("previous")
         subprocess.run(["git", "clone", "--no-checkout", REPOSITORY, checkout], check=True)
         subprocess.run(["git", "-C", checkout, "checkout", "--detach", commit], check=True)
@@ -119,7 +121,7 @@ def build_release(tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def previous_binary(build_release):
-    """$FHV_PREVIOUS_BINARY, or else a build of PREVIOUS_RELEASE_COMMIT."""
+    """$FHV_PREVIOUS_BINARY, or else the program of PREVIOUS_RELEASE_COMMIT."""
     if path := os.environ.get("FHV_PREVIOUS_BINARY"):
         return Path(path).resolve()
     return build_release(PREVIOUS_RELEASE_COMMIT)

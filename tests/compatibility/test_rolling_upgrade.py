@@ -19,6 +19,7 @@ from harness.gateway import Server, UnixGateway
 from harness.s3 import S3Endpoint
 
 pytestmark = [pytest.mark.large, pytest.mark.root]
+RELEASE_COMMITS = {"0.2.0": "8336441", "0.3.0": "53698ab"}
 NODE_NAMES = ("n0", "n1", "n2", "n3")
 VOLUME_NAMES = ("disk", "tree", "bucket")
 SHARD_SIZE_COMMAND = ("volume", "resize", "bucket", "--size", "1G", "--shard-size", "2M")
@@ -188,8 +189,9 @@ def test_snapshots_wait_for_the_last_node(create_cluster, previous_binary):
         assert "has snapshots" in cluster.run("volume", "delete", "disk", expected_status=3).stderr
 
 
-def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_binary):
-    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary, orchestrator=True)
+@pytest.mark.parametrize("version", RELEASE_COMMITS)
+def test_tenants_see_no_error_while_two_versions_run(create_cluster, build_release, version):
+    cluster = create_cluster(len(NODE_NAMES), binary=build_release(RELEASE_COMMITS[version]), orchestrator=True)
     # Between hosts the two versions speak TLS, each with its own record layer.
     inventory_file = cluster.directory / "cluster.toml"
     new_file = inventory_file.with_suffix(".new")
@@ -219,7 +221,8 @@ def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_bi
                 (spare,) = set(NODE_NAMES) - {volume["owner"], volume["mirror"], volume["witness"]}
                 cluster.run("move", name, "--to", spare)
                 cluster.run("move", name, "--to", volume["owner"])
-            assert (" with version 0.2.0" in cluster.run("status").stdout) == (node_name != NODE_NAMES[-1])
+            is_mixed = f" with version {version}" in cluster.run("status").stdout
+            assert is_mixed == (node_name != NODE_NAMES[-1])
             cluster.create_volume(f"created-after-{node_name}")
             cluster.run("verify")
         cluster.restart("orchestrator")
@@ -227,7 +230,9 @@ def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_bi
             tenant.write_and_check()
 
 
-def test_recorded_history_keeps_every_promise_during_an_upgrade_and_drains(previous_binary, tmp_path):
+@pytest.mark.parametrize("version", RELEASE_COMMITS)
+def test_recorded_history_keeps_every_promise_during_an_upgrade_and_drains(build_release, version, tmp_path):
+    previous_binary = build_release(RELEASE_COMMITS[version])
     subprocess.run([REPOSITORY / "bench/scenario", "upgrade", "--fhv", BINARY, "--previous-fhv", previous_binary,
                     "--volumes", "3", "--heavy", "--drain-rack", "r0", "--drain-rack", "r1", "--link-rate", "300mbit",
                     "--output-directory", tmp_path], check=True)

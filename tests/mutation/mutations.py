@@ -54,8 +54,9 @@ MUTATIONS = [
              "volume.check_generation(request.target.generation)", "Status{}"),
     Mutation("R6-rebuilt-without-quarantine", "replication/quarantine.cpp", "copy.applied == 0 ||", "true ||",
              "fleet_test", "StaleCopy.*"),
-    Mutation("R6-delete-before-complete", "node/copy_release.cpp", "has_owner_released && has_mirror_released",
-             "(true || has_owner_released || has_mirror_released)"),
+    Mutation("R6-delete-before-complete", "node/copy_release.cpp",
+             "if (!state || !state->is_complete) co_return false;",
+             "if (!state || !state->is_complete) co_return state.has_value();"),
     Mutation("R7-one-copy-acknowledges", "replication/owner_pipeline.cpp",
              "if (!co_await wait_for_mirror(reply)) co_return;",
              "if (is_active_) { co_await synced; if (!is_stopped_) commit(through); }"
