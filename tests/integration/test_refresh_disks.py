@@ -64,3 +64,14 @@ def test_refresh_reconnects_a_read_only_disk_and_names_a_skipped_one(cluster):
         assert execute_command(monitor_path, "query-block", {})[0]["inserted"]["ro"]
     assert result.stdout == "disk: not resized, since it is read-only\n"
     assert result.returncode == 1 and "other-nbd" in result.stderr
+
+
+def test_refresh_skips_a_disk_with_force_share_and_leaves_no_new_node(cluster):
+    cluster.create_volume("disk", size="8M")
+    nodes = [format_nbd_node(cluster.start_gateway("nbd"), "disk"), "driver=raw,node-name=root,file=disk-nbd"]
+    with run_qemu(cluster, *(f"{node},read-only=on,force-share=on" for node in nodes)) as monitor_path:
+        for _ in range(2):
+            output = subprocess.check_output([REFRESH_DISKS, "--qmp", monitor_path], text=True)
+            assert output == "disk: unchanged, since it is read-only with force-share\n"
+        names = {node["node-name"] for node in execute_command(monitor_path, "query-named-block-nodes", {})}
+    assert names == {"disk-nbd", "root"}
