@@ -88,6 +88,7 @@ std::span<const ApiHandler::Route> ApiHandler::list_routes() {
       {"DELETE", "/api/v1/volumes/*", Access::write, &ApiHandler::delete_volume},
       {"GET", "/api/v1/volumes/*/history", Access::read, &ApiHandler::get_history},
       {"POST", "/api/v1/volumes/*/verbs/*", Access::write, &ApiHandler::post_verb},
+      {"POST", "/api/v1/volumes/*/attachment/reset", Access::write, &ApiHandler::post_attachment_reset},
       {"GET", "/api/v1/volumes/*/snapshots", Access::read, &ApiHandler::get_snapshots},
       {"POST", "/api/v1/volumes/*/snapshots", Access::write, &ApiHandler::post_snapshot},
       {"DELETE", "/api/v1/volumes/*/snapshots/*", Access::write, &ApiHandler::delete_snapshot},

@@ -38,6 +38,7 @@ class ApiHandler {
   Response get_volume(ApiRequest& request);
   Response patch_volume(ApiRequest& request);
   Response delete_volume(ApiRequest& request);
+  Response post_attachment_reset(ApiRequest& request);
   Response get_history(ApiRequest& request);
   Response post_verb(ApiRequest& request);
 

@@ -50,6 +50,12 @@ ApiHandler::Response ApiHandler::delete_volume(ApiRequest& request) {
   co_return ApiReply{dump_json({{"deleted", request.parameters}})};
 }
 
+ApiHandler::Response ApiHandler::post_attachment_reset(ApiRequest& request) {
+  FHV_TRY(co_return, FieldReader::from_body(request.body).finish());
+  FHV_TRY(co_return, co_await reset_disk_clients(transport_, request.parameters[0]));
+  co_return ApiReply{dump_json({{"reset", request.parameters[0]}})};
+}
+
 ApiHandler::Response ApiHandler::get_history(ApiRequest& request) {
   const std::uint64_t shard_index = request.query.read_integer("shard").value_or(0);
   FHV_TRY(co_return, request.query.finish());

@@ -198,6 +198,18 @@ paths:
             application/json:
               schema: {type: object, required: [restoring], properties: {restoring: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/attachment/reset:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      operationId: resetAttachment
+      summary: Declares that every NBD client of the disk has stopped. Its open connections can no longer write.
+      responses:
+        "200":
+          description: No earlier client prevents a restore or a deletion once it has disconnected.
+          content:
+            application/json:
+              schema: {type: object, required: [reset], properties: {reset: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /volumes/{name}/verbs/{verb}:
     parameters:
       - {$ref: "#/components/parameters/name"}

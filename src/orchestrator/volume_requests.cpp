@@ -4,6 +4,7 @@
 
 #include "base/quantity.h"
 #include "base/try.h"
+#include "client/block_client.h"
 #include "fleet/reserved_names.h"
 #include "fleet/usage.h"
 #include "orchestrator/json.h"
@@ -137,6 +138,13 @@ Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_
   }
   co_return co_await delete_volume(transport, std::move(name), std::move(initiator), checked_id,
                                    /*deletes_snapshots=*/is_forced);
+}
+
+Task<Status> reset_disk_clients(Transport& transport, std::string name) {
+  constexpr Duration kRetryTimeout = 5s;
+  const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = kRetryTimeout});
+  FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(*client, name, {}, kRetryTimeout));
+  co_return co_await disk->reset_writers();
 }
 
 }  // namespace fhv

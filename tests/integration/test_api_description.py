@@ -100,6 +100,14 @@ def restore_snapshot_through_api(api, gateway, name):
     api.call("delete", SNAPSHOT, query="?force=false", **snapshot)
 
 
+def reset_attachment_through_api(api, gateway, name):
+    connect_nbd(gateway, name).pwrite(b"unclosed", 0)
+    wait_until(lambda: "attachment reset" in api.call("delete", VOLUME, name=name, expected_status=409)["message"],
+               "the refusal for the record")
+    assert api.call("post", VOLUME + "/attachment/reset", name=name) == {"reset": name}
+    api.call("delete", VOLUME, name=name)
+
+
 def test_provisioning_uses_every_described_operation(create_cluster):
     cluster = create_cluster(8, racks=4, orchestrator=True)
     api = DescribedApi(cluster)
@@ -121,6 +129,8 @@ def test_provisioning_uses_every_described_operation(create_cluster):
     rack = {"scope": "rack", "name": "r0"}
     gateway = cluster.start_gateway("nbd", "--retry-timeout", "60s")
     restore_snapshot_through_api(api, gateway, "large")
+    api.call("post", "/volumes", {"name": "unclosed", "kind": "block", "size": "1M"}, expected_status=201)
+    reset_attachment_through_api(api, gateway, "unclosed")
     with BlockWriter(gateway, "disk", 16 << 20) as writer:
         preview = api.call("get", DRAIN, **rack)
         assert (preview["state"], preview["remaining_bytes"] >> 20, preview["obstacle"]) == ("none", 16, None)
@@ -205,6 +215,7 @@ def test_changes_need_the_write_token_even_on_loopback(idle_api):
     ("delete", SNAPSHOT, None, {"snapshot": "absent"}, 404, "absent"),
     ("post", SNAPSHOT + "/restore", None, {"snapshot": "absent"}, 404, "absent"),
     ("post", SNAPSHOT + "/restore", {"dry_run": True}, {"snapshot": "absent"}, 400, "dry_run"),
+    ("post", VOLUME + "/attachment/reset", None, {"name": "absent"}, 404, "absent"),
     ("put", DRAIN, {"dry_run": True}, {"name": "n0"}, 400, "dry_run"),
     ("put", DRAIN, None, {"name": "n0", "query": "?dry_run=true"}, 400, "dry_run"),
     ("put", DRAIN, None, {"name": "n0"}, 503, "host"),
