@@ -11,7 +11,7 @@
 **Fix:** The handshake of every writable export records the client.
 
 **Cost:** One small durable write at each handshake and each close. An interrupted reader prevents a restore like a
-writer, so the fault suite runs `attachment reset` before its restores and incremental imports. If a full node refuses
+writer, so the fault suite reads its restored and imported disks through `--read-only` gateways. If a full node refuses
 the record, the client is served without it until it writes.
 
 **Test:** `test_client_counts_before_its_first_write` in `tests/integration/test_unclosed_writers.py`.

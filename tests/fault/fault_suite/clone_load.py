@@ -108,8 +108,6 @@ class ImportCycle:
         base_values = []
         for value, path in self.stream_paths.items():
             possible_values = [*base_values, value]
-            if base_values:
-                self.source.reset_clients(name)
             with path.open("rb") as stream:
                 is_done = self.commands.run_command(
                     "increment" if base_values else "full_import", ["snapshot", "import", name],

@@ -16,8 +16,8 @@ from fault_suite.clients import BlockClient, FileClient
 from fault_suite.history import FAILED, LOG_KEY, OK, History, Operation
 from fault_suite.probed_commands import ProbedCommands
 from fault_suite.tree_restores import MOUNT_FAILURE_STATUSES, TreeRestoreCycle
-from fault_suite.workload import (RECOVERY_TIMEOUT_SECONDS, RETRY_TIMEOUTS, create_volumes, repeat_until_acknowledged,
-                                  repeat_until_success, restart_server, try_start)
+from fault_suite.workload import (GATEWAY_ARGUMENTS, RECOVERY_TIMEOUT_SECONDS, RETRY_TIMEOUTS, create_volumes,
+                                  repeat_until_acknowledged, repeat_until_success, restart_server, try_start)
 from harness import wait_until
 from harness.gateway import Mount
 
@@ -128,18 +128,25 @@ class RestoreCycle:
         workload.transient_names.add(self.name)
         self.values = [1, 2, 3]
         for value in self.values:
-            self.use_disk(lambda handle: handle.pwrite(bytes([value]) * self.size, 0), self.name)
+            self.use_disk(lambda handle: handle.pwrite(bytes([value]) * self.size, 0), self.name,
+                          workload.get_endpoint("block", RETRY_TIMEOUTS[-1]))
             repeat_until_success(workload.cluster, "snapshot", "create", f"{self.name}@{value}")
+        repeat_until_success(workload.cluster, "attachment", "reset", self.name)
+        # An interrupted client of a writable export would prevent every later restore, and a reset would fence the
+        # connections that the restore itself must fence.
+        self.read_gateways = [workload.cluster.start_gateway(*GATEWAY_ARGUMENTS["block"], "--read-only",
+                                                             "--retry-timeout", timeout) for timeout in RETRY_TIMEOUTS]
+        workload.servers += self.read_gateways
 
-    def connect_disk(self, name, retry_timeout):
+    def connect_disk(self, name, gateway):
         handle = nbd.NBD()
-        handle.connect_uri(f"nbd://{self.workload.get_endpoint('block', retry_timeout).address}/{name}")
+        handle.connect_uri(f"nbd://{gateway.address}/{name}")
         return handle
 
-    def use_disk(self, function, name):
+    def use_disk(self, function, name, gateway):
         def try_function():
             with contextlib.suppress(nbd.Error):
-                return [function(self.connect_disk(name, RETRY_TIMEOUTS[-1]))]
+                return [function(self.connect_disk(name, gateway))]
 
         return wait_until(try_function, f"access to {name}", RECOVERY_TIMEOUT_SECONDS)[0]
 
@@ -147,22 +154,16 @@ class RestoreCycle:
         """Returns the set of byte values. It is empty if the disk was not served, which needs retries=False."""
         def read_values(handle):
             content = handle.pread(self.size, 0)
-            with contextlib.suppress(nbd.Error):
-                handle.shutdown()
             return {content[0]} if content == content[:1] * self.size else set(content)
 
         start, values = time.monotonic(), set()
         with contextlib.suppress(nbd.Error):
-            values = (self.use_disk(read_values, name) if retries
-                      else read_values(self.connect_disk(name, RETRY_TIMEOUTS[0])))
+            values = (self.use_disk(read_values, name, self.read_gateways[-1]) if retries
+                      else read_values(self.connect_disk(name, self.read_gateways[0])))
         if values:
             self.workload.history.add_event(event_type, start, time.monotonic(), volume=name,
                                             possible_values=sorted(possible_values), values=sorted(values))
         return values
-
-    def reset_clients(self, name):
-        """An interrupted connection of read_disk leaves a record, which would prevent every later restore."""
-        self.workload.record_command("attachment_reset", "attachment", "reset", name)
 
     def run_restores(self):
         """The restore of a killed command has not begun, or finishes by itself."""
@@ -171,7 +172,6 @@ class RestoreCycle:
             value = self.generator.choice(self.values)
             # The request of a killed command can still arrive, until a later restore has ended.
             possible_values.add(value)
-            self.reset_clients(self.name)
             if commands.run_command("restore", ["snapshot", "restore", f"{self.name}@{value}"],
                                     lambda: self.read_disk("restore", self.name, possible_values, retries=False)):
                 possible_values = {value}
