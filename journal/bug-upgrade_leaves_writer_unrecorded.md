@@ -10,13 +10,14 @@
 **Cause:** An absent record counted as no writer, and only the caller read the records.
 
 **Fix:** The attachment has the field `are_writers_recorded`, which an earlier owner drops and an earlier gateway's
-`Attach` clears. Without it, the disk counts as open. It is set by `attachment reset`, by fencing every holder, and by a
-write of the sole holder from a process that is older than its gateway. Without that last rule, every guest that ran
-through the upgrade would need a `reset`, and operators would run it unconditionally. The transaction that begins a
-restore or an import checks the records too, and so does the owner just before an unforced deletion.
+`Attach` clears. Without it, the disk counts as open until `attachment reset`. The transaction that begins a restore or
+an import checks the records too, and so does the owner at an unforced deletion.
 
-**Cost:** Any other disk that an earlier release has written needs one `reset` before a restore or a deletion. Earlier
-releases stored no process for a holder, so if two guests of one host share an exclusive disk, the write of one hides
-the other until its next request.
+**Failed attempts:** Setting the field at the write of a process that is older than its gateway: earlier releases stored
+no process for a holder, so one guest hid a second one on its host. Setting it when every holder is fenced: the writer
+can be a shared one from before the first holder.
 
-**Test:** `UsageTest.UnrecordedWriter*`, and the restore in `tests/compatibility/test_stored_clusters.py`.
+**Cost:** Each disk that an earlier release has written needs one `reset` before a restore or a deletion, also if its
+guest ran through the upgrade.
+
+**Test:** `UsageTest.Unrecorded*`, and the restore in `tests/compatibility/test_stored_clusters.py`.

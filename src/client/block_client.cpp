@@ -188,7 +188,7 @@ Writer DiskClient::make_writer_record() const {
 }
 
 Task<Status> DiskClient::record_writer(Duration timeout) {
-  if (!identity_.writer || !is_writable()) co_return Status();
+  if (!identity_.writer) co_return Status();
   const Instant deadline = get_time() + timeout;
   const Command command = RecordWriter{make_writer_record()};
   while (true) {
@@ -219,8 +219,7 @@ Task<Status> DiskClient::attach_writer() {
   };
   const std::unique_ptr<DiskClient, decltype(finish_attach)> guard(this);
 
-  const Attach command{
-      holder_, false, open_epoch_, identity_.process, make_writer_record(), identity_.predates_gateway};
+  const Attach command{holder_, false, open_epoch_, identity_.process, make_writer_record()};
   FHV_TRY(co_return, co_await change_attachment(command));
   // Such an owner does not record which connections precede a claim, so exclusive ones attach when they open.
   if (!description_.tracks_admission && !holder_.empty()) open_epoch_ = description_.attachment.epoch;

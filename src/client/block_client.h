@@ -10,8 +10,7 @@ namespace fhv::block {
 struct WriterIdentity {
   WriterId writer;  // None for a stream without a socket.
   PeerId peer;
-  ProcessId process;              // Only on a Unix socket, for a process in the gateway's PID namespace.
-  bool predates_gateway = false;  // As in Attach.
+  ProcessId process;  // Only on a Unix socket, for a process in the gateway's PID namespace.
   ConnectionGroupId group;
 };
 

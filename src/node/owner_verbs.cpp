@@ -32,6 +32,12 @@ Task<Status> check_no_writers(Volume& volume) {
   co_return Status();
 }
 
+Task<Status> check_deletable(Volume& volume, const VerbRequest& request) {
+  if (request.deletes_snapshots) co_return Status();
+  FHV_TRY(co_return, co_await check_no_snapshots(volume));
+  co_return co_await check_no_writers(volume);
+}
+
 }  // namespace
 
 Future<Status> OwnerVerbs::start_verb(const VerbRequest& request) {
@@ -89,9 +95,14 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
       co_return co_await changer_.change_generation(with_cause(Cause::update),
                                                     [](Configuration& next) { next.displacement.reset(); });
     case Verb::erase:
-      FHV_TRY(co_return, request.deletes_snapshots ? Status() : co_await check_no_snapshots(volume_));
-      FHV_TRY(co_return, request.deletes_snapshots ? Status() : co_await check_no_writers(volume_));
-      if (pipeline_.is_active() && !co_await changer_.detach_pipeline()) co_return volume_.refuse_in_state("delete");
+      FHV_TRY(co_return, co_await check_deletable(volume_, request));
+      if (pipeline_.is_active()) {
+        if (!co_await changer_.detach_pipeline()) co_return volume_.refuse_in_state("delete");
+        // The first check missed the mutations that were not applied yet. Only a new generation resumes I/O; the
+        // caller then repeats the verb, and gets the refusal.
+        if (!co_await check_deletable(volume_, request))
+          co_return co_await changer_.propose_successor(with_cause(Cause::update), {});
+      }
       co_return co_await changer_.propose_successor(with_cause(Cause::deletion),
                                                     [](Configuration& next) { next.is_deleted = true; });
     default:

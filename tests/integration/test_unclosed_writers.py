@@ -1,5 +1,6 @@
 """An NBD writer that has not closed its disk can reconnect at any time, as QEMU does at its guest's next request."""
 
+import os
 import resource
 import socket
 import subprocess
@@ -123,6 +124,17 @@ def test_fenced_tcp_writer_stays_fenced_until_a_reset(cluster):
         stale.pwrite(b"stale", 0)
 
 
+def test_take_does_not_fence_the_address_of_a_reader_and_keeps_its_record(cluster):
+    gateway = cluster.start_gateway("nbd")
+    reader = connect_disk(gateway)
+    reader.pread(5, 0)
+    restart_gateway(gateway)
+    cluster.run("attachment", "take", "disk", "--holder", "h2")
+    cluster.run("attachment", "release", "disk")
+    expect_refusal(cluster, "volume", "delete", "disk")
+    connect_disk(gateway).pwrite(b"later", 0)
+
+
 def test_fenced_holder_stays_fenced_after_64_later_holders(cluster):
     gateway = cluster.start_gateway("nbd", "--exclusive", "first")
     connect_disk(gateway).pwrite(b"first", 0)
@@ -159,6 +171,8 @@ def test_process_that_the_gateway_cannot_identify_is_refused(cluster):
 def test_connection_that_ends_without_a_disconnect_request_is_no_close(cluster, is_unix):
     handle = connect_disk(start_gateway(cluster, is_unix))
     handle.pwrite(b"first", 0)
+    if is_unix:  # Only a client that has no request to resend closes by ending such a socket.
+        os.write(handle.aio_get_fd(), b"a partial request")
     del handle
     # Until the gateway ends its lease, the refusal is for that.
     wait_until(lambda: "attachment reset" in cluster.run("volume", "delete", "disk", expected_status=REFUSED).stderr,

@@ -26,8 +26,7 @@ void remove_exited_processes(const std::filesystem::path& directory) {
 
 }  // namespace
 
-ExportBinding::ExportBinding(const PeerIdentity& peer, std::string_view export_name, VolumeId volume)
-    : volume_(volume) {
+ExportBinding::ExportBinding(const PeerIdentity& peer, std::string_view export_name, ExportId id) : id_(id) {
   if (!peer.process || peer.socket_path.empty()) return;
   const std::filesystem::path directory = peer.socket_path + ".clients";
   static std::once_flag cleanup_flag;
@@ -37,12 +36,12 @@ ExportBinding::ExportBinding(const PeerIdentity& peer, std::string_view export_n
   std::error_code error;
   if (const std::filesystem::path target = std::filesystem::read_symlink(path_, error); !error) {
     char* suffix = nullptr;
-    volume_ = {std::strtoull(target.c_str(), &suffix, 16)};
+    id_ = {std::strtoull(target.c_str(), &suffix, 16)};
     inherited_count_ = *suffix == '_' ? std::strtoull(suffix + 1, nullptr, 10) : 1;
     return;
   }
   ::mkdir(directory.c_str(), S_IRWXU);
-  std::filesystem::create_symlink(fmt::format("{:016x}", volume.value), path_, error);
+  std::filesystem::create_symlink(fmt::format("{:016x}", id.value), path_, error);
   if (error) log_message(LogLevel::warning, "cannot create {}: {}", path_.string(), error.message());
 }
 
@@ -51,7 +50,7 @@ void ExportBinding::store_connection_count(std::size_t connection_count) const {
   const std::string new_path = path_.string() + ".new";
   ::unlink(new_path.c_str());
   std::error_code error;
-  std::filesystem::create_symlink(fmt::format("{:016x}_{}", volume_.value, connection_count), new_path, error);
+  std::filesystem::create_symlink(fmt::format("{:016x}_{}", id_.value, connection_count), new_path, error);
   if (!error) std::filesystem::rename(new_path, path_, error);
   if (error) log_message(LogLevel::warning, "cannot update {}: {}", path_.string(), error.message());
 }

@@ -6,15 +6,18 @@
 
 namespace fhv::nbd {
 
-// The volume that a local process has open under an export name. A reconnection states only the name, which can have
-// passed to another volume. The binding is a symbolic link in the directory SOCKET.clients, since it must outlast both
+// The id of an export's volume, or of its snapshot.
+using ExportId = StrongId<struct ExportIdTag>;
+
+// The export that a local process has open under a name. A reconnection states only the name, which can have
+// passed to another export. The binding is a symbolic link in the directory SOCKET.clients, since it must outlast both
 // the gateway and the volume, but not the machine's processes.
 class ExportBinding {
  public:
-  // Binds the name to `volume`, unless it is bound already or `peer` is not a local process. A failure is logged.
-  ExportBinding(const PeerIdentity& peer, std::string_view export_name, VolumeId volume);
+  // Binds the name to `id`, unless it is bound already or `peer` is not a local process. A failure is logged.
+  ExportBinding(const PeerIdentity& peer, std::string_view export_name, ExportId id);
 
-  VolumeId get_volume_id() const { return volume_; }
+  ExportId get_export_id() const { return id_; }
   // The count that the link held at construction, or 0 if there was no link.
   std::size_t get_inherited_count() const { return inherited_count_; }
   // Stores how many connections the process has not closed. Calls for one link must not overlap.
@@ -23,7 +26,7 @@ class ExportBinding {
 
  private:
   std::filesystem::path path_;
-  VolumeId volume_;
+  ExportId id_;
   std::size_t inherited_count_ = 0;
 };
 

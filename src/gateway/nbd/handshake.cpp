@@ -35,7 +35,7 @@ class Handshake {
     if (status) status = co_await apply_timeout(flush_output());
     if (status) co_return std::move(negotiation_);
     if (negotiation_.writer_connection)
-      std::ignore = start_writer_close(context_, std::move(negotiation_), /*has_disconnect_request=*/false);
+      std::ignore = start_writer_close(context_, std::move(negotiation_), /*is_closed=*/false);
     co_return std::unexpected(std::move(status.error()));
   }
 
@@ -214,18 +214,20 @@ class Handshake {
       co_await (*disk)->prepare_shards(kShardPreparationTimeout);
       negotiation_.connection = std::make_unique<SocketConnection>(stream_.watch_peer(), /*is_pipelined=*/true);
       std::unique_ptr<WriterConnection> writer;
-      if (!negotiation_.is_read_only) {
-        writer = std::make_unique<WriterConnection>(peer, name, (*disk)->get_volume_id());
+      const std::optional<snapshot::SnapshotInfo>& snapshot = (*disk)->get_snapshot();
+      const ExportId id{snapshot ? snapshot->id.value : (*disk)->get_volume_id().value};
+      if (!negotiation_.is_read_only || peer.process) {
+        writer = std::make_unique<WriterConnection>(peer, name, id, negotiation_.is_read_only);
         peer.ids.group = writer->get_group_id();
       }
-      negotiation_.is_for_deleted_volume = writer && writer->get_bound_volume_id() != (*disk)->get_volume_id();
+      negotiation_.is_for_deleted_volume = writer && writer->get_bound_export_id() != id;
       if (!negotiation_.is_for_deleted_volume) {
         (*disk)->bind_connection(*negotiation_.connection, peer.ids);
         Status status;
-        if (writer) status = co_await (*disk)->record_writer(options.attach_timeout);
+        if (!negotiation_.is_read_only) status = co_await (*disk)->record_writer(options.attach_timeout);
         if (!status) {  // The record can exist nevertheless.
           std::ignore = start_writer_close(context_, {.disk = std::move(*disk), .writer_connection = std::move(writer)},
-                                           /*has_disconnect_request=*/false);
+                                           /*is_closed=*/false);
           co_return std::unexpected(std::move(status.error()));
         }
       }

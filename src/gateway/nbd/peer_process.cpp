@@ -65,11 +65,9 @@ Result<PeerIdentity> identify_peer(const Stream& stream) {
   socklen_t size = sizeof peer;
   if (::getsockopt(stream.get_descriptor(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.pid != 0) {
     FHV_TRY_VALUE(return, status, read_process_status(peer.pid));
-    FHV_TRY_VALUE(return, own_status, read_process_status(::getpid()));
     text += fmt::format(" {}", peer.pid);
     if (status.start_ticks != 0) text += fmt::format(" {}", status.start_ticks);
     identity.ids.process = {derive_id(text)};
-    identity.ids.predates_gateway = status.start_ticks != 0 && status.start_ticks < own_status.start_ticks;
     identity.process = {peer.pid, status.start_ticks};
     const auto& path = reinterpret_cast<const sockaddr_un*>(own_address.get_pointer())->sun_path;
     identity.socket_path.assign(path, ::strnlen(path, sizeof path));

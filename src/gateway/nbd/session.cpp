@@ -11,10 +11,10 @@ constexpr Duration kCloseTimeout = 1s;
 // How long the lease outlasts an interrupted connection, whose process may be exiting.
 constexpr Duration kExitTimeout = 1s;
 
-// Without NBD_CMD_DISC, the network or a proxy may have ended the connection, and a client that runs can reconnect.
-Task<Done> close_writer(Negotiation negotiation, bool has_disconnect_request) {
+// Unless `is_closed`, the gateway, the network or a proxy may have ended the connection, and a running client
+// reconnects.
+Task<Done> close_writer(Negotiation negotiation, bool is_closed) {
   WriterConnection& connection = *negotiation.writer_connection;
-  bool is_closed = has_disconnect_request;
   if (!is_closed) is_closed = co_await connection.wait_for_exit(kExitTimeout);
   if (is_closed) co_await connection.close(*negotiation.disk);
   negotiation.disk->release_lease();
@@ -25,9 +25,9 @@ Task<Done> close_writer(Negotiation negotiation, bool has_disconnect_request) {
 
 }  // namespace
 
-Future<Done> start_writer_close(SessionContext& context, Negotiation negotiation, bool has_disconnect_request) {
+Future<Done> start_writer_close(SessionContext& context, Negotiation negotiation, bool is_closed) {
   negotiation.disk->unbind_connection();
-  return start_task(context.closings, close_writer(std::move(negotiation), has_disconnect_request));
+  return start_task(context.closings, close_writer(std::move(negotiation), is_closed));
 }
 
 Task<> serve_connection(SessionContext& context, Stream& stream) {
@@ -38,10 +38,10 @@ Task<> serve_connection(SessionContext& context, Stream& stream) {
     status = std::unexpected(std::move(negotiation.error()));
   } else if (negotiation->disk) {
     status = co_await run_transmission(context, stream, reader, *negotiation);
-    const bool has_disconnect_request = status.has_value();
+    const bool is_closed = status.has_value();
     if (negotiation->writer_connection) {
-      const Future<Done> closed = start_writer_close(context, std::move(*negotiation), has_disconnect_request);
-      if (has_disconnect_request) co_await closed.wait_for(kCloseTimeout);
+      const Future<Done> closed = start_writer_close(context, std::move(*negotiation), is_closed);
+      if (is_closed) co_await closed.wait_for(kCloseTimeout);
     }
   }
   if (status) co_return;

@@ -39,7 +39,8 @@ struct MetaContext {
 struct Negotiation {
   std::unique_ptr<CallerConnection> connection;
   std::unique_ptr<block::DiskClient> disk;
-  std::unique_ptr<WriterConnection> writer_connection;  // Null for a read-only export.
+  std::unique_ptr<WriterConnection>
+      writer_connection;               // For a read-only export, null unless the client is a local process.
   bool is_for_deleted_volume = false;  // The client expects a predecessor of `disk`, so every request fails.
   bool is_read_only = false;
   bool uses_structured_replies = false;
@@ -48,11 +49,12 @@ struct Negotiation {
 
 // Runs the fixed newstyle handshake. The result has no disk if the client left without selecting an export.
 Task<Result<Negotiation>> run_handshake(SessionContext& context, Stream& stream, BufferedReader& reader);
-// Serves requests until the client disconnects, violates the protocol, or has a request refused.
+// Serves requests until the client disconnects, violates the protocol, or has a request refused. Succeeds if the client
+// has closed the export, so that it will not reconnect.
 Task<Status> run_transmission(SessionContext& context, Stream& stream, BufferedReader& reader,
                               const Negotiation& negotiation);
 // Ends a connection that has a `writer_connection`. The result is set once the writer's record needs no further step.
-Future<Done> start_writer_close(SessionContext& context, Negotiation negotiation, bool has_disconnect_request);
+Future<Done> start_writer_close(SessionContext& context, Negotiation negotiation, bool is_closed);
 // Runs both phases.
 Task<> serve_connection(SessionContext& context, Stream& stream);
 

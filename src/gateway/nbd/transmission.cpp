@@ -159,10 +159,21 @@ class Transmission {
     outcome_.set_value(status);
   }
 
-  // Succeeds at NBD_CMD_DISC.
+  // Nothing but the client can end a Unix socket, and one that has no request to resend has no reason to reconnect.
+  // libnbd's nbd_close sends no NBD_CMD_DISC.
+  bool is_end_of_stream_a_close() const {
+    return request_count_ == 0 && negotiation_.writer_connection && negotiation_.writer_connection->is_local_process();
+  }
+
+  // Succeeds at the client's close.
   Task<Status> receive_requests() {
     while (!outcome_.is_ready()) {
-      Result<Bytes> header = co_await reader_.read_exactly(kRequestHeaderSize);
+      Result<Bytes> header = co_await reader_.read_available(kRequestHeaderSize);
+      if (header && header->empty() && is_end_of_stream_a_close()) break;
+      if (header && header->size() < kRequestHeaderSize) {
+        reader_.unread(std::move(*header));
+        header = co_await reader_.read_exactly(kRequestHeaderSize);
+      }
       if (!header) co_return std::unexpected(std::move(header.error()));
       FieldReader fields(header->view());
       if (const auto magic = fields.read_integer<std::uint32_t>(); magic != kRequestMagic) {
@@ -260,8 +271,8 @@ class Transmission {
   Status validate_request(const Request& request) const {
     if (negotiation_.is_for_deleted_volume) {
       return make_error(ErrorCode::not_found,
-                        "the volume that this process opened was deleted; close the export and open it again to use "
-                        "the new volume of that name");
+                        "the volume or snapshot that this process opened was deleted; close the export and open it "
+                        "again to use the new one of that name");
     }
     const CommandTraits& traits = kCommandTraits[get_command_index(request.type)];
     if (!traits.is_supported || (request.flags & ~traits.valid_flags) != 0) {

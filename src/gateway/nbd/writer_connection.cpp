@@ -4,7 +4,6 @@
 #include <mutex>
 
 #include "base/log.h"
-#include "gateway/nbd/export_binding.h"
 
 namespace fhv::nbd {
 
@@ -29,7 +28,7 @@ constexpr Duration kWatchInterval = 500ms;
 
 struct GroupTable {
   std::mutex mutex;  // Also guards the groups.
-  std::map<std::pair<VolumeId, block::WriterId>, std::weak_ptr<ConnectionGroup>> groups;
+  std::map<std::tuple<std::string, ExportId, block::WriterId>, std::weak_ptr<ConnectionGroup>> groups;
 };
 
 GroupTable& get_table() {
@@ -39,13 +38,14 @@ GroupTable& get_table() {
 
 }  // namespace
 
-WriterConnection::WriterConnection(const PeerIdentity& peer, const std::string& export_name, VolumeId volume)
-    : process_(peer.process) {
+WriterConnection::WriterConnection(const PeerIdentity& peer, const std::string& export_name, ExportId id,
+                                   bool is_read_only)
+    : process_(peer.process), is_read_only_(is_read_only) {
   GroupTable& table = get_table();
   const std::lock_guard lock(table.mutex);
   std::erase_if(table.groups, [](const auto& entry) { return entry.second.expired(); });
-  ExportBinding binding(peer, export_name, volume);
-  std::weak_ptr<ConnectionGroup>& entry = table.groups[{binding.get_volume_id(), peer.ids.writer}];
+  ExportBinding binding(peer, export_name, id);
+  std::weak_ptr<ConnectionGroup>& entry = table.groups[{export_name, binding.get_export_id(), peer.ids.writer}];
   group_ = entry.lock();
   if (!group_) {
     entry = group_ = std::make_shared<ConnectionGroup>(ConnectionGroup{.binding = std::move(binding)});
@@ -69,7 +69,7 @@ void WriterConnection::leave_group(bool is_interrupted) {
 
 block::ConnectionGroupId WriterConnection::get_group_id() const { return group_->id; }
 
-VolumeId WriterConnection::get_bound_volume_id() const { return group_->binding.get_volume_id(); }
+ExportId WriterConnection::get_bound_export_id() const { return group_->binding.get_export_id(); }
 
 Task<bool> WriterConnection::wait_for_exit(Duration timeout) {
   leave_group(/*is_interrupted=*/true);
@@ -107,6 +107,7 @@ Task<> WriterConnection::close(block::DiskClient& disk) {
     if (!group_->is_closed()) co_return;
     group_->binding.remove_link();
   }
+  if (is_read_only_) co_return;
   const auto is_group_closed = [this] {
     const std::lock_guard lock(get_table().mutex);
     return group_->is_closed();

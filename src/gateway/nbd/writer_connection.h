@@ -1,23 +1,25 @@
 #pragma once
 
-#include "gateway/nbd/peer_process.h"
+#include "gateway/nbd/export_binding.h"
 
 namespace fhv::nbd {
 
 struct ConnectionGroup;
 
-// Counts one connection of a block::Writer, which can have several, on any threads of the gateway.
+// Counts one connection of a block::Writer, which can have several, on any threads of the gateway. The client of a
+// read-only export has a binding, but no record.
 class WriterConnection {
  public:
-  WriterConnection(const PeerIdentity& peer, const std::string& export_name, VolumeId volume);
+  WriterConnection(const PeerIdentity& peer, const std::string& export_name, ExportId id, bool is_read_only);
   WriterConnection(const WriterConnection&) = delete;
   WriterConnection& operator=(const WriterConnection&) = delete;
   // Without `close`, the connection counts as interrupted, and the writer stays recorded.
   ~WriterConnection();
 
   block::ConnectionGroupId get_group_id() const;
-  // Differs from `volume` if the process has not closed an earlier volume with the export's name.
-  VolumeId get_bound_volume_id() const;
+  // Differs from `id` if the process has not closed an earlier export with that name.
+  ExportId get_bound_export_id() const;
+  bool is_local_process() const { return process_.has_value(); }
 
   // Counts the connection as interrupted. Yields true if the client is a local process that exits within `timeout`.
   Task<bool> wait_for_exit(Duration timeout);
@@ -32,6 +34,7 @@ class WriterConnection {
   void leave_group(bool is_interrupted);
 
   const std::optional<LocalProcess> process_;
+  const bool is_read_only_;
   std::shared_ptr<ConnectionGroup> group_;
   bool has_left_group_ = false;
 };

@@ -45,6 +45,7 @@ struct Writer {
   // The group whose close removes the record. An address has none once a second group has recorded it, since that
   // can be another client, while the first has yet to reconnect.
   ConnectionGroupId group;
+  bool has_attached = false;  // False while it has only read.
 };
 
 // Who may write (R11). It is stored in the volume's keys, so it survives restarts, moves and failovers.
@@ -74,7 +75,7 @@ struct Attachment {
   std::uint64_t unspread_epoch = 0;
   // Only in a further shard's rejection: the generation of an accepted loss. The writer must ask the root again.
   Generation unconfirmed_loss = 0;
-  // False if a writer may have attached without a record. An owner before version 0.4 drops the field.
+  // False if a writer may have attached without a record, until ResetWriters. An owner before version 0.4 drops it.
   bool are_writers_recorded = false;
 };
 
@@ -106,7 +107,6 @@ struct Attach {
   ProcessId process;
   // It is recorded if it has an id, and the command fails with `fenced` if it is. Gateways before version 0.4 omit it.
   std::optional<Writer> writer;
-  bool predates_gateway = false;  // The process is older than its gateway, so it can have used an earlier version.
 };
 
 // Makes `holder` the second holder. The result is a DiskDescription.
@@ -164,7 +164,7 @@ struct MapExtents {
   std::optional<std::uint64_t> open_epoch;  // As in Read.
 };
 
-// Records a client before its first write, unless that would be fenced. The result is empty.
+// Records a client at its handshake, also one that the holders exclude, since they can change. The result is empty.
 struct RecordWriter {
   Writer writer;
 };

@@ -73,15 +73,6 @@ void set_sole_holder(Attachment& attachment, const std::string& holder) {
   attachment.holder_epoch = attachment.epoch;
 }
 
-// Precondition: `attachment` admits `command`.
-bool are_writers_recorded_after(const Attachment& attachment, const Attach& command) {
-  if (!command.takes_over && !command.writer) return false;
-  if (attachment.are_writers_recorded || attachment.holder.empty()) return attachment.are_writers_recorded;
-  // An unrecorded writer belongs to a holder. Either all holders are fenced, or the only one's guest has reconnected.
-  if (!command.takes_over) return command.predates_gateway && attachment.second_holder.empty();
-  return command.holder.empty() || (command.holder != attachment.holder && command.holder != attachment.second_holder);
-}
-
 class Executor {
  public:
   Executor(Transaction& transaction, const Bytes& data) : transaction_(transaction), data_(data) {}
@@ -103,18 +94,19 @@ class Executor {
         !admits_writer(*attachment, command.holder, command.process, command.open_epoch.value_or(attachment->epoch))) {
       return encode_description(*attachment);
     }
+    const Attachment previous = *attachment;
     raise_epoch(*attachment);
-    attachment->are_writers_recorded = are_writers_recorded_after(*attachment, command);
-    const std::pair previous_holders(attachment->holder, attachment->second_holder);
+    if (!command.takes_over && !command.writer) attachment->are_writers_recorded = false;
     if (command.takes_over || attachment->holder.empty()) set_sole_holder(*attachment, command.holder);
-    if (previous_holders != std::pair(attachment->holder, attachment->second_holder)) {
+    if (attachment->holder != previous.holder || attachment->second_holder != previous.second_holder) {
       require_spreading(*attachment);
-      FHV_TRY(return, exclude_writers(transaction_, *attachment));
+      FHV_TRY(return, exclude_writers(transaction_, previous, *attachment));
     }
     if (command.holder.empty() && command.process) append_entry(attachment->shared_processes, command.process);
     if (command.writer && command.writer->id) {
       Writer writer = *command.writer;
       writer.holder = command.holder;
+      writer.has_attached = true;
       FHV_TRY(return, record_writer(transaction_, std::move(writer)));
     }
     return store_attachment(*attachment);
@@ -123,10 +115,7 @@ class Executor {
   Result<Bytes> operator()(const RecordWriter& command) {
     FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
     FHV_TRY(return, command.writer.holder.empty() ? Status() : validate_holder(command.writer.holder));
-    FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
-    if (admits_writer(attachment, command.writer.holder, {}, attachment.epoch)) {
-      FHV_TRY(return, record_writer(transaction_, command.writer));
-    }
+    FHV_TRY(return, record_writer(transaction_, command.writer));
     return Bytes{};
   }
 
@@ -381,23 +370,34 @@ class Executor {
   const Bytes& data_;
 };
 
-Result<Attachment> decode_attachment(const std::optional<Bytes>& value) {
-  Result<Attachment> attachment = value ? decode<Attachment>(*value) : Attachment{.are_writers_recorded = true};
-  if (attachment && attachment->format_version != Attachment{}.format_version) {
-    return make_error(ErrorCode::unsupported, "unknown attachment format version {}", attachment->format_version);
+// `get_value(key)` returns the Result<std::optional<Bytes>> of one of the disk's keys.
+template <typename GetFunction>
+Result<Attachment> read_attachment(GetFunction get_value) {
+  FHV_TRY_VALUE(return, value, get_value(kAttachmentKey));
+  if (!value) return Attachment{.are_writers_recorded = true};
+  FHV_TRY_VALUE(return, attachment, decode<Attachment>(*value));
+  if (attachment.format_version != Attachment{}.format_version) {
+    return make_error(ErrorCode::unsupported, "unknown attachment format version {}", attachment.format_version);
   }
+  const bool names_writer = !attachment.holder.empty() || !attachment.shared_processes.empty();
+  if (attachment.are_writers_recorded || names_writer) return attachment;
+  // An earlier release also stored an attachment for a restore or an import. With that epoch, nobody has attached to
+  // the current content.
+  FHV_TRY_VALUE(return, restore_epoch, get_value(kRestoreEpochKey));
+  attachment.are_writers_recorded = restore_epoch && decode<std::uint64_t>(*restore_epoch) == attachment.epoch;
   return attachment;
 }
 
 }  // namespace
 
 Result<Attachment> load_attachment(Transaction& transaction) {
-  return decode_attachment(transaction.get_value(kAttachmentKey));
+  return read_attachment(
+      [&](std::string_view key) -> Result<std::optional<Bytes>> { return transaction.get_value(key); });
 }
 
 Status check_no_writers(Store& store, VolumeId volume, const std::string& volume_name) {
-  FHV_TRY_VALUE(return, value, store.get_value(volume, kAttachmentKey));
-  FHV_TRY_VALUE(return, attachment, decode_attachment(value));
+  FHV_TRY_VALUE(return, attachment,
+                      read_attachment([&](std::string_view key) { return store.get_value(volume, key); }));
   FHV_TRY_VALUE(return, writers, load_writers(store, volume));
   return check_writers_closed(attachment, writers, volume_name);
 }

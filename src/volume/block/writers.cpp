@@ -50,8 +50,9 @@ Status record_writer(Transaction& transaction, Writer writer) {
   auto record = find_record(writers, writer);
   if (record == writers.end()) {
     record = writers.insert(record, std::move(writer));
-  } else if (record->group != writer.group) {
-    record->group = record->is_process ? writer.group : ConnectionGroupId{};
+  } else {
+    if (record->group != writer.group) record->group = record->is_process ? writer.group : ConnectionGroupId{};
+    record->has_attached |= writer.has_attached;
   }
   if (writers.size() > kMaxWriterCount) {
     return make_error(
@@ -72,12 +73,15 @@ Status remove_writer(Transaction& transaction, const Writer& writer) {
   return store_writers(transaction, writers);
 }
 
-Status exclude_writers(Transaction& transaction, const Attachment& attachment) {
+Status exclude_writers(Transaction& transaction, const Attachment& previous, const Attachment& current) {
   FHV_TRY_VALUE(return, writers, load_writers(transaction));
   if (writers.empty()) return {};
-  for (Writer& writer : writers) writer.is_fenced |= writer.holder.empty() && !attachment.holder.empty();
+  // The fence of an address excludes all its clients, so one that has only read keeps an unfenced record.
+  for (Writer& writer : writers)
+    writer.is_fenced |= previous.holder.empty() && writer.holder.empty() && (writer.is_process || writer.has_attached);
   std::erase_if(writers, [&](const Writer& writer) {
-    return !writer.is_fenced && std::ranges::count(attachment.fenced_holders, writer.holder) != 0;
+    const bool was_holder = writer.holder == previous.holder || writer.holder == previous.second_holder;
+    return was_holder && !writer.is_fenced && std::ranges::count(current.fenced_holders, writer.holder) != 0;
   });
   return store_writers(transaction, writers);
 }

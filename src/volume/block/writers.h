@@ -2,6 +2,10 @@
 
 // The Writer records of a disk's root. They are apart from the attachment, so an owner of an earlier version keeps
 // them.
+//
+// Invariant: a client that has opened the disk for writing, and has not closed it, has an unfenced record, or cannot
+// write before an operator declares that it has stopped (ResetWriters, or the readmission of its fenced holder), or the
+// attachment lacks `are_writers_recorded`. The content is replaced only if the second case applies to every client.
 
 #include "volume/block/commands.h"
 #include "volume/transaction.h"
@@ -14,8 +18,9 @@ Result<std::vector<Writer>> load_writers(Store& store, VolumeId volume);
 Status record_writer(Transaction& transaction, Writer writer);
 // As RemoveWriter.
 Status remove_writer(Transaction& transaction, const Writer& writer);
-// For a change of the holders. Fences the shared writers that it excludes, and removes the writers of fenced holders.
-Status exclude_writers(Transaction& transaction, const Attachment& attachment);
+// For a change of the holders. Fences the shared writers that it excludes, and removes the records of the holders that
+// it fences.
+Status exclude_writers(Transaction& transaction, const Attachment& previous, const Attachment& current);
 // As ResetWriters.
 Status reset_writers(Transaction& transaction);
 

@@ -1,7 +1,9 @@
 // A restore or a deletion needs evidence that no client uses the volume.
 
 #include "orchestrator/volume_requests.h"
+#include "replication/owner_transaction.h"
 #include "snapshot_fixture.h"
+#include "volume/block/snapshot_support.h"
 
 namespace fhv::snapshot {
 namespace {
@@ -150,7 +152,7 @@ TEST_F(UsageTest, ReaderWithoutAnEpochIsFencedByARestore) {
 TEST_F(UsageTest, UnrecordedWriterCountsUntilAReset) {
   const SnapshotInfo snapshot = create("s").value();
   send_attach({});
-  send_attach({.writer = block::Writer{}, .predates_gateway = true});
+  send_attach({.writer = block::Writer{}});
   ASSERT_EQ(get_outcome(restore("s")), "busy");
   const Restore unchecked{snapshot.name, snapshot.id};
   ASSERT_EQ(get_outcome(caller->run_task(execute_command(open_disk().get_root(), unchecked))), "fenced");
@@ -164,21 +166,56 @@ TEST_F(UsageTest, OwnerRefusesADeletionForAWriterThatAttachedAfterTheCheck) {
   EXPECT_EQ(get_outcome(delete_disk(/*is_forced=*/true)), "success");
 }
 
-TEST_F(UsageTest, UnrecordedWriterCountsUntilItsHolderIsFenced) {
+TEST_F(UsageTest, UnrecordedSharedWriterCountsAfterATakeAndARelease) {
+  send_attach({});
+  ASSERT_TRUE(caller->run_task(open_disk("h1").take_volume()));
+  ASSERT_TRUE(caller->run_task(open_disk().take_volume()));
+  EXPECT_EQ(get_outcome(delete_disk()), "busy");
+}
+
+TEST_F(UsageTest, UnrecordedWriterCountsAfterAnyChangeOfItsHolder) {
   send_attach({.holder = "h1"});
+  send_attach({.holder = "h1", .writer = block::Writer{}});
+  ASSERT_EQ(get_outcome(delete_disk()), "busy");
   ASSERT_TRUE(caller->run_task(open_disk("h2").share_volume()));
   ASSERT_TRUE(caller->run_task(open_disk("h2").take_volume()));
   ASSERT_EQ(get_outcome(delete_disk()), "busy");
   ASSERT_TRUE(caller->run_task(open_disk("h3").take_volume()));
+  ASSERT_EQ(get_outcome(delete_disk()), "busy");
+  ASSERT_TRUE(caller->run_task(open_disk().reset_writers()));
   EXPECT_EQ(get_outcome(delete_disk()), "success");
 }
 
-TEST_F(UsageTest, UnrecordedWriterCountsUntilTheGuestOfItsHolderWritesAgain) {
-  send_attach({.holder = "h1"});
-  send_attach({.holder = "h1", .writer = block::Writer{}});
-  ASSERT_EQ(get_outcome(delete_disk()), "busy");
-  send_attach({.holder = "h1", .writer = block::Writer{}, .predates_gateway = true});
-  EXPECT_EQ(get_outcome(delete_disk()), "success");
+TEST_F(UsageTest, ImportOfAnEarlierReleaseIsNoUnrecordedWriter) {
+  const auto check_attachment = [&](const block::Attachment& attachment) {
+    const PendingKeys pending;
+    OwnerTransaction transaction(cluster->get_host(members.owner.name).get_store(), members, &pending, kMiB);
+    transaction.put_value("attachment", encode(attachment));
+    transaction.put_value("attachment_restore", encode(std::uint64_t{2}));
+    return get_outcome(block::check_no_writers(transaction));
+  };
+  EXPECT_EQ(check_attachment({.epoch = 2}), "success");
+  EXPECT_EQ(check_attachment({.epoch = 3}), "fenced");
+  EXPECT_EQ(check_attachment({.epoch = 2, .holder = "h1"}), "fenced");
+}
+
+TEST_F(UsageTest, OwnerRefusesADeletionForAWriterWhoseRecordIsNotCommittedYet) {
+  const IoCall call{.command = encode(block::Command{block::RecordWriter{{.id = {1}, .is_process = true}}}),
+                    .is_mutation = true};
+  std::optional<bool> is_recorded;
+  caller->spawn([](VolumeClient& root, IoCall record, std::optional<bool>& result) -> Task<> {
+    result = (co_await root.execute(std::move(record))).has_value();
+  }(open_disk().get_root(), call, is_recorded));
+  cluster->network.block_link(members.mirror.name, members.owner.name);
+  cluster->simulator.run_for(20ms);
+  ASSERT_EQ(is_recorded, std::nullopt);
+  caller->spawn([](SimulatedNetwork& network, Configuration disk) -> Task<> {
+    co_await sleep_for(50ms);
+    network.unblock_link(disk.mirror.name, disk.owner.name);
+  }(cluster->network, members));
+  EXPECT_EQ(get_outcome(caller->run_task(delete_volume(get_transport(), "disk", "test"))), "busy");
+  EXPECT_EQ(is_recorded, true);
+  EXPECT_EQ(read_counters("disk"), Counters{1});
 }
 
 TEST_F(UsageTest, RestoreDoesNotQueueBehindAnother) {
