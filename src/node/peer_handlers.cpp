@@ -74,7 +74,13 @@ Task<Result<ExchangeReply>> handle_exchange(HandlerContext& context, ExchangeReq
     co_return std::unexpected(std::move(checked.error()));
   }
   Volume& volume = context.volumes.install(request.configuration);
-  co_return co_await volume.get_peers().handle_exchange(std::move(request));
+  const Member sender = request.sender;
+  const bool may_delete_copy = !request.sends_release_requests && request.action == Action::notify &&
+                               !is_copy(find_role(volume.get_configuration(), sender.id));
+  Result<ExchangeReply> reply = co_await volume.get_peers().handle_exchange(std::move(request));
+  if (reply && reply->is_complete && may_delete_copy)
+    reply->is_complete = (co_await context.scrubber.salvage_lost_ranges(volume, sender)).has_value();
+  co_return reply;
 }
 
 Task<Result<ReportCommitReply>> handle_report_commit(HandlerContext& context, ReportCommitRequest request) {

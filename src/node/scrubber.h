@@ -20,8 +20,10 @@ class Scrubber {
   // unavailable. The request does not survive a restart.
   void report_damage(VolumeId volume, const Address& start, const Address& end = {.space = Address::Space::end});
 
-  // Takes from the copies on `superseded` the sectors that this one has lost. A mirror that was backfilled in its place
-  // is also compared with the owner. Precondition: `volume` is an active and complete copy.
+  // Takes from the copies on `superseded` the sectors that this one has lost. Fails while a reported range is
+  // unverified. Precondition: `volume` is an active and complete copy.
+  Task<Status> salvage_lost_ranges(Volume& volume, Member superseded);
+  // The same, but a mirror that was backfilled in place of `superseded` is first compared with the owner.
   Task<Status> release_superseded_copy(Volume& volume, Member superseded);
 
  private:

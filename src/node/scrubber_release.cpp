@@ -25,7 +25,11 @@ Task<Status> Scrubber::release_superseded_copy(Volume& volume, Member superseded
   const Configuration& configuration = volume.get_configuration();
   if (volume.get_role() == Role::mirror && was_replaced_by_backfill(configuration, superseded))
     FHV_TRY(co_return, check_mirror(volume));
-  const auto pending_ranges = reported_ranges_.find(configuration.volume);
+  co_return co_await salvage_lost_ranges(volume, std::move(superseded));
+}
+
+Task<Status> Scrubber::salvage_lost_ranges(Volume& volume, Member superseded) {
+  const auto pending_ranges = reported_ranges_.find(volume.get_configuration().volume);
   if (pending_ranges == reported_ranges_.end()) co_return Status{};
   const std::vector<AddressRange> lost_ranges = list_lost_ranges(pending_ranges->second);
   const bool is_unverified = !std::ranges::all_of(pending_ranges->second | std::views::values, &PendingRange::is_lost);

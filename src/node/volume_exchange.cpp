@@ -29,7 +29,8 @@ ExchangeRequest VolumeExchange::make_exchange(const Member& peer, Action action)
           .sender = node_.self,
           .configuration = volume_.get_configuration(),
           .action = action,
-          .started_moves = volume_.get_record().started_moves};
+          .started_moves = volume_.get_record().started_moves,
+          .sends_release_requests = true};
 }
 
 Task<Result<ExchangeReply>> VolumeExchange::exchange(Member peer, ExchangeRequest request, Duration timeout) {

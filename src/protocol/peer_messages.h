@@ -72,6 +72,8 @@ struct ExchangeRequest {
   std::optional<Sequence> tail_after;  // Asks for some unapplied mutations after this one, up to the start sequence.
   std::optional<DetachingMove> detaching_move;  // For detach.
   std::vector<MoveId> started_moves;            // As in Record.
+  // Without it, the sender may delete a former copy on ExchangeReply::is_complete alone, as version 0.2.0 does.
+  bool sends_release_requests = false;
 };
 
 struct ReportCommitReply {

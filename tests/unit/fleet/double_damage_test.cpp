@@ -4,6 +4,7 @@
 #include "fleet/snapshots.h"
 #include "node/metadata.h"
 #include "orchestrator/summary.h"
+#include "protocol/peer_messages.h"
 
 namespace fhv {
 namespace {
@@ -143,6 +144,36 @@ TEST_F(DoubleDamage, NewMirrorIsCompletedFromADamagedOwnerAndTheReturningCopySup
   expect_original_content();
   EXPECT_EQ(get_view().damage, "");
   EXPECT_FALSE(has_data(configuration.mirror));
+}
+
+// Makes one node delete its former copy as version 0.2.0 does: once both copies answer that they are complete.
+struct ReleaseRequestRemover final : CallFilter {
+  Result<Bytes> filter_request(const ReceivedCall& call) override {
+    if (call.client_name != node_name) return call.body;
+    if (call.method == std::to_underlying(Method::release_copy)) return make_error(ErrorCode::unsupported, "unknown");
+    if (call.method != std::to_underlying(Method::exchange)) return call.body;
+    ExchangeRequest request = decode<ExchangeRequest>(call.body).value();
+    request.sends_release_requests = false;
+    return encode(request);
+  }
+  Result<Bytes> filter_reply(const ReceivedCall&, Result<Bytes> reply) override { return reply; }
+
+  std::string node_name;
+};
+
+TEST_F(DoubleDamage, ReturningCopyThatSendsNoReleaseRequestSuppliesTheLostBlock) {
+  damage_block(configuration.owner, 3);
+  stop_node(configuration.mirror);
+  const auto orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(10min);
+  ASSERT_NE(get_view().damage, "");
+  ReleaseRequestRemover filter;
+  filter.node_name = configuration.mirror.name;
+  cluster->network.set_call_filter(&filter);
+  start_node(configuration.mirror);
+  expect_original_content();
+  EXPECT_FALSE(has_data(configuration.mirror));
+  cluster->network.set_call_filter(nullptr);
 }
 
 TEST_F(DoubleDamage, NewMirrorRecordsALostBlockWhoseOlderVersionIsIntact) {
