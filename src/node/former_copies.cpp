@@ -14,6 +14,17 @@ bool may_have_been_copy(const Configuration& configuration, const std::string& n
   return history.size() >= kHistoryLimit || std::ranges::any_of(history, lists_copy);
 }
 
+// True if a disk that the configuration lists under `name` is neither retired nor the one that sent `status`, as when
+// the node runs on an empty mount point.
+bool is_listed_disk_missing(const Volume& volume, const std::string& name, const Result<VolumeStatus>& status) {
+  const Result<VolumeStatus> sender = status ? status : decode<VolumeStatus>(status.error().detail);
+  std::vector<Member> members = volume.get_configuration().backfill_sources;
+  members.push_back(volume.get_configuration().witness);
+  return std::ranges::any_of(members, [&](const Member& member) {
+    return member.name == name && !volume.get_node().is_banned(member.id) && (!sender || sender->node.id != member.id);
+  });
+}
+
 }  // namespace
 
 Task<Status> require_no_former_copy(Volume& volume) {
@@ -29,9 +40,10 @@ Task<Status> require_no_former_copy(Volume& volume) {
   }
   for (auto& [name, call] : calls) {
     const Result<VolumeStatus> status = co_await call;
-    if (status ? !status->has_data : status.error().code == ErrorCode::not_found) continue;
+    const bool is_empty = status ? !status->has_data : status.error().code == ErrorCode::not_found;
+    if (is_empty && !is_listed_disk_missing(volume, name, status)) continue;
     co_return make_error(ErrorCode::corrupt,
-                         "node {0} may have a sector that both copies have lost: keep it running, or run "
+                         "node {0} may have a sector that both copies have lost: keep it running on its disk, or run "
                          "'fhv node retire {0}' if its disk is dead",
                          name);
   }

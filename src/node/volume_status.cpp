@@ -6,6 +6,7 @@
 #include "node/proposer.h"
 #include "node/volume.h"
 #include "ownership/recorder.h"
+#include "replication/quarantine.h"
 
 namespace fhv {
 namespace {
@@ -41,15 +42,16 @@ LocalState Volume::get_state() const {
 VolumeStatus Volume::get_status(bool includes_history) const {
   const Configuration& current = get_configuration();
   const std::optional<Gap>& lost_range = backfill_.get_lost_range();
-  VolumeStatus status{.configuration = includes_history ? current : copy_without_history(current),
-                      .node = node_.self,
-                      .state = get_state(),
-                      .has_data = get_copy().get_last_sequence() > 0,
-                      .is_complete = is_copy(get_role()) && is_in_listed_boot() && is_complete(),
-                      .allocated_bytes = get_copy().allocated_bytes,
-                      .last_sequence = get_copy().get_last_sequence(),
-                      .move = destination_->get_move_status(),
-                      .lost_mutation_count = lost_range ? lost_range->through - lost_range->after : 0};
+  VolumeStatus status{
+      .configuration = includes_history ? current : copy_without_history(current),
+      .node = node_.self,
+      .state = get_state(),
+      .has_data = get_copy().get_last_sequence() > 0 || !list_quarantined_copies(node_.store, current.volume).empty(),
+      .is_complete = is_copy(get_role()) && is_in_listed_boot() && is_complete(),
+      .allocated_bytes = get_copy().allocated_bytes,
+      .last_sequence = get_copy().get_last_sequence(),
+      .move = destination_->get_move_status(),
+      .lost_mutation_count = lost_range ? lost_range->through - lost_range->after : 0};
   // A client uses start_sequence as the base of its writes (R11). Until a recorder has stored this generation, another
   // one can take its number and a lower start_sequence (R21), so the client gets 0, which precedes every write.
   if (!includes_history && !(owner_ && owner_->is_active()) && needs_recorder(current))

@@ -44,9 +44,9 @@ struct VolumeStatus {
   Configuration configuration;  // Without `history` and `ended_moves`, except where a request says otherwise.
   Member node;                  // The reporting node in its current boot.
   LocalState state = LocalState::superseded;
-  bool is_authoritative = false;    // Set only by a scan, after the mirror's confirmation (R15).
-  bool has_data = false;            // Also true for a seed and for a superseded copy that is not yet deleted.
-  bool is_complete = false;         // A copy of this generation with no gaps.
+  bool is_authoritative = false;  // Set only by a scan, after the mirror's confirmation (R15).
+  bool has_data = false;          // Also true for a seed, and for a superseded or quarantined copy until its deletion.
+  bool is_complete = false;       // A copy of this generation with no gaps.
   bool is_mirror_complete = false;  // Reported by the owner.
   std::uint64_t allocated_bytes = 0;
   Sequence last_sequence = 0;

@@ -1,6 +1,8 @@
 // A restore finishes despite a lost sector or a full node.
 
+#include "replication/quarantine.h"
 #include "snapshot_fixture.h"
+#include "support/function_filter.h"
 
 namespace fhv::snapshot {
 namespace {
@@ -58,6 +60,37 @@ TEST_F(BlockedRestore, WaitsForTheSectorOfAFormerCopyThatIsDown) {
   cluster->get_host(mirror.name).start();
   cluster->simulator.run_for(2min);
   EXPECT_EQ(read_text(open_disk(), 0, 3), "old");
+}
+
+TEST_F(BlockedRestore, WaitsForTheSectorOfAFormerCopyWhoseDiskIsNotMounted) {
+  const Member mirror = damage_owner_without_mirror();
+  SimulatedHost& host = cluster->get_host(mirror.name);
+  const StoreImage disk = host.get_image();
+  host.replace_disk({});
+  host.start();
+  expect_restore_to_wait_for(mirror);
+  host.crash(false);
+  host.replace_disk(disk);
+  host.start();
+  cluster->simulator.run_for(2min);
+  EXPECT_EQ(read_text(open_disk(), 0, 3), "old");
+}
+
+TEST_F(BlockedRestore, WaitsForTheSectorOfAQuarantinedCopy) {
+  const Member mirror = damage_owner_without_mirror();
+  SimulatedHost& host = cluster->get_host(mirror.name);
+  MemoryStore disk({}, host.get_image());
+  quarantine_copy(disk, get_shard(0).volume);
+  host.replace_disk(disk.get_image());
+  FunctionFilter filter;
+  filter.is_rejected = [&](const ReceivedCall& call) { return call.client_name == mirror.name; };
+  cluster->network.set_call_filter(&filter);
+  host.start();
+  expect_restore_to_wait_for(mirror);
+  filter.is_rejected = nullptr;
+  cluster->simulator.run_for(2min);
+  EXPECT_EQ(read_text(open_disk(), 0, 3), "old");
+  cluster->network.set_call_filter(nullptr);
 }
 
 TEST_F(BlockedRestore, GivesUpTheSectorOnceThatCopyIsRetired) {
