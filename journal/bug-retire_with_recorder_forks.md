@@ -10,9 +10,8 @@ three let the outdated copy serve too.
 **Cause:** The command inferred from the topology that a failover would have been recorded, but it cannot read the
 records of the nodes that it retires.
 
-**Fix:** A lone copy always needs `--powered-off`. The recorders remain as a second safeguard. They also cover a
-survivor that declares an earlier ballot after the scan, and is a lone copy only in that successor: the model shows this
-with `retired=2 no_recorder plain`.
+**Fix:** A lone copy always needs `--powered-off`. The recorders remain as a second safeguard. A survivor that is a lone copy
+only after the scan has [its own file](bug-late_lone_copy_forks.md).
 
 **Cost:** Every retirement that leaves a lone copy needs the flag.
 

@@ -10,14 +10,26 @@ SearchResult run_search(const std::string& text) {
 }
 
 TEST(Model, SmallBoundsHaveNoViolation) {
-  for (const char* bounds :
-       {"restarts=0 old_disk=0", "nodes=3 restarts=0 ballots=1", "generations=2 restarts=0 ballots=1",
-        "discards restarts=0 old_disk=0 data_losses=1 ballots=1",
-        "discards generations=2 restarts=0 old_disk=0 data_losses=2 ballots=1", "names nodes=5 restarts=0", "racks=2",
-        "racks=3", "racks=4", "revival nodes=4", "lineage generations=5 writes=2 replacements=5", "retired=2",
-        "retired=2 unresponsive generations=2", "retired=2 unresponsive unlisted generations=2", "retired=3 plain",
-        "retired=3 nodes=5 plain generations=2", "retired=2 nodes=3 no_recorder plain", "builders=1",
-        "builders=2 old_disk=0"}) {
+  for (const char* bounds : {"restarts=0 old_disk=0",
+                             "nodes=3 restarts=0 ballots=1",
+                             "generations=2 restarts=0 ballots=1",
+                             "discards restarts=0 old_disk=0 data_losses=1 ballots=1",
+                             "discards generations=2 restarts=0 old_disk=0 data_losses=2 ballots=1",
+                             "names nodes=5 restarts=0",
+                             "racks=2",
+                             "racks=3",
+                             "racks=4",
+                             "revival nodes=4",
+                             "lineage generations=5 writes=2 replacements=5",
+                             "retired=2",
+                             "retired=2 unresponsive generations=2",
+                             "retired=2 unresponsive unlisted generations=2",
+                             "retired=3 plain",
+                             "retired=3 nodes=5 plain generations=2",
+                             "retired=2 nodes=3 no_recorder plain",
+                             "retired=2 no_recorder plain",
+                             "builders=1",
+                             "builders=2 old_disk=0"}) {
     EXPECT_TRUE(run_search(bounds).is_exhaustive) << bounds;
   }
 }
@@ -96,6 +108,7 @@ const SwitchCase kSwitchCases[] = {
     {"registers_after_promise", "builders=1", Violation::name_owned_twice},
     {"ignores_proposals", "builders=2 old_disk=0", Violation::name_owned_twice},
     {"no_last_member_query", "retired=2 unresponsive unlisted generations=2", Violation::two_authoritative},
+    {"survivor_ignores_assertion", "retired=2 no_recorder plain", Violation::two_authoritative},
     {"only_operator_checks", "retired=2 unresponsive", Violation::two_authoritative},
 };
 

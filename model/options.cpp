@@ -83,6 +83,7 @@ const std::map<std::string, OptionField> kFields = {
     {"registers_after_promise", {&Options::registers_after_promise}},
     {"ignores_proposals", {&Options::ignores_proposals}},
     {"only_operator_checks", {&Options::only_operator_checks}},
+    {"survivor_ignores_assertion", {&Options::survivor_ignores_assertion}},
     {"plain", {&Options::is_plain_retirement}},
     {"unlisted", {&Options::has_unlisted_nodes}},
     {"no_last_member_query", {&Options::no_last_member_query}},

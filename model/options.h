@@ -81,6 +81,7 @@ struct Options {
   int registers_after_promise = 0;
   int ignores_proposals = 0;
   int only_operator_checks = 0;
+  int survivor_ignores_assertion = 0;
 };
 
 // `text` holds words of the form name=value, or name for name=1.

@@ -123,6 +123,8 @@ void RetirementProtocol::expand_survivor(int node) {
   const bool trusts_partial_scan =
       options_.trusts_partial_scan || options_.only_operator_checks || options_.has_unlisted_nodes;
   if (has_node(state_.unresponsive_nodes, node) || (state_.unresponsive_nodes != 0 && !trusts_partial_scan)) return;
+  // As wait_for_power_off_assertion in src/node/proposer_ballots.cpp.
+  if (options_.is_plain_retirement && !options_.survivor_ignores_assertion) return;
   const int number = state_.known_generation[node];
   const RetirementGeneration& generation = state_.generations[number];
   if (state_.forked_generation != 0 || !has_node(get_copies(generation), node) ||

@@ -140,7 +140,10 @@ Status check_lost_volumes(const Retirement& retirement, const RetirementAssertio
                       "partition: reconnect them, or accept its loss, stop them for good, and pass --powered-off",
                       volume.name);
   }
-  return {};
+  if (!retirement.may_omit_volumes) return {};
+  return make_error(ErrorCode::unreachable,
+                    "the name index cannot be read, so the unreachable nodes can be serving volumes that no other node "
+                    "reports: reconnect them, or accept that loss, stop them for good, and pass --powered-off");
 }
 
 // True if another volume, whose generation is known to be current, has the name of `configuration`.
@@ -188,7 +191,8 @@ Task<Result<Retirement>> plan_retirement(Transport& transport, const FleetView& 
                                          const std::set<std::string>& names, const RetirementAssertions& assertions,
                                          std::set<NodeId>& ids) {
   FHV_TRY(co_return, view.nodes.require_any_answer());
-  Retirement retirement{.missed_nodes = view.nodes.list_missing_names()};
+  Retirement retirement{.missed_nodes = view.nodes.list_missing_names(),
+                        .are_nodes_powered_off = assertions.are_nodes_powered_off};
   std::erase_if(retirement.missed_nodes, [&](const std::string& name) { return names.contains(name); });
   std::ranges::copy_if(names, std::back_inserter(retirement.vacant_names),
                        [&](const std::string& name) { return !view.nodes.get_status(name); });
@@ -335,7 +339,8 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
 Task<Status> commit_retirement(Transport& transport, const Retirement& retirement) {
   if (const Status informed = co_await inform_survivors(transport, retirement); !informed)
     co_return fail_after_ban(informed.error());
-  SetIntentRequest request{.vacant_names = retirement.vacant_names};
+  SetIntentRequest request{.vacant_names = retirement.vacant_names,
+                           .may_retired_nodes_run = !retirement.are_nodes_powered_off};
   (retirement.missed_nodes.empty() ? request.retired_nodes : request.excluded_nodes) = retirement.node_ids;
   const Status stored = require_answers(co_await set_intent(transport, retirement.survivors, std::move(request)));
   co_return stored ? stored : fail_after_ban(stored.error());

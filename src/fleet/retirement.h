@@ -37,6 +37,7 @@ struct Retirement {
   std::vector<std::string> unidentified_names;  // No node knows an id under these, so none is banned.
   bool may_omit_volumes = false;  // Without the name index, nothing shows a volume whose members are all retired.
   std::vector<std::pair<std::string, InformRequest>> deletions;  // With their receivers' names.
+  bool are_nodes_powered_off = false;                            // As in RetirementAssertions.
   Status assertion_check;                                        // In a dry run, the refusal for a missing assertion.
 };
 

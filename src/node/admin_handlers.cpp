@@ -40,6 +40,13 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   intent.is_drain_paused = request.is_drain_paused.value_or(intent.is_drain_paused);
   intent.drain_rate_limit = request.drain_rate_limit.value_or(intent.drain_rate_limit);
   raise_enabled_feature_level(node, request.enabled_feature_level);
+  for (const NodeId id : request.retired_nodes) {
+    if (!request.may_retired_nodes_run) {
+      std::erase(intent.possibly_running_nodes, id);
+    } else if (!node.is_retired(id)) {
+      add_node_ids(intent.possibly_running_nodes, {id});
+    }
+  }
   add_node_ids(intent.retired_nodes, request.retired_nodes);
   add_node_ids(intent.excluded_nodes, request.excluded_nodes);
   for (std::string& name : request.vacant_names) {

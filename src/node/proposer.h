@@ -57,6 +57,7 @@ class Proposer {
   Task<> collect_reply(Round& round, Member peer, ExchangeRequest request);
   void start_round(Round& round, Action action, const Ballot& ballot, const std::optional<Configuration>& successor);
   bool has_majority(const Round& round) const;
+  Task<> wait_for_power_off_assertion();
   Task<std::optional<Configuration>> choose_successor(const Round& round);
   Task<std::optional<RecoveryCandidate>> find_base_holder();
   Task<> run_accept_phase(Vote vote);

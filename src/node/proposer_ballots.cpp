@@ -100,6 +100,8 @@ Task<> Proposer::run_recovery_ballot() {
   }
   round.scope.cancel();
   if (!has_majority(round) || highest_ballot_ > ballot) co_return;
+  const bool is_alone = !round.copy_reply && !round.witness_reply;
+  if (is_alone) co_await wait_for_power_off_assertion();
 
   std::optional<Vote> highest_vote = volume_.get_record().vote;
   for (const std::optional<ExchangeReply>* reply : {&round.copy_reply, &round.witness_reply}) {
@@ -113,8 +115,24 @@ Task<> Proposer::run_recovery_ballot() {
     successor = co_await choose_successor(round);
   }
   // This follows the choice of a spare, so that it covers the inventory in which that was found.
-  if (successor && !round.copy_reply && !round.witness_reply) co_await confirm_last_member(volume_);
+  if (successor && is_alone) co_await confirm_last_member(volume_);
   if (successor) co_await run_accept_phase({ballot, std::move(*successor)});
+}
+
+// A ballot that ends after a retirement's scan can make this copy the last member, unknown to that command (R21).
+Task<> Proposer::wait_for_power_off_assertion() {
+  const std::vector<Member> peers = list_other_members();
+  const auto may_run = [&](const Member& peer) {
+    return std::ranges::count(node_.intent.possibly_running_nodes, peer.id) > 0;
+  };
+  // A claim is only cancelled.
+  while (volume_.get_configuration().generation > 0 && std::ranges::all_of(peers, may_run)) {
+    log_message(LogLevel::warning,
+                "volume '{0}': the retired {1} and {2} can be serving it: stop them for good, and run "
+                "'fhv node retire {1} {2} --powered-off'",
+                volume_.get_name(), peers.front().name, peers.back().name);
+    co_await node_.intent_changed.wait();
+  }
 }
 
 Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round) {

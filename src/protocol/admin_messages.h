@@ -32,6 +32,7 @@ struct SetIntentRequest {
   std::vector<std::string> receiver_names;  // Unless empty, any other node refuses with `wrong_node`.
   std::vector<std::string> added_draining_peers;
   std::vector<std::string> removed_draining_peers;
+  bool may_retired_nodes_run = false;  // The operator has not asserted that `retired_nodes` are powered off.
 };
 
 // Selects the records with the lowest ids from `first_volume` on.

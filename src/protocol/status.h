@@ -78,6 +78,8 @@ struct NodeIntent {
   // these, but no member continues alone (R21).
   std::vector<NodeId> excluded_nodes;
   std::vector<std::string> draining_peers;  // Unresponsive nodes, which cannot store their own `is_draining`.
+  // Those of `retired_nodes` that the operator has not asserted to be powered off. No copy continues without two (R21).
+  std::vector<NodeId> possibly_running_nodes;
 };
 
 // The copies on one node whose other copies are in `rack`.

@@ -128,11 +128,13 @@ def test_unresponsive_members_make_volume_unknown_until_they_are_retired(create_
 
 
 def test_retire_prints_its_warning_on_a_separate_line(cluster):
-    cluster.run("node", "cordon", "n3")  # As the witness, it would report the volume, which needs --powered-off.
+    cluster.run("node", "cordon", "n3")  # As the witness, it would report the volume.
     cluster.create_volume("disk", owner="n0", mirror="n1")
     for name in ("n0", "n1", "n2"):
         cluster.kill(name)
-    assert "\nThe name index cannot be read" in cluster.run("node", "retire", "n0", "n1", "n2").stdout
+    command = ("node", "retire", "n0", "n1", "n2")
+    assert "--powered-off" in cluster.run(*command, expected_status=1).stderr
+    assert "\nThe name index cannot be read" in cluster.run(*command, "--powered-off").stdout
 
 
 def test_retire_does_not_count_an_erased_copy_as_a_survivor(cluster):

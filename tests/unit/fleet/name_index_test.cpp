@@ -51,7 +51,8 @@ class NameIndex : public SimulatedFleet {
   }
 
   Status retire_nodes(std::vector<std::string> names) {
-    const Result<Retirement> retirement = caller->run_task(prepare_retirement(get_transport(), names, false));
+    const Result<Retirement> retirement =
+        caller->run_task(prepare_retirement(get_transport(), names, false, {.are_nodes_powered_off = true}));
     return retirement ? caller->run_task(commit_retirement(get_transport(), *retirement))
                       : std::unexpected(retirement.error());
   }

@@ -3,6 +3,8 @@
 #include "fleet/move.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/names.h"
+#include "ownership/successor.h"
+#include "protocol/peer_messages.h"
 #include "stale_inventory_fixture.h"
 
 namespace fhv {
@@ -233,6 +235,36 @@ TEST_F(RetirementEvidence, VolumeThatNoNodeReportsIsProtectedAndListed) {
   expect_refusal({"n0", "n1", "n2"}, {}, "--powered-off");
 
   EXPECT_EQ(retire_nodes({"n0", "n1", "n2"}, kPoweredOff).value().volumes.at(0).name, "v0");
+}
+
+TEST_F(RetirementEvidence, UnreadableNameIndexIsNoEvidenceAgainstAnUnreportedVolume) {
+  grow_fleet(9);
+  stop_nodes(list_members());
+
+  expect_refusal({"n0", "n1", "n2"}, {}, "--powered-off");
+
+  EXPECT_TRUE(scan().nodes.get_status("n3").value().intent.banned_nodes.empty());
+  EXPECT_TRUE(retire_nodes({"n0", "n1", "n2"}, kPoweredOff).value().may_omit_volumes);
+}
+
+TEST_F(RetirementEvidence, CopyThatBecomesTheLastMemberAfterTheScanWaitsForTheAssertion) {
+  grow_fleet(9);
+  extend_name_index();
+  const Record record{caller->run_task(fetch_history(get_transport(), scan().volumes.begin()->second)).value()};
+  const Sequence last_sequence = cluster->get_host("n0").get_image().get_copy(configuration.volume).state.applied;
+  Configuration successor = draft_successor(record, last_sequence);
+  successor.mirror = cluster->get_host("n3").get_member().value();
+  successor.witness = cluster->get_host("n4").get_member().value();
+  finish_successor(successor, {Cause::failover});
+  stop_nodes({successor.mirror, successor.witness});
+  const Retirement retirement = caller->run_task(prepare_retirement(get_transport(), {"n3", "n4"}, false)).value();
+
+  ASSERT_TRUE(caller->call_node("n0", ExchangeRequest{successor.owner.id, configuration.mirror, successor}));
+  ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
+
+  EXPECT_EQ(settle_first_node().generation, successor.generation);
+  ASSERT_TRUE(retire_nodes({"n3", "n4"}, kPoweredOff));
+  EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
 }
 
 TEST_F(RetirementEvidence, NameOnUnresponsiveUnlistedNodesIsNotReleased) {
