@@ -12,8 +12,7 @@ destination did not check its cordon before the handoff.
 
 **Fix:** `check_erasable` requires each drained node's own count of incoming moves to be 0, which also covers nodes of
 earlier versions. A cordoned destination aborts its move instead of requesting the handoff, and refuses the prepare; one in
-maintenance postpones the handoff. A spare or a new witness stores nothing before the vote that names it, so a vote that
-is delayed across the whole drain can still give the node a role, which an orchestrator then drains again.
+maintenance postpones the handoff. A spare or a new witness has [its own file](bug-late_vote_names_drained_node.md).
 
 **Cost:** The drain of a running node that cannot reach the owner of an incoming move exits 1 after 30 s, until the path
 works or the node is stopped.

@@ -22,7 +22,7 @@ constexpr std::size_t kMaxRunningInformCount = 64;
 bool holds_role(const VolumeView& volume, const std::set<std::string>& node_names) {
   const Configuration& configuration = volume.configuration;
   return node_names.contains(configuration.owner.name) || node_names.contains(configuration.mirror.name) ||
-         node_names.contains(configuration.witness.name) ||
+         node_names.contains(configuration.witness.name) || node_names.contains(volume.proposed_witness_name) ||
          (volume.move && (node_names.contains(volume.move->plan.destination_name) ||
                           node_names.contains(volume.move->plan.source_name)));
 }

@@ -123,7 +123,9 @@ VolumeView resolve_volume(const Configuration& latest, const std::vector<VolumeS
   if (volume.state == VolumeState::unknown) volume.needed_nodes = list_needed_nodes(answers);
   volume.move = select_move(latest, reports);
   volume.is_witness_confirmed = witness.report != nullptr;
-  if (owner.report != nullptr) volume.lost_mutation_count = owner.report->lost_mutation_count;
+  if (owner.report == nullptr) return volume;
+  volume.lost_mutation_count = owner.report->lost_mutation_count;
+  volume.proposed_witness_name = owner.report->proposed_witness_name;
   return volume;
 }
 

@@ -44,6 +44,7 @@ struct VolumeView {
   std::uint64_t lost_mutation_count = 0;  // As the owner reports it.
   std::vector<Interruption> interruptions;  // As its recent owners report them, by generation.
   std::string damage;                       // As the owner reports it, or else the mirror.
+  std::string proposed_witness_name;        // As the owner reports it.
 };
 
 class NodeTable {

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "node/proposer.h"
+#include "node/spare.h"
 
 namespace fhv {
 namespace {
@@ -21,6 +22,7 @@ Task<> GenerationChanger::run_operation(Task<Status> operation, Future<Status> r
   is_operation_running_ = true;
   result.set_value(co_await operation);
   is_operation_running_ = false;
+  proposed_witness_name_.clear();
   volume_.get_change_signal().notify_all();
   update_witness_boot();
 }
@@ -91,6 +93,9 @@ Task<Result<Member>> GenerationChanger::resolve_witness(std::string node_name) {
     co_return volume_.refuse(ErrorCode::wrong_state, "the disk of new witness {} has not completed a write for {} ms",
                              node_name, reply->sync_stall_ms);
   }
+  proposed_witness_name_ = std::move(node_name);
+  if (Status reserved = co_await reserve_role(volume_, reply->node); !reserved)
+    co_return volume_.attach_status(std::move(reserved.error()));
   co_return reply->node;
 }
 

@@ -27,8 +27,10 @@ class GenerationChanger {
   // Detaches, and records that in both copies, so that it outlasts a failover. `on_recorded` is called once this
   // node's record has changed.
   Task<Status> run_detach(std::optional<DetachingMove> move, std::function<void()> on_recorded = {});
-  // Yields the current identity of node `node_name`, if it can become a witness.
+  // Yields the current identity of node `node_name`, if it can become a witness. Precondition: an operation is running.
   Task<Result<Member>> resolve_witness(std::string node_name);
+  // The node that the running operation has resolved, or "". Its drain waits for that operation.
+  const std::string& get_proposed_witness_name() const { return proposed_witness_name_; }
   Provenance make_provenance(Cause cause, std::string initiator = {}) const;
 
   void observe_witness(const Member& witness);
@@ -43,6 +45,7 @@ class GenerationChanger {
   OwnerPipeline& pipeline_;
   Member witness_;  // In its latest known boot.
   bool is_operation_running_ = false;
+  std::string proposed_witness_name_;
 };
 
 }  // namespace fhv

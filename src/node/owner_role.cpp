@@ -45,6 +45,7 @@ void OwnerRole::start() {
 void OwnerRole::describe(VolumeStatus& status) const {
   status.is_mirror_complete = pipeline_->is_mirror_complete();
   status.written_bytes = pipeline_->get_written_bytes();
+  status.proposed_witness_name = changer_.get_proposed_witness_name();
   if (const OutgoingMove* move = moves_.get_move()) status.move = move->status;
   snapshot_work_.describe_blocked_restore(status);
 }

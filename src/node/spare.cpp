@@ -1,5 +1,6 @@
 #include "node/spare.h"
 
+#include "ownership/feature_level.h"
 #include "placement/placement.h"
 #include "protocol/admin_messages.h"
 
@@ -9,6 +10,7 @@ namespace {
 constexpr Duration kSpareQueryTimeout = 500ms;
 // A failover waits only this long for a better spare than the first.
 constexpr Duration kAlternativeWaitLimit = 20ms;
+constexpr Duration kReservationTimeout = 2s;
 constexpr std::size_t kSpareCandidateCount = 8;
 
 struct Sample {
@@ -56,6 +58,13 @@ const Candidate* choose_spare(Placement& placement, PlacementRequest request, co
   return placement.choose_node(request);
 }
 
+// The configuration does not show snapshots, but an earlier version cannot decode the streams of a volume that had one.
+bool supports_volume(NodeContext& node, const Configuration& current, const NodeStatus& candidate) {
+  const bool had_snapshot = node.store.get_copy(current.volume).snapshots.stamp != 0;
+  return candidate.feature_level >=
+         (had_snapshot ? FeatureLevel::snapshots : get_required_feature_level(current.properties));
+}
+
 }  // namespace
 
 Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current, bool may_use_headroom) {
@@ -79,6 +88,7 @@ Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current,
     Result<NodeStatus> status = co_await Transport::decode_reply<NodeStatus>(queries[index]);
     if (!status || node.is_banned(status->node.id) || find_role(current, status->node.id) != Role::none) continue;
     if (status->node.name != nodes[index].entry.name) continue;  // Another node has that address now.
+    if (!supports_volume(node, current, *status)) continue;
     nodes[index].status = std::move(*status);
     Placement placement(nodes);
     if (const Candidate* best = choose_spare(placement, request, current.witness)) {
@@ -87,6 +97,25 @@ Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current,
     }
   }
   co_return spare;
+}
+
+Task<Status> reserve_role(Volume& volume, Member candidate) {
+  NodeContext& node = volume.get_node();
+  const auto refuse = [&](ErrorCode code, std::string_view reason) {
+    return make_error(code, "node {} cannot become a member of volume '{}': {}", candidate.name, volume.get_name(),
+                      reason);
+  };
+  if (const Result<ExchangeReply> stored = co_await volume.get_peers().notify_peer(candidate); !stored)
+    co_return refuse(ErrorCode::unreachable, stored.error().message);
+  const Result<NodeStatus> status =
+      co_await node.transport.call(candidate.name, GetNodeRequest{}, {.timeout = kReservationTimeout});
+  if (!status) co_return refuse(ErrorCode::unreachable, status.error().message);
+  if (status->node != candidate) co_return refuse(ErrorCode::unreachable, "it has restarted");
+  const NodeIntent& intent = status->intent;
+  if (intent.is_cordoned || intent.is_draining) co_return refuse(ErrorCode::wrong_state, "it is cordoned");
+  if (!supports_volume(node, volume.get_configuration(), *status))
+    co_return refuse(ErrorCode::wrong_state, "its version lacks a feature that the volume uses; upgrade it");
+  co_return Status();
 }
 
 }  // namespace fhv

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/node_context.h"
+#include "node/volume.h"
 
 namespace fhv {
 
@@ -8,5 +8,10 @@ namespace fhv {
 // random ones, from the farthest racks. It may be on the witness's host if no other qualifies. With `may_use_headroom`,
 // for a volume that cannot serve otherwise, the copy only has to fit.
 Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current, bool may_use_headroom = false);
+
+// For a task of the volume, before it proposes a successor with the new member `candidate`. Stores the configuration on
+// that node, and then fails if it is cordoned or too old for the volume. So a drain either makes this fail, or finds
+// the record, and waits until the volume is redundant.
+Task<Status> reserve_role(Volume& volume, Member candidate);
 
 }  // namespace fhv

@@ -59,6 +59,7 @@ struct VolumeStatus {
   std::vector<NodeId> banned_nodes;         // As in NodeIntent. Set only for a LocateRequest, like may_lack_records.
   std::string damage;  // What the scrub could not repair in this node's copy, for an operator. Empty if nothing.
   std::vector<MoveId> started_moves;  // As in Record. Set only together with the history.
+  std::string proposed_witness_name;  // Reported by the owner, while its operation may give that node the role.
 };
 
 // Operator intent, stored on the node that it concerns.

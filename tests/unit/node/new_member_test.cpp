@@ -1,0 +1,102 @@
+// A node becomes a spare mirror or a new witness only if its drain notices that, and its version supports the volume.
+
+#include "fleet/erasure.h"
+#include "fleet/snapshots.h"
+#include "protocol/peer_messages.h"
+#include "volume_fixture.h"
+
+namespace fhv {
+namespace {
+
+class NewMember : public VolumeFixture {
+ protected:
+  static bool is_status_query_of_n3(const ReceivedCall& call) {
+    return call.method == std::to_underlying(Method::get_node) && call.client_name == "n0" && call.server_name == "n3";
+  }
+
+  void cordon_nodes(std::initializer_list<const char*> names) {
+    for (const char* name : names) set_node_intent(name, {.is_cordoned = true});
+  }
+
+  void expect_drain_of_n3_to_wait() {
+    set_node_intent("n3", {.is_cordoned = true, .is_draining = true});
+    const FleetView view = caller->run_task(scan_fleet(get_transport(), {.proves_absence = true}));
+    ASSERT_EQ(view.volumes.at(volume_id).configuration.generation, 1);
+    EXPECT_TRUE(depends_on_nodes(view, view.volumes.at(volume_id), {"n3"}));
+    EXPECT_FALSE(depends_on_nodes(view, view.volumes.at(volume_id), {"n4"}));
+  }
+
+  Task<> attempt_write() { co_await access_volumes(true); }
+
+  Task<> replace_witness() {
+    const VerbRequest request{
+        .target = {volume_id, get_node("n0").id, 1}, .verb = Verb::replace_witness, .node_name = "n3"};
+    witness_result = co_await get_transport().call("n0", request);
+  }
+
+  void create_snapshot_and_downgrade_n3() {
+    ASSERT_TRUE(caller->run_task(snapshot::create_snapshot(get_transport(), {"v0", "s"})));
+    filter.rewrite_reply = [](const ReceivedCall& call, const Bytes& reply) {
+      if (!is_status_query_of_n3(call)) return reply;
+      NodeStatus status = decode<NodeStatus>(reply).value();
+      status.feature_level = FeatureLevel::base;
+      return encode(status);
+    };
+  }
+
+  Result<VolumeStatus> witness_result;
+};
+
+TEST_F(NewMember, DrainOfASpareWaitsForADelayedVote) {
+  cordon_nodes({"n2", "n4", "n5"});
+  filter.is_rejected = [](const ReceivedCall& call) {
+    return call.method == std::to_underlying(Method::exchange) &&
+           decode<ExchangeRequest>(call.body).value().action == Action::accept;
+  };
+  stop_node("n1");
+  caller->spawn(attempt_write());
+  run_for(5s);
+
+  expect_drain_of_n3_to_wait();
+
+  filter.is_rejected = nullptr;
+  run_for(5s);
+  EXPECT_EQ(format_members(), "n0 n3 n2");
+}
+
+TEST_F(NewMember, DrainOfANewWitnessWaitsForItsDelayedAnswer) {
+  bool has_answered = false;
+  filter.rewrite_reply = [&](const ReceivedCall& call, const Bytes& reply) {
+    if (is_status_query_of_n3(call) && !std::exchange(has_answered, true)) cluster->network.block_link("n3", "n0");
+    return reply;
+  };
+  caller->spawn(replace_witness());
+  ASSERT_TRUE(cluster->simulator.run_until([&] { return has_answered; }, 1s));
+
+  expect_drain_of_n3_to_wait();
+
+  filter.rewrite_reply = nullptr;
+  cluster->network.unblock_link("n3", "n0");
+  run_for(5s);
+  EXPECT_EQ(format_members(), "n0 n1 n3");
+}
+
+TEST_F(NewMember, EarlierVersionDoesNotBecomeTheWitnessOfAVolumeWithSnapshots) {
+  create_snapshot_and_downgrade_n3();
+  caller->spawn(replace_witness());
+  run_for(5s);
+  ASSERT_FALSE(witness_result);
+  EXPECT_TRUE(witness_result.error().message.contains("upgrade it")) << witness_result.error().message;
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
+TEST_F(NewMember, EarlierVersionDoesNotBecomeTheMirrorOfAVolumeWithSnapshots) {
+  create_snapshot_and_downgrade_n3();
+  cordon_nodes({"n2", "n4", "n5"});
+  stop_node("n1");
+  EXPECT_TRUE(write_data());
+  EXPECT_EQ(format_members(), "n0 n2 n1");
+}
+
+}  // namespace
+}  // namespace fhv
