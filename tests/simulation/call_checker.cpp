@@ -11,6 +11,9 @@ Request decode_request(const ReceivedCall& call) {
   return decode<Request>(call.body).value();
 }
 
+VolumeId get_volume(const ExchangeRequest& request) { return request.configuration.volume; }
+VolumeId get_volume(const auto& request) { return request.target.volume; }
+
 }  // namespace
 
 CallChecker::CallChecker(SimulatedCluster& cluster, Oracle& oracle, Report& report)
@@ -23,38 +26,45 @@ ReplyObserver CallChecker::observe_call(const ReceivedCall& call) {
   const SimulatedHost& host = cluster_.get_host(call.server_name);
   if (host.is_crashing()) return nullptr;
   ReplyObserver check;
+  VolumeId volume;
+  const auto observe_request =
+      [&]<typename Request>(ReplyObserver (CallChecker::*observe)(const SimulatedHost&, const Request&)) {
+        const auto request = decode_request<Request>(call);
+        volume = get_volume(request);
+        if (oracle_.is_observed(volume)) check = (this->*observe)(host, request);
+      };
   switch (static_cast<Method>(call.method)) {
     case Method::io:
-      check = observe_io(host, decode_request<IoRequest>(call));
+      observe_request(&CallChecker::observe_io);
       break;
     case Method::verb:
-      check = observe_verb(host, decode_request<VerbRequest>(call));
+      observe_request(&CallChecker::observe_verb);
       break;
     case Method::scan:
       check = observe_scan(host);
       break;
     case Method::exchange:
-      check = observe_exchange(host, decode_request<ExchangeRequest>(call));
+      observe_request(&CallChecker::observe_exchange);
       break;
     case Method::start_generation: {
       const Configuration started = decode_request<StartGenerationRequest>(call).configuration;
-      oracle_.extend_history(started.volume, started.start_sequence);
+      if (oracle_.is_observed(started.volume)) oracle_.extend_history(started.volume, started.start_sequence);
       break;
     }
     case Method::subscribe:
       check = observe_subscription(decode_request<SubscribeRequest>(call));
       break;
     case Method::forward:
-      check = observe_forward(host, decode_request<ForwardRequest>(call));
+      observe_request(&CallChecker::observe_forward);
       break;
     default:
       break;
   }
   if (!check && !is_log_enabled(LogLevel::debug)) return nullptr;
-  return [&host, check = std::move(check), client_name = call.client_name,
+  return [this, &host, volume, check = std::move(check), client_name = call.client_name,
           method = call.method](const Result<Bytes>& reply) {
     if (!reply) log_message(LogLevel::debug, "method {} from {} fails: {}", method, client_name, reply.error().message);
-    if (check && !host.is_crashing()) check(reply);
+    if (check && !host.is_crashing() && oracle_.is_observed(volume)) check(reply);
   };
 }
 
@@ -169,7 +179,9 @@ ReplyObserver CallChecker::observe_subscription(const SubscribeRequest& request)
 // P4, as a scan reports it.
 ReplyObserver CallChecker::observe_scan(const SimulatedHost& host) {
   std::map<VolumeId, Generation> generations;
-  for (const auto& [id, history] : oracle_.get_volumes()) generations[id] = history.get_latest().generation;
+  for (const auto& [id, history] : oracle_.get_volumes()) {
+    if (!history.is_unobserved) generations[id] = history.get_latest().generation;
+  }
   return [this, &host, generations = std::move(generations)](const Result<Bytes>& reply) mutable {
     if (!reply) return;
     const ScanReply scan = decode<ScanReply>(*reply).value();

@@ -34,11 +34,7 @@ std::vector<Link> block_links_gradually(SimulatedCluster& cluster, const std::ve
   return links;
 }
 
-// The retired nodes may choose generations of their own, as long as none serves beside the survivor's.
-void start_load_without_oracle(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle,
-                               Workload& workload) {
-  oracle.is_suspended = true;
-  cluster.network.set_call_observer(nullptr);
+void start_load(SimulatedCluster& cluster, const Scenario& scenario, Workload& workload) {
   for (std::size_t index = 0; index < scenario.client_count; ++index) workload.restart_client(index);
   cluster.simulator.run_for(scenario.think_time);
 }
@@ -75,7 +71,7 @@ void check_frozen_retirement(SimulatedCluster& cluster, const Scenario& scenario
   const Configuration latest = random.draw_element(oracle.get_volumes()).second.get_latest();
   const std::vector pair{random.draw_chance(0.7) ? latest.owner.name : latest.mirror.name, latest.witness.name};
   log_message(LogLevel::info, "PHASE retirement of the running {} and {}", pair.front(), pair.back());
-  start_load_without_oracle(cluster, scenario, oracle, workload);
+  start_load(cluster, scenario, workload);
 
   const bool is_frozen = random.draw_chance(0.5);
   const bool freezes_first = is_frozen && random.draw_chance(0.5);
@@ -87,6 +83,7 @@ void check_frozen_retirement(SimulatedCluster& cluster, const Scenario& scenario
   if (is_frozen && !freezes_first) freeze_pair();
 
   // The assertion is false: the pair does run, so the recorders alone must prevent a fork.
+  oracle.exempt_volumes_of_pair(pair);
   const Result<Retirement> retirement = run_retirement(cluster, pair, /*makes_assertions=*/true);
   if (!retirement) return report.record_violation("retire fails: {}", retirement.error().message);
   std::set<VolumeId> lost_volumes;
@@ -122,7 +119,7 @@ void check_plain_retirement(SimulatedCluster& cluster, const Scenario& scenario,
     if (!has_copy_on(latest, name) && name != latest.witness.name && random.draw_chance(0.4)) names.push_back(name);
   }
   log_message(LogLevel::info, "PHASE plain retirement of the running {}", fmt::join(names, ", "));
-  start_load_without_oracle(cluster, scenario, oracle, workload);
+  start_load(cluster, scenario, workload);
   const std::vector<Link> links = block_links_gradually(cluster, names);
   random.run_for(random.draw_duration(100ms, 10s));
 

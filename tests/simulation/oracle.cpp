@@ -154,8 +154,19 @@ std::size_t Oracle::count_deletion_records(VolumeId volume) {
   });
 }
 
+bool Oracle::lists_exempt_pair(const Configuration& configuration) const {
+  return !exempt_pair_.empty() && std::ranges::all_of(exempt_pair_, [&](const std::string& name) {
+    return has_copy_on(configuration, name) || configuration.witness.name == name;
+  });
+}
+
+void Oracle::exempt_volumes_of_pair(std::vector<std::string> names) {
+  exempt_pair_ = std::move(names);
+  for (auto& [id, history] : volumes_) history.is_unobserved = lists_exempt_pair(history.get_latest());
+}
+
 void Oracle::observe_record(SimulatedHost& host, VolumeId volume) {
-  if (is_suspended) return;
+  if (!is_observed(volume)) return;
   const auto record = find_record(host, volume);
   if (is_log_enabled(LogLevel::debug)) {
     const CopyState& copy = host.get_image().get_copy(volume).state;
@@ -168,6 +179,7 @@ void Oracle::observe_record(SimulatedHost& host, VolumeId volume) {
   }
   observe_configuration(volumes_[volume], record->configuration);
   check_authority(volume);
+  volumes_[volume].is_unobserved = lists_exempt_pair(volumes_[volume].get_latest());
   if (record_listener) record_listener(host, volume);
 }
 
@@ -259,7 +271,7 @@ void Oracle::check_authority(VolumeId volume) {
 }
 
 void Oracle::observe_apply(const SimulatedHost& host, VolumeId volume, const Mutation& mutation) {
-  if (is_suspended) return;
+  if (!is_observed(volume)) return;
   VolumeHistory& history = volumes_[volume];
   const Sequence sequence = mutation.sequence;
   const std::size_t hash = hash_mutation(mutation);
@@ -291,7 +303,7 @@ void Oracle::extend_history(VolumeId volume, Sequence through) {
 }
 
 void Oracle::observe_durable_copy(const SimulatedHost& host, VolumeId volume) {
-  if (is_suspended) return;
+  if (!is_observed(volume)) return;
   const auto record = find_durable_record(host, volume);
   if (!record) return;
   VolumeHistory& history = volumes_[volume];
@@ -312,7 +324,7 @@ void Oracle::observe_durable_copy(const SimulatedHost& host, VolumeId volume) {
 
 // R6: while a node is listed as a backfill source, its data stays until both copies have been complete.
 void Oracle::check_drop(const SimulatedHost& host, VolumeId volume) {
-  if (is_suspended || !volumes_.contains(volume)) return;  // A quarantined copy has an id of its own.
+  if (!is_observed(volume) || !volumes_.contains(volume)) return;  // A quarantined copy has an id of its own.
   VolumeHistory& history = volumes_[volume];
   const std::optional<Member> member = host.get_member();
   if (!member || host.get_image().get_copy(volume).state.get_last_sequence() == 0 || !history.is_live() ||

@@ -25,6 +25,7 @@ struct VolumeHistory {
   std::map<Generation, std::optional<DetachingMove>> offline_moves;  // The last that each owner admitted.
   std::set<MoveId> aborted_moves;                                    // Named by a successful abort verb.
   bool is_loss_accepted = false;                                     // The copies then no longer match the history.
+  bool is_unobserved = false;                                        // See Oracle::exempt_volumes_of_pair.
   bool may_branch = false;  // Sequences can be reused, so the copies are only compared with each other.
 
   const Configuration& get_latest() const { return configurations.rbegin()->second; }
@@ -43,13 +44,16 @@ class Oracle {
   // Both return nullptr if the host has no record of `volume`.
   std::shared_ptr<const Record> find_record(const SimulatedHost& host, VolumeId volume);
   std::shared_ptr<const Record> find_durable_record(const SimulatedHost& host, VolumeId volume);
+  // For two running nodes that are retired by a false assertion. They may choose generations whose numbers the survivor
+  // reuses, so this ends the checks of each volume that has, or gets, both as members.
+  void exempt_volumes_of_pair(std::vector<std::string> names);
+  bool is_observed(VolumeId volume) const { return !volumes_.contains(volume) || !volumes_.at(volume).is_unobserved; }
   std::size_t count_deletion_records(VolumeId volume);  // The durable ones.
   // Checks the copy on `host` against the history, if it has no gaps and has applied all of it.
   void check_content(const SimulatedHost& host, VolumeId volume);
   // Moves the undecided mutations up to `through` into the history, because an owner holds them and is about to serve.
   void extend_history(VolumeId volume, Sequence through);
 
-  bool is_suspended = false;                    // Ends all observation of the stores.
   const SimulatedHost* damaged_host = nullptr;  // From a loss of durable state until redundancy is restored.
   // Called in the host's process, after the checks.
   std::function<void(SimulatedHost&, VolumeId)> record_listener;
@@ -60,6 +64,7 @@ class Oracle {
   class HostObserver;
 
   std::shared_ptr<const Record> decode_record(const StoreImage& image, VolumeId volume);
+  bool lists_exempt_pair(const Configuration& configuration) const;
   void observe_record(SimulatedHost& host, VolumeId volume);
   void observe_configuration(VolumeHistory& history, const Configuration& configuration);
   void observe_apply(const SimulatedHost& host, VolumeId volume, const Mutation& mutation);
@@ -73,6 +78,7 @@ class Oracle {
   SimulatedCluster& cluster_;
   Report& report_;
   std::map<VolumeId, VolumeHistory> volumes_;
+  std::vector<std::string> exempt_pair_;
   std::map<std::pair<const StoreImage*, VolumeId>, std::pair<Bytes, std::shared_ptr<const Record>>> decoded_records_;
   std::vector<std::unique_ptr<HostObserver>> observers_;
 };
