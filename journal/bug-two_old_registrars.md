@@ -4,7 +4,8 @@
 
 **Found by:** review of the name index.
 
-**Symptom:** Not shown on a running system. It needs a name that only eight of 14 registrars stored, two of those rolled
+**Symptom:** Two volumes have one name. With four hosts, that takes two rollbacks, one registrar that missed the creation
+and one that is down. With 14 or more, it needs a name that only eight of 14 registrars stored, two of those rolled
 back, and the other six and every node with a record of the volume unresponsive, all before the next rebuild.
 
 **Cause:** Two quorums of eight share only two registrars.
@@ -17,4 +18,5 @@ limit.
 
 **Cost:** None.
 
-**Test:** `NameIndex.RegistrarWithAnOldDiskDoesNotCompleteAMajority` covers the promised case.
+**Test:** `two_old_registrars.py` in `tests/known_bugs` shows it.
+`NameIndex.RegistrarWithAnOldDiskDoesNotCompleteAMajority` covers the promised case.
