@@ -134,9 +134,9 @@ Status check_assertions(const FleetView& view, const NameRoster& roster, bool ha
 Status check_lost_volumes(const Retirement& retirement, const RetirementAssertions& assertions) {
   if (assertions.are_nodes_powered_off) return {};
   for (const AffectedVolume& volume : retirement.volumes) {
-    if (!volume.surviving_copies.empty()) continue;
+    if (!volume.surviving_copies.empty() && !volume.may_lose_backfill) continue;
     return make_error(ErrorCode::unreachable,
-                      "no copy of volume '{}' would survive, but its copies can be serving it unnoticed behind a "
+                      "no complete copy of volume '{}' is known to survive, but its copies may only be behind a "
                       "partition: reconnect them, or accept its loss, stop them for good, and pass --powered-off",
                       volume.name);
   }

@@ -6,6 +6,7 @@
 #include "ownership/successor.h"
 #include "protocol/peer_messages.h"
 #include "stale_inventory_fixture.h"
+#include "support/function_filter.h"
 
 namespace fhv {
 namespace {
@@ -109,6 +110,8 @@ class RetirementEvidence : public StaleInventoryFixture {
     const FleetView view = scan();
     return list_live_volumes(view).size();
   }
+
+  FunctionFilter filter;
 
  private:
   std::size_t started_count_ = 0;
@@ -224,6 +227,26 @@ TEST_F(RetirementEvidence, BothCopiesAreRetiredOnlyIfPoweredOff) {
 
   EXPECT_TRUE(scan().nodes.get_status("n2").value().intent.banned_nodes.empty());
   EXPECT_TRUE(retire_nodes({"n0", "n1"}, kPoweredOff).value().volumes.at(0).surviving_copies.empty());
+}
+
+TEST_F(RetirementEvidence, LastCompleteCopyIsRetiredOnlyIfPoweredOff) {
+  grow_fleet(9);
+  extend_name_index();
+  filter.is_rejected = [](const ReceivedCall& call) { return call.method == std::to_underlying(Method::pull_changes); };
+  cluster->network.set_call_filter(&filter);
+  stop_node(configuration.mirror);
+  ASSERT_EQ(caller->run_task(access_volumes(true)), 1);
+  const Configuration degraded = scan().volumes.begin()->second.configuration;
+  const VerbRequest replacement{.target = get_owner_target(degraded), .verb = Verb::replace_witness, .node_name = "n4"};
+  ASSERT_TRUE(caller->call_node("n0", replacement));
+  cluster->simulator.run_for(100ms);
+  ASSERT_EQ(scan().volumes.begin()->second.complete_copies.size(), 1);
+  stop_node(configuration.owner);
+
+  expect_refusal({"n0", "n1"}, {}, "--powered-off");
+
+  EXPECT_TRUE(scan().nodes.get_status("n2").value().intent.banned_nodes.empty());
+  EXPECT_TRUE(retire_nodes({"n0", "n1"}, kPoweredOff).value().volumes.at(0).may_lose_backfill);
 }
 
 TEST_F(RetirementEvidence, VolumeThatNoNodeReportsIsProtectedAndListed) {

@@ -337,7 +337,9 @@ TEST_F(SimulatedFleet, ReplacedMirrorKeepsItsAcknowledgedTailAfterManyGeneration
     mirror.start();
     cluster->simulator.run_for(1s);
     const Retirement retirement =
-        caller->run_task(prepare_retirement(get_transport(), {first.owner.name}, false)).value();
+        caller
+            ->run_task(prepare_retirement(get_transport(), {first.owner.name}, false, {.are_nodes_powered_off = true}))
+            .value();
     ASSERT_OK(caller->run_task(commit_retirement(get_transport(), retirement)));
     const auto orchestrator = start_orchestrator("orchestrator");
     cluster->simulator.run_for(120s);

@@ -73,7 +73,9 @@ class SnapshotLoss : public SnapshotFixture {
     cluster->get_host(shard.mirror.name).crash(false);
     restart_with_old_disk(shard.owner);
     const Retirement retirement =
-        caller->run_task(prepare_retirement(get_transport(), {shard.mirror.name}, false)).value();
+        caller
+            ->run_task(prepare_retirement(get_transport(), {shard.mirror.name}, false, {.are_nodes_powered_off = true}))
+            .value();
     ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
     accept_loss();
   }
