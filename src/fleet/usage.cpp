@@ -7,6 +7,12 @@
 namespace fhv {
 namespace {
 
+struct UsageQuery {
+  std::vector<LeaseScope> scopes;
+  std::string subject;  // For messages.
+  bool includes_nfs_mounts = false;
+};
+
 // Sets `owner_status` if the request is for the owner and fails. Other nodes can be down for good.
 Task<std::optional<std::string>> query_user(Transport& transport, std::string node_name, CheckOpenLeasesRequest request,
                                             Status& owner_status) {
@@ -17,35 +23,34 @@ Task<std::optional<std::string>> query_user(Transport& transport, std::string no
   co_return std::nullopt;
 }
 
-Task<Status> query_leases(Transport& transport, const VolumeView& volume, const std::vector<LeaseScope>& scopes,
-                          const std::string& subject) {
+Task<Status> query_leases(Transport& transport, const VolumeView& volume, const UsageQuery& query) {
   const Configuration& configuration = volume.configuration;
   std::set<std::string> node_names{configuration.owner.name};
   for (const RecordSummary& record : volume.records) node_names.insert(record.node.name);
   Status owner_status;
   std::vector<Task<std::optional<std::string>>> queries;
   for (const std::string& name : node_names) {
-    for (const LeaseScope& scope : scopes) {
-      const CheckOpenLeasesRequest request{configuration.volume, scope, name == configuration.owner.name};
+    for (const LeaseScope& scope : query.scopes) {
+      const CheckOpenLeasesRequest request{configuration.volume, scope, name == configuration.owner.name,
+                                           query.includes_nfs_mounts};
       queries.push_back(query_user(transport, name, request, owner_status));
     }
   }
   for (const std::optional<std::string>& user_name : co_await await_all(std::move(queries))) {
     if (!user_name) continue;
     co_return make_error(ErrorCode::busy,
-                         "{} is open in a gateway or a mount with the credential '{}'; stop its client", subject,
+                         "{} is open in a gateway or a mount with the credential '{}'; stop its client", query.subject,
                          *user_name);
   }
   if (!owner_status && owner_status.error().code != ErrorCode::busy) {
     std::string& message = owner_status.error().message;
     message = fmt::format("owner {} has not confirmed that {} is unused: {}; repeat the command once it serves",
-                          configuration.owner.name, subject, message);
+                          configuration.owner.name, query.subject, message);
   }
   co_return owner_status;
 }
 
-Task<Status> check_unused(Transport& transport, LocatedVolume located, std::vector<LeaseScope> scopes,
-                          std::string subject) {
+Task<Status> check_unused(Transport& transport, LocatedVolume located, UsageQuery query) {
   // The search can have ended before the witness answered, which alone knows the clients that it relays.
   if (const Configuration configuration = located.get_configuration();
       find_record(located.get_volume(), configuration.witness.id) == nullptr) {
@@ -53,18 +58,20 @@ Task<Status> check_unused(Transport& transport, LocatedVolume located, std::vect
         co_await find_volume(transport, configuration.properties.name, configuration.witness.name);
     if (found && found->id == located.id) located = std::move(*found);
   }
-  Status status = co_await query_leases(transport, located.get_volume(), scopes, subject);
+  Status status = co_await query_leases(transport, located.get_volume(), query);
   for (GenerationRetry retry; !status && co_await retry.prepare_retry(transport, located, status.error());)
-    status = co_await query_leases(transport, located.get_volume(), scopes, subject);
+    status = co_await query_leases(transport, located.get_volume(), query);
   if (status || status.error().code != ErrorCode::busy) co_return status;
   co_return make_refusal(ErrorCode::busy, located.get_volume(), std::move(status.error().message));
 }
 
-Task<Status> check_content_unused(Transport& transport, LocatedVolume located, FeatureLevel level, std::string action) {
+Task<Status> check_content_unused(Transport& transport, LocatedVolume located, FeatureLevel level, std::string action,
+                                  bool includes_nfs_mounts) {
   FHV_TRY(co_return, require_upgraded_programs(located.view.nodes, level, action));
-  std::string subject = fmt::format("volume '{}'", located.get_configuration().properties.name);
-  std::vector<LeaseScope> scopes{{}, {.is_stateless = true}};
-  co_return co_await check_unused(transport, std::move(located), std::move(scopes), std::move(subject));
+  UsageQuery query{{{}, {.is_stateless = true}},
+                   fmt::format("volume '{}'", located.get_configuration().properties.name),
+                   includes_nfs_mounts};
+  co_return co_await check_unused(transport, std::move(located), std::move(query));
 }
 
 Status suggest_force(Status status) {
@@ -77,19 +84,19 @@ Status suggest_force(Status status) {
 Task<Status> check_volume_unused(Transport& transport, LocatedVolume located) {
   if (located.get_configuration().properties.kind == VolumeKind::bucket) co_return Status();  // S3 opens nothing.
   // Programs below this level have no leases.
-  co_return suggest_force(
-      co_await check_content_unused(transport, std::move(located), FeatureLevel::snapshots, "the check for clients"));
+  co_return suggest_force(co_await check_content_unused(transport, std::move(located), FeatureLevel::snapshots,
+                                                        "the check for clients", /*includes_nfs_mounts=*/true));
 }
 
 Task<Status> check_snapshot_unused(Transport& transport, LocatedVolume located, std::uint64_t cut, std::string path) {
-  std::vector<LeaseScope> scopes{{.cut = cut}};
-  co_return suggest_force(
-      co_await check_unused(transport, std::move(located), std::move(scopes), fmt::format("snapshot '{}'", path)));
+  UsageQuery query{{{.cut = cut}}, fmt::format("snapshot '{}'", path)};
+  co_return suggest_force(co_await check_unused(transport, std::move(located), std::move(query)));
 }
 
 Task<Status> check_content_replaceable(Transport& transport, LocatedVolume located) {
+  // An idle NFS mount survives a restore, which only makes its open files stale.
   return check_content_unused(transport, std::move(located), FeatureLevel::strict_fencing,
-                              "a restore or an incremental import");
+                              "a restore or an incremental import", /*includes_nfs_mounts=*/false);
 }
 
 }  // namespace fhv

@@ -12,6 +12,7 @@
 #include "ownership/shards.h"
 #include "store/cached_reads.h"
 #include "volume/block/writers.h"
+#include "volume/file/nfs_mounts.h"
 
 namespace fhv {
 namespace {
@@ -175,10 +176,13 @@ Task<Result<OpenLeaseReply>> handle_lease_check(HandlerContext& context, OpenLea
   const LocalState state = volume->get_state();
   if (volume->get_owner() == nullptr || (state != LocalState::attached && state != LocalState::detached))
     co_return volume->refuse_in_state("check the clients of");
-  if (properties.kind != VolumeKind::block || request.scope != LeaseScope{}) co_return reply;
+  if (request.scope != LeaseScope{}) co_return reply;
   Store& store = context.node.store;
-  Status status =
-      co_await run_cached_read(store, [&] { return block::check_no_writers(store, request.volume, properties.name); });
+  Status status = co_await run_cached_read(store, [&] {
+    if (properties.kind == VolumeKind::block) return block::check_no_writers(store, request.volume, properties.name);
+    const bool checks_mounts = properties.kind == VolumeKind::file && request.includes_nfs_mounts;
+    return checks_mounts ? file::check_no_nfs_mounts(store, request.volume, properties.name) : Status();
+  });
   if (!status) co_return volume->attach_status(std::move(status.error()));
   co_return reply;
 }

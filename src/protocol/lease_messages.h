@@ -43,6 +43,8 @@ struct CheckOpenLeasesRequest {
   // Without a lease, the request then fails unless the node is the attached or detached owner. For the default scope,
   // it also fails with `busy` if a block::Writer has not closed the disk.
   bool is_for_owner = false;
+  // With is_for_owner and the default scope, it also fails with `busy` if an NFS client has not unmounted the tree.
+  bool includes_nfs_mounts = false;
 };
 
 }  // namespace fhv

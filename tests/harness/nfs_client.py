@@ -87,6 +87,10 @@ class NfsClient:
         assert self.call(FSINFO, handle)[0] == OK
         return handle
 
+    def unmount(self, name):
+        self.send_call(3, f"/{name}".encode(), program=MOUNT_PROGRAM)
+        assert self.receive_reply() == (0, b"")
+
     def create_file(self, directory, name):
         status, result = self.call(CREATE, directory, name, GUARDED, *NO_ATTRIBUTES)
         assert status == OK

@@ -306,7 +306,7 @@ def test_handles_of_a_deleted_tree_are_stale_after_its_name_is_reused(shared_clu
     client = NfsClient(gateway)
     old_root = client.mount(tree)
     client.create_file(old_root, b"file")
-    shared_cluster.run("volume", "delete", tree)
+    shared_cluster.run("volume", "delete", tree, "--force")
     shared_cluster.create_volume(tree, kind="file")
     assert client.call(nfs.LOOKUP, client.mount(tree), b"file")[0] == nfs.NOENT
     assert client.call(nfs.GETATTR, old_root)[0] == nfs.STALE

@@ -15,6 +15,7 @@ USAGE, REFUSED = 2, 3
 def expect_refusal(cluster, name):
     refusal = cluster.run_json("volume", "delete", name, expected_status=REFUSED)
     assert refusal["error"] == "busy" and "--force" in refusal["message"]
+    return refusal["message"]
 
 
 def test_open_disk_is_kept_through_moves_and_a_failover_until_its_client_closes(create_cluster):
@@ -59,12 +60,49 @@ def test_tree_is_kept_while_an_nfs_client_sends_requests(cluster):
     name = create_tree(cluster)
     client = nfs_client.NfsClient(cluster.start_gateway("nfs"))
     root = client.mount(name)
+    client.unmount(name)  # Only the requests remain as evidence.
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
         refusal = executor.submit(expect_refusal, cluster, name)
         while concurrent.futures.wait([refusal], timeout=0.05).not_done:
             assert client.call(nfs_client.GETATTR, root)[0] == nfs_client.OK
         refusal.result()
     cluster.run("volume", "delete", name)
+
+
+def test_tree_is_kept_until_each_idle_nfs_mount_has_ended(cluster):
+    name = create_tree(cluster)
+    cluster.run("export", "set", name, "127.0.0.1", "127.0.0.2,ro")
+    gateway = cluster.start_gateway("nfs")
+    for host in ("127.0.0.2", "127.0.0.2", "127.0.0.1"):
+        nfs_client.NfsClient(gateway, source_host=host).mount(name)
+    gateway.kill()
+    gateway = cluster.start_gateway("nfs")
+    for host in ("127.0.0.1", "127.0.0.1", "127.0.0.2", "127.0.0.3"):
+        nfs_client.NfsClient(gateway, source_host=host).unmount(name)
+    assert "mounted over NFS by 127.0.0.2;" in expect_refusal(cluster, name)
+    nfs_client.NfsClient(gateway, source_host="127.0.0.2").unmount(f"{name}/removed")
+    cluster.run("volume", "delete", name)
+
+
+def test_nfs_client_is_counted_again_when_it_writes_after_a_failed_unmount(cluster):
+    name = create_tree(cluster)
+    client = nfs_client.NfsClient(cluster.start_gateway("nfs"))
+    root = client.mount(name)
+    client.unmount(name)
+    client.create_file(root, b"file")
+    assert "mounted over NFS by 127.0.0.1;" in expect_refusal(cluster, name)
+
+
+def test_nfs_client_that_is_not_admitted_does_not_keep_a_tree(cluster):
+    name = create_tree(cluster)
+    cluster.run("export", "set", name, "--none")
+    client = nfs_client.NfsClient(cluster.start_gateway("nfs"))
+    assert client.try_mount(f"/{name}")[0] == nfs_client.ACCES
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        deletion = executor.submit(cluster.run, "volume", "delete", name)
+        while concurrent.futures.wait([deletion], timeout=0.05).not_done:
+            assert client.try_mount(f"/{name}")[0] != nfs_client.OK
+        deletion.result()
 
 
 def test_key_volumes_cannot_be_created_or_deleted_by_name(cluster):

@@ -55,6 +55,8 @@ class NfsCall {
       const FileResult<FileClient> tree = co_await open_tree();
       FileResult<typename Request::Reply> reply = std::unexpected(tree ? 0 : tree.error());
       if (tree) reply = co_await tree->execute(caller, command, payload, id_, &previous_attributes_);
+      // Only an admitted client may hold up a deletion or a restore.
+      if (tree && (reply || reply.error() != kExportDenied)) tree->get_volume().record_stateless_use();
       if constexpr (requires { reply->restore_sequence; }) {
         if (reply) caller.restore_sequence = reply->restore_sequence;
       }
@@ -113,6 +115,7 @@ struct Procedure {
   Task<FileResult<void>> (*run)(NfsCall&) = nullptr;  // If null, the reply is empty.
   // The failure arm of each result consists of optional attributes, all of which are sent as absent.
   int absent_attribute_count = 0;
+  bool has_result = true;  // If false, the reply has no status either.
 };
 
 // Adapts `kHandler(NfsCall&, const Arguments&)` for Procedure::run.

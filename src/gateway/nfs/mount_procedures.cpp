@@ -1,9 +1,10 @@
-// RFC 1813, appendix I. The gateway keeps no list of mounts, and does not reveal the names of the trees.
+// RFC 1813, appendix I. Each tree counts its mounts. The gateway reveals neither those nor the names of the trees.
 
 #include <sys/stat.h>
 
 #include <filesystem>
 
+#include "base/try.h"
 #include "gateway/nfs/call.h"
 
 namespace fhv::file {
@@ -11,14 +12,24 @@ namespace {
 
 // MOUNT has no status that clients retry, so it waits for a move or a failover.
 constexpr Duration kAttachTimeout = 5s;
+constexpr Duration kRepeatInterval = 50ms;
 constexpr std::size_t kMaxMountPathLength = 1024;
 
-// Resolves /NAME or /NAME/DIRECTORY...
-Task<Result<InodeNumber>> resolve_mount_path(NfsCall& call, std::string path) {
+struct MountedDirectory {
+  FileClient tree;
+  InodeNumber inode = kRootInode;
+};
+
+std::vector<std::string> split_mount_path(const std::string& path) {
   std::vector<std::string> names;
   for (const std::filesystem::path& name : std::filesystem::path(path).relative_path()) {
     if (!name.empty()) names.push_back(name);
   }
+  return names;
+}
+
+// Resolves the components of /NAME or /NAME/DIRECTORY..., if the tree admits the client.
+Task<Result<MountedDirectory>> resolve_mount_path(NfsCall& call, std::vector<std::string> names) {
   if (names.empty()) co_return make_error(ErrorCode::not_found, "the path names no file tree");
   if (Status valid = validate_properties({.name = names.front(), .kind = VolumeKind::file}); !valid) {
     co_return std::unexpected(std::move(valid.error()));
@@ -44,13 +55,45 @@ Task<Result<InodeNumber>> resolve_mount_path(NfsCall& call, std::string path) {
     if (!entry) co_return describe_failure(volume_name, entry.error());
     inode = entry->attributes.inode;
   }
-  co_return inode;
+  co_return MountedDirectory{std::move(*tree), inode};
+}
+
+// A count that is too high only makes a deletion need --force, so a mount with an unknown outcome is counted again.
+// A full node, or an owner of release 0.3, counts nothing, and the tree must still be mountable then.
+Task<Status> count_mount(const FileClient& tree, CountNfsMount command) {
+  for (const Instant deadline = get_time() + kAttachTimeout;; co_await sleep_for(kRepeatInterval)) {
+    const FileResult<EmptyReply> reply = co_await tree.execute({}, command);
+    if (reply) co_return Status();
+    if (reply.error() == kRefused || (reply.error() == kOutcomeUnknown && !command.is_unmount)) {
+      if (get_time() < deadline) continue;
+      co_return describe_failure(tree.get_name(), kRefused);
+    }
+    log_message(LogLevel::warning, "the count of NFS mounts may be wrong: {}",
+                describe_failure(tree.get_name(), reply.error()).error().message);
+    co_return Status();
+  }
+}
+
+Task<Result<InodeNumber>> start_mount(NfsCall& call, std::string path) {
+  FHV_TRY_VALUE(co_return, directory, co_await resolve_mount_path(call, split_mount_path(path)));
+  const CountNfsMount command{call.peer.address};
+  FHV_TRY(co_return, co_await count_mount(directory.tree, command));
+  co_return directory.inode;
+}
+
+// Ignores the path's directories, which may have been removed since the mount.
+Task<Status> end_mount(NfsCall& call, std::string path) {
+  std::vector<std::string> names = split_mount_path(path);
+  if (!names.empty()) names.resize(1);
+  FHV_TRY_VALUE(co_return, directory, co_await resolve_mount_path(call, std::move(names)));
+  const CountNfsMount command{call.peer.address, /*is_unmount=*/true};
+  co_return co_await count_mount(directory.tree, command);
 }
 
 Task<FileResult<void>> mount_directory(NfsCall& call, const name3& arguments) {
   const std::string path(view_opaque(arguments));
   if (path.size() > kMaxMountPathLength) co_return std::unexpected(ENAMETOOLONG);
-  const Result<InodeNumber> inode = co_await resolve_mount_path(call, path);
+  const Result<InodeNumber> inode = co_await start_mount(call, path);
   if (!inode) {
     log_message(LogLevel::info, "refused to mount '{}': {}", path, inode.error().message);
     // A tree that does not exist looks like one that the client may not mount.
@@ -62,16 +105,24 @@ Task<FileResult<void>> mount_directory(NfsCall& call, const name3& arguments) {
   co_return call.add_result(xdr_mountres3_ok, {make_opaque<nfs_fh3>(handle), {1, &flavor}});
 }
 
+Task<FileResult<void>> unmount_directory(NfsCall& call, const name3& arguments) {
+  const std::string path(view_opaque(arguments));
+  if (path.size() > kMaxMountPathLength) co_return std::unexpected(ENAMETOOLONG);
+  if (const Status ended = co_await end_mount(call, path); !ended)
+    log_message(LogLevel::info, "did not count the unmount of '{}': {}", path, ended.error().message);
+  co_return FileResult<void>{};
+}
+
 // The status NFS3_OK, with nothing after it, is also the encoding of an empty list.
 Task<FileResult<void>> list_nothing(NfsCall&) { co_return FileResult<void>{}; }
 
 constexpr auto kProcedures = std::to_array<Procedure>({
-    {},                                            // NULL
-    {decode_and_run<xdr_name3, mount_directory>},  // MNT
-    {list_nothing},                                // DUMP
-    {},                                            // UMNT
-    {},                                            // UMNTALL
-    {list_nothing},                                // EXPORT
+    {},                                                                          // NULL
+    {decode_and_run<xdr_name3, mount_directory>},                                // MNT
+    {list_nothing},                                                              // DUMP
+    {.run = decode_and_run<xdr_name3, unmount_directory>, .has_result = false},  // UMNT
+    {},                                                                          // UMNTALL
+    {list_nothing},                                                              // EXPORT
 });
 
 }  // namespace

@@ -69,6 +69,7 @@ Task<Result<ByteChain>> run_procedure(const Procedure& procedure, NfsCall& call,
   static Metric& jukebox_count =
       get_metric(MetricType::counter, "fhv_nfs_jukebox_total", "NFS calls answered with NFS3ERR_JUKEBOX.");
   const FileResult<void> outcome = co_await run_unless_refused(procedure, call);
+  if (!procedure.has_result && (outcome || outcome.error() != kGarbageArguments)) co_return make_reply(xid, {SUCCESS});
   if (outcome) {
     ByteChain reply = make_reply(xid, {SUCCESS, NFS3_OK}, call.result);
     if (!call.result_data.empty()) reply.push_back(call.result_data);
@@ -116,7 +117,6 @@ Task<FileResult<FileClient>> NfsCall::open_tree() const {
                               : is_retryable(opened.error())              ? kRefused
                                                                           : EIO);
   }
-  (*opened)->record_stateless_use();
   FileClient tree(std::move(*opened), peer.connection);
   if (!peer.resends.has_position(volume)) {
     const FileResult<HistoryPosition> position = co_await tree.fetch_position();

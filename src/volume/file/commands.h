@@ -426,10 +426,18 @@ struct SetExportRules {
   std::vector<ExportRule> rules;
 };
 
+// Counts an MNT or a UMNT call of an admitted NFS client. The gateway sends it as root, also for a read-only client.
+struct CountNfsMount {
+  static constexpr bool kIsMutation = true;
+  using Reply = EmptyReply;
+  std::string address;  // In the form of ExportRule::address.
+  bool is_unmount = false;
+};
+
 using Command =
     std::variant<Lookup, GetAttributes, SetAttributes, Create, Link, Remove, Rename, ReadLink, ListDirectory, Read,
                  Write, Allocate, Seek, GetXattr, ListXattrs, SetXattr, GetUsage, OpenSession, RenewSession,
-                 CloseSession, TestLock, SetLock, GetExportRules, SetExportRules, ExpireSessions>;
+                 CloseSession, TestLock, SetLock, GetExportRules, SetExportRules, ExpireSessions, CountNfsMount>;
 
 // The encoding of IoRequest::command.
 struct FileRequest {

@@ -12,7 +12,6 @@
 namespace fhv::file {
 namespace {
 
-constexpr std::size_t kAddressSize = 16;
 constexpr unsigned kAddressBitCount = 128;
 constexpr unsigned kIpv4PrefixLength = 96;
 constexpr std::string_view kIpv4Prefix("\0\0\0\0\0\0\0\0\0\0\xff\xff", kIpv4PrefixLength / 8);
@@ -20,6 +19,12 @@ constexpr std::string_view kIpv4Prefix("\0\0\0\0\0\0\0\0\0\0\xff\xff", kIpv4Pref
 std::vector<ExportRule> load_export_rules(Tree& tree) {
   static const std::vector<ExportRule> kLoopbackRules{*parse_export_rule("127.0.0.0/8"), *parse_export_rule("::1")};
   return tree.load_record<std::vector<ExportRule>>(make_key(KeyType::export_rules)).value_or(kLoopbackRules);
+}
+
+std::string format_address(const std::string& address, bool is_ipv4) {
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  inet_ntop(is_ipv4 ? AF_INET : AF_INET6, &address[is_ipv4 ? kIpv4Prefix.size() : 0], text.data(), text.size());
+  return text.data();
 }
 
 void squash_root(Caller& caller) {
@@ -33,7 +38,7 @@ void squash_root(Caller& caller) {
 bool matches_address(const ExportRule& rule, const std::string& address) {
   const std::size_t byte_count = rule.prefix_length / 8;
   const unsigned last_mask = 0xff00 >> rule.prefix_length % 8 & 0xff;
-  return address.size() == kAddressSize && address.compare(0, byte_count, rule.address, 0, byte_count) == 0 &&
+  return address.size() == kExportAddressSize && address.compare(0, byte_count, rule.address, 0, byte_count) == 0 &&
          (last_mask == 0 || ((address[byte_count] ^ rule.address[byte_count]) & last_mask) == 0);
 }
 
@@ -56,7 +61,7 @@ Result<ExportRule> parse_network(const std::string& text) {
 
 Result<std::string> parse_export_address(const std::string& text) {
   std::string address(kIpv4Prefix);
-  address.resize(kAddressSize);
+  address.resize(kExportAddressSize);
   if (inet_pton(AF_INET, text.c_str(), &address[kIpv4Prefix.size()]) == 1) return address;
   if (inet_pton(AF_INET6, text.c_str(), address.data()) == 1) return address;
   return make_error(ErrorCode::invalid_argument, "'{}' is not an IPv4 or IPv6 address", text);
@@ -80,12 +85,15 @@ Result<ExportRule> parse_export_rule(const std::string& text) {
   return rule;
 }
 
+std::string format_export_address(const std::string& address) {
+  return format_address(address, address.starts_with(kIpv4Prefix));
+}
+
 std::string format_export_rule(const ExportRule& rule) {
   const bool is_ipv4 = rule.address.starts_with(kIpv4Prefix) && rule.prefix_length >= kIpv4PrefixLength;
-  std::array<char, INET6_ADDRSTRLEN> text{};
-  inet_ntop(is_ipv4 ? AF_INET : AF_INET6, &rule.address[is_ipv4 ? kIpv4Prefix.size() : 0], text.data(), text.size());
-  return fmt::format("{}/{},{},{}", text.data(), rule.prefix_length - (is_ipv4 ? kIpv4PrefixLength : 0),
-                     rule.is_read_only ? "ro" : "rw", rule.squashes_root ? "root_squash" : "no_root_squash");
+  return fmt::format("{}/{},{},{}", format_address(rule.address, is_ipv4),
+                     rule.prefix_length - (is_ipv4 ? kIpv4PrefixLength : 0), rule.is_read_only ? "ro" : "rw",
+                     rule.squashes_root ? "root_squash" : "no_root_squash");
 }
 
 bool is_export_refusal(const Bytes& response) {
@@ -113,7 +121,8 @@ FileResult<EmptyReply> run_command(Tree& tree, const SetExportRules& command) {
   if (!is_root(tree.caller)) return std::unexpected(EPERM);
   if (command.rules.size() > kMaxExportRuleCount) return std::unexpected(E2BIG);
   for (const ExportRule& rule : command.rules) {
-    if (rule.address.size() != kAddressSize || rule.prefix_length > kAddressBitCount) return std::unexpected(EINVAL);
+    if (rule.address.size() != kExportAddressSize || rule.prefix_length > kAddressBitCount)
+      return std::unexpected(EINVAL);
   }
   tree.store_record(make_key(KeyType::export_rules), command.rules);
   return EmptyReply{};

@@ -4,8 +4,12 @@
 
 namespace fhv::file {
 
+inline constexpr std::size_t kExportAddressSize = 16;
+
 // Parses an IPv4 or IPv6 address into the form of ExportRule::address.
 Result<std::string> parse_export_address(const std::string& text);
+// Precondition: `address` has kExportAddressSize bytes.
+std::string format_export_address(const std::string& address);
 
 // Parses ADDRESS[/PREFIX_LENGTH].
 Result<ExportRule> parse_network(const std::string& text);

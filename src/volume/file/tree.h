@@ -31,6 +31,7 @@ enum class KeyType : char {
   export_rules = 'e',
   inode = 'i',
   locks = 'l',
+  nfs_mounts = 'm',
   name = 'n',
   orphan = 'o',
   position = 'p',
@@ -179,5 +180,6 @@ FileResult<TestLock::Reply> run_command(Tree& tree, const TestLock& command);
 FileResult<SetLock::Reply> run_command(Tree& tree, const SetLock& command);
 FileResult<GetExportRules::Reply> run_command(Tree& tree, const GetExportRules& command);
 FileResult<SetExportRules::Reply> run_command(Tree& tree, const SetExportRules& command);
+FileResult<CountNfsMount::Reply> run_command(Tree& tree, const CountNfsMount& command);
 
 }  // namespace fhv::file

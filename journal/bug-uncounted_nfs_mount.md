@@ -1,0 +1,20 @@
+# A deletion misses an idle NFS mount that is not counted
+
+**Status:** open.
+
+**Found by:** a model-run review of the fix for [the deletion of mounted trees](bug-delete_ignores_nfs_client.md).
+
+**Symptom:** `volume delete` without `--force` erases a tree whose only client is idle, if that client mounted it before the
+upgrade to 0.4 or while a copy's node was full, or has sent a UMNT and kept the mount, as a failed `umount` can.
+The client must have changed nothing since.
+
+**Cause:** MNT and UMNT are the only evidence of an idle NFSv3 mount, and the server cannot call its client.
+
+**Fix:** None. A client that is idle after its UMNT sends the same bytes as one that has unmounted.
+
+**Failed attempts:** A change counts its address again. Counting reads too was rejected unbuilt. UMNT precedes the system call, whose own
+calls would leave a count after an ordinary unmount.
+
+**Cost:** None.
+
+**Test:** `uncounted_nfs_mount.py` in `tests/known_bugs`.

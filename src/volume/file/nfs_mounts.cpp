@@ -1,0 +1,66 @@
+#include "volume/file/nfs_mounts.h"
+
+#include <algorithm>
+
+#include "base/try.h"
+#include "volume/file/export_rules.h"
+#include "volume/file/tree.h"
+
+namespace fhv::file {
+namespace {
+
+// Further addresses share one entry with an empty address, which no unmount decrements.
+constexpr std::size_t kMaxAddressCount = 1024;
+
+struct NfsMounts {
+  std::string address;
+  std::uint64_t count = 0;
+};
+
+std::vector<NfsMounts> load_mounts(Tree& tree) {
+  return tree.load_record<std::vector<NfsMounts>>(make_key(KeyType::nfs_mounts)).value_or(std::vector<NfsMounts>{});
+}
+
+// Counts one mount of `address`, unless it has any.
+void add_address(Tree& tree, std::vector<NfsMounts> entries, const std::string& address) {
+  const std::string stored_address = entries.size() < kMaxAddressCount ? address : std::string();
+  if (std::ranges::any_of(
+          entries, [&](const NfsMounts& entry) { return entry.address == address || entry.address == stored_address; }))
+    return;
+  entries.push_back({stored_address, 1});
+  tree.store_record(make_key(KeyType::nfs_mounts), entries);
+}
+
+}  // namespace
+
+FileResult<EmptyReply> run_command(Tree& tree, const CountNfsMount& command) {
+  if (!is_root(tree.caller) || !tree.caller.export_address.empty()) return std::unexpected(EPERM);
+  if (command.address.size() != kExportAddressSize) return std::unexpected(EINVAL);
+  std::vector<NfsMounts> entries = load_mounts(tree);
+  const auto entry = std::ranges::find(entries, command.address, &NfsMounts::address);
+  if (entry == entries.end()) {
+    if (!command.is_unmount) add_address(tree, std::move(entries), command.address);
+    return EmptyReply{};
+  }
+  entry->count = command.is_unmount ? entry->count - 1 : entry->count + 1;
+  if (entry->count == 0) entries.erase(entry);
+  tree.store_record(make_key(KeyType::nfs_mounts), entries);
+  return EmptyReply{};
+}
+
+void count_nfs_writer(Tree& tree) { add_address(tree, load_mounts(tree), tree.caller.export_address); }
+
+Status check_no_nfs_mounts(Store& store, VolumeId volume, const std::string& volume_name) {
+  FHV_TRY_VALUE(return, value, store.get_value(volume, make_key(KeyType::nfs_mounts)));
+  if (!value) return {};
+  if (value->empty() || value->data()[0] != kFormatVersion)
+    return make_error(ErrorCode::unsupported, "the NFS mounts of file tree '{}' have an unknown format", volume_name);
+  FHV_TRY_VALUE(return, entries, decode<std::vector<NfsMounts>>(value->view().substr(1)));
+  if (entries.empty()) return {};
+  const std::string& address = entries.front().address;
+  return make_error(ErrorCode::busy, "file tree '{}' is mounted over NFS by {}{}; unmount it", volume_name,
+                    address.size() == kExportAddressSize ? format_export_address(address) : "an unrecorded address",
+                    entries.size() > 1 ? fmt::format(" and {} more", entries.size() - 1) : "");
+}
+
+}  // namespace fhv::file

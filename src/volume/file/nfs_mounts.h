@@ -1,0 +1,18 @@
+#pragma once
+
+// A tree counts its NFS mounts by address, because an idle NFS client sends nothing and closes its connection.
+
+#include "store/store.h"
+
+namespace fhv::file {
+
+class Tree;
+
+// Counts one mount of Caller::export_address, unless it has any. A mount from before release 0.4 has none, and neither
+// has one whose `umount` failed after its UMNT call. Reads do not count, since `umount` itself sends some after UMNT.
+void count_nfs_writer(Tree& tree);
+
+// Fails with `busy` if an NFS client has mounted the tree more often than it has unmounted it.
+Status check_no_nfs_mounts(Store& store, VolumeId volume, const std::string& volume_name);
+
+}  // namespace fhv::file
