@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 
+#include "base/codec.h"
 #include "random_workload.h"
 #include "store/parity_file.h"
 
@@ -32,24 +34,44 @@ class RandomSalvageTest : public RandomWorkloadTest, public testing::WithParamIn
     file.seekp(static_cast<std::streamoff>(draw_below(data_size))) << make_random_bytes(8).view();
   }
 
-  // Returns false if the store refuses to open because its catalog is damaged.
-  bool open_salvaged_store() {
-    for (int attempt = 0; attempt < 2; ++attempt) {
-      store_.reset();
-      auto opened = open_disk_store(options_);
-      if (!opened) {
-        EXPECT_EQ(opened.error().code, ErrorCode::corrupt) << opened.error().message;
-        return false;
-      }
-      store_ = std::move(*opened);
-      // A failed read marks the index for the next start.
-      for (VolumeId volume{1}; volume.value <= kVolumeCount; ++volume.value) {
-        for (Result<ChangeBatch> batch = ChangeBatch(); batch && batch->next.space != Address::Space::end;) {
-          batch = store_->list_changes(volume, {.start = batch->next}, kMiB);
-        }
-      }
+  // Returns the encoded index entries of a copy, unless it has a gap or a read fails. Does not run the event loop.
+  std::optional<std::string> list_entries(VolumeId volume) {
+    std::string entries;
+    for (Address start; start.space != Address::Space::end;) {
+      const Result<ChangeBatch> batch = store_->list_changes(volume, {.start = start}, kMiB);
+      if (!batch) return std::nullopt;
+      entries += encode(batch->changes).view();
+      start = batch->next;
     }
+    if (!store_->get_copy(volume).gaps.empty()) return std::nullopt;
+    return entries;
+  }
+
+  // Returns false if the store refuses to open because its catalog is damaged.
+  bool try_open_store() {
+    store_.reset();
+    auto opened = open_disk_store(options_);
+    if (!opened) {
+      EXPECT_EQ(opened.error().code, ErrorCode::corrupt) << opened.error().message;
+      return false;
+    }
+    store_ = std::move(*opened);
     return true;
+  }
+
+  bool open_salvaged_store() {
+    if (!try_open_store()) return false;
+    bool has_failed_read = false;
+    for (const auto& [volume, expected] : original_entries_) {
+      const std::optional<std::string> entries = list_entries(volume);
+      EXPECT_TRUE(!entries || *entries == expected) << "a read of volume " << volume.value << " skipped the damage";
+      has_failed_read |= !entries && store_->get_copy(volume).gaps.empty();
+    }
+    const fs::path marker = options_.directory / "index/DAMAGED";
+    EXPECT_TRUE(!has_failed_read || fs::exists(marker));
+    // Only the reclaimer reads a dropped copy. On damage it creates the marker too, but then ends the process.
+    std::ofstream(marker).close();
+    return try_open_store();
   }
 
   // Returns whether the copy had a gap.
@@ -81,6 +103,8 @@ class RandomSalvageTest : public RandomWorkloadTest, public testing::WithParamIn
     }
     sync_store();
   }
+
+  std::map<VolumeId, std::string> original_entries_;
 };
 
 TEST_P(RandomSalvageTest, EveryLostEntryIsInAGap) {
@@ -92,6 +116,10 @@ TEST_P(RandomSalvageTest, EveryLostEntryIsInAGap) {
   write_random_history();
   store_.reset();
   fs::copy(options_.directory, root_ / "original", fs::copy_options::recursive);
+  open_store();
+  for (VolumeId volume{1}; volume.value <= kVolumeCount; ++volume.value) {
+    original_entries_[volume] = list_entries(volume).value();
+  }
   int gap_count = 0;
   for (int round = 0; round < 6 || gap_count == 0; ++round) {
     SCOPED_TRACE(round);
