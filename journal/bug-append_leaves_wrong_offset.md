@@ -19,4 +19,4 @@ an offset that few programs read.
 
 **Cost:** None.
 
-**Test:** None.
+**Test:** tests/known_bugs/scripts/append_leaves_wrong_offset.py, an expected failure.

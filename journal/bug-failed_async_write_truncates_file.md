@@ -1,7 +1,6 @@
 # A failed asynchronous write truncated the file
 
-**Status:** open. It is fixed unless an uninspectable caller or an `io_uring` worker reads `security.capability` itself, and
-its next write to that file fails within the kernel.
+**Status:** fixed. [bug-uninspectable_rollback_truncates_file.md](bug-uninspectable_rollback_truncates_file.md) has the last case.
 
 **Found by:** model-run testing of the FUSE mount.
 

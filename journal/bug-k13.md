@@ -15,3 +15,4 @@ extents. Beyond that, `st_blocks` remains an overestimate, since a command canno
 **Cost:** A punch of a million extents occupies that thread for longer. Not measured. One appended field in `Seek`.
 
 **Test:** `tests/integration/test_file_extents.py`.
+tests/known_bugs/scripts/k13.py shows the remainder, as an expected failure.

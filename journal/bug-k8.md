@@ -19,4 +19,4 @@ would stop all appends for its session timeout. Raising it in every read and cop
 
 **Cost:** None.
 
-**Test:** None.
+**Test:** tests/known_bugs/scripts/k8.py, an expected failure.

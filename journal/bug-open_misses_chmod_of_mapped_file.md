@@ -1,26 +1,20 @@
-# open and access still miss another mount's chmod if the growing file is mapped
+# open and access missed another mount's chmod if the growing file was mapped
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of the fixes in 0.4.0.
 
-**Promises:** FIL-3, FIL-4.
+**Symptom:** Beside `fstat` calls on a mapped, growing file, 10% to 19% of the permission checks used the old mode. 0.3.0
+did not show it.
 
-**Trigger:** That of `trees/open_misses_chmod_of_growing_file`, and mount A has the file open for reading and writing,
-with one mapped page.
+**Cause:** The notifications that raise the kernel's size cancelled the replies that carried the new mode. So did local writes.
 
-**Actual:** 10% to 19% of the calls are wrong: `open` and `access` give `EACCES` at mode 0644, and `access` succeeds at
-0600. `open` never succeeded at 0600.
+**Fix:** A getattr that finds other permissions is answered once a [probe](file-attribute-probe.md) has seen them in the kernel.
 
-**Cause:** By reading. `must_apply_reply` (src/gateway/fuse/size_refresh.cpp:152) ignores `is_uncertain` if
-`may_have_stores`, so notifications cancel the replies that carry the new mode.
+**Failed attempts:** Letting those replies apply in place of the notifications would again zero mapped data.
 
-**Repeated:** 3 of 3: 88 of 884 calls, 113 of 1,052 and 307 of 1,632. Control (no mapping): 0 of 2,100 and of 2,604.
+**Cost:** That of the probe. For mounts without one, see
+[bug-stale_attributes_without_probe.md](bug-stale_attributes_without_probe.md).
 
-**At 53698ab:** 0 of 2,792 and 0 of 2,484; this is a regression.
-
-**Suggested fix (untested):** Reply `ESTALE` to a lookup whose permissions the kernel may ignore, or document the limit.
-
-**Fix:** None yet. Letting those replies apply would again zero mapped data (bug-mapping_zeroes_appended_data.md).
-
-**Test:** tests/known_bugs/scripts/open_misses_chmod_of_mapped_file.py, an expected failure.
+**Test:** `tests/integration/test_file_attribute_refresh.py`: `test_access_follows_each_chmod_of_a_growing_mapped_file` and
+`test_fstat_passes_on_the_mode_and_the_size_of_a_mapped_file_after_an_ignored_reply`.

@@ -20,3 +20,4 @@ rejected: a killed mount could not exit while that request is pending. Refusing 
 
 **Test:** `tests/integration/test_file_races.py`: `test_parent_of_a_directory_that_another_mount_moved_is_never_the_old_one`,
 which asserts the refusal.
+tests/known_bugs/scripts/parent_of_moved_directory_is_stale.py shows the remainder, as an expected failure.

@@ -1,6 +1,6 @@
-# SEEK_END can miss another mount's truncation
+# SEEK_END missed another mount's truncation
 
-**Status:** open. Concurrent reads no longer cause it.
+**Status:** fixed.
 
 **Found by:** model-run testing of the FUSE fixes for 0.4.0.
 
@@ -11,11 +11,14 @@ concurrent `stat` or `open` does that, as in 0.3.0. So can a page fault or a loc
 stale pages.
 
 **Fix:** Reads and copies no longer raise the size of their source. Every `stat` of an open file does, so that `lseek` needs
-no raise of a size that is already too large.
+no raise of a size that is already too large. If the kernel's size may exceed the file's, `lseek` is answered once a
+[probe](file-attribute-probe.md) has lowered it.
 
 **Failed attempts:** No notification lowers the size. A refusal was rejected: the mount cannot see whether the kernel has
 applied a reply, so it would have to fail `lseek` after every truncation by another client.
 
-**Cost:** The partial fix of [bug-k8.md](bug-k8.md) is undone.
+**Cost:** The partial fix of [bug-k8.md](bug-k8.md) is undone. For mounts without a probe, see
+[bug-stale_attributes_without_probe.md](bug-stale_attributes_without_probe.md).
 
-**Test:** `tests/integration/test_file_writes.py`: the two `test_seek_end_follows_a_truncation_` tests, for the fixed part.
+**Test:** `tests/integration/test_file_writes.py`: the two `test_seek_end_follows_a_truncation_` tests.
+`tests/integration/test_file_attribute_refresh.py`: `test_seek_end_follows_each_truncation_beside_stats`.

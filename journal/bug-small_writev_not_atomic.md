@@ -17,4 +17,4 @@ corrupted files ([bug-preempted_writev_duplicates_data.md](bug-preempted_writev_
 
 **Cost:** None.
 
-**Test:** None.
+**Test:** tests/known_bugs/scripts/small_writev_not_atomic.py, an expected failure.

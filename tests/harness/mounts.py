@@ -2,17 +2,21 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
 import errno
 import os
 import platform
 import re
+import struct
 import subprocess
 import threading
 
 import pytest
 
 from harness.environment import wait_until
+from harness.files import LIBC
 
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_BASIC_STATS = 0x1000, 0x4000, 0x7FF
 KERNEL_VERSION = tuple(int(part) for part in re.findall(r"\d+", platform.release())[:2])
 needs_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
 needs_system_call_numbers = pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers are those of x86-64")
@@ -23,6 +27,14 @@ def expect_errno(expected):
     with pytest.raises(OSError) as raised:
         yield
     assert errno.errorcode[raised.value.errno] == errno.errorcode[expected]
+
+
+def get_cached_mode_and_size(descriptor):
+    """Returns the kernel's copies, without a request to the mount."""
+    status = ctypes.create_string_buffer(256)
+    assert LIBC.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, status) == 0
+    mode, size = struct.unpack_from("28xH10xQ", status)
+    return mode & 0o777, size
 
 
 def flush_with_conflict(mapping, descriptor):

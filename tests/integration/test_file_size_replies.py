@@ -1,26 +1,15 @@
 """Which replies change the kernel's size of an open file. Each one that does can zero mapped bytes, after any delay."""
 
-import ctypes
 import mmap
 import os
-import struct
 
 import pytest
 
-from harness.files import LIBC, create_tree
-from harness.mounts import mount_in_pid_namespace, needs_shared_mappings, open_on_mounts, repeat_in_threads
+from harness.files import create_tree
+from harness.mounts import (get_cached_mode_and_size, mount_in_pid_namespace, needs_shared_mappings, open_on_mounts,
+                            repeat_in_threads)
 
 pytestmark = [pytest.mark.root, needs_shared_mappings]
-
-AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_BASIC_STATS = 0x1000, 0x4000, 0x7FF
-
-
-def get_cached_mode_and_size(descriptor):
-    """Returns the kernel's copies, without a request to the mount."""
-    status = ctypes.create_string_buffer(256)
-    assert LIBC.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, status) == 0
-    mode, size = struct.unpack_from("28xH10xQ", status)
-    return mode & 0o777, size
 
 
 def look_up_path(path):

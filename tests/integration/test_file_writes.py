@@ -1,5 +1,6 @@
 """Writes that the kernel splits, rolls back or positions by its own copy of the file's size."""
 
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -10,7 +11,7 @@ import subprocess
 import pytest
 
 from harness.asynchronous_io import IOCB_CMD_PWRITE, submit_operation, write_with_io_submit, write_with_io_uring
-from harness.files import create_tree
+from harness.files import LIBC, create_tree
 from harness.mounts import (expect_errno, mount_in_pid_namespace, needs_system_call_numbers, open_on_mounts,
                             repeat_in_threads)
 
@@ -71,6 +72,27 @@ def test_failed_asynchronous_write_after_a_capability_query_keeps_another_mounts
     os.write(other, b"kept")
     assert submit_operation(IOCB_CMD_PWRITE, writer, address=8, size=1, offset=100) == -errno.EFAULT
     assert os.pread(other, 10, 0) == b"kept"
+
+
+def test_rollback_of_any_caller_after_a_capability_query_keeps_another_mounts_data(small_tree_descriptors):
+    writer, other = small_tree_descriptors
+    with expect_errno(errno.EOPNOTSUPP):
+        os.getxattr(writer, "security.capability")
+    os.write(other, b"kept")
+    assert submit_operation(IOCB_CMD_PWRITE, writer, address=8, size=1, offset=100) == -errno.EFAULT
+    assert os.pread(other, 10, 0) == b"kept"
+
+
+def test_uninspectable_truncation_to_a_stale_size_is_refused_once(shared_cluster):
+    name = create_tree(shared_cluster)
+    with mount_in_pid_namespace(shared_cluster, name) as contained:
+        with open_on_mounts([contained, shared_cluster.mount(name)], b"first") as (truncator, other):
+            assert LIBC.ftruncate(truncator, ctypes.c_long(5)) == 0
+            os.pwrite(other, b"later", 5)
+            assert (LIBC.ftruncate(truncator, ctypes.c_long(5)), ctypes.get_errno()) == (-1, errno.EINTR)
+            assert os.pread(other, 100, 0) == b"firstlater"
+            assert LIBC.ftruncate(truncator, ctypes.c_long(5)) == 0
+            assert os.pread(other, 100, 0) == b"first"
 
 
 @ASYNCHRONOUS_WRITES

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "gateway/fuse/attribute_refresh.h"
 #include "gateway/fuse/size_refresh.h"
 #include "volume/file/permissions.h"
 
@@ -37,6 +38,13 @@ bool has_current_attributes(const FuseRequest& request, InodeNumber inode) {
          request.mount.kernel_inodes.is_reached_only_by_lookup(inode);
 }
 
+// True if the kernel's size may be from before a truncation that precedes `file`. `previous_upper_bound` is from before
+// the fetch of `file`.
+bool may_exceed_size(const KernelSizes& sizes, const Attributes& file, std::uint64_t previous_upper_bound) {
+  const std::uint64_t latest_size = sizes.has_grown_since(file) ? sizes.get_latest_size(file.inode) : file.size;
+  return previous_upper_bound > file.size || sizes.get_upper_bound(file.inode) > latest_size;
+}
+
 Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info file) {
   static Metric& reuse_count =
       get_metric(MetricType::counter, "fhv_mount_reused_lookups_total",
@@ -45,6 +53,7 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
   if (const auto removed = mount.removed_special_files.find(inode); removed != mount.removed_special_files.end()) {
     co_return reply_attributes(request, removed->second);
   }
+  if (is_probe_request(request)) co_return co_await answer_probe(std::move(request), inode);
   // The kernel resolves ".." from its own entries, so this getattr follows that of a directory which another mount has
   // moved away from `inode`. If two system calls have caused the sequence, the kernel repeats the second one.
   if (request.previous_step.former_parent == inode) {
@@ -56,6 +65,7 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
   const auto created = mount.created_files.extract({inode, request.get_thread()});
   if (created && request.get_thread() != 0) co_return reply_attributes(request, created.mapped());
 
+  const std::uint64_t previous_upper_bound = mount.kernel_sizes.get_upper_bound(inode);
   const std::uint64_t epoch = mount.session.get_lookup_epoch();
   ThreadReply current{ThreadReply::Type::getattr};
   if (has_current_attributes(request, inode)) {
@@ -72,7 +82,13 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
   }
   mount.kernel_sizes.record_request(inode, request.get_thread());
   // Only SEEK_END names a handle. It uses the kernel's size even if the kernel ignores this reply.
-  if (file.fh != 0) {
+  const bool is_seek = file.fh != 0;
+  const bool must_lower_size = is_seek && may_exceed_size(mount.kernel_sizes, current.attributes, previous_upper_bound);
+  const auto refreshed = co_await (must_lower_size ? lower_kernel_size(mount, inode)
+                                                   : refresh_outdated_attributes(mount, current.attributes));
+  if (refreshed) current.attributes = *refreshed;
+  if (!refreshed && refreshed.error() != EOPNOTSUPP && !created) co_return request.reply_status(refreshed);
+  if (is_seek) {
     mount.kernel_sizes.record_inode_lock(inode);
     co_await raise_kernel_size(mount, current.attributes, CachedPages::invalidate);
     mount.kernel_sizes.discard_earlier_sizes(current.attributes);
@@ -89,15 +105,36 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
   reply_attributes(request, current.attributes);
 }
 
+// Raises the kernel's size, and yields the error on which the caller repeats its ftruncate. That then no longer looks
+// like a rollback.
+Task<int> prepare_truncation_retry(MountState& mount, InodeNumber inode) {
+  const auto current = co_await mount.session.execute({}, GetAttributes{inode});
+  if (!current) co_return current.error();
+  mount.kernel_sizes.record_inode_lock(inode);
+  co_await raise_kernel_size(mount, current->attributes, CachedPages::ignore);  // A truncation blocks writebacks.
+  mount.kernel_sizes.discard_earlier_sizes(current->attributes);
+  co_return EINTR;
+}
+
 Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status, int fields, fuse_file_info file) {
   MountState& mount = request.mount;
   const bool has_intent = (fields & (FUSE_SET_ATTR_SIZE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0 &&
                           mount.truncation_intents.take_intent(inode, request.get_thread());
   // After a failed asynchronous write beyond its size, the kernel truncates the open file to that size, which would
   // delete what other clients have appended. It ignores the result.
+  bool may_be_rollback = false;
   if (fields == FUSE_SET_ATTR_SIZE && file.fh != 0) {
     const SystemCall call = co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/true);
     if (has_intent ? call.is_asynchronous_submission() : !call.is_truncation()) co_return request.reply_status(EINTR);
+    // The intent can be from the program's own getxattr.
+    may_be_rollback = !call.is_truncation() && mount.kernel_sizes.may_be_append_offset(inode, status.st_size);
+  }
+  if (may_be_rollback && mount.session.may_have_outdated_owner()) {
+    const auto current = co_await mount.session.execute({}, GetAttributes{inode});
+    if (!current) co_return request.reply_status(current);
+    if (std::cmp_greater(current->attributes.size, status.st_size)) {
+      co_return request.reply_status(co_await prepare_truncation_retry(mount, inode));
+    }
   }
   AttributeChanges changes;
   if ((fields & FUSE_SET_ATTR_MODE) != 0) changes.mode = status.st_mode;
@@ -114,14 +151,21 @@ Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status
   Caller caller = request.get_caller(changes.size ? KernelCheck::write_access : KernelCheck::ownership, {inode});
   if (changes.size) caller.keeps_privilege_bits = request.may_keep_privilege_bits();
   std::vector<PreviousAttributes> previous;
-  const auto reply = co_await mount.session.execute(caller, SetAttributes{inode, changes, access}, {},
-                                                    /*awaits_outcome=*/false, &previous);
+  const SetAttributes command{.inode = inode, .changes = changes, .access = access, .must_not_shrink = may_be_rollback};
+  const auto reply = co_await mount.session.execute(caller, command, {}, /*awaits_outcome=*/false, &previous);
+  if (!reply && reply.error() == kWouldOverwrite) {
+    co_return request.reply_status(co_await prepare_truncation_retry(mount, inode));
+  }
   if (!reply) co_return request.reply_status(reply);
+  if (!changes.size) co_await apply_truncation(mount, *reply);
   std::uint64_t previous_size = changes.size ? kMaxFileSize : reply->size;  // An owner of version 0.3 reports none.
   if (!previous.empty()) previous_size = previous.front().size;
   const Attributes result = co_await complete_attribute_change(mount, *reply, request.get_thread(), previous_size);
   mount.kernel_permissions.record_exact_attributes(result);
-  if (changes.size) mount.page_snapshots.record_zeroing(inode, result.size, kMaxFileSize + 1);
+  if (changes.size) {
+    mount.kernel_sizes.record_truncation(result);
+    mount.page_snapshots.record_zeroing(inode, result.size, kMaxFileSize + 1);
+  }
   send_attributes(request, result);
 }
 

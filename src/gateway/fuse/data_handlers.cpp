@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "gateway/fuse/attribute_refresh.h"
 #include "gateway/fuse/page_io.h"
 #include "gateway/fuse/size_refresh.h"
 
@@ -102,10 +103,19 @@ Task<int> apply_write(const FuseRequest& request, InodeNumber inode, WritePart p
   }
   // The kernel turns the error of any part but a call's first into a short count, which denies that the part ran.
   const bool awaits_outcome = !call.is_write_of_size(data.size());
-  const auto reply = co_await execute_write(request, command, data, part.keeps_privilege_bits, awaits_outcome);
+  command.must_not_leave_hole = command.must_not_overwrite && mount.may_probe_attributes;
+  auto reply = co_await execute_write(request, command, data, part.keeps_privilege_bits, awaits_outcome);
+  if (!reply && reply.error() == kWouldLeaveHole) {
+    const auto lowered = co_await lower_kernel_size(mount, inode);
+    if (lowered) co_return co_await prepare_write_retry(mount, inode);
+    if (lowered.error() != EOPNOTSUPP) co_return lowered.error();
+    command.must_not_leave_hole = false;  // The kernel keeps its size, so every repetition would be refused too.
+    reply = co_await execute_write(request, command, data, part.keeps_privilege_bits, awaits_outcome);
+  }
   if (!reply && reply.error() == kWouldOverwrite) co_return co_await prepare_write_retry(mount, inode);
   if (!reply) co_return reply.error();
   const std::uint64_t end = part.offset + data.size();
+  co_await wait_for_refresh(mount, inode);
   co_await complete_data_change(mount, *reply, end);
   if (command.must_not_overwrite) mount.kernel_sizes.add_append_offset(inode, end);
   co_return 0;

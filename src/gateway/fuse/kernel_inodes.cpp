@@ -61,6 +61,11 @@ bool KernelInodes::is_reached_only_by_lookup(InodeNumber inode) const {
   return entry != entries_.end() && !entry->second.may_be_referenced;
 }
 
+std::uint32_t KernelInodes::get_generation(InodeNumber inode) const {
+  const auto entry = entries_.find(inode);
+  return entry != entries_.end() ? entry->second.generation : 0;
+}
+
 void KernelInodes::schedule_pruning(InodeNumber inode) {
   if (!can_prune_ || !may_be_referenced(inode)) return;
   pruning_queue_.push_back(inode);

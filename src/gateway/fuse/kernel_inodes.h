@@ -26,6 +26,7 @@ class KernelInodes {
   // True if a reference to `inode` may exist. It stays true until the kernel drops the inode.
   bool may_be_referenced(InodeNumber inode) const;
   bool is_reached_only_by_lookup(InodeNumber inode) const;
+  std::uint32_t get_generation(InodeNumber inode) const;  // 0 for an inode that is not tracked.
 
   // Lets run_pruning ask the kernel to drop `inode`, which it does only if the inode has no reference.
   void schedule_pruning(InodeNumber inode);

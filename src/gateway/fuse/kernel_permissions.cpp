@@ -20,14 +20,30 @@ void KernelPermissions::record_attributes(const Attributes& file) {
   const auto found = entries_.find(file.inode);
   if (found == entries_.end() || file.change_time < found->second.min_time) return;
   Entry& entry = found->second;
-  if (entry.permissions.inode != 0 && entry.permissions != get_permissions(file)) entry.is_uncertain = true;
+  if (entry.permissions.inode != 0 && entry.permissions != get_permissions(file)) {
+    entry.is_uncertain = entry.is_unconfirmed = true;
+  }
   entry.permissions = get_permissions(file);
 }
 
 void KernelPermissions::record_exact_attributes(const Attributes& file) {
   if (const auto entry = entries_.find(file.inode); entry != entries_.end()) {
-    entry->second = {get_permissions(file), false, file.change_time, entry->second.lookup_count};
+    entry->second = {
+        .permissions = get_permissions(file), .min_time = file.change_time, .lookup_count = entry->second.lookup_count};
   }
+}
+
+void KernelPermissions::confirm_attributes(const Attributes& file) {
+  const auto entry = entries_.find(file.inode);
+  if (entry != entries_.end() && entry->second.permissions == get_permissions(file)) {
+    entry->second.is_unconfirmed = false;
+  }
+}
+
+bool KernelPermissions::may_be_outdated(const Attributes& file) const {
+  const Entry* entry = find_entry(file.inode);
+  if (entry == nullptr || entry->permissions.inode == 0) return false;
+  return entry->is_unconfirmed || (file.change_time >= entry->min_time && entry->permissions != get_permissions(file));
 }
 
 const KernelPermissions::Entry* KernelPermissions::find_entry(InodeNumber inode) const {

@@ -13,8 +13,10 @@ class KernelPermissions {
  public:
   struct Entry {
     InodePermissions permissions;
-    // The kernel has received other permissions than before, in a reply that it may have ignored.
+    // The kernel has received other permissions than before, so a request may follow a check with the earlier ones.
+    // Only a setattr clears it, since the inode's lock orders that after every earlier check of the ownership.
     bool is_uncertain = false;
+    bool is_unconfirmed = false;  // The kernel may have ignored every reply with `permissions`.
     Timestamp min_time = std::numeric_limits<Timestamp>::min();  // The change time after this mount's last setattr.
     std::uint64_t lookup_count = 0;
   };
@@ -26,6 +28,10 @@ class KernelPermissions {
   void record_attributes(const Attributes& file);
   // Call it before the reply to a setattr, which the kernel never ignores.
   void record_exact_attributes(const Attributes& file);
+  // Call it once the kernel is known to hold the permissions of `file`, and to ignore all earlier replies.
+  void confirm_attributes(const Attributes& file);
+  // True if the kernel's permissions may predate those of `file`.
+  bool may_be_outdated(const Attributes& file) const;
   const Entry* find_entry(InodeNumber inode) const;
 
  private:

@@ -108,7 +108,9 @@ void KernelSizes::record_exact_size(const Attributes& file, pid_t thread, std::u
 
 void KernelSizes::record_extension(InodeNumber inode, std::uint64_t end) {
   File* state = find_file(inode);
-  if (state == nullptr || end <= state->lower_bound) return;
+  if (state == nullptr) return;
+  ++state->growth_count;
+  if (end <= state->lower_bound) return;
   state->lower_bound = end;
   state->upper_bound = std::max(state->upper_bound, end);
   state->add_offset(end);
@@ -142,6 +144,25 @@ bool KernelSizes::has_grown_since(const Attributes& file) const {
 }
 
 std::uint64_t KernelSizes::get_latest_size(InodeNumber inode) const { return files_.at(inode).latest_size; }
+
+std::uint64_t KernelSizes::get_upper_bound(InodeNumber inode) const {
+  const File* state = find_file(inode);
+  return state != nullptr ? state->upper_bound : 0;
+}
+
+std::uint64_t KernelSizes::get_growth_count(InodeNumber inode) const {
+  const File* state = find_file(inode);
+  return state != nullptr ? state->growth_count : 0;
+}
+
+void KernelSizes::confirm_upper_bound(const Attributes& file, std::uint64_t growth_count) {
+  File* state = find_file(file.inode);
+  if (state == nullptr || state->raise_count > 0 || state->growth_count != growth_count) return;
+  state->upper_bound = std::min(state->upper_bound, file.size);
+  std::vector<std::uint64_t>& offsets = state->offsets;
+  for (std::uint64_t& offset : offsets) offset = std::min(offset, file.size);
+  if (offsets.size() < kMaxOffsetCount) offsets.erase(std::ranges::unique(offsets).begin(), offsets.end());
+}
 
 bool KernelSizes::needs_raise(const Attributes& file, bool trusts_extensions) const {
   const File* state = find_file(file.inode);
@@ -234,7 +255,25 @@ void KernelSizes::record_request(InodeNumber inode, pid_t thread) {
 }
 
 void KernelSizes::record_inode_lock(InodeNumber inode) {
-  if (File* state = find_file(inode)) std::erase_if(state->zeroings, std::mem_fn(&PendingZeroing::holds_inode_lock));
+  File* state = find_file(inode);
+  if (state == nullptr) return;
+  std::erase_if(state->zeroings, std::mem_fn(&PendingZeroing::holds_inode_lock));
+  state->truncation_time.reset();
+}
+
+void KernelSizes::record_truncation(const Attributes& file) {
+  if (File* state = find_file(file.inode)) state->truncation_time = file.change_time;
+}
+
+bool KernelSizes::overtakes_truncation(const Attributes& file) const {
+  const File* state = find_file(file.inode);
+  return state != nullptr && state->truncation_time && *state->truncation_time < file.change_time &&
+         file.size > state->setattr_size;
+}
+
+void KernelSizes::confirm_truncation(const Attributes& file) {
+  File* state = find_file(file.inode);
+  if (state != nullptr && state->truncation_time < file.change_time) state->truncation_time.reset();
 }
 
 std::vector<PendingZeroing> KernelSizes::list_zeroings(InodeNumber inode) const {

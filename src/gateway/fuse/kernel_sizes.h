@@ -54,6 +54,13 @@ class KernelSizes {
   // True if `file` is open, and a later state of it with a larger size is known.
   bool has_grown_since(const Attributes& file) const;
   std::uint64_t get_latest_size(InodeNumber inode) const;
+  std::uint64_t get_upper_bound(InodeNumber inode) const;
+
+  // Changes with each raise and extension.
+  std::uint64_t get_growth_count(InodeNumber inode) const;
+  // Call it for a request that holds the inode's lock, once the kernel's size is known not to exceed that of `file`.
+  // `growth_count` is from before that observation.
+  void confirm_upper_bound(const Attributes& file, std::uint64_t growth_count);
 
   // True if the kernel's size may be below that of `file`. With `trusts_extensions`, a size that the kernel is about to
   // reach needs no raise.
@@ -80,6 +87,12 @@ class KernelSizes {
   void record_request(InodeNumber inode, pid_t thread);
   // A request that holds the inode's lock shows the same for every setattr.
   void record_inode_lock(InodeNumber inode);
+  // Call it after record_exact_size, if the setattr has set the size.
+  void record_truncation(const Attributes& file);
+  // True if `file` has grown since a truncation by this mount whose thread may still be dropping pages.
+  bool overtakes_truncation(const Attributes& file) const;
+  // Call it once the kernel has applied `file` or later attributes, which it does not do during a truncation.
+  void confirm_truncation(const Attributes& file);
   std::vector<PendingZeroing> list_zeroings(InodeNumber inode) const;
   void remove_zeroing(InodeNumber inode, std::uint64_t id);
 
@@ -107,12 +120,14 @@ class KernelSizes {
     // The possible offsets of an append, sorted. At kMaxOffsetCount, so is every value between two of them.
     std::vector<std::uint64_t> offsets;
     std::vector<PendingZeroing> zeroings;
+    std::optional<Timestamp> truncation_time;  // The change time after a truncation that may be in progress.
     std::uint64_t latest_size = 0;
     Timestamp latest_time = std::numeric_limits<Timestamp>::min();
     // The kernel ignores attributes with an earlier change time, since a later reply has overtaken them.
     Timestamp min_time = std::numeric_limits<Timestamp>::min();
     Timestamp page_time = 0;  // The cached pages have all changes of other clients up to this change time.
     std::uint64_t lookup_count = 0;
+    std::uint64_t growth_count = 0;
     std::uint32_t handle_count = 0;
     std::uint32_t raise_count = 0;
     bool has_read_pages = false;

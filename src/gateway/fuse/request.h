@@ -4,6 +4,7 @@
 
 #include <fuse3/fuse_lowlevel.h>
 
+#include "gateway/fuse/attribute_probe.h"
 #include "gateway/fuse/call_inspector.h"
 #include "gateway/fuse/cleanup_process.h"
 #include "gateway/fuse/kernel_inodes.h"
@@ -20,6 +21,12 @@ namespace fhv::file {
 
 inline constexpr std::size_t kMaxFuseWriteSize = kMiB;
 inline constexpr std::size_t kMessageBufferSize = kMaxFuseWriteSize + 4 * kKiB;
+
+// A call of refresh_kernel_attributes in progress.
+struct AttributeRefresh {
+  std::shared_ptr<AttributeProbe> probe;
+  FileResult<Attributes> last_reply = std::unexpected(EOPNOTSUPP);
+};
 
 // The libfuse session's user data.
 struct MountState {
@@ -44,6 +51,8 @@ struct MountState {
   PageSnapshots page_snapshots;
   CleanupProcess cleanup_process;
   std::map<int, std::size_t> notification_counts;  // Of those in progress, by FUSE_NOTIFY_ code.
+  std::unordered_map<InodeNumber, AttributeRefresh> attribute_refreshes;
+  bool may_probe_attributes = true;  // False once the kernel has denied an AttributeProbe.
   std::uint64_t last_handle = 0;
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.
   // FIFOs, directories and the like that this mount has removed, and that the kernel may still have open.

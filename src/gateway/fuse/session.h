@@ -56,7 +56,7 @@ class MountSession {
 
   SessionId get_id() const { return id_; }
   const FileClient& get_client() const { return client_; }
-  // False if the owner that answered the last renewal implements Write::must_not_overwrite.
+  // False if the owner that answered the last renewal implements the must_not_ fields of Write and SetAttributes.
   bool may_have_outdated_owner() const { return owner_level_ < FeatureLevel::strict_fencing; }
   // While set, reads and mutations fail with EIO, since a lock on one file may protect any other.
   void set_lost_locks(bool has_lost_locks) { has_lost_locks_ = has_lost_locks; }

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <thread>
 
+#include "gateway/fuse/attribute_refresh.h"
 #include "volume/file/permissions.h"
 
 namespace fhv::file {
@@ -24,12 +25,6 @@ void write_notification(int device, int code, Body body, std::uint32_t data_size
   fuse_out_header header{.len = static_cast<std::uint32_t>(sizeof header + sizeof body + data_size), .error = code};
   const std::array<iovec, 3> parts{{{&header, sizeof header}, {&body, sizeof body}, {nullptr, data_size}}};
   std::ignore = ::writev(device, parts.data(), parts.size());
-}
-
-// Makes the kernel ignore the attributes in the replies to all requests in progress. With a negative offset, the
-// notification touches no page and cannot block.
-void invalidate_replies(const MountState& mount, InodeNumber inode) {
-  write_notification(mount.device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode, .off = -1});
 }
 
 // Returns the start of a file in /proc, or nothing after an error.
@@ -85,12 +80,6 @@ class Notification {
   std::atomic<Phase> phase_ = Phase::starting;
 };
 
-Task<> poll_until(std::function<bool()> predicate) {
-  for (Duration interval = kMinPollInterval; !predicate(); interval = std::min(2 * interval, kMaxPollInterval)) {
-    co_await sleep_for(interval);
-  }
-}
-
 // `size` is for FUSE_NOTIFY_STORE.
 Task<> notify_kernel(MountState& mount, int code, InodeNumber inode, std::uint64_t size = 0) {
   std::size_t& count = mount.notification_counts[code];
@@ -124,6 +113,17 @@ bool follows_truncation(const KernelSizes& sizes, const Attributes& file) {
 }
 
 }  // namespace
+
+Task<> poll_until(std::function<bool()> predicate) {
+  for (Duration interval = kMinPollInterval; !predicate(); interval = std::min(2 * interval, kMaxPollInterval)) {
+    co_await sleep_for(interval);
+  }
+}
+
+void invalidate_replies(const MountState& mount, InodeNumber inode) {
+  // With a negative offset, the notification touches no page and cannot block.
+  write_notification(mount.device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode, .off = -1});
+}
 
 Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_pages) {
   // Only a write can rely on an extension, which the kernel applies when that write's caller next runs.
@@ -159,7 +159,7 @@ bool must_apply_reply(const MountState& mount, const Attributes& file) {
   const KernelPermissions::Entry* entry = mount.kernel_permissions.find_entry(file.inode);
   if (entry == nullptr) return false;
   // The kernel may have ignored every reply since the permissions changed.
-  return entry->permissions != get_permissions(file) || (entry->is_uncertain && !mount.may_have_stores(file.inode));
+  return entry->permissions != get_permissions(file) || (entry->is_unconfirmed && !mount.may_have_stores(file.inode));
 }
 
 void prepare_attribute_reply(MountState& mount, const Attributes& file, pid_t thread) {
@@ -187,6 +187,7 @@ Task<> remove_finished_zeroings(MountState& mount, InodeNumber inode, std::uint6
 Task<> drop_outdated_pages(MountState& mount, InodeNumber inode) {
   if (!mount.kernel_sizes.may_have_cached_pages(inode)) co_return;
   const auto current = co_await mount.session.execute({}, Read{inode, 0, 0, DataAccess::opened});
+  if (current) std::ignore = co_await refresh_outdated_attributes(mount, current->attributes);
   if (!current || mount.kernel_sizes.may_have_pages_before(
                       inode, std::min(current->foreign_change_time, current->attributes.change_time))) {
     co_await notify_kernel(mount, FUSE_NOTIFY_INVAL_INODE, inode);

@@ -17,6 +17,11 @@ enum class CachedPages : std::uint8_t {
   skip_file,   // Leaves the size of a file that may have cached pages.
 };
 
+Task<> poll_until(std::function<bool()> predicate);
+
+// Makes the kernel ignore the attributes in the replies to all requests in progress.
+void invalidate_replies(const MountState& mount, InodeNumber inode);
+
 // Yields once the kernel's size of `file` is at least `file.size`, or the size after a later truncation.
 Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_pages);
 

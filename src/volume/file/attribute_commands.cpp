@@ -98,6 +98,9 @@ FileResult<Attributes> run_command(Tree& tree, const SetAttributes& command) {
     return std::unexpected(ECANCELED);
   }
   FHV_RETURN_IF_ERROR(check_changes(tree.caller, inode->attributes, command.changes, command.access));
+  if (command.must_not_shrink && command.changes.size.value_or(kMaxFileSize) < inode->attributes.size) {
+    return std::unexpected(kWouldOverwrite);
+  }
   // For an NFS call, store_inode adds them.
   if (const Attributes& file = inode->attributes; command.changes.size && tree.caller.export_address.empty()) {
     tree.previous_attributes.push_back({file.inode, file.size, file.modify_time, file.change_time});

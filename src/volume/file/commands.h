@@ -41,6 +41,7 @@ inline constexpr std::uint32_t kAnonymousId = 65534;
 // Error numbers that no system call on a local file returns. The command had no effect.
 inline constexpr int kSessionFenced = ECONNRESET;
 inline constexpr int kWouldOverwrite = EADDRINUSE;
+inline constexpr int kWouldLeaveHole = EADDRNOTAVAIL;
 inline constexpr int kExportDenied = ECONNREFUSED;
 inline constexpr int kGroupsRequired = ENOKEY;
 inline constexpr int kTreeRestored = EREMCHG;
@@ -157,6 +158,7 @@ struct SetAttributes {
   AttributeChanges changes;
   DataAccess access = DataAccess::by_mode;
   std::optional<Timestamp> expected_change_time;  // A mismatch fails with ECANCELED.
+  bool must_not_shrink = false;  // Fails with kWouldOverwrite if the file's size exceeds `changes.size`.
 };
 
 struct Create {
@@ -268,7 +270,8 @@ struct Write {
   // If set, the bytes are cached pages that were read at this change time. The write then does not extend the file, and
   // fails with ECANCELED if anything but such writes of Caller::session has changed the file since.
   std::optional<Timestamp> writeback_base;
-  bool must_not_overwrite = false;  // Fails with kWouldOverwrite if the file's size exceeds `offset`.
+  bool must_not_overwrite = false;   // Fails with kWouldOverwrite if the file's size exceeds `offset`.
+  bool must_not_leave_hole = false;  // Fails with kWouldLeaveHole if `offset` exceeds the file's size.
 };
 
 // fallocate(2) on an opened file. It reserves no space.

@@ -133,6 +133,7 @@ FileResult<Attributes> run_command(Tree& tree, const Write& command) {
   if (data.size() > kMaxTransferSize) return std::unexpected(EINVAL);
   const std::uint64_t start = command.offset.value_or(file.size);
   if (command.must_not_overwrite && start < file.size) return std::unexpected(kWouldOverwrite);
+  if (command.must_not_leave_hole && start > file.size) return std::unexpected(kWouldLeaveHole);
   const Timestamp writeback_start = get_writeback_start(tree.caller, *inode);
   if (command.writeback_base) {
     if (writeback_start > *command.writeback_base) return std::unexpected(ECANCELED);

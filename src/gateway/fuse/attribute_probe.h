@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "volume/file/commands.h"
+
+namespace fhv::file {
+
+// A thread of the mount that calls statx on one of the mount's own inodes, until the kernel has applied attributes that
+// are no older than the probe, has the mode and owner of the last reply, and has no larger size. It reaches the inode
+// by open_by_handle_at, which takes no inode lock, and which needs CAP_DAC_READ_SEARCH.
+class AttributeProbe {
+ public:
+  // The kernel must hold `inode` with `generation`.
+  static std::shared_ptr<AttributeProbe> start(std::string mountpoint, InodeNumber inode, std::uint32_t generation);
+
+  // These are thread-safe.
+  pid_t get_thread() const { return thread_; }  // 0 until the thread runs.
+  // Once it is true, the thread holds no reference to the mount.
+  bool is_done() const { return error_number_ >= 0; }
+  // 0, or the errno value of the system call that has failed.
+  int get_error_number() const { return error_number_; }
+
+ private:
+  std::atomic<pid_t> thread_ = 0;
+  std::atomic<int> error_number_ = -1;
+};
+
+}  // namespace fhv::file

@@ -1,0 +1,119 @@
+#include "gateway/fuse/attribute_refresh.h"
+
+#include "base/log.h"
+#include "gateway/fuse/size_refresh.h"
+
+namespace fhv::file {
+namespace {
+
+// Returns the inode whose probe has sent `request`, or 0.
+InodeNumber find_probed_inode(const FuseRequest& request) {
+  for (const auto& [inode, refresh] : request.mount.attribute_refreshes) {
+    if (request.get_thread() != 0 && refresh.probe->get_thread() == request.get_thread()) return inode;
+  }
+  return 0;
+}
+
+// The thread that applies a smaller size then drops the pages beyond it, with the stores that follow a later growth. If
+// it is a probe, the requests that would pass that growth on wait for it.
+bool would_truncate_stores(const MountState& mount, const Attributes& file) {
+  return mount.may_have_stores(file.inode) && mount.kernel_sizes.has_shrunk(file);
+}
+
+// No refresh of `inode` may be in progress.
+Task<FileResult<Attributes>> refresh_kernel_attributes(MountState& mount, InodeNumber inode) {
+  if (!mount.may_probe_attributes) co_return std::unexpected(EOPNOTSUPP);
+  const std::shared_ptr<AttributeProbe> probe =
+      AttributeProbe::start(mount.options.mountpoint, inode, mount.kernel_inodes.get_generation(inode));
+  mount.attribute_refreshes[inode].probe = probe;
+  co_await poll_until([&] { return probe->is_done(); });
+  const FileResult<Attributes> file = mount.attribute_refreshes.extract(inode).mapped().last_reply;
+  mount.kernel_sizes.record_request(inode, probe->get_thread());
+  if (const int error_number = probe->get_error_number(); error_number == EPERM || error_number == ENOSYS) {
+    if (std::exchange(mount.may_probe_attributes, false)) {
+      log_message(LogLevel::warning,
+                  "the mount may not call open_by_handle_at, so concurrent calls can miss another client's truncation "
+                  "or chmod; run it with CAP_DAC_READ_SEARCH");
+    }
+  }
+  if (!file) co_return file;
+  if (probe->get_error_number() != 0) co_return std::unexpected(EOPNOTSUPP);
+  mount.kernel_permissions.confirm_attributes(*file);
+  co_return file;
+}
+
+}  // namespace
+
+Task<> wait_for_refresh(MountState& mount, InodeNumber inode) {
+  const auto refresh = mount.attribute_refreshes.find(inode);
+  if (refresh == mount.attribute_refreshes.end()) co_return;
+  const std::shared_ptr<AttributeProbe> probe = refresh->second.probe;
+  co_await poll_until([&] {
+    const auto current = mount.attribute_refreshes.find(inode);
+    return current == mount.attribute_refreshes.end() || current->second.probe != probe;
+  });
+}
+
+Task<FileResult<Attributes>> refresh_outdated_attributes(MountState& mount, Attributes file) {
+  do {
+    co_await wait_for_refresh(mount, file.inode);
+    const bool overtakes_truncation =
+        mount.may_have_stores(file.inode) && mount.kernel_sizes.overtakes_truncation(file);
+    if (!overtakes_truncation && !would_truncate_stores(mount, file) &&
+        !mount.kernel_permissions.may_be_outdated(file)) {
+      co_return file;
+    }
+  } while (mount.attribute_refreshes.contains(file.inode));
+  const FileResult<Attributes> refreshed = co_await refresh_kernel_attributes(mount, file.inode);
+  if (refreshed) mount.kernel_sizes.confirm_truncation(file);
+  co_return refreshed;
+}
+
+Task<> apply_truncation(MountState& mount, Attributes file) {
+  if (would_truncate_stores(mount, file)) std::ignore = co_await refresh_outdated_attributes(mount, file);
+  co_await wait_for_refresh(mount, file.inode);
+}
+
+Task<FileResult<Attributes>> lower_kernel_size(MountState& mount, InodeNumber inode) {
+  while (mount.attribute_refreshes.contains(inode)) co_await wait_for_refresh(mount, inode);
+  const std::uint64_t growth_count = mount.kernel_sizes.get_growth_count(inode);
+  const FileResult<Attributes> file = co_await refresh_kernel_attributes(mount, inode);
+  if (file) mount.kernel_sizes.confirm_upper_bound(*file, growth_count);
+  co_return file;
+}
+
+bool is_probe_request(const FuseRequest& request) { return find_probed_inode(request) != 0; }
+
+Task<> answer_probe(FuseRequest request, InodeNumber inode) {
+  MountState& mount = request.mount;
+  KernelSizes& sizes = mount.kernel_sizes;
+  const InodeNumber probed_inode = find_probed_inode(request);
+  const auto reply = co_await mount.session.execute({}, GetAttributes{inode});
+  FileResult<Attributes>& last_reply = mount.attribute_refreshes.at(probed_inode).last_reply;
+  if (!reply) {
+    last_reply = std::unexpected(reply.error());
+    co_return request.reply_status(reply);
+  }
+  const Attributes& file = reply->attributes;
+  if (inode == probed_inode) last_reply = file;
+  // Later raises use this size or a later one, but one in progress may predate a truncation.
+  sizes.record_size(file);
+  co_await poll_until([&] { return !sizes.is_raising(inode); });
+
+  struct stat status = convert_attributes(file);
+  sizes.record_request(inode, request.get_thread());
+  if (const std::optional<std::uint64_t> kernel_size = sizes.find_exact_size(inode);
+      kernel_size && *kernel_size <= file.size) {
+    status.st_size = static_cast<off_t>(*kernel_size);  // A raise passes a growth on without zeroing any page.
+  } else if (sizes.has_grown_since(file)) {
+    invalidate_replies(mount, inode);
+  } else {
+    sizes.record_possible_zeroing(file, request.get_thread());
+    mount.page_snapshots.record_possible_zeroing(inode, file.size);
+  }
+  sizes.record_size(file);
+  mount.kernel_permissions.record_attributes(file);
+  fuse_reply_attr(request.release(), &status, /*attr_timeout=*/0);
+}
+
+}  // namespace fhv::file

@@ -1,0 +1,173 @@
+"""Another mount's truncation or chmod reaches the kernel, although concurrent requests make it ignore replies."""
+
+import concurrent.futures
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import subprocess
+import threading
+import time
+
+import pytest
+
+from harness.asynchronous_io import write_with_io_submit, write_with_io_uring
+from harness.environment import wait_until
+from harness.files import create_tree, switch_user
+from harness.mounts import (get_cached_mode_and_size, needs_shared_mappings, needs_system_call_numbers, open_on_mounts,
+                            repeat_in_threads)
+
+pytestmark = pytest.mark.root
+
+
+@contextlib.contextmanager
+def repeat_in_processes(*functions):
+    """Unlike threads, the processes keep their user, and do not share the interpreter's lock."""
+    process_ids = []
+    try:
+        for function in functions:
+            if (process_id := os.fork()) == 0:
+                try:
+                    while True:
+                        function()
+                finally:
+                    os._exit(1)
+            process_ids.append(process_id)
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGKILL)
+        statuses = [os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]) for process_id in process_ids]
+    assert set(statuses) == {-signal.SIGKILL}
+
+
+@needs_shared_mappings
+def test_fstat_passes_on_the_mode_and_the_size_of_a_mapped_file_after_an_ignored_reply(mounts):
+    with open_on_mounts(mounts, b"header") as (mapper, other), mmap.mmap(mapper, 0) as mapping:
+        assert mapping[:] == b"header"
+        os.fchmod(other, 0o604)
+        os.pwrite(other, b"record", 6)
+        assert os.lseek(mapper, 0, os.SEEK_END) == 12
+        os.pwrite(other, b"record", 12)
+        os.fstat(mapper)
+        assert get_cached_mode_and_size(mapper) == (0o604, 18)
+
+
+@pytest.mark.parametrize("local_call", [os.fstat, lambda descriptor: os.pwrite(descriptor, b"a", 0)],
+                         ids=["fstat", "pwrite"])
+def test_access_follows_each_chmod_of_a_growing_mapped_file(mounts, local_call):
+    with open_on_mounts(mounts, b"a") as (mapper, other), mmap.mmap(mapper, 0, mmap.MAP_PRIVATE) as mapping:
+        assert mapping[:] == b"a"
+        directory = os.open(mounts[0], os.O_PATH)
+        local_calls = [lambda: local_call(mapper)] * 2
+        with repeat_in_processes(lambda: os.pwritev(other, [b"a"], 0, os.RWF_APPEND), *local_calls):
+            for mode in [0o600, 0o644] * 100:
+                os.fchmod(other, mode)
+                with switch_user(1001, 1001):
+                    assert os.access("file", os.R_OK, dir_fd=directory, effective_ids=True) == (mode == 0o644)
+        os.close(directory)
+
+
+def test_kernel_has_the_size_from_each_fstat_after_a_chmod(mounts):
+    """A mapping gives SIGBUS beyond the kernel's size."""
+    with open_on_mounts(mounts, b"a") as (reader, other):
+        os.fchmod(other, 0o640)
+        with repeat_in_processes(*[lambda: os.pwrite(reader, b"a", 0)] * 3):
+            for size in range(2, 200):
+                os.pwrite(other, b"a", size - 1)
+                assert os.fstat(reader).st_size == size
+                assert get_cached_mode_and_size(reader) == (0o640, size)
+
+
+def test_seek_end_follows_each_truncation_beside_stats(mounts):
+    with open_on_mounts(mounts) as (seeker, other):
+        with repeat_in_processes(lambda: os.fstat(seeker), lambda: os.fstat(seeker), (mounts[0] / "file").stat):
+            for _ in range(500):
+                os.pwrite(other, bytes(100), 0)
+                os.ftruncate(other, 0)
+                assert os.lseek(seeker, 0, os.SEEK_END) == 0
+
+
+@needs_system_call_numbers
+@pytest.mark.parametrize("write_data", [write_with_io_submit, write_with_io_uring])
+@pytest.mark.parametrize("flags, expected", [(os.RWF_APPEND, b"fnew"), (0, b"f\0\0\0\0new")])
+def test_possible_append_after_a_truncation_is_refused_once(mounts, write_data, flags, expected):
+    with open_on_mounts(mounts, b"first") as (writer, other):
+        os.ftruncate(other, 1)
+        assert write_data(writer, b"new", 5, flags) == -errno.EINTR
+        assert os.pread(other, 100, 0) == b"f"
+        assert write_data(writer, b"new", 5, flags) == 3
+        assert os.pread(other, 100, 0) == expected
+
+
+@needs_system_call_numbers
+def test_mount_that_cannot_probe_accepts_a_write_at_the_size_before_a_truncation(shared_cluster):
+    name = create_tree(shared_cluster)
+    (path := shared_cluster.root / f"mount-restricted-{name}").mkdir()
+    command = ["setpriv", "--bounding-set", "-dac_read_search", shared_cluster.binary, "mount", name, path]
+    with subprocess.Popen(command, env=shared_cluster.environment,
+                          process_group=shared_cluster.cleanup_process.pid) as process:
+        try:
+            wait_until(path.is_mount, f"the mount of {name}")
+            with open_on_mounts([path, shared_cluster.mount(name)], b"first") as (writer, other):
+                os.ftruncate(other, 1)
+                assert write_with_io_submit(writer, b"new", 5) == 3
+                os.ftruncate(other, 2)
+                os.fchmod(other, 0o604)
+                assert os.lseek(writer, 0, os.SEEK_END) == 2
+                assert get_cached_mode_and_size(writer) == (0o604, 2)
+        finally:
+            process.terminate()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["SIGTERM", "SIGKILL"])
+def test_mount_exits_after_a_signal_during_refreshes(shared_cluster, signal_number):
+    name = create_tree(shared_cluster)
+    mount, other_path = shared_cluster.start_mount(name), shared_cluster.mount(name)
+    (other_path / "file").touch()
+    descriptor, modes = os.open(mount.path / "file", os.O_PATH), []
+
+    def change_and_read_mode():
+        (other_path / "file").chmod(0o600 | len(modes) % 2)
+        with contextlib.suppress(OSError):
+            modes.append(os.fstat(descriptor).st_mode)
+
+    with repeat_in_threads(change_and_read_mode, 4):
+        wait_until(lambda: len(modes) > 20, "20 refreshes")
+        mount.process.send_signal(signal_number)
+        assert mount.process.wait(30) == (0 if signal_number == signal.SIGTERM else -signal.SIGKILL)
+    os.close(descriptor)
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("truncating_mount, uses_lock", [(0, False), (0, True), (1, False)],
+                         ids=["own-fstat", "own-flock", "other-fstat"])
+def test_store_after_a_growth_survives_a_slow_truncation_of_the_cached_pages(mounts, truncating_mount, uses_lock):
+    size, cpu = 64 << 20, max(os.sched_getaffinity(0))
+
+    def occupy_cpu():
+        os.sched_setaffinity(0, {cpu})
+
+    def apply_truncation():
+        os.sched_setaffinity(0, {cpu})
+        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), 19)
+        os.ftruncate(descriptors[truncating_mount], 1)
+        os.fstat(mapper)
+
+    with open_on_mounts(mounts) as descriptors:
+        mapper, other = descriptors
+        os.ftruncate(mapper, size)
+        with mmap.mmap(mapper, size) as mapping:
+            assert not any(mapping[::mmap.PAGESIZE])
+            with repeat_in_processes(occupy_cpu), concurrent.futures.ThreadPoolExecutor(1) as executor:
+                truncation = executor.submit(apply_truncation)
+                while get_cached_mode_and_size(mapper)[1] != 1 and not truncation.done():
+                    time.sleep(0.001)
+                os.ftruncate(other, size)
+                fcntl.flock(mapper, fcntl.LOCK_EX) if uses_lock else os.fstat(mapper)
+                mapping[-1:] = b"s"
+                truncation.result()
+            mapping.flush()
+        assert os.pread(other, 1, size - 1) == b"s"
