@@ -368,7 +368,13 @@ Result<bool> Catalog::merge_deleted_layer(VolumeId volume) {
   Copy& copy = modify_copy(volume);
   FHV_TRY_VALUE(return, is_empty, run_layer_merge_step(index_, copy.content, copy.layers));
   if (is_empty) {
-    live_copies_.erase(copy.layers.get_deleted_layer().content.id);
+    const Layer& layer = copy.layers.get_deleted_layer();
+    // The tombstones that stayed because they followed the oldest snapshot have left the queue.
+    if (&layer == &copy.layers.get_all().front() && layer.snapshot < copy.state.tombstone_horizon) {
+      index_.queue_tombstone(copy.content, {Operation::Type::punch_extent, {}, kDiskObject, 0, kMaxObjectSize},
+                             layer.snapshot);
+    }
+    live_copies_.erase(layer.content.id);
     copy.layers.remove_deleted_layer();
   }
   layer_checkpoint_number_ = get_next_checkpoint_number();

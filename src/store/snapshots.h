@@ -17,10 +17,12 @@ inline Sequence find_layer(const std::vector<Sequence>& sequences, Sequence stam
   return found == sequences.end() ? kHead : *found;
 }
 
+inline constexpr std::uint64_t kDiskObject = 0;
+
 // True for a tombstone that may not expire because it marks a change since one of the snapshots `sequences`. That
-// holds only for object 0, a disk's, whose size bounds the number of such tombstones.
+// holds only for a disk, whose size bounds the number of such tombstones.
 inline bool marks_change_since_snapshot(const std::vector<Sequence>& sequences, std::uint64_t object, Sequence stamp) {
-  return object == 0 && !sequences.empty() && stamp > sequences.front();
+  return object == kDiskObject && !sequences.empty() && stamp > sequences.front();
 }
 
 // Returns the change that Store::merge_snapshots makes to `copy`, if any.

@@ -77,6 +77,32 @@ TEST_F(SnapshotTest, TombstoneOfADiskStaysIfItFollowsASnapshot) {
               encode(std::vector<ExtentRange>{{0, 0, kBlockSize}}));
 }
 
+TEST_F(SnapshotTest, TombstonesOfADiskExpireOnceNoSnapshotIsBelowThem) {
+  constexpr std::uint64_t kHoleCount = 600;  // Their removal takes several steps.
+  open_store();
+  commit({make_write(0, make_random_bytes(kBlockSize)), make_put("old", {})});
+  const Sequence first = add_snapshot();
+  for (std::uint64_t index = 0; index < kHoleCount; ++index)
+    commit({make_punch({0, 2 * index * kBlockSize, kBlockSize})});
+  commit({make_delete("old")});
+  const Sequence second = add_snapshot();
+  commit({make_punch({0, kBlockSize, kBlockSize}), make_put("new", {})});
+  commit({make_delete("new")});
+  store_->raise_tombstone_horizon(kVolume, get_copy().applied);
+  ASSERT_TRUE(wait_until([&] { return count_tombstones() == kHoleCount + 2; }));
+  sync_store();
+  open_store();
+  run_for(10 * options_.maintenance_interval);
+  EXPECT_TRUE(read_snapshot(second, {0, 0, kBlockSize}).value() == Bytes::allocate_zeroed(kBlockSize));
+  EXPECT_EQ(count_tombstones(), kHoleCount + 2);
+  remove_snapshot(first);
+  EXPECT_TRUE(wait_until([&] { return count_tombstones() == 1; }));
+  EXPECT_TRUE(encode(list_changed_extents(*store_, kVolume, {0, 0, kMiB}, second, 9).value()) ==
+              encode(std::vector<ExtentRange>{{0, kBlockSize, kBlockSize}}));
+  remove_snapshot(second);
+  EXPECT_TRUE(wait_until([&] { return count_tombstones() == 0; }));
+}
+
 TEST_F(SnapshotTest, TombstoneExpiresOnlyOnceNoSnapshotIsBelowIt) {
   constexpr std::uint64_t kObject = 1;  // A file's. A disk's tombstones also mark its changes.
   open_store();
