@@ -1,6 +1,7 @@
 #include "replication/tombstone_schedule.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 namespace fhv {
@@ -26,6 +27,13 @@ bool may_have_interrupted_move(const HistoryEntry& generation) {
   return generation.cause != Cause::move && generation.cause != Cause::swap;
 }
 
+// True if the latest generations were so short that a wait in each of them might never end.
+bool has_short_generations(const std::vector<HistoryEntry>& history, Duration retention, std::uint64_t unix_ms) {
+  if (history.size() <= kResubscriptionDivisor) return false;
+  const auto latest = std::span(history).last(kResubscriptionDivisor + 1);
+  return latest.front().unix_ms + retention / 1ms >= unix_ms && std::ranges::all_of(latest, may_have_interrupted_move);
+}
+
 }  // namespace
 
 void TombstoneSchedule::start_generation(const Configuration& configuration, Sequence applied, Sequence horizon,
@@ -36,8 +44,9 @@ void TombstoneSchedule::start_generation(const Configuration& configuration, Seq
     next_time_ = now + retention_;
   } else {
     next_horizon_ = expired;
-    next_time_ =
-        may_have_interrupted_move(configuration.history.back()) ? now + retention_ / kResubscriptionDivisor : now;
+    const bool must_wait = may_have_interrupted_move(configuration.history.back()) &&
+                           !has_short_generations(configuration.history, retention_, unix_ms);
+    next_time_ = must_wait ? now + retention_ / kResubscriptionDivisor : now;
   }
 }
 

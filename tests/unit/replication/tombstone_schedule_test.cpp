@@ -27,10 +27,10 @@ Duration measure_horizon_age(Duration generation_length, Cause cause) {
 }
 
 TEST(TombstoneSchedule, HorizonFollowsAtEveryGenerationLength) {
-  for (const Duration length : std::initializer_list<Duration>{1s, 40s, 5min, 9min, 11min, 25min, 3h}) {
+  for (const Duration length : std::initializer_list<Duration>{1s, 10s, 25s, 30s, 40s, 5min, 9min, 11min, 25min, 3h}) {
     SCOPED_TRACE(length / 1s);
     EXPECT_LE(measure_horizon_age(length, Cause::move), 3 * kRetention);
-    if (length > 30s) EXPECT_LE(measure_horizon_age(length, Cause::failover), 3 * kRetention);
+    EXPECT_LE(measure_horizon_age(length, Cause::failover), 3 * kRetention);
   }
 }
 
