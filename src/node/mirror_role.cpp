@@ -10,6 +10,17 @@ namespace {
 
 constexpr Duration kOwnerCheckInterval = 1s;
 constexpr int kOwnerCheckCount = 10;
+// Three quarters of the room that a full node has for garbage (store/space.cpp).
+constexpr double kProtectedCapacityFraction = 0.75 / 20;
+
+// What the owner counts as an overwrite allocates on a copy without the old data. All such copies of a node share the
+// room for garbage down to a protected part, which stays for the overwrites of its complete copies.
+std::uint64_t get_overwrite_bytes(const StoreUsage& usage, const CopyState& copy) {
+  if (copy.gaps.empty() || copy.gaps.front().after != 0) return usage.overwrite_bytes;
+  auto unavailable_bytes = static_cast<std::uint64_t>(kProtectedCapacityFraction * usage.capacity_bytes);
+  for (const Mutation& mutation : copy.tail) unavailable_bytes += get_payload_size(mutation.operations);
+  return usage.overwrite_bytes - std::min(usage.overwrite_bytes, unavailable_bytes);
+}
 
 }  // namespace
 
@@ -43,13 +54,10 @@ Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
 
 ReplicateReply MirrorRole::make_reply() const {
   const StoreUsage usage = node_.store.get_usage();
-  // What the owner counts as an overwrite allocates on a copy without the old data.
-  const std::vector<Gap>& gaps = volume_.get_copy().gaps;
-  const bool lacks_old_data = !gaps.empty() && gaps.front().after == 0;
   return {.is_complete = volume_.is_complete(),
           .free_bytes = usage.free_bytes,
           .has_active_neighbour = node_.neighbours.has_active_neighbour(volume_.get_configuration().volume),
-          .overwrite_bytes = lacks_old_data ? 0 : usage.overwrite_bytes,
+          .overwrite_bytes = get_overwrite_bytes(usage, volume_.get_copy()),
           .is_reserve_exhausted = usage.is_reserve_exhausted};
 }
 

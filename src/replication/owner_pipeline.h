@@ -96,6 +96,8 @@ class OwnerPipeline {
   bool exceeds_fair_share(bool is_mutation) const;
   // True if the mirror's space could refuse a mutation, and was last reported long before `arrival_time`.
   bool is_mirror_usage_outdated(Instant arrival_time) const;
+  // True if a write fits an incomplete mirror, where even overwrites allocate, only without the uncommitted ones.
+  bool may_overfill_mirror(std::uint64_t byte_count) const;
   // Charges the time since `start_time` to the volume's share of a pass of the event loop.
   void charge_loop_time(Instant start_time);
   Task<> renew_time_slice();

@@ -46,7 +46,8 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
     if (is_mutation) start = std::max(start, cut_hold_.find_deadline().value_or(start));
     if (may_wait && start != Instant::min() && start > get_time()) {
       co_await progress_.wait_until(start);
-    } else if (may_wait && must_wait(is_mutation, priority)) {
+    } else if (may_wait && (must_wait(is_mutation, priority) ||
+                            (is_mutation && priority != Priority::control && may_overfill_mirror(write.byte_count)))) {
       co_await progress_.wait();
     } else if (const auto stepped_read = store_.find_stepped_read(configuration_.volume);
                stepped_read && may_wait && !is_mutation && priority == Priority::tenant) {
@@ -102,6 +103,11 @@ bool OwnerPipeline::exceeds_fair_share(bool is_mutation) const {
 bool OwnerPipeline::is_mirror_usage_outdated(Instant arrival_time) const {
   return mirror_usage_.free_bytes < uncommitted_bytes_ + kMaxMutationSize &&
          mirror_usage_time_ + kMirrorUsageLifetime < arrival_time;
+}
+
+bool OwnerPipeline::may_overfill_mirror(std::uint64_t byte_count) const {
+  return !is_mirror_complete_ && uncommitted_bytes_ > 0 &&
+         uncommitted_bytes_ + byte_count > mirror_usage_.get_write_limit();
 }
 
 void OwnerPipeline::charge_loop_time(Instant start_time) {

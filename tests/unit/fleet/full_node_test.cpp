@@ -47,6 +47,26 @@ TEST_F(FullNode, OverwriteThatAllocatesOnANewMirrorNeedsFreeBytes) {
   EXPECT_EQ(reply.error().code, ErrorCode::no_space);
 }
 
+TEST_F(FullNode, FullNewMirrorLendsAPartOfItsRoomForGarbage) {
+  constexpr std::uint64_t kCapacity = 20 * kMiB, kGarbageBytes = kCapacity / 20;
+  stop_node(configuration.witness);
+  MemoryStoreOptions& options = cluster->get_host(configuration.witness.name).store_options;
+  options.capacity_bytes = kCapacity;
+  options.overwrite_bytes = kGarbageBytes;
+  start_node(configuration.witness);
+  cluster->simulator.run_for(1min);
+  stop_node(configuration.mirror);
+  write_block(0);
+  ASSERT_EQ(get_view().configuration.mirror.id, configuration.witness.id);
+  get_store(configuration.witness).set_full(true);
+  for (std::uint64_t index = 1; index < kBlockCount; ++index) write_block(index);
+
+  const Bytes data = Bytes::allocate_zeroed(kBlockCount * kBlockSize);
+  const Result<IoReply> reply = caller->run_task(execute_command(block::Write{}, data));
+  ASSERT_FALSE(reply) << "a write of " << data.size() << " bytes exceeds a quarter of " << kGarbageBytes;
+  EXPECT_EQ(reply.error().code, ErrorCode::no_space);
+}
+
 TEST_F(FullNode, OwnerThatCannotRepairABlockHandsTheReadToTheMirror) {
   damage_block(configuration.owner, 3);
   get_store(configuration.owner).set_full(true);
