@@ -66,6 +66,7 @@ std::vector<Value> Protocol::list_recovery_values(int node, const Message& promi
   values.push_back(is_complete ? make_rotation_value(node, final_writes)
                                : make_value(witness, node, other_copy, final_writes));
   if (const Value value = make_tail_discard_value(node, final_writes)) values.push_back(value);
+  if (const Value value = make_uncommitted_discard_value(node, final_writes)) values.push_back(value);
   for (int spare = 0; spare < options_.node_count; ++spare) {
     if (find_role(state_, self.disk.generation, spare) != kNotMember) continue;
     values.push_back(is_complete ? make_value(node, spare, witness, final_writes)
@@ -196,6 +197,9 @@ void Protocol::expand_reply(const Message& message) {
     if (reported == 0)
       value = add_commit_fields(value, node, get_recovery_commits(node, message, values_[value].final_writes));
     State& next = add_transition("propose at ballot", node, message.number, value);
+    // The code acknowledges nothing once it is sealed. Only this discard depends on that.
+    if ((values_[value].discarded_writes & self.pending_write) != 0 && !options_.acknowledges_after_discard)
+      next.nodes[node].pending_write = next.nodes[node].pending_sequence = 0;
     send_message(next, start_phase_two(next.nodes[node], message.number, value));
   }
 }

@@ -48,6 +48,16 @@ Value Protocol::make_tail_discard_value(int node, WriteSet final_writes) {
   return intern_configuration(successor);
 }
 
+// A failover without the write that the owner `node` has logged and not acknowledged, as in discard_uncommitted_tail.
+// Returns 0 if there is none.
+Value Protocol::make_uncommitted_discard_value(int node, WriteSet final_writes) {
+  const Node& self = state_.nodes[node];
+  if (!options_.discards || (self.pending_write & self.disk.writes) == 0 || final_writes != self.disk.writes) return 0;
+  Configuration successor = values_[make_rotation_value(node, final_writes)];
+  successor.discarded_writes = self.pending_write;
+  return intern_configuration(successor);
+}
+
 // A new mirror logs the tail before the generation serves (R12).
 bool Protocol::is_tail_replicated(const State& state, int owner) const {
   const Configuration configuration = get_configuration(state, state.nodes[owner].disk.generation);

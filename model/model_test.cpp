@@ -82,6 +82,7 @@ const SwitchCase kSwitchCases[] = {
     {"commits_not_adopted", "discards generations=2 restarts=0 old_disk=0 data_losses=2 handoffs=0",
      Violation::lost_write},
     {"discard_after_restart", "discards restarts=0 generations=2 handoffs=0", Violation::lost_write},
+    {"acknowledges_after_discard", "discards restarts=0 generations=2 handoffs=0", Violation::lost_write},
     {"no_query_after_claim", "names nodes=5 restarts=0 old_disk=0", Violation::name_owned_twice},
     {"no_audit", "names nodes=5 restarts=0", Violation::name_owned_twice},
     {"audit_ignores_missing_records", "names nodes=5 restarts=0", Violation::name_owned_twice},

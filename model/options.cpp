@@ -57,6 +57,7 @@ const std::map<std::string, OptionField> kFields = {
     {"discard_ignores_commits", {&Options::discard_ignores_commits}},
     {"commits_not_adopted", {&Options::commits_not_adopted}},
     {"discard_after_restart", {&Options::discard_after_restart}},
+    {"acknowledges_after_discard", {&Options::acknowledges_after_discard}},
     {"no_query_after_claim", {&Options::no_query_after_claim}},
     {"no_audit", {&Options::no_audit}},
     {"audit_ignores_missing_records", {&Options::audit_ignores_missing_records}},

@@ -52,6 +52,7 @@ struct Options {
   int discard_ignores_commits = 0;
   int commits_not_adopted = 0;
   int discard_after_restart = 0;
+  int acknowledges_after_discard = 0;
   int no_query_after_claim = 0;
   int no_audit = 0;
   int audit_ignores_missing_records = 0;

@@ -74,6 +74,7 @@ class Protocol {
   void expand_commit_report(int owner);
   void expand_discard(int owner);
   Value make_tail_discard_value(int node, WriteSet final_writes);
+  Value make_uncommitted_discard_value(int node, WriteSet final_writes);
 
   const Options options_;
   std::vector<Configuration> values_{Configuration{}};

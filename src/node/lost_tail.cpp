@@ -176,6 +176,17 @@ void skip_discarded_tail(Volume& volume) {
   }
 }
 
+void discard_uncommitted_tail(const Volume& volume, Configuration& successor) {
+  const Configuration& current = volume.get_configuration();
+  const CopyState& copy = volume.get_copy();
+  if (volume.get_role() != Role::owner || !volume.is_in_listed_boot() || successor.owner != current.owner) return;
+  if (current.stopped_since != 0 || successor.stopped_since != 0 || !copy.gaps.empty()) return;
+  // An earlier generation may have committed the mutations up to the start sequence.
+  if (copy.applied < std::max(current.start_sequence, successor.committed_sequence)) return;
+  if (copy.tail.empty() || copy.get_last_sequence() != successor.start_sequence) return;
+  successor.discarded_ranges.push_back({successor.generation, copy.applied, successor.start_sequence});
+}
+
 Task<> propose_discard(Volume& volume, Gap range, std::string initiator) {
   if (!volume.is_active_copy()) co_return;
   log_message(LogLevel::warning, "volume '{}': discarding mutations {} to {}, which no remaining node holds",

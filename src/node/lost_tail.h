@@ -22,6 +22,10 @@ Task<bool> discard_lost_tail(Volume& volume);
 // For an owner whose first missing mutations a failover has discarded. Their holder need not answer.
 void skip_discarded_tail(Volume& volume);
 
+// For a sealed copy that has drafted the failover `successor`, whose mirror may have no space to log a tail. Lists the
+// tail as discarded if this process logged all of it as the owner, and so knows that it has committed none of it (R18).
+void discard_uncommitted_tail(const Volume& volume, Configuration& successor);
+
 // For a task spawned on an owner that lacks `range`. Resumes only if the successor is not chosen at once.
 Task<> propose_discard(Volume& volume, Gap range, std::string initiator);
 

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "node/fleet_query.h"
+#include "node/lost_tail.h"
 #include "node/owner_role.h"
 #include "node/proposer.h"
 #include "node/spare.h"
@@ -164,6 +165,8 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
     const Member replacement = successor->owner.id == node_.self.id ? successor->mirror : successor->owner;
     Topology(node_.transport.list_nodes(), current, {replacement.name})
         .separate_witness(*successor, volume_.get_other_copy(), replacement);
+    if (!input.spare && round.witness_reply && !round.witness_reply->can_host_copy)
+      discard_uncommitted_tail(volume_, *successor);
   }
 
   Provenance provenance{Cause::failover, node_.self.name, get_unix_milliseconds()};

@@ -35,6 +35,37 @@ class StalledFailover : public VolumeFixture {
     filter.is_rejected = nullptr;
     ASSERT_EQ(get_configuration().start_sequence, committed + 1);
   }
+
+  // The mirror n1 logs a write and stops before it answers. The witness n2 is full, and can log no data.
+  void fail_over_to_full_witness() {
+    for (SimulatedHost& host : cluster->hosts) {
+      if (host.get_name() != "n0" && host.get_name() != "n1") host.get_store().set_full(true);
+    }
+    run_for(5s);
+    filter.is_rejected = [](const ReceivedCall& call) {
+      return call.server_name == "n2" && call.method == std::to_underlying(Method::replicate) &&
+             call.body.size() > kTailSize;
+    };
+    const auto get_logged_sequence = [&] {
+      return cluster->get_host("n1").get_image().get_copy(volume_id).state.get_last_sequence();
+    };
+    const Sequence committed = get_logged_sequence();
+    const auto writer = cluster->create_caller("writer");
+    writer->spawn([](Transport& transport) -> Task<> {
+      const std::unique_ptr<Client> client = create_client(transport, {10s});
+      const auto volume = co_await client->open_volume("v0");
+      co_await (*volume)->execute(
+          {encode(block::Command(block::Write{})), Bytes::copy_from(std::string(kTailSize, 't')), true});
+    }(writer->get_transport()));
+    ASSERT_TRUE(cluster->simulator.run_until([&] { return get_logged_sequence() > committed; }, 1s));
+    writer->cancel_tasks();
+    const StoreImage image = cluster->get_host("n1").get_image();
+    stop_node("n1");
+    cluster->get_host("n1").replace_disk(image);
+    run_for(5s);
+  }
+
+  static constexpr std::size_t kTailSize = 4 * kKiB;
 };
 
 TEST_F(StalledFailover, OwnerThatCannotCallItsPeersIsReplaced) {
@@ -76,6 +107,28 @@ TEST_F(StalledFailover, MirrorTakesOverWithoutATailThatItNeverReceived) {
   start_node("n0");
   run_for(30s);
   EXPECT_EQ(format_members(), "n0 n1 n2");
+  expect_redundant_data();
+}
+
+TEST_F(StalledFailover, OwnerDiscardsAnUncommittedTailThatAFullWitnessCannotLog) {
+  fail_over_to_full_witness();
+  EXPECT_TRUE(has_expected_data());
+  EXPECT_EQ(format_members(), "n0 n2 n1");
+  start_node("n1");
+  run_for(1min);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+  expect_redundant_data();
+}
+
+TEST_F(StalledFailover, FormerMirrorDoesNotReviveTheTailThatItsOwnerDiscarded) {
+  fail_over_to_full_witness();
+  ASSERT_TRUE(has_expected_data());
+  stop_node("n0");
+  start_node("n1");
+  run_for(1min);
+  EXPECT_TRUE(has_expected_data());
+  start_node("n0");
+  run_for(1min);
   expect_redundant_data();
 }
 
