@@ -12,11 +12,15 @@
 #include "io/descriptor.h"
 #include "io/disk_error.h"
 #include "io/disk_queue.h"
+#include "io/scheduler.h"
 
 namespace fhv::store {
 namespace {
 
 constexpr std::string_view kDescriptorPrefix = "/proc/self/fd/";
+constexpr Duration kDescriptorRetryInterval = 100ms;
+// Only a restart ends a shortage that lasts longer.
+constexpr Duration kDescriptorTimeout = 60s;
 
 // Descriptors that are held only to be closed when connections have taken all others. Thread-safe.
 class DescriptorReserve {
@@ -63,8 +67,26 @@ class DescriptorReserve {
   std::vector<UniqueDescriptor> descriptors_;
 };
 
+bool is_event_loop_thread() {
+  Scheduler* const scheduler = Scheduler::set_current(nullptr);
+  Scheduler::set_current(scheduler);
+  return scheduler != nullptr;
+}
+
+// Returns the descriptor, or -errno. The event loop must not wait, since it closes the connections.
+int open_descriptor(const std::filesystem::path& path, int flags, bool is_essential) {
+  for (int count = 0;; ++count) {
+    const int result = DescriptorReserve::get_instance().open_file(path.c_str(), flags, is_essential);
+    if (result >= 0 || !is_essential || classify_disk_error(-result) != DiskErrorKind::exhausted) return result;
+    if (is_event_loop_thread() || count == kDescriptorTimeout / kDescriptorRetryInterval) return result;
+    if (count == 0)
+      log_message(LogLevel::warning, "waiting for a descriptor to open {}", resolve_descriptor_paths(path));
+    std::this_thread::sleep_for(kDescriptorRetryInterval);
+  }
+}
+
 Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, int flags, bool is_essential) {
-  const int result = DescriptorReserve::get_instance().open_file(path.c_str(), flags, is_essential);
+  const int result = open_descriptor(path, flags, is_essential);
   if (result >= 0) return std::make_shared<File>(result, path);
   const std::string name = resolve_descriptor_paths(path);
   if (result == -ENOENT) return make_error(ErrorCode::not_found, "{} does not exist", name);

@@ -18,8 +18,8 @@ class File {
  public:
   // A missing file is reported as `not_found`, and a lack of descriptors or memory as `busy`.
   static Result<std::shared_ptr<File>> open(const std::filesystem::path& path, int flags);
-  // The same for a file without which the store cannot continue. At the descriptor limit it uses a reserved descriptor,
-  // and fails with `io_error` if none is left.
+  // The same for a file without which the store cannot continue. At the descriptor limit it uses a reserved descriptor.
+  // If none is left, it fails with `io_error`: at once on an event loop, and otherwise after a minute of retries.
   static Result<std::shared_ptr<File>> open_essential(const std::filesystem::path& path, int flags);
   File(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {}
   File(const File&) = delete;

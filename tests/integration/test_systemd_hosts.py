@@ -13,7 +13,7 @@ CREATE_CLUSTER = """
 fhv cluster init --orchestrator-address 127.0.0.1:7480
 port=7400
 for name in a1 b1 c1; do fhv cluster add-node $name --address storage:$((port++)) --rack ${name%1} --host $name; done
-mkfs.ext4 -q -L fhv-a1 /dev/vdb
+mkfs.ext4 -q -m 0 -L fhv-a1 /dev/vdb
 udevadm settle
 mkdir /var/lib/fhv/a1
 echo '/dev/disk/by-label/fhv-a1 /var/lib/fhv/a1 ext4 nofail 0 2' >>/etc/fstab

@@ -14,8 +14,8 @@ FS_SHUTDOWN_NO_LOG_FLUSH = 2
 
 
 class LoopDisk:
-    def __init__(self, image, path, size):
-        self.image, self.path, self.size = image, path, size
+    def __init__(self, image, path, size, format_options=("-m", "0")):
+        self.image, self.path, self.size, self.format_options = image, path, size, format_options
         self.ballast = path / "ballast"
         path.mkdir(parents=True)
         self.format()
@@ -24,7 +24,7 @@ class LoopDisk:
     def format(self):
         with self.image.open("wb") as image:
             image.truncate(self.size)
-        subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", "4096", self.image], check=True)
+        subprocess.run(["mkfs.ext4", "-q", *self.format_options, "-b", "4096", self.image], check=True)
 
     def mount(self):
         subprocess.run(["mount", "-o", "loop,noinit_itable", self.image, self.path], check=True)
