@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/deletion.h"
 #include "cli/output.h"
+#include "cli/step_observer.h"
 #include "cli/units.h"
 #include "fleet/snapshots.h"
 #include "orchestrator/snapshot_json.h"
@@ -56,7 +57,7 @@ Task<Status> run_delete(const Arguments& arguments, Transport& transport) {
 
 Task<Status> run_restore(const Arguments& arguments, Transport& transport) {
   FHV_TRY_VALUE(co_return, path, snapshot::parse_snapshot_path(arguments.get_text(kPathArgument)));
-  FHV_TRY(co_return, co_await snapshot::restore_snapshot(transport, path));
+  FHV_TRY(co_return, co_await snapshot::restore_snapshot(transport, path, create_step_observer("restore")));
   print_result(arguments.is_json, {{"restored", format_snapshot_path(path)}}, "Restored " + format_snapshot_path(path));
   co_return Status();
 }

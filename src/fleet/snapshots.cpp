@@ -15,6 +15,8 @@ constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kMaxPollInterval = 100ms;
 // A restore that reports a failure for this long is left to the background.
 constexpr Duration kRestoreFailureTimeout = 3s;
+// A store adds about this fraction to the content, for checksums and the index.
+constexpr std::int64_t kStoreOverheadDivisor = 32;
 
 // A root, with the client that its handle needs.
 struct OpenRoot {
@@ -107,14 +109,77 @@ Task<Status> check_shards_restorable(VolumeClient& root, const SnapshotInfo& sou
   return await_first_failure(std::move(checks), kMaxConcurrentShardCount);
 }
 
-Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, const SnapshotPath& path) {
+// Adds to `growth_bytes` what the restore of `source` allocates on each copy of shard `index`, less what it frees.
+Task<Status> measure_shard_growth(VolumeClient& root, std::uint32_t index, const SnapshotInfo& source,
+                                  std::int64_t& growth_bytes) {
+  const Configuration& configuration = root.get_configuration();
+  std::shared_ptr<VolumeClient> shard;
+  if (index != 0) {
+    FHV_TRY_VALUE(co_return, opened,
+                  co_await root.open_shard(get_shard_id(configuration.volume, configuration.properties, index)));
+    shard = std::move(opened);
+  }
+  for (MeasureRestore command{index < source.shard_count ? source.cut : 0};
+       command.start.space != Address::Space::end;) {
+    FHV_TRY_VALUE(co_return, demand, co_await execute_command(shard ? *shard : root, command));
+    growth_bytes += static_cast<std::int64_t>(demand.written_bytes) - static_cast<std::int64_t>(demand.freed_bytes);
+    command.start = std::move(demand.next);
+  }
+  co_return Status();
+}
+
+// Fails with `no_space` if a node that answers lacks the space to finish the restore of `source`.
+Task<Status> check_restore_space(Transport& transport, VolumeClient& root, const SnapshotInfo& source) {
+  const Configuration configuration = root.get_configuration();
+  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, configuration.properties.name));
+  std::vector<const VolumeView*> shards;
+  for (std::uint32_t index = 0; index < count_shards(configuration.properties); ++index) {
+    const auto shard = located.view.volumes.find(get_shard_id(configuration.volume, configuration.properties, index));
+    if (shard == located.view.volumes.end())
+      co_return make_error(ErrorCode::unreachable, "no node reported shard {}", index);
+    shards.push_back(&shard->second);
+  }
+  std::vector<std::int64_t> growths;
+  for (const VolumeView* shard : shards) growths.push_back(static_cast<std::int64_t>(shard->allocated_bytes));
+  const auto check_growths = [&]() -> Status {
+    std::map<const NodeStatus*, std::int64_t> node_growths;
+    for (std::size_t index = 0; index < shards.size(); ++index) {
+      for (const Member& copy : {shards[index]->configuration.owner, shards[index]->configuration.mirror})
+        node_growths[located.view.nodes.find_status(copy)] += growths[index] + growths[index] / kStoreOverheadDivisor;
+    }
+    for (const auto& [node, growth] : node_growths) {
+      if (node == nullptr || std::cmp_less_equal(growth, node->free_bytes)) continue;
+      return make_error(ErrorCode::no_space,
+                        "the restore needs {} bytes on node {}, which has {} bytes free: free space there, move the "
+                        "volume, or delete other snapshots",
+                        growth, node->node.name, node->free_bytes);
+    }
+    return {};
+  };
+  // A restore writes at most what the shards hold, so nodes with that much space need no measurement.
+  if (check_growths()) co_return Status();
+  std::ranges::fill(growths, 0);
+  std::vector<Task<Status>> measurements;
+  measurements.reserve(shards.size());
+  for (std::uint32_t index = 0; index < shards.size(); ++index)
+    measurements.push_back(measure_shard_growth(root, index, source, growths[index]));
+  FHV_TRY(co_return, co_await await_first_failure(std::move(measurements), kMaxConcurrentShardCount));
+  co_return check_growths();
+}
+
+Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, const SnapshotPath& path,
+                                     std::function<void(std::string_view)> step_observer = {}) {
   FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog_from_any_version(transport, root));
   FHV_TRY_VALUE(co_return, source, select_snapshot(catalog, path));
   FHV_TRY(co_return, check_no_open_import(catalog, path));
   const std::optional<PendingRestore>& restore = catalog.state.restore;
   if (!restore) {
     FHV_TRY_VALUE(co_return, shard, co_await execute_command(root, DescribeShard{}));
+    // The measurement can take long, so the search for clients follows it. That search also explains its failures.
+    const Status space = co_await check_restore_space(transport, root, source);
     FHV_TRY(co_return, co_await check_restorable(transport, root, source));
+    FHV_TRY(co_return, space);
+    if (step_observer) step_observer("checked");
     co_return co_await execute_command(root, Restore{source.name, source.id, shard.last_restore});
   }
   if (!restore->pending_import && restore->source.id == source.id) co_return restore->number;
@@ -188,9 +253,10 @@ Task<Result<CutNumber>> begin_restore(Transport& transport, SnapshotPath path) {
   co_return co_await send_restore(transport, *root.volume, path);
 }
 
-Task<Status> restore_snapshot(Transport& transport, SnapshotPath path) {
+Task<Status> restore_snapshot(Transport& transport, SnapshotPath path,
+                              std::function<void(std::string_view)> step_observer) {
   FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
-  FHV_TRY_VALUE(co_return, number, co_await send_restore(transport, *root.volume, path));
+  FHV_TRY_VALUE(co_return, number, co_await send_restore(transport, *root.volume, path, std::move(step_observer)));
   const std::string subject = fmt::format("the restore of '{}'", format_snapshot_path(path));
   Instant last_progress_time = get_time();
   const auto has_ended_or_stalled = [&](const Catalog& catalog) {

@@ -24,6 +24,7 @@ Task<Status> check_restorable(Transport& transport, VolumeClient& root, Snapshot
 // Fails with `busy` if a client has the volume open. Yields the number of the restore, which has begun.
 Task<Result<CutNumber>> begin_restore(Transport& transport, SnapshotPath path);
 // The same, and yields once the volume serves again. Fails with `unknown` if the restore waits for an operator.
-Task<Status> restore_snapshot(Transport& transport, SnapshotPath path);
+Task<Status> restore_snapshot(Transport& transport, SnapshotPath path,
+                              std::function<void(std::string_view)> step_observer = {});
 
 }  // namespace fhv::snapshot

@@ -64,13 +64,13 @@ class LocalVolume final : public VolumeClient {
 // A restored extent has a new stamp, so no node could supply it later. This succeeds once every node has supplied what
 // it holds of `lost`.
 Task<Status> salvage_difference(Volume& volume, Difference lost) {
-  FHV_TRY(co_return, co_await require_no_former_copy(volume));
-  // The current copies' nodes can have quarantined ones.
-  for (const Member& copy : {volume.get_configuration().owner, volume.get_configuration().mirror}) {
-    const RepairSource source = make_repair_source(volume, copy);
-    for (const Operation& operation : lost.operations) {
-      if (operation.type != Operation::Type::lose_extent) continue;
-      const AddressRange range = get_address_range(operation);
+  for (const Operation& operation : lost.operations) {
+    if (operation.type != Operation::Type::lose_extent) continue;
+    const AddressRange range = get_address_range(operation);
+    FHV_TRY(co_return, co_await require_no_former_copy(volume, range));
+    // The current copies' nodes can have quarantined ones.
+    for (const Member& copy : {volume.get_configuration().owner, volume.get_configuration().mirror}) {
+      const RepairSource source = make_repair_source(volume, copy);
       FHV_TRY(co_return, co_await salvage_range(source, range));
     }
   }

@@ -1,9 +1,11 @@
 """A restore that cannot continue is visible to an operator who did not start it."""
 
 import os
+import signal
 
 from harness import wait_until
 from harness.block_writer import connect_nbd
+from harness.environment import read_process_state
 from harness.files import RETRY_OPTIONS
 
 MIB = 1 << 20
@@ -22,8 +24,14 @@ def test_volume_is_at_risk_while_its_restore_lacks_space(create_cluster):
             cluster.run("snapshot", "create", "disk@first")
             handle.trim(SIZE, 0)
         handle.shutdown()
+        if name == "disk":  # The filler takes the space after the restore has checked it.
+            cluster.set_breakpoint("restore", "checked")
+            command = cluster.spawn("snapshot", "restore", "disk@first")
+            wait_until(lambda: read_process_state(command.pid) == "T", "the restore to pass its checks")
 
-    assert "bytes free" in cluster.run("snapshot", "restore", "disk@first", expected_status=1).stderr
+    command.send_signal(signal.SIGCONT)
+    assert "bytes free" in command.communicate(timeout=60)[1]
+    assert command.returncode == 1
     damage = wait_until(lambda: cluster.run_json("volume", "show", "disk")["damage"], "the report of the restore")
     assert "a restore is blocked" in damage and "bytes free" in damage
     status = cluster.run_json("status", expected_status=None)

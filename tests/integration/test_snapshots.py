@@ -3,6 +3,7 @@
 import concurrent.futures
 import json
 import os
+import signal
 import threading
 import time
 
@@ -11,6 +12,7 @@ import pytest
 
 from harness import wait_until
 from harness.block_writer import BlockWriter, connect_nbd
+from harness.environment import read_process_state
 from harness.files import RETRY_OPTIONS, send_verb
 from harness.nbd_client import connect_export, list_allocated_ranges
 
@@ -196,12 +198,18 @@ def test_killed_restore_on_a_full_node_serves_nothing_and_continues_after_a_dele
     for name in ("a", "b", "c"):
         contents[name] = write_disk(gateway, os.urandom(16 * MIB))
         cluster.run("snapshot", "create", f"disk@{name}")
+    cluster.set_breakpoint("restore", "checked")
+    command = cluster.spawn("snapshot", "restore", "disk@a")
+    wait_until(lambda: read_process_state(command.pid) == "T", "the restore to pass its checks")
     filler = connect_nbd(gateway, "filler")
     with pytest.raises(nbd.Error, match="No space"):
         for offset in range(0, 1024 * MIB, MIB):
             filler.pwrite(os.urandom(MIB), offset)
 
-    command = cluster.spawn("snapshot", "restore", "disk@a")
+    expect_refusal(cluster, "no_space", "the restore needs", "snapshot", "restore", "disk@a")
+    assert read_export(gateway, "disk") == contents["c"]
+
+    command.send_signal(signal.SIGCONT)
     wait_until(lambda: cluster.run_json("snapshot", "list", "disk")["restore"], "the start of the restore")
     command.kill()
     with pytest.raises(nbd.Error):

@@ -115,7 +115,7 @@ struct Restore {
   bool is_restoring = false;
 };
 
-// Users' commands to any shard. Both fail with `not_found` if the shard lacks a cut that they name.
+// Users' commands to any shard. Each fails with `not_found` if the shard lacks a cut that it names.
 
 // Runs a read-only command of the volume's kind on a snapshot. The reply is that command's.
 struct ReadAt {
@@ -137,6 +137,20 @@ struct MapChanges {
   CutNumber earlier_cut = 0;  // 0 is the empty shard.
   CutNumber later_cut = 0;    // 0 is the current content.
   block::MapExtents range;
+};
+
+struct RestoreDemand {
+  Address next;                     // Where to continue.
+  std::uint64_t written_bytes = 0;  // Of keys, values and extents.
+  std::uint64_t freed_bytes = 0;    // What they replace and no snapshot keeps.
+};
+
+// Measures a prefix, from `start` on, of what a restore of `source_cut` would change now.
+struct MeasureRestore {
+  static constexpr Access kAccess = Access::administrator_read;
+  using Reply = RestoreDemand;
+  CutNumber source_cut = 0;  // 0 is the empty shard.
+  Address start;
 };
 
 // The commands of the root's owner to the root.
@@ -336,7 +350,7 @@ struct WriteImport {
 using Command = std::variant<List, Create, Delete, Restore, ReadAt, MapChanges, IssueCut, CommitCut, FailCreation,
                              ConfirmSynchronization, ReportRestoreFailure, Synchronize, Cut, CheckCut, DescribeShard,
                              BeginRestore, EndRestore, ReadDifference, WriteDifference, ReportShardFailure, DescribeCut,
-                             BeginImport, AdvanceImport, WriteImport>;
+                             BeginImport, AdvanceImport, WriteImport, MeasureRestore>;
 
 // The codec is instantiated once, here.
 Bytes encode_command(const Command& command);

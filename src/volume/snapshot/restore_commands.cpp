@@ -102,7 +102,48 @@ class DifferenceBuilder {
   std::size_t lookup_count_ = 0;
 };
 
+// Undoes a prefix of `batch`, which has the head's changes since the snapshot `source` from `start` on.
+Difference build_difference(Transaction& transaction, Sequence source, const Address& start, const ChangeBatch& batch,
+                            std::uint64_t max_bytes) {
+  if (source != 0) transaction.select_snapshot(source);
+  DifferenceBuilder builder(transaction, /*is_source_empty=*/source == 0, max_bytes);
+  std::optional<Address> stop;
+  for (auto change = batch.changes.begin(); change != batch.changes.end() && !stop; ++change) {
+    const Operation& operation = change->operation;
+    const bool is_key = operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key;
+    stop = is_key ? builder.add_key(operation.key) : builder.add_range(operation);
+  }
+  return {start, stop.value_or(batch.next), builder.take_operations()};
+}
+
+// Returns the bytes of restored content that `operation`, which has no extent data, allocates before `end`.
+std::uint64_t count_allocated_bytes(const Transaction& transaction, const Operation& operation, const Address& end) {
+  if (operation.type == Operation::Type::put_key) {
+    const bool is_counted = Address{.key = operation.key} < end && is_restored_key(transaction, operation.key);
+    return is_counted ? get_payload_size(operation) : 0;
+  }
+  const Address start{.space = Address::Space::extents, .object = operation.object, .offset = operation.offset};
+  if (operation.type != Operation::Type::write_extent || start >= end) return 0;
+  const bool is_end_in_object = end.space == Address::Space::extents && end.object == operation.object;
+  return is_end_in_object ? std::min(operation.length, end.offset - operation.offset) : operation.length;
+}
+
 }  // namespace
+
+Result<RestoreDemand> run_command(Transaction& transaction, const MeasureRestore& command) {
+  FHV_TRY_VALUE(return, source, command.source_cut != 0 ? load_cut_sequence(transaction, command.source_cut) : 0);
+  FHV_TRY_VALUE(return, cuts, list_records<CutRecord>(transaction, KeyType::cut));
+  const Sequence newest_snapshot = cuts.empty() ? 0 : std::ranges::max(cuts, {}, &CutRecord::sequence).sequence;
+  const ChangeBatch batch = transaction.list_changes(source, command.start, kMaxListedKeyBytes);
+  const Difference difference = build_difference(transaction, source, command.start, batch, kMaxObjectSize);
+  RestoreDemand demand{difference.next};
+  for (const Operation& operation : difference.operations)
+    demand.written_bytes += count_allocated_bytes(transaction, operation, demand.next);
+  for (const auto& [stamp, operation] : batch.changes) {
+    if (stamp > newest_snapshot) demand.freed_bytes += count_allocated_bytes(transaction, operation, demand.next);
+  }
+  return demand;
+}
 
 Result<ShardStatus> run_command(Transaction& transaction, const DescribeShard& command) {
   if (command.required_cut != 0) {
@@ -151,16 +192,9 @@ Result<Difference> run_command(Transaction& transaction, const ReadDifference& c
   using Mode = ReadDifference::Mode;
   const Address& start = command.mode == Mode::removals ? command.removal_start : restore.cursor;
   const ChangeBatch batch = transaction.list_changes(source, start, kMaxListedKeyBytes);
-  if (source != 0) transaction.select_snapshot(source);
-  DifferenceBuilder builder(transaction, /*is_source_empty=*/source == 0,
-                            std::clamp<std::uint64_t>(command.max_bytes, kSectorSize, ReadDifference::kMaxBytes));
-  std::optional<Address> stop;
-  for (auto change = batch.changes.begin(); change != batch.changes.end() && !stop; ++change) {
-    const Operation& operation = change->operation;
-    const bool is_key = operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key;
-    stop = is_key ? builder.add_key(operation.key) : builder.add_range(operation);
-  }
-  Difference difference{start, stop.value_or(batch.next), builder.take_operations()};
+  Difference difference =
+      build_difference(transaction, source, start, batch,
+                       std::clamp<std::uint64_t>(command.max_bytes, kSectorSize, ReadDifference::kMaxBytes));
   if (command.mode == Mode::removals) {
     std::erase_if(difference.operations, [](const Operation& operation) {
       return operation.type == Operation::Type::write_extent || operation.type == Operation::Type::put_key;

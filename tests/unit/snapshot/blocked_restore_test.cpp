@@ -138,5 +138,54 @@ TEST_F(BlockedRestore, LaterDataIsFreedForTheDataOfEarlierAddresses) {
   EXPECT_TRUE(read_text(open_disk(), 0, kDiskSize) == content + std::string(kDiskSize - content.size(), '\0'));
 }
 
+TEST_F(BlockedRestore, RestoreThatDoesNotFitIsRefusedBeforeItsFirstWrite) {
+  const std::string content(3 * kMiB, 'a');
+  block::DiskClient& disk = open_disk();
+  ASSERT_TRUE(write_text(disk, 0, content));
+  ASSERT_TRUE(create("base"));
+  ASSERT_TRUE(write_text(disk, 0, std::string(3 * kMiB, 'b')));
+  ASSERT_TRUE(create("later"));
+  ASSERT_TRUE(write_text(disk, 0, std::string(kMiB, 'c')));
+  close_clients();
+  for (SimulatedHost& host : cluster->hosts) {
+    host.crash(false);
+    host.store_options.capacity_bytes = 8 * kMiB;
+    host.store_options.overwrite_bytes = 2 * kMiB;
+  }
+  cluster->start_hosts();
+  cluster->simulator.run_for(2min);
+  const Status refused = restore("base");
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, ErrorCode::no_space) << refused.error().message;
+  EXPECT_EQ(read_text(open_disk(), kMiB - 1, 2), "cb");
+  close_clients();
+
+  ASSERT_TRUE(remove("later"));
+  cluster->simulator.run_for(10s);
+  const Status restored = restore("base");
+  ASSERT_TRUE(restored) << restored.error().message;
+  EXPECT_TRUE(read_text(open_disk(), 0, content.size()) == content);
+}
+
+TEST_F(BlockedRestore, NodeThatWasNoCopySinceTheSectorWasWrittenIsNotAwaited) {
+  for (std::uint64_t count = 0; count <= kHistoryLimit; ++count)
+    ASSERT_TRUE(update_disk({.iops_limit = 100'000 + count}));
+  block::DiskClient& disk = open_disk();
+  ASSERT_TRUE(write_text(disk, 0, "old"));
+  ASSERT_TRUE(create("base"));
+  ASSERT_TRUE(write_text(disk, 0, "new"));
+  close_clients();
+  visit_copies([](MemoryStore& store, VolumeId volume) {
+    store.inject_corruption(volume, make_extent_address(0, 0), store.get_copy(volume).snapshots.sequences.at(0));
+  });
+  const Configuration configuration = get_shard(0);
+  std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
+    return !has_copy_on(configuration, host.get_name()) && host.get_name() != configuration.witness.name;
+  })->crash(false);
+  const Status restored = restore("base");
+  ASSERT_TRUE(restored) << restored.error().message;
+  EXPECT_EQ(read_text(open_disk(), 0, 3), "corrupt");
+}
+
 }  // namespace
 }  // namespace fhv::snapshot
