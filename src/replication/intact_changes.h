@@ -6,6 +6,9 @@
 
 namespace fhv {
 
+// In the refusal of a pull whose range the copy does not cover, in every version.
+inline constexpr std::string_view kLackedChangesText = "the source lacks changes";
+
 // Like Store::list_changes, but stops before a damaged key. Fails with `corrupt` only if the range starts with damage.
 Result<ChangeBatch> list_intact_changes(Store& store, VolumeId volume, const ChangeRange& range, std::size_t max_bytes);
 

@@ -46,12 +46,14 @@ Task<OwnerPipeline::RepairOutcome> OwnerPipeline::repair_addresses(AddressRange 
   // A copy without space for the repair is given up, like one that stays unreadable.
   if (progress ? !progress->is_source_damaged : progress.error().code == ErrorCode::no_space)
     co_return RepairOutcome::supplied;
-  // An incomplete mirror refuses what it lacks.
   bool is_unanswered = was_mirror_complete && !progress && progress.error().code != ErrorCode::corrupt;
-  for (const Member& member : configuration_.backfill_sources) {
+  // An incomplete mirror refuses the whole range, but holds the latest writes. The superseded copies hold the others.
+  std::vector<Member> holders = configuration_.backfill_sources;
+  holders.insert(holders.begin(), configuration_.mirror);
+  for (const Member& member : holders) {
     if (was_mirror_complete) break;
-    const RepairSource superseded = make_repair_source(store_, transport_, configuration_, member);
-    const Status salvaged = co_await salvage_range(superseded, addresses);
+    const RepairSource holder = make_repair_source(store_, transport_, configuration_, member);
+    const Status salvaged = co_await salvage_range(holder, addresses);
     is_unanswered |=
         !salvaged && salvaged.error().code != ErrorCode::corrupt && salvaged.error().code != ErrorCode::wrong_node;
   }

@@ -53,6 +53,14 @@ Task<Status> merge_repair(const RepairSource& source, Sequence through, std::vec
   co_return Status{};
 }
 
+// True if `error`, of a pull, proves that the source cannot supply the stamps that were asked for. A refusal with a
+// status is about the source's generation, and most with `busy` are about its load.
+bool proves_absence(const RepairSource& source, const Error& error) {
+  return (error.code == ErrorCode::busy && error.message.contains(kLackedChangesText)) ||
+         (error.code == ErrorCode::wrong_state && error.detail.empty()) || error.code == ErrorCode::corrupt ||
+         (error.code == ErrorCode::not_found && source.quarantine_id);
+}
+
 // Yields the lose_extent changes of `range`. Fails with `corrupt` if the index is damaged.
 Task<Result<std::vector<Change>>> list_lost_extents(Store& store, VolumeId volume, AddressRange addresses) {
   std::vector<Change> lost_extents;
@@ -112,13 +120,11 @@ Task<Result<std::vector<Change>>> fetch_lost_extent(RepairSource source, Change 
   for (ChangeRange range{0, lost.sequence, addresses.start, addresses.end}; range.start < range.end;) {
     Result<ChangeBatch> batch = co_await pull_chunk(source, range);
     if (!batch) {
-      // A refusal with a status is about the source's generation, and says nothing about its data.
-      const Error& error = batch.error();
-      const bool lacks_stamp =
-          error.code == ErrorCode::busy || (error.code == ErrorCode::wrong_state && error.detail.empty());
-      const bool lacks_copy = source.quarantine_id && error.code == ErrorCode::not_found;
-      if (lacks_stamp || lacks_copy || error.code == ErrorCode::corrupt) break;
-      co_return std::unexpected(error);
+      if (!proves_absence(source, batch.error())) co_return std::unexpected(std::move(batch.error()));
+      // A copy with a gap below the stamp serves only the narrow range, and one with a higher horizon only the wide
+      // one.
+      if (std::exchange(range.after, lost.sequence - 1) == lost.sequence - 1) break;
+      continue;
     }
     for (Change& change : batch->changes) {
       if (change.sequence == lost.sequence && change.operation.type == Operation::Type::write_extent)

@@ -76,7 +76,7 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
     const CopyState& copy = store_.get_copy(volume);
     reply.tombstone_horizon = copy.tombstone_horizon;
     if (copy.applied >= applied && get_covered_sequence(copy, range) >= range.through) return {};
-    return make_error(ErrorCode::wrong_state, "the source lacks changes in ({}, {}]", range.after, range.through);
+    return make_error(ErrorCode::wrong_state, "{} in ({}, {}]", kLackedChangesText, range.after, range.through);
   };
   Result<PackedChanges> packed;
   for (CachedReads reads(store_);; co_await reads.get_load()) {

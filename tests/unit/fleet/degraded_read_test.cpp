@@ -26,6 +26,34 @@ TEST_F(DegradedRead, NodeInMaintenanceSuppliesTheBlock) {
   EXPECT_FALSE(is_redundant(get_view()));
 }
 
+// The last block is written while the mirror's node is down, and then damaged on the owner.
+class SubstituteMirror : public DegradedRead {
+ protected:
+  void SetUp() override {
+    DegradedRead::SetUp();
+    // Keeps the substitute's backfill, which the damage starts, from reaching that block.
+    report_filter.is_rejected = [&](const ReceivedCall& call) {
+      return call.client_name == configuration.witness.name && call.method == std::to_underlying(Method::split_changes);
+    };
+    cluster->network.set_call_filter(&report_filter);
+    stop_node(configuration.mirror);
+    write_block(kBlockCount - 1);
+    cluster->simulator.run_for(5s);
+    ASSERT_EQ(get_view().configuration.mirror.id, configuration.witness.id);
+    damage_block(configuration.owner, kBlockCount - 1);
+  }
+};
+
+TEST_F(SubstituteMirror, SuppliesALaterWriteToARead) { expect_readable_block(); }
+
+TEST_F(SubstituteMirror, SuppliesALaterWriteBeforeItsCopyIsDeleted) {
+  start_node(configuration.mirror);
+  cluster->simulator.run_for(5min);
+  ASSERT_EQ(get_view().configuration.mirror.id, configuration.mirror.id);
+  EXPECT_FALSE(has_data(configuration.witness));
+  expect_original_content();
+}
+
 TEST_F(DegradedRead, FailureIsNotFinalWhileTheSupersededCopyIsDown) {
   cluster->network.set_link_rate(configuration.witness.name, 8 * kKiB);
   stop_node(configuration.mirror);
