@@ -80,7 +80,7 @@ SubscriptionEffects MoveMachine::handle_subscription(const SubscribeRequest& req
   } else if (!has_stream || context.stream != Stream::running || request.stream_action == StreamAction::restart) {
     effects.stream_action = StreamAction::restart;
   }
-  OutgoingMove move{request.move, request.destination, context.time};
+  OutgoingMove move{request.move, request.destination, context.time, is_current ? current->failed_handoff_count : 0};
   // The destination's readiness refers to the stream that it knows.
   if (move.status.phase == MovePhase::ready && effects.stream_action != StreamAction::restart) {
     state_ = Ready{std::move(move)};

@@ -13,6 +13,7 @@ struct OutgoingMove {
   MoveStatus status;
   Member destination;
   Instant last_contact;
+  int failed_handoff_count = 0;  // Rolled back because a client had waited too long for the destination.
 };
 
 // The owner's state, as far as it decides a subscription.
@@ -62,6 +63,8 @@ class MoveMachine {
                                                         const SubscriptionContext& context);
   // Precondition: is_ready().
   void begin_handoff();
+  // Precondition: the state is HandingOff.
+  void record_failed_handoff() { ++std::get<HandingOff>(state_).move.failed_handoff_count; }
   // Precondition: the state is not Idle. Returns the move that ended.
   OutgoingMove abort_move();
 

@@ -19,6 +19,8 @@ constexpr std::size_t kMaxAbortedMoveCount = kHistoryLimit / 2;
 constexpr Duration kPrepareTimeout = 5s;
 // Once a client waits, this keeps a rollback within the one-second limit on an interruption.
 constexpr Duration kClientWaitLimit = 600ms;
+// That limit doubles with each handoff that exceeds it, since a slow disk would never meet it. This many end the move.
+constexpr int kMaxFailedHandoffCount = 3;
 // A rollback crosses the owner's link too, so on a slow path it would only add to the wait.
 constexpr int kAllowedReplyTimeCount = 3;
 constexpr Duration kClientCheckInterval = 50ms;
@@ -206,13 +208,15 @@ Task<> MoveSource::open_vote_channels() {
 
 Task<Result<EmptyReply>> MoveSource::prepare_destination() {
   SeedStream& stream = *pipeline_.get_seed_stream();
-  const Duration wait_limit = kClientWaitLimit + kAllowedReplyTimeCount * stream.get_last_reply_time();
+  const Duration wait_limit = kClientWaitLimit * (1 << get_move()->failed_handoff_count) +
+                              kAllowedReplyTimeCount * stream.get_last_reply_time();
   TaskScope scope;
   const Future<Result<EmptyReply>> prepared =
       start_task(scope, stream.prepare_destination(volume_.get_copy().get_last_sequence(), kPrepareTimeout));
   while (!co_await prepared.wait_for(kClientCheckInterval)) {
     if (const std::optional<Instant> start = machine_.get_client_wait_start();
         start && get_time() >= *start + wait_limit) {
+      machine_.record_failed_handoff();
       co_return make_error(ErrorCode::timeout, "a client has waited for {} ms", wait_limit / 1ms);
     }
   }
@@ -250,7 +254,10 @@ Task<Status> MoveSource::run_handoff(VerbRequest request, Provenance provenance)
     log_message(LogLevel::info, "volume '{}': destination {} did not prepare: {}", volume_.get_name(), destination.name,
                 prepared.error().message);
     provenance.cause = Cause::rollback;
-    co_return co_await changer_.propose_successor(provenance, nullptr);
+    const bool ends_move = get_move()->failed_handoff_count >= kMaxFailedHandoffCount;
+    co_return co_await changer_.propose_successor(provenance, [&](Configuration& next) {
+      if (ends_move) next.ended_moves.push_back(plan.id);
+    });
   }
   provenance.move = plan.id;
   co_return co_await changer_.propose_successor(provenance, [&](Configuration& next) {

@@ -1,0 +1,52 @@
+// A move ends although its destination prepares more slowly than a client may wait at first.
+
+#include "volume_fixture.h"
+
+namespace fhv {
+namespace {
+
+class SlowDestination : public VolumeFixture {
+ protected:
+  // Moves the owner's copy to n3 under a writer. Returns the number of handoffs, the rolled back ones included.
+  std::uint64_t move_under_load(Duration sync_latency) {
+    stop_node("n3");
+    cluster->get_host("n3").store_options.sync_latency = sync_latency;
+    start_node("n3");
+    run_for(1min);
+    const auto writer = cluster->create_caller("writer");
+    writer->spawn([](Transport& transport) -> Task<> {
+      const std::unique_ptr<Client> client = create_client(transport, {30s});
+      const auto volume = co_await client->open_volume("v0");
+      for (const block::Command write = block::Write{.offset = kDataSize};; co_await sleep_for(20ms))
+        co_await (*volume)->execute({encode(write), Bytes::copy_from("data"), true});
+    }(writer->get_transport()));
+    const Configuration first = get_configuration();
+    const MovePlan plan{.id = parse_move_id("slow"),
+                        .source = first.owner.id,
+                        .source_name = "n0",
+                        .destination_name = "n3",
+                        .hands_off_when_ready = true};
+    const SeedRequest seed{{volume_id, get_node("n3").id, first.generation}, plan, first.owner};
+    std::ignore = caller->call_node("n3", seed);  // The reply can time out.
+    run_for(2min);
+    writer->cancel_tasks();
+    EXPECT_FALSE(get_view().move);
+    return get_configuration().generation - first.generation;
+  }
+};
+
+TEST_F(SlowDestination, HandoffSucceedsWithALongerLimit) {
+  const std::uint64_t handoff_count = move_under_load(1400ms);
+  EXPECT_GE(handoff_count, 2);
+  EXPECT_LE(handoff_count, 3);
+  EXPECT_EQ(get_configuration().owner.name, "n3");
+}
+
+TEST_F(SlowDestination, MoveIsAbortedIfNoLimitSuffices) {
+  EXPECT_EQ(move_under_load(6s), 3);
+  EXPECT_EQ(get_configuration().owner.name, "n0");
+  expect_redundant_data();
+}
+
+}  // namespace
+}  // namespace fhv
