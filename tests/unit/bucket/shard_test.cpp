@@ -106,7 +106,6 @@ class BucketShardTest : public testing::Test {
       execute_ok(root_, DeleteObjects{{entry.name}});
     }
     reclaim_after(kUploadIdleMs);
-    reclaim_after(kLeaseMs);  // A lease of an earlier generation is extended once.
     EXPECT_EQ(execute_ok(root_, GetBucket{}).reply.used_bytes, 0U);
     EXPECT_LE(root_.get_allocated_bytes(), kMaxRecordBytes * (1 + shards_.size()));
     for (MemoryBucket& shard : shards_) EXPECT_LE(shard.get_allocated_bytes(), kMaxRecordBytes);
@@ -142,6 +141,7 @@ TEST_F(BucketShardTest, KeepsDataInTheRootWhenNoShardCanTakeIt) {
   add_shard();
   EXPECT_TRUE(is_in_root({.key = "key", .size = 2 * kMiB, .may_overfill = true, .avoided_shards = {1}}));
   EXPECT_EQ(execute_ok(root_, StageBlob{"key", kMaxRootOnlySize}).reply.blob, 0U);
+  expire_blobs(kLeaseMs);  // Extends the leases that preceded add_shard's generation, once.
   expect_no_leak();
 }
 
