@@ -55,13 +55,14 @@ TEST_F(FullNode, FullNewMirrorLendsAPartOfItsRoomForGarbage) {
   options.overwrite_bytes = kGarbageBytes;
   start_node(configuration.witness);
   cluster->simulator.run_for(1min);
+  for (SimulatedHost& host : cluster->hosts) {
+    if (!has_copy_on(configuration, host.get_name())) host.get_store().set_full(true);
+  }
   stop_node(configuration.mirror);
-  write_block(0);
+  for (std::uint64_t index = 0; index < kBlockCount; ++index) write_block(index);
   ASSERT_EQ(get_view().configuration.mirror.id, configuration.witness.id);
-  get_store(configuration.witness).set_full(true);
-  for (std::uint64_t index = 1; index < kBlockCount; ++index) write_block(index);
 
-  const Bytes data = Bytes::allocate_zeroed(kBlockCount * kBlockSize);
+  const Bytes data = Bytes::copy_from(std::string(kBlockCount * kBlockSize, 'x'));
   const Result<IoReply> reply = caller->run_task(execute_command(block::Write{}, data));
   ASSERT_FALSE(reply) << "a write of " << data.size() << " bytes exceeds a quarter of " << kGarbageBytes;
   EXPECT_EQ(reply.error().code, ErrorCode::no_space);

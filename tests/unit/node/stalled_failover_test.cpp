@@ -123,12 +123,17 @@ TEST_F(StalledFailover, OwnerDiscardsAnUncommittedTailThatAFullWitnessCannotLog)
 TEST_F(StalledFailover, FormerMirrorDoesNotReviveTheTailThatItsOwnerDiscarded) {
   fail_over_to_full_witness();
   ASSERT_TRUE(has_expected_data());
-  stop_node("n0");
+  filter.is_rejected = [](const ReceivedCall& call) { return call.method == std::to_underlying(Method::subscribe); };
   start_node("n1");
-  run_for(1min);
+  run_for(5s);
+  ASSERT_EQ(format_members(), "n0 n2 n1");
+  stop_node("n0");
   EXPECT_TRUE(has_expected_data());
+  EXPECT_EQ(get_configuration().owner.name, "n1");
+  filter.is_rejected = nullptr;
+  cluster->get_host("n2").get_store().set_full(false);
   start_node("n0");
-  run_for(1min);
+  run_for(5min);
   expect_redundant_data();
 }
 

@@ -150,7 +150,7 @@ TEST_F(BlockedRestore, RestoreThatDoesNotFitIsRefusedBeforeItsFirstWrite) {
   for (SimulatedHost& host : cluster->hosts) {
     host.crash(false);
     host.store_options.capacity_bytes = 8 * kMiB;
-    host.store_options.overwrite_bytes = 2 * kMiB;
+    host.store_options.overwrite_bytes = 3 * kMiB;
   }
   cluster->start_hosts();
   cluster->simulator.run_for(2min);
