@@ -10,7 +10,7 @@
 
 **Fix:** A disk's tombstone is also kept if it follows a snapshot.
 
-**Cost:** Such a tombstone stays in the index until its range is written, also after the snapshots are deleted. The disk's
+**Cost:** Such a tombstone stays in the index until its range is written, or the earlier snapshots are deleted. The disk's
 size bounds their number.
 
 **Test:** `DiskSnapshot.ChangesKeepADiscardedHoleAfterTombstonesExpire` and

@@ -1,18 +1,20 @@
-# A restore that cannot continue refuses I/O until an operator acts
+# A restore that loses its space or a shard midway refuses I/O until an operator acts
 
 **Status:** open.
 
-**Found by:** a review of the documented limits.
+**Found by:** a model-run review of the documented limits.
 
-**Symptom:** A disk of 70 MiB on nodes of 128 MiB is trimmed and then restored. The command exits with 1 and names the
-lack of space, and NBD handshakes fail from then on. A shard that has lost its majority blocks a restore likewise; that
-was not run.
+**Symptom:** Another volume takes a node's free space after a restore has begun. The command exits with 1 and names the
+lack of space, and NBD handshakes fail until space is freed. A shard that loses its majority midway blocks a restore
+likewise.
 
-**Cause:** A restore overwrites the volume in place with copies of the snapshot's data, and reserves no space first.
-Partly restored content must not be served, and the earlier content is gone.
+**Cause:** A restore overwrites the volume in place. Partly restored content must not be served, and the earlier content
+is gone.
 
-**Fix:** None was attempted. It needs a reservation on both copies of every shard before the first write, or a restore
-that shares the snapshot's extents.
+**Fix:** None. It needs a reservation that binds the owners of all other volumes on those nodes, or a restore that
+shares the snapshot's extents.
+
+**Failed attempts:** The [check before the first write](bug-restore_begins_without_space.md) reserves nothing.
 
 **Cost:** None.
 

@@ -9,7 +9,12 @@ system. No data is lost.
 
 **Cause:** Root also takes ext4's reserved 5%. What the node releases counts towards those, and is not available to it.
 
-**Fix:** None in the program. The index creates files at each start, and no block that the node frees returns to it. The
-documents now specify `mkfs.ext4 -m 0`, with which the node starts.
+**Fix:** None in the program, whose index creates files at each start. The kernel's `ext4_has_free_clusters` then grants
+a block only to the file system's reserved user or group, or with `CAP_SYS_RESOURCE`. The packaged unit has no
+capability, and a unit with that one has not been tried. The documents specify `mkfs.ext4 -m 0`, with which the node
+starts.
 
-**Test:** None.
+**Cost:** None.
+
+**Test:** `reserved_blocks_absorb_reserve.py` in `tests/known_bugs`.
+`test_unprivileged_node_starts_after_root_has_filled_*` tests the installation guide's options.

@@ -1,13 +1,13 @@
-"""OWN-9, DSK-10: if the mirror crashes with writes in flight and the witness is full, the volume serves not even reads.
+"""OWN-9, DSK-10: if the owner crashes just after a large write and the witness is full, the volume serves not even reads.
 
-Another program fills the witness's file system. --control has no write in flight at the crash.
+Another program fills the witness's file system. --control omits the large write.
 """
 
 import contextlib
 import subprocess
 import time
 
-from fhv_cluster import MIB, WRITE, Cluster, NbdClient, run_main
+from fhv_cluster import MIB, Cluster, NbdClient, run_main
 
 RESUME_TIMEOUT = 40
 
@@ -26,11 +26,9 @@ def observe_failover(cluster, mount_point, is_control):
     writer.write_data(0, b"a" * 4096)
     fill_file_system(mount_point / "filler")
     time.sleep(6)
-    cluster.pause_process("n1")  # Keeps the writes in flight until the crash.
-    for index in range(0 if is_control else 8):
-        writer.send_request(WRITE, (1 + index) * MIB, MIB, b"b" * MIB)
-    time.sleep(0.2)
-    cluster.kill_process("n1")
+    if not is_control:
+        assert writer.write_data(MIB, b"b" * (8 * MIB)) == 0
+    cluster.kill_process("n0")
     start_time = time.monotonic()
     try:
         data = NbdClient(gateway, "disk").read_data(0, 4)

@@ -1,0 +1,21 @@
+# An owner's crash with a full witness stops all I/O
+
+**Status:** open.
+
+**Found by:** model-run testing of ownership and NBD.
+
+**Symptom:** Without a spare, the owner crashes within a second of large writes, and another program has filled the
+witness's file system. The volume refuses even reads, until the witness has space or the owner returns.
+
+**Cause:** The surviving mirror serves only once the new one has logged its tail. That exceeds the witness's reserve,
+which has a sixty-fourth of the stored data, from 4 to 128 MiB.
+
+**Fix:** None.
+
+**Failed attempts:** The [discard by an owner](bug-failover_to_full_witness_stops_io.md) does not apply: a mirror cannot
+tell which part of its tail was acknowledged. Serving the tail from one disk would show writes that a single further
+fault can take back.
+
+**Cost:** None.
+
+**Test:** `owner_crash_with_full_witness_stops_io.py` in `tests/known_bugs`.
