@@ -140,6 +140,7 @@ Task<Status> check_restore_space(Transport& transport, VolumeClient& root, const
     shards.push_back(&shard->second);
   }
   std::vector<std::int64_t> growths;
+  growths.reserve(shards.size());
   for (const VolumeView* shard : shards) growths.push_back(static_cast<std::int64_t>(shard->allocated_bytes));
   const auto check_growths = [&]() -> Status {
     std::map<const NodeStatus*, std::int64_t> node_growths;

@@ -1,4 +1,4 @@
-"""OWN-9, DSK-10: if the owner crashes just after a large write and the witness is full, the volume serves not even reads.
+"""OWN-9, DSK-10: if the owner crashes just after a large write and the witness is full, even reads stop.
 
 Another program fills the witness's file system. --control omits the large write.
 """
