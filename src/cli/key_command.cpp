@@ -26,6 +26,16 @@ Result<AccessKey> parse_scope(const Arguments& arguments) {
 
 const char* get_scope_name(const AccessKey& key) { return key.scope == AccessKey::Scope::tenant ? "tenant" : "volume"; }
 
+const char* get_state_name(bucket::KeyState state) {
+  if (state == bucket::KeyState::suspended) return "suspended";
+  return state == bucket::KeyState::active ? "active" : "revoking";
+}
+
+Result<AccessKey> parse_key_argument(const std::string& access_key) {
+  if (std::optional<AccessKey> key = s3::parse_access_key(access_key)) return std::move(*key);
+  return make_error(ErrorCode::invalid_argument, "'{}' is not an access key; see fhv key list", access_key);
+}
+
 Task<Status> create_key(const Arguments& arguments, Transport& transport) {
   FHV_TRY_VALUE(co_return, scope, parse_scope(arguments));
   if (scope.name.empty()) co_return make_error(ErrorCode::invalid_argument, "--volume or --tenant is required");
@@ -52,7 +62,7 @@ Task<Status> list_keys(const Arguments& arguments, Transport& transport) {
   std::vector<TableRow> rows;
   for (const bucket::KeyEntry& entry : entries) {
     const AccessKey key = s3::parse_access_key(entry.access_key).value_or(AccessKey());
-    const char* state = entry.state == bucket::KeyState::active ? "active" : "revoking";
+    const char* state = get_state_name(entry.state);
     const std::string created = s3::format_iso_date(entry.created_unix_ms);
     keys.push_back({{"access_key", entry.access_key},
                     {"volume", nullptr},
@@ -75,12 +85,19 @@ Task<Status> list_keys(const Arguments& arguments, Transport& transport) {
 
 Task<Status> revoke_key(const Arguments& arguments, Transport& transport) {
   const std::string access_key = arguments.get_text("ACCESS_KEY");
-  const std::optional<AccessKey> key = s3::parse_access_key(access_key);
-  if (!key)
-    co_return make_error(ErrorCode::invalid_argument, "'{}' is not an access key; see fhv key list", access_key);
+  FHV_TRY_VALUE(co_return, key, parse_key_argument(access_key));
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
-  FHV_TRY(co_return, co_await s3::revoke_access_key(transport, *client, *key));
+  FHV_TRY(co_return, co_await s3::revoke_access_key(transport, *client, key));
   print_result(arguments.is_json, {{"access_key", access_key}, {"state", "revoked"}}, "Revoked " + access_key);
+  co_return Status();
+}
+
+Task<Status> resume_key(const Arguments& arguments, Transport& transport) {
+  const std::string access_key = arguments.get_text("ACCESS_KEY");
+  FHV_TRY_VALUE(co_return, key, parse_key_argument(access_key));
+  const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
+  FHV_TRY(co_return, co_await s3::resume_access_key(*client, key));
+  print_result(arguments.is_json, {{"access_key", access_key}, {"state", "active"}}, "Resumed " + access_key);
   co_return Status();
 }
 
@@ -106,6 +123,13 @@ const CommandRegistration kKeyRevoke({
     .summary = "Revoke an S3 access key on all gateways at once",
     .parameters = {{.name = "ACCESS_KEY", .help = "The access key", .is_required = true}},
     .run = run_with_transport<revoke_key>,
+});
+
+const CommandRegistration kKeyResume({
+    .name = "key resume",
+    .summary = "Accept an S3 access key again after `volume accept-loss`",
+    .parameters = {{.name = "ACCESS_KEY", .help = "A suspended key that you have not revoked", .is_required = true}},
+    .run = run_with_transport<resume_key>,
 });
 
 }  // namespace

@@ -129,7 +129,9 @@ Task<Status> run_accept_loss(const Arguments& arguments, Transport& transport) {
   if (!status && (!record || record->state != LocalState::attached)) co_return std::unexpected(status.error());
   if (status && !arguments.is_json) print_line("Resumed " + describe_configuration(status->configuration));
   if (status && !arguments.is_json && status->configuration.properties.kind == VolumeKind::bucket)
-    print_line("The loss can include revocations of this volume's own access keys: check `fhv key list`");
+    print_line(
+        "The loss can include revocations, so this volume's own access keys are suspended: see `fhv key list`, "
+        "and run `fhv key resume` or `fhv key revoke` for each");
   FHV_TRY_VALUE(co_return, freed_count, co_await sweep_volume(transport, record->configuration));
   if (!status && !freed_count) co_return std::unexpected(status.error());
   Json document = format_record(*record);

@@ -203,6 +203,20 @@ Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey k
                        format_access_key(key), recorded.error().message);
 }
 
+Task<Status> resume_access_key(Client& client, AccessKey key) {
+  const BucketAddress home{get_home_volume(key)};
+  FHV_TRY_VALUE(co_return, keys, co_await read_keys(client, home));
+  const auto entry = std::ranges::find(keys, key.id, &KeyEntry::id);
+  if (entry == keys.end() || entry->access_key != format_access_key(key) || entry->state == KeyState::revoking ||
+      entry->state == KeyState::revoked) {
+    co_return make_error(ErrorCode::not_found,
+                         "access key {} is revoked, or volume '{}' does not list it; use `fhv key create`",
+                         format_access_key(key), home.name);
+  }
+  FHV_TRY(co_return, co_await set_key_state(client, home, key, KeyState::active));
+  co_return Status();
+}
+
 Task<Status> set_tenant_quota(Transport& transport, Client& client, std::string tenant, std::uint64_t quota) {
   FHV_TRY_VALUE(co_return, key_volume, co_await open_tenant(client, tenant));
   // An owner of release 0.2 would drop a bucket's allowance, and its gateway would create buckets without one.

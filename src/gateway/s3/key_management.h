@@ -17,6 +17,8 @@ Task<Result<std::vector<bucket::KeyEntry>>> list_access_keys(Transport& transpor
 
 // After success, no request with `key` succeeds on any gateway. After a failure, call it again.
 Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey key);
+// Ends the suspension of a key after an accepted loss. It never undoes a recorded revocation.
+Task<Status> resume_access_key(Client& client, AccessKey key);
 
 struct TenantUsage {
   std::uint64_t quota = 0;  // 0 is unlimited.

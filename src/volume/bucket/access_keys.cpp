@@ -5,10 +5,15 @@ namespace {
 
 constexpr std::size_t kMaxAccessKeySize = 256;
 
-// An accepted loss can have removed the key's revocation, which the tenant's key volume still has.
-bool must_learn_again(const Transaction& transaction, const KeyRecord& record) {
+// An accepted loss can have removed the key's revocation, so the key must be added again.
+bool precedes_loss(const Transaction& transaction, const KeyRecord& record) {
+  return record.entry.state == KeyState::active && record.generation < transaction.get_loss_generation();
+}
+
+// A gateway adds such a key again, if the tenant's key volume accepts it. Any other key needs an operator.
+bool is_learned_key(const Transaction& transaction, const KeyRecord& record) {
   const std::string& access_key = record.entry.access_key;
-  return record.generation < transaction.get_loss_generation() && !transaction.get_properties().tenant.empty() &&
+  return !transaction.get_properties().tenant.empty() &&
          (access_key.starts_with("FHVT") || access_key.starts_with("FHVt"));
 }
 
@@ -18,7 +23,7 @@ Handled<void> check_access_key(Bucket& bucket, KeyId id) {
   const auto record = bucket.load<KeyRecord>(make_key(Table::keys, id.value));
   if (!record) return std::unexpected(Outcome::key_unknown);
   if (record->entry.state != KeyState::active) return std::unexpected(Outcome::key_revoked);
-  if (must_learn_again(bucket.get_transaction(), *record)) return std::unexpected(Outcome::key_unknown);
+  if (precedes_loss(bucket.get_transaction(), *record)) return std::unexpected(Outcome::key_unknown);
   return {};
 }
 
@@ -41,7 +46,11 @@ Handled<KeysReply> handle_command(Bucket& bucket, ListKeys& command) {
   const std::string start = make_key(Table::keys, command.after.value) + '\0';
   for (const KeyValue& entry :
        bucket.get_transaction().scan_keys(start, get_prefix_end(make_key(Table::keys)), kMaxPageSize)) {
-    if (auto record = bucket.parse<KeyRecord>(entry.value)) reply.keys.push_back(std::move(record->entry));
+    auto record = bucket.parse<KeyRecord>(entry.value);
+    if (!record) continue;
+    if (precedes_loss(bucket.get_transaction(), *record) && !is_learned_key(bucket.get_transaction(), *record))
+      record->entry.state = KeyState::suspended;
+    reply.keys.push_back(std::move(record->entry));
   }
   return reply;
 }

@@ -409,7 +409,8 @@ struct AbortUpload {
 };
 
 // Only `active` admits requests. `revoking` marks a tenant key whose revocation may not have reached every bucket.
-enum class KeyState : std::uint8_t { active, revoking, revoked };
+// `suspended` is never stored: ListKeys reports it for an active key that has not been put since an accepted loss.
+enum class KeyState : std::uint8_t { active, revoking, revoked, suspended };
 
 struct KeyEntry {
   KeyId id;

@@ -37,7 +37,7 @@ TEST_F(BucketLoss, RootRefusesAnObjectWithoutItsManifest) {
   EXPECT_TRUE(is_corrupt(GetObject{"key"}));
 }
 
-TEST_F(BucketLoss, TenantKeysMustBeLearnedAgain) {
+TEST_F(BucketLoss, KeysMustBeAddedAgain) {
   Configuration& configuration = bucket_.edit_configuration();
   configuration.properties.tenant = "acme";
   const PutKey tenant_key{{1}, "FHVT0000000000000001-acme"};
@@ -45,9 +45,14 @@ TEST_F(BucketLoss, TenantKeysMustBeLearnedAgain) {
   for (const PutKey& key : {tenant_key, bucket_key}) execute_ok(key);
   configuration.reported_loss.accepted_generation = ++configuration.generation;
   EXPECT_EQ(get_outcome(GetBucket{}, {}, tenant_key.id), Outcome::key_unknown);
-  EXPECT_EQ(get_outcome(GetBucket{}, {}, bucket_key.id), Outcome::ok);
-  execute_ok(tenant_key);
-  EXPECT_EQ(get_outcome(GetBucket{}, {}, tenant_key.id), Outcome::ok);
+  EXPECT_EQ(get_outcome(GetBucket{}, {}, bucket_key.id), Outcome::key_unknown);
+  const std::vector<KeyEntry> entries = execute_ok(ListKeys{}).reply.keys;
+  EXPECT_EQ(entries.at(0).state, KeyState::active);
+  EXPECT_EQ(entries.at(1).state, KeyState::suspended);
+  for (const PutKey& key : {tenant_key, bucket_key}) {
+    execute_ok(key);
+    EXPECT_EQ(get_outcome(GetBucket{}, {}, key.id), Outcome::ok);
+  }
 }
 
 TEST_F(BucketLoss, DataShardRefusesToReadAHole) {
