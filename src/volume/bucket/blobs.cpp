@@ -107,7 +107,7 @@ void erase_blob(Bucket& bucket, BlobId id, const BlobRecord& blob) {
 }
 
 void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, State state, std::uint64_t expiry_ms) {
-  bucket.get_state().used_bytes -= std::exchange(blob.charged_bytes, 0);
+  bucket.release_quota(std::exchange(blob.charged_bytes, 0));
   bucket.set_retained_bytes(blob, 0);
   blob.state = state;
   store_blob(bucket, id, blob, expiry_ms);

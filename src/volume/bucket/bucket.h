@@ -34,6 +34,10 @@ class Bucket {
     if (state_ && *state_ != loaded_state_) store(make_key(Table::state), *state_);
   }
 
+  // Saturates, since an accepted loss can leave the total below the sum of the charges.
+  void release_quota(std::uint64_t byte_count) {
+    get_state().used_bytes -= std::min(get_state().used_bytes, byte_count);
+  }
   bool has_grown() const { return state_ && state_->used_bytes > loaded_state_.used_bytes; }
 
   // Succeeds if the bucket's quota and its allowance let `added_bytes` replace `freed_bytes`. Shrinking always does.

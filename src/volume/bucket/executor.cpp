@@ -12,7 +12,10 @@ Handled<BucketInfo> handle_command(Bucket& bucket, GetBucket&) {
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, CloseBucket&) {
-  if (bucket.get_state().object_count != 0) return std::unexpected(Outcome::bucket_not_empty);
+  // An accepted loss can leave object_count wrong in either direction.
+  const std::string prefix = make_key(Table::objects);
+  if (!bucket.get_transaction().scan_keys(prefix, get_prefix_end(prefix), 1).empty())
+    return std::unexpected(Outcome::bucket_not_empty);
   bucket.get_state().is_closed = true;
   return {};
 }

@@ -11,8 +11,8 @@ constexpr std::uint64_t kMaxClockLeadMs = 86'400'000;
 
 // Uncharges an object whose index entry is being replaced or deleted, and frees or retires its extents.
 void free_object(Bucket& bucket, const ObjectInfo& info) {
-  bucket.get_state().object_count -= 1;
-  bucket.get_state().used_bytes -= get_charge(info.size);
+  if (bucket.get_state().object_count != 0) bucket.get_state().object_count -= 1;
+  bucket.release_quota(get_charge(info.size));
   if (has_blob_record(info)) {
     retire_blob(bucket, info);
   } else if (info.blob != 0) {

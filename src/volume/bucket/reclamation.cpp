@@ -74,7 +74,7 @@ void reclaim_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::int64_t& bud
   if (blob.state == State::upload) abort_upload(bucket, id, blob);
   if (blob.state == State::retired) bucket.get_transaction().delete_key(make_key(Table::manifests, id));
   if (blob.state != State::part_index) blob.state = State::dead;
-  bucket.get_state().used_bytes -= std::exchange(blob.charged_bytes, 0);
+  bucket.release_quota(std::exchange(blob.charged_bytes, 0));
   const bool is_finished = blob.state == State::dead
                                ? punch_tail(bucket, blob.range, budget)
                                : delete_parts(bucket, blob.range.object, blob.range.offset, budget);

@@ -56,7 +56,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutPart& command) {
   if (const auto replaced = bucket.load<PartRecord>(part_key)) {
     const auto [offset, length] = replaced->part.segment;
     upload->charged_bytes -= get_charge(length);
-    bucket.get_state().used_bytes -= get_charge(length);
+    bucket.release_quota(get_charge(length));
     queue_reclamation(bucket, State::dead, {command.upload, offset, length});
   }
   const std::uint64_t now_ms = bucket.get_time_ms();

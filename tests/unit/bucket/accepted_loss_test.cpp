@@ -55,6 +55,22 @@ TEST_F(BucketLoss, KeysMustBeAddedAgain) {
   }
 }
 
+TEST_F(BucketLoss, BucketWithAnUncountedObjectIsNotEmpty) {
+  execute_ok(PutObject{"key"});
+  bucket_.apply_operation({.type = Operation::Type::delete_key, .key = make_key(Table::state)});
+  ASSERT_EQ(get_outcome(CloseBucket{}), Outcome::bucket_not_empty);
+  execute_ok(DeleteObjects{{"key"}});
+  const BucketInfo info = execute_ok(GetBucket{}).reply;
+  EXPECT_EQ(info.object_count, 0U);
+  EXPECT_EQ(info.used_bytes, 0U);
+}
+
+TEST_F(BucketLoss, BucketWhoseCountedObjectIsLostCanBeClosed) {
+  execute_ok(PutObject{"key"});
+  bucket_.apply_operation({.type = Operation::Type::delete_key, .key = make_key(Table::objects, "key")});
+  EXPECT_EQ(get_outcome(CloseBucket{}), Outcome::ok);
+}
+
 TEST_F(BucketLoss, DataShardRefusesToReadAHole) {
   Configuration& configuration = bucket_.edit_configuration();
   append_shard_group(configuration, 2, 1);
