@@ -95,6 +95,11 @@ class Bucket {
 
 inline std::uint64_t get_charge(std::uint64_t size) { return std::max(size, kMinimumCharge); }
 
+// The charge of an object or an upload also covers its key and headers, so it stores at most about twice its charge.
+std::uint64_t get_charge(std::uint64_t size, std::string_view key, const Attributes& attributes);
+// The charge that the stored object `info` holds.
+std::uint64_t get_charge(std::string_view key, const ObjectInfo& info);
+
 inline bool exceeds_overhead_limit(std::uint64_t overhead_bytes, std::uint64_t quota) {
   return quota != 0 && overhead_bytes > std::max(quota, kMinOverheadLimit);
 }

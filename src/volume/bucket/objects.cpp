@@ -10,9 +10,9 @@ constexpr std::uint64_t kClockSlewDivisor = 16;
 constexpr std::uint64_t kMaxClockLeadMs = 86'400'000;
 
 // Uncharges an object whose index entry is being replaced or deleted, and frees or retires its extents.
-void free_object(Bucket& bucket, const ObjectInfo& info) {
+void free_object(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
   if (bucket.get_state().object_count != 0) bucket.get_state().object_count -= 1;
-  bucket.release_quota(get_charge(info.size));
+  bucket.release_quota(get_charge(key, info));
   if (has_blob_record(info)) {
     retire_blob(bucket, info);
   } else if (info.blob != 0) {
@@ -63,8 +63,9 @@ Handled<StoredReply> put_staged_object(Bucket& bucket, PutObject& command, const
   if (!blob) return std::unexpected(Outcome::blob_expired);
   if (blob->range.object != command.blob) return bucket.reject("blob {} was staged as a part", command.blob);
   // The object whose quota the blob was staged with can have been deleted since.
-  const std::uint64_t freed_bytes = blob->charged_bytes + (replaced ? get_charge(replaced->size) : 0);
-  if (auto fits = bucket.check_quota(get_charge(blob->range.length), freed_bytes); !fits)
+  const std::uint64_t freed_bytes = blob->charged_bytes + (replaced ? get_charge(command.key, *replaced) : 0);
+  if (auto fits = bucket.check_quota(get_charge(blob->range.length, command.key, command.attributes), freed_bytes);
+      !fits)
     return std::unexpected(fits.error());
   release_blob(bucket, command.blob, *blob, BlobRecord::State::published, 0);
   ObjectInfo info{.attributes = std::move(command.attributes), .size = blob->range.length, .blob = command.blob};
@@ -161,11 +162,11 @@ Handled<std::optional<ObjectInfo>> find_replaced_object(Bucket& bucket, std::str
 
 StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
                            const std::optional<ObjectInfo>& replaced, std::uint64_t start_ms) {
-  if (replaced) free_object(bucket, *replaced);
+  if (replaced) free_object(bucket, key, *replaced);
   bucket.get_state().object_count += 1;
-  bucket.get_state().used_bytes += get_charge(record.info.size);
   record.info.modified_unix_ms = choose_modification_time(bucket, start_ms, replaced);
   record.info.published_unix_ms = bucket.get_state().object_clock.time_ms;
+  bucket.get_state().used_bytes += get_charge(key, record.info);
   bucket.store(make_key(Table::objects, key), record);
   return {record.info.modified_unix_ms};
 }
@@ -177,7 +178,8 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
   if (command.blob != 0) return put_staged_object(bucket, command, *replaced);
 
   const Bytes& data = bucket.get_request_data();
-  if (auto fits = bucket.check_quota(get_charge(data.size()), *replaced ? get_charge((*replaced)->size) : 0); !fits) {
+  const std::uint64_t charge = get_charge(data.size(), command.key, command.attributes);
+  if (auto fits = bucket.check_quota(charge, *replaced ? get_charge(command.key, **replaced) : 0); !fits) {
     return std::unexpected(fits.error());
   }
   ObjectRecord record{.info = {.attributes = std::move(command.attributes), .size = data.size()}};
@@ -252,7 +254,7 @@ Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command) {
     const auto deleted = find_replaced_object(bucket, key, command.condition);
     if (!deleted) return std::unexpected(deleted.error());
     if (!*deleted) continue;  // compute_footprint covers the key without a tombstone.
-    free_object(bucket, **deleted);
+    free_object(bucket, key, **deleted);
     bucket.delete_named_key(make_key(Table::objects, key));
   }
   return {};

@@ -20,6 +20,17 @@ Overhead advance_period(Overhead overhead, std::uint64_t now_ms) {
 
 }  // namespace
 
+std::uint64_t get_charge(std::uint64_t size, std::string_view key, const Attributes& attributes) {
+  std::uint64_t metadata_size = key.size();
+  for (const Header& header : attributes.headers) metadata_size += header.name.size() + header.value.size();
+  return get_charge(std::max(size, metadata_size));
+}
+
+// Releases before 0.4 charged only the data.
+std::uint64_t get_charge(std::string_view key, const ObjectInfo& info) {
+  return info.published_unix_ms == 0 ? get_charge(info.size) : get_charge(info.size, key, info.attributes);
+}
+
 Handled<void> Bucket::check_quota(std::uint64_t added_bytes, std::uint64_t freed_bytes) {
   if (added_bytes <= freed_bytes) return {};
   const StateRecord& state = get_state();

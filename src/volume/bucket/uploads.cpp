@@ -27,9 +27,10 @@ void abort_upload(Bucket& bucket, BlobId id, BlobRecord& upload) {
 Handled<BlobReply> handle_command(Bucket& bucket, CreateUpload& command) {
   if (auto valid = check_object_key(bucket, command.key); !valid) return std::unexpected(valid.error());
   if (auto valid = check_attributes(bucket, command.attributes); !valid) return std::unexpected(valid.error());
-  if (auto fits = bucket.check_quota(kMinimumCharge); !fits) return std::unexpected(fits.error());
+  const std::uint64_t charge = get_charge(0, command.key, command.attributes);
+  if (auto fits = bucket.check_quota(charge); !fits) return std::unexpected(fits.error());
   const BlobId id = make_blob_id(bucket);
-  BlobRecord upload{.state = State::upload, .range = {id}, .charged_bytes = kMinimumCharge, .object_key = command.key};
+  BlobRecord upload{.state = State::upload, .range = {id}, .charged_bytes = charge, .object_key = command.key};
   bucket.get_state().used_bytes += upload.charged_bytes;
   store_leased_blob(bucket, id, upload, bucket.get_time_ms() + kUploadIdleMs);
   bucket.store(make_upload_key(command.key, id),

@@ -100,5 +100,21 @@ TEST_F(BucketOverhead, KeyVolumeLimitsTheRateOfCreations) {
   EXPECT_EQ(request(), too_frequent);
 }
 
+TEST_F(BucketTest, KeyAndHeadersAreChargedIfTheyExceedTheData) {
+  const std::string key(kKiB, 'k');
+  const Attributes attributes{.headers = {{"n", std::string(7 * kKiB - 1, 'v')}}};
+  bucket_.edit_configuration().properties.size_bytes = 20 * kKiB;
+  execute_ok(PutObject{key, attributes}, make_data(100, 'a'));
+  const BlobId upload = execute_ok(CreateUpload{key, attributes}).reply.blob;
+  EXPECT_EQ(execute_ok(GetBucket{}).reply.used_bytes, 16 * kKiB);
+  EXPECT_EQ(get_outcome(PutObject{"other", attributes}), Outcome::quota_exceeded);
+  EXPECT_EQ(get_outcome(CreateUpload{"other", attributes}), Outcome::quota_exceeded);
+  execute_ok(PutObject{key, attributes});
+  execute_ok(AbortUpload{key, upload});
+  execute_ok(PutObject{"other", attributes}, make_data(9 * kKiB, 'a'));
+  execute_ok(DeleteObjects{{key}});
+  EXPECT_EQ(execute_ok(GetBucket{}).reply.used_bytes, 9 * kKiB);
+}
+
 }  // namespace
 }  // namespace fhv::bucket
