@@ -62,6 +62,7 @@ Status run_s3_gateway(const Arguments& arguments) {
   if (plan.http.address.starts_with("unix:")) plan.thread_count = 1;
   plan.http.is_shared = plan.thread_count > 1;
   plan.http.max_connection_count = kMaxConnectionCount / plan.thread_count;
+  plan.http.max_kept_connection_count = plan.http.max_connection_count / 2;
 
   Result<ClusterSecretFile> secret = ClusterSecretFile::load(arguments.cluster_directory);
   if (!secret) return make_failure(secret.error());

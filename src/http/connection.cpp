@@ -48,18 +48,20 @@ int get_rejection_status(ErrorCode code) {
 
 class HttpConnection final : public HttpExchange {
  public:
-  HttpConnection(Stream& socket, const TlsContext& tls_context, const HttpServerOptions& options)
+  HttpConnection(Stream& socket, const TlsContext& tls_context, const HttpServerOptions& options,
+                 const std::size_t& connection_count)
       : socket_(socket),
         tls_stream_(tls_context ? create_tls_server_stream(socket, tls_context) : nullptr),
         stream_(tls_stream_ ? *tls_stream_ : socket),
         options_(options),
+        connection_count_(connection_count),
         request_{.peer_host = socket.get_peer_host(), .is_secure = tls_context != nullptr} {}
 
   Task<> serve_requests(const HttpHandler& handler) {
     start_phase(Phase::waiting, options_.header_timeout);
     if (tls_stream_ && !co_await tls_stream_->complete_handshake()) co_return;
-    while (is_reusable_) {
-      start_phase(Phase::waiting, options_.idle_timeout);
+    for (Phase idle_phase = Phase::waiting; is_reusable_; idle_phase = Phase::between_requests) {
+      start_phase(idle_phase, options_.idle_timeout);
       if (!co_await request_reader_.wait_for_request()) co_return;
       if (const Status status = co_await read_header(); status) {
         co_await handler(*this);
@@ -141,7 +143,7 @@ class HttpConnection final : public HttpExchange {
   }
 
  private:
-  enum class Phase : std::uint8_t { waiting, reading_header, reading_body, writing };
+  enum class Phase : std::uint8_t { waiting, between_requests, reading_header, reading_body, writing };
 
   struct ResponseState {
     bool is_started = false;
@@ -223,8 +225,10 @@ class HttpConnection final : public HttpExchange {
     if (is_body_phase() && socket_.get_transferred_size() >= transferred_size_at_start_ + kMinimumProgressSize) {
       return start_phase(phase_, options_.stall_timeout);
     }
+    if (phase_ == Phase::between_requests && connection_count_ <= options_.max_kept_connection_count)
+      return start_phase(phase_, options_.idle_timeout);
     // After a stalled read the client still gets a response. One that keeps trickling is cut off at the next expiry.
-    if (std::exchange(has_timed_out_, true) || phase_ == Phase::waiting || phase_ == Phase::writing) {
+    if (std::exchange(has_timed_out_, true) || (phase_ != Phase::reading_header && phase_ != Phase::reading_body)) {
       return socket_.shut_down();
     }
     ::shutdown(socket_.get_descriptor(), SHUT_RD);
@@ -235,6 +239,7 @@ class HttpConnection final : public HttpExchange {
   std::unique_ptr<TlsStream> tls_stream_;
   Stream& stream_;
   const HttpServerOptions& options_;
+  const std::size_t& connection_count_;
   HttpRequest request_;
   BufferedReader reader_{stream_};
   RequestReader request_reader_{reader_, options_.max_header_size};
@@ -253,8 +258,8 @@ class HttpConnection final : public HttpExchange {
 }  // namespace
 
 Task<> serve_http_connection(Stream& socket, const TlsContext& tls_context, const HttpServerOptions& options,
-                             const HttpHandler& handler) {
-  HttpConnection connection(socket, tls_context, options);
+                             const HttpHandler& handler, const std::size_t& connection_count) {
+  HttpConnection connection(socket, tls_context, options, connection_count);
   co_await connection.serve_requests(handler);
 }
 

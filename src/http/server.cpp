@@ -33,7 +33,7 @@ class SocketHttpServer final : public HttpServer {
 
   Task<> serve_connection(std::unique_ptr<Stream> socket) {
     ++connection_count_;
-    co_await serve_http_connection(*socket, tls_context_, options_, handler_);
+    co_await serve_http_connection(*socket, tls_context_, options_, handler_, connection_count_);
     --connection_count_;
     connection_closed_.notify_one();
   }

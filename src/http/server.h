@@ -86,8 +86,11 @@ struct HttpServerOptions {
   std::uint32_t max_header_size = 32 * kKiB;  // The request line and all headers. More is answered with 431.
   std::size_t max_connection_count = 4096;    // Further connections wait in the kernel's accept queue.
   Duration idle_timeout = 60s;                // Between requests.
-  Duration header_timeout = 10s;              // For the TLS handshake, and from a request's first byte to its body.
-  Duration stall_timeout = 30s;               // For each 64 KiB of a request or response body.
+  // With at most this many connections, idle_timeout closes none that has had a request. Such a close can cross the
+  // client's next request, which then fails.
+  std::size_t max_kept_connection_count = 0;
+  Duration header_timeout = 10s;  // For the TLS handshake, and from a request's first byte to its body.
+  Duration stall_timeout = 30s;   // For each 64 KiB of a request or response body.
 };
 
 // Destroying the server closes its connections and cancels running handlers.

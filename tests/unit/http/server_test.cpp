@@ -154,6 +154,20 @@ TEST_F(HttpTest, ClosesIdleConnectionsAndThoseThatDoNotRead) {
   EXPECT_TRUE(loop_.run(write_failure_.wait_for(20s)));
 }
 
+TEST_F(HttpTest, ClosesAUsedIdleConnectionOnlyAboveTheKeptCount) {
+  start_server({.idle_timeout = 1s, .max_kept_connection_count = 1});
+  const std::string request = "GET / HTTP/1.1\r\n\r\n";
+  send_text(request);
+  ASSERT_TRUE(receive_text("ok").ends_with("ok"));
+  loop_.run(write_failure_.wait_for(1500ms));
+  send_text(request);
+  ASSERT_TRUE(receive_text("ok").ends_with("ok"));
+
+  const std::unique_ptr<Stream> busy_client = loop_.run(connect_stream(server_->get_address())).value();
+  ASSERT_TRUE(loop_.run(busy_client->write_all({Bytes::copy_from("GET /endless HTTP/1.1\r\n\r\n")})));
+  EXPECT_EQ(receive_text(), "");
+}
+
 TEST_F(HttpTest, CountsProgressWhileTheWriterIsBlocked) {
   const std::unique_ptr<Listener> listener = open_listener("127.0.0.1:0").value();
   const std::unique_ptr<Stream> sender = loop_.run(connect_stream(listener->get_address())).value();
