@@ -75,6 +75,26 @@ def test_date_condition_sees_an_object_whose_upload_began_before_a_deleted_one(e
     assert client.get_object(**target, IfUnmodifiedSince=response["LastModified"])["Body"].read() == b"part"
 
 
+@pytest.mark.parametrize("is_multipart_copy", [False, True])
+def test_object_is_newer_than_a_copy_that_was_made_during_its_upload(endpoint, is_multipart_copy):
+    name = f"copied-{int(is_multipart_copy)}"
+    source, copy = ({"Bucket": name, "Key": key} for key in ("source", "copy"))
+    client = endpoint.create_client(endpoint.create_bucket(name))
+    client.put_object(**source, Body=b"old")
+    upload = {**source, "UploadId": client.create_multipart_upload(**source)["UploadId"]}
+    part = {"PartNumber": 1, "ETag": client.upload_part(**upload, PartNumber=1, Body=b"new")["ETag"]}
+    time.sleep(2.1)
+    if is_multipart_copy:
+        copy_upload = {**copy, "UploadId": client.create_multipart_upload(**copy)["UploadId"]}
+        etag = client.upload_part_copy(**copy_upload, PartNumber=1, CopySource=source)["CopyPartResult"]["ETag"]
+        client.complete_multipart_upload(**copy_upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    else:
+        client.copy_object(**copy, CopySource=source)
+    time.sleep(1.1)
+    client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+    assert client.head_object(**source)["LastModified"] > client.head_object(**copy)["LastModified"]
+
+
 def test_object_has_the_time_at_which_its_put_began(endpoint):
     key = endpoint.create_bucket("single")
     headers = {**endpoint.sign_request(key, "PUT", "/single/a")[0].headers, "Content-Length": str(2 * MEBIBYTE)}

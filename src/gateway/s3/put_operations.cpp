@@ -99,6 +99,10 @@ Task<S3Status> receive_body(Context& context, std::optional<std::vector<bucket::
 // `source_bucket` has the request's own key, so a copy reads nothing that a get could not.
 Task<S3Result<ObjectResult>> open_copy_source(Context& context, BucketHandle& source_bucket,
                                               bucket::GetObject command) {
+  // A source must stay readable on a full node, and with an owner of release 0.3, which lacks the command.
+  const bucket::RecordCopy record{command.key};
+  if (auto recorded = co_await source_bucket.execute(record); !recorded && recorded.error().has_kind(kSlowDown))
+    co_return std::unexpected(std::move(recorded.error()));
   FHV_TRY_VALUE(co_return, source, co_await source_bucket.execute(std::move(command)));
   if (evaluate_read_condition(context.request, "x-amz-copy-source-", source.reply.info) != ReadCondition::met) {
     co_return translate_outcome(bucket::Outcome::precondition_failed, "");

@@ -120,6 +120,7 @@ StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord re
 Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command);
 Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command);
 Handled<CheckVersions::Reply> handle_command(Bucket& bucket, CheckVersions& command);
+Handled<NoReply> handle_command(Bucket& bucket, RecordCopy& command);
 Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command);
 
 // listing.cpp

@@ -228,6 +228,14 @@ struct GetObject {
   ContentVersion cached_version;
 };
 
+// Precedes the read of a copy's source. The object that replaces it is then dated after the copy, even if its upload
+// has already begun, so that a sync between buckets sees it as newer. A missing object is no error.
+struct RecordCopy {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  std::string key;
+};
+
 // Compares at most kMaxCheckCount objects of the caller's cache with the current ones. A version fixes the whole
 // ObjectInfo. No object is reported as current unless allows_version_checks.
 struct CheckVersions {
@@ -591,7 +599,7 @@ struct Command {
                ReadChunk, RenewBlob, DiscardBlob, ReclaimSpace, CreateUpload, PutPart, ListParts, CompleteUpload,
                AbortUpload, PutKey, ListKeys, CheckVersions, AdmitChunk, ListReleases, ConfirmReleases, OpenShardBlob,
                WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs, SettleAllowance, SetTenantQuota,
-               RequestAllowance, ListAllowances, ListShardBlobs, AdmitCreation>
+               RequestAllowance, ListAllowances, ListShardBlobs, AdmitCreation, RecordCopy>
       operation;
   // False before release 0.3. Such a caller's data stays in the root, and its reads of a data shard's bytes are
   // refused.

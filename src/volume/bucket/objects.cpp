@@ -45,10 +45,12 @@ const ObjectClock& advance_object_clock(Bucket& bucket) {
 }
 
 // An object has the time at which its upload began, so a source file that changes during the upload is newer. HTTP
-// dates have whole seconds, so the time advances past the second of `replaced`, as far as the clock has.
+// dates have whole seconds, so the time advances past the second of `replaced` and of its latest copy, as far as the
+// clock has.
 std::uint64_t choose_modification_time(Bucket& bucket, std::uint64_t start_ms,
-                                       const std::optional<ObjectInfo>& replaced) {
-  const std::uint64_t earliest_ms = replaced ? get_next_second(replaced->modified_unix_ms) : 0;
+                                       const std::optional<ObjectRecord>& replaced) {
+  const std::uint64_t earliest_ms =
+      replaced ? get_next_second(std::max(replaced->info.modified_unix_ms, replaced->copied_unix_ms)) : 0;
   const ObjectClock& clock = advance_object_clock(bucket);
   return std::min(clock.time_ms, std::max(start_ms + clock.lead_ms, earliest_ms));
 }
@@ -164,7 +166,8 @@ StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord re
                            const std::optional<ObjectInfo>& replaced, std::uint64_t start_ms) {
   if (replaced) free_object(bucket, key, *replaced);
   bucket.get_state().object_count += 1;
-  record.info.modified_unix_ms = choose_modification_time(bucket, start_ms, replaced);
+  record.info.modified_unix_ms = choose_modification_time(
+      bucket, start_ms, replaced ? bucket.load<ObjectRecord>(make_key(Table::objects, key)) : std::nullopt);
   record.info.published_unix_ms = bucket.get_state().object_clock.time_ms;
   bucket.get_state().used_bytes += get_charge(key, record.info);
   bucket.store(make_key(Table::objects, key), record);
@@ -242,6 +245,17 @@ Handled<CheckVersions::Reply> handle_command(Bucket& bucket, CheckVersions& comm
     reply.is_current.push_back(record && is_current_version(bucket.get_transaction(), version, record->info) ? 1 : 0);
   }
   return reply;
+}
+
+Handled<NoReply> handle_command(Bucket& bucket, RecordCopy& command) {
+  if (auto valid = check_object_key(bucket, command.key); !valid) return std::unexpected(valid.error());
+  auto record = bucket.load<ObjectRecord>(make_key(Table::objects, command.key));
+  if (!record) return {};
+  const std::uint64_t time_ms = advance_object_clock(bucket).time_ms;
+  if (time_ms < get_next_second(std::max(record->info.modified_unix_ms, record->copied_unix_ms))) return {};
+  record->copied_unix_ms = time_ms;
+  bucket.store(make_key(Table::objects, command.key), *record);
+  return {};
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command) {
