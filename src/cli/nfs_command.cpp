@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "cli/command.h"
 #include "cli/metrics_server.h"
 #include "cli/output.h"
@@ -20,6 +21,12 @@ Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
   if (address.starts_with("unix:")) {
     co_return make_error(ErrorCode::invalid_argument, "--listen {} is a Unix socket; NFS needs HOST:PORT", address);
   }
+  file::TrustedLocalClients trusted;
+  for (const std::string& uid : arguments.get_list("--allow-uid")) trusted.uids.insert(std::stoull(uid));
+  for (const std::string& text : arguments.get_list("--allow-address")) {
+    FHV_TRY_VALUE(co_return, network, file::parse_network(text));
+    trusted.networks.push_back(std::move(network));
+  }
   const Result<ClusterSecret> secret = load_cluster_secret(arguments.cluster_directory);
   if (!secret) co_return make_failure(secret.error());
   const auto metrics = start_metrics_server(arguments);
@@ -29,10 +36,8 @@ Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
 
   const std::unique_ptr<Client> client = create_gateway_client(transport, {arguments.get_duration("--retry-timeout")});
   const file::NfsService service{*client, file::FileHandleCodec(secret->nfs_secret)};
-  std::set<std::uint64_t> allowed_uids;
-  for (const std::string& uid : arguments.get_list("--allow-uid")) allowed_uids.insert(std::stoull(uid));
   TaskScope scope;
-  scope.spawn(file::serve_nfs(service, **listener, std::move(allowed_uids)));
+  scope.spawn(file::serve_nfs(service, **listener, std::move(trusted)));
   print_result(arguments.is_json, {{"address", (*listener)->get_address()}},
                "Serving NFS on " + (*listener)->get_address());
   notify_readiness();
@@ -98,6 +103,9 @@ const CommandRegistration kNfsGateway({
                    {.name = "--allow-uid",
                     .help = "A further user of this machine, such as a proxy's, who may connect and state any uid",
                     .type = ValueType::integer,
+                    .is_repeated = true},
+                   {.name = "--allow-address",
+                    .help = "An ADDRESS[/PREFIX] of this machine, such as NAT's, from which any user may connect",
                     .is_repeated = true},
                    kMetricsListenParameter,
                    kMetricsAllowParameter},

@@ -1,6 +1,7 @@
 """One NFS client, or one tree, takes neither another's rights nor its resources."""
 
 import re
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -10,6 +11,7 @@ import pytest
 from harness import nfs_client as nfs
 from harness import wait_until
 from harness.files import create_tree, send_verb
+from harness.gateway import freeze_gateway
 from harness.nfs_client import NfsClient
 
 ACCESS, PATHCONF = 4, 20
@@ -115,3 +117,14 @@ def test_another_local_user_needs_the_allow_uid_option(shared_cluster, gateway, 
     assert b"secret" not in read_file(gateway, 12345)
     assert "--allow-uid 12345" in gateway.log_file.read_text()
     assert read_file(shared_cluster.start_gateway("nfs", "--allow-uid", "12345"), 12345) == b"secret"
+
+
+def test_local_client_without_an_identifiable_socket_needs_the_allow_address_option(shared_cluster, tree):
+    """The kernel reports no owner for a half-closed socket, as for one behind NAT."""
+    gateway = shared_cluster.start_gateway("nfs", "--allow-address", "127.0.0.2")
+    with freeze_gateway(gateway):
+        for host in ("127.0.0.2", "127.0.0.3"):
+            NfsClient(gateway, source_host=host).socket.shutdown(socket.SHUT_WR)
+    wait_until(lambda: "--allow-address 127.0.0.3" in gateway.log_file.read_text(), "the refusal")
+    assert "127.0.0.2" not in gateway.log_file.read_text()
+    NfsClient(gateway, source_host="127.0.0.2").mount(tree)

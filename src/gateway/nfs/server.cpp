@@ -8,7 +8,6 @@
 #include "base/metrics.h"
 #include "base/try.h"
 #include "client/caller_connection.h"
-#include "gateway/nfs/local_users.h"
 #include "io/deadline_timer.h"
 #include "io/scoped_amount.h"
 #include "volume/file/export_rules.h"
@@ -172,27 +171,28 @@ class Connection {
   TaskScope scope_;
 };
 
-Task<> serve_connection(const NfsService& service, std::unique_ptr<Stream> stream, Metric& connection_count) {
-  const std::string host = stream->get_peer_host();
-  const Result<std::string> address = parse_export_address(host.substr(0, host.find('%')));
-  if (!address || std::cmp_greater_equal(connection_count.load(), kMaxConnectionCount)) co_return;
+Task<> serve_connection(const NfsService& service, std::unique_ptr<Stream> stream, std::string address,
+                        Metric& connection_count) {
+  if (std::cmp_greater_equal(connection_count.load(), kMaxConnectionCount)) co_return;
   ++connection_count;
-  co_await Connection(service, *stream, *address).serve();
+  co_await Connection(service, *stream, std::move(address)).serve();
   --connection_count;
 }
 
 }  // namespace
 
-Task<> serve_nfs(const NfsService& service, Listener& listener, std::set<std::uint64_t> allowed_uids) {
+Task<> serve_nfs(const NfsService& service, Listener& listener, TrustedLocalClients trusted) {
   Metric& connection_count = get_metric(MetricType::gauge, "fhv_nfs_connections", "Open NFS connections.");
   TaskScope connections;
   while (true) {
     std::unique_ptr<Stream> stream = co_await listener.accept_stream();
-    if (const Status allowed = check_local_user(*stream, allowed_uids)) {
-      connections.spawn(serve_connection(service, std::move(stream), connection_count));
+    const std::string host = stream->get_peer_host();
+    const Result<std::string> address = parse_export_address(host.substr(0, host.find('%')));
+    if (!address) continue;
+    if (const Status allowed = check_local_user(*stream, *address, trusted)) {
+      connections.spawn(serve_connection(service, std::move(stream), *address, connection_count));
     } else {
-      log_message(LogLevel::warning, "refusing the NFS connection from {}: {}", stream->get_peer_host(),
-                  allowed.error().message);
+      log_message(LogLevel::warning, "refusing the NFS connection from {}: {}", host, allowed.error().message);
     }
   }
 }
