@@ -82,6 +82,26 @@ def test_detached_tree_does_not_block_another_on_the_same_connection(shared_clus
         assert client.call(nfs.LOOKUP, detached_root, name)[0] == expected_status
 
 
+def test_resends_for_a_detached_tree_do_not_block_another_on_a_new_connection(shared_cluster, gateway, tree):
+    client = NfsClient(gateway)
+    detached_root, root = client.mount(tree), client.mount(create_tree(shared_cluster))
+    send_verb(shared_cluster, "detach", tree)
+    client = NfsClient(gateway)
+    names = {client.next_xid + index: b"%d" % index for index in range(300)}
+    for name in names.values():
+        client.send_call(nfs.MKDIR, detached_root, name, *nfs.NO_ATTRIBUTES)
+    assert client.call(nfs.GETATTR, root)[0] == nfs.OK and client.reply_xid not in names
+
+    send_verb(shared_cluster, "attach", tree)
+    with pytest.raises(ConnectionResetError):
+        while True:
+            assert client.receive_result()[0] == nfs.OK
+    client = NfsClient(gateway)
+    for xid, name in names.items():
+        client.send_call(nfs.MKDIR, detached_root, name, *nfs.NO_ATTRIBUTES, xid=xid)
+    assert [client.receive_result()[0] for _ in names] == [nfs.OK] * len(names)
+
+
 @pytest.mark.parametrize(("rule", "expected_status"), [("127.0.0.1,ro", nfs.ROFS), ("--none", nfs.ACCES)])
 def test_refused_changes_allocate_nothing(shared_cluster, gateway, tree, rule, expected_status):
     client = NfsClient(gateway)

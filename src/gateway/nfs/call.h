@@ -14,6 +14,8 @@ namespace fhv::file {
 
 // The call's arguments cannot be decoded.
 inline constexpr int kGarbageArguments = EBADMSG;
+// The call gets no reply; see TreeCalls.
+inline constexpr int kDiscarded = ECANCELED;
 
 // One call in progress.
 class NfsCall {
@@ -48,7 +50,8 @@ class NfsCall {
   Task<FileResult<typename Request::Reply>> execute(Request command, Bytes payload = {}) {
     bool may_have_run = Request::kIsMutation && prepare_mutation();
     if (!may_have_run && (exceeds_budget || peer.tree_calls.is_stalled(volume))) co_return std::unexpected(kRefused);
-    const TreeCalls::Entry entry(peer.tree_calls, volume);
+    if (may_have_run && peer.tree_calls.try_discard_resend(volume)) co_return std::unexpected(kDiscarded);
+    const TreeCalls::Entry entry(peer.tree_calls, volume, may_have_run);
     if (max_result_size > 0)
       result_memory = co_await service.memory->reserve_bytes({volume, peer.address}, max_result_size);
     while (true) {

@@ -119,6 +119,11 @@ class Connection {
     Bytes call = Bytes::concatenate(std::exchange(record.fragments, {}));
     Result<ByteChain> reply = co_await execute_rpc_call(service_, peer_, std::move(call), record.exceeds_budget);
     if (!reply) co_return close_connection(reply.error());
+    if (peer_.tree_calls.needs_reconnection())
+      co_return close_connection(
+          make_error(ErrorCode::unknown,
+                     "the client must resend the calls that were discarded while their tree did not answer")
+              .error());
     if (reply->empty()) co_return;
     if (peer_.resends.needs_empty_input() && is_input_empty()) peer_.resends.record_empty_input();
     const std::uint32_t mark = std::byteswap(static_cast<std::uint32_t>(get_total_size(*reply)) | kLastFragmentBit);

@@ -79,6 +79,7 @@ Task<Result<ByteChain>> run_procedure(const Procedure& procedure, NfsCall& call,
     if (call.result_memory) reply.back() = attach_owner(reply.back(), call.result_memory);
     co_return reply;
   }
+  if (outcome.error() == kDiscarded) co_return ByteChain{};
   if (outcome.error() == kGarbageArguments) co_return make_reply(xid, {GARBAGE_ARGS});
   if (outcome.error() == kOutcomeUnknown) co_return make_error(ErrorCode::unknown, "call {} has no known outcome", xid);
   if (outcome.error() == kRefused) ++jukebox_count;

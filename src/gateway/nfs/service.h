@@ -37,9 +37,10 @@ Bytes attach_owner(const Bytes& bytes, std::shared_ptr<void> owner);
 // Returns the tree of the file handle with which a call's arguments start, or 0. `record_start` may be a prefix.
 VolumeId find_call_tree(const NfsService& service, std::string_view record_start);
 
-// Yields the reply to one RPC record, without the record mark, or nothing for a duplicate of a call in progress. Fails
-// if the connection must be closed: for a record that is not a call, and to make the client resend a call whose outcome
-// is unknown. With `exceeds_budget`, the call is refused unless it may be the resend of a mutation.
+// Yields the reply to one RPC record, without the record mark, or nothing for a duplicate of a call in progress or a
+// discarded call. Fails if the connection must be closed: for a record that is not a call, and to make the client
+// resend a call whose outcome is unknown. With `exceeds_budget`, the call is refused unless it may be the resend of a
+// mutation.
 Task<Result<ByteChain>> execute_rpc_call(const NfsService& service, NfsPeer& peer, Bytes record,
                                          bool exceeds_budget = false);
 
