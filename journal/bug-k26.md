@@ -1,20 +1,19 @@
-# Expired bucket data and tombstones can stay allocated
+# Expired bucket data stayed allocated until the bucket's next use
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a review of the documented limits.
 
-**Symptom:** A gateway is restarted right after the delete of an object of 16 MiB, which is due after 4 s. 25 s later,
-the empty bucket still has those bytes allocated. By the code, tombstones also stay while a volume fails over at
-intervals below 30 s. That was not run, since their retention is 10 minutes.
+**Symptom:** A gateway was restarted right after the delete of an object of 16 MiB. The empty bucket kept those bytes until a
+request used it.
 
-**Cause:** Only a write frees a bucket's expired data, and only a gateway that has used the bucket sends one for that
-purpose. `TombstoneSchedule::start_generation` waits 30 s after each failover, for the destination of an interrupted
-move.
+**Cause:** Only a write frees a bucket's expired data, and only a gateway that had used the bucket sent one for that purpose.
 
-**Fix:** None was attempted. The first needs a timer on the owners of a bucket's shards. The space returns with the
-bucket's next use, and with 30 s without a failover.
+**Fix:** Each gateway reads the state of every bucket a minute after its start, and then hourly. K26's other part,
+tombstones under repeated failovers, is in bug-failovers_keep_tombstones.md.
 
-**Cost:** None.
+**Failed attempts:** None.
 
-**Test:** `k26.py` in `tests/known_bugs` shows the bucket's data.
+**Cost:** One fleet scan per gateway and hour, and one read per bucket.
+
+**Test:** `ExpiryScan.FreesTheExpiredDataOfABucketThatNoRequestUses`.

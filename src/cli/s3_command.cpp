@@ -6,6 +6,7 @@
 #include "cli/server_options.h"
 #include "cli/service_manager.h"
 #include "cli/step_observer.h"
+#include "gateway/s3/expiry_scan.h"
 #include "gateway/s3/gateway.h"
 #include "gateway/s3/text.h"
 #include "io/stream.h"
@@ -44,6 +45,8 @@ Task<Status> serve_s3(GatewayPlan& plan, std::size_t thread_index) {
   FHV_TRY_VALUE(co_return, transport, open_transport(arguments.cluster_directory));
   const std::unique_ptr<Client> client = create_gateway_client(*transport, {arguments.get_duration("--retry-timeout")});
   s3::Gateway gateway(*transport, *client, plan.gateway);
+  TaskScope scope;
+  if (thread_index == 0) scope.spawn(s3::run_expiry_scans(*transport, *client, gateway.reclaimer));
   FHV_TRY_VALUE(co_return, server,
                 start_http_server(plan.http, [&](HttpExchange& exchange) { return serve_request(gateway, exchange); }));
   if (thread_index + 1 == plan.thread_count) {

@@ -11,7 +11,7 @@ namespace fhv::s3 {
 Task<> reclaim_expired_data(VolumeClient& volume);
 
 // Sends ReclaimSpace to buckets when their blobs expire, so that space comes back without further writes. It keeps no
-// durable state: what a stopped gateway leaves is found by the next one that opens the bucket.
+// durable state: what a stopped gateway leaves is found by the next one that opens the bucket, or by run_expiry_scans.
 class Reclaimer {
  public:
   explicit Reclaimer(const StepObserver& observer) : shard_reclaimer_(observer) {}
