@@ -9,9 +9,11 @@ namespace {
 
 class LocalVolume final : public VolumeClient {
  public:
-  LocalVolume(Store& store, std::uint64_t quota_bytes)
+  LocalVolume(Store& store, std::uint64_t quota_bytes, Generation loss_generation)
       : store_(store),
-        configuration_{.volume = LocalFileTree::kVolume, .properties = {"tree", VolumeKind::file, quota_bytes}} {}
+        configuration_{.volume = LocalFileTree::kVolume, .properties = {"tree", VolumeKind::file, quota_bytes}} {
+    configuration_.reported_loss.accepted_generation = loss_generation;
+  }
 
   Task<Result<IoReply>> execute(IoCall call) override {
     const PendingKeys no_pending_keys;
@@ -72,7 +74,8 @@ void count_links(LocalFileTree& tree, InodeNumber directory, InodeNumber parent,
 
 }  // namespace
 
-LocalFileTree::LocalFileTree(std::uint64_t quota_bytes) : volume_(std::make_shared<LocalVolume>(store, quota_bytes)) {}
+LocalFileTree::LocalFileTree(std::uint64_t quota_bytes, Generation loss_generation)
+    : volume_(std::make_shared<LocalVolume>(store, quota_bytes, loss_generation)) {}
 
 Task<Result<std::shared_ptr<VolumeClient>>> LocalFileTree::open_volume(std::string name) {
   return open_volume_by_id(name == "tree" ? kVolume : VolumeId{});

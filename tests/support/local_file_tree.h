@@ -12,7 +12,7 @@ class LocalFileTree final : public Client {
  public:
   static constexpr VolumeId kVolume{7};
 
-  explicit LocalFileTree(std::uint64_t quota_bytes = 0);
+  explicit LocalFileTree(std::uint64_t quota_bytes = 0, Generation loss_generation = 0);
 
   Task<Result<std::shared_ptr<VolumeClient>>> open_volume(std::string name) override;
   Task<Result<std::shared_ptr<VolumeClient>>> open_volume_by_id(VolumeId volume) override;

@@ -178,7 +178,7 @@ bool release_unlinked_file(Tree& tree, const Inode& inode, const OpenInodes& ope
   }
   tree.store_inode(inode);
   tree.store_record(make_key(KeyType::orphan, number),
-                    Orphan{number, tree.transaction.get_sequence(), holders, tree.caller.session});
+                    Orphan{number, tree.get_unique_sequence(), holders, tree.caller.session});
   return true;
 }
 
@@ -198,7 +198,7 @@ FileResult<SessionId> run_command(Tree& tree, const OpenSession& command) {
   const ServiceClock clock = sessions.advance_clock();
   store_clock(tree, clock);
   if (sessions.get_open_sessions().size() >= kMaxSessionCount) return std::unexpected(EUSERS);
-  const Session session{tree.transaction.get_sequence(), command.timeout_ms, clock.elapsed_ms};
+  const Session session{tree.get_unique_sequence(), command.timeout_ms, clock.elapsed_ms};
   tree.store_record(make_key(KeyType::session, session.id), session);
   return session.id;
 }
@@ -210,8 +210,7 @@ FileResult<RenewSession::Reply> run_command(Tree& tree, const RenewSession& comm
   std::ranges::sort(open_inodes);
   SessionTable sessions(tree);
   ServiceClock clock = sessions.advance_clock();
-  RenewSession::Reply reply{.sequence = tree.transaction.get_sequence(),
-                            .feature_level = std::to_underlying(kFeatureLevel)};
+  RenewSession::Reply reply{.sequence = tree.get_unique_sequence(), .feature_level = std::to_underlying(kFeatureLevel)};
   for (const Session& session : sessions.get_open_sessions()) {
     reply.shortest_timeout_ms = std::min(reply.shortest_timeout_ms, session.timeout_ms);
     if (session.id != id) continue;

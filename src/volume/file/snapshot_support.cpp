@@ -43,7 +43,8 @@ Sequence get_restore_sequence(Tree& tree) { return tree.load_record<Sequence>(ma
 
 void end_all_sessions(Transaction& transaction) {
   const Bytes payload;
-  Tree(transaction, {}, payload).store_record(make_key(KeyType::restore), transaction.get_sequence());
+  Tree tree(transaction, {}, payload);
+  tree.store_record(make_key(KeyType::restore), tree.get_unique_sequence());
   for (const KeyType type : {KeyType::session, KeyType::expired_session, KeyType::locks}) {
     const std::string end = make_key(type, std::numeric_limits<std::uint64_t>::max());
     for (KeyValue& row : transaction.scan_keys(make_key(type), end, kMaxDeletedKeyCount))

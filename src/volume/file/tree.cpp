@@ -6,6 +6,9 @@
 namespace fhv::file {
 namespace {
 
+// Exceeds the number of lost mutations that no node knows of, whose sequences are issued again.
+constexpr Sequence kSequenceGapPerGeneration = Sequence{1} << 32;
+
 void append_number(std::string& key, std::uint64_t number) {
   const std::uint64_t big_endian = std::byteswap(number);
   key.append(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
@@ -84,6 +87,10 @@ void Tree::free_inode(const Inode& inode) {
 }
 
 // NFS clients detect changes by this value, and the next owner's clock may be behind.
+Sequence Tree::get_unique_sequence() const {
+  return transaction.get_sequence() + transaction.get_loss_generation() * kSequenceGapPerGeneration;
+}
+
 void Tree::update_change_time(Inode& inode) const {
   inode.attributes.change_time = std::max(current_time, inode.attributes.change_time + 1);
 }

@@ -106,6 +106,10 @@ class Tree {
   // Deletes the inode with its data, extended attributes and locks.
   void free_inode(const Inode& inode);
 
+  // The transaction's sequence, as clients see it in inode numbers, session ids and restore sequences. Unlike the
+  // sequence itself, it also exceeds those of the mutations that an accepted loss has removed.
+  Sequence get_unique_sequence() const;
+
   void update_change_time(Inode& inode) const;
   // Updates the change time too.
   void update_modify_time(Inode& inode) const;

@@ -30,6 +30,23 @@ class FileSessionTest : public testing::Test {
   LocalFileTree tree{kMiB};
 };
 
+// Each tree starts from the same empty state, as if an accepted loss had removed the previous tree's mutations.
+TEST(FileLossTest, InodesAndSessionsOfLostMutationsAreNeverReissued) {
+  InodeNumber lost_inode = 0;
+  SessionId lost_session = 0;
+  for (const Generation loss_generation : {0, 2, 3}) {
+    LocalFileTree tree(kMiB, loss_generation);
+    const InodeNumber inode = tree.execute({}, Create{{kRootInode, "file"}, S_IFREG | 0644}).value().attributes.inode;
+    const SessionId session = tree.execute({}, OpenSession{10'000}).value();
+    if (loss_generation != 0) {
+      EXPECT_FALSE(tree.execute({}, Write{lost_inode}, "data"));
+      EXPECT_FALSE(tree.execute({.session = lost_session}, RenewSession{}));
+    }
+    lost_inode = inode;
+    lost_session = session;
+  }
+}
+
 TEST_F(FileSessionTest, OutageEndsNoSessionWithAShortTimeout) {
   const Caller first = open_session(kMinSessionTimeoutMs);
   const Caller second = open_session(30'000);
