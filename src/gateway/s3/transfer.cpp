@@ -10,7 +10,8 @@ constexpr std::size_t kMaxPipelineDepth = 5;
 constexpr std::size_t kMaxSlotCount = 192;
 constexpr std::size_t kMaxPipeliningSlotCount = 128;
 constexpr int kMaxStageCount = 32;
-constexpr Duration kShardOpenTimeout = 3s;
+constexpr Duration kShardPollInterval = 1s;
+constexpr Duration kShardPollTimeout = 2s;
 
 std::atomic<std::size_t> used_slot_count = 0;
 
@@ -18,6 +19,24 @@ bool acquire_slot(std::size_t limit) {
   if (used_slot_count.fetch_add(1, std::memory_order_relaxed) < limit) return true;
   used_slot_count.fetch_sub(1, std::memory_order_relaxed);
   return false;
+}
+
+Task<bool> is_shard_serving(VolumeClient& root, std::uint32_t index) {
+  const auto shard = co_await bucket::open_data_shard(root, index);
+  co_return shard && (co_await (*shard)->wait_until_attached(kShardPollTimeout)).has_value();
+}
+
+// Yields nullopt if the shard answers no poll. The command itself can wait for long behind the chunks of other puts.
+Task<std::optional<S3Result<Bytes>>> open_shard_blob(BucketHandle& bucket, bucket::ShardBlob blob, std::uint64_t size) {
+  TaskScope scope;
+  Future<S3Result<Bytes>> answer =
+      start_task(scope, bucket.execute_on_shard(blob.shard, bucket::OpenShardBlob{blob.id, size}, {}, Step::boundary));
+  while (!co_await answer.wait_for(kShardPollInterval)) {
+    const std::optional<bool> is_serving =
+        co_await await_with_timeout(is_shard_serving(*bucket.get_volume(), blob.shard), kShardPollTimeout);
+    if (!is_serving.value_or(false) && !answer.is_ready()) co_return std::nullopt;
+  }
+  co_return co_await answer;
 }
 
 }  // namespace
@@ -110,9 +129,7 @@ Task<S3Status> ContentWriter::stage_blob(bucket::StageBlob stage) {
     if (!shard_blob_) co_return S3Status();
     report_step("staged");
     const std::uint32_t shard = shard_blob_->shard;
-    const std::optional<S3Result<Bytes>> answer = co_await await_with_timeout(
-        bucket_.execute_on_shard(shard, bucket::OpenShardBlob{shard_blob_->id, stage.size}, {}, Step::boundary),
-        kShardOpenTimeout);
+    const std::optional<S3Result<Bytes>> answer = co_await open_shard_blob(bucket_, *shard_blob_, stage.size);
     S3Result<Bytes> opened = answer.value_or(make_s3_error(kSlowDown, "Data shard {} does not answer.", shard));
     if (opened) {
       unavailable_shards.record_success(root, shard);

@@ -1,9 +1,49 @@
 // A gateway beside dead gateways, dead shards and partitions.
 
 #include "gateway_fixture.h"
+#include "volume/request_class.h"
 
 namespace fhv::s3 {
 namespace {
+
+constexpr Duration kQueueDelay = 6s;
+
+// Delays the replies on the data connection, as the chunks of other transfers do on a busy link.
+class BusyVolume final : public VolumeClient {
+ public:
+  explicit BusyVolume(std::shared_ptr<VolumeClient> volume) : volume_(std::move(volume)) {}
+  Task<Result<IoReply>> execute(IoCall call) override {
+    IoRequest request;
+    request.command = call.command;
+    Result<IoReply> reply = co_await volume_->execute(std::move(call));
+    if (classify_request(VolumeKind::bucket, request) != RequestClass::renewal) co_await sleep_for(kQueueDelay);
+    co_return reply;
+  }
+  Task<Status> wait_until_attached(Duration timeout) override { return volume_->wait_until_attached(timeout); }
+  const Configuration& get_configuration() const override { return volume_->get_configuration(); }
+  Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId id) override {
+    FHV_TRY_VALUE(co_return, shard, co_await volume_->open_shard(id));
+    co_return std::make_shared<BusyVolume>(std::move(shard));
+  }
+
+ private:
+  std::shared_ptr<VolumeClient> volume_;
+};
+
+class BusyClient final : public Client {
+ public:
+  explicit BusyClient(Client& client) : client_(client) {}
+  Task<Result<std::shared_ptr<VolumeClient>>> open_volume(std::string name) override {
+    FHV_TRY_VALUE(co_return, volume, co_await client_.open_volume(std::move(name)));
+    co_return std::make_shared<BusyVolume>(std::move(volume));
+  }
+  Task<Result<std::shared_ptr<VolumeClient>>> open_volume_by_id(VolumeId id) override {
+    return client_.open_volume_by_id(id);
+  }
+
+ private:
+  Client& client_;
+};
 
 class GatewayFault : public SimulatedFleet {
  protected:
@@ -145,6 +185,17 @@ TEST_F(GatewayFault, StaleRecordWhoseOtherMembersAreGoneHidesNoDisplacedBucket) 
   cluster->simulator.run_for(1s);
   const auto state = execute("data", bucket::GetBucket{});
   EXPECT_TRUE(state) << state.error().message;
+}
+
+TEST_F(GatewayFault, PutWaitsForABusyShardThatAnswersPolls) {
+  create_bucket("data", 0, kMiB);
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "data", {.min_shard_count = 2}, "test")));
+  ASSERT_TRUE(run_task(put_object(*process->gateway, key, "filler", 'o')));
+  const ProcessContext context(process->caller->get_process());
+  BusyClient client(*process->client);
+  Gateway gateway(process->gateway->transport, client, {});
+  ASSERT_TRUE(run_task(put_object(gateway, key, "a", 'o')));
+  EXPECT_TRUE(execute("data", bucket::GetObject{"a"}).value().reply.redirect);
 }
 
 TEST_F(GatewayFault, PutsAvoidADeadShardAndThenAddAnother) {
