@@ -30,7 +30,8 @@ RequestClass classify_command(const file::FileRequest& request) {
 
 RequestClass classify_command(const bucket::Command& command) {
   const auto* read = std::get_if<bucket::ReadChunk>(&command.operation);
-  const bool is_poll = read != nullptr && read->segment.length == 0;
+  const auto* get = std::get_if<bucket::GetObject>(&command.operation);
+  const bool is_poll = (read != nullptr && read->segment.length == 0) || (get != nullptr && get->defers_data);
   if (is_poll || holds_any<bucket::RenewBlob>(command.operation)) return RequestClass::renewal;
   return holds_any<bucket::PutKey>(command.operation) ? RequestClass::control : RequestClass::data;
 }

@@ -40,7 +40,7 @@ Task<S3Result<ObjectResult>> fetch_object(Context& context, bucket::GetObject co
     FHV_TRY_VALUE(co_return, is_current, co_await context.bucket.check_version(command.key, command.cached_version));
     if (is_current) co_return make_cached_result(*cached, {.info = cached->info, .selection = {0, cached->info.size}});
   }
-  S3Result<ObjectResult> object = co_await context.bucket.execute(std::move(command));
+  S3Result<ObjectResult> object = co_await open_object(context.bucket, std::move(command));
   if (object && cached && object->reply.is_cached) co_return make_cached_result(*cached, std::move(object->reply));
   if (cached && selects_all_data) cache.erase_entry(name);
   if (object && object->reply.info.blob != 0 && object->data.size() == object->reply.info.size) {

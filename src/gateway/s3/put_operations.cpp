@@ -103,7 +103,7 @@ Task<S3Result<ObjectResult>> open_copy_source(Context& context, BucketHandle& so
   const bucket::RecordCopy record{command.key};
   if (auto recorded = co_await source_bucket.execute(record); !recorded && recorded.error().has_kind(kSlowDown))
     co_return std::unexpected(std::move(recorded.error()));
-  FHV_TRY_VALUE(co_return, source, co_await source_bucket.execute(std::move(command)));
+  FHV_TRY_VALUE(co_return, source, co_await open_object(source_bucket, std::move(command)));
   if (evaluate_read_condition(context.request, "x-amz-copy-source-", source.reply.info) != ReadCondition::met) {
     co_return translate_outcome(bucket::Outcome::precondition_failed, "");
   }

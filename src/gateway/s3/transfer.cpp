@@ -10,6 +10,8 @@ constexpr std::size_t kMaxPipelineDepth = 5;
 constexpr std::size_t kMaxSlotCount = 192;
 constexpr std::size_t kMaxPipeliningSlotCount = 128;
 constexpr int kMaxStageCount = 32;
+constexpr int kMaxOpenCount = 8;
+constexpr Duration kLateReplyDelay = std::chrono::milliseconds(bucket::kRetirementGraceMs / 4);
 constexpr Duration kShardPollInterval = 1s;
 constexpr Duration kShardPollTimeout = 2s;
 
@@ -57,6 +59,25 @@ Task<S3Result<Bytes>> ChunkPipeline::take_result() {
   S3Result<Bytes> result = co_await pending_.front();
   pending_.pop_front();
   co_return result;
+}
+
+Task<S3Result<bucket::ClientResult<bucket::ObjectReply>>> open_object(BucketHandle& bucket, bucket::GetObject command) {
+  for (int attempt_count = 0; attempt_count < kMaxOpenCount; ++attempt_count) {
+    const Instant start_time = get_time();
+    FHV_TRY_VALUE(co_return, object, co_await bucket.execute(command));
+    const bucket::ObjectReply& reply = object.reply;
+    if (reply.remainder.empty() && reply.attached.length <= kSmallChunkSize) co_return std::move(object);
+    if (!bucket::has_blob_record(reply.info)) {
+      // No lease keeps such an object, so its data must come with the reply.
+      if (!std::exchange(command.defers_data, false)) co_return std::move(object);
+      continue;
+    }
+    if (get_time() - start_time < kLateReplyDelay) co_return std::move(object);
+    const auto state = co_await bucket.execute(bucket::ReadChunk{reply.info.blob});
+    if (state && !state->reply.is_retired) co_return std::move(object);
+    command.defers_data = true;
+  }
+  co_return make_s3_error(kSlowDown, "The object was replaced during each of {} attempts to read it.", kMaxOpenCount);
 }
 
 ObjectReader::ObjectReader(BucketHandle& bucket, const std::string& key,

@@ -34,6 +34,10 @@ class ChunkPipeline {
   TaskScope scope_;
 };
 
+// Runs `command` for an ObjectReader. A reply that has waited on a busy link can describe a version whose grace period
+// is ending, so the object is then fetched again.
+Task<S3Result<bucket::ClientResult<bucket::ObjectReply>>> open_object(BucketHandle& bucket, bucket::GetObject command);
+
 // Reads the selection of one GetObject. If the object is replaced meanwhile, it keeps the old version's blob alive.
 class ObjectReader final : public ContentSource {
  public:

@@ -226,6 +226,8 @@ struct GetObject {
   std::optional<ByteRange> range;
   std::uint32_t part_number = 0;  // If not 0, selects that part instead of `range`.
   ContentVersion cached_version;
+  // Attaches nothing, so that the reply need not wait behind other transfers. `remainder` is the whole selection.
+  bool defers_data = false;
 };
 
 // Precedes the read of a copy's source. The object that replaces it is then dated after the copy, even if its upload

@@ -227,6 +227,7 @@ Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
     reply.is_cached = true;
   } else {
     reply.remainder = map_selection(layout, reply.selection);
+    if (command.defers_data) return reply;
     if (auto attached = attach_first_chunk(bucket, reply); !attached) return std::unexpected(attached.error());
   }
   return reply;

@@ -154,6 +154,24 @@ TEST_F(GatewayFault, GetKeepsAVersionThatIsDeletedDuringAPartition) {
   EXPECT_FALSE(execute("data", bucket::ReadChunk{blob, {0, 1}}));
 }
 
+TEST_F(GatewayFault, GetOnABusyLinkReturnsOneVersionOfAnObjectThatIsReplacedEverySecond) {
+  create_bucket("data");
+  ASSERT_TRUE(run_task(put_object(*process->gateway, key, "a", 'o')));
+  const ProcessContext context(process->caller->get_process());
+  BusyClient client(*process->client);
+  Gateway gateway(process->gateway->transport, client, {});
+  TaskScope scope;
+  scope.spawn([](Gateway& writer, AccessKey access_key) -> Task<> {
+    for (char value = 0;; value ^= 1) {
+      co_await sleep_for(1s);
+      std::ignore = co_await put_object(writer, access_key, "a", value);
+    }
+  }(*process->gateway, key));
+  const S3Result<std::string> content = run_task(get_object(gateway, key, "a"));
+  ASSERT_TRUE(content) << content.error().message;
+  EXPECT_TRUE(*content == std::string(kObjectSize, content->front()));
+}
+
 TEST_F(GatewayFault, StaleRecordWhoseOtherMembersAreGoneHidesNoDisplacedBucket) {
   std::set<std::string> spare_names;
   for (const SimulatedHost& host : cluster->hosts) spare_names.insert(host.get_name());

@@ -56,7 +56,7 @@ inline Task<S3Status> put_object(Gateway& gateway, AccessKey access_key, std::st
 
 inline Task<S3Result<std::string>> get_object(Gateway& gateway, AccessKey access_key, std::string key) {
   BucketHandle handle(gateway, access_key, "data");
-  FHV_TRY_VALUE(co_return, object, co_await handle.execute(bucket::GetObject{key}));
+  FHV_TRY_VALUE(co_return, object, co_await open_object(handle, {key}));
   ObjectReader reader(handle, key, object);
   for (std::string content;;) {
     FHV_TRY_VALUE(co_return, chunk, co_await reader.read_chunk(bucket::kChunkSize));
