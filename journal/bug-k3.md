@@ -20,7 +20,7 @@ as `fhv mount` has.
 ([K2](bug-k2_nfs_write_runs_twice.md)). Two more were rejected unbuilt: an error for an old match would fail ordinary
 resends after such an outage, and a TCP acknowledgement of the reply proves no receipt behind a proxy.
 
-**Cost:** None.
+**Cost:** The fix of K2 widened this bug for WRITE from 2 minutes to a day.
 
 **Test:** `k3.py` in `tests/known_bugs` shows it. `test_resent_calls_run_once_across_a_move_and_another_gateway` in
 `tests/integration/test_nfs.py` sends the same bytes, and requires the stored replies.
