@@ -1,23 +1,22 @@
-# `accept-loss` cannot resume a shard whose two disks are lost
+# `accept-loss` could not resume a shard whose two disks were lost
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of the connectors.
 
-**Symptom:** Both copies of one shard are retired. The disk's `attachment take` then fails for good, and gets of the
-bucket's lost objects answer 503.
+**Symptom:** Both copies of one shard were retired. The disk's `attachment take` then failed for good, and gets of the
+bucket's lost objects answered 503.
 
-**Cause:** Only a copy proposes a successor, and it needs two votes. The witness alone can only delete the shard.
+**Cause:** Only a copy proposed a successor. The witness alone could only delete the shard.
 
-**Fix:** None for the shard. `accept-loss` now names it and the remedy, which is a new volume. Before, it said `no data
-loss to accept`, or `repeat the command`.
+**Fix:** `accept-loss` makes the witness the owner of a generation in which it is the last member, and lacks every mutation. It
+first needs what a lone copy needs: the `--powered-off` of the retirement, and an answer without a later generation from every node.
+The shard then fails over to a spare, and stops and accepts its loss like one with two rolled-back disks, which also restores its
+fence. A volume that has lost its root, or all three members of a shard, is lost as before, and the refusal names the remedy.
 
-**Failed attempts:** Two were rejected unbuilt. If the witness installs an empty successor by itself, an outdated
-witness creates a second owner; that needs a change to the model first. If the root adopts a new, empty shard, that
-shard has neither the attachment's fence nor the cuts, and the ids of a shard group derive from one seed, on which open
+**Failed attempts:** A new, empty shard was rejected unbuilt: the ids of a shard group derive from one seed, on which open
 clients rely.
 
 **Cost:** None.
 
-**Test:** `lost_shard_cannot_be_accepted.py` in `tests/known_bugs`.
-`ShardedDisk.AcceptLossNamesAShardWhoseCopiesAreRetired` checks the refusal.
+**Test:** `LostShard.*`, and `retired=2 unresponsive unlisted` in `model_test`, in which the witness now continues too.

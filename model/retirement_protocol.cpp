@@ -20,7 +20,10 @@ void install_generation(RetirementState& state, int node, int generation) {
 
 void check_fork(RetirementState& state) {
   for (int later = state.forked_generation + 1; state.forked_generation != 0 && later <= kMaxGeneration; ++later) {
-    if (state.generations[later].has_served != 0) state.violation = Violation::two_authoritative;
+    const RetirementGeneration& generation = state.generations[later];
+    const bool is_accepted_loss =
+        state.is_survivor_witness != 0 && (get_copies(generation) & ~state.retired_nodes) == 0;
+    if (generation.has_served != 0 && !is_accepted_loss) state.violation = Violation::two_authoritative;
   }
 }
 
@@ -127,7 +130,9 @@ void RetirementProtocol::expand_survivor(int node) {
   if (options_.is_plain_retirement && !options_.survivor_ignores_assertion) return;
   const int number = state_.known_generation[node];
   const RetirementGeneration& generation = state_.generations[number];
-  if (state_.forked_generation != 0 || !has_node(get_copies(generation), node) ||
+  // As replace_retired_copies, which relies on the copies being powered off.
+  const bool is_witness = generation.member[kWitness] == node;
+  if (state_.forked_generation != 0 || (is_witness && !options_.has_unlisted_nodes) ||
       (get_members(generation) & ~state_.retired_nodes) != 1 << node || has_node(generation.voters, node))
     return;
   // As confirm_last_member in src/node/fleet_query.cpp.
@@ -136,6 +141,7 @@ void RetirementProtocol::expand_survivor(int node) {
   }
   RetirementState& next = add_transition("continues alone after generation", node, number);
   next.forked_generation = number;
+  next.is_survivor_witness = is_witness ? 1 : 0;
   check_fork(next);
 }
 

@@ -26,7 +26,8 @@ struct RetirementState {
   NodeSet retired_nodes, nodes_with_ban, scanned_nodes;
   NodeSet unresponsive_nodes;  // They are not scanned, and never learn that the nodes are retired.
   std::uint8_t scanned_generation;
-  std::uint8_t forked_generation;  // The one that a survivor has continued alone; 0 if none.
+  std::uint8_t forked_generation;    // The one that a survivor has continued alone; 0 if none.
+  std::uint8_t is_survivor_witness;  // It has continued without the data, by `accept-loss`.
   Violation violation;
 };
 

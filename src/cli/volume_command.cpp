@@ -6,6 +6,7 @@
 #include "cli/deletion.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
+#include "fleet/lost_shards.h"
 #include "fleet/volumes.h"
 #include "gateway/s3/shard_sweep.h"
 #include "orchestrator/json.h"
@@ -122,6 +123,7 @@ Task<Result<std::optional<std::uint64_t>>> sweep_volume(Transport& transport, co
 }
 
 Task<Status> run_accept_loss(const Arguments& arguments, Transport& transport) {
+  FHV_TRY(co_return, co_await restart_lost_shards(transport, arguments.get_text("NAME"), get_initiator()));
   const Result<VolumeStatus> status =
       co_await accept_volume_loss(transport, arguments.get_text("NAME"), get_initiator());
   // A command that has no loss left to accept still finishes the sweep of an interrupted one.

@@ -7,7 +7,7 @@
 namespace fhv {
 
 // Gets the successor of one generation chosen, on behalf of one member: the catch-up after a restart (R13), the owner's
-// handoff ballot, and recovery ballots (R1). A witness only catches up.
+// handoff ballot, and recovery ballots (R1). A witness only catches up, unless both copies are retired.
 class Proposer {
  public:
   explicit Proposer(Volume& volume) : volume_(volume), node_(volume.get_node()) {}
@@ -36,6 +36,10 @@ class Proposer {
   // Casts the owner's vote for `successor`. Resumes only if no majority answered, in which case recovery takes over.
   // Precondition: the owner is an active copy and has committed every mutation of this generation.
   Task<> propose_handoff(Configuration successor);
+
+  // For a witness whose copies are both retired, at an operator's request. Makes it the owner of a generation in which
+  // it is the last member, and lacks what the volume held. Never resumes.
+  Task<> replace_retired_copies(std::string initiator);
 
  private:
   struct Round;

@@ -136,6 +136,21 @@ Task<> Proposer::wait_for_power_off_assertion() {
   }
 }
 
+Task<> Proposer::replace_retired_copies(std::string initiator) {
+  co_await wait_for_power_off_assertion();
+  co_await confirm_last_member(volume_);
+  // No other member can vote any more, so the successor is this vote's if there is one, and needs no ballot.
+  if (const std::optional<Vote>& vote = volume_.get_record().vote) co_await volume_.learn(vote->successor);
+  // The copies can have committed mutations that this node has not heard of, so at least one counts as lost.
+  const Sequence known_sequence =
+      std::max(volume_.get_configuration().start_sequence, volume_.get_committed_sequence());
+  Configuration successor = draft_successor(volume_.get_record(), known_sequence + 1);
+  successor.witness = std::exchange(successor.owner, node_.self);
+  successor.stopped_since = successor.generation;
+  finish_successor(successor, {Cause::failover, std::move(initiator), get_unix_milliseconds()});
+  co_await volume_.learn(std::move(successor));
+}
+
 Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round) {
   const Configuration& current = volume_.get_configuration();
   RecoveryInput input{.proposer = {node_.self, get_copy_report(volume_.get_copy())},

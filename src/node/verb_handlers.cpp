@@ -7,6 +7,7 @@
 #include "node/owner_role.h"
 #include "node/proposer.h"
 #include "node/spare.h"
+#include "ownership/shards.h"
 #include "ownership/successor.h"
 #include "placement/topology.h"
 
@@ -230,6 +231,18 @@ Task<Result<VolumeStatus>> accept_data_loss(Volume& volume, const VerbRequest& r
   co_return co_await await_verb(volume, request, {});
 }
 
+// The shard then stops with a loss that its new owner can accept.
+Task<Result<VolumeStatus>> restart_lost_shard(Volume& volume, const VerbRequest& request) {
+  if (!volume.get_proposer()->can_vote()) co_return volume.refuse_in_state("restart");
+  volume.spawn(volume.get_proposer()->replace_retired_copies(request.initiator));
+  for (const Instant deadline = get_time() + kVerbTimeout; volume.check_generation(request.target.generation);) {
+    if (co_await volume.get_change_signal().wait_until(deadline)) continue;
+    co_return volume.refuse(ErrorCode::timeout, "volume '{}' restarts once every node answers or is retired",
+                            volume.get_name());
+  }
+  co_return volume.get_status();
+}
+
 Task<Result<VolumeStatus>> erase_lost_volume(Volume& volume, const VerbRequest& request) {
   if (volume.get_configuration().is_deleted) co_return volume.refuse_in_state("delete");
   volume.install(make_lost_volume_deletion(volume.get_record(), request.initiator, get_unix_milliseconds()));
@@ -265,7 +278,13 @@ Task<Result<VolumeStatus>> handle_verb(HandlerContext& context, VerbRequest requ
   if (!found) co_return std::unexpected(found.error());
   Volume& volume = **found;
   if (request.verb == Verb::failover) co_return co_await run_failover(volume, request);
-  if (request.verb == Verb::accept_loss) co_return co_await accept_data_loss(volume, request);
+  if (request.verb == Verb::accept_loss) {
+    const Configuration& configuration = volume.get_configuration();
+    const bool is_lost_shard = has_parent(configuration.properties) && configuration.generation > 0 &&
+                               volume.get_role() == Role::witness &&
+                               are_copies_retired(configuration, context.node.intent);
+    co_return co_await (is_lost_shard ? restart_lost_shard(volume, request) : accept_data_loss(volume, request));
+  }
   if (request.verb == Verb::erase && are_copies_retired(volume.get_configuration(), context.node.intent)) {
     co_return co_await erase_lost_volume(volume, request);
   }

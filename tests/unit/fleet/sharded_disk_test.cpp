@@ -1,7 +1,10 @@
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
+#include "fleet/lost_shards.h"
 #include "fleet/move.h"
 #include "fleet/retirement.h"
+#include "fleet/snapshots.h"
 #include "orchestrator/json.h"
 #include "shard_fixture.h"
 #include "support/manual_connection.h"
@@ -201,15 +204,75 @@ TEST_F(ShardedDisk, DropsAWriteOfAClosedConnectionThatWouldOverwriteALaterOne) {
   EXPECT_EQ(read_text(disk, kShardSize, 5), "later");
 }
 
-TEST_F(ShardedDisk, AcceptLossNamesAShardWhoseCopiesAreRetired) {
-  crash_nodes({"n2", "n3"});
-  const Retirement retirement =
-      caller->run_task(prepare_retirement(get_transport(), {"n2", "n3"}, false, {.are_nodes_powered_off = true}))
-          .value();
-  ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
-  const Result<VolumeStatus> status = caller->run_task(accept_volume_loss(get_transport(), "disk", "test"));
+class LostShard : public ShardedDisk {
+ protected:
+  void retire_nodes(const std::vector<std::string>& names) {
+    for (const std::string& name : names) cluster->get_host(name).crash(false);
+    const Retirement retirement =
+        caller->run_task(prepare_retirement(get_transport(), names, false, {.are_nodes_powered_off = true})).value();
+    ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
+  }
+  Result<VolumeStatus> accept_loss() {
+    FHV_TRY(return, caller->run_task(restart_lost_shards(get_transport(), "disk", "test")));
+    return caller->run_task(accept_volume_loss(get_transport(), "disk", "test"));
+  }
+};
+
+TEST_F(LostShard, ResumesEmptyAfterAnAcceptedLossAndKeepsTheFence) {
+  block::DiskClient& first = open_disk("first");
+  ASSERT_TRUE(write_text(first, 0, "kept"));
+  ASSERT_TRUE(write_text(first, kShardSize, "lost"));
+  ASSERT_TRUE(caller->run_task(open_disk("second").take_volume()));
+  retire_nodes({"n2", "n3"});
+  cluster->simulator.run_for(1min);
+  ASSERT_EQ(scan().volumes.at(get_shard(1).volume).state, VolumeState::unknown);
+
+  const Result<VolumeStatus> status = accept_loss();
+
+  ASSERT_TRUE(status) << status.error().message;
+  const Status late = write_text(first, kShardSize, "late");
+  ASSERT_FALSE(late);
+  EXPECT_EQ(late.error().code, ErrorCode::fenced) << late.error().message;
+  ASSERT_TRUE(caller->run_task(open_disk("third").take_volume()));
+  block::DiskClient& third = open_disk("third");
+  EXPECT_EQ(read_text(third, 0, 4), "kept");
+  EXPECT_EQ(read_text(third, kShardSize, 4), std::string(4, '\0'));
+  const Status written = write_text(third, kShardSize, "next");
+  EXPECT_TRUE(written) << written.error().message;
+}
+
+TEST_F(LostShard, RefusesItsRangeOfAnEarlierSnapshot) {
+  ASSERT_TRUE(write_text(open_disk(), kShardSize, "lost"));
+  close_clients();
+  ASSERT_TRUE(caller->run_task(snapshot::create_snapshot(get_transport(), {"disk", "earlier"})));
+  retire_nodes({"n2", "n3"});
+  ASSERT_TRUE(accept_loss());
+  cluster->simulator.run_for(1min);
+
+  block::DiskClient& snapshot = *try_open_disk({}, "disk@earlier").value();
+  EXPECT_TRUE(caller->run_task(snapshot.read_range(0, 4)));
+  EXPECT_FALSE(caller->run_task(snapshot.read_range(kShardSize, 4)));
+  EXPECT_TRUE(write_text(open_disk(), kShardSize, "next"));
+  EXPECT_TRUE(caller->run_task(snapshot::create_snapshot(get_transport(), {"disk", "later"})));
+}
+
+TEST_F(LostShard, StaysStoppedWhileAnUnresponsiveNodeMayHaveALaterGeneration) {
+  const Configuration shard = get_shard(1);
+  retire_nodes({"n2", "n3"});
+  const std::string other_name = shard.witness.name == "n7" ? "n6" : "n7";
+  cluster->get_host(other_name).crash(false);
+  EXPECT_FALSE(accept_loss());
+  EXPECT_EQ(get_shard(1).generation, shard.generation);
+  cluster->get_host(other_name).start();
+  cluster->simulator.run_for(1min);
+  EXPECT_TRUE(accept_loss());
+}
+
+TEST_F(LostShard, AcceptLossNamesARootWhoseCopiesAreRetired) {
+  retire_nodes({"n0", "n1"});
+  const Result<VolumeStatus> status = accept_loss();
   ASSERT_FALSE(status);
-  EXPECT_TRUE(status.error().message.contains("'disk#1' cannot resume")) << status.error().message;
+  EXPECT_TRUE(status.error().message.contains("'disk' cannot resume")) << status.error().message;
 }
 
 class RewoundRoot : public ShardedDisk {
