@@ -14,6 +14,9 @@ descriptors. A read did not ask an incomplete mirror for single sectors.
 **Fix:** After such a refusal, it pulls the one stamp. Of the refusals with `busy`, only that for an uncovered range
 proves anything. Transfers, releases, restores and reads share this function, and a read asks the incomplete mirror too.
 
+**Failed attempts:** The simulation does not find this bug. A fault that damaged such a write just before a node's return
+occurred 69 times in 1,500 seeds of the unfixed program without a violation, and was not kept.
+
 **Cost:** A second request to a source that lacks the sector.
 
 **Test:** `SubstituteMirror.*`.
