@@ -4,15 +4,15 @@
 
 **Found by:** a review of the documented limits.
 
-**Symptom:** Against P5, a page fault waits until its detached tree is attached, and an NBD handshake waits 1 s before
-it fails. Possible NFS resends wait up to 30 s, and later chunks of an S3 put 15 s; those two were not run.
+**Symptom:** Against P5, a page fault waits until its detached tree is attached.
+Possible NFS resends wait up to 30 s, and later chunks of an S3 put 15 s; those two were not run.
 
 **Cause:** The waits are deliberate. Linux turns a refused page fault into `SIGBUS`, and discards a refused writeback
 ([file-coherence.md](file-coherence.md)). The refusal of an NFS resend could make its call run twice.
 
-**Fix:** None was attempted: a refusal there would lose or repeat a write. The waits of the handshake and the put could
-be removed, but a handoff of milliseconds would then fail the start of a guest, or a whole upload.
+**Fix:** None was attempted: a refusal there would lose or repeat a write. The wait of the put could
+be removed, but a handoff of milliseconds would then fail a whole upload. bug-nbd_handshake_waits_for_move.md is fixed.
 
 **Cost:** None.
 
-**Test:** `k18.py` in `tests/known_bugs` shows the handshake and the page fault.
+**Test:** `k18.py` in `tests/known_bugs` shows the page fault.

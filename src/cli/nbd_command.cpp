@@ -26,7 +26,8 @@ Status run_nbd_gateway(const Arguments& arguments) {
       .exports = {.volume_names = arguments.get_list("--export"),
                   .holder = arguments.get_text("--exclusive"),
                   .is_read_only = arguments.has_value("--read-only"),
-                  .attach_timeout = std::max(nbd::ExportOptions{}.attach_timeout, retry_timeout)},
+                  .attach_timeout = std::max(nbd::ExportOptions{}.attach_timeout, retry_timeout),
+                  .waits_for_move = retry_timeout > 0s},
       .client = {.retry_timeout = retry_timeout},
       .thread_count = thread_count,
       .max_connection_count = arguments.get_number("--max-connections")};

@@ -24,12 +24,20 @@ Status check_kind(const VolumeProperties& properties) {
                     get_kind_name(properties.kind));
 }
 
-Task<Result<DiskDescription>> describe_disk(VolumeClient& volume, Duration attach_timeout) {
+// True if the request that failed with `error` is to be repeated until its timeout.
+bool is_worth_retrying(const Error& error, bool waits_for_move) {
+  if (waits_for_move || error.code != ErrorCode::wrong_state) return is_retryable(error);
+  const std::optional<VolumeStatus> status = get_refusal_status(error);
+  return !status || (status->state != LocalState::detached && status->state != LocalState::moving);
+}
+
+Task<Result<DiskDescription>> describe_disk(VolumeClient& volume, Duration attach_timeout, bool waits_for_move) {
   // A slow owner's answer to a command is awaited, whereas the timeout is for one that refuses.
   if (volume.get_configuration().properties.kind == VolumeKind::block) {
     const Instant deadline = get_time() + attach_timeout;
     Result<DiskDescription> description = co_await execute_command<DiskDescription>(volume, Describe{});
-    if (description || !is_retryable(description.error()) || get_time() >= deadline) co_return description;
+    if (description || !is_worth_retrying(description.error(), waits_for_move) || get_time() >= deadline)
+      co_return description;
     attach_timeout = deadline - get_time();
   }
   // The kind is checked after the owner has confirmed that the cached volume still exists.
@@ -83,7 +91,7 @@ DiskClient::DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder,
 }
 
 Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, std::string name, std::string holder,
-                                                                Duration attach_timeout) {
+                                                                Duration attach_timeout, bool waits_for_move) {
   const Instant deadline = get_time() + attach_timeout;
   if (snapshot::is_snapshot_path(name)) {
     FHV_TRY_VALUE(co_return, path, snapshot::parse_snapshot_path(name));
@@ -94,7 +102,7 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, 
       const bool may_be_deleted =
           !disk && (root->get_configuration().is_deleted || disk.error().code == ErrorCode::permission_denied);
       if (may_be_deleted && is_first_attempt) continue;
-      if (disk || !is_retryable(disk.error()) || get_time() >= deadline) co_return disk;
+      if (disk || !is_worth_retrying(disk.error(), waits_for_move) || get_time() >= deadline) co_return disk;
       if (!co_await root->wait_until_attached(deadline - get_time())) co_return disk;
     }
   }
@@ -103,14 +111,15 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, 
     if (!volume) co_return std::unexpected(std::move(volume.error()));
     // Locating a volume in a large fleet can use up the timeout, and the owner must still be asked once.
     Result<DiskDescription> description =
-        co_await describe_disk(**volume, std::max(deadline - get_time(), attach_timeout / 2));
+        co_await describe_disk(**volume, std::max(deadline - get_time(), attach_timeout / 2), waits_for_move);
     if (description) {
       co_return std::unique_ptr<DiskClient>(new DiskClient(*volume, std::move(holder), std::move(*description)));
     }
     // The credential may cover a later volume of the name instead of the cached one.
     if (description.error().code == ErrorCode::permission_denied && is_first_attempt) continue;
     // Either the cached volume was deleted and the name may have a new one, or a handoff began just now.
-    const bool is_transient = description.error().code == ErrorCode::not_found || is_retryable(description.error());
+    const bool is_transient =
+        description.error().code == ErrorCode::not_found || is_worth_retrying(description.error(), waits_for_move);
     if (!is_transient || get_time() >= deadline) co_return std::unexpected(std::move(description.error()));
     if (description.error().code == ErrorCode::busy) co_await sleep_for(kBusyRetryInterval);
   }
@@ -187,7 +196,7 @@ Writer DiskClient::make_writer_record() const {
           .group = identity_.group};
 }
 
-Task<Status> DiskClient::record_writer(Duration timeout) {
+Task<Status> DiskClient::record_writer(Duration timeout, bool waits_for_move) {
   if (!identity_.writer) co_return Status();
   const Instant deadline = get_time() + timeout;
   const Command command = RecordWriter{make_writer_record()};
@@ -196,7 +205,8 @@ Task<Status> DiskClient::record_writer(Duration timeout) {
     // A later owner would take a mutation beyond the base for another connection's write.
     if (reply) volume_->record_base(*connection_);
     if (reply || !is_retryable(reply.error())) co_return Status();
-    if (get_time() >= deadline) co_return std::unexpected(std::move(reply.error()));
+    if (get_time() >= deadline || !is_worth_retrying(reply.error(), waits_for_move))
+      co_return std::unexpected(std::move(reply.error()));
     co_await sleep_for(kBusyRetryInterval);
   }
 }

@@ -21,9 +21,10 @@ class DiskClient {
  public:
   // Fails with `invalid_argument` if `name` is not a block volume, and with `wrong_state` if it is not attached within
   // `attach_timeout`. `holder` is empty for shared access. Opening changes nothing on the volume. `name` can be
-  // NAME@SNAPSHOT, which opens that snapshot for reading.
+  // NAME@SNAPSHOT, which opens that snapshot for reading. Without `waits_for_move`, it fails at once if the owner
+  // reports that the volume is detached or mid-move (P5).
   static Task<Result<std::unique_ptr<DiskClient>>> open_disk(Client& client, std::string name, std::string holder,
-                                                             Duration attach_timeout);
+                                                             Duration attach_timeout, bool waits_for_move = true);
 
   // Opens the disk that `volume` is known to be. Errors are those of VolumeClient::execute.
   static Task<Result<std::unique_ptr<DiskClient>>> open_disk(std::shared_ptr<VolumeClient> volume, std::string holder);
@@ -49,7 +50,7 @@ class DiskClient {
   void release_lease() { open_hold_.reset(); }
   // Records the bound writer before it can cache any data. Fails if the disk is unavailable for `timeout`. Any other
   // refusal, such as that of a full node, must not prevent reads, and leaves the record to the first write.
-  Task<Status> record_writer(Duration timeout);
+  Task<Status> record_writer(Duration timeout, bool waits_for_move);
   // Removes the record of the bound writer, if `is_closed` holds after the record has been read.
   Task<Status> remove_writer(std::function<bool()> is_closed);
 

@@ -64,6 +64,21 @@ def test_refusal_closes_the_connection_and_handshakes_fail_until_attached(cluste
     assert connect_export(gateway, NAME).pread(5, 0) == b"saved"
 
 
+@pytest.mark.parametrize("export_name", [NAME, f"{NAME}@s"])
+def test_handshake_does_not_wait_for_a_detached_volume_without_a_retry_timeout(cluster, export_name):
+    cluster.run("snapshot", "create", f"{NAME}@s")
+    gateway = cluster.start_gateway("nbd")
+    send_verb(cluster, "detach")
+
+    def measure_refusal_seconds():
+        start_time = time.monotonic()
+        expect_errno("ESHUTDOWN", connect_export, gateway, export_name)
+        return time.monotonic() - start_time
+
+    # A waiting handshake takes at least 1 s in every attempt, and a loaded machine delays only some.
+    wait_until(lambda: measure_refusal_seconds() < 0.9, "a refusal within 0.9 s")
+
+
 def test_retry_timeout_hides_a_detach_and_counts_the_refusals(cluster):
     gateway, read_metric = start_metered_gateway(cluster, "--retry-timeout", "60s")
     handle = connect_export(gateway, NAME)

@@ -192,7 +192,8 @@ class Handshake {
       co_return make_error(ErrorCode::not_found, "volume '{}' is not exported by this gateway", name);
     }
     FHV_TRY(co_return, validate_properties({.name = volume_name, .size_bytes = kSectorSize}));
-    co_return co_await block::DiskClient::open_disk(context_.client, name, options.holder, options.attach_timeout);
+    co_return co_await block::DiskClient::open_disk(context_.client, name, options.holder, options.attach_timeout,
+                                                    options.waits_for_move);
   }
 
   // Yields the export's size and transmission flags in wire format. With `is_selected`, it ends the handshake.
@@ -224,7 +225,8 @@ class Handshake {
       if (!negotiation_.is_for_deleted_volume) {
         (*disk)->bind_connection(*negotiation_.connection, peer.ids);
         Status status;
-        if (!negotiation_.is_read_only) status = co_await (*disk)->record_writer(options.attach_timeout);
+        if (!negotiation_.is_read_only)
+          status = co_await (*disk)->record_writer(options.attach_timeout, options.waits_for_move);
         if (!status) {  // The record can exist nevertheless.
           std::ignore = start_writer_close(context_, {.disk = std::move(*disk), .writer_connection = std::move(writer)},
                                            /*is_closed=*/false);

@@ -16,6 +16,7 @@ struct ExportOptions {
   std::string holder;                     // If not empty, writers attach exclusively under this name.
   bool is_read_only = false;
   Duration attach_timeout = 1s;  // How long a handshake waits for a volume that is not attached.
+  bool waits_for_move = false;   // As in DiskClient::open_disk.
 };
 
 // What the connections of one thread share.

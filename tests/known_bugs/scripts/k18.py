@@ -1,16 +1,14 @@
-"""P5: without --retry-timeout, an NBD handshake and a page fault wait for a detached volume instead of failing.
+"""P5: without --retry-timeout, a page fault waits for a detached volume instead of failing.
 
-With --control, the requests are an NBD read and a read(2), which are refused.
+With --control, the request is a read(2), which is refused.
 """
 
-import contextlib
 import subprocess
 import sys
 import time
 
-from fhv_cluster import READ, Cluster, NbdClient, run_main, wait_until
+from fhv_cluster import Cluster, run_main, wait_until
 
-MAX_REFUSAL_SECONDS = 0.9
 READER_PROGRAM = """
 import mmap, os, sys
 descriptor = os.open(sys.argv[1], os.O_RDONLY)
@@ -24,22 +22,6 @@ print(mapping[:4] if sys.argv[2] == "fault" else os.read(descriptor, 4))
 def send_verb(cluster, verb, name):
     volume = cluster.get_volume(name)
     cluster.run_command("verb", verb, name, "--node", volume["owner"], "--generation", volume["generation"])
-
-
-def is_nbd_request_queued(cluster, is_control):
-    cluster.run_command("volume", "create", "disk", "--kind", "block", "--size", "1M")
-    gateway = cluster.add_gateway("gateway")
-    client = NbdClient(gateway, "disk")
-    send_verb(cluster, "detach", "disk")
-    start_time = time.monotonic()
-    with contextlib.suppress(OSError):
-        if is_control:
-            client.execute_request(READ, 0, 512)
-        else:
-            NbdClient(gateway, "disk")
-    duration = time.monotonic() - start_time
-    print(f"the NBD request ended after {duration:.2f} s")
-    return duration > MAX_REFUSAL_SECONDS
 
 
 def is_file_request_queued(cluster, is_control):
@@ -72,7 +54,7 @@ def is_file_request_queued(cluster, is_control):
 
 def run_scenario(is_control):
     with Cluster(3) as cluster:
-        return any([is_nbd_request_queued(cluster, is_control), is_file_request_queued(cluster, is_control)])
+        return is_file_request_queued(cluster, is_control)
 
 
 run_main(run_scenario)
