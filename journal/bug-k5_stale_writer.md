@@ -1,6 +1,6 @@
 # A stale NBD writer overwrote a later write
 
-**Status:** open. Cases (1) and (2) are fixed; (3), the lost close, cannot be.
+**Status:** open. Cases (1) and (2) are fixed; (3), the lost close, is not.
 
 **Found by:** model-run testing of fencing.
 
@@ -11,9 +11,18 @@ reconnected and wrote. (3) A paused gateway applied a write whose client's close
 open connection.
 
 **Fix:** (1) A takeover fences the records of the shared writers that have not closed the disk, by address if need be,
-until `attachment reset`. (2) With a full list, only `take` makes a holder. (3) has no fix: the gateway and the nodes
-receive exactly the packets that they would if the client were still waiting for its reply. That write must be applied,
-since a shared disk admits concurrent writers. Only an exclusive attachment orders the two.
+until `attachment reset`. (2) With a full list, only `take` makes a holder. (3) has no fix. Only an exclusive
+attachment orders the two writes.
+
+**Failed attempts:** Three designs for (3), none of which was built. A passive gateway receives exactly the packets of a
+client that still awaits its reply, so it would have to ask. NBD has no message from the server for that.
+
+- A TCP keepalive after each overlap: a closed socket acknowledges it too, if only its FIN was lost.
+- An early byte of the next reply, which a closed socket answers with a reset. This would detect the case on a direct
+  connection, so a fix is not impossible there. But only the 4 bytes of a reply's magic are known in advance, each
+  overlap could cost a delayed ACK of 40 ms, and a proxy acknowledges the byte itself.
+- Closing the connection after an overlap, so that only a live client resends: clients that do not reconnect would fail
+  whenever two connections write one block in turn.
 
 **Cost:** A fenced address excludes new clients with that address until the reset.
 

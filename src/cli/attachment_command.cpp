@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "client/block_client.h"
+#include "orchestrator/volume_requests.h"
 #include "protocol/lease_messages.h"
 
 namespace fhv {
@@ -26,6 +27,17 @@ std::string describe_attachment(const std::string& name, const block::Attachment
   return text;
 }
 
+void print_attachment(const Arguments& arguments, const std::string& name, const block::Attachment& attachment) {
+  const auto format_holder = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
+  print_result(arguments.is_json,
+               {{"name", name},
+                {"holder", format_holder(attachment.holder)},
+                {"second_holder", format_holder(attachment.second_holder)},
+                {"fenced_holders", attachment.fenced_holders},
+                {"epoch", attachment.epoch}},
+               describe_attachment(name, attachment));
+}
+
 // First applies `change` for `holder`, unless it is null.
 Task<Status> report_attachment(const Arguments& arguments, Transport& transport, AttachmentChange change = nullptr,
                                std::string holder = {}) {
@@ -35,15 +47,7 @@ Task<Status> report_attachment(const Arguments& arguments, Transport& transport,
   if (change != nullptr) {
     FHV_TRY(co_return, co_await (disk.get()->*change)());
   }
-  const block::Attachment& attachment = disk->get_description().attachment;
-  const auto format_holder = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
-  print_result(arguments.is_json,
-               {{"name", name},
-                {"holder", format_holder(attachment.holder)},
-                {"second_holder", format_holder(attachment.second_holder)},
-                {"fenced_holders", attachment.fenced_holders},
-                {"epoch", attachment.epoch}},
-               describe_attachment(name, attachment));
+  print_attachment(arguments, name, disk->get_description().attachment);
   co_return Status{};
 }
 
@@ -63,7 +67,14 @@ Task<Status> release_attachment(const Arguments& arguments, Transport& transport
 }
 
 Task<Status> reset_attachment(const Arguments& arguments, Transport& transport) {
-  return report_attachment(arguments, transport, &block::DiskClient::reset_writers);
+  const std::string name = arguments.get_text("NAME");
+  FHV_TRY_VALUE(co_return, attachment, co_await reset_disk_clients(transport, name));
+  if (attachment) {
+    print_attachment(arguments, name, *attachment);
+  } else {
+    print_result(arguments.is_json, {{"name", name}}, fmt::format("The name {} is free for a new disk", name));
+  }
+  co_return Status{};
 }
 
 // Any node can become the owner, and one of version 0.2 drops the second holder. A tenant may not ask for a node's

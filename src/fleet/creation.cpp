@@ -446,7 +446,7 @@ class BatchCreator {
   // Yields the entries of other creators with the names of `items`.
   Task<Result<NameEntries>> register_names(Items items) {
     if (roster_.epoch == 0) co_return NameEntries();
-    QueryNamesRequest request{roster_};
+    QueryNamesRequest request{.roster = roster_, .includes_reservations = true};
     for (const Item* item : items) {
       request.names.push_back(item->claim.properties.name);
       request.updates.push_back(make_name_entry(item->claim, NameState::claimed));
@@ -466,8 +466,10 @@ class BatchCreator {
     for (const Item* item : items)
       options.required_nodes.insert({item->claim.owner.name, item->claim.mirror.name, item->claim.witness.name});
     FleetView view = co_await find_conflicts(items, options);
-    const Result<NameEntries> others = co_await registration;
+    Result<NameEntries> others = co_await registration;
     if (!others) co_return fail_items(select_items(items, true), {ErrorCode::busy, others.error().message});
+    check_reservations(select_items(items, true), *others);
+    std::erase_if(*others, [](const auto& entry) { return entry.second.is_reservation; });
     // A claim precedes its entry, so only a query that follows the registration must find it.
     if (std::ranges::any_of(*others, [&](const auto& entry) { return !view.volumes.contains(entry.first); })) {
       options.relies_on_name_index = false;
@@ -476,6 +478,21 @@ class BatchCreator {
     check_absence_without_index(select_items(items, true), view.nodes);
     check_registered_volumes(select_items(items, true), *others, view);
     check_own_claims(select_items(items, true), view);
+  }
+
+  // An NBD client cannot open a volume of another kind.
+  static void check_reservations(const Items& items, const NameEntries& others) {
+    for (const auto& [id, entry] : others) {
+      if (!entry.is_reservation) continue;
+      for (Item* item : items) {
+        if (item->claim.properties.name != entry.name || item->claim.properties.kind != VolumeKind::block) continue;
+        *item->result =
+            make_error(ErrorCode::wrong_state,
+                       "an NBD client of the deleted volume '{0}' may reconnect over TCP, and would write to a new "
+                       "disk of that name; once it has stopped, run `fhv attachment reset {0}`",
+                       entry.name);
+      }
+    }
   }
 
   // Fails each item whose name is registered for a volume that no node reported.

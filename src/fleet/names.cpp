@@ -124,6 +124,29 @@ Task<Status> record_name_state(Transport& transport, const NodeTable& nodes, Con
   co_return Status();
 }
 
+Task<Status> reserve_name(Transport& transport, std::string name) {
+  QueryNamesRequest request{
+      .updates = {{.volume = draw_id<VolumeId>(), .name = std::move(name), .is_reservation = true}}};
+  request.roster = co_await discover_roster(transport);
+  const Result<NameEntries> recorded = co_await query_current_index(transport, std::move(request));
+  if (recorded || recorded.error().code == ErrorCode::not_found) co_return Status();
+  co_return std::unexpected(recorded.error());
+}
+
+Task<Result<bool>> release_reserved_name(Transport& transport, std::string name) {
+  QueryNamesRequest request{.names = {name}, .includes_reservations = true};
+  request.roster = co_await discover_roster(transport);
+  const Result<NameEntries> entries = co_await query_current_index(transport, request);
+  if (!entries && entries.error().code == ErrorCode::not_found) co_return false;
+  if (!entries) co_return std::unexpected(entries.error());
+  for (const auto& [id, entry] : *entries) {
+    if (entry.is_reservation && entry.name == name) request.updates.emplace_back(entry).state = NameState::deleted;
+  }
+  if (request.updates.empty()) co_return false;
+  FHV_TRY(co_return, co_await query_current_index(transport, std::move(request)));
+  co_return true;
+}
+
 Task<Status> activate_name_entry(Transport& transport, Configuration bucket) {
   QueryNamesRequest request{.updates = {make_name_entry(bucket, NameState::active)}};
   request.roster = co_await discover_roster(transport);

@@ -19,6 +19,12 @@ Task<Result<NameEntries>> query_current_index(Transport& transport, QueryNamesRe
 Task<Status> record_name_state(Transport& transport, const NodeTable& nodes, Configuration configuration,
                                NameState state);
 
+// Makes every creation of `name` fail until release_reserved_name, if the fleet has an index. It precedes the deletion
+// of a disk whose NBD client can reconnect.
+Task<Status> reserve_name(Transport& transport, std::string name);
+// Yields whether `name` was reserved.
+Task<Result<bool>> release_reserved_name(Transport& transport, std::string name);
+
 // Records that a tenant's `bucket` exists. Its creator may have failed to, so call it before the bucket's first use.
 Task<Status> activate_name_entry(Transport& transport, Configuration bucket);
 

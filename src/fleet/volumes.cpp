@@ -85,15 +85,24 @@ Task<Status> delete_lost_volume(Transport& transport, LocatedVolume located, std
 
 Task<Status> delete_located_volume(Transport& transport, LocatedVolume located, std::string initiator,
                                    bool deletes_snapshots = false) {
+  const VolumeProperties properties = located.get_configuration().properties;
   if (find_lost_volume_record(located) != nullptr) {
+    // The records of its clients are lost too.
+    if (properties.kind == VolumeKind::block && !has_parent(properties))
+      FHV_TRY(co_return, co_await reserve_name(transport, properties.name));
     co_return co_await delete_lost_volume(transport, std::move(located), std::move(initiator));
   }
-  FHV_TRY(co_return, co_await send_owner_verb(transport, std::move(located), [&](VerbRequest& request) {
-            request.verb = Verb::erase;
-            request.deletes_snapshots = deletes_snapshots;
-            request.initiator = initiator;
-          }));
-  co_return Status();
+  for (bool is_name_reserved = false;; is_name_reserved = true) {
+    const Result<VolumeStatus> reply = co_await send_owner_verb(transport, located, [&](VerbRequest& request) {
+      request.verb = Verb::erase;
+      request.deletes_snapshots = deletes_snapshots;
+      if (is_name_reserved) request.node_name = properties.name;
+      request.initiator = initiator;
+    });
+    if (reply) co_return Status();
+    if (reply.error().code != ErrorCode::fenced || is_name_reserved) co_return std::unexpected(reply.error());
+    FHV_TRY(co_return, co_await reserve_name(transport, properties.name));
+  }
 }
 
 LocatedVolume select_volume(const FleetView& view, VolumeId id) {

@@ -62,6 +62,7 @@ bool may_have_name(const NameEntry& entry, std::string_view name) {
 void advance_entry(NameEntry& entry, const NameEntry& update) {
   entry.state = std::max(entry.state, update.state);
   entry.requires_activation |= update.requires_activation;
+  entry.is_reservation |= update.is_reservation;
   if (is_displaced_name(update.name)) entry.name = update.name;
 }
 
@@ -132,7 +133,9 @@ Task<Result<NameEntries>> query_names(Transport& transport, QueryNamesRequest re
     granting_nodes.push_back(std::move(answer.node));
     merge_entries(entries, answer.entries);
   }
-  std::erase_if(entries, [](const auto& entry) { return entry.second.state == NameState::deleted; });
+  std::erase_if(entries, [&](const auto& entry) {
+    return entry.second.state == NameState::deleted || (entry.second.is_reservation && !request.includes_reservations);
+  });
   co_return entries;
 }
 

@@ -32,10 +32,30 @@ Task<Status> check_no_writers(Volume& volume) {
   co_return Status();
 }
 
+// An NBD client that reconnects over TCP states only the name, and would write to the next volume that has it.
+Task<Status> check_name_reusable(Volume& volume) {
+  const VolumeProperties properties = volume.get_configuration().properties;
+  if (properties.kind != VolumeKind::block || has_parent(properties)) co_return Status();
+  Store& store = volume.get_node().store;
+  const VolumeId id = volume.get_configuration().volume;
+  const Result<bool> has_client =
+      co_await run_cached_read(store, [&] { return block::may_have_unbound_client(store, id); });
+  // An incomplete copy can lack the records.
+  if (!has_client.value_or(true) && volume.is_complete() && !volume.get_backfill().get_lost_range()) co_return Status();
+  co_return volume.refuse(
+      ErrorCode::fenced,
+      "an NBD client of volume '{0}' can reconnect over TCP, so its name must be reserved; delete it "
+      "with release 0.4, or run `fhv attachment reset {0}` once its clients have stopped",
+      properties.name);
+}
+
 Task<Status> check_deletable(Volume& volume, const VerbRequest& request) {
-  if (request.deletes_snapshots) co_return Status();
-  FHV_TRY(co_return, co_await check_no_snapshots(volume));
-  co_return co_await check_no_writers(volume);
+  if (!request.deletes_snapshots) {
+    FHV_TRY(co_return, co_await check_no_snapshots(volume));
+    FHV_TRY(co_return, co_await check_no_writers(volume));
+  }
+  if (request.node_name == volume.get_configuration().properties.name) co_return Status();
+  co_return co_await check_name_reusable(volume);
 }
 
 }  // namespace

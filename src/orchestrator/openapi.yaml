@@ -205,7 +205,7 @@ paths:
       summary: Declares that every NBD client of the disk has stopped. Its open connections can no longer write.
       responses:
         "200":
-          description: No earlier client prevents a restore or a deletion once it has disconnected.
+          description: No disconnected client prevents a restore, a deletion, or the reuse of a deleted disk's name.
           content:
             application/json:
               schema: {type: object, required: [reset], properties: {reset: {type: string}}}

@@ -5,6 +5,7 @@
 #include "base/quantity.h"
 #include "base/try.h"
 #include "client/block_client.h"
+#include "fleet/names.h"
 #include "fleet/reserved_names.h"
 #include "fleet/usage.h"
 #include "orchestrator/json.h"
@@ -140,11 +141,19 @@ Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_
                                    /*deletes_snapshots=*/is_forced);
 }
 
-Task<Status> reset_disk_clients(Transport& transport, std::string name) {
+Task<Result<std::optional<block::Attachment>>> reset_disk_clients(Transport& transport, std::string name) {
   constexpr Duration kRetryTimeout = 5s;
   const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = kRetryTimeout});
-  FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(*client, name, {}, kRetryTimeout));
-  co_return co_await disk->reset_writers();
+  const auto disk = co_await block::DiskClient::open_disk(*client, name, {}, kRetryTimeout);
+  if (disk) {
+    FHV_TRY(co_return, co_await (*disk)->reset_writers());
+    co_return (*disk)->get_description().attachment;
+  }
+  if (disk.error().code == ErrorCode::not_found) {
+    FHV_TRY_VALUE(co_return, is_released, co_await release_reserved_name(transport, name));
+    if (is_released) co_return std::nullopt;
+  }
+  co_return std::unexpected(disk.error());
 }
 
 }  // namespace fhv

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "fleet/clones.h"
+#include "volume/block/commands.h"
 
 namespace fhv {
 
@@ -27,7 +28,8 @@ Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<
 // Refuses a reserved name and, unless `is_forced`, a volume that a client has open.
 Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator);
 
-// Declares that every NBD client of the disk `name` has stopped. The errors are those of DiskClient::reset_writers.
-Task<Status> reset_disk_clients(Transport& transport, std::string name);
+// Declares that every NBD client of the disk `name` has stopped, and yields its new attachment. If the disk was deleted
+// under a client, it frees the name instead, and yields nullopt.
+Task<Result<std::optional<block::Attachment>>> reset_disk_clients(Transport& transport, std::string name);
 
 }  // namespace fhv

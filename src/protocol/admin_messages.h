@@ -125,6 +125,8 @@ struct VerbRequest {
   Target target;
   Verb verb = Verb::detach;
   MoveId move;  // For handoff and abort; 0 selects the current move.
+  // For erase, the volume's name once the caller has reserved it. Without that, the erase of a disk fails with `fenced`
+  // if a TCP client can reconnect.
   std::string node_name;
   VolumeProperties properties;
   std::string initiator;

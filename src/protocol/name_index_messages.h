@@ -26,6 +26,9 @@ struct NameEntry {
   std::uint64_t created_unix_ms = 0;
   NameState state = NameState::claimed;
   bool requires_activation = false;  // The bucket is neither acknowledged nor used while its entry is `claimed`.
+  // `volume` is then the id of no volume. The entry keeps the name from reuse until it is `deleted`. A program before
+  // version 0.4 takes it for a lost volume, which has the same effect.
+  bool is_reservation = false;
   bool operator==(const NameEntry&) const = default;
 };
 
@@ -62,6 +65,7 @@ struct QueryNamesRequest {
   std::vector<NameEntry> updates;
   std::uint32_t first_page = 0;  // Every entry of these pages is returned too.
   std::uint32_t end_page = 0;
+  bool includes_reservations = false;  // Otherwise query_names omits them. Registrars ignore it.
 };
 
 // The entries are stored in pages, by the high bits of their ids.

@@ -197,6 +197,7 @@ def test_recreated_name_is_a_new_volume_that_old_connections_cannot_write(cluste
     old_handle = connect_export(gateway, name)
     old_handle.pwrite(b"old", 0)
     cluster.run("volume", "delete", name, "--force")
+    cluster.run("attachment", "reset", name)  # Frees the name, which is reserved for the open TCP client.
     cluster.create_volume(name, size="1M")
     new_handles = [connect_export(gateway, name) for _ in range(8)]  # Reaches the cache of every thread.
     with pytest.raises(nbd.Error):

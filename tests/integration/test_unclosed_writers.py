@@ -236,3 +236,39 @@ def test_process_of_a_deleted_disk_cannot_use_the_next_one_until_it_closes(clust
         assert failure.value.errno == "EIO"
     guest.shutdown()
     assert connect_disk(gateway).pread(5, 0) == b"\1" * 5
+
+
+@pytest.mark.parametrize("deletion", ["forced", "after_take"])
+def test_name_of_a_disk_with_an_unclosed_tcp_client_is_reserved_until_a_reset(cluster, deletion):
+    gateway = cluster.start_gateway("nbd", "--exclusive", "h1")
+    guest = connect_disk(gateway)
+    guest.pwrite(b"first", 0)
+    restart_gateway(gateway)
+    if deletion == "after_take":
+        cluster.run("attachment", "take", "disk", "--holder", "h2")
+    cluster.run("volume", "delete", "disk", *["--force"] * (deletion == "forced"))
+    assert cluster.run("volume", "delete", "disk", "--force", expected_status=None).returncode != 0
+    cluster.run("scan")
+    refusal = cluster.run("volume", "create", "disk", "--kind", "block", "--size", "1M", expected_status=REFUSED)
+    assert "fhv attachment reset disk" in refusal.stderr
+    cluster.run("attachment", "reset", "disk")
+    cluster.create_volume("disk")
+    guest = connect_disk(gateway)
+    guest.pwrite(b"later", 0)
+    guest.shutdown()
+    cluster.run("volume", "delete", "disk")
+    cluster.create_volume("disk")
+
+
+@pytest.mark.parametrize("command", ["take", "share"])
+def test_readmission_of_a_holder_ends_the_record_of_its_old_tcp_client(cluster, command):
+    gateway = cluster.start_gateway("nbd", "--exclusive", "h1")
+    connect_disk(gateway).pwrite(b"first", 0)
+    restart_gateway(gateway)
+    cluster.run("attachment", "take", "disk", "--holder", "h2")
+    cluster.run("attachment", command, "disk", "--holder", "h1")
+    guest = connect_disk(gateway)
+    guest.pwrite(b"later", 0)
+    guest.shutdown()
+    cluster.run("volume", "delete", "disk")
+    cluster.create_volume("disk")

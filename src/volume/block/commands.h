@@ -46,6 +46,9 @@ struct Writer {
   // can be another client, while the first has yet to reconnect.
   ConnectionGroupId group;
   bool has_attached = false;  // False while it has only read.
+  // For an address whose holder has lost the disk since. It cannot write this disk, but could write the next one of its
+  // name.
+  bool is_holder_fenced = false;
 };
 
 // Who may write (R11). It is stored in the volume's keys, so it survives restarts, moves and failovers.

@@ -155,10 +155,12 @@ class Executor {
           "volume '{}' already has the holders '{}' and '{}'; run `fhv attachment take` for one of them first", name,
           attachment.holder, attachment.second_holder);
     }
+    const Attachment previous = attachment;
     attachment.second_holder = command.holder;
     raise_epoch(attachment);
     attachment.second_admission_epoch = attachment.epoch;
     std::erase(attachment.fenced_holders, command.holder);
+    FHV_TRY(return, exclude_writers(transaction_, previous, attachment));
     return store_attachment(attachment);
   }
 
@@ -400,6 +402,13 @@ Status check_no_writers(Store& store, VolumeId volume, const std::string& volume
                       read_attachment([&](std::string_view key) { return store.get_value(volume, key); }));
   FHV_TRY_VALUE(return, writers, load_writers(store, volume));
   return check_writers_closed(attachment, writers, volume_name);
+}
+
+Result<bool> may_have_unbound_client(Store& store, VolumeId volume) {
+  FHV_TRY_VALUE(return, attachment,
+                      read_attachment([&](std::string_view key) { return store.get_value(volume, key); }));
+  FHV_TRY_VALUE(return, writers, load_writers(store, volume));
+  return !attachment.are_writers_recorded || !std::ranges::all_of(writers, &Writer::is_process);
 }
 
 Status check_no_writers(Transaction& transaction) {

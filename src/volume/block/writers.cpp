@@ -53,6 +53,7 @@ Status record_writer(Transaction& transaction, Writer writer) {
   } else {
     if (record->group != writer.group) record->group = record->is_process ? writer.group : ConnectionGroupId{};
     record->has_attached |= writer.has_attached;
+    record->is_holder_fenced = false;
   }
   if (writers.size() > kMaxWriterCount) {
     return make_error(
@@ -76,12 +77,17 @@ Status remove_writer(Transaction& transaction, const Writer& writer) {
 Status exclude_writers(Transaction& transaction, const Attachment& previous, const Attachment& current) {
   FHV_TRY_VALUE(return, writers, load_writers(transaction));
   if (writers.empty()) return {};
-  // The fence of an address excludes all its clients, so one that has only read keeps an unfenced record.
-  for (Writer& writer : writers)
+  const auto is_fenced_holder = [&](const std::string& holder) {
+    return std::ranges::count(current.fenced_holders, holder) != 0;
+  };
+  for (Writer& writer : writers) {
+    // The fence of an address excludes all its clients, so one that has only read keeps an unfenced record.
     writer.is_fenced |= previous.holder.empty() && writer.holder.empty() && (writer.is_process || writer.has_attached);
-  std::erase_if(writers, [&](const Writer& writer) {
     const bool was_holder = writer.holder == previous.holder || writer.holder == previous.second_holder;
-    return was_holder && !writer.is_fenced && std::ranges::count(current.fenced_holders, writer.holder) != 0;
+    writer.is_holder_fenced |= was_holder && !writer.is_fenced && is_fenced_holder(writer.holder);
+  }
+  std::erase_if(writers, [&](const Writer& writer) {
+    return writer.is_holder_fenced && (writer.is_process || !is_fenced_holder(writer.holder));
   });
   return store_writers(transaction, writers);
 }
@@ -102,7 +108,8 @@ Status check_writers_closed(const Attachment& attachment, const std::vector<Writ
                       "reconnect; once every client has stopped, run `fhv attachment reset {0}`",
                       volume_name);
   }
-  const auto writer = std::ranges::find(writers, false, &Writer::is_fenced);
+  const auto writer =
+      std::ranges::find_if(writers, [](const Writer& record) { return !record.is_fenced && !record.is_holder_fenced; });
   if (writer == writers.end()) return {};
   return make_error(ErrorCode::busy,
                     "an NBD client{1} has not closed volume '{0}', and can reconnect; once it has stopped, run `fhv "

@@ -18,8 +18,8 @@ Result<std::vector<Writer>> load_writers(Store& store, VolumeId volume);
 Status record_writer(Transaction& transaction, Writer writer);
 // As RemoveWriter.
 Status remove_writer(Transaction& transaction, const Writer& writer);
-// For a change of the holders. Fences the shared writers that it excludes, and removes the records of the holders that
-// it fences.
+// For a change of the holders. Fences the shared writers that it excludes, and ends the records of the holders that
+// it fences: that of a process at once, and that of an address when the holder is readmitted.
 Status exclude_writers(Transaction& transaction, const Attachment& previous, const Attachment& current);
 // As ResetWriters.
 Status reset_writers(Transaction& transaction);
@@ -29,5 +29,8 @@ Status check_writers_closed(const Attachment& attachment, const std::vector<Writ
                             const std::string& volume_name);
 // The same for the applied state of a copy. It is implemented in executor.cpp.
 Status check_no_writers(Store& store, VolumeId volume, const std::string& volume_name);
+// True if a client that its gateway cannot bind to the volume, since it is no local process, may not have closed the
+// disk. It is implemented in executor.cpp.
+Result<bool> may_have_unbound_client(Store& store, VolumeId volume);
 
 }  // namespace fhv::block

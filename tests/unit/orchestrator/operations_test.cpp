@@ -1,5 +1,6 @@
 #include "fleet/maintenance.h"
 #include "fleet/move.h"
+#include "fleet/names.h"
 #include "simulated_fleet.h"
 
 namespace fhv {
@@ -427,6 +428,10 @@ class LostVolume : public SimulatedFleet {
     EXPECT_TRUE(list_live_volumes(scan()).empty());
     const std::vector<NodeEntry> witness = select_nodes(get_transport(), "", {configuration.witness.name}).value();
     ASSERT_OK(caller->run_task(drain_nodes(get_transport(), witness, {}, {})));
+    // The records of the disk's clients are lost too, so its name is reserved.
+    const Status refusal = caller->run_task(create_volume(get_transport(), make_spec("v0"), "test"));
+    EXPECT_TRUE(!refusal && refusal.error().code == ErrorCode::wrong_state);
+    EXPECT_EQ(caller->run_task(release_reserved_name(get_transport(), "v0")).value_or(false), true);
     ASSERT_OK(caller->run_task(create_volume(get_transport(), make_spec("v0"), "test")));
   }
 
