@@ -2,8 +2,9 @@
 
 **Status:** open. No appended byte is zeroed any more, but a store can still be lost: a call is delayed in the kernel before it
 has applied its reply's size and dropped the pages beyond it, the file grows, and a program stores beyond the first size. The
-kernel drops that dirty page without a request. That remains for a setattr without a size, for mounts without a probe, and by
-reading for a program that stores without first learning the size by `stat` or under a lock.
+kernel drops that dirty page without a request. That remains for mounts without a probe. By reading, it also remains for a
+program that stores without first learning the size by `stat` or under a lock, for an unidentified `stat` beside a setattr without
+a size, and for a getattr that passes a growth on and is preempted before it drops pages.
 
 **Found by:** model-run testing of the FUSE mount, and again by a test run at a load average of 130.
 
@@ -24,6 +25,8 @@ read at a larger size meanwhile.
 - A raise does not count while the kernel may have yet to apply an earlier setattr.
 - A [probe](file-attribute-probe.md) applies another client's truncation of a mapped file, and stats and locks wait for it.
   After the mount's own truncation, a stat or a lock that finds a growth waits until the kernel applies replies again.
+- After any setattr, an identified stat or a lock that finds a growth waits until a probe has taken the inode's lock. Another
+  getattr may belong to the holder of that lock, and so cannot wait.
 - In a conflict, a zero never replaces a byte that another client has changed.
 
 **Failed attempts:** The raise before page reads alone still zeroed records. So did a list of the last second's replies: it
@@ -42,5 +45,6 @@ fail with `EIO`. The reply to a truncation now has the previous size for a mount
 `KernelSizesTest.ReplyCanZeroPagesUntilARaiseHasConfirmedTheExtensionOfAWrite`. `tests/integration/test_file_mappings.py`:
 `test_growing_a_mapped_file_keeps_another_mounts_append`, `test_truncated_bytes_of_a_mapped_page_do_not_return` and
 `test_stores_beside_appends_and_stats_of_two_mounts_zero_no_appended_byte`.
-`tests/integration/test_file_attribute_refresh.py`: `test_store_after_a_growth_survives_a_slow_truncation_of_the_cached_pages`.
+`tests/integration/test_file_attribute_refresh.py`: `test_store_after_a_growth_survives_a_slow_truncation_of_the_cached_pages`
+and `test_store_after_a_growth_survives_a_delayed_futimens`.
 tests/known_bugs/scripts/mapping_zeroes_appended_data.py shows the remainder, as an expected failure.

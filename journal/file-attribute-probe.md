@@ -19,6 +19,9 @@ stats, lookups, locks and writes wait meanwhile. The probe takes no inode lock, 
 It runs only after a truncation or a change of permissions by another client, or after another client's growth of a mapped
 file that this mount has just truncated.
 
+A setattr's reply is never ignored, so a delayed one restores an old size, and drops the mapped stores beyond it. Its thread
+holds the inode's lock until then. A second kind of probe waits for that lock, by removing an unsupported extended attribute.
+
 A thread that waits for a FUSE reply cannot be killed. The probe has a descriptor table of its own, so the end of the other
 threads closes `/dev/fuse`, which ends that wait.
 

@@ -171,3 +171,33 @@ def test_store_after_a_growth_survives_a_slow_truncation_of_the_cached_pages(mou
                 truncation.result()
             mapping.flush()
         assert os.pread(other, 1, size - 1) == b"s"
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("uses_lock", [False, True], ids=["fstat", "flock"])
+def test_store_after_a_growth_survives_a_delayed_futimens(mounts, uses_lock):
+    max_size, cpu = 200 * mmap.PAGESIZE, max(os.sched_getaffinity(0))
+
+    def occupy_cpu():
+        os.sched_setaffinity(0, {cpu})
+
+    def change_times():
+        occupy_cpu()
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        os.setpriority(os.PRIO_PROCESS, 0, 10)
+        os.utime(mapper, (1, 1))
+
+    with open_on_mounts(mounts, bytes(max_size)) as (mapper, other), mmap.mmap(mapper, 0) as mapping:
+        assert mapping[0] == 0
+        os.ftruncate(mapper, 1)
+        deadline = time.monotonic() + 3
+        with repeat_in_processes(occupy_cpu, occupy_cpu, change_times), open("/dev/urandom", "rb", 0) as source:
+            for offset in range(mmap.PAGESIZE, max_size, mmap.PAGESIZE):
+                os.ftruncate(other, offset + 8)
+                fcntl.flock(mapper, fcntl.LOCK_EX) if uses_lock else os.fstat(mapper)
+                with memoryview(mapping)[offset:offset + 8] as target:
+                    source.readinto(target)  # A system call gets EFAULT where a store would get SIGBUS.
+                mapping.flush()
+                assert os.pread(other, 8, offset) != bytes(8)
+                if time.monotonic() > deadline:
+                    break

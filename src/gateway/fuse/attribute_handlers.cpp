@@ -1,3 +1,4 @@
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <algorithm>
@@ -99,6 +100,12 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
     // The caller may map this size, and a page beyond the kernel's gives SIGBUS.
     if (!must_apply_reply(mount, current.attributes)) {
       co_await raise_kernel_size(mount, current.attributes, CachedPages::invalidate);
+    }
+    if (may_overtake_setattr(mount, current.attributes)) {
+      // The permission check of another call can hold the inode's lock.
+      const SystemCall call =
+          co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/true);
+      if (call.is_stat() || call.number == SYS_fstat) co_await wait_for_setattr(mount, current.attributes);
     }
   }
   if (current.attributes.link_count > 0) mount.session.record_reply(request.get_thread(), epoch, current);
@@ -213,6 +220,7 @@ Task<> list_xattrs(FuseRequest request, InodeNumber inode, std::size_t capacity)
 }
 
 Task<> change_xattr(FuseRequest request, SetXattr command) {
+  request.mount.kernel_sizes.record_inode_lock(command.inode);
   if (!is_supported_xattr(command.name)) co_return request.reply_status(EOPNOTSUPP);
   const bool is_removal = !command.value;
   const Caller caller = request.get_caller(KernelCheck::write_access, {command.inode});

@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -48,15 +49,21 @@ int fetch_until_applied(int descriptor) {
   }
 }
 
+int take_inode_lock(int descriptor) {
+  const std::string path = "/proc/thread-self/fd/" + std::to_string(descriptor);
+  return ::removexattr(path.c_str(), "system.fhv") == 0 || errno == EOPNOTSUPP ? 0 : errno;
+}
+
 // It opens and closes by raw system calls, because the sanitizers assume one descriptor table per process.
-int probe_inode(const std::string& mountpoint, const FuseFileHandle& handle) {
+int probe_inode(AttributeProbe::Action action, const std::string& mountpoint, const FuseFileHandle& handle) {
   // A thread that waits for a reply cannot be killed. If it shared /dev/fuse, a killed mount would never close that.
   if (::syscall(SYS_close_range, STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0 || ::unshare(CLONE_FS) != 0 ||
       ::chdir(mountpoint.c_str()) != 0) {
     return errno;
   }
   const auto descriptor = static_cast<int>(::syscall(SYS_open_by_handle_at, AT_FDCWD, &handle, O_PATH | O_CLOEXEC));
-  const int error_number = descriptor < 0 ? errno : fetch_until_applied(descriptor);
+  const auto run_action = action == AttributeProbe::Action::fetch_attributes ? fetch_until_applied : take_inode_lock;
+  const int error_number = descriptor < 0 ? errno : run_action(descriptor);
   if (descriptor >= 0) ::syscall(SYS_close, descriptor);
   std::ignore = ::chdir("/");
   return error_number;
@@ -64,15 +71,15 @@ int probe_inode(const std::string& mountpoint, const FuseFileHandle& handle) {
 
 }  // namespace
 
-std::shared_ptr<AttributeProbe> AttributeProbe::start(std::string mountpoint, InodeNumber inode,
+std::shared_ptr<AttributeProbe> AttributeProbe::start(Action action, std::string mountpoint, InodeNumber inode,
                                                       std::uint32_t generation) {
   const FuseFileHandle handle{.inode_high = static_cast<std::uint32_t>(inode >> 32),
                               .inode_low = static_cast<std::uint32_t>(inode),
                               .generation = generation};
   auto probe = std::make_shared<AttributeProbe>();
-  std::thread([probe, handle, path = std::move(mountpoint)] {
+  std::thread([probe, action, handle, path = std::move(mountpoint)] {
     probe->thread_ = ::gettid();
-    probe->error_number_ = probe_inode(path, handle);
+    probe->error_number_ = probe_inode(action, path, handle);
   }).detach();
   return probe;
 }

@@ -10,13 +10,21 @@
 
 namespace fhv::file {
 
-// A thread of the mount that calls statx on one of the mount's own inodes, until the kernel has applied attributes that
-// are no older than the probe, has the mode and owner of the last reply, and has no larger size. It reaches the inode
-// by open_by_handle_at, which takes no inode lock, and which needs CAP_DAC_READ_SEARCH.
+// A thread of the mount that makes system calls on one of the mount's own inodes. It reaches the inode by
+// open_by_handle_at, which takes no inode lock, and which needs CAP_DAC_READ_SEARCH.
 class AttributeProbe {
  public:
+  enum class Action : std::uint8_t {
+    // Calls statx until the kernel has applied attributes that are no older than the probe, has the mode and owner of
+    // the last reply, and has no larger size.
+    fetch_attributes,
+    // Removes an unsupported extended attribute. That request holds the inode's lock, and changes nothing.
+    take_inode_lock,
+  };
+
   // The kernel must hold `inode` with `generation`.
-  static std::shared_ptr<AttributeProbe> start(std::string mountpoint, InodeNumber inode, std::uint32_t generation);
+  static std::shared_ptr<AttributeProbe> start(Action action, std::string mountpoint, InodeNumber inode,
+                                               std::uint32_t generation);
 
   // These are thread-safe.
   pid_t get_thread() const { return thread_; }  // 0 until the thread runs.

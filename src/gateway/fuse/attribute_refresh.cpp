@@ -20,22 +20,28 @@ bool would_truncate_stores(const MountState& mount, const Attributes& file) {
   return mount.may_have_stores(file.inode) && mount.kernel_sizes.has_shrunk(file);
 }
 
+std::shared_ptr<AttributeProbe> start_probe(const MountState& mount, AttributeProbe::Action action, InodeNumber inode) {
+  return AttributeProbe::start(action, mount.options.mountpoint, inode, mount.kernel_inodes.get_generation(inode));
+}
+
+Task<> wait_for_probe(MountState& mount, std::shared_ptr<AttributeProbe> probe) {
+  co_await poll_until([&] { return probe->is_done(); });
+  const int error_number = probe->get_error_number();
+  if ((error_number == EPERM || error_number == ENOSYS) && std::exchange(mount.may_probe_attributes, false)) {
+    log_message(LogLevel::warning,
+                "the mount may not call open_by_handle_at, so concurrent calls can miss another client's truncation "
+                "or chmod; run it with CAP_DAC_READ_SEARCH");
+  }
+}
+
 // No refresh of `inode` may be in progress.
 Task<FileResult<Attributes>> refresh_kernel_attributes(MountState& mount, InodeNumber inode) {
   if (!mount.may_probe_attributes) co_return std::unexpected(EOPNOTSUPP);
-  const std::shared_ptr<AttributeProbe> probe =
-      AttributeProbe::start(mount.options.mountpoint, inode, mount.kernel_inodes.get_generation(inode));
+  const std::shared_ptr<AttributeProbe> probe = start_probe(mount, AttributeProbe::Action::fetch_attributes, inode);
   mount.attribute_refreshes[inode].probe = probe;
-  co_await poll_until([&] { return probe->is_done(); });
+  co_await wait_for_probe(mount, probe);
   const FileResult<Attributes> file = mount.attribute_refreshes.extract(inode).mapped().last_reply;
   mount.kernel_sizes.record_request(inode, probe->get_thread());
-  if (const int error_number = probe->get_error_number(); error_number == EPERM || error_number == ENOSYS) {
-    if (std::exchange(mount.may_probe_attributes, false)) {
-      log_message(LogLevel::warning,
-                  "the mount may not call open_by_handle_at, so concurrent calls can miss another client's truncation "
-                  "or chmod; run it with CAP_DAC_READ_SEARCH");
-    }
-  }
   if (!file) co_return file;
   if (probe->get_error_number() != 0) co_return std::unexpected(EOPNOTSUPP);
   mount.kernel_permissions.confirm_attributes(*file);
@@ -80,6 +86,15 @@ Task<FileResult<Attributes>> lower_kernel_size(MountState& mount, InodeNumber in
   const FileResult<Attributes> file = co_await refresh_kernel_attributes(mount, inode);
   if (file) mount.kernel_sizes.confirm_upper_bound(*file, growth_count);
   co_return file;
+}
+
+bool may_overtake_setattr(const MountState& mount, const Attributes& file) {
+  return mount.may_probe_attributes && mount.may_have_stores(file.inode) && mount.kernel_sizes.overtakes_setattr(file);
+}
+
+Task<> wait_for_setattr(MountState& mount, Attributes file) {
+  co_await wait_for_probe(mount, start_probe(mount, AttributeProbe::Action::take_inode_lock, file.inode));
+  co_await raise_kernel_size(mount, file, CachedPages::invalidate);
 }
 
 bool is_probe_request(const FuseRequest& request) { return find_probed_inode(request) != 0; }

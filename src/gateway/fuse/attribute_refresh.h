@@ -29,6 +29,13 @@ Task<> apply_truncation(MountState& mount, Attributes file);
 // theirs.
 Task<FileResult<Attributes>> lower_kernel_size(MountState& mount, InodeNumber inode);
 
+// True if the kernel may have yet to apply a setattr whose size is below that of the mapped `file`. It would then drop
+// the stores beyond that size.
+bool may_overtake_setattr(const MountState& mount, const Attributes& file);
+// Yields once every answered setattr has ended, and the kernel has the size of `file` again. Call it after
+// raise_kernel_size, so that no later setattr has a smaller size. The request must not hold the inode's lock.
+Task<> wait_for_setattr(MountState& mount, Attributes file);
+
 bool is_probe_request(const FuseRequest& request);
 // For a getattr of a probe, whose `inode` can also be the root directory.
 Task<> answer_probe(FuseRequest request, InodeNumber inode);

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include "gateway/fuse/attribute_refresh.h"
 #include "gateway/fuse/size_refresh.h"
 
 namespace fhv::file {
@@ -121,8 +122,10 @@ Task<> acquire_lock(FuseRequest request, LockOwner owner, std::uint64_t handle, 
     conflict = co_await locks.test_lock(owner, lock);
     if (conflict && !*conflict) conflict = co_await locks.set_lock(owner, handle, lock);
   }
-  if (conflict && !*conflict && lock.type != Lock::Type::unlocked)
-    co_await drop_outdated_pages(request.mount, owner.inode);
+  if (conflict && !*conflict && lock.type != Lock::Type::unlocked) {
+    const std::optional<Attributes> file = co_await drop_outdated_pages(request.mount, owner.inode);
+    if (file && may_overtake_setattr(request.mount, *file)) co_await wait_for_setattr(request.mount, *file);
+  }
   request.reply_status(!conflict ? conflict.error() : *conflict ? EAGAIN : 0);
 }
 

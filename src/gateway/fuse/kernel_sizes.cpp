@@ -261,6 +261,13 @@ void KernelSizes::record_inode_lock(InodeNumber inode) {
   state->truncation_time.reset();
 }
 
+bool KernelSizes::overtakes_setattr(const Attributes& file) const {
+  const File* state = find_file(file.inode);
+  return state != nullptr && std::ranges::any_of(state->zeroings, [&](const PendingZeroing& zeroing) {
+           return zeroing.holds_inode_lock && zeroing.offsets.first < file.size;
+         });
+}
+
 void KernelSizes::record_truncation(const Attributes& file) {
   if (File* state = find_file(file.inode)) state->truncation_time = file.change_time;
 }

@@ -87,6 +87,8 @@ class KernelSizes {
   void record_request(InodeNumber inode, pid_t thread);
   // A request that holds the inode's lock shows the same for every setattr.
   void record_inode_lock(InodeNumber inode);
+  // True if `file` extends beyond an offset from which the thread of a setattr may have yet to drop pages.
+  bool overtakes_setattr(const Attributes& file) const;
   // Call it after record_exact_size, if the setattr has set the size.
   void record_truncation(const Attributes& file);
   // True if `file` has grown since a truncation by this mount whose thread may still be dropping pages.

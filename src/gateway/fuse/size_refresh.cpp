@@ -184,17 +184,18 @@ Task<> remove_finished_zeroings(MountState& mount, InodeNumber inode, std::uint6
   }
 }
 
-Task<> drop_outdated_pages(MountState& mount, InodeNumber inode) {
-  if (!mount.kernel_sizes.may_have_cached_pages(inode)) co_return;
+Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumber inode) {
+  if (!mount.kernel_sizes.may_have_cached_pages(inode)) co_return std::nullopt;
   const auto current = co_await mount.session.execute({}, Read{inode, 0, 0, DataAccess::opened});
   if (current) std::ignore = co_await refresh_outdated_attributes(mount, current->attributes);
   if (!current || mount.kernel_sizes.may_have_pages_before(
                       inode, std::min(current->foreign_change_time, current->attributes.change_time))) {
     co_await notify_kernel(mount, FUSE_NOTIFY_INVAL_INODE, inode);
   }
-  if (!current) co_return;
+  if (!current) co_return std::nullopt;
   mount.kernel_sizes.record_current_pages(current->attributes);
   co_await raise_kernel_size(mount, current->attributes, CachedPages::invalidate);
+  co_return current->attributes;
 }
 
 Task<> complete_data_change(MountState& mount, Attributes file, std::uint64_t end) {

@@ -2,7 +2,6 @@
 
 A file is truncated and extended again. On the mapping's mount, a process of idle priority applies the truncation, and
 meanwhile another one learns the new size, stores to the last page and calls msync. The mount lacks CAP_DAC_READ_SEARCH.
---utime: the mount has it, and the first process applies another mount's truncation with futimens.
 --control: the store follows the end of the first process.
 """
 
@@ -11,7 +10,6 @@ import mmap
 import os
 import signal
 import struct
-import sys
 import time
 
 from mount_harness import MIB, WITHOUT_PROBE, Cluster, run_test, start_child, wait_until
@@ -37,13 +35,13 @@ def apply_truncation(descriptor, other, cpu):
     os.sched_setaffinity(0, {cpu})
     os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     os.ftruncate(other, 1)
-    os.utime(descriptor) if "--utime" in sys.argv else os.fstat(descriptor)
+    os.fstat(descriptor)
 
 
 def test_store(scratch_directory, is_control):
     cluster = Cluster(scratch_directory / "cluster")
     cluster.run_command("volume", "create", "tree", "--kind", "file")
-    mounts = [cluster.mount_tree("tree", prefix=() if "--utime" in sys.argv else WITHOUT_PROBE)[0] for _ in range(2)]
+    mounts = [cluster.mount_tree("tree", prefix=WITHOUT_PROBE)[0] for _ in range(2)]
     cpu = max(os.sched_getaffinity(0))
     for name in map(str, range(ROUND_COUNT)):
         mapper, other = (os.open(mount / name, os.O_RDWR | os.O_CREAT) for mount in mounts)
