@@ -12,6 +12,9 @@ after 65,536 adjacent extents.
 **Fix:** A seek returns where it stopped, and the mount continues from there. A punch counts up to 16 listings, or 1,048,576
 extents. Beyond that, `st_blocks` remains an overestimate, since a command cannot yield the node's thread.
 
+**Failed attempts:** None was built. An unbounded count would block the node's other volumes, and a count in several commands
+would need a cursor in the inode, or a truncation that is no longer atomic.
+
 **Cost:** A punch of a million extents occupies that thread for longer. Not measured. One appended field in `Seek`.
 
 **Test:** `tests/integration/test_file_extents.py`.

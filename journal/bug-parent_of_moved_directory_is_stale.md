@@ -12,8 +12,8 @@
 getattr of the former parent, that request fails with `ESTALE`. A lookup of the new path corrects the kernel. `getcwd` sends
 no request, and returns the old path until then.
 
-**Failed attempts:** Only a lookup of the new path moves the kernel's entry. Making it from the mount's own process was
-rejected: a killed mount could not exit while that request is pending. Refusing every call failed correct ones:
+**Failed attempts:** Only a lookup of the new path moves the kernel's entry. Making it from the mount's own process would not
+correct `getcwd`, which reads those entries without a request, and so gives the mount no occasion for it. Refusing every call failed correct ones:
 [bug-fstat_of_former_parent_is_stale.md](bug-fstat_of_former_parent_is_stale.md).
 
 **Cost:** The call fails where a local file system would resolve it.

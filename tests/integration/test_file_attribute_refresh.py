@@ -55,8 +55,9 @@ def test_fstat_passes_on_the_mode_and_the_size_of_a_mapped_file_after_an_ignored
         assert get_cached_mode_and_size(mapper) == (0o604, 18)
 
 
-@pytest.mark.parametrize("local_call", [os.fstat, lambda descriptor: os.pwrite(descriptor, b"a", 0)],
-                         ids=["fstat", "pwrite"])
+@pytest.mark.parametrize("local_call", [os.fstat, lambda descriptor: os.pwrite(descriptor, b"a", 0),
+                                        lambda descriptor: os.posix_fallocate(descriptor, 0, 1)],
+                         ids=["fstat", "pwrite", "fallocate"])
 def test_access_follows_each_chmod_of_a_growing_mapped_file(mounts, local_call):
     with open_on_mounts(mounts, b"a") as (mapper, other), mmap.mmap(mapper, 0, mmap.MAP_PRIVATE) as mapping:
         assert mapping[:] == b"a"

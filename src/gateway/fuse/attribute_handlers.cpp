@@ -202,6 +202,8 @@ void reply_xattr_bytes(FuseRequest& request, const std::string& bytes, std::size
 Task<> get_xattr(FuseRequest request, InodeNumber inode, std::string name, std::size_t capacity) {
   if (name == TruncationIntents::kXattrName && request.mount.kernel_sizes.is_open(inode)) {
     request.mount.truncation_intents.add_intent(inode, request.get_thread());
+    // This precedes a fallocate, a copy or a truncation, during which the kernel would ignore every reply to a probe.
+    co_await wait_for_refresh(request.mount, inode);
   }
   // The kernel and ls ask for security.* and system.* attributes all the time.
   if (!is_supported_xattr(name)) co_return request.reply_status(EOPNOTSUPP);
