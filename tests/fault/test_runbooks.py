@@ -173,6 +173,8 @@ def test_gateway_reveals_a_loss_that_the_witness_never_heard_of(create_machines)
     wait_for_loss_reports(workload)
     for client in clients:
         repeat_until_success(workload.cluster, "volume", "accept-loss", client.volume)
+        if client.kind == "bucket":
+            repeat_until_success(workload.cluster, "key", "resume", workload.access_keys[client.volume]["access_key"])
         repeat_until_acknowledged(lambda: client.read("0"))
 
 
