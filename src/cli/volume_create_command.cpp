@@ -5,6 +5,7 @@
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "fleet/volumes.h"
+#include "io/partial_effect.h"
 #include "orchestrator/volume_requests.h"
 
 namespace fhv {
@@ -78,6 +79,10 @@ Task<Status> run_create(const Arguments& arguments, Transport& transport) {
       notes.print_note(fmt::format("fhv: {}: {}", name, results[index].error().message));
     }
   }
+  const auto may_have_effect = [](const Status& result) { return result || is_outcome_unknown(result.error().code); };
+  if (!first_failure && !is_outcome_unknown(first_failure.error().code) &&
+      std::ranges::any_of(results, may_have_effect))
+    first_failure = make_partial_failure(first_failure.error(), "other names may have been created");
   Json document = first_failure ? Json::object() : format_error(first_failure.error());
   document.update({{"created", created}, {"failed", failed}});
   print_result(arguments.is_json, document,

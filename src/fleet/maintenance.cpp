@@ -6,6 +6,7 @@
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
+#include "io/partial_effect.h"
 #include "ownership/shards.h"
 #include "placement/topology.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kUnresponsiveTimeout = 10s;
+constexpr Duration kRefusalTimeout = 10s;
 
 // Returns why the member with `role` cannot substitute for a stopped one, or an empty string.
 std::string_view describe_unavailability(const FleetView& view, const VolumeView& volume, Role role) {
@@ -49,8 +51,9 @@ Status check_other_members(const FleetView& view, const Member& node, const std:
 
 bool is_pending(const VolumeView& volume, const Topology& topology, const Member& node, bool is_enabled) {
   const Configuration& configuration = volume.configuration;
-  if (!is_live(volume)) return false;
   const Role role = find_role(configuration, node.id);
+  // The restart of a claim's copy would fail its import or clone.
+  if (!is_live(volume)) return is_enabled && !configuration.is_deleted && is_copy(role);
   if (is_enabled) {
     const RecordSummary* owner = find_record(volume, configuration.owner.id);
     const bool is_changing =
@@ -61,6 +64,28 @@ bool is_pending(const VolumeView& volume, const Topology& topology, const Member
   const bool is_returning =
       is_displaced(configuration, node.id) && !topology.is_same_host(node.name, configuration.owner.name);
   return is_returning || (role != Role::none && !is_redundant(volume));
+}
+
+// Repeats the request with which a node of `members` gives up its copy, since that node only logs a refusal.
+Task<Status> check_takeover(Transport& transport, const VolumeView& volume, const std::vector<Member>& members) {
+  const Configuration& configuration = volume.configuration;
+  const bool is_owner_leaving = std::ranges::count(members, configuration.owner.id, &Member::id) > 0;
+  const Member& leaving = is_owner_leaving ? configuration.owner : configuration.mirror;
+  const Member& staying = is_owner_leaving ? configuration.mirror : configuration.owner;
+  if (!is_live(volume) || std::ranges::count(members, leaving.id, &Member::id) == 0 ||
+      std::ranges::count(volume.complete_copies, staying.name) == 0) {
+    co_return Status();
+  }
+  const VerbRequest request{.target = {configuration.volume, staying.id, configuration.generation},
+                            .verb = Verb::failover,
+                            .initiator = leaving.name,
+                            .is_planned = true};
+  const Result<VolumeStatus> reply = co_await transport.call(staying.name, request);
+  if (reply || reply.error().code != ErrorCode::wrong_state) co_return Status();
+  co_return make_partial_failure(
+      reply.error(), fmt::format("node '{}' is in maintenance but still has a copy, so do not stop it; start, uncordon "
+                                 "or add a node with free space and repeat the command, or undo it with --end",
+                                 leaving.name));
 }
 
 }  // namespace
@@ -85,6 +110,7 @@ Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes,
                                [&](const Member& member) { return is_pending(volume, topology, member, is_enabled); });
   };
   Instant answer_time = get_time();
+  std::map<std::pair<VolumeId, Generation>, Instant> pending_start_times;
   while (true) {
     const std::vector<std::string> unresponsive_names = view.nodes.list_unreachable();
     view = co_await scan_fleet(transport,
@@ -103,6 +129,13 @@ Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes,
       if (is_volume_pending(volume)) pending_ids.push_back(id);
     }
     if (pending_ids.empty() && unresponsive == members.end()) co_return Status();
+    for (const VolumeId id : pending_ids) {
+      const VolumeView& volume = view.volumes.at(id);
+      const Instant start_time =
+          pending_start_times.try_emplace({id, volume.configuration.generation}, get_time()).first->second;
+      if (is_enabled && get_time() > start_time + kRefusalTimeout)
+        FHV_TRY(co_return, co_await check_takeover(transport, volume, members));
+    }
     // Between full scans, only the pending volumes are polled.
     const Instant rescan_time = get_time() + 5s;
     do {

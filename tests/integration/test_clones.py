@@ -167,8 +167,8 @@ def test_invalid_requests_name_the_cause_and_create_nothing(cluster, gateway):
                                       expected_status=status).stderr
     assert cluster.get_volume("invalid") is None
     name = make_name("clone")
-    result = cluster.run_json("volume", "create", disk.name, name, "--from-snapshot", source, expected_status=3)
-    assert (result["error"], result["created"]) == ("exists", [name])
+    result = cluster.run_json("volume", "create", disk.name, name, "--from-snapshot", source, expected_status=1)
+    assert ([entry["error"] for entry in result["failed"]], result["created"]) == (["exists"], [name])
     assert_content(gateway, disk.name, disk.content)
 
 

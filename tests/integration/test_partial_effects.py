@@ -29,6 +29,15 @@ def detach_second_shard(cluster):
     cluster.run("verb", "detach", "disk", "--shard", 1, "--node", "n2", "--generation", 1)
 
 
+def test_creation_of_some_names_fails_and_lists_what_it_created(cluster):
+    cluster.create_volume("existing")
+    options = ("--kind", "file")
+    cluster.run("volume", "create", "existing", *options, expected_status=REFUSED)
+    failure = cluster.run_json("volume", "create", "existing", "new", *options, expected_status=FAILED)
+    assert (failure["error"], failure["created"]) == ("unknown", ["new"])
+    assert [(entry["name"], entry["error"]) for entry in failure["failed"]] == [("existing", "exists")]
+
+
 def test_deletion_that_stops_halfway_fails_and_lists_what_it_deleted(cluster):
     cluster.create_volume("disk")
     cluster.run("snapshot", "create", "disk@s")
