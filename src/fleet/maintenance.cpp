@@ -18,19 +18,23 @@ constexpr Duration kUnresponsiveTimeout = 10s;
 constexpr Duration kRefusalTimeout = 10s;
 
 // Returns why the member with `role` cannot substitute for a stopped one, or an empty string.
-std::string_view describe_unavailability(const FleetView& view, const VolumeView& volume, Role role) {
+std::string_view describe_unavailability(const FleetView& view, const VolumeView& volume, Role role,
+                                         bool may_be_incomplete) {
   const Member& member = get_member(volume.configuration, role);
   const NodeStatus* status = view.nodes.find_status(member);
   if (status == nullptr) return "unreachable";
   if (status->intent.is_in_maintenance) return "in maintenance";
   if (has_hung_disk(*status)) return "on a hung disk";
-  const bool is_incomplete = is_copy(role) && volume.state != VolumeState::moving &&
+  const bool is_incomplete = !may_be_incomplete && is_copy(role) && volume.state != VolumeState::moving &&
                              std::ranges::count(volume.complete_copies, member.name) == 0;
   return is_incomplete ? "incomplete" : "";
 }
 
 // Fails if a volume of `node` would lose its majority, or its only complete copy, while `stopped_nodes` are stopped.
+// Once the node is in maintenance, its substitutes are incomplete by design, and it keeps a copy that is needed.
 Status check_other_members(const FleetView& view, const Member& node, const std::vector<NodeEntry>& stopped_nodes) {
+  const NodeStatus* status = view.nodes.find_status(node);
+  const bool has_begun = status != nullptr && status->intent.is_in_maintenance;
   for (const VolumeView* volume : list_live_volumes(view)) {
     const Configuration& configuration = volume->configuration;
     if (find_role(configuration, node.id) == Role::none) continue;
@@ -38,7 +42,8 @@ Status check_other_members(const FleetView& view, const Member& node, const std:
       const Member& member = get_member(configuration, role);
       if (member.id == node.id) continue;
       const bool is_stopped = std::ranges::count(stopped_nodes, member.name, &NodeEntry::name) > 0;
-      const std::string_view condition = is_stopped ? "on the same host" : describe_unavailability(view, *volume, role);
+      const std::string_view condition =
+          is_stopped ? "on the same host" : describe_unavailability(view, *volume, role, has_begun);
       if (condition.empty()) continue;
       return make_refusal(
           ErrorCode::busy, *volume,
@@ -97,8 +102,7 @@ Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes,
   for (const NodeEntry& node : nodes) {
     const Result<NodeStatus> initial = view.nodes.get_status(node.name);
     if (!initial) co_return std::unexpected(initial.error());
-    if (is_enabled && !initial->intent.is_in_maintenance)
-      FHV_TRY(co_return, check_other_members(view, initial->node, nodes));
+    if (is_enabled) FHV_TRY(co_return, check_other_members(view, initial->node, nodes));
     // A cordoned node does not take its roles back.
     if (is_enabled || !initial->intent.is_cordoned) members.push_back(initial->node);
   }
@@ -110,6 +114,7 @@ Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes,
                                [&](const Member& member) { return is_pending(volume, topology, member, is_enabled); });
   };
   Instant answer_time = get_time();
+  Instant majority_time = get_time();
   std::map<std::pair<VolumeId, Generation>, Instant> pending_start_times;
   while (true) {
     const std::vector<std::string> unresponsive_names = view.nodes.list_unreachable();
@@ -124,11 +129,23 @@ Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes,
                            "node '{}' has not answered for {} s; it continues by itself if it returns with its disk",
                            unresponsive->name, kUnresponsiveTimeout / 1s);
     }
+    // Another member can have failed, or begun its own maintenance, since the first check.
+    Status majority;
+    for (const Member& member : members) {
+      if (is_enabled && majority) majority = check_other_members(view, member, nodes);
+    }
+    if (majority) {
+      majority_time = get_time();
+    } else if (get_time() > majority_time + kUnresponsiveTimeout) {
+      co_return make_partial_failure(majority.error(),
+                                     "the maintenance has begun, but do not stop the node; repeat the command once "
+                                     "that member is available, or undo it with --end");
+    }
     std::vector<VolumeId> pending_ids;
     for (const auto& [id, volume] : view.volumes) {
       if (is_volume_pending(volume)) pending_ids.push_back(id);
     }
-    if (pending_ids.empty() && unresponsive == members.end()) co_return Status();
+    if (pending_ids.empty() && unresponsive == members.end() && majority) co_return Status();
     for (const VolumeId id : pending_ids) {
       const VolumeView& volume = view.volumes.at(id);
       const Instant start_time =

@@ -12,7 +12,8 @@ using MaintenanceObserver = std::function<void(const std::vector<std::string>& p
 // volume's owner or mirror, so that they can be stopped; an end yields once their volumes have two complete copies
 // again. A start is refused with `busy` while another member of one of their volumes is unresponsive, incomplete, in
 // maintenance or among `nodes`. It awaits the creation of a volume with a copy on them, and fails with `unknown` if the
-// other copy keeps refusing to take over. Both fail with `unreachable` if a node stops answering.
+// other copy keeps refusing to take over, or another member becomes unavailable. Both fail with `unreachable` if a node
+// stops answering.
 Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes, bool is_enabled,
                              MaintenanceObserver observer = {});
 

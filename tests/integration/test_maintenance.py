@@ -38,3 +38,23 @@ def test_maintenance_awaits_an_import_with_a_copy_on_the_node(create_cluster):
     cluster.restart("n0")
     cluster.run("node", "maintenance", "n0", "--end")
     assert connect_nbd(gateway, "copy").pread(8 * MIB, 0) == content
+
+
+def test_repeated_maintenance_is_refused_after_another_member_has_died(create_cluster):
+    cluster = create_cluster(3)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    cluster.run("node", "maintenance", "n2")
+    cluster.run("node", "maintenance", "n2")
+    cluster.kill("n0")
+    assert "its owner n0 is unreachable" in cluster.run("node", "maintenance", "n2", expected_status=3).stderr
+
+
+def test_maintenance_fails_if_another_member_dies_during_its_wait(create_cluster):
+    cluster = create_cluster(3)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    cluster.run("node", "cordon", "n2")
+    maintenance = cluster.spawn("node", "maintenance", "n0")
+    assert "waiting for 1 volume" in maintenance.stderr.readline()
+    cluster.kill("n1")
+    assert "n1 is unreachable" in maintenance.communicate(timeout=60)[1]
+    assert maintenance.returncode == 1
