@@ -106,6 +106,11 @@ Task<Status> check_distribution(Transport& transport) {
   for (const FileComparison& node : comparisons) {
     if (node.has_other_credential || (node.error && node.error->code == ErrorCode::permission_denied)) {
       outdated_names.push_back(node.node_name);
+    } else if (node.is_reached_by_peer) {
+      co_return make_error(ErrorCode::unreachable,
+                           "node {} answers its peers but not this command, and may have another {}: repair the "
+                           "network or its address in this cluster.toml, or pass --force",
+                           node.node_name, kCredentialFileName);
     } else if (node.error) {
       log_message(LogLevel::warning, "cannot check node {}: {}", node.node_name, node.error->message);
       ++unchecked_count;

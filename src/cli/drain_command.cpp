@@ -4,6 +4,7 @@
 #include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
+#include "fleet/erasure.h"
 #include "fleet/intent.h"
 #include "orchestrator/drain_control.h"
 #include "orchestrator/drain_estimate.h"
@@ -202,6 +203,9 @@ Task<Status> run_drain(const Arguments& arguments, Transport& transport) {
   if (arguments.has_value("--dry-run")) {
     co_return print_dry_run(arguments, co_await preview_drain(transport, *nodes, allows_shared_rack));
   }
+  // A new drain checks its selection against its own scans.
+  if (arguments.has_value("--pause") || arguments.has_value("--resume") || arguments.has_value("--cancel"))
+    FHV_TRY(co_return, co_await check_coverage(transport, *nodes, rack, host));
   if (arguments.has_value("--pause") || arguments.has_value("--resume"))
     co_return co_await adjust_drain(arguments, transport, *nodes, label);
   if (arguments.has_value("--cancel")) co_return co_await run_cancel(arguments, transport, *nodes, label);

@@ -46,12 +46,6 @@ Task<Status> run_list(const Arguments& arguments, Transport& transport) {
   co_return Status();
 }
 
-// Fails if another inventory has further nodes in the rack or on the host that `entries` stand for.
-Task<Status> check_entries(Transport& transport, std::vector<NodeEntry> entries) {
-  co_return check_selection(co_await scan_fleet(transport, {.includes_residual = false, .proves_absence = true}),
-                            get_node_names(entries));
-}
-
 Task<Result<NodeTable>> change_intent(const Arguments& arguments, Transport& transport, SetIntentRequest request) {
   if (!arguments.has_value("NODE") && arguments.get_text("--rack").empty() && arguments.get_text("--host").empty()) {
     co_return make_error(ErrorCode::invalid_argument, "give at least one NODE, --host HOST or --rack RACK");
@@ -59,8 +53,8 @@ Task<Result<NodeTable>> change_intent(const Arguments& arguments, Transport& tra
   Result<std::vector<NodeEntry>> entries =
       select_nodes(transport, arguments.get_text("--rack"), arguments.get_list("NODE"), arguments.get_text("--host"));
   if (!entries) co_return std::unexpected(std::move(entries.error()));
-  if (request.is_cordoned == true && (arguments.has_value("--rack") || arguments.has_value("--host")))
-    FHV_TRY(co_return, co_await check_entries(transport, *entries));
+  FHV_TRY(co_return,
+          co_await check_coverage(transport, *entries, arguments.get_text("--rack"), arguments.get_text("--host")));
   NodeTable nodes = co_await set_intent(transport, std::move(*entries), std::move(request));
   if (Status status = require_answers(nodes); !status) co_return std::unexpected(std::move(status.error()));
   co_return nodes;
@@ -83,7 +77,7 @@ Task<Status> run_maintenance(const Arguments& arguments, Transport& transport) {
   const std::string name = host.empty() ? arguments.get_text("NODE") : host;
   const Result<std::vector<NodeEntry>> entries = select_nodes(transport, "", arguments.get_list("NODE"), host);
   if (!entries) co_return std::unexpected(entries.error());
-  if (!host.empty() && !arguments.has_value("--end")) FHV_TRY(co_return, co_await check_entries(transport, *entries));
+  FHV_TRY(co_return, co_await check_coverage(transport, *entries, "", host));
   ProgressLine progress;
   const Status status = co_await set_maintenance(
       transport, *entries, !arguments.has_value("--end"), [&](const std::vector<std::string>& pending_names) {

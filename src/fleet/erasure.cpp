@@ -6,6 +6,7 @@
 #include "fleet/completeness.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/names.h"
+#include "fleet/reachability.h"
 #include "fleet/record_audit.h"
 #include "fleet/retirement.h"
 #include "fleet/scan.h"
@@ -13,11 +14,33 @@
 #include "fleet/volumes.h"
 #include "io/task_pool.h"
 #include "ownership/shards.h"
+#include "protocol/peer_messages.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::size_t kMaxRunningInformCount = 64;
+
+std::vector<std::string> list_domains(const std::string& rack, const std::string& host) {
+  return {"rack " + rack, "host " + host};
+}
+
+// Fails if the inventory of one of `nodes` has a node in one of `domains` that `node_names` lacks.
+Status check_domains(const NodeTable& nodes, const std::vector<std::string>& domains,
+                     const std::set<std::string>& node_names) {
+  for (const NodeView& node : nodes) {
+    for (const NodeEntry& entry : node.differing_entries) {
+      for (const std::string& domain : list_domains(entry.rack, get_host_name(entry))) {
+        if (node_names.contains(entry.name) || std::ranges::count(domains, domain) == 0) continue;
+        return make_error(ErrorCode::unreachable,
+                          "{} is not covered: its node '{}' is missing from this cluster.toml or is elsewhere in it, "
+                          "unlike in that of {}; copy the current file to every host, and see 'fhv cluster check'",
+                          domain, entry.name, node.entry.name);
+      }
+    }
+  }
+  return {};
+}
 
 bool holds_role(const VolumeView& volume, const std::set<std::string>& node_names) {
   const Configuration& configuration = volume.configuration;
@@ -104,6 +127,27 @@ Status check_answering_node(const FleetView& view, const NodeStatus& status) {
   return {};
 }
 
+// A node that has missed the scan but is running gains new roles, unless it is cordoned.
+Task<Status> check_missing_nodes(Transport& transport, const NodeTable& nodes, std::vector<std::string> missing_names) {
+  std::set<std::string> checked_names;
+  for (const ReachedNode& reached : co_await probe_through_peers(transport, nodes, std::move(missing_names))) {
+    const std::string& name = reached.node.name;
+    if (!checked_names.insert(name).second) continue;
+    // Scans skip a node whose disk hangs, or that has only just returned. Both answer probes.
+    const Result<ProbeReply> reply = co_await transport.call(name, ProbeRequest{}, {.timeout = 2s});
+    if (!reply || reply->node.id != reached.node.id) {
+      co_return make_error(ErrorCode::unreachable,
+                           "node {} does not answer this process, but is running, and node {} reaches it: repair the "
+                           "network or its address in this cluster.toml, or stop it",
+                           name, reached.peer_name);
+    }
+    if (!reply->is_cordoned)
+      co_return make_error(ErrorCode::busy, "node {} did not list its records, and is not cordoned: drain or stop it",
+                           name);
+  }
+  co_return Status();
+}
+
 // A node that answers lists its own roles. Those of an unresponsive one are known only from the other members.
 Task<Status> check_live_volumes(Transport& transport, const FleetView& view, std::set<std::string> node_names) {
   FHV_TRY(co_return, view.nodes.require_any_answer());
@@ -122,7 +166,7 @@ Task<Status> check_live_volumes(Transport& transport, const FleetView& view, std
     if (!node.status || !node_names.contains(node.entry.name)) continue;
     FHV_TRY(co_return, check_answering_node(view, *node.status));
   }
-  co_return Status();
+  co_return co_await check_missing_nodes(transport, view.nodes, std::move(missing_names));
 }
 
 // Like check_live_volumes, but first rebuilds a name index that has lost its majority to retirements, if that is
@@ -191,27 +235,23 @@ bool is_stranded_orphan(const FleetView& view, const VolumeView& volume) {
 }
 
 Status check_selection(const FleetView& view, const std::set<std::string>& node_names) {
-  const auto list_domains = [](const NodeEntry& entry) {
-    return std::array{"rack " + entry.rack, "host " + get_host_name(entry)};
-  };
   std::map<std::string, bool> is_selected_by_domain;
   for (const NodeView& node : view.nodes) {
     if (node.is_unlisted) continue;
-    for (const std::string& domain : list_domains(node.entry))
+    for (const std::string& domain : list_domains(node.entry.rack, get_host_name(node.entry)))
       is_selected_by_domain.try_emplace(domain, true).first->second &= node_names.contains(node.entry.name);
   }
-  for (const NodeView& node : view.nodes) {
-    for (const NodeEntry& entry : node.differing_entries) {
-      for (const std::string& domain : list_domains(entry)) {
-        if (node_names.contains(entry.name) || !is_selected_by_domain[domain]) continue;
-        return make_error(ErrorCode::unreachable,
-                          "{} is not covered: its node '{}' is missing from this cluster.toml or is elsewhere in it, "
-                          "unlike in that of {}; copy the current file to every host, and see 'fhv cluster check'",
-                          domain, entry.name, node.entry.name);
-      }
-    }
+  std::vector<std::string> domains;
+  for (const auto& [domain, is_selected] : is_selected_by_domain) {
+    if (is_selected) domains.push_back(domain);
   }
-  return {};
+  return check_domains(view.nodes, domains, node_names);
+}
+
+Task<Status> check_coverage(Transport& transport, std::vector<NodeEntry> entries, std::string rack, std::string host) {
+  if (rack.empty() && host.empty()) co_return Status();
+  const NodeTable nodes = co_await discover_nodes(transport, ScanOptions().timeout);
+  co_return check_domains(nodes, list_domains(rack, host), get_node_names(entries));
 }
 
 Task<Status> check_erasable(Transport& transport, const FleetView& view, std::set<std::string> node_names) {

@@ -18,11 +18,14 @@ bool is_stranded_orphan(const FleetView& view, const VolumeView& volume);
 // All the listed nodes of a rack or a host stand for that rack or host. Fails with `unreachable` if the inventory of
 // any node has a further node there.
 Status check_selection(const FleetView& view, const std::set<std::string>& node_names);
+// Reads the nodes' inventories, and fails likewise if one has a node in `rack` or on `host` that `entries` lacks.
+// Either name can be empty.
+Task<Status> check_coverage(Transport& transport, std::vector<NodeEntry> entries, std::string rack, std::string host);
 
 // Succeeds if the fleet loses nothing by the erasure of `node_names`, even together with every draining node. A retired
 // node counts as erased already. It changes nothing. Fails with:
 // - `wrong_state` if a volume depends on the nodes;
-// - `unreachable` if they may hold something that a volume needs, and do not answer;
+// - `unreachable` if they do not answer, and may hold something that a volume needs or are reached by a peer;
 // - `busy` if they have an incoming move, an unreleased copy of a damaged volume, or a deletion record or a part of the
 //   name index that the other nodes need.
 Task<Status> check_erasable(Transport& transport, const FleetView& view, std::set<std::string> node_names);

@@ -1,5 +1,6 @@
 #include "fleet/file_comparison.h"
 
+#include "fleet/reachability.h"
 #include "fleet/scan.h"
 #include "protocol/admin_messages.h"
 
@@ -33,6 +34,10 @@ Task<std::vector<FileComparison>> compare_cluster_files(Transport& transport) {
     comparison.has_other_credential = digests->credential != expected.credential;
     comparison.reload_error = digests->reload_error;
   }
+  const std::vector<ReachedNode> reached_nodes =
+      co_await probe_through_peers(transport, nodes, nodes.list_unreachable());
+  for (const ReachedNode& reached : reached_nodes)
+    std::ranges::find(comparisons, reached.node.name, &FileComparison::node_name)->is_reached_by_peer = true;
   co_return comparisons;
 }
 

@@ -9,11 +9,11 @@
 #include "fleet/completeness.h"
 #include "fleet/intent.h"
 #include "fleet/name_index_builder.h"
+#include "fleet/reachability.h"
 #include "fleet/scan.h"
 #include "io/partial_effect.h"
 #include "ownership/shards.h"
 #include "protocol/identity_messages.h"
-#include "protocol/peer_messages.h"
 
 namespace fhv {
 namespace {
@@ -242,22 +242,13 @@ bool have_all_bans(const NodeTable& nodes, const std::vector<NodeId>& ids) {
   });
 }
 
-// Fails if one of `survivors` reaches a node with one of `names` and `ids` that it has not banned. Such a node is only
-// cut off from the caller.
-Task<Status> check_unreachable(Transport& transport, const NodeTable& nodes, const std::vector<NodeEntry>& survivors,
-                               const std::set<std::string>& names, const std::set<NodeId>& ids) {
-  const ProbeRequest request{.relayed_names = {names.begin(), names.end()}};
-  std::vector<Task<Result<ProbeReply>>> probes;
-  probes.reserve(survivors.size());
-  for (const NodeEntry& survivor : survivors) probes.push_back(transport.call(survivor.name, request));
-  for (const Result<ProbeReply>& reply : co_await await_all(std::move(probes))) {
-    const NodeStatus* status = reply ? nodes.find_status(reply->node) : nullptr;
-    if (status == nullptr) continue;
-    for (const Member& reached : reply->reached_nodes) {
-      if (!ids.contains(reached.id) || std::ranges::count(status->intent.banned_nodes, reached.id) > 0) continue;
-      co_return make_error(ErrorCode::wrong_state, "node '{}' is running, and node '{}' reaches it: stop or drain it",
-                           reached.name, reply->node.name);
-    }
+// Fails if a peer reaches a node with one of `names` and `ids`. Such a node is only cut off from the caller.
+Task<Status> check_unreachable(Transport& transport, const NodeTable& nodes, const std::set<std::string>& names,
+                               const std::set<NodeId>& ids) {
+  for (const ReachedNode& reached : co_await probe_through_peers(transport, nodes, {names.begin(), names.end()})) {
+    if (!ids.contains(reached.node.id)) continue;
+    co_return make_error(ErrorCode::wrong_state, "node '{}' is running, and node '{}' reaches it: stop or drain it",
+                         reached.node.name, reached.peer_name);
   }
   co_return Status{};
 }
@@ -324,7 +315,7 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
     if (!retirement) co_return banned_count == 0 ? std::move(retirement) : fail_after_ban(retirement.error());
     retirement->unidentified_names = unidentified_names;
     if (banned_count == 0) {
-      FHV_TRY(co_return, co_await check_unreachable(transport, view.nodes, retirement->survivors, names, ids));
+      FHV_TRY(co_return, co_await check_unreachable(transport, view.nodes, names, ids));
     }
     // A node that is new, or back with an old disk, answered the scan without the ban.
     if (is_dry_run || (ids.size() == banned_count && have_all_bans(view.nodes, retirement->node_ids)))

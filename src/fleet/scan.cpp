@@ -572,9 +572,9 @@ Task<std::vector<VolumeId>> poll_moves(Transport& transport, FleetView& view, st
   co_return std::vector(outdated.begin(), outdated.end());
 }
 
-Task<NodeTable> discover_nodes(Transport& transport) {
+Task<NodeTable> discover_nodes(Transport& transport, Duration timeout) {
   // No volume has an empty name, so no record is read.
-  ScanOptions options{.names = {std::string()}, .proves_absence = true, .timeout = 5s};
+  ScanOptions options{.names = {std::string()}, .proves_absence = true, .timeout = timeout};
   co_return (co_await scan_fleet(transport, std::move(options))).nodes;
 }
 

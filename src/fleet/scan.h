@@ -44,7 +44,7 @@ Task<> refresh_volumes(Transport& transport, FleetView& view, std::vector<Volume
 Task<std::vector<VolumeId>> poll_moves(Transport& transport, FleetView& view, std::vector<VolumeId> volumes);
 
 // Yields the status of every node that the inventory, or that of a node that answers, lists.
-Task<NodeTable> discover_nodes(Transport& transport);
+Task<NodeTable> discover_nodes(Transport& transport, Duration timeout = 5s);
 
 // Sends a request whose reply is a NodeStatus to the nodes in `entries`.
 Task<NodeTable> broadcast_request(Transport& transport, std::vector<NodeEntry> entries, Method method, ByteChain body,

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/try.h"
+#include "fleet/erasure.h"
 #include "fleet/intent.h"
 #include "orchestrator/api.h"
 #include "orchestrator/drain_control.h"
@@ -14,6 +15,8 @@ constexpr std::size_t kMaxRunningDrainCount = 16;  // Each holds the records of 
 struct DrainTarget {
   std::string label;
   std::vector<NodeEntry> nodes;
+  std::string rack;  // Empty for another scope, as is `host`.
+  std::string host;
 };
 
 Result<DrainTarget> find_target(Transport& transport, const ApiRequest& request) {
@@ -22,11 +25,12 @@ Result<DrainTarget> find_target(Transport& transport, const ApiRequest& request)
   if (scope != "rack" && scope != "host" && scope != "node") {
     return make_error(ErrorCode::not_found, "scope {:?} is not rack, host or node", scope);
   }
-  FHV_TRY_VALUE(return, nodes,
-                      select_nodes(transport, scope == "rack" ? name : "",
-                                   scope == "node" ? std::vector{name} : std::vector<std::string>(),
-                                   scope == "host" ? name : ""));
-  return DrainTarget{fmt::format("{} {}", scope, name), std::move(nodes)};
+  const std::string rack = scope == "rack" ? name : "";
+  const std::string host = scope == "host" ? name : "";
+  FHV_TRY_VALUE(
+      return, nodes,
+            select_nodes(transport, rack, scope == "node" ? std::vector{name} : std::vector<std::string>(), host));
+  return DrainTarget{fmt::format("{} {}", scope, name), std::move(nodes), rack, host};
 }
 
 Task<> confirm_admission(Future<Done> reported, Future<Status> admitted) {
@@ -95,6 +99,7 @@ ApiHandler::Response ApiHandler::patch_drain(ApiRequest& request) {
   FHV_TRY(co_return, body.finish());
   if (!is_paused && !rate_limit)
     co_return make_error(ErrorCode::invalid_argument, "one of the keys paused and rate_limit is required");
+  FHV_TRY(co_return, co_await check_coverage(transport_, target.nodes, target.rack, target.host));
   FHV_TRY_VALUE(co_return, nodes,
                 co_await change_drain_settings(transport_, target.nodes, target.label, is_paused, rate_limit));
   co_return ApiReply{dump_json(format_nodes(nodes))};
@@ -103,6 +108,7 @@ ApiHandler::Response ApiHandler::patch_drain(ApiRequest& request) {
 ApiHandler::Response ApiHandler::delete_drain(ApiRequest& request) {
   FHV_TRY_VALUE(co_return, target, find_target(transport_, request));
   FHV_TRY(co_return, request.query.finish());
+  FHV_TRY(co_return, co_await check_coverage(transport_, target.nodes, target.rack, target.host));
   FHV_TRY(co_return, remove_drain(target.label));
   FHV_TRY_VALUE(co_return, move_count, co_await cancel_existing_drain(transport_, target.nodes, target.label));
   co_return ApiReply{dump_json({{"aborted_move_count", move_count}})};

@@ -97,6 +97,16 @@ class DrainIntent {
     reconciler.update_intents(replies);
   }
 
+  // Fails with `busy` if a node answered the scan `nodes` without the intent, since it can have gained a role
+  // afterwards.
+  Status check_cordons(const NodeTable& nodes) const {
+    for (const NodeEntry& entry : nodes_) {
+      if (const Result<NodeStatus> status = nodes.get_status(entry.name); status && !status->intent.is_draining)
+        return make_error(ErrorCode::busy, "node {} has not stored its cordon: repair or stop it", entry.name);
+    }
+    return {};
+  }
+
   // Also stores the intent on nodes that were unresponsive at first, and then requests a scan.
   Task<Status> check_intent(Reconciler& reconciler) {
     std::vector<NodeEntry> returned_nodes;
@@ -228,6 +238,7 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
   Instant pending_time = get_time();
   // The first pass uses the view from before the cordon, which is no evidence that the nodes are empty.
   for (bool is_full_scan = false;; is_full_scan = co_await reconciler.update_view()) {
+    const Status cordon_check = intent.check_cordons(reconciler.get_view().nodes);
     if (Status status = co_await intent.check_intent(reconciler); !status) co_return status;
     const Plan& plan = reconciler.update_plan([&](Planner& planner) {
       if (admission.keeps_racks_apart) planner.keep_racks_apart();
@@ -240,8 +251,11 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
       pending_time = get_time();
     } else if (is_full_scan) {
       FHV_TRY(co_return, check_selection(reconciler.get_view(), get_node_names(nodes)));
-      const Status status = co_await prepare_erasure(transport, reconciler.get_view(), get_node_names(nodes),
-                                                     /*keeps_registrar_minority=*/true);
+      Status status = cordon_check;
+      if (status) {
+        status = co_await prepare_erasure(transport, reconciler.get_view(), get_node_names(nodes),
+                                          /*keeps_registrar_minority=*/true);
+      }
       if (status || status.error().code != ErrorCode::busy) co_return status;
       if (get_time() > pending_time + kErasureTimeout)
         co_return make_partial_failure(status.error(), "the drain is blocked, and stays in effect");

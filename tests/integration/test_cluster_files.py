@@ -4,6 +4,9 @@ import shutil
 
 import pytest
 
+from harness import reserve_port
+from harness.drain_api import DrainApi
+
 REFUSED = 3
 ROTATION_STEPS = ("add", "activate", "retire")
 
@@ -19,6 +22,48 @@ def create_workstation(cluster):
 def replace_node_file(cluster, source):
     shutil.copy(source, cluster.root / "new")
     (cluster.root / "new").replace(cluster.directory / source.name)
+
+
+def set_stale_address(cluster, workstation, name):
+    cluster.run("cluster", "update-node", name, "--address", f"127.0.0.1:{reserve_port()}", "--cluster", workstation)
+
+
+def test_drain_fails_for_running_nodes_with_stale_addresses(create_cluster):
+    cluster = create_cluster(6, racks=6)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    workstation = create_workstation(cluster)
+    for name in ("n4", "n5"):
+        set_stale_address(cluster, workstation, name)
+    drain = ("drain", "--node", "n4", "--node", "n5", "--cluster", workstation)
+    assert "is running" in cluster.run(*drain, expected_status=1).stderr
+    for name in ("n4", "n5"):
+        cluster.kill(name)
+    cluster.run(*drain)
+
+
+def test_rotation_fails_for_a_running_node_with_a_stale_address(cluster):
+    workstation = create_workstation(cluster)
+    set_stale_address(cluster, workstation, "n3")
+    failure = cluster.run("credential", "rotate", "add", "--cluster", workstation, expected_status=1)
+    assert "n3 answers its peers" in failure.stderr
+
+
+def test_changes_of_a_rack_or_host_fail_if_the_inventory_lacks_one_of_its_nodes(create_cluster):
+    cluster = create_cluster(5, racks=4)
+    for name in ("n0", "n4"):
+        cluster.run("cluster", "update-node", name, "--host", "shared")
+    cluster.run("cluster", "check")
+    cluster.run("drain", "--rack", "r0")
+    workstation = create_workstation(cluster)
+    shutil.copy(cluster.directory / "cluster.secret", workstation)
+    cluster.run("cluster", "remove-node", "n4", "--force", "--cluster", workstation)
+    for command in ("drain --rack r0 --pause", "drain --rack r0 --resume", "drain --host shared --cancel",
+                    "node uncordon --rack r0", "node maintenance --host shared --end"):
+        assert "its node 'n4'" in cluster.run(*command.split(), "--cluster", workstation, expected_status=1).stderr
+    api = DrainApi(cluster, "--cluster", workstation)
+    assert api.send_request("PATCH", "rack/r0", {"paused": True})[0] == 503
+    assert api.send_request("DELETE", "rack/r0")[0] == 503
+    cluster.run("drain", "--node", "n0", "--cancel", "--cluster", workstation)
 
 
 def test_intent_does_not_change_the_node_that_took_over_an_address(cluster):

@@ -4,6 +4,7 @@
 #include "fleet/move.h"
 #include "fleet/name_index_builder.h"
 #include "orchestrator/drain_confirmations.h"
+#include "support/function_filter.h"
 
 namespace fhv {
 namespace {
@@ -285,6 +286,22 @@ TEST_F(Erasure, NodesAreNotDrainedWhileTheyAreAMajorityOfTheRegistrars) {
   const auto orchestrator = start_orchestrator("orchestrator");
   cluster->simulator.run_for(10s);
   EXPECT_EQ(get_drain_state(nodes), DrainState::drained);
+}
+
+TEST_F(Erasure, DrainFailsWhileOnlyPeersReachItsNodes) {
+  const std::vector<Member> drained = {list_other_nodes()[0], list_other_nodes()[1]};
+  for (const Member& node : drained) cluster->network.block_link("operator", node.name);
+  EXPECT_CONTAINS(run_drain(drained), "does not answer this process, but is running");
+  stop_nodes(drained);
+  EXPECT_EQ(run_drain(drained), "");
+}
+
+TEST_F(Erasure, DrainFailsWhileANodeAnswersScansWithoutItsCordon) {
+  FunctionFilter filter;
+  filter.is_rejected = [](const ReceivedCall& call) { return call.method == std::to_underlying(Method::set_intent); };
+  cluster->network.set_call_filter(&filter);
+  EXPECT_CONTAINS(run_drain({list_other_nodes().front()}), "has not stored its cordon");
+  cluster->network.set_call_filter(nullptr);
 }
 
 }  // namespace

@@ -1,0 +1,24 @@
+# A drain succeeded for running nodes that never stored their cordon
+
+**Status:** fixed.
+
+**Found by:** model-run testing of the operator's tools.
+
+**Symptom:** `fhv drain` could not reach two running nodes, because of stale addresses or a firewall, and exited 0. A
+new volume got both copies there, and erasing the nodes lost it.
+
+**Cause:** A node that did not answer the command counted as dead. The drain also ended if a node answered the last scan
+but had not stored the intent before it.
+
+**Fix:** `check_live_volumes` makes the other nodes probe each unresponsive one, as a retirement does, and fails if they
+reach it. That covers the API, the dashboard and `cluster remove-node`. A drain ends only after a scan in which each of
+its answering nodes has the intent.
+
+**Failed attempts:** None.
+
+**Cost:** The drain of a host without power ends a second later. A node that only its peers reach must be reconnected or
+stopped.
+
+**Test:** `DrainFailsWhileOnlyPeersReachItsNodes` and `DrainFailsWhileANodeAnswersScansWithoutItsCordon` in
+tests/unit/orchestrator/erasure_test.cpp; `test_drain_fails_for_running_nodes_with_stale_addresses` in
+tests/integration/test_cluster_files.py.
