@@ -33,6 +33,7 @@ Task<> check_request(HttpExchange& exchange) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   static fhv::EventLoop loop;
   fhv::InputStream stream(data, size);
-  loop.run(fhv::serve_http_connection(stream, nullptr, {.max_header_size = 256}, fhv::check_request));
+  const std::size_t connection_count = 1;
+  loop.run(fhv::serve_http_connection(stream, nullptr, {.max_header_size = 256}, fhv::check_request, connection_count));
   return 0;
 }
