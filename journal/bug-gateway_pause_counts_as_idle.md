@@ -9,8 +9,7 @@
 **Cause:** Idle time was the elapsed time of the read that awaited the call.
 
 **Fix:** The gateway samples the connection every 100 ms. A sample counts for at most 200 ms, and only if there is no
-input. A partition of over 5 s that begins exactly between two resends still looks like idle
-time.
+input. For partitions, see [the later fix](bug-outage_after_reconnect_repeats_nfs_write.md).
 
 **Cost:** A timer per connection during its resend period.
 

@@ -5,8 +5,8 @@
 **Found by:** a review of the documented limits.
 
 **Symptom:** A client restarts without mounting, as a VM that is reverted to a saved state does, and repeats the
-transaction id and the contents of a change of the last day. If that happens in the connection's first 4,096 calls and 5
-idle seconds, it gets the stored reply, and the change has no effect.
+transaction id and the contents of a change of the last day. If that happens in the connection's first 65,536 calls,
+it gets the stored reply, and the change has no effect.
 
 **Cause:** NFSv3 identifies a call only by its transaction id, and has no client incarnation.
 
@@ -17,10 +17,12 @@ at the same times. X must not run in the first history, and must run in the seco
 as `fhv mount` has.
 
 **Failed attempts:** An age limit of 2 minutes for WRITE, which lost acknowledged writes after a longer outage
-([K2](bug-k2_nfs_write_runs_twice.md)). Two more were rejected unbuilt: an error for an old match would fail ordinary
+([K2](bug-k2_nfs_write_runs_twice.md)). Taking calls as new after 5 idle seconds lost writes too.
+Two more were rejected unbuilt: an error for an old match would fail ordinary
 resends after such an outage, and a TCP acknowledgement of the reply proves no receipt behind a proxy.
 
-**Cost:** The fix of K2 widened this bug for WRITE from 2 minutes to a day.
+**Cost:** The fix of K2 widened this bug for WRITE from 2 minutes to a day. That of
+[late resends](bug-outage_after_reconnect_repeats_nfs_write.md) widened it from 4,096 calls or 5 idle seconds.
 
 **Test:** `k3.py` in `tests/known_bugs` shows it. `test_resent_calls_run_once_across_a_move_and_another_gateway` in
 `tests/integration/test_nfs.py` sends the same bytes, and requires the stored replies.

@@ -11,11 +11,15 @@ constexpr std::uint64_t kSlotLifetimeSeconds = 24 * 3600;
 // Each new slot examines this many others, so expired slots are removed faster than new ones appear.
 constexpr std::size_t kExpiryScanCount = 4;
 
+bool is_expired(const Bytes& value, std::uint64_t unix_seconds) {
+  const Result<SlotValue> slot = decode<SlotValue>(value);
+  return slot && slot->unix_seconds + kSlotLifetimeSeconds < unix_seconds;
+}
+
 void expire_slots(Transaction& transaction, std::uint64_t unix_seconds) {
   const std::string end{kReservedKeyPrefix, 's'};
   for (KeyValue& row : transaction.scan_keys(make_slot_key({draw_random()}, 0), end, kExpiryScanCount)) {
-    const Result<SlotValue> slot = decode<SlotValue>(row.value);
-    if (slot && slot->unix_seconds + kSlotLifetimeSeconds < unix_seconds) transaction.delete_key(std::move(row.key));
+    if (is_expired(row.value, unix_seconds)) transaction.delete_key(std::move(row.key));
   }
 }
 
@@ -38,6 +42,20 @@ bool is_repeat(const RequestId& id, const SlotValue& slot) {
   return !slot.position || *slot.position > id.first_use_bound;
 }
 
+std::optional<Bytes> find_stored_result(const RequestId& id, const SlotValue& slot) {
+  if (is_repeat(id, slot)) return slot.result;
+  if (slot.displaced_value.empty()) return std::nullopt;
+  const Result<SlotValue> displaced = decode<SlotValue>(slot.displaced_value);
+  return displaced && is_repeat(id, *displaced) ? std::optional(displaced->result) : std::nullopt;
+}
+
+// Returns the SlotValue::displaced_value for a request of `connection` that replaces `previous`.
+Bytes encode_displaced_value(SlotValue previous, ConnectionId connection, std::uint64_t unix_seconds) {
+  Bytes value = std::exchange(previous.displaced_value, {});
+  if (previous.connection != connection) value = encode(previous);
+  return value.empty() || is_expired(value, unix_seconds) ? Bytes() : value;
+}
+
 Result<Bytes> run_mutation(Transaction& transaction, const Configuration& configuration, const IoRequest& request) {
   const RequestId& id = *request.request_id;
   if (id.slot >= kMaxSlotCount) {
@@ -46,14 +64,16 @@ Result<Bytes> run_mutation(Transaction& transaction, const Configuration& config
   const std::uint64_t unix_seconds = transaction.get_unix_nanoseconds() / 1'000'000'000;
   std::string key = make_slot_key(id.client, id.slot);
   const std::optional<Bytes> stored = transaction.get_value(key);
+  std::optional<SlotValue> previous;
   if (stored) {
     Result<SlotValue> slot = decode<SlotValue>(*stored);
     if (!slot) return std::unexpected(std::move(slot.error()));
-    if (is_repeat(id, *slot)) return std::move(slot->result);
+    if (std::optional<Bytes> result = find_stored_result(id, *slot)) return std::move(*result);
     if (id.is_ordered && id.number < slot->number) {
       return make_error(ErrorCode::fenced, "request {} in slot {} was superseded by request {}", id.number, id.slot,
                         slot->number);
     }
+    previous = std::move(*slot);
   }
   Result<Bytes> result = execute_request(transaction, configuration, request);
   if (!result) return result;
@@ -63,6 +83,10 @@ Result<Bytes> run_mutation(Transaction& transaction, const Configuration& config
   if (!stored) expire_slots(transaction, unix_seconds);
   SlotValue slot{id.number, unix_seconds, *result};
   if (!id.is_ordered) slot.position = {request.target.generation, transaction.get_sequence()};
+  if (!id.is_ordered && request.base) {
+    slot.connection = request.base->connection;
+    if (previous) slot.displaced_value = encode_displaced_value(std::move(*previous), *slot.connection, unix_seconds);
+  }
   transaction.put_value(std::move(key), encode(slot));
   return result;
 }

@@ -13,6 +13,10 @@ struct SlotValue {
   std::uint64_t unix_seconds = 0;
   Bytes result;
   std::optional<HistoryPosition> position;  // Of the mutation, if its id is not ordered. Version 0.2.0 omits it.
+  // Callers that derive their ids independently can collide in a slot, so it also keeps the last result of another
+  // connection than `connection`, as an encoded SlotValue. Versions before 0.4.0 omit both fields.
+  std::optional<ConnectionId> connection;
+  Bytes displaced_value;
 };
 
 std::string make_slot_key(ClientId client, std::uint32_t slot);

@@ -30,7 +30,8 @@ class NfsClient:
         self.reader = self.socket.makefile("rb")
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.uid = uid
-        self.next_xid = random.getrandbits(31)
+        # In both byte orders, over 65,536 from the small ids that tests pass, which the gateway would take for resends.
+        self.next_xid = random.getrandbits(31) & ~0x8000 | 0x01000200
         self.reply_xid = None
 
     def send_call(self, procedure, *fields, xid=None, program=NFS_PROGRAM, version=3):

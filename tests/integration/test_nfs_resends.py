@@ -1,5 +1,9 @@
 """An NFS call runs at most once, and one that was refused or abandoned destroys nothing."""
 
+import contextlib
+import ctypes
+import socket
+import struct
 import time
 
 import pytest
@@ -12,6 +16,7 @@ from harness.gateway import freeze_gateway
 from harness.nfs_client import NfsClient
 
 LINK, UNCHECKED = 15, 0
+SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RET = 26, 27, 6
 SIZE_ZERO = (0, 0, 0, 1, 0, 0, 0, 0)
 
 
@@ -67,10 +72,7 @@ def test_resend_is_recognized_after(shared_cluster, frozen_gateway, tree, event)
     other_tree = create_tree(shared_cluster)
     client = NfsClient(frozen_gateway)
     root, other_root = client.mount(tree), client.mount(other_tree)
-    client.create_file(root, b"file")
-    xid = client.next_xid
-    reply = client.call(nfs.REMOVE, root, b"file")
-    write_file(client, client.create_file(root, b"file"), 0, b"later")
+    xid, reply = remove_and_recreate_file(client, root)
 
     reconnected = NfsClient(frozen_gateway)
     reconnected.next_xid = client.next_xid
@@ -82,6 +84,68 @@ def test_resend_is_recognized_after(shared_cluster, frozen_gateway, tree, event)
     else:
         assert reconnected.call(nfs.FSINFO, other_root if event == "mount of another tree" else root)[0] == nfs.OK
         reconnected.send_call(nfs.REMOVE, root, b"file", xid=xid)
+    assert reconnected.receive_result() == reply
+    assert read_path(client, root, b"file") == b"later"
+
+
+def remove_and_recreate_file(client, root):
+    """Returns the transaction id and the reply of the REMOVE."""
+    client.create_file(root, b"file")
+    xid = client.next_xid
+    reply = client.call(nfs.REMOVE, root, b"file")
+    write_file(client, client.create_file(root, b"file"), 0, b"later")
+    return xid, reply
+
+
+@pytest.mark.parametrize("delay", ["idle time", "5,000 calls"])
+def test_resend_is_recognized_after_the_resend_period(gateway, tree, delay):
+    client, reconnected = NfsClient(gateway), NfsClient(gateway)
+    root = client.mount(tree)
+    xid, reply = remove_and_recreate_file(client, root)
+    reconnected.next_xid = xid - 5000
+    for _ in range(1 if delay == "idle time" else 100):
+        reconnected.call_all([(nfs.GETATTR, root)] * 50)
+    if delay == "idle time":
+        time.sleep(6)  # Above the resend period.
+    assert reconnected.call(nfs.REMOVE, root, b"file", xid=xid) == reply
+    assert read_path(client, root, b"file") == b"later"
+
+
+def test_resend_is_recognized_after_another_connection_of_its_address_has_used_its_slot(gateway, tree):
+    """With `nconnect` or behind NAT, each connection has a counter of its own."""
+    client, other_client = NfsClient(gateway), NfsClient(gateway)
+    root = client.mount(tree)
+    xid, reply = remove_and_recreate_file(client, root)
+    for mask in (0x1000, 0x2000):  # These bits do not select the slot.
+        assert other_client.call(nfs.MKDIR, root, b"%d" % mask, *nfs.NO_ATTRIBUTES, xid=xid ^ mask)[0] == nfs.OK
+    assert NfsClient(gateway).call(nfs.REMOVE, root, b"file", xid=xid) == reply
+    assert read_path(client, root, b"file") == b"later"
+
+
+@contextlib.contextmanager
+def drop_incoming_packets(client):
+    drop_instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
+    filter_program = struct.pack("HP", 1, ctypes.addressof(drop_instruction))
+    client.socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, filter_program)
+    yield
+    client.socket.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+
+
+@pytest.mark.parametrize("evidence", ["unacknowledged probes", "earlier transaction id"])
+def test_resend_after_an_outage_is_not_refused(shared_cluster, gateway, tree, evidence):
+    client = NfsClient(gateway)
+    root = client.mount(tree)
+    xid, reply = remove_and_recreate_file(client, root)
+    send_verb(shared_cluster, "detach", tree)
+    reconnected = NfsClient(gateway)
+    reconnected.next_xid = client.next_xid
+    first_xid = xid - 1 if evidence == "unacknowledged probes" else None
+    assert reconnected.call(nfs.GETATTR, root, xid=first_xid)[0] == nfs.JUKEBOX
+    with drop_incoming_packets(reconnected) if evidence == "unacknowledged probes" else contextlib.nullcontext():
+        time.sleep(6)  # Above the resend period.
+    reconnected.send_call(nfs.REMOVE, root, b"file", xid=xid)
+    assert reconnected.call(nfs.GETATTR, root)[0] == nfs.JUKEBOX and reconnected.reply_xid != xid
+    send_verb(shared_cluster, "attach", tree)
     assert reconnected.receive_result() == reply
     assert read_path(client, root, b"file") == b"later"
 

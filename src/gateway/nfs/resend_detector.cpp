@@ -8,16 +8,19 @@ namespace {
 // A connection can carry resends until it has been idle this long, in total and after its first call.
 constexpr Duration kResendPeriod = 5s;
 constexpr std::size_t kMaxRefusalCount = kMaxSlotCount;
+// Linux's limit on the unanswered calls of a connection.
+constexpr std::uint32_t kMaxBacklogCallCount = 65536;
 
 // A client counts in either byte order.
 bool is_shortly_before(std::uint32_t xid, std::uint32_t later_xid) {
-  return later_xid - xid < kMaxSlotCount || std::byteswap(later_xid) - std::byteswap(xid) < kMaxSlotCount;
+  return later_xid - xid < kMaxBacklogCallCount || std::byteswap(later_xid) - std::byteswap(xid) < kMaxBacklogCallCount;
 }
 
 }  // namespace
 
 ResendDetector::Arrival ResendDetector::record_arrival(std::uint64_t number, std::uint32_t xid) {
   const Arrival arrival{number, xid, call_count_, is_in_resend_period()};
+  if (call_count_ == 0) first_xid_ = xid;
   ++call_count_;
   return arrival;
 }
@@ -29,6 +32,10 @@ ResendDetector::Verdict ResendDetector::classify_mutation(const Arrival& call, V
       evidence.mount_xid && call.index >= evidence.mount_index && !is_shortly_before(call.xid, *evidence.mount_xid);
   if (call.is_in_resend_period && !follows_mount) possible_resends_.insert(call.number);
   if (possible_resends_.contains(call.number)) return {.may_be_resend = true};
+  if (!follows_mount) {
+    if (is_shortly_before(call.xid, first_xid_)) return {.may_be_resend = true};
+    if (is_shortly_before(first_xid_, call.xid)) return {};
+  }
   return {.first_use_bound = call.index >= evidence.position_index ? evidence.position : HistoryPosition{}};
 }
 

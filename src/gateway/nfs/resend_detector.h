@@ -11,9 +11,10 @@ namespace fhv::file {
 
 // Tells which calls of one connection the client may have sent on another connection too.
 //
-// A client resends its unanswered calls right after it reconnects. They may have run already, on this gateway or
-// another. Every later call is new, even if an earlier connection carried the same bytes, as after a restart of the
-// client. A new call can still be overtaken by its own resend on a later connection.
+// A client resends its unanswered calls after it reconnects. They may have run already, on this gateway or another.
+// Any delay can precede a resend, so only a mount or a distant transaction id proves that a call is new. Such a call
+// runs even if an earlier connection carried the same bytes, as after a restart of the client. It can still be
+// overtaken by its own resend on a later connection. The end of the resend period only permits refusals.
 class ResendDetector {
  public:
   struct Arrival {
@@ -48,6 +49,8 @@ class ResendDetector {
   bool is_in_resend_period() const;
   // For time in which the connection was read and had no input. A client resends without awaiting replies.
   void record_idle_time(Duration duration);
+  // For time in which the client did not acknowledge. Its TCP backoff can delay a resend by as much again.
+  void record_unreachable_time(Duration duration) { idle_time_ -= duration; }
 
  private:
   static constexpr std::uint64_t kNoIndex = ~std::uint64_t{0};
@@ -60,6 +63,7 @@ class ResendDetector {
   };
 
   std::uint64_t call_count_ = 0;
+  std::uint32_t first_xid_ = 0;
   Duration idle_time_{};
   bool needs_empty_input_ = false;
   std::map<VolumeId, TreeEvidence> trees_;

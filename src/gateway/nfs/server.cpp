@@ -2,6 +2,10 @@
 
 #include "gateway/nfs/server.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
 #include <bit>
 
 #include "base/log.h"
@@ -30,6 +34,26 @@ constexpr Duration kRecordTimeout = 60s;
 constexpr Duration kIdleTimeout = 6min;  // Linux closes an idle connection itself after 5 minutes.
 constexpr Duration kReplyTimeout = 3min;
 constexpr Duration kIdleSampleInterval = 100ms;
+constexpr int kKeepAliveIntervalSeconds = 1;
+constexpr int kMaxKeepAliveProbeCount = 127;  // The kernel's maximum.
+
+void set_keep_alive(const Stream& stream, bool is_enabled) {
+  const auto set_option = [&stream](int level, int option, int value) {
+    ::setsockopt(stream.get_descriptor(), level, option, &value, sizeof value);
+  };
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, kMaxKeepAliveProbeCount);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, is_enabled ? 1 : 0);
+}
+
+// True if a probe or a retransmission awaits its acknowledgement.
+bool is_peer_unreachable(const Stream& stream) {
+  tcp_info info{};
+  socklen_t info_size = sizeof info;
+  return ::getsockopt(stream.get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &info_size) == 0 &&
+         (info.tcpi_probes > 0 || info.tcpi_retransmits > 0);
+}
 
 class Connection {
  public:
@@ -146,14 +170,20 @@ class Connection {
   }
 
   // A late sample counts for little more than its interval, since a pause of the gateway delays the resends too.
+  // Keepalive probes tell an idle client from an outage.
   Task<> sample_idle_time() {
+    set_keep_alive(stream_, true);
     while (peer_.resends.is_in_resend_period()) {
       const Instant start_time = get_time();
       co_await sleep_for(kIdleSampleInterval);
-      if (!is_input_empty()) continue;
-      peer_.resends.record_empty_input();
-      peer_.resends.record_idle_time(std::min(get_time() - start_time, 2 * kIdleSampleInterval));
+      if (is_peer_unreachable(stream_)) {
+        peer_.resends.record_unreachable_time(kIdleSampleInterval);
+      } else if (is_input_empty()) {
+        peer_.resends.record_empty_input();
+        peer_.resends.record_idle_time(std::min(get_time() - start_time, 2 * kIdleSampleInterval));
+      }
     }
+    set_keep_alive(stream_, false);
   }
 
   void close_connection(const Error& error) {
