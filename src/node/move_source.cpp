@@ -8,6 +8,8 @@ namespace {
 
 // A destination subscribes every two seconds. After this long without that, the owner asks it for the move.
 constexpr Duration kMoveCheckInterval = 10s;
+// An offline move is aborted after this many consecutive checks without a subscription.
+constexpr int kMaxOfflineCheckCount = 6;
 // How long a new owner waits for the destination of an offline move to subscribe.
 constexpr Duration kOfflineResumeTimeout = 20s;
 constexpr Duration kReadyTimeout = 2s;
@@ -44,15 +46,18 @@ std::string_view MoveSource::get_next_owner_name() const {
 
 // A destination loses its move in a crash before the move's record is synced, or with its disk, and then tells nobody.
 Task<> MoveSource::run_move_watch(MoveId move) {
-  while (true) {
+  for (int check_count = 0;;) {
     co_await sleep_for(kMoveCheckInterval);
     if (!machine_.has_move(move)) co_return;
-    if (get_time() - get_move()->last_contact < kMoveCheckInterval) continue;
+    check_count = get_time() - get_move()->last_contact < kMoveCheckInterval ? 0 : check_count + 1;
+    if (check_count == 0) continue;
+    // Without an orchestrator, nothing else would end its detach.
+    const bool is_overdue = get_move()->status.plan.is_offline && check_count >= kMaxOfflineCheckCount;
     const Result<VolumeStatus> status = co_await node_.transport.call(
         get_move()->destination.name, LocateRequest{.volume = volume_.get_configuration().volume});
     const bool is_lost =
         status ? !status->move || status->move->plan.id != move : status.error().code == ErrorCode::not_found;
-    if (is_lost && can_start_operation())
+    if ((is_lost || is_overdue) && can_start_operation())
       changer_.spawn_operation(run_abort(move, changer_.make_provenance(Cause::rollback)));
   }
 }

@@ -115,5 +115,16 @@ TEST_F(EndedMove, MaintenanceOfTheDestinationPostponesTheHandoff) {
   EXPECT_EQ(format_members(), "n0 n3 n2");
 }
 
+TEST_F(EndedMove, OwnerRollsBackAnOfflineMoveToADeadNode) {
+  start_slow_move(true);
+  stop_node("n3");
+  run_for(50s);
+  EXPECT_EQ(get_view().state, VolumeState::detached);
+  run_for(70s);
+  EXPECT_EQ(get_view().state, VolumeState::attached);
+  start_node("n3");
+  expect_no_copy_on_destination();
+}
+
 }  // namespace
 }  // namespace fhv
