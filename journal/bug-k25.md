@@ -16,6 +16,6 @@ that name or the name has left the inventory. A cancellation removes it too.
 cancellation brings the drain of the still dead node back. Another orchestrator finishes the drain as if
 `allow_shared_rack` were set, as a repair would.
 
-**Test:** `test_drain_of_a_dead_node_outlasts_its_orchestrator_until_the_node_returns` in
+**Test:** `test_drain_of_a_dead_node_outlasts_its_orchestrator_and_the_return_of_the_node` in
 tests/integration/test_api_description.py, and `OrchestratorFinishesTheDrainThatPeersStoreAndForgetsItForANewDisk` in
 tests/unit/orchestrator/stalled_operation_test.cpp.

@@ -1,32 +1,22 @@
-# A rack's API drain disappears when a rebooted node returns under a new orchestrator
+# A rack's API drain disappeared when a rebooted node returned under a new orchestrator
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of the fixes in 0.4.0.
 
-**Promise:** API-3 (drains outlast the orchestrator, unless all their nodes are dead), ORC-1. The fix of K25 is
-incomplete. docs/api.md says that the stored drain ends when "a node answers under that name".
+**Symptom:** A node was down at the `PUT`, and the orchestrator was replaced. When the node returned, the state became
+`none`, and the node got new volumes.
 
-**Trigger:** `PUT drains/rack/r0` while n4, one of the rack's two nodes, reboots. The orchestrator is replaced, and
-still reports `draining`. n4 returns while the drain is in progress.
+**Cause:** The orchestrator deleted the drain that peers stored for a node once that answered, without storing the
+intent on it.
 
-**Expected:** n4 gets the drain's intent, and the state becomes `drained`.
+**Fix:** The stored drain has the node's ids and the drain's settings. `reconcile_draining_peers` stores the intent on a
+node with such an id before it ends the stored drain. A new disk is not cordoned, unless no node knew an id under the
+name.
 
-**Actual:** The state of the whole rack's drain becomes `none`. n4 is not cordoned, and got a role in five of six new
-volumes in the first run.
+**Failed attempts:** None.
 
-**Cause:** `Reconciler::run_scan` calls `remove_draining_peers` (src/orchestrator/draining_peers.cpp), which deletes the
-stored drain of a node that answers again, without storing `is_draining` on that node. Only the task of the original
-`PUT` does that.
+**Cost:** The node can gain a role until an orchestrator's next scan. The state is `draining` until it has lost that
+role again.
 
-**Repetitions:** 3 of 3 runs of `returning_node_ends_api_drain.py` at commit a82759c. It also shows at 53698ab (1 run).
-It needs root and `fleet_harness.py`.
-
-**Control:** With `--control`, the first orchestrator keeps running: 2 of 2 runs passed.
-
-**Suggested fix (untested):** Store the node's id with its name. If that id answers, set its intent before the stored
-drain is removed.
-
-**Fix:** None yet.
-
-**Test:** tests/known_bugs/scripts/returning_node_ends_api_drain.py, an expected failure.
+**Test:** `test_returning_node_gets_its_drain_from_another_orchestrator` in tests/integration/test_api_drains.py.

@@ -21,7 +21,8 @@ Task<Result<std::vector<std::string>>> bind_volume_names(Transport& transport, s
   if (names.empty()) co_return names;
   const FleetView view = co_await scan_fleet(transport, {.names = names, .waits_for_all = true});
   FHV_TRY(co_return,
-          require_feature_level(view.nodes, FeatureLevel::strict_fencing, "--volume, unlike --volume-name,"));
+          require_upgraded_nodes(view.nodes, FeatureLevel::strict_fencing, "--volume, unlike --volume-name,"));
+  co_await record_node_level(transport, view.nodes);
   std::map<std::string_view, VolumeId> ids;
   for (const VolumeView* volume : list_live_volumes(view)) {
     const Configuration& configuration = volume->configuration;
@@ -36,6 +37,11 @@ Task<Result<std::vector<std::string>>> bind_volume_names(Transport& transport, s
                            "no reachable volume is named {:?}: create it first, or pass --volume-name to cover every "
                            "volume that ever has this name",
                            name);
+    }
+    if (const VolumeView& volume = view.volumes.at(ids.at(name)); volume.state == VolumeState::unknown) {
+      co_return make_error(ErrorCode::unreachable,
+                           "the name {:?} may belong to a later volume on the unreachable nodes {}: start them", name,
+                           fmt::join(volume.needed_nodes, ", "));
     }
     name = bind_volume_name(name, ids.at(name));
   }

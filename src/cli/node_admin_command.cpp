@@ -10,6 +10,7 @@
 #include "fleet/maintenance.h"
 #include "fleet/move.h"
 #include "fleet/scan.h"
+#include "orchestrator/draining_peers.h"
 #include "orchestrator/json.h"
 
 namespace fhv {
@@ -55,6 +56,10 @@ Task<Result<NodeTable>> change_intent(const Arguments& arguments, Transport& tra
   if (!entries) co_return std::unexpected(std::move(entries.error()));
   FHV_TRY(co_return,
           co_await check_coverage(transport, *entries, arguments.get_text("--rack"), arguments.get_text("--host")));
+  if (request.is_draining == false) {
+    NodeTable fleet = co_await query_nodes(transport, transport.list_nodes());
+    FHV_TRY(co_return, co_await remove_draining_peers(transport, std::move(fleet), get_node_names(*entries)));
+  }
   NodeTable nodes = co_await set_intent(transport, std::move(*entries), std::move(request));
   if (Status status = require_answers(nodes); !status) co_return std::unexpected(std::move(status.error()));
   co_return nodes;

@@ -4,6 +4,40 @@
 #include "fleet/intent.h"
 
 namespace fhv {
+namespace {
+
+// Returns the lowest level of `nodes`, where an unresponsive one may have any.
+FeatureLevel get_observed_node_level(const NodeTable& nodes) {
+  FeatureLevel level = nodes.list_missing_names().empty() ? kFeatureLevel : FeatureLevel::base;
+  for (const NodeView& node : nodes) {
+    if (node.status) level = std::min(level, node.status->feature_level);
+  }
+  return level;
+}
+
+}  // namespace
+
+Task<> record_node_level(Transport& transport, NodeTable nodes) {
+  const FeatureLevel level = get_observed_node_level(nodes);
+  if (level < FeatureLevel::strict_fencing) co_return;  // Earlier nodes do not store it.
+  std::vector<NodeEntry> entries;
+  for (const NodeView& node : nodes) {
+    if (node.status && node.status->intent.common_node_level < level) entries.push_back(node.entry);
+  }
+  if (!entries.empty()) co_await set_intent(transport, std::move(entries), {.common_node_level = level});
+}
+
+Status require_upgraded_nodes(const NodeTable& nodes, FeatureLevel level, std::string_view feature_name) {
+  FHV_TRY(return, require_feature_level(nodes, level, feature_name));
+  const auto has_record = [&](const NodeView& node) {
+    return node.status && node.status->intent.common_node_level >= level;
+  };
+  const std::vector<std::string> missing_names = nodes.list_missing_names();
+  if (missing_names.empty() || std::ranges::any_of(nodes, has_record)) return {};
+  return make_error(ErrorCode::unreachable,
+                    "{} needs every node to be upgraded, but node '{}' does not answer: start, retire or remove it",
+                    feature_name, missing_names.front());
+}
 
 Status require_feature_level(const NodeTable& nodes, FeatureLevel level, std::string_view feature_name) {
   for (const NodeView& node : nodes) {
@@ -35,9 +69,10 @@ Task<Status> enable_feature(Transport& transport, const NodeTable& nodes, Featur
   for (const NodeView& node : nodes) {
     if (node.status && node.status->intent.enabled_feature_level < level) entries.push_back(node.entry);
   }
+  const SetIntentRequest request{.enabled_feature_level = level, .common_node_level = get_observed_node_level(nodes)};
   // A node that misses this adopts the level at its next start or from the next call. Until then it refuses only the
   // scans that would return a record of the feature, so an earlier program sees at most what a partition would show it.
-  if (!entries.empty()) co_await set_intent(transport, std::move(entries), {.enabled_feature_level = level});
+  if (!entries.empty()) co_await set_intent(transport, std::move(entries), request);
   co_return Status();
 }
 

@@ -14,6 +14,12 @@ Status require_feature_level(const NodeTable& nodes, FeatureLevel level, std::st
 // The same, and also if a program below `level` is connected to one of `nodes`.
 Status require_upgraded_programs(const NodeTable& nodes, FeatureLevel level, std::string_view feature_name);
 
+// Like require_feature_level, for a feature that leaves no mark in a configuration. Also fails with `unreachable` if a
+// node does not answer, unless all nodes were seen with `level` before.
+Status require_upgraded_nodes(const NodeTable& nodes, FeatureLevel level, std::string_view feature_name);
+// Stores NodeIntent::common_node_level if every node of the fleet `nodes` has answered.
+Task<> record_node_level(Transport& transport, NodeTable nodes);
+
 // To be called before a volume starts to use a feature that earlier gateways, orchestrators or commands lack
 // (get_required_feature_level). Fails like require_upgraded_programs.
 // Otherwise it stores `level` on the nodes, which from then on refuse the scans of such programs.

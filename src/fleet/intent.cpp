@@ -33,12 +33,25 @@ Task<NodeTable> set_intent(Transport& transport, std::vector<NodeEntry> entries,
   co_return co_await broadcast_request(transport, std::move(entries), Method::set_intent, encode_chain(request), 3s);
 }
 
+SetIntentRequest make_drain_request(std::optional<std::uint64_t> rate_limit, bool keeps_racks_apart) {
+  return {
+      .is_cordoned = true, .is_draining = true, .drain_rate_limit = rate_limit, .keeps_racks_apart = keeps_racks_apart};
+}
+
 SetIntentRequest make_drain_cancellation() {
   return {.is_cordoned = false,
           .is_draining = false,
           .is_drain_paused = false,
           .drain_rate_limit = 0,
           .keeps_racks_apart = false};
+}
+
+Status check_drain_intents(const NodeTable& nodes, const std::set<std::string>& node_names) {
+  for (const std::string& name : node_names) {
+    if (const Result<NodeStatus> status = nodes.get_status(name); status && !status->intent.is_draining)
+      return make_error(ErrorCode::busy, "node {} has not stored its cordon: repair or stop it", name);
+  }
+  return {};
 }
 
 Status require_answers(const NodeTable& nodes) {

@@ -15,8 +15,12 @@ Result<std::vector<NodeEntry>> select_nodes(Transport& transport, const std::str
 
 // Sends `request` to `entries` in parallel. A node of the result has no status if it may not have stored the change.
 Task<NodeTable> set_intent(Transport& transport, std::vector<NodeEntry> entries, SetIntentRequest request);
+SetIntentRequest make_drain_request(std::optional<std::uint64_t> rate_limit, bool keeps_racks_apart);
 // Returns the request that uncordons a node and clears every setting of a drain.
 SetIntentRequest make_drain_cancellation();
+// Fails with `busy` if one of `node_names` answered the scan `nodes` without the intent of a drain, since it can have
+// gained a role afterwards.
+Status check_drain_intents(const NodeTable& nodes, const std::set<std::string>& node_names);
 // Fails with `unreachable` if a node of `nodes` did not answer.
 Status require_answers(const NodeTable& nodes);
 

@@ -217,24 +217,6 @@ Task<Result<Retirement>> plan_retirement(Transport& transport, const FleetView& 
   co_return retirement;
 }
 
-// Yields the nodes under `names` that do not answer, also those that no volume lists any more.
-Task<std::vector<Member>> fetch_known_nodes(Transport& transport, const NodeTable& nodes, const NameRoster& roster,
-                                            const std::set<std::string>& names) {
-  const ExchangeIdentitiesRequest request{.names = {names.begin(), names.end()}};
-  std::vector<Task<Result<ExchangeIdentitiesRequest::Reply>>> calls;
-  for (const NodeView& node : nodes) {
-    if (node.status) calls.push_back(transport.call(node.entry.name, request));
-  }
-  std::vector<Member> members = roster.registrars;
-  for (const Result<ExchangeIdentitiesRequest::Reply>& reply : co_await await_all(std::move(calls))) {
-    if (reply) std::ranges::copy(reply->known_peers, std::back_inserter(members));
-  }
-  std::erase_if(members, [&](const Member& member) {
-    return !names.contains(member.name) || nodes.find_status(member) != nullptr;
-  });
-  co_return members;
-}
-
 bool have_all_bans(const NodeTable& nodes, const std::vector<NodeId>& ids) {
   return std::ranges::all_of(nodes, [&](const NodeView& node) {
     const auto is_banned = [&](NodeId id) { return std::ranges::count(node.status->intent.banned_nodes, id) > 0; };
@@ -286,6 +268,23 @@ std::unexpected<Error> fail_after_ban(const Error& error) {
 }
 
 }  // namespace
+
+Task<std::vector<Member>> fetch_known_nodes(Transport& transport, const NodeTable& nodes, const NameRoster& roster,
+                                            const std::set<std::string>& names) {
+  const ExchangeIdentitiesRequest request{.names = {names.begin(), names.end()}};
+  std::vector<Task<Result<ExchangeIdentitiesRequest::Reply>>> calls;
+  for (const NodeView& node : nodes) {
+    if (node.status) calls.push_back(transport.call(node.entry.name, request));
+  }
+  std::vector<Member> members = roster.registrars;
+  for (const Result<ExchangeIdentitiesRequest::Reply>& reply : co_await await_all(std::move(calls))) {
+    if (reply) std::ranges::copy(reply->known_peers, std::back_inserter(members));
+  }
+  std::erase_if(members, [&](const Member& member) {
+    return !names.contains(member.name) || nodes.find_status(member) != nullptr;
+  });
+  co_return members;
+}
 
 Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<std::string> node_names, bool is_dry_run,
                                             RetirementAssertions assertions) {

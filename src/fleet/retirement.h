@@ -4,6 +4,7 @@
 
 #include "fleet/view.h"
 #include "protocol/admin_messages.h"
+#include "protocol/name_index_messages.h"
 
 namespace fhv {
 
@@ -49,6 +50,10 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
                                             RetirementAssertions assertions = {});
 // The second phase: lets the survivors continue without the banned nodes.
 Task<Status> commit_retirement(Transport& transport, const Retirement& retirement);
+
+// Yields the nodes under `names` that do not answer, also those that no volume lists any more.
+Task<std::vector<Member>> fetch_known_nodes(Transport& transport, const NodeTable& nodes, const NameRoster& roster,
+                                            const std::set<std::string>& names);
 
 // Yields those of `node_names` that are vacant, and under which neither a record nor a node knows an unbanned id.
 Task<std::set<std::string>> select_retired_names(Transport& transport, const FleetView& view,

@@ -21,9 +21,21 @@ namespace {
 
 constexpr Duration kAuthorityTimeout = 1s;
 constexpr Duration kClaimResolutionTimeout = 20s;
+constexpr std::ptrdiff_t kMaxEndedPeerDrainCount = 64;  // They are part of every status.
 
 Task<Result<NodeStatus>> handle_get_node(HandlerContext& context, GetNodeRequest) {
   co_return context.volumes.get_node_status();
+}
+
+void merge_peer_drain(std::vector<PeerDrain>& drains, PeerDrain drain) {
+  if (const auto stored = std::ranges::find(drains, drain.node_name, &PeerDrain::node_name); stored != drains.end()) {
+    if (stored->version >= drain.version) return;
+    drains.erase(stored);
+  }
+  drains.push_back(std::move(drain));
+  const auto has_ended = [](const PeerDrain& entry) { return entry.state != PeerDrain::State::requested; };
+  if (std::ranges::count_if(drains, has_ended) > kMaxEndedPeerDrainCount)
+    drains.erase(std::ranges::find_if(drains, has_ended));
 }
 
 Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentRequest request) {
@@ -52,10 +64,8 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   for (std::string& name : request.vacant_names) {
     if (std::ranges::count(intent.vacant_names, name) == 0) intent.vacant_names.push_back(std::move(name));
   }
-  for (const std::string& name : request.removed_draining_peers) std::erase(intent.draining_peers, name);
-  for (std::string& name : request.added_draining_peers) {
-    if (std::ranges::count(intent.draining_peers, name) == 0) intent.draining_peers.push_back(std::move(name));
-  }
+  for (PeerDrain& drain : request.draining_peers) merge_peer_drain(intent.draining_peers, std::move(drain));
+  intent.common_node_level = std::max(intent.common_node_level, request.common_node_level);
   add_node_ids(request.banned_nodes, request.retired_nodes);
   add_node_ids(request.banned_nodes, request.excluded_nodes);
   add_bans(node, context.volumes, request.banned_nodes);

@@ -4,6 +4,7 @@
 #include "base/try.h"
 #include "fleet/erasure.h"
 #include "fleet/intent.h"
+#include "fleet/scan.h"
 #include "orchestrator/api.h"
 #include "orchestrator/drain_control.h"
 
@@ -11,6 +12,7 @@ namespace fhv {
 namespace {
 
 constexpr std::size_t kMaxRunningDrainCount = 16;  // Each holds the records of the whole fleet in memory.
+constexpr Duration kEndCheckInterval = 1s;
 
 struct DrainTarget {
   std::string label;
@@ -38,19 +40,24 @@ Task<> confirm_admission(Future<Done> reported, Future<Status> admitted) {
   admitted.set_value({});
 }
 
-// Sets `admitted` once the intent is stored or the drain is refused.
+// Sets `admitted` once the intent is stored or the drain is refused, and `has_ended` once a node is in service again.
 Task<> run_drain(Transport& transport, DrainTarget target, std::optional<std::uint64_t> rate_limit,
-                 bool allows_shared_rack, Future<Status> admitted, bool& is_running) {
+                 bool allows_shared_rack, Future<Status> admitted, bool& is_running, bool& has_ended) {
   const Future<Done> reported;
   TaskScope scope;
   scope.spawn(confirm_admission(reported, admitted));
   const Status status = co_await drain_nodes(
-      transport, std::move(target.nodes), rate_limit, [&](const Progress&) { reported.set_value({}); },
-      allows_shared_rack, /*stores_on_peers=*/true);
+      transport, target.nodes, rate_limit, [&](const Progress&) { reported.set_value({}); }, allows_shared_rack,
+      /*stores_on_peers=*/true);
   // A refusal is reported as progress too, but arrives here before confirm_admission can resume.
   admitted.set_value(status);
   log_message(LogLevel::info, "drain of {}: {}", target.label, status ? "complete" : status.error().message);
   is_running = false;
+  if (!admitted.get_value()) co_return;
+  const std::set<std::string> names = get_node_names(target.nodes);
+  while (check_drain_intents(co_await query_nodes(transport, target.nodes), names))
+    co_await sleep_for(kEndCheckInterval);
+  has_ended = true;
 }
 
 }  // namespace
@@ -72,7 +79,8 @@ ApiHandler::Response ApiHandler::put_drain(ApiRequest& request) {
   auto predecessor = drains_.extract(target.label);
   RequestedDrain& drain = drains_[target.label];
   const Future<Status> admitted = drain.admitted;
-  drain.scope.spawn(run_drain(transport_, target, rate_limit, allows_shared_rack, admitted, drain.is_running));
+  drain.scope.spawn(
+      run_drain(transport_, target, rate_limit, allows_shared_rack, admitted, drain.is_running, drain.has_ended));
   if (const Status status = co_await admitted; !status) {
     if (remove_drain(target.label)) drains_.insert(std::move(predecessor));
     co_return std::unexpected(status.error());
@@ -86,7 +94,7 @@ ApiHandler::Response ApiHandler::put_drain(ApiRequest& request) {
 ApiHandler::Response ApiHandler::get_drain(ApiRequest& request) {
   FHV_TRY_VALUE(co_return, target, find_target(transport_, request));
   const auto drain = drains_.find(target.label);
-  const bool is_requested = drain != drains_.end() && drain->second.is_admitted();
+  const bool is_requested = drain != drains_.end() && drain->second.is_admitted() && !drain->second.has_ended;
   FHV_TRY_VALUE(co_return, status, co_await inspect_drain(transport_, std::move(target.nodes), is_requested));
   co_return ApiReply{dump_json(format_drain(status))};
 }

@@ -66,17 +66,18 @@ void DrainStatus::apply_end_check(Status result) {
 
 DrainStatus describe_drain(const FleetView& view, const Plan& plan, const std::vector<NodeEntry>& nodes,
                            bool is_requested) {
+  const std::set<std::string> draining_peers = list_draining_peers(view.nodes);
   std::vector<NodeIntent> intents;
   bool has_unpaused_role = false;
   for (const NodeEntry& node : nodes) {
     const Result<NodeStatus> status = view.nodes.get_status(node.name);
     if (!status) continue;
-    intents.push_back(status->intent);
+    intents.emplace_back(status->intent).is_draining |= draining_peers.contains(node.name);
     has_unpaused_role |= !status->intent.is_drain_paused && count_roles(*status) > 0;
   }
   DrainStatus status;
   const std::size_t permanent_count = add_pending_volumes(status, view, plan, get_node_names(nodes));
-  is_requested |= std::ranges::includes(list_draining_peers(view.nodes), get_node_names(nodes));
+  is_requested |= std::ranges::includes(draining_peers, get_node_names(nodes));
   if (intents.empty() ? !is_requested : !std::ranges::all_of(intents, &NodeIntent::is_draining)) return status;
   status.state = DrainState::draining;
   if (status.pending_count == 0) return status;
@@ -90,12 +91,15 @@ DrainStatus describe_drain(const FleetView& view, const Plan& plan, const std::v
 
 Task<Status> check_drain_end(Transport& transport, const FleetView& view, std::set<std::string> node_names) {
   FHV_TRY(co_return, check_selection(view, node_names));
+  FHV_TRY(co_return, check_drain_intents(view.nodes, node_names));
   co_return co_await check_erasable(transport, view, std::move(node_names));
 }
 
 Task<Result<DrainStatus>> inspect_drain(Transport& transport, std::vector<NodeEntry> nodes, bool is_requested) {
   const DryRun dry_run = co_await preview_drain(transport, nodes, false);
   FHV_TRY(co_return, dry_run.view.nodes.require_any_answer());
+  is_requested &= std::ranges::none_of(
+      nodes, [&](const NodeEntry& node) { return is_peer_drain_cancelled(dry_run.view.nodes, node.name); });
   DrainStatus status = describe_drain(dry_run.view, dry_run.plan, nodes, is_requested);
   if (status.state == DrainState::none) {
     status.obstacle = dry_run.admission.status;
@@ -126,7 +130,10 @@ Task<Result<NodeTable>> change_drain_settings(Transport& transport, std::vector<
 
 Task<Result<std::size_t>> cancel_existing_drain(Transport& transport, std::vector<NodeEntry> nodes, std::string label) {
   const FleetView view = co_await scan_fleet(transport, {.includes_residual = false});
-  if (std::ranges::none_of(nodes, [&](const NodeEntry& node) { return may_be_draining(view, node.name); })) {
+  const std::set<std::string> draining_peers = list_draining_peers(view.nodes);
+  if (std::ranges::none_of(nodes, [&](const NodeEntry& node) {
+        return draining_peers.contains(node.name) || may_be_draining(view, node.name);
+      })) {
     co_return make_error(ErrorCode::wrong_state, "no drain of {} is in progress", label);
   }
   if (const Status status = co_await remove_draining_peers(transport, view.nodes, get_node_names(nodes)); !status)

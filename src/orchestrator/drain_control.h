@@ -28,8 +28,8 @@ struct DrainStatus {
 };
 
 // Describes the drain of `nodes` from `view`, and from a `plan` that covers those nodes. A drain exists if each of them
-// that answers has the intent; if none answers, it exists if `is_requested` or if other nodes store it. The state is
-// never `drained`.
+// that answers has the intent or is about to get it; if none answers, it exists if `is_requested` or if other nodes
+// store it. The state is never `drained`.
 DrainStatus describe_drain(const FleetView& view, const Plan& plan, const std::vector<NodeEntry>& nodes,
                            bool is_requested);
 // Succeeds if `fhv drain` would exit 0 at once. `view` is from a scan with ScanOptions::proves_absence.

@@ -1,56 +1,150 @@
 #include "orchestrator/draining_peers.h"
 
 #include "fleet/intent.h"
+#include "fleet/scan.h"
 
 namespace fhv {
 namespace {
 
+using State = PeerDrain::State;
+using PeerDrains = std::map<std::string, PeerDrain>;
+
 constexpr std::size_t kHolderCount = 3;
 
-bool is_unresponsive(const NodeTable& nodes, const std::string& name) {
-  const NodeView* node = nodes.find_node(name);
-  return node != nullptr && !node->status;
+PeerDrains list_latest_drains(const NodeTable& nodes) {
+  PeerDrains drains;
+  for (const NodeView& node : nodes) {
+    if (!node.status) continue;
+    for (const PeerDrain& drain : node.status->intent.draining_peers) {
+      if (PeerDrain& latest = drains[drain.node_name]; drain.version > latest.version) latest = drain;
+    }
+  }
+  return drains;
+}
+
+bool is_in_effect(const PeerDrain& drain, const NodeTable& nodes) {
+  const NodeView* node = nodes.find_node(drain.node_name);
+  return drain.state == State::requested && node != nullptr &&
+         (!node->status || drain.node_ids.empty() || std::ranges::count(drain.node_ids, node->status->node.id) > 0);
+}
+
+// An operator's change overrides a concurrent one of reconcile_draining_peers, which adds 1. The clock orders it after
+// the versions that only unresponsive nodes store.
+std::uint64_t choose_version(const PeerDrains& drains, const std::string& node_name) {
+  const auto latest = drains.find(node_name);
+  return std::max((latest == drains.end() ? 0 : latest->second.version) + 2, get_unix_milliseconds());
+}
+
+// Sends `drains` to the nodes that store an earlier version, and to the first kHolderCount hosts that accept roles.
+Task<Status> store_drains(Transport& transport, const NodeTable& nodes, std::vector<PeerDrain> drains) {
+  if (drains.empty()) co_return Status();
+  const auto is_changed = [&](const std::string& name) {
+    return std::ranges::count(drains, name, &PeerDrain::node_name) > 0;
+  };
+  std::vector<NodeEntry> holders;
+  std::set<std::string> host_names;
+  for (const NodeView& node : nodes) {
+    if (!node.status || node.status->feature_level < FeatureLevel::strict_fencing) continue;
+    const bool is_chosen = host_names.size() < kHolderCount && is_schedulable(node) && !is_changed(node.entry.name) &&
+                           host_names.insert(get_host_name(node.entry)).second;
+    if (is_chosen || std::ranges::any_of(node.status->intent.draining_peers, is_changed, &PeerDrain::node_name))
+      holders.push_back(node.entry);
+  }
+  SetIntentRequest request{.draining_peers = std::move(drains)};
+  co_return (co_await set_intent(transport, std::move(holders), std::move(request))).require_any_answer();
+}
+
+// Returns the valid versions of the drains that some holder still stores as requested, although they have ended.
+std::vector<PeerDrain> list_missed_ends(const NodeTable& nodes, const PeerDrains& drains) {
+  std::vector<PeerDrain> ends;
+  for (const NodeView& node : nodes) {
+    if (!node.status) continue;
+    for (const PeerDrain& stored : node.status->intent.draining_peers) {
+      const PeerDrain& latest = drains.at(stored.node_name);
+      if (stored.state == State::requested && latest.state != State::requested) ends.push_back(latest);
+    }
+  }
+  return ends;
+}
+
+// Yields true if the node of `drain` has stored the intent.
+Task<bool> transfer_drain(Transport& transport, const NodeTable& nodes, const PeerDrain& drain) {
+  // A scan can take seconds, and so predate a cancellation.
+  std::vector<NodeEntry> holders;
+  for (const NodeView& node : nodes) {
+    if (node.status && !node.status->intent.draining_peers.empty()) holders.push_back(node.entry);
+  }
+  PeerDrains current_drains = list_latest_drains(co_await query_nodes(transport, std::move(holders)));
+  if (current_drains[drain.node_name].version != drain.version) co_return false;
+  std::vector<NodeEntry> entries{nodes.find_node(drain.node_name)->entry};
+  const NodeTable replies =
+      co_await set_intent(transport, std::move(entries), make_drain_request(drain.rate_limit, drain.keeps_racks_apart));
+  co_return require_answers(replies).has_value();
 }
 
 }  // namespace
 
 std::set<std::string> list_draining_peers(const NodeTable& nodes) {
   std::set<std::string> names;
-  for (const NodeView& node : nodes) {
-    if (node.status) names.insert(node.status->intent.draining_peers.begin(), node.status->intent.draining_peers.end());
+  for (const auto& [name, drain] : list_latest_drains(nodes)) {
+    if (is_in_effect(drain, nodes)) names.insert(name);
   }
-  std::erase_if(names, [&](const std::string& name) { return !is_unresponsive(nodes, name); });
   return names;
 }
 
-Task<> add_draining_peers(Transport& transport, const NodeTable& nodes, std::set<std::string> node_names) {
-  SetIntentRequest request;
-  std::vector<NodeEntry> holders;
-  std::set<std::string> host_names;
-  for (const NodeView& node : nodes) {
-    if (node_names.contains(node.entry.name)) {
-      if (!node.status) request.added_draining_peers.push_back(node.entry.name);
-    } else if (holders.size() < kHolderCount && is_schedulable(node) &&
-               host_names.insert(get_host_name(node.entry)).second) {
-      holders.push_back(node.entry);
+bool is_peer_drain_cancelled(const NodeTable& nodes, const std::string& node_name) {
+  const PeerDrains drains = list_latest_drains(nodes);
+  return drains.contains(node_name) && drains.at(node_name).state == State::cancelled;
+}
+
+Task<> add_draining_peers(Transport& transport, const NodeTable& nodes, std::set<std::string> node_names,
+                          std::optional<std::uint64_t> rate_limit, bool keeps_racks_apart) {
+  const PeerDrains drains = list_latest_drains(nodes);
+  std::vector<Member> known_nodes;
+  if (std::ranges::any_of(node_names, [&](const std::string& name) { return !nodes.get_status(name); }))
+    known_nodes = co_await fetch_known_nodes(transport, nodes, NameRoster(), node_names);
+  std::vector<PeerDrain> changes;
+  for (const std::string& name : node_names) {
+    if (!nodes.get_status(name)) {
+      PeerDrain& drain = changes.emplace_back(PeerDrain{.node_name = name,
+                                                        .version = choose_version(drains, name),
+                                                        .rate_limit = rate_limit,
+                                                        .keeps_racks_apart = keeps_racks_apart});
+      for (const Member& node : known_nodes) {
+        if (node.name == name && std::ranges::count(drain.node_ids, node.id) == 0) drain.node_ids.push_back(node.id);
+      }
+    } else if (drains.contains(name) && drains.at(name).state == State::cancelled) {
+      changes.push_back({name, choose_version(drains, name), State::superseded});
     }
   }
-  if (!request.added_draining_peers.empty()) co_await set_intent(transport, std::move(holders), std::move(request));
+  co_await store_drains(transport, nodes, std::move(changes));
 }
 
 Task<Status> remove_draining_peers(Transport& transport, NodeTable nodes, std::set<std::string> node_names) {
-  SetIntentRequest request;
-  std::vector<NodeEntry> holders;
-  const auto is_removed = [&](const std::string& name) {
-    return node_names.contains(name) || !is_unresponsive(nodes, name);
-  };
-  for (const NodeView& node : nodes) {
-    if (!node.status || std::ranges::none_of(node.status->intent.draining_peers, is_removed)) continue;
-    holders.push_back(node.entry);
-    std::ranges::copy_if(node.status->intent.draining_peers, std::back_inserter(request.removed_draining_peers),
-                         is_removed);
+  const PeerDrains drains = list_latest_drains(nodes);
+  const std::set<std::string> requested_names = list_draining_peers(nodes);
+  std::vector<PeerDrain> changes;
+  for (const std::string& name : node_names) {
+    const Result<NodeStatus> status = nodes.get_status(name);
+    if (!status || status->intent.is_draining || requested_names.contains(name))
+      changes.push_back({name, choose_version(drains, name), State::cancelled});
   }
-  co_return require_answers(co_await set_intent(transport, std::move(holders), std::move(request)));
+  co_return co_await store_drains(transport, nodes, std::move(changes));
+}
+
+Task<> reconcile_draining_peers(Transport& transport, NodeTable nodes) {
+  const PeerDrains drains = list_latest_drains(nodes);
+  std::vector<PeerDrain> changes = list_missed_ends(nodes, drains);
+  for (const auto& [name, drain] : drains) {
+    if (drain.state != State::requested) continue;
+    if (is_in_effect(drain, nodes)) {
+      const Result<NodeStatus> status = nodes.get_status(name);
+      if (!status) continue;
+      if (!status->intent.is_draining && !co_await transfer_drain(transport, nodes, drain)) continue;
+    }
+    changes.push_back({name, drain.version + 1, State::superseded});
+  }
+  co_await store_drains(transport, nodes, std::move(changes));
 }
 
 }  // namespace fhv

@@ -1,20 +1,27 @@
 #pragma once
 
 // Other nodes store the requested drain of an unresponsive one (NodeIntent::draining_peers), so that every orchestrator
-// knows of it. In each function, `nodes` is a recent query of the whole fleet.
+// knows of it. They also store its end, which overrides a holder that has missed it. In each function, `nodes` is a
+// recent query of the whole fleet.
 
 #include "fleet/view.h"
 
 namespace fhv {
 
-// Returns the unresponsive nodes whose drain some node stores.
+// Returns the nodes whose drain other nodes store: the unresponsive ones, and those that have only just returned.
 std::set<std::string> list_draining_peers(const NodeTable& nodes);
+// True if the drain of `node_name` was cancelled after the last add_draining_peers for it.
+bool is_peer_drain_cancelled(const NodeTable& nodes, const std::string& node_name);
 
 // Stores the drain of those of `node_names` that are unresponsive, on up to three nodes that are not being drained.
-Task<> add_draining_peers(Transport& transport, const NodeTable& nodes, std::set<std::string> node_names);
+Task<> add_draining_peers(Transport& transport, const NodeTable& nodes, std::set<std::string> node_names,
+                          std::optional<std::uint64_t> rate_limit = {}, bool keeps_racks_apart = false);
 
-// Removes the stored drains of `node_names`, and of the nodes that answer again or have left the inventory. Fails with
-// `unreachable` if a node does not confirm that.
-Task<Status> remove_draining_peers(Transport& transport, NodeTable nodes, std::set<std::string> node_names = {});
+// Stores a cancellation for those of `node_names` that may be draining. Fails with `unreachable` if no holder confirms.
+Task<Status> remove_draining_peers(Transport& transport, NodeTable nodes, std::set<std::string> node_names);
+
+// Stores the intent on each drained node that answers again, and then ends its stored drain. Also ends those of nodes
+// that have a new disk or have left the inventory, and updates the holders that have missed an end.
+Task<> reconcile_draining_peers(Transport& transport, NodeTable nodes);
 
 }  // namespace fhv

@@ -82,12 +82,7 @@ class DrainIntent {
  public:
   DrainIntent(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
               bool keeps_racks_apart)
-      : transport_(transport),
-        nodes_(std::move(nodes)),
-        request_{.is_cordoned = true,
-                 .is_draining = true,
-                 .drain_rate_limit = rate_limit,
-                 .keeps_racks_apart = keeps_racks_apart} {}
+      : transport_(transport), nodes_(std::move(nodes)), request_(make_drain_request(rate_limit, keeps_racks_apart)) {}
 
   Task<> store_intent(Reconciler& reconciler, std::vector<NodeEntry> nodes) {
     const NodeTable replies = co_await set_intent(transport_, std::move(nodes), request_);
@@ -97,15 +92,8 @@ class DrainIntent {
     reconciler.update_intents(replies);
   }
 
-  // Fails with `busy` if a node answered the scan `nodes` without the intent, since it can have gained a role
-  // afterwards.
-  Status check_cordons(const NodeTable& nodes) const {
-    for (const NodeEntry& entry : nodes_) {
-      if (const Result<NodeStatus> status = nodes.get_status(entry.name); status && !status->intent.is_draining)
-        return make_error(ErrorCode::busy, "node {} has not stored its cordon: repair or stop it", entry.name);
-    }
-    return {};
-  }
+  // Call it once the view is newer than add_draining_peers, which overrides the cancellations of earlier drains.
+  void follow_peers() { follows_peers_ = true; }
 
   // Also stores the intent on nodes that were unresponsive at first, and then requests a scan.
   Task<Status> check_intent(Reconciler& reconciler) {
@@ -115,11 +103,11 @@ class DrainIntent {
       // A request that has timed out can still take effect. Scans skip a node whose disk hangs, but probes do not.
       const NodeStatus* last_status = reconciler.find_last_status(entry.name);
       if (last_status != nullptr && last_status->intent.is_draining) confirmed_ids_.insert(last_status->node.id);
-      if (!status || status->intent.is_draining) continue;
-      if (confirmed_ids_.contains(status->node.id)) {
-        co_return make_error(ErrorCode::io_error, "the drain of node '{}' was cancelled", entry.name);
-      }
-      returned_nodes.push_back(entry);
+      if (status && status->intent.is_draining) continue;
+      const bool is_cancelled = (status && confirmed_ids_.contains(status->node.id)) ||
+                                (follows_peers_ && is_peer_drain_cancelled(reconciler.get_view().nodes, entry.name));
+      if (is_cancelled) co_return make_error(ErrorCode::io_error, "the drain of node '{}' was cancelled", entry.name);
+      if (status) returned_nodes.push_back(entry);
     }
     if (returned_nodes.empty()) co_return Status();
     co_await store_intent(reconciler, std::move(returned_nodes));
@@ -132,6 +120,7 @@ class DrainIntent {
   std::vector<NodeEntry> nodes_;
   SetIntentRequest request_;
   std::set<NodeId> confirmed_ids_;
+  bool follows_peers_ = false;
 };
 
 Plan preview_plan(const FleetView& view, std::set<std::string> draining_nodes,
@@ -230,7 +219,10 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
   }
   DrainIntent intent(transport, nodes, rate_limit, admission.keeps_racks_apart);
   co_await intent.store_intent(reconciler, nodes);
-  if (stores_on_peers) co_await add_draining_peers(transport, reconciler.get_view().nodes, get_node_names(nodes));
+  if (stores_on_peers) {
+    co_await add_draining_peers(transport, reconciler.get_view().nodes, get_node_names(nodes), rate_limit,
+                                admission.keeps_racks_apart);
+  }
   ProgressTracker tracker(std::move(observer));
   std::set<VolumeId> tracked;
   RedirectBudget redirect_budget;
@@ -238,7 +230,8 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
   Instant pending_time = get_time();
   // The first pass uses the view from before the cordon, which is no evidence that the nodes are empty.
   for (bool is_full_scan = false;; is_full_scan = co_await reconciler.update_view()) {
-    const Status cordon_check = intent.check_cordons(reconciler.get_view().nodes);
+    if (stores_on_peers && is_full_scan) intent.follow_peers();
+    const Status cordon_check = check_drain_intents(reconciler.get_view().nodes, get_node_names(nodes));
     if (Status status = co_await intent.check_intent(reconciler); !status) co_return status;
     const Plan& plan = reconciler.update_plan([&](Planner& planner) {
       if (admission.keeps_racks_apart) planner.keep_racks_apart();

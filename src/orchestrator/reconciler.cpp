@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "fleet/feature_level.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/record_audit.h"
 #include "fleet/scan.h"
@@ -229,7 +230,8 @@ Task<> Reconciler::run_scan() {
       audit_retry_time_ = get_time() + std::min(start_time - node_return_time_, kMaxAuditBackoff);
     }
     if (!is_updating_name_index_) actions_.spawn(maintain_name_index());
-    std::ignore = start_task(actions_, remove_draining_peers(transport_, view_.nodes));
+    actions_.spawn(record_node_level(transport_, view_.nodes));
+    actions_.spawn(reconcile_draining_peers(transport_, view_.nodes));
     actions_.spawn(send_record_audit(transport_, std::move(audit)));
     actions_.spawn(correct_volumes(transport_, list_uncorrected_names(view_, get_unix_milliseconds()), "orchestrator"));
   }

@@ -30,9 +30,9 @@ struct SetIntentRequest {
   FeatureLevel enabled_feature_level = FeatureLevel::base;  // Never lowers the stored one.
   std::vector<NodeId> excluded_nodes;
   std::vector<std::string> receiver_names;  // Unless empty, any other node refuses with `wrong_node`.
-  std::vector<std::string> added_draining_peers;
-  std::vector<std::string> removed_draining_peers;
-  bool may_retired_nodes_run = false;  // The operator has not asserted that `retired_nodes` are powered off.
+  std::vector<PeerDrain> draining_peers;    // Each replaces a lower version.
+  bool may_retired_nodes_run = false;       // The operator has not asserted that `retired_nodes` are powered off.
+  FeatureLevel common_node_level = FeatureLevel::base;  // Never lowers the stored one.
 };
 
 // Selects the records with the lowest ids from `first_volume` on.

@@ -62,6 +62,22 @@ struct VolumeStatus {
   std::string proposed_witness_name;  // Reported by the owner, while its operation may give that node the role.
 };
 
+// What other nodes store about the drain of a node that could not store its own intent.
+struct PeerDrain {
+  enum class State : std::uint8_t {
+    requested,
+    cancelled,
+    superseded,  // By the intent of the node that has the name now.
+  };
+
+  std::string node_name;
+  std::uint64_t version = 0;  // The highest one for a name is valid, whichever node stores it.
+  State state = State::requested;
+  std::vector<NodeId> node_ids;  // Those known under the name at the request. If empty, it applies to any.
+  std::optional<std::uint64_t> rate_limit;
+  bool keeps_racks_apart = false;
+};
+
 // Operator intent, stored on the node that it concerns.
 struct NodeIntent {
   bool is_cordoned = false;        // Accepts no new claim, seed or witness role.
@@ -78,9 +94,11 @@ struct NodeIntent {
   // Retired while further nodes were unresponsive, which may hold a later generation. A catch-up does not wait for
   // these, but no member continues alone (R21).
   std::vector<NodeId> excluded_nodes;
-  std::vector<std::string> draining_peers;  // Unresponsive nodes, which cannot store their own `is_draining`.
+  std::vector<PeerDrain> draining_peers;  // At most one per name, the most recently changed last.
   // Those of `retired_nodes` that the operator has not asserted to be powered off. No copy continues without two (R21).
   std::vector<NodeId> possibly_running_nodes;
+  // Every node of the fleet was seen with this level. Unlike `enabled_feature_level`, it excludes no program.
+  FeatureLevel common_node_level = FeatureLevel::base;
 };
 
 // The copies on one node whose other copies are in `rack`.

@@ -251,7 +251,7 @@ def test_change_that_reaches_only_some_nodes_is_no_refusal(create_cluster):
     assert api.call("get", "/nodes")["nodes"][0]["state"] == "active"
 
 
-def test_drain_of_a_dead_node_outlasts_its_orchestrator_until_the_node_returns(create_cluster):
+def test_drain_of_a_dead_node_outlasts_its_orchestrator_and_the_return_of_the_node(create_cluster):
     cluster = create_cluster(5, orchestrator=True)
     cluster.create_volume("disk", size="1M", owner="n0", mirror="n1")
     api = DescribedApi(cluster)
@@ -266,5 +266,9 @@ def test_drain_of_a_dead_node_outlasts_its_orchestrator_until_the_node_returns(c
     assert api.call("get", DRAIN, **target)["state"] == "blocked"
     cluster.start("n1")
     cluster.start("n0")
-    cluster.wait_until_healthy("disk")
+    api.wait_for_drain("drained", **target)
+    volume = cluster.wait_until_healthy("disk")
+    assert "n0" not in (volume["owner"], volume["mirror"], volume["witness"])
+    assert api.call("get", "/nodes")["nodes"][0]["state"] != "active"
+    api.call("delete", DRAIN, **target)
     assert api.call("get", DRAIN, **target)["state"] == "none"

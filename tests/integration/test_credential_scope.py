@@ -59,3 +59,18 @@ def test_revocation_of_a_misspelled_name_fails(cluster):
     assert "check its spelling" in cluster.run("credential", "revoke", "alicia", expected_status=1).stderr
     cluster.run("credential", "revoke", "alice")
     cluster.run("credential", "revoke", "alicia", "--force")
+
+
+def test_credential_is_not_bound_to_the_outdated_record_of_a_deleted_volume(create_cluster):
+    cluster = create_cluster(6, racks=6)
+    cluster.create_volume("disk", owner="n1", mirror="n0")
+    cluster.kill("n0")
+    cluster.run("drain", "--node", "n0")
+    cluster.run("volume", "delete", "disk", "--force")
+    cluster.create_volume("disk")
+    command = ("credential", "create", "host", "--volume", "disk", "--output", cluster.root / "tenant")
+    cluster.run(*command)
+    for index in range(1, 6):
+        cluster.kill(f"n{index}")
+    cluster.start("n0")
+    assert "may belong to a later volume" in cluster.run(*command, expected_status=1).stderr

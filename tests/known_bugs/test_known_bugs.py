@@ -19,7 +19,7 @@ TIMEOUT_SECONDS = 840
 # The other scripts take over 30 s, need a guest or an earlier release, or depend on timing.
 DEFAULT_SCRIPTS = (DIRECTORY / "default_scripts.txt").read_text().split()
 RELEASE_0_3_COMMIT = "53698ab"
-RELEASE_0_3_SCRIPTS = ("previous_node_refuses_bound_credential",)
+RELEASE_0_3_SCRIPTS = ()
 
 
 class KnownBug(Exception):
