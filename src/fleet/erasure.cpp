@@ -127,23 +127,29 @@ Status check_answering_node(const FleetView& view, const NodeStatus& status) {
   return {};
 }
 
+// A node that is cordoned and has no role in one status gains none.
+Task<Status> check_through_peer(Transport& transport, const NodeTable& nodes, ReachedNode reached) {
+  const Result<NodeStatus> status = co_await relay_intent(transport, nodes, reached, SetIntentRequest());
+  if (status && status->intent.is_cordoned && count_roles(*status) == 0 && status->incoming_move_count == 0)
+    co_return Status();
+  co_return make_error(status ? ErrorCode::busy : ErrorCode::unreachable,
+                       "node {} does not answer this process, but is running, and node {} reaches it: repair the "
+                       "network or its address in this cluster.toml, or stop it",
+                       reached.node.name, reached.peer_name);
+}
+
 // A node that has missed the scan but is running gains new roles, unless it is cordoned.
 Task<Status> check_missing_nodes(Transport& transport, const NodeTable& nodes, std::vector<std::string> missing_names) {
-  std::set<std::string> checked_names;
   for (const ReachedNode& reached : co_await probe_through_peers(transport, nodes, std::move(missing_names))) {
     const std::string& name = reached.node.name;
-    if (!checked_names.insert(name).second) continue;
     // Scans skip a node whose disk hangs, or that has only just returned. Both answer probes.
     const Result<ProbeReply> reply = co_await transport.call(name, ProbeRequest{}, {.timeout = 2s});
     if (!reply || reply->node.id != reached.node.id) {
-      co_return make_error(ErrorCode::unreachable,
-                           "node {} does not answer this process, but is running, and node {} reaches it: repair the "
-                           "network or its address in this cluster.toml, or stop it",
-                           name, reached.peer_name);
-    }
-    if (!reply->is_cordoned)
+      FHV_TRY(co_return, co_await check_through_peer(transport, nodes, reached));
+    } else if (!reply->is_cordoned) {
       co_return make_error(ErrorCode::busy, "node {} did not list its records, and is not cordoned: drain or stop it",
                            name);
+    }
   }
   co_return Status();
 }

@@ -25,7 +25,8 @@ Task<Status> check_coverage(Transport& transport, std::vector<NodeEntry> entries
 // Succeeds if the fleet loses nothing by the erasure of `node_names`, even together with every draining node. A retired
 // node counts as erased already. It changes nothing. Fails with:
 // - `wrong_state` if a volume depends on the nodes;
-// - `unreachable` if they do not answer, and may hold something that a volume needs or are reached by a peer;
+// - `unreachable` if they may hold something that a volume needs, and do not answer;
+// - `unreachable` or `busy` if only a peer reaches one, and does not find it cordoned and without a role;
 // - `busy` if they have an incoming move, an unreleased copy of a damaged volume, or a deletion record or a part of the
 //   name index that the other nodes need.
 Task<Status> check_erasable(Transport& transport, const FleetView& view, std::set<std::string> node_names);

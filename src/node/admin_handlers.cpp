@@ -21,6 +21,7 @@ namespace {
 
 constexpr Duration kAuthorityTimeout = 1s;
 constexpr Duration kClaimResolutionTimeout = 20s;
+constexpr Duration kRelayedIntentTimeout = 3s;
 constexpr std::ptrdiff_t kMaxEndedPeerDrainCount = 64;  // They are part of every status.
 
 Task<Result<NodeStatus>> handle_get_node(HandlerContext& context, GetNodeRequest) {
@@ -40,6 +41,8 @@ void merge_peer_drain(std::vector<PeerDrain>& drains, PeerDrain drain) {
 
 Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentRequest request) {
   NodeContext& node = context.node;
+  if (const std::string name = std::exchange(request.relayed_name, {}); !name.empty())
+    co_return co_await node.transport.call(name, request, {.timeout = kRelayedIntentTimeout});
   if (!request.receiver_names.empty() && std::ranges::count(request.receiver_names, node.self.name) == 0)
     co_return make_error(ErrorCode::wrong_node, "its address belongs to node {:?}", node.self.name);
   NodeIntent& intent = node.intent;

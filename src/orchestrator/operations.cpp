@@ -7,6 +7,7 @@
 #include "fleet/erasure.h"
 #include "fleet/feature_level.h"
 #include "fleet/intent.h"
+#include "fleet/reachability.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "io/partial_effect.h"
@@ -90,6 +91,18 @@ class DrainIntent {
       if (node.status) confirmed_ids_.insert(node.status->node.id);
     }
     reconciler.update_intents(replies);
+  }
+
+  // Stores the intent, once, on each node that is unresponsive in `nodes` but that a peer reaches.
+  Task<> store_through_peers(const NodeTable& nodes) {
+    std::vector<std::string> names;
+    for (const NodeEntry& entry : nodes_) {
+      if (!nodes.get_status(entry.name)) names.push_back(entry.name);
+    }
+    for (const ReachedNode& reached : co_await probe_through_peers(transport_, nodes, std::move(names))) {
+      if (confirmed_ids_.contains(reached.node.id)) continue;
+      if (co_await relay_intent(transport_, nodes, reached, request_)) confirmed_ids_.insert(reached.node.id);
+    }
   }
 
   // Call it once the view is newer than add_draining_peers, which overrides the cancellations of earlier drains.
@@ -252,6 +265,7 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
       if (status || status.error().code != ErrorCode::busy) co_return status;
       if (get_time() > pending_time + kErasureTimeout)
         co_return make_partial_failure(status.error(), "the drain is blocked, and stays in effect");
+      co_await intent.store_through_peers(reconciler.get_view().nodes);
       co_await sleep_for(std::clamp<Duration>(get_time() - pending_time, 50ms, 2s));
     }
     if (plan.pending.empty()) reconciler.request_scan();

@@ -33,6 +33,8 @@ struct SetIntentRequest {
   std::vector<PeerDrain> draining_peers;    // Each replaces a lower version.
   bool may_retired_nodes_run = false;       // The operator has not asserted that `retired_nodes` are powered off.
   FeatureLevel common_node_level = FeatureLevel::base;  // Never lowers the stored one.
+  // Unless empty, the receiver only forwards the request to this node. One before version 0.4.0 would apply it itself.
+  std::string relayed_name;
 };
 
 // Selects the records with the lowest ids from `first_volume` on.

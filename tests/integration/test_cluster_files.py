@@ -28,17 +28,15 @@ def set_stale_address(cluster, workstation, name):
     cluster.run("cluster", "update-node", name, "--address", f"127.0.0.1:{reserve_port()}", "--cluster", workstation)
 
 
-def test_drain_fails_for_running_nodes_with_stale_addresses(create_cluster):
+def test_drain_cordons_running_nodes_with_stale_addresses(create_cluster):
     cluster = create_cluster(6, racks=6)
     cluster.create_volume("disk", owner="n0", mirror="n1")
     workstation = create_workstation(cluster)
     for name in ("n4", "n5"):
         set_stale_address(cluster, workstation, name)
-    drain = ("drain", "--node", "n4", "--node", "n5", "--cluster", workstation)
-    assert "is running" in cluster.run(*drain, expected_status=1).stderr
-    for name in ("n4", "n5"):
-        cluster.kill(name)
-    cluster.run(*drain)
+    cluster.run("drain", "--node", "n4", "--node", "n5", "--cluster", workstation)
+    nodes = cluster.run_json("node", "list")["nodes"]
+    assert [node["name"] for node in nodes if node["state"] != "active"] == ["n4", "n5"]
 
 
 def test_rotation_fails_for_a_running_node_with_a_stale_address(cluster):

@@ -288,12 +288,14 @@ TEST_F(Erasure, NodesAreNotDrainedWhileTheyAreAMajorityOfTheRegistrars) {
   EXPECT_EQ(get_drain_state(nodes), DrainState::drained);
 }
 
-TEST_F(Erasure, DrainFailsWhileOnlyPeersReachItsNodes) {
+TEST_F(Erasure, DrainCordonsNodesThatOnlyPeersReach) {
   const std::vector<Member> drained = {list_other_nodes()[0], list_other_nodes()[1]};
   for (const Member& node : drained) cluster->network.block_link("operator", node.name);
-  EXPECT_CONTAINS(run_drain(drained), "does not answer this process, but is running");
-  stop_nodes(drained);
+  EXPECT_NE(get_drain_state(drained), DrainState::drained);
   EXPECT_EQ(run_drain(drained), "");
+  EXPECT_EQ(get_drain_state(drained), DrainState::drained);
+  const auto observer = cluster->create_caller("observer");
+  for (const Member& node : drained) EXPECT_TRUE(observer->call_node(node.name, GetNodeRequest{})->intent.is_cordoned);
 }
 
 TEST_F(Erasure, DrainFailsWhileANodeAnswersScansWithoutItsCordon) {
