@@ -2,7 +2,8 @@
 
 **Status:** open. No appended byte is zeroed any more, but a store can still be lost: a call is delayed in the kernel before it
 has applied its reply's size and dropped the pages beyond it, the file grows, and a program stores beyond the first size. The
-kernel drops that dirty page without a request. That remains for mounts without a probe. By reading, it also remains for a
+kernel drops that dirty page without a request. That remains for a setattr or an unidentified call on mounts without a probe.
+By reading, it also remains for a
 program that stores without first learning the size by `stat` or under a lock, for an unidentified `stat` beside a setattr without
 a size, and for a getattr that passes a growth on and is preempted before it drops pages.
 
@@ -27,6 +28,9 @@ read at a larger size meanwhile.
   After the mount's own truncation, a stat or a lock that finds a growth waits until the kernel applies replies again.
 - After any setattr, an identified stat or a lock that finds a growth waits until a probe has taken the inode's lock. Another
   getattr may belong to the holder of that lock, and so cannot wait.
+- Without a probe, a stat or a lock that finds a growth waits until the identified thread that applied another client's truncation
+  is seen idle. After 10 s, the next `msync` fails with `EIO`, also if that thread was only busy in user mode
+  (`test_mount_that_cannot_probe_fails_msync_unless_a_truncating_call_has_ended`).
 - In a conflict, a zero never replaces a byte that another client has changed.
 
 **Failed attempts:** The raise before page reads alone still zeroed records. So did a list of the last second's replies: it

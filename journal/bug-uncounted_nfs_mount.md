@@ -10,11 +10,13 @@ The client must have changed nothing since.
 
 **Cause:** MNT and UMNT are the only evidence of an idle NFSv3 mount, and the server cannot call its client.
 
-**Fix:** None. A client that is idle after its UMNT sends the same bytes as one that has unmounted.
+**Fix:** Partial. A tree whose root an owner before 0.4 has stored lacks `are_mounts_counted`, and is deleted only with `--force`.
+That does not cover an earlier gateway's mount of a later tree. No fix exists for the failed `umount`. A client that is idle after its UMNT sends the same bytes as one that has unmounted.
 
 **Failed attempts:** A change counts its address again. Counting reads too was rejected unbuilt. UMNT precedes the system call, whose own
 calls would leave a count after an ordinary unmount.
 
-**Cost:** None.
+**Cost:** Deleting a tree of an earlier release needs `--force`.
 
-**Test:** `uncounted_nfs_mount.py` in `tests/known_bugs`.
+**Test:** `test_tree_with_uncounted_nfs_mounts_is_deleted_only_by_force` in `tests/compatibility/test_stored_clusters.py`.
+For the remainder, `uncounted_nfs_mount.py` in `tests/known_bugs`.

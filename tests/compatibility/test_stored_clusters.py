@@ -105,6 +105,13 @@ def test_tree_keeps_its_export_rules_and_nfs_handles(cluster, manifest):
     assert client.call(LOOKUP, bytes.fromhex(manifest["nfs_handle"]), b"inline")[0] == OK
 
 
+def test_tree_with_uncounted_nfs_mounts_is_deleted_only_by_force(cluster):
+    for name in list_snapshot_names(cluster, "tree"):
+        cluster.run("snapshot", "delete", "--force", f"tree@{name}")
+    assert "counted no NFS mounts" in cluster.run("volume", "delete", "tree", expected_status=3).stderr
+    cluster.run("volume", "delete", "tree", "--force")
+
+
 def test_bucket_opens_with_the_stored_access_keys(cluster, manifest):
     endpoint = S3Endpoint(cluster, "--retry-timeout", "30s")
     clients = {name: endpoint.create_client(key) for name, key in manifest["keys"].items()}

@@ -16,8 +16,8 @@ import pytest
 from harness.asynchronous_io import write_with_io_submit, write_with_io_uring
 from harness.environment import wait_until
 from harness.files import create_tree, switch_user
-from harness.mounts import (get_cached_mode_and_size, needs_shared_mappings, needs_system_call_numbers, open_on_mounts,
-                            repeat_in_threads)
+from harness.mounts import (flush_with_conflict, get_cached_mode_and_size, needs_shared_mappings,
+                            needs_system_call_numbers, open_on_mounts, repeat_in_threads)
 
 pytestmark = pytest.mark.root
 
@@ -103,8 +103,9 @@ def test_possible_append_after_a_truncation_is_refused_once(mounts, write_data, 
         assert os.pread(other, 100, 0) == expected
 
 
-@needs_system_call_numbers
-def test_mount_that_cannot_probe_accepts_a_write_at_the_size_before_a_truncation(shared_cluster):
+@pytest.fixture
+def restricted_mounts(shared_cluster):
+    """Two mounts of one tree, of which the first cannot run a probe."""
     name = create_tree(shared_cluster)
     (path := shared_cluster.root / f"mount-restricted-{name}").mkdir()
     command = ["setpriv", "--bounding-set", "-dac_read_search", shared_cluster.binary, "mount", name, path]
@@ -112,15 +113,47 @@ def test_mount_that_cannot_probe_accepts_a_write_at_the_size_before_a_truncation
                           process_group=shared_cluster.cleanup_process.pid) as process:
         try:
             wait_until(path.is_mount, f"the mount of {name}")
-            with open_on_mounts([path, shared_cluster.mount(name)], b"first") as (writer, other):
-                os.ftruncate(other, 1)
-                assert write_with_io_submit(writer, b"new", 5) == 3
-                os.ftruncate(other, 2)
-                os.fchmod(other, 0o604)
-                assert os.lseek(writer, 0, os.SEEK_END) == 2
-                assert get_cached_mode_and_size(writer) == (0o604, 2)
+            yield [path, shared_cluster.mount(name)]
         finally:
             process.terminate()
+
+
+@needs_system_call_numbers
+def test_mount_that_cannot_probe_accepts_a_write_at_the_size_before_a_truncation(restricted_mounts):
+    with open_on_mounts(restricted_mounts, b"first") as (writer, other):
+        os.ftruncate(other, 1)
+        assert write_with_io_submit(writer, b"new", 5) == 3
+        os.ftruncate(other, 2)
+        os.fchmod(other, 0o604)
+        assert os.lseek(writer, 0, os.SEEK_END) == 2
+        assert get_cached_mode_and_size(writer) == (0o604, 2)
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("is_busy, uses_lock", [(False, False), (True, False), (True, True)],
+                         ids=["idle-fstat", "busy-fstat", "busy-flock"])
+def test_mount_that_cannot_probe_fails_msync_unless_a_truncating_call_has_ended(restricted_mounts, is_busy, uses_lock):
+    """To the mount, a process that spins after its fstat looks like one that is preempted within it."""
+    size = 2 * mmap.PAGESIZE
+    with open_on_mounts(restricted_mounts, bytes(size)) as (mapper, other), mmap.mmap(mapper, size) as mapping:
+        assert not any(mapping[:])
+        os.ftruncate(other, 1)
+        has_returned = mmap.mmap(-1, 1)
+
+        def apply_truncation():
+            os.fstat(mapper)
+            has_returned[0] = 1
+            while is_busy:
+                pass
+            signal.pause()
+
+        with repeat_in_processes(apply_truncation):
+            wait_until(lambda: has_returned[0], "the fstat to return")
+            os.ftruncate(other, size)
+            fcntl.flock(mapper, fcntl.LOCK_EX) if uses_lock else os.fstat(mapper)
+            mapping[-1:] = b"s"
+            flush_with_conflict(mapping, mapper) if is_busy else mapping.flush()
+        assert os.pread(other, 1, size - 1) == b"s"
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["SIGTERM", "SIGKILL"])

@@ -108,6 +108,7 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
       if (call.is_stat() || call.number == SYS_fstat) co_await wait_for_setattr(mount, current.attributes);
     }
   }
+  if (mount.may_have_stores(inode)) co_await wait_for_truncating_callers(mount, current.attributes);
   if (current.attributes.link_count > 0) mount.session.record_reply(request.get_thread(), epoch, current);
   reply_attributes(request, current.attributes);
 }

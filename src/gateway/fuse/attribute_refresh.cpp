@@ -1,10 +1,15 @@
 #include "gateway/fuse/attribute_refresh.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "gateway/fuse/size_refresh.h"
 
 namespace fhv::file {
 namespace {
+
+constexpr Duration kTruncatingCallerTimeout = 10s;
+constexpr Duration kTruncatingCallerPollInterval = 1ms;
 
 // Returns the inode whose probe has sent `request`, or 0.
 InodeNumber find_probed_inode(const FuseRequest& request) {
@@ -95,6 +100,31 @@ bool may_overtake_setattr(const MountState& mount, const Attributes& file) {
 Task<> wait_for_setattr(MountState& mount, Attributes file) {
   co_await wait_for_probe(mount, start_probe(mount, AttributeProbe::Action::take_inode_lock, file.inode));
   co_await raise_kernel_size(mount, file, CachedPages::invalidate);
+}
+
+Task<> wait_for_truncating_callers(MountState& mount, Attributes file) {
+  const auto list_truncations = [&] {
+    std::vector<PendingZeroing> zeroings = mount.kernel_sizes.list_zeroings(file.inode);
+    std::erase_if(zeroings, [&](const PendingZeroing& zeroing) {
+      return !zeroing.is_awaited || zeroing.offsets.last >= file.size ||
+             !mount.call_inspector.can_identify(zeroing.thread);
+    });
+    return zeroings;
+  };
+  const Instant deadline = get_time() + kTruncatingCallerTimeout;
+  while (mount.may_have_stores(file.inode) && !list_truncations().empty()) {
+    if (get_time() >= deadline) {
+      log_message(LogLevel::error,
+                  "failing the next msync of inode {}: thread {} may still be dropping its pages after a truncation; "
+                  "repeat the stores, and run the mount with CAP_DAC_READ_SEARCH",
+                  file.inode, list_truncations().front().thread);
+      mount.page_snapshots.record_dropped_stores(file.inode);
+      mount.kernel_sizes.stop_awaiting_zeroings(file.inode);
+      co_return;
+    }
+    co_await remove_finished_zeroings(mount, file.inode, file.size);
+    co_await sleep_for(kTruncatingCallerPollInterval);
+  }
 }
 
 bool is_probe_request(const FuseRequest& request) { return find_probed_inode(request) != 0; }

@@ -36,6 +36,11 @@ bool may_overtake_setattr(const MountState& mount, const Attributes& file);
 // raise_kernel_size, so that no later setattr has a smaller size. The request must not hold the inode's lock.
 Task<> wait_for_setattr(MountState& mount, Attributes file);
 
+// Where no probe can run, a caller's own thread applies a truncation. Yields once no such thread can drop a page of the
+// mapped `file`. If that is unconfirmed after a timeout, the file's next msync fails instead. Call it after
+// raise_kernel_size, which cancels the replies that the kernel has yet to apply.
+Task<> wait_for_truncating_callers(MountState& mount, Attributes file);
+
 bool is_probe_request(const FuseRequest& request);
 // For a getattr of a probe, whose `inode` can also be the root directory.
 Task<> answer_probe(FuseRequest request, InodeNumber inode);

@@ -203,8 +203,7 @@ Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uin
 
 // The kernel sends it only after an earlier fsync or msync of the handle has reported every failed writeback.
 Task<> sync_file(FuseRequest request, InodeNumber inode, int, fuse_file_info file) {
-  request.mount.page_snapshots.clear_writeback_error(inode, file.fh);
-  co_return request.reply_status(0);
+  co_return request.reply_status(request.mount.page_snapshots.clear_writeback_error(inode, file.fh));
 }
 
 Task<> seek_file(FuseRequest request, InodeNumber inode, std::uint64_t offset, int whence, fuse_file_info) {

@@ -125,6 +125,7 @@ Task<> acquire_lock(FuseRequest request, LockOwner owner, std::uint64_t handle, 
   if (conflict && !*conflict && lock.type != Lock::Type::unlocked) {
     const std::optional<Attributes> file = co_await drop_outdated_pages(request.mount, owner.inode);
     if (file && may_overtake_setattr(request.mount, *file)) co_await wait_for_setattr(request.mount, *file);
+    if (file) co_await wait_for_truncating_callers(request.mount, *file);
   }
   request.reply_status(!conflict ? conflict.error() : *conflict ? EAGAIN : 0);
 }

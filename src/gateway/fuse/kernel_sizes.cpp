@@ -239,7 +239,7 @@ void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread) 
   std::erase_if(zeroings, [&](const PendingZeroing& zeroing) {
     return zeroing.thread == thread && zeroing.offsets == offsets && !zeroing.holds_inode_lock;
   });
-  zeroings.push_back({.thread = thread, .offsets = offsets, .id = ++last_zeroing_id_});
+  zeroings.push_back({.thread = thread, .offsets = offsets, .id = ++last_zeroing_id_, .is_awaited = has_shrunk(file)});
   if (zeroings.size() <= kMaxZeroingCount) return;
   const auto oldest = std::ranges::find_if_not(zeroings, &PendingZeroing::holds_inode_lock);
   const auto next = std::ranges::find_if_not(oldest + 1, zeroings.end(), &PendingZeroing::holds_inode_lock);
@@ -290,6 +290,10 @@ std::vector<PendingZeroing> KernelSizes::list_zeroings(InodeNumber inode) const 
 
 void KernelSizes::remove_zeroing(InodeNumber inode, std::uint64_t id) {
   std::erase_if(files_.at(inode).zeroings, [id](const PendingZeroing& zeroing) { return zeroing.id == id; });
+}
+
+void KernelSizes::stop_awaiting_zeroings(InodeNumber inode) {
+  for (PendingZeroing& zeroing : files_.at(inode).zeroings) zeroing.is_awaited = false;
 }
 
 void KernelSizes::record_page_read(InodeNumber inode) {

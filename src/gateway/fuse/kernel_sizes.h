@@ -22,6 +22,7 @@ struct PendingZeroing {
   OffsetRange offsets;
   bool holds_inode_lock = false;
   std::uint64_t id = 0;
+  bool is_awaited = false;  // The reply passes on another client's truncation, so a growth must wait for it.
 };
 
 // Tracks the values that the kernel's copy of each regular file's size can have. It cannot be known exactly, since the
@@ -97,6 +98,7 @@ class KernelSizes {
   void confirm_truncation(const Attributes& file);
   std::vector<PendingZeroing> list_zeroings(InodeNumber inode) const;
   void remove_zeroing(InodeNumber inode, std::uint64_t id);
+  void stop_awaiting_zeroings(InodeNumber inode);
 
   void record_page_read(InodeNumber inode);
   bool may_have_cached_pages(InodeNumber inode) const;

@@ -57,8 +57,18 @@ int PageSnapshots::get_writeback_error(InodeNumber inode, std::uint64_t handle) 
   return file != files_.end() && file->second.handles.contains(handle) ? file->second.handles.at(handle) : 0;
 }
 
-void PageSnapshots::clear_writeback_error(InodeNumber inode, std::uint64_t handle) {
-  if (get_writeback_error(inode, handle) != 0) files_.at(inode).handles.at(handle) = 0;
+void PageSnapshots::record_dropped_stores(InodeNumber inode) {
+  if (!may_be_mapped(inode)) return;
+  record_writeback_error(inode, EIO);
+  File& file = files_.at(inode);
+  for (const auto& [handle, error] : file.handles) file.handles_with_dropped_stores.insert(handle);
+}
+
+int PageSnapshots::clear_writeback_error(InodeNumber inode, std::uint64_t handle) {
+  if (get_writeback_error(inode, handle) == 0) return 0;
+  File& file = files_.at(inode);
+  file.handles.at(handle) = 0;
+  return file.handles_with_dropped_stores.erase(handle) > 0 ? EIO : 0;
 }
 
 void PageSnapshots::record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply,

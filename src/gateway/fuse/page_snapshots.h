@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "base/bytes.h"
@@ -40,7 +41,10 @@ class PageSnapshots {
   // For close. The kernel keeps one such error for the whole file, which any process's read or write consumes.
   void record_writeback_error(InodeNumber inode, int error_number);
   int get_writeback_error(InodeNumber inode, std::uint64_t handle) const;
-  void clear_writeback_error(InodeNumber inode, std::uint64_t handle);
+  // Like a writeback error of EIO, for stores that the kernel may drop without knowing of an error.
+  void record_dropped_stores(InodeNumber inode);
+  // For fsync. Returns the error that the kernel has not reported itself, or 0.
+  int clear_writeback_error(InodeNumber inode, std::uint64_t handle);
 
   // Call it before the reply to a read of `length` bytes into the page cache, which starts at a page.
   void record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply,
@@ -63,6 +67,7 @@ class PageSnapshots {
   struct File {
     std::unordered_map<std::uint64_t, int> handles;  // With the writeback error of each, or 0.
     std::map<std::uint64_t, Page> pages;             // By offset.
+    std::set<std::uint64_t> handles_with_dropped_stores;
   };
 
   void set_content(Page& page, std::string_view content);

@@ -31,6 +31,26 @@ void add_address(Tree& tree, std::vector<NfsMounts> entries, const std::string& 
   tree.store_record(make_key(KeyType::nfs_mounts), entries);
 }
 
+template <typename Record>
+Result<std::optional<Record>> read_record(Store& store, VolumeId volume, const std::string& volume_name,
+                                          const std::string& key) {
+  FHV_TRY_VALUE(return, value, store.get_value(volume, key));
+  if (!value) return std::nullopt;
+  if (value->empty() || value->data()[0] != kFormatVersion)
+    return make_error(ErrorCode::unsupported, "record '{}' of file tree '{}' has an unknown format", key[0], volume_name);
+  return decode<Record>(value->view().substr(1));
+}
+
+// A tree without a record of its root has never held a file.
+Status check_mounts_counted(Store& store, VolumeId volume, const std::string& volume_name) {
+  FHV_TRY_VALUE(return, root, read_record<Inode>(store, volume, volume_name, make_key(KeyType::inode, kRootInode)));
+  if (!root || root->are_mounts_counted) return {};
+  return make_error(ErrorCode::busy,
+                    "file tree '{}' was written by a release before 0.4, which counted no NFS mounts; keep it while "
+                    "an NFS client may have it mounted",
+                    volume_name);
+}
+
 }  // namespace
 
 FileResult<EmptyReply> run_command(Tree& tree, const CountNfsMount& command) {
@@ -51,12 +71,9 @@ FileResult<EmptyReply> run_command(Tree& tree, const CountNfsMount& command) {
 void count_nfs_writer(Tree& tree) { add_address(tree, load_mounts(tree), tree.caller.export_address); }
 
 Status check_no_nfs_mounts(Store& store, VolumeId volume, const std::string& volume_name) {
-  FHV_TRY_VALUE(return, value, store.get_value(volume, make_key(KeyType::nfs_mounts)));
-  if (!value) return {};
-  if (value->empty() || value->data()[0] != kFormatVersion)
-    return make_error(ErrorCode::unsupported, "the NFS mounts of file tree '{}' have an unknown format", volume_name);
-  FHV_TRY_VALUE(return, entries, decode<std::vector<NfsMounts>>(value->view().substr(1)));
-  if (entries.empty()) return {};
+  FHV_TRY_VALUE(return, record, read_record<std::vector<NfsMounts>>(store, volume, volume_name, make_key(KeyType::nfs_mounts)));
+  if (!record || record->empty()) return check_mounts_counted(store, volume, volume_name);
+  const std::vector<NfsMounts>& entries = *record;
   const std::string& address = entries.front().address;
   return make_error(ErrorCode::busy, "file tree '{}' is mounted over NFS by {}{}; unmount it", volume_name,
                     address.size() == kExportAddressSize ? format_export_address(address) : "an unrecorded address",

@@ -23,7 +23,8 @@ Inode make_initial_root(const VolumeProperties& properties) {
                          .access_time = time,
                          .modify_time = time,
                          .change_time = time},
-          .parent = kRootInode};
+          .parent = kRootInode,
+          .are_mounts_counted = true};
 }
 
 }  // namespace

@@ -66,6 +66,8 @@ struct Inode {
   // Of a regular file: only the session `last_writer` has changed its data after `foreign_change_time`.
   SessionId last_writer = 0;
   Timestamp foreign_change_time = 0;
+  // Of the root: no owner before release 0.4, which counts no NFS mounts, has stored this record.
+  bool are_mounts_counted = false;
 };
 
 struct NameRecord {

@@ -1,7 +1,8 @@
 """FIL-8: a store through a shared mapping is lost if the file grows while a call still drops its truncated pages.
 
 A file is truncated and extended again. On the mapping's mount, a process of idle priority applies the truncation, and
-meanwhile another one learns the new size, stores to the last page and calls msync. The mount lacks CAP_DAC_READ_SEARCH.
+meanwhile another one learns the new size, stores to the last page and calls msync. The mount lacks CAP_DAC_READ_SEARCH,
+and its callers are outside its PID namespace.
 --control: the store follows the end of the first process.
 """
 
@@ -41,7 +42,8 @@ def apply_truncation(descriptor, other, cpu):
 def test_store(scratch_directory, is_control):
     cluster = Cluster(scratch_directory / "cluster")
     cluster.run_command("volume", "create", "tree", "--kind", "file")
-    mounts = [cluster.mount_tree("tree", prefix=WITHOUT_PROBE)[0] for _ in range(2)]
+    prefix = ["unshare", "--pid", "--fork", "--kill-child", *WITHOUT_PROBE]
+    mounts = [cluster.mount_tree("tree", prefix=prefix)[0] for _ in range(2)]
     cpu = max(os.sched_getaffinity(0))
     for name in map(str, range(ROUND_COUNT)):
         mapper, other = (os.open(mount / name, os.O_RDWR | os.O_CREAT) for mount in mounts)
