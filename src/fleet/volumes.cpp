@@ -490,10 +490,12 @@ Task<Result<VolumeStatus>> accept_volume_loss(Transport& transport, std::string 
   }
   Result<VolumeStatus> reply;
   for (auto shard = shards.rbegin(); shard != shards.rend() && reply; ++shard) {
-    const Configuration& configuration = (*shard)->configuration;
-    const VerbRequest request{
-        .target = get_owner_target(configuration), .verb = Verb::accept_loss, .initiator = initiator};
-    reply = co_await transport.call(configuration.owner.name, request, kVerbCall);
+    const LocatedVolume located_shard{located->view, (*shard)->configuration.volume};
+    const auto fill_request = [&initiator](VerbRequest& request) {
+      request.verb = Verb::accept_loss;
+      request.initiator = initiator;
+    };
+    reply = co_await send_owner_verb(transport, located_shard, fill_request);
     if (!reply && shard != shards.rbegin())
       co_return make_partial_failure(reply.error(), "only some shards have accepted the loss, so repeat the command");
   }

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 from pathlib import Path
 
 import nbd
@@ -60,6 +61,20 @@ def test_rolled_back_copies_serve_only_after_the_loss_is_accepted(cluster, gatew
     cluster.run("volume", "limit", "disk", "--iops", "10000")  # Tells the witness the committed sequence at once.
     roll_back_copies(cluster)
     assert_service_after_acceptance(cluster, gateway)
+
+
+@pytest.mark.parametrize("paused_name", COPY_NAMES)
+def test_loss_is_accepted_after_a_pause_of_a_copy(cluster, gateway, paused_name):
+    connect_nbd(gateway, "disk").pwrite(b"b" * BLOCK_SIZE, BLOCK_SIZE)
+    cluster.run("volume", "limit", "disk", "--iops", "10000")
+    roll_back_copies(cluster)
+    wait_until(lambda: cluster.get_volume("disk")["lost_writes"] > 0)
+    cluster.pause(paused_name)
+    acceptance = cluster.spawn("volume", "accept-loss", "disk")
+    time.sleep(3)
+    cluster.resume(paused_name)
+    assert acceptance.wait() == 0, acceptance.stderr.read()
+    assert cluster.wait_until_healthy("disk")["lost_writes"] == 0
 
 
 def test_gateway_reveals_a_loss_that_the_witness_never_heard_of(cluster, gateway):

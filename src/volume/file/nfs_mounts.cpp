@@ -37,7 +37,8 @@ Result<std::optional<Record>> read_record(Store& store, VolumeId volume, const s
   FHV_TRY_VALUE(return, value, store.get_value(volume, key));
   if (!value) return std::nullopt;
   if (value->empty() || value->data()[0] != kFormatVersion)
-    return make_error(ErrorCode::unsupported, "record '{}' of file tree '{}' has an unknown format", key[0], volume_name);
+    return make_error(ErrorCode::unsupported, "record '{}' of file tree '{}' has an unknown format", key[0],
+                      volume_name);
   return decode<Record>(value->view().substr(1));
 }
 
@@ -71,7 +72,8 @@ FileResult<EmptyReply> run_command(Tree& tree, const CountNfsMount& command) {
 void count_nfs_writer(Tree& tree) { add_address(tree, load_mounts(tree), tree.caller.export_address); }
 
 Status check_no_nfs_mounts(Store& store, VolumeId volume, const std::string& volume_name) {
-  FHV_TRY_VALUE(return, record, read_record<std::vector<NfsMounts>>(store, volume, volume_name, make_key(KeyType::nfs_mounts)));
+  FHV_TRY_VALUE(return, record,
+                      read_record<std::vector<NfsMounts>>(store, volume, volume_name, make_key(KeyType::nfs_mounts)));
   if (!record || record->empty()) return check_mounts_counted(store, volume, volume_name);
   const std::vector<NfsMounts>& entries = *record;
   const std::string& address = entries.front().address;
