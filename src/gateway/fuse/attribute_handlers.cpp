@@ -180,11 +180,12 @@ Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status
 Task<> get_usage(FuseRequest request, InodeNumber) {
   const auto usage = co_await request.mount.session.execute({}, GetUsage{});
   if (!usage) co_return request.reply_status(usage);
-  const struct statvfs status {
-    .f_bsize = kStatfsBlockSize, .f_frsize = kStatfsBlockSize, .f_blocks = usage->total_bytes / kStatfsBlockSize,
-    .f_bfree = usage->free_bytes / kStatfsBlockSize, .f_bavail = usage->free_bytes / kStatfsBlockSize,
-    .f_namemax = kMaxNameLength
-  };
+  const struct statvfs status{.f_bsize = kStatfsBlockSize,
+                              .f_frsize = kStatfsBlockSize,
+                              .f_blocks = usage->total_bytes / kStatfsBlockSize,
+                              .f_bfree = usage->free_bytes / kStatfsBlockSize,
+                              .f_bavail = usage->free_bytes / kStatfsBlockSize,
+                              .f_namemax = kMaxNameLength};
   fuse_reply_statfs(request.release(), &status);
 }
 
