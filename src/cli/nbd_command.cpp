@@ -27,7 +27,7 @@ Status run_nbd_gateway(const Arguments& arguments) {
                   .holder = arguments.get_text("--exclusive"),
                   .is_read_only = arguments.has_value("--read-only"),
                   .attach_timeout = std::max(nbd::ExportOptions{}.attach_timeout, retry_timeout),
-                  .waits_for_move = retry_timeout > 0s},
+                  .waits_if_detached = retry_timeout > 0s},
       .client = {.retry_timeout = retry_timeout},
       .thread_count = thread_count,
       .max_connection_count = arguments.get_number("--max-connections")};

@@ -10,6 +10,7 @@ namespace {
 // Bounds the index changes that one command makes between two checkpoints.
 constexpr std::uint64_t kMaxZeroLength = 256 * kMiB;
 constexpr Duration kBusyRetryInterval = 20ms;
+constexpr Duration kGenerationPollInterval = 500ms;
 
 template <typename Reply>
 Task<Result<Reply>> execute_command(VolumeClient& volume, Command command, bool is_mutation = false) {
@@ -24,19 +25,22 @@ Status check_kind(const VolumeProperties& properties) {
                     get_kind_name(properties.kind));
 }
 
+// An owner before version 0.4 cannot decode RecordWriter.
+bool is_unknown_command(const Error& error) { return error.code == ErrorCode::invalid_argument; }
+
 // True if the request that failed with `error` is to be repeated until its timeout.
-bool is_worth_retrying(const Error& error, bool waits_for_move) {
-  if (waits_for_move || error.code != ErrorCode::wrong_state) return is_retryable(error);
+bool is_worth_retrying(const Error& error, bool waits_if_detached) {
+  if (waits_if_detached || error.code != ErrorCode::wrong_state) return is_retryable(error);
   const std::optional<VolumeStatus> status = get_refusal_status(error);
-  return !status || (status->state != LocalState::detached && status->state != LocalState::moving);
+  return !status || status->state != LocalState::detached;
 }
 
-Task<Result<DiskDescription>> describe_disk(VolumeClient& volume, Duration attach_timeout, bool waits_for_move) {
+Task<Result<DiskDescription>> describe_disk(VolumeClient& volume, Duration attach_timeout, bool waits_if_detached) {
   // A slow owner's answer to a command is awaited, whereas the timeout is for one that refuses.
   if (volume.get_configuration().properties.kind == VolumeKind::block) {
     const Instant deadline = get_time() + attach_timeout;
     Result<DiskDescription> description = co_await execute_command<DiskDescription>(volume, Describe{});
-    if (description || !is_worth_retrying(description.error(), waits_for_move) || get_time() >= deadline)
+    if (description || !is_worth_retrying(description.error(), waits_if_detached) || get_time() >= deadline)
       co_return description;
     attach_timeout = deadline - get_time();
   }
@@ -91,7 +95,7 @@ DiskClient::DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder,
 }
 
 Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, std::string name, std::string holder,
-                                                                Duration attach_timeout, bool waits_for_move) {
+                                                                Duration attach_timeout, bool waits_if_detached) {
   const Instant deadline = get_time() + attach_timeout;
   if (snapshot::is_snapshot_path(name)) {
     FHV_TRY_VALUE(co_return, path, snapshot::parse_snapshot_path(name));
@@ -102,7 +106,7 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, 
       const bool may_be_deleted =
           !disk && (root->get_configuration().is_deleted || disk.error().code == ErrorCode::permission_denied);
       if (may_be_deleted && is_first_attempt) continue;
-      if (disk || !is_worth_retrying(disk.error(), waits_for_move) || get_time() >= deadline) co_return disk;
+      if (disk || !is_worth_retrying(disk.error(), waits_if_detached) || get_time() >= deadline) co_return disk;
       if (!co_await root->wait_until_attached(deadline - get_time())) co_return disk;
     }
   }
@@ -111,7 +115,7 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, 
     if (!volume) co_return std::unexpected(std::move(volume.error()));
     // Locating a volume in a large fleet can use up the timeout, and the owner must still be asked once.
     Result<DiskDescription> description =
-        co_await describe_disk(**volume, std::max(deadline - get_time(), attach_timeout / 2), waits_for_move);
+        co_await describe_disk(**volume, std::max(deadline - get_time(), attach_timeout / 2), waits_if_detached);
     if (description) {
       co_return std::unique_ptr<DiskClient>(new DiskClient(*volume, std::move(holder), std::move(*description)));
     }
@@ -119,7 +123,7 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, 
     if (description.error().code == ErrorCode::permission_denied && is_first_attempt) continue;
     // Either the cached volume was deleted and the name may have a new one, or a handoff began just now.
     const bool is_transient =
-        description.error().code == ErrorCode::not_found || is_worth_retrying(description.error(), waits_for_move);
+        description.error().code == ErrorCode::not_found || is_worth_retrying(description.error(), waits_if_detached);
     if (!is_transient || get_time() >= deadline) co_return std::unexpected(std::move(description.error()));
     if (description.error().code == ErrorCode::busy) co_await sleep_for(kBusyRetryInterval);
   }
@@ -196,19 +200,54 @@ Writer DiskClient::make_writer_record() const {
           .group = identity_.group};
 }
 
-Task<Status> DiskClient::record_writer(Duration timeout, bool waits_for_move) {
-  if (!identity_.writer) co_return Status();
-  const Instant deadline = get_time() + timeout;
-  const Command command = RecordWriter{make_writer_record()};
-  while (true) {
-    Result<IoReply> reply = co_await volume_->execute({.command = encode(command), .is_mutation = true});
-    // A later owner would take a mutation beyond the base for another connection's write.
-    if (reply) volume_->record_base(*connection_);
-    if (reply || !is_retryable(reply.error())) co_return Status();
-    if (get_time() >= deadline || !is_worth_retrying(reply.error(), waits_for_move))
-      co_return std::unexpected(std::move(reply.error()));
-    co_await sleep_for(kBusyRetryInterval);
+void DiskClient::unbind_connection() {
+  deferred_record_.cancel();
+  connection_ = nullptr;
+}
+
+Task<Result<bool>> DiskClient::record_writer(Duration timeout, bool waits_if_detached) {
+  if (!identity_.writer) co_return true;
+  for (const Instant deadline = get_time() + timeout;; co_await sleep_for(kBusyRetryInterval)) {
+    const Generation generation = volume_->get_configuration().generation;
+    const Status status = co_await send_writer_record();
+    if (status) co_return true;
+    if (is_unknown_command(status.error())) {
+      deferred_record_.spawn(record_writer_after_upgrade(generation));
+      co_return true;
+    }
+    if (!is_retryable(status.error())) co_return co_await has_writer_record();
+    if (get_time() >= deadline || !is_worth_retrying(status.error(), waits_if_detached))
+      co_return std::unexpected(status.error());
   }
+}
+
+Task<Status> DiskClient::send_writer_record() {
+  const Command command = RecordWriter{make_writer_record()};
+  FHV_TRY(co_return, co_await volume_->execute({.command = encode(command), .is_mutation = true}));
+  // A later owner would take a mutation beyond the base for another connection's write.
+  volume_->record_base(*connection_);
+  co_return Status();
+}
+
+// An upgrade of the owner starts a generation, which the renewals of the lease report.
+Task<> DiskClient::record_writer_after_upgrade(Generation refused_generation) {
+  while (true) {
+    co_await sleep_for(kGenerationPollInterval);
+    const Generation generation = volume_->get_configuration().generation;
+    if (generation == refused_generation) continue;
+    const Status status = co_await send_writer_record();
+    if (status || status.error().code == ErrorCode::fenced || status.error().code == ErrorCode::not_found) co_return;
+    if (is_unknown_command(status.error())) refused_generation = generation;
+  }
+}
+
+// Yields true if an earlier connection has left a record of the writer, or if a record fences it.
+Task<Result<bool>> DiskClient::has_writer_record() {
+  FHV_TRY_VALUE(co_return, description, co_await execute_command<DiskDescription>(*volume_, Describe{}));
+  co_return std::ranges::any_of(description.writers, [&](const Writer& record) {
+    if (record.holder != holder_) return false;
+    return record.is_fenced ? record.peer == identity_.peer : record.id == identity_.writer;
+  });
 }
 
 Task<Status> DiskClient::remove_writer(std::function<bool()> is_closed) {

@@ -21,10 +21,11 @@ class DiskClient {
  public:
   // Fails with `invalid_argument` if `name` is not a block volume, and with `wrong_state` if it is not attached within
   // `attach_timeout`. `holder` is empty for shared access. Opening changes nothing on the volume. `name` can be
-  // NAME@SNAPSHOT, which opens that snapshot for reading. Without `waits_for_move`, it fails at once if the owner
-  // reports that the volume is detached or mid-move (P5).
+  // NAME@SNAPSHOT, which opens that snapshot for reading. Without `waits_if_detached`, it fails at once if the owner
+  // reports that the volume is detached, as in an offline move. A live handoff is always awaited, since opening is no
+  // I/O under P5, and a client that starts does not retry.
   static Task<Result<std::unique_ptr<DiskClient>>> open_disk(Client& client, std::string name, std::string holder,
-                                                             Duration attach_timeout, bool waits_for_move = true);
+                                                             Duration attach_timeout, bool waits_if_detached = true);
 
   // Opens the disk that `volume` is known to be. Errors are those of VolumeClient::execute.
   static Task<Result<std::unique_ptr<DiskClient>>> open_disk(std::shared_ptr<VolumeClient> volume, std::string holder);
@@ -45,12 +46,13 @@ class DiskClient {
   // Makes the volume count as open. Modifications then carry `connection`, which must outlive them (see IoCall).
   void bind_connection(CallerConnection& connection, const WriterIdentity& identity = {});
   // Lets this object outlive the connection. Precondition: no modification is in progress.
-  void unbind_connection() { connection_ = nullptr; }
+  void unbind_connection();
   // The volume no longer counts as open on behalf of this object. The writer stays recorded.
   void release_lease() { open_hold_.reset(); }
-  // Records the bound writer before it can cache any data. Fails if the disk is unavailable for `timeout`. Any other
-  // refusal, such as that of a full node, must not prevent reads, and leaves the record to the first write.
-  Task<Status> record_writer(Duration timeout, bool waits_for_move);
+  // Records the bound writer before it can cache any data. Fails if the disk is unavailable for `timeout`. Yields false
+  // if the writer stays without a record, as on a full node: it may then only read. An owner before version 0.4 gets
+  // the record once it is upgraded.
+  Task<Result<bool>> record_writer(Duration timeout, bool waits_if_detached);
   // Removes the record of the bound writer, if `is_closed` holds after the record has been read.
   Task<Status> remove_writer(std::function<bool()> is_closed);
 
@@ -91,6 +93,9 @@ class DiskClient {
   template <typename Modification>
   Task<Status> execute_modification(std::uint32_t index, Modification command, Bytes data);
   Writer make_writer_record() const;
+  Task<Status> send_writer_record();
+  Task<> record_writer_after_upgrade(Generation refused_generation);
+  Task<Result<bool>> has_writer_record();
   Task<Status> fence_writers(Command command);
   Task<Status> spread_attachment();
   Status check_root_exists() const;
@@ -115,6 +120,7 @@ class DiskClient {
   CallerConnection* connection_ = nullptr;
   std::shared_ptr<void> open_hold_;
   TaskScope preparation_;
+  TaskScope deferred_record_;
 };
 
 }  // namespace fhv::block

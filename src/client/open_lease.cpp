@@ -46,7 +46,8 @@ Task<> OpenLease::run_renewals() {
 
 Task<> OpenLease::send_renewal(std::string node_name, bool is_open) {
   const Generation generation = tracker_.get_configuration().generation;
-  const RenewOpenLeaseRequest request{tracker_.get_configuration().volume, id_, is_open, lease_scope_};
+  const RenewOpenLeaseRequest request{tracker_.get_configuration().volume, id_, is_open, lease_scope_,
+                                      /*records_writers=*/true};
   const Result<VolumeStatus> status = co_await transport_.call(node_name, request, {.timeout = kLeaseRenewalInterval});
   if (status) tracker_.observe_status(*status);
   if (tracker_.get_configuration().generation != generation) changed_.notify_all();

@@ -153,9 +153,28 @@ Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportUnrespon
   co_return (*volume)->get_status();
 }
 
-Result<const Volume*> find_leased_volume(HandlerContext& context, VolumeId id) {
-  if (const Volume* volume = context.volumes.find_volume(id)) return volume;
+Result<Volume*> find_leased_volume(HandlerContext& context, VolumeId id) {
+  if (Volume* volume = context.volumes.find_volume(id)) return volume;
   return make_error(ErrorCode::not_found, "node {} has no record of volume {:016x}", context.node.self.name, id.value);
+}
+
+// A gateway before version 0.4 stores nothing for a client that has not written, and its lease ends when it restarts.
+// After a failure, the next renewal repeats this.
+Task<> record_unidentified_writer(Volume& volume) {
+  const Configuration configuration = volume.get_configuration();
+  if (configuration.properties.kind != VolumeKind::block || has_parent(configuration.properties)) co_return;
+  if (volume.get_owner() == nullptr || !volume.get_owner()->is_serving()) co_return;
+  const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
+  Store& store = volume.get_node().store;
+  const Result<block::Attachment> attachment =
+      co_await run_cached_read(store, [&] { return block::load_attachment(store, configuration.volume); });
+  if (attachment && !attachment->are_writers_recorded) co_return;
+  const auto client = draw_id<ClientId>();
+  IoRequest request{.client = client, .command = encode(block::Command{block::RecordWriter{}})};
+  request.target = {configuration.volume, configuration.owner.id, configuration.generation};
+  request.request_id = RequestId{client, 0, 1};
+  std::ignore = co_await pipeline->execute(std::move(request));
+  if (volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
 }
 
 Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& leases, RenewOpenLeaseRequest request,
@@ -163,6 +182,8 @@ Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& l
   FHV_TRY_VALUE(co_return, volume, find_leased_volume(context, request.volume));
   FHV_TRY(co_return, check_access(identity, *volume));
   leases.renew_lease(request, identity.name);
+  if (request.is_open && !request.records_writers && request.scope == LeaseScope{})
+    co_await record_unidentified_writer(*volume);
   co_return volume->get_status();
 }
 

@@ -28,6 +28,7 @@ struct RenewOpenLeaseRequest {
   ClientId client;
   bool is_open = true;  // False ends the lease.
   LeaseScope scope;
+  bool records_writers = false;  // False from a program before version 0.4, which sends no block::RecordWriter.
 };
 
 struct OpenLeaseReply {

@@ -168,7 +168,8 @@ StoreUsage MemoryStore::get_usage() {
   return {.capacity_bytes = options_.capacity_bytes,
           .free_bytes = is_full_ ? 0 : options_.capacity_bytes - std::min(used_bytes, options_.capacity_bytes),
           .sync_stall = pending_syncs_.empty() ? Duration::zero() : get_time() - pending_syncs_.front().start_time,
-          .overwrite_bytes = options_.overwrite_bytes};
+          .overwrite_bytes = options_.overwrite_bytes,
+          .is_reserve_exhausted = is_reserve_exhausted_};
 }
 
 std::optional<Bytes> MemoryStore::find_metadata(const std::string& key) {

@@ -96,6 +96,8 @@ class MemoryStore final : public Store {
   // No sync completes while the log is stalled.
   void set_stalled(bool is_stalled);
   void set_full(bool is_full) { is_full_ = is_full; }
+  // As set_full, and even small changes of keys are refused.
+  void set_reserve_exhausted(bool is_exhausted) { is_full_ = is_reserve_exhausted_ = is_exhausted; }
   // Makes reads of the key or extent that starts at `address` fail, until it is overwritten.
   void inject_corruption(VolumeId volume, const Address& address, Sequence layer = kHead);
   // `observer` must outlive the store.
@@ -136,6 +138,7 @@ class MemoryStore final : public Store {
   StoreObserver* observer_ = nullptr;
   bool is_stalled_ = false;
   bool is_full_ = false;
+  bool is_reserve_exhausted_ = false;
   bool is_index_missing_ = false;
   Signal stall_ended_;
   TaskScope tasks_;

@@ -193,7 +193,7 @@ class Handshake {
     }
     FHV_TRY(co_return, validate_properties({.name = volume_name, .size_bytes = kSectorSize}));
     co_return co_await block::DiskClient::open_disk(context_.client, name, options.holder, options.attach_timeout,
-                                                    options.waits_for_move);
+                                                    options.waits_if_detached);
   }
 
   // Yields the export's size and transmission flags in wire format. With `is_selected`, it ends the handshake.
@@ -224,14 +224,15 @@ class Handshake {
       negotiation_.is_for_deleted_volume = writer && writer->get_bound_export_id() != id;
       if (!negotiation_.is_for_deleted_volume) {
         (*disk)->bind_connection(*negotiation_.connection, peer.ids);
-        Status status;
+        Result<bool> is_recorded = false;
         if (!negotiation_.is_read_only)
-          status = co_await (*disk)->record_writer(options.attach_timeout, options.waits_for_move);
-        if (!status) {  // The record can exist nevertheless.
+          is_recorded = co_await (*disk)->record_writer(options.attach_timeout, options.waits_if_detached);
+        if (!is_recorded) {  // The record can exist nevertheless.
           std::ignore = start_writer_close(context_, {.disk = std::move(*disk), .writer_connection = std::move(writer)},
                                            /*is_closed=*/false);
-          co_return std::unexpected(std::move(status.error()));
+          co_return std::unexpected(std::move(is_recorded.error()));
         }
+        negotiation_.is_read_only = !*is_recorded;
       }
       negotiation_.writer_connection = std::move(writer);
       negotiation_.disk = std::move(*disk);

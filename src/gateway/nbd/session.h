@@ -15,8 +15,8 @@ struct ExportOptions {
   std::vector<std::string> volume_names;  // The volumes to serve, with their snapshots; empty serves all.
   std::string holder;                     // If not empty, writers attach exclusively under this name.
   bool is_read_only = false;
-  Duration attach_timeout = 1s;  // How long a handshake waits for a volume that is not attached.
-  bool waits_for_move = false;   // As in DiskClient::open_disk.
+  Duration attach_timeout = 1s;    // How long a handshake waits for a volume that is not attached.
+  bool waits_if_detached = false;  // As in DiskClient::open_disk.
 };
 
 // What the connections of one thread share.

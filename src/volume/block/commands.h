@@ -168,6 +168,7 @@ struct MapExtents {
 };
 
 // Records a client at its handshake, also one that the holders exclude, since they can change. The result is empty.
+// A `writer` without an id is a client of a gateway before version 0.4, and clears `are_writers_recorded`.
 struct RecordWriter {
   Writer writer;
 };

@@ -115,7 +115,7 @@ class Executor {
   Result<Bytes> operator()(const RecordWriter& command) {
     FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
     FHV_TRY(return, command.writer.holder.empty() ? Status() : validate_holder(command.writer.holder));
-    FHV_TRY(return, record_writer(transaction_, command.writer));
+    FHV_TRY(return, command.writer.id ? record_writer(transaction_, command.writer) : mark_records_incomplete());
     return Bytes{};
   }
 
@@ -284,6 +284,15 @@ class Executor {
 
   void raise_epoch(Attachment& attachment) const { attachment.epoch = get_next_epoch(attachment); }
 
+  // It raises the epoch, since read_attachment ignores the flag at the epoch of a restore.
+  Status mark_records_incomplete() {
+    FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
+    raise_epoch(attachment);
+    attachment.are_writers_recorded = false;
+    store_attachment(attachment);
+    return {};
+  }
+
   // Only the connections that are opened afterwards may write.
   void fence_connections(Attachment& attachment) const {
     raise_epoch(attachment);
@@ -397,16 +406,18 @@ Result<Attachment> load_attachment(Transaction& transaction) {
       [&](std::string_view key) -> Result<std::optional<Bytes>> { return transaction.get_value(key); });
 }
 
+Result<Attachment> load_attachment(Store& store, VolumeId volume) {
+  return read_attachment([&](std::string_view key) { return store.get_value(volume, key); });
+}
+
 Status check_no_writers(Store& store, VolumeId volume, const std::string& volume_name) {
-  FHV_TRY_VALUE(return, attachment,
-                      read_attachment([&](std::string_view key) { return store.get_value(volume, key); }));
+  FHV_TRY_VALUE(return, attachment, load_attachment(store, volume));
   FHV_TRY_VALUE(return, writers, load_writers(store, volume));
   return check_writers_closed(attachment, writers, volume_name);
 }
 
 Result<bool> may_have_unbound_client(Store& store, VolumeId volume) {
-  FHV_TRY_VALUE(return, attachment,
-                      read_attachment([&](std::string_view key) { return store.get_value(volume, key); }));
+  FHV_TRY_VALUE(return, attachment, load_attachment(store, volume));
   FHV_TRY_VALUE(return, writers, load_writers(store, volume));
   return !attachment.are_writers_recorded || !std::ranges::all_of(writers, &Writer::is_process);
 }

@@ -104,7 +104,7 @@ Status check_writers_closed(const Attachment& attachment, const std::vector<Writ
                             const std::string& volume_name) {
   if (!attachment.are_writers_recorded) {
     return make_error(ErrorCode::busy,
-                      "an NBD client wrote volume '{0}' under a release before 0.4, which recorded no close, and may "
+                      "an NBD client used volume '{0}' under a release before 0.4, which recorded no close, and may "
                       "reconnect; once every client has stopped, run `fhv attachment reset {0}`",
                       volume_name);
   }

@@ -14,6 +14,8 @@ namespace fhv::block {
 
 Result<std::vector<Writer>> load_writers(Transaction& transaction);
 Result<std::vector<Writer>> load_writers(Store& store, VolumeId volume);
+// For the applied state of a copy. It is implemented in executor.cpp.
+Result<Attachment> load_attachment(Store& store, VolumeId volume);
 // Fails with `fenced` if the writer is, or if it would exceed kMaxWriterCount.
 Status record_writer(Transaction& transaction, Writer writer);
 // As RemoveWriter.

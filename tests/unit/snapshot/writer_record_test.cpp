@@ -1,0 +1,95 @@
+// What the handshake of an NBD client stores, and what it awaits.
+
+#include "client/caller_connection.h"
+#include "orchestrator/volume_requests.h"
+#include "protocol/lease_messages.h"
+#include "snapshot_fixture.h"
+
+namespace fhv::snapshot {
+namespace {
+
+class WriterRecordTest : public SnapshotFixture {
+ protected:
+  void SetUp() override {
+    SnapshotFixture::SetUp();
+    ASSERT_TRUE(create_disk({{.name = "disk", .size_bytes = kShardSize}}));
+    members = get_shard(0);
+  }
+
+  // Yields whether the export is writable. The connection then ends without a close.
+  static Task<Result<bool>> run_handshake(Transport& transport, std::uint64_t writer_id) {
+    const std::unique_ptr<Client> client = create_client(transport, {});
+    SocketConnection connection(nullptr, /*is_pipelined=*/true);
+    FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(*client, "disk", {}, 1s, false));
+    disk->bind_connection(connection, {.writer = {writer_id}, .peer = {writer_id}});
+    co_return co_await disk->record_writer(1s, /*waits_if_detached=*/false);
+  }
+  std::string_view open_export(std::uint64_t writer_id) {
+    const Result<bool> is_writable = caller->run_task(run_handshake(get_transport(), writer_id));
+    if (!is_writable) return get_error_name(is_writable.error().code);
+    return *is_writable ? "writable" : "read-only";
+  }
+
+  // Sends one renewal as a gateway of version 0.3 does, and lets its lease expire.
+  void open_through_earlier_gateway(LeaseScope scope = {}) {
+    ASSERT_TRUE(caller->call_node(members.owner.name, RenewOpenLeaseRequest{members.volume, {1}, true, scope}));
+    cluster->simulator.run_for(2 * kLeaseDuration);
+  }
+
+  Status delete_disk() { return caller->run_task(delete_user_volume(get_transport(), "disk", false, "test")); }
+  static bool is_refused_for_writer(const Status& status) {
+    return !status && status.error().message.contains("attachment reset");
+  }
+
+  Configuration members;
+};
+
+TEST_F(WriterRecordTest, OnlyARecordedClientGetsAWritableExportFromAFullNode) {
+  ASSERT_EQ(open_export(1), "writable");
+  MemoryStore& store = cluster->get_host(members.owner.name).get_store();
+  store.set_reserve_exhausted(true);
+  EXPECT_EQ(open_export(1), "writable");
+  EXPECT_EQ(open_export(2), "read-only");
+  store.set_reserve_exhausted(false);
+  EXPECT_EQ(open_export(2), "writable");
+}
+
+TEST_F(WriterRecordTest, ClientBeyondTheRecordLimitGetsAReadOnlyExport) {
+  for (std::uint64_t id = 1; id <= block::kMaxWriterCount; ++id) ASSERT_EQ(open_export(id), "writable");
+  EXPECT_EQ(open_export(block::kMaxWriterCount + 1), "read-only");
+}
+
+TEST_F(WriterRecordTest, RecordDoesNotWaitForTheRateLimit) {
+  ASSERT_TRUE(update_disk({.iops_limit = 1}));
+  const Instant start_time = cluster->simulator.get_time();
+  for (std::uint64_t id = 1; id <= 10; ++id) ASSERT_EQ(open_export(id), "writable");
+  EXPECT_LT(cluster->simulator.get_time() - start_time, 1s);
+}
+
+TEST_F(WriterRecordTest, ClientOfAnEarlierGatewayCountsWithoutAWrite) {
+  open_through_earlier_gateway();
+  ASSERT_TRUE(is_refused_for_writer(delete_disk()));
+  ASSERT_TRUE(caller->run_task(open_disk().reset_writers()));
+  EXPECT_TRUE(delete_disk());
+}
+
+TEST_F(WriterRecordTest, ClientOfAnEarlierGatewayCountsAfterARestoreUnlessItOpensASnapshot) {
+  open_through_earlier_gateway({.cut = create("s").value().cut});
+  ASSERT_TRUE(restore("s"));
+  open_through_earlier_gateway();
+  EXPECT_TRUE(is_refused_for_writer(restore("s")));
+}
+
+TEST_F(WriterRecordTest, HandshakeSucceedsThroughoutALiveMove) {
+  const std::unique_ptr<SimulatedCaller> command = cluster->create_caller("command");
+  const Future<Status> drained;
+  command->spawn([](Transport& transport, NodeEntry source, Future<Status> result) -> Task<> {
+    const std::vector<NodeEntry> sources{std::move(source)};
+    result.set_value(co_await drain_nodes(transport, sources, {}, {}));
+  }(command->get_transport(), scan().nodes.find_node(members.owner.name)->entry, drained));
+  while (!drained.is_ready()) ASSERT_EQ(open_export(1), "writable");
+  EXPECT_NE(get_shard(0).owner.name, members.owner.name);
+}
+
+}  // namespace
+}  // namespace fhv::snapshot
