@@ -8,11 +8,11 @@
 
 **Cause:** One timeout covered the search for the owner, its recovery and a move.
 
-**Fix:** Without `--retry-timeout`, the handshake fails as soon as the owner reports that the volume is detached or
-mid-move.
+**Fix:** Without `--retry-timeout`, the handshake fails as soon as the owner reports that the volume is detached.
 
-**Cost:** Without that option, a client that starts during a handoff fails, and a reconnecting QEMU can pause for its
-own retry interval of 1 s.
+**Failed attempts:** Refusing a live handoff too caused bug-handshake_fails_during_handoff.md.
+
+**Cost:** Without that option, a client that starts in the last second of an offline move fails.
 
 **Test:** `test_handshake_does_not_wait_for_a_detached_volume_without_a_retry_timeout` in
 `tests/integration/test_nbd_fencing.py`.

@@ -354,3 +354,22 @@ def test_guest_that_runs_through_the_upgrade_counts_until_it_closes(create_clust
     assert "before 0.4" in cluster.run("volume", "delete", "disk", expected_status=3).stderr
     write_disk().shutdown()
     cluster.run("volume", "delete", "disk")
+
+
+@pytest.mark.parametrize("previous_version", ["0.3.0"])  # Release 0.2.0 has no leases.
+@pytest.mark.parametrize("is_gateway_upgraded", [False, True])
+def test_idle_client_is_recorded_once_the_owner_is_upgraded(create_cluster, previous_binary, is_gateway_upgraded):
+    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
+    cluster.create_volume("disk")
+    with use_binary(cluster, BINARY if is_gateway_upgraded else previous_binary):
+        gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
+    guest = nbd.NBD()
+    guest.connect_uri(f"nbd://{gateway.address}/disk")
+    guest.pread(512, 0)
+    cluster.binary = BINARY
+    for node_name in NODE_NAMES:
+        cluster.restart(node_name)
+        cluster.wait_until_healthy("disk")
+    wait_until(lambda: cluster.get_volume("disk")["allocated_bytes"] > 0, "the storage of the record")
+    gateway.kill()
+    assert "attachment reset" in cluster.run("volume", "delete", "disk", expected_status=3).stderr
