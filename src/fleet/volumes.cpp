@@ -96,7 +96,7 @@ Task<Status> delete_located_volume(Transport& transport, LocatedVolume located, 
     const Result<VolumeStatus> reply = co_await send_owner_verb(transport, located, [&](VerbRequest& request) {
       request.verb = Verb::erase;
       request.deletes_snapshots = deletes_snapshots;
-      if (is_name_reserved) request.node_name = properties.name;
+      request.is_name_reserved = is_name_reserved;
       request.initiator = initiator;
     });
     if (reply) co_return Status();

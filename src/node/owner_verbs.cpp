@@ -54,7 +54,7 @@ Task<Status> check_deletable(Volume& volume, const VerbRequest& request) {
     FHV_TRY(co_return, co_await check_no_snapshots(volume));
     FHV_TRY(co_return, co_await check_no_writers(volume));
   }
-  if (request.node_name == volume.get_configuration().properties.name) co_return Status();
+  if (request.is_name_reserved) co_return Status();
   co_return co_await check_name_reusable(volume);
 }
 

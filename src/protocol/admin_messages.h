@@ -127,13 +127,14 @@ struct VerbRequest {
   Target target;
   Verb verb = Verb::detach;
   MoveId move;  // For handoff and abort; 0 selects the current move.
-  // For erase, the volume's name once the caller has reserved it. Without that, the erase of a disk fails with `fenced`
-  // if a TCP client can reconnect.
   std::string node_name;
   VolumeProperties properties;
   std::string initiator;
   bool is_planned = false;         // For failover: the other copy is in maintenance and takes its role back afterwards.
   bool deletes_snapshots = false;  // For erase, which is otherwise refused for a root with snapshots.
+  // For erase: the caller has reserved the volume's name. Without that, the erase of a disk fails with `fenced` if a
+  // TCP client can reconnect.
+  bool is_name_reserved = false;
 };
 
 struct VerifyReply {
