@@ -356,9 +356,9 @@ def test_guest_that_runs_through_the_upgrade_counts_until_it_closes(create_clust
     cluster.run("volume", "delete", "disk")
 
 
-@pytest.mark.parametrize("previous_version", ["0.3.0"])  # Release 0.2.0 has no leases.
 @pytest.mark.parametrize("is_gateway_upgraded", [False, True])
-def test_idle_client_is_recorded_once_the_owner_is_upgraded(create_cluster, previous_binary, is_gateway_upgraded):
+def test_idle_client_is_recorded_once_the_owner_is_upgraded(create_cluster, build_release, is_gateway_upgraded):
+    previous_binary = build_release(RELEASE_COMMITS["0.3.0"])
     cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
     cluster.create_volume("disk")
     with use_binary(cluster, BINARY if is_gateway_upgraded else previous_binary):

@@ -37,6 +37,9 @@ constexpr int kMaxWaitingChunkCount = 2;
 constexpr Duration kFastChunkTime = 150ms;
 // A source with nothing to do takes over a chunk that another source has held for this long.
 constexpr Duration kTakeoverAge = 1s;
+// A generation change discards the progress beyond the cursor, so the chunk at the cursor is taken over before any new
+// one is started, once this many later ones have been received.
+constexpr int kTakeoverLeadChunkCount = 3;
 // Every move of a drain can pull from the few hosts that leave.
 constexpr double kLeavingWeight = 0.25;
 // A source's part of a job is inversely proportional to its latency to this power.
@@ -200,19 +203,24 @@ bool GapFill::may_start_pull(const Pipeline& pipeline) const {
   return pipeline.pull_count < depth && is_within_share && is_usable(pipeline.source) && is_preferred(pipeline.source);
 }
 
+// A takeover discards what was fetched, so a source that lacks the data could keep a slow one from ever finishing.
+bool GapFill::may_take_over(const JobSource& source, const Chunk& chunk) {
+  if (chunk.worker == nullptr || &chunk.worker->source == &source || source.state == JobSource::State::failed)
+    return false;
+  // A chunk whose source would finish sooner than a new start stays where it is.
+  const bool is_half_done = chunk.worker->fetched_bytes > chunk.byte_count / 2;
+  const Duration expected = source.chunk_time == Duration::max() ? Duration() : source.chunk_time;
+  return get_time() - chunk.claim_time > std::max(kTakeoverAge, 2 * expected) * (is_half_done ? 3 : 1);
+}
+
 std::shared_ptr<GapFill::Chunk> GapFill::choose_chunk(const JobSource& source) const {
-  auto chunk = std::ranges::find_if(chunks_, [](const auto& other) { return !other->worker && !other->is_received(); });
-  // A takeover discards what was fetched, so a source that lacks the data could keep a slow one from ever finishing.
-  if (chunk == chunks_.end() && planned_end_.space == Address::Space::end && source.state != JobSource::State::failed) {
-    chunk = std::ranges::find_if(chunks_, [&](const auto& other) {
-      if (other->worker == nullptr || &other->worker->source == &source) return false;
-      // A chunk whose source would finish sooner than a new start stays where it is.
-      const Duration age = get_time() - other->claim_time;
-      const bool is_half_done = other->worker->fetched_bytes > other->byte_count / 2;
-      const Duration expected = source.chunk_time == Duration::max() ? Duration() : source.chunk_time;
-      return age > std::max(kTakeoverAge, 2 * expected) * (is_half_done ? 3 : 1);
-    });
+  if (!chunks_.empty() && may_take_over(source, *chunks_.front()) &&
+      std::ranges::count_if(chunks_, &Chunk::is_received) >= kTakeoverLeadChunkCount) {
+    return chunks_.front();
   }
+  auto chunk = std::ranges::find_if(chunks_, [](const auto& other) { return !other->worker && !other->is_received(); });
+  if (chunk == chunks_.end() && planned_end_.space == Address::Space::end)
+    chunk = std::ranges::find_if(chunks_, [&](const auto& other) { return may_take_over(source, *other); });
   return chunk == chunks_.end() ? nullptr : *chunk;
 }
 

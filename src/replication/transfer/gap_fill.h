@@ -48,6 +48,7 @@ class GapFill {
   bool is_preferred(const JobSource& source) const;
   bool may_follow_backfill(const JobSource& source) const;
   void record_progress(const JobSource& source);
+  static bool may_take_over(const JobSource& source, const Chunk& chunk);
   std::shared_ptr<Chunk> choose_chunk(const JobSource& source) const;
   Task<Status> pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk);
   Status check_merge_space(const PackedChanges& changes, std::size_t byte_count) const;
