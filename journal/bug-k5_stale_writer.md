@@ -14,13 +14,14 @@ open connection.
 until `attachment reset`. (2) With a full list, only `take` makes a holder. (3) has no fix. Only an exclusive
 attachment orders the two writes.
 
-**Failed attempts:** Three designs for (3), none of which was built. A passive gateway receives exactly the packets of a
-client that still awaits its reply, so it would have to ask. NBD has no message from the server for that.
+**Failed attempts:** Three designs for (3). The first two ran as prototypes on Linux sockets, outside the gateway, with
+the FIN dropped. A passive gateway receives exactly the packets of a client that still awaits its reply, so it would have
+to ask. NBD has no message from the server for that.
 
-- A TCP keepalive after each overlap: a closed socket acknowledges it too, if only its FIN was lost.
-- An early byte of the next reply, which a closed socket answers with a reset. This would detect the case on a direct
-  connection, so a fix is not impossible there. But only the 4 bytes of a reply's magic are known in advance, each
-  overlap could cost a delayed ACK of 40 ms, and a proxy acknowledges the byte itself.
+- A TCP keepalive after each overlap: the closed socket acknowledged it, and the connection still appeared open.
+- An early byte of the next reply, which a closed socket answers with a reset. This detected the case on a direct
+  connection, so a fix is not impossible there. But a live client's delayed ACK took 43 to 48 ms for each probe, only the
+  4 bytes of a reply's magic are known in advance, and a proxy's socket acknowledges the byte itself.
 - Closing the connection after an overlap, so that only a live client resends: clients that do not reconnect would fail
   whenever two connections write one block in turn.
 

@@ -161,17 +161,18 @@ Result<Volume*> find_leased_volume(HandlerContext& context, VolumeId id) {
 // A gateway before version 0.4 stores nothing for a client that has not written, and its lease ends when it restarts.
 // After a failure, the next renewal repeats this.
 Task<> record_unidentified_writer(Volume& volume) {
-  const Configuration configuration = volume.get_configuration();
+  const Configuration& configuration = volume.get_configuration();
+  const Target target{configuration.volume, configuration.owner.id, configuration.generation};
   if (configuration.properties.kind != VolumeKind::block || has_parent(configuration.properties)) co_return;
   if (volume.get_owner() == nullptr || !volume.get_owner()->is_serving()) co_return;
   const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
   Store& store = volume.get_node().store;
   const Result<block::Attachment> attachment =
-      co_await run_cached_read(store, [&] { return block::load_attachment(store, configuration.volume); });
+      co_await run_cached_read(store, [&] { return block::load_attachment(store, target.volume); });
   if (attachment && !attachment->are_writers_recorded) co_return;
   const auto client = draw_id<ClientId>();
   IoRequest request{.client = client, .command = encode(block::Command{block::RecordWriter{}})};
-  request.target = {configuration.volume, configuration.owner.id, configuration.generation};
+  request.target = target;
   request.request_id = RequestId{client, 0, 1};
   std::ignore = co_await pipeline->execute(std::move(request));
   if (volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
