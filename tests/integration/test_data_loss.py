@@ -36,6 +36,13 @@ def gateway(cluster):
     return gateway
 
 
+def write_second_block(cluster, gateway):
+    """If a copy stalls, the witness substitutes for it, and would supply the write after the rollback."""
+    connect_nbd(gateway, "disk").pwrite(b"b" * BLOCK_SIZE, BLOCK_SIZE)
+    volume = cluster.wait_until_healthy("disk")
+    assert {volume["owner"], volume["mirror"]} == set(COPY_NAMES)
+
+
 def roll_back_copies(cluster):
     for name in COPY_NAMES:
         cluster.kill(name)
@@ -56,7 +63,7 @@ def assert_service_after_acceptance(cluster, gateway):
 
 
 def test_rolled_back_copies_serve_only_after_the_loss_is_accepted(cluster, gateway):
-    connect_nbd(gateway, "disk").pwrite(b"b" * BLOCK_SIZE, BLOCK_SIZE)
+    write_second_block(cluster, gateway)
     assert "no data loss" in cluster.run("volume", "accept-loss", "disk", expected_status=3).stderr
     cluster.run("volume", "limit", "disk", "--iops", "10000")  # Tells the witness the committed sequence at once.
     roll_back_copies(cluster)
@@ -65,7 +72,7 @@ def test_rolled_back_copies_serve_only_after_the_loss_is_accepted(cluster, gatew
 
 @pytest.mark.parametrize("paused_name", COPY_NAMES)
 def test_loss_is_accepted_after_a_pause_of_a_copy(cluster, gateway, paused_name):
-    connect_nbd(gateway, "disk").pwrite(b"b" * BLOCK_SIZE, BLOCK_SIZE)
+    write_second_block(cluster, gateway)
     cluster.run("volume", "limit", "disk", "--iops", "10000")
     roll_back_copies(cluster)
     wait_until(lambda: cluster.get_volume("disk")["lost_writes"] > 0)
@@ -89,7 +96,7 @@ def test_gateway_reveals_a_loss_that_the_witness_never_heard_of(cluster, gateway
 
 
 def test_disk_with_discarded_writes_supplies_a_block_that_the_owner_has_lost(cluster, gateway):
-    connect_nbd(gateway, "disk").pwrite(b"b" * BLOCK_SIZE, BLOCK_SIZE)
+    write_second_block(cluster, gateway)
     cluster.run("volume", "limit", "disk", "--iops", "10000")
     directories = {name: Path(cluster.get_process(name)["data_directory"]) for name in COPY_NAMES}
     cluster.pause("n1")
