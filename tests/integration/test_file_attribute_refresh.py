@@ -13,6 +13,7 @@ import time
 
 import pytest
 
+from harness.accepted_loss import lose_writes
 from harness.asynchronous_io import write_with_io_submit, write_with_io_uring
 from harness.environment import wait_until
 from harness.files import create_tree, switch_user
@@ -80,6 +81,23 @@ def test_kernel_has_the_size_from_each_fstat_after_a_chmod(mounts):
                 os.pwrite(other, b"a", size - 1)
                 assert os.fstat(reader).st_size == size
                 assert get_cached_mode_and_size(reader) == (0o640, size)
+
+
+def test_open_file_returns_to_its_size_and_mode_before_an_accepted_loss(cluster):
+    name = create_tree(cluster)
+    mount = cluster.start_mount(name, "--retry-timeout", "60s")
+    with open_on_mounts([mount.path], b"kept") as (descriptor,):
+        os.fchmod(descriptor, 0o600)
+        with lose_writes(cluster, name):
+            os.pwrite(descriptor, b"lost", 4)
+            os.fchmod(descriptor, 0o666)
+        watchdog = threading.Timer(60, mount.process.kill)  # No signal ends a call that waits for the mount.
+        watchdog.start()
+        try:
+            assert os.lseek(descriptor, 0, os.SEEK_END) == 4
+        finally:
+            watchdog.cancel()
+        assert get_cached_mode_and_size(descriptor) == (0o600, 4)
 
 
 def test_seek_end_follows_each_truncation_beside_stats(mounts):

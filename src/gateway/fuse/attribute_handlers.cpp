@@ -73,7 +73,7 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
     ++reuse_count;
     current.attributes = request.previous_reply->attributes;
   } else {
-    const auto reply = co_await mount.session.execute({}, GetAttributes{inode});
+    const auto reply = co_await fetch_current_state(mount, GetAttributes{inode});
     if (!reply) co_return created ? reply_attributes(request, created.mapped()) : request.reply_status(reply);
     current.attributes = reply->attributes;
     const InodeNumber former_parent = mount.kernel_names.find_former_parent(inode, reply->parent);
@@ -116,7 +116,7 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
 // Raises the kernel's size, and yields the error on which the caller repeats its ftruncate. That then no longer looks
 // like a rollback.
 Task<int> prepare_truncation_retry(MountState& mount, InodeNumber inode) {
-  const auto current = co_await mount.session.execute({}, GetAttributes{inode});
+  const auto current = co_await fetch_current_state(mount, GetAttributes{inode});
   if (!current) co_return current.error();
   mount.kernel_sizes.record_inode_lock(inode);
   co_await raise_kernel_size(mount, current->attributes, CachedPages::ignore);  // A truncation blocks writebacks.
@@ -138,7 +138,7 @@ Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status
     may_be_rollback = !call.is_truncation() && mount.kernel_sizes.may_be_append_offset(inode, status.st_size);
   }
   if (may_be_rollback && mount.session.may_have_outdated_owner()) {
-    const auto current = co_await mount.session.execute({}, GetAttributes{inode});
+    const auto current = co_await fetch_current_state(mount, GetAttributes{inode});
     if (!current) co_return request.reply_status(current);
     if (std::cmp_greater(current->attributes.size, status.st_size)) {
       co_return request.reply_status(co_await prepare_truncation_retry(mount, inode));

@@ -16,6 +16,8 @@ namespace {
 
 constexpr std::chrono::microseconds kMinRetryDelay{20};
 constexpr std::chrono::microseconds kMaxRetryDelay{20'000};
+// About 30 s of delays. A count excludes the time for which a fetch waits for an unavailable volume.
+constexpr int kMaxFetchCount = 1500;
 
 // A struct file_handle as fuse_encode_fh fills it.
 struct FuseFileHandle {
@@ -33,20 +35,24 @@ Timestamp get_change_time(const struct statx& status) {
 // The functions below return 0 or an errno value.
 int fetch_until_applied(int descriptor) {
   std::optional<Timestamp> first_time;
-  for (auto delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+  auto delay = kMinRetryDelay;
+  for (int fetch_count = 0; fetch_count < kMaxFetchCount; ++fetch_count) {
     struct statx fetched{};
     struct statx cached{};
     if (::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &fetched) != 0 ||
         ::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &cached) != 0) {
       return errno;
     }
-    if (!first_time) first_time = get_change_time(fetched);
+    // An accepted loss can lower the change time.
+    if (!first_time || get_change_time(fetched) < *first_time) first_time = get_change_time(fetched);
     if (get_change_time(cached) >= *first_time && cached.stx_size <= fetched.stx_size &&
         cached.stx_mode == fetched.stx_mode && cached.stx_uid == fetched.stx_uid && cached.stx_gid == fetched.stx_gid) {
       return 0;
     }
     std::this_thread::sleep_for(delay);
+    delay = std::min(2 * delay, kMaxRetryDelay);
   }
+  return ETIMEDOUT;
 }
 
 int take_inode_lock(int descriptor) {

@@ -16,7 +16,7 @@ class AttributeProbe {
  public:
   enum class Action : std::uint8_t {
     // Calls statx until the kernel has applied attributes that are no older than the probe, has the mode and owner of
-    // the last reply, and has no larger size.
+    // the last reply, and has no larger size. Fails with ETIMEDOUT if the kernel keeps ignoring the replies.
     fetch_attributes,
     // Removes an unsupported extended attribute. That request holds the inode's lock, and changes nothing.
     take_inode_lock,

@@ -48,6 +48,11 @@ Task<FileResult<Attributes>> refresh_kernel_attributes(MountState& mount, InodeN
   const FileResult<Attributes> file = mount.attribute_refreshes.extract(inode).mapped().last_reply;
   mount.kernel_sizes.record_request(inode, probe->get_thread());
   if (!file) co_return file;
+  if (probe->get_error_number() == ETIMEDOUT) {
+    log_message(LogLevel::error, "failing a call on inode {}: the kernel keeps outdated attributes; repeat the call",
+                inode);
+    co_return std::unexpected(EIO);
+  }
   if (probe->get_error_number() != 0) co_return std::unexpected(EOPNOTSUPP);
   mount.kernel_permissions.confirm_attributes(*file);
   co_return file;
@@ -133,7 +138,7 @@ Task<> answer_probe(FuseRequest request, InodeNumber inode) {
   MountState& mount = request.mount;
   KernelSizes& sizes = mount.kernel_sizes;
   const InodeNumber probed_inode = find_probed_inode(request);
-  const auto reply = co_await mount.session.execute({}, GetAttributes{inode});
+  const auto reply = co_await fetch_current_state(mount, GetAttributes{inode});
   FileResult<Attributes>& last_reply = mount.attribute_refreshes.at(probed_inode).last_reply;
   if (!reply) {
     last_reply = std::unexpected(reply.error());

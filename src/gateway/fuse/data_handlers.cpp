@@ -66,7 +66,7 @@ Task<FileResult<Attributes>> execute_write(const FuseRequest& request, Write com
 // Corrects the kernel's size, and yields the error on which the caller repeats its write. An append then has the
 // current size as its offset, and any other write no longer looks like one.
 Task<int> prepare_write_retry(MountState& mount, InodeNumber inode) {
-  const auto current = co_await mount.session.execute({}, GetAttributes{inode});
+  const auto current = co_await fetch_current_state(mount, GetAttributes{inode});
   if (!current) co_return current.error();
   mount.kernel_sizes.record_inode_lock(inode);
   co_await raise_kernel_size(mount, current->attributes, CachedPages::invalidate);
@@ -97,7 +97,7 @@ Task<int> apply_write(const FuseRequest& request, InodeNumber inode, WritePart p
     command.must_not_overwrite = !call_flags && mount.kernel_sizes.may_be_append_offset(inode, part.offset);
   }
   if (command.must_not_overwrite && mount.session.may_have_outdated_owner()) {
-    const auto current = co_await mount.session.execute({}, GetAttributes{inode});
+    const auto current = co_await fetch_current_state(mount, GetAttributes{inode});
     if (!current) co_return current.error();
     if (current->attributes.size > part.offset) co_return co_await prepare_write_retry(mount, inode);
   }

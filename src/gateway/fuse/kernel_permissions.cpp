@@ -40,6 +40,11 @@ void KernelPermissions::confirm_attributes(const Attributes& file) {
   }
 }
 
+void KernelPermissions::discard_lost_changes(const Attributes& file) {
+  const auto entry = entries_.find(file.inode);
+  if (entry != entries_.end() && file.change_time < entry->second.min_time) entry->second.min_time = file.change_time;
+}
+
 bool KernelPermissions::may_be_outdated(const Attributes& file) const {
   const Entry* entry = find_entry(file.inode);
   if (entry == nullptr || entry->permissions.inode == 0) return false;

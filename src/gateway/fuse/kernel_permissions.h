@@ -30,6 +30,8 @@ class KernelPermissions {
   void record_exact_attributes(const Attributes& file);
   // Call it once the kernel is known to hold the permissions of `file`, and to ignore all earlier replies.
   void confirm_attributes(const Attributes& file);
+  // Call it if an accepted loss has removed the changes after `file`.
+  void discard_lost_changes(const Attributes& file);
   // True if the kernel's permissions may predate those of `file`.
   bool may_be_outdated(const Attributes& file) const;
   const Entry* find_entry(InodeNumber inode) const;

@@ -150,6 +150,22 @@ std::uint64_t KernelSizes::get_upper_bound(InodeNumber inode) const {
   return state != nullptr ? state->upper_bound : 0;
 }
 
+Timestamp KernelSizes::get_latest_time(InodeNumber inode) const {
+  const File* state = find_file(inode);
+  return state != nullptr ? state->latest_time : std::numeric_limits<Timestamp>::min();
+}
+
+bool KernelSizes::discard_lost_changes(const Attributes& file, Timestamp previous_time) {
+  File* state = find_file(file.inode);
+  // A state that was recorded during the fetch can follow the loss.
+  if (state == nullptr || file.change_time >= previous_time || state->latest_time != previous_time) return false;
+  state->latest_size = file.size;
+  state->latest_time = file.change_time;
+  state->min_time = std::min(state->min_time, file.change_time);
+  state->page_time = 0;
+  return true;
+}
+
 std::uint64_t KernelSizes::get_growth_count(InodeNumber inode) const {
   const File* state = find_file(inode);
   return state != nullptr ? state->growth_count : 0;

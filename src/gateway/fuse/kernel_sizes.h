@@ -57,6 +57,11 @@ class KernelSizes {
   std::uint64_t get_latest_size(InodeNumber inode) const;
   std::uint64_t get_upper_bound(InodeNumber inode) const;
 
+  Timestamp get_latest_time(InodeNumber inode) const;
+  // `previous_time` is get_latest_time from before the fetch of `file`. If `file` is older, an accepted loss has
+  // removed the later changes. It then forgets their times, and returns true.
+  bool discard_lost_changes(const Attributes& file, Timestamp previous_time);
+
   // Changes with each raise and extension.
   std::uint64_t get_growth_count(InodeNumber inode) const;
   // Call it for a request that holds the inode's lock, once the kernel's size is known not to exceed that of `file`.

@@ -19,6 +19,18 @@ enum class CachedPages : std::uint8_t {
 
 Task<> poll_until(std::function<bool()> predicate);
 
+// Executes a GetAttributes or a Read. The mount orders a file's states by their change times, so it must notice here
+// that an accepted loss has lowered that time.
+template <typename Request>
+Task<FileResult<typename Request::Reply>> fetch_current_state(MountState& mount, Request command) {
+  const Timestamp previous_time = mount.kernel_sizes.get_latest_time(command.inode);
+  auto reply = co_await mount.session.execute({}, command);
+  if (reply && mount.kernel_sizes.discard_lost_changes(reply->attributes, previous_time)) {
+    mount.kernel_permissions.discard_lost_changes(reply->attributes);
+  }
+  co_return reply;
+}
+
 // Makes the kernel ignore the attributes in the replies to all requests in progress.
 void invalidate_replies(const MountState& mount, InodeNumber inode);
 

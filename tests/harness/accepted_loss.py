@@ -1,0 +1,34 @@
+"""A loss of committed writes, by returning both copies of a volume to earlier disk images."""
+
+import contextlib
+import shutil
+
+from .environment import wait_until
+
+
+@contextlib.contextmanager
+def lose_writes(cluster, volume_name):
+    """Removes the writes of the `with` block from both copies, and accepts the loss."""
+    volume = cluster.get_volume(volume_name)
+    directories = {name: cluster.get_process(name)["data_directory"] for name in (volume["owner"], volume["mirror"])}
+    for name in directories:
+        cluster.pause(name)
+    for name, directory in directories.items():
+        cluster.kill(name)
+        shutil.copytree(directory, cluster.root / name)
+    for name in directories:
+        cluster.start(name)
+    yield
+    # A new generation tells the witness the committed sequence.
+    limit_command = ("volume", "limit", volume_name, "--iops", "10000")
+    wait_until(lambda: cluster.run(*limit_command, expected_status=None).returncode == 0)
+    for name in directories:
+        cluster.pause(name)
+    for name, directory in directories.items():
+        cluster.kill(name)
+        cluster.erase(name)
+        shutil.move(cluster.root / name, directory)
+    for name in directories:
+        cluster.start(name)
+    wait_until(lambda: cluster.get_volume(volume_name)["lost_writes"] > 0)
+    cluster.run("volume", "accept-loss", volume_name)
