@@ -149,6 +149,8 @@ Task<S3Status> ContentWriter::stage_blob(bucket::StageBlob stage) {
     shard_blob_ = staged.reply.shard_blob;
     if (!shard_blob_) co_return S3Status();
     report_step("staged");
+    TaskScope opening_renewal;
+    opening_renewal.spawn(renew_lease());
     const std::uint32_t shard = shard_blob_->shard;
     const std::optional<S3Result<Bytes>> answer = co_await open_shard_blob(bucket_, *shard_blob_, stage.size);
     S3Result<Bytes> opened = answer.value_or(make_s3_error(kSlowDown, "Data shard {} does not answer.", shard));

@@ -11,31 +11,35 @@ constexpr Duration kQueueDelay = 6s;
 // Delays the replies on the data connection, as the chunks of other transfers do on a busy link.
 class BusyVolume final : public VolumeClient {
  public:
-  explicit BusyVolume(std::shared_ptr<VolumeClient> volume) : volume_(std::move(volume)) {}
+  BusyVolume(std::shared_ptr<VolumeClient> volume, Duration delay, Duration shard_delay)
+      : volume_(std::move(volume)), delay_(delay), shard_delay_(shard_delay) {}
   Task<Result<IoReply>> execute(IoCall call) override {
     IoRequest request;
     request.command = call.command;
     Result<IoReply> reply = co_await volume_->execute(std::move(call));
-    if (classify_request(VolumeKind::bucket, request) != RequestClass::renewal) co_await sleep_for(kQueueDelay);
+    if (classify_request(VolumeKind::bucket, request) != RequestClass::renewal) co_await sleep_for(delay_);
     co_return reply;
   }
   Task<Status> wait_until_attached(Duration timeout) override { return volume_->wait_until_attached(timeout); }
   const Configuration& get_configuration() const override { return volume_->get_configuration(); }
   Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId id) override {
     FHV_TRY_VALUE(co_return, shard, co_await volume_->open_shard(id));
-    co_return std::make_shared<BusyVolume>(std::move(shard));
+    co_return std::make_shared<BusyVolume>(std::move(shard), shard_delay_, shard_delay_);
   }
 
  private:
   std::shared_ptr<VolumeClient> volume_;
+  const Duration delay_;
+  const Duration shard_delay_;
 };
 
 class BusyClient final : public Client {
  public:
-  explicit BusyClient(Client& client) : client_(client) {}
+  explicit BusyClient(Client& client, Duration shard_delay = kQueueDelay)
+      : client_(client), shard_delay_(shard_delay) {}
   Task<Result<std::shared_ptr<VolumeClient>>> open_volume(std::string name) override {
     FHV_TRY_VALUE(co_return, volume, co_await client_.open_volume(std::move(name)));
-    co_return std::make_shared<BusyVolume>(std::move(volume));
+    co_return std::make_shared<BusyVolume>(std::move(volume), kQueueDelay, shard_delay_);
   }
   Task<Result<std::shared_ptr<VolumeClient>>> open_volume_by_id(VolumeId id) override {
     return client_.open_volume_by_id(id);
@@ -43,6 +47,7 @@ class BusyClient final : public Client {
 
  private:
   Client& client_;
+  const Duration shard_delay_;
 };
 
 class GatewayFault : public SimulatedFleet {
@@ -214,6 +219,17 @@ TEST_F(GatewayFault, PutWaitsForABusyShardThatAnswersPolls) {
   Gateway gateway(process->gateway->transport, client, {});
   ASSERT_TRUE(run_task(put_object(gateway, key, "a", 'o')));
   EXPECT_TRUE(execute("data", bucket::GetObject{"a"}).value().reply.redirect);
+}
+
+TEST_F(GatewayFault, PutKeepsItsLeaseWhileABusyShardOpensItsBlob) {
+  create_bucket("data", 0, kMiB);
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "data", {.min_shard_count = 2}, "test")));
+  ASSERT_TRUE(run_task(put_object(*process->gateway, key, "filler", 'o')));
+  const ProcessContext context(process->caller->get_process());
+  BusyClient client(*process->client, std::chrono::milliseconds(bucket::kLeaseMs) + 30s);
+  Gateway gateway(process->gateway->transport, client, {});
+  const auto stored = run_task(put_object(gateway, key, "a", 'o'));
+  EXPECT_TRUE(stored) << stored.error().message;
 }
 
 TEST_F(GatewayFault, PutsAvoidADeadShardAndThenAddAnother) {
