@@ -13,6 +13,9 @@ salvages that index only at its start.
 **Fix:** None was attempted. [store-format-2.md](store-format-2.md) has the reasons against a repair while running. The
 next start keeps the readable entries, and the other copies supply the rest.
 
+**Failed attempts:** Dropping a damaged copy also ends the process. Deferring the deletion of its entries to the next start
+was built, and the process still ended at another read of the damaged table, which was not located.
+
 **Cost:** None.
 
 **Test:** `k33.py` in `tests/known_bugs`.

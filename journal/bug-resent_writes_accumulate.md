@@ -1,11 +1,18 @@
-# Resent writes of a rate-limited volume accumulate in the owner's memory
+# Resent writes of a limited volume accumulated on its owner
 
-**Status:** open.
+**Status:** fixed.
 
-**Found by:** a review of the buffers, confirmed by a unit test.
+**Found by:** a model-run review of the code.
 
-**Symptom:** Each resend of a waiting write adds its payload again.
+**Symptom:** Each abandoned attempt of a write kept its data in the owner's memory until the volume's limit let it start.
 
-**Cause:** The owner does not release a superseded request that waits for the rate limit.
+**Cause:** The owner compared a request's client epoch only after the wait for the limit.
 
-**Test:** None yet.
+**Fix:** It compares the epoch before every wait, and a higher epoch wakes the waiting requests, which fail as `fenced`.
+The writes of a client that has exited still wait for the limit.
+
+**Failed attempts:** None.
+
+**Cost:** A client that abandons one write resends its other waiting requests, at most 8 MiB per limited volume.
+
+**Test:** `RequestClassTest.OwnerReleasesSupersededWritesThatWaitForTheLimit`.

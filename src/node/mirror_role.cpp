@@ -34,12 +34,15 @@ Result<ReplicateReply> MirrorRole::handle_start(const StreamStart& start) {
   volume_.join_stream(start);
   if (!volume_.get_copy().gaps.empty()) volume_.spawn(run_backfill());
   volume_.get_change_signal().notify_all();
-  return make_reply();
+  ReplicateReply reply = make_reply();
+  reply.limit_debt_us = volume_.get_limit_debt().get_microseconds();
+  return reply;
 }
 
 Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
   FHV_CHECK(volume_.is_active_copy() && request.target.generation == volume_.get_configuration().generation);
   if (!is_started_) return volume_.refuse_in_state("replicate");
+  volume_.get_limit_debt().merge_debt(LimitDebt::convert_microseconds(request.limit_debt_us));
   const VolumeId volume = request.target.volume;
   if (!request.mutations.empty()) node_.neighbours.record_request(volume, volume_.get_copy().tail.size());
   if (Status appended = append_mutations(node_.store, volume, std::move(request.mutations)); !appended) {

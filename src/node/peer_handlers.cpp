@@ -147,6 +147,7 @@ Task<Result<ReplicateReply>> handle_replicate(HandlerContext& context, Replicate
 Task<Result<EmptyReply>> handle_confirm(HandlerContext& context, ConfirmRequest request) {
   const Result<Volume*> volume = find_mirror(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
+  (*volume)->get_limit_debt().merge_debt(LimitDebt::convert_microseconds(request.limit_debt_us));
   co_return EmptyReply{};
 }
 

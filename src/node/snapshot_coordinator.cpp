@@ -7,9 +7,8 @@ namespace fhv::snapshot {
 namespace {
 
 // A shard holds this long at most, so it bounds the stall if another shard or the coordinator fails during a cut. It
-// doubles with each attempt, for shards with slow disks.
+// doubles with each attempt, and is at least twice the time that the shards have just taken to commit.
 constexpr Duration kInitialHoldTime = 250ms;
-constexpr Duration kMaxHoldTime = 2s;
 // Outlasts several failovers.
 constexpr Duration kCreationTimeout = 30s;
 // An importer renews every second. It also bounds how long a disk refuses I/O after its importer was killed.
@@ -93,14 +92,18 @@ Task<Status> Coordinator::create_snapshot(const Catalog& catalog, const Snapshot
 // began before any write outside it was acknowledged or read (R26).
 Task<Status> Coordinator::attempt_cut(const Catalog& catalog, const SnapshotInfo& snapshot) {
   // This also opens the connections, and keeps the other shards from holding for one that cannot commit.
+  const Instant start_time = get_time();
   FHV_TRY(co_return, co_await synchronize_shards(catalog));
+  const Duration commit_time = get_time() - start_time;
   FHV_TRY_VALUE(co_return, cut, co_await execute_command(root_, IssueCut{}));
   const std::uint32_t shard_count = get_shard_count();
   if (shard_count == 1) {
     FHV_TRY(co_return, co_await execute_command(root_, Cut{cut}));
   } else {
-    const auto hold_ms = static_cast<std::uint32_t>(creation_.hold_time / 1ms);
-    creation_.hold_time = std::min(2 * creation_.hold_time, kMaxHoldTime);
+    const Duration hold_time =
+        std::min<Duration>(std::max(creation_.hold_time, 2 * commit_time), Cut::kMaxHoldMs * 1ms);
+    const auto hold_ms = static_cast<std::uint32_t>(hold_time / 1ms);
+    creation_.hold_time = 2 * hold_time;
     const Status cut_status = co_await execute_on_shards(Cut{cut, hold_ms}, 0, shard_count);
     std::vector<Task<Status>> checks;
     checks.reserve(shard_count);

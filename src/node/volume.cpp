@@ -34,6 +34,8 @@ void Volume::install(const Configuration& next) {
   quarantine_scope_.cancel();
   std::optional<OutgoingMove> outgoing_move;
   if (owner_ && owner_->get_moves().get_move() != nullptr) outgoing_move = *owner_->get_moves().get_move();
+  if (owner_) limit_debt_.merge_debt(owner_->get_pipeline()->get_limit_debt());
+  if (get_limits(next.properties) != get_limits(get_configuration().properties)) limit_debt_ = {};
   owner_.reset();
   mirror_.reset();
   proposer_.reset();

@@ -8,6 +8,7 @@
 #include "ownership/acceptor.h"
 #include "ownership/shards.h"
 #include "protocol/admin_messages.h"
+#include "replication/rate_limiter.h"
 
 namespace fhv {
 
@@ -84,6 +85,8 @@ class Volume {
   Backfill& get_backfill() { return backfill_; }
   CommitReceiver& get_commit_receiver() { return commit_receiver_; }
   InterruptionLog& get_interruption_log() { return interruption_log_; }
+  // Excludes what this node has served as the owner of the current generation. A change of the limits clears it.
+  LimitDebt& get_limit_debt() { return limit_debt_; }
 
   // The consecutive generations whose streams this owner has failed to start on the current mirror.
   int& get_failed_start_count() { return failed_start_count_; }
@@ -123,6 +126,7 @@ class Volume {
   std::optional<Sequence> copy_start_sequence_;
   int failed_start_count_ = 0;
   InterruptionLog interruption_log_;
+  LimitDebt limit_debt_;
   Signal changed_;
   CommitReceiver commit_receiver_{*this};
   std::unique_ptr<Destination> destination_;

@@ -103,6 +103,7 @@ struct ReplicateReply {
   // With free_bytes, the mirror's StoreUsage.
   std::uint64_t overwrite_bytes = 0;
   bool is_reserve_exhausted = false;
+  std::uint64_t limit_debt_us = 0;  // What the mirror knows from earlier generations. Only for StartGenerationRequest.
 };
 
 // The owner's first request to the mirror in a generation, on Channel::data.
@@ -122,6 +123,7 @@ struct ReplicateRequest {
   Sequence committed = 0;
   Sequence tombstone_horizon = 0;
   std::vector<Mutation> mutations;
+  std::uint64_t limit_debt_us = 0;  // Until the volume's rate limits let its next request start.
 };
 
 // Succeeds if the receiver is the unsealed mirror of the generation, in its listed boot (R8).
@@ -129,6 +131,7 @@ struct ConfirmRequest {
   static constexpr Method kMethod = Method::confirm;
   using Reply = EmptyReply;
   Target target;
+  std::uint64_t limit_debt_us = 0;  // As in ReplicateRequest.
 };
 
 struct SubscribeReply {

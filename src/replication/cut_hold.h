@@ -12,7 +12,7 @@ class CutHold {
   // Returns true for Cut and CheckCut, which must not wait, since other shards hold meanwhile.
   bool observe_command(const snapshot::Command& command, Instant now) {
     if (const auto* cut = std::get_if<snapshot::Cut>(&command)) {
-      if (cut->cut > cut_) deadline_ = now + std::min<Duration>(cut->hold_ms * 1ms, kMaxHoldTime);
+      if (cut->cut > cut_) deadline_ = now + std::min(cut->hold_ms, snapshot::Cut::kMaxHoldMs) * 1ms;
       cut_ = std::max(cut_, cut->cut);
       return true;
     }
@@ -30,8 +30,6 @@ class CutHold {
   }
 
  private:
-  static constexpr Duration kMaxHoldTime = 5s;
-
   void end_hold(snapshot::CutNumber through) {
     if (through < cut_) return;
     cut_ = through;

@@ -33,8 +33,9 @@ OwnerPipeline::OwnerPipeline(Store& store, Transport& transport, NeighbourTracke
       events_(std::move(events)),
       tombstone_schedule_(tombstone_retention) {}
 
-void OwnerPipeline::start() {
+void OwnerPipeline::start(LimitDebt inherited_debt) {
   set_limits(get_limits(configuration_.properties), Instant::min());
+  inherit_debt(inherited_debt);
   committed_ = sent_ = announced_commit_ = get_copy().applied;
   recent_writes_ = RecentWrites({configuration_.generation, get_copy().get_last_sequence()}, configuration_.history);
   tombstone_schedule_.start_generation(configuration_, committed_, get_copy().tombstone_horizon, get_time(),
@@ -117,8 +118,8 @@ Task<> OwnerPipeline::run_confirmation() {
   co_await defer_until_idle();
   next_confirmation_time_ = get_time() + kBusyConfirmationInterval;
   is_last_confirmation_unsent_ = false;
-  const auto reply = transport_.start_request(configuration_.mirror.name, ConfirmRequest{get_mirror_target()},
-                                              {Channel::control, Duration::max()});
+  const ConfirmRequest request{get_mirror_target(), get_limit_debt().get_microseconds()};
+  const auto reply = transport_.start_request(configuration_.mirror.name, request, {Channel::control, Duration::max()});
   confirmation->set_value(co_await wait_for_mirror(reply));
   confirmations_.erase(confirmation);
 }
@@ -156,6 +157,7 @@ void OwnerPipeline::send_mutations() {
       byte_count += get_payload_size(request.mutations.emplace_back(copy.tail[sent_ - copy.applied]).operations);
     }
     announced_commit_ = committed_;
+    request.limit_debt_us = get_limit_debt().get_microseconds();
     const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
     scope_.spawn(track_replication(reply, request.mutations.empty() ? committed_ : sent_,
                                    !request.mutations.empty() || !is_active_));
@@ -173,6 +175,7 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
   if (is_stopped_) co_return;
   const Result<ReplicateReply> mirror = decode<ReplicateReply>(*reply.get_value());
   if (!mirror) co_return events_.on_failure(mirror.error());
+  if (mirror->limit_debt_us > 0) inherit_debt(LimitDebt::convert_microseconds(mirror->limit_debt_us));
   is_mirror_complete_ |= mirror->is_complete;
   mirror_usage_ = {.free_bytes = mirror->free_bytes,
                    .overwrite_bytes = mirror->overwrite_bytes,

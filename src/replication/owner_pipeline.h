@@ -38,7 +38,7 @@ class OwnerPipeline {
                 Duration tombstone_retention, OwnerPipelineEvents events);
 
   // Starts the generation on the mirror and sends it the unapplied tail (R12).
-  void start();
+  void start(LimitDebt inherited_debt = {});
   // Permanently ends I/O. Mutations that are not committed get the outcome `unknown`.
   void stop();
   // While paused, new and waiting requests are refused (P5); those already logged finish.
@@ -60,6 +60,8 @@ class OwnerPipeline {
   void set_limits(RateLimits limits, Instant next_start);
   // When the limits let this pipeline's next request start.
   Instant get_next_start() const;
+  // A further shard has none, since its root accounts for it.
+  LimitDebt get_limit_debt() const;
 
   // The caller keeps the pipeline alive until the task finishes.
   Task<Result<IoReply>> execute(IoRequest request);
@@ -116,6 +118,7 @@ class OwnerPipeline {
   // The space that both copies have for this volume's next mutation.
   StoreUsage get_usage();
   Instant get_debt_end() const;
+  void inherit_debt(LimitDebt debt);
   void charge_limits(std::size_t byte_count);
 
   Future<bool> wait_for_commit(Sequence sequence);

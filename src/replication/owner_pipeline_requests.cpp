@@ -41,7 +41,8 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
   CachedReads index_reads(store_);
   const Instant arrival_time = get_time();
   for (bool needs_space = is_mutation;;) {
-    const bool may_wait = is_serving() && priority != Priority::cut;
+    FHV_TRY(co_return, check_admission(request));
+    const bool may_wait = priority != Priority::cut;
     Instant start = priority == Priority::tenant ? get_next_start() : Instant::min();
     if (is_mutation) start = std::max(start, cut_hold_.find_deadline().value_or(start));
     if (may_wait && start != Instant::min() && start > get_time()) {
@@ -57,8 +58,6 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
       co_await progress_.wait();
     } else if (may_wait && std::exchange(needs_space, false) && !write_queue_.try_admit(store_, write)) {
       co_await write_queue_.wait_for_admission(store_, write, [this] { return !is_serving(); });
-    } else if (Status admitted = check_admission(request); !admitted) {
-      co_return std::unexpected(std::move(admitted.error()));
     } else if (!is_mutation) {
       co_return co_await execute_read(request, priority);
     } else if (std::optional<Result<IoReply>> reply = co_await execute_mutation(request, priority, index_reads)) {
@@ -128,7 +127,8 @@ Status OwnerPipeline::check_admission(const IoRequest& request) {
   if (request.client_epoch < epoch) {
     return make_error(ErrorCode::fenced, "client epoch {} was superseded by epoch {}", request.client_epoch, epoch);
   }
-  epoch = request.client_epoch;
+  // The client's abandoned requests would otherwise keep their data in memory for as long as a limit delays them.
+  if (std::exchange(epoch, request.client_epoch) < request.client_epoch) progress_.notify_all();
   return {};
 }
 
@@ -270,6 +270,16 @@ Instant OwnerPipeline::get_debt_end() const {
 // Like a further shard, a root does not wait for the debt that other shards have added since its last request.
 Instant OwnerPipeline::get_next_start() const {
   return std::max(std::min(own_next_start_, get_debt_end()), shared_next_start_);
+}
+
+LimitDebt OwnerPipeline::get_limit_debt() const {
+  return has_parent(configuration_.properties) ? LimitDebt() : LimitDebt{get_debt_end()};
+}
+
+void OwnerPipeline::inherit_debt(LimitDebt debt) {
+  iops_limiter_.delay_until(debt.end);
+  bandwidth_limiter_.delay_until(debt.end);
+  own_next_start_ = get_debt_end();
 }
 
 void OwnerPipeline::charge_limits(std::size_t byte_count) {

@@ -203,6 +203,7 @@ struct Synchronize {
 
 // Other mutations then wait until CheckCut, or for `hold_ms`.
 struct Cut {
+  static constexpr std::uint32_t kMaxHoldMs = 20'000;  // Below the 30 s after which a Linux guest aborts a request.
   static constexpr Access kAccess = Access::administrator_write;
   using Reply = EmptyReply;
   CutNumber cut = 0;

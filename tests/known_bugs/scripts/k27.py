@@ -1,6 +1,6 @@
-"""A new generation clears a bandwidth limit's debt, and a shard that is cut off from its root adds to the limit.
+"""A shard that is cut off from its root adds to the volume's bandwidth limit.
 
-With --control, there is neither a new generation nor a partition.
+With --control, there is no partition.
 """
 
 import concurrent.futures
@@ -11,21 +11,6 @@ from fhv_cluster import KIB, MIB, Cluster, NbdClient, run_main
 LIMIT = MIB
 SHARD_SIZE = 16 * MIB
 DURATION_SECONDS = 8
-
-
-def is_debt_cleared(cluster, gateway, is_control):
-    cluster.run_command("volume", "create", "disk", "--kind", "block", "--size", "16M", "--owner", "n0",
-                        "--mirror", "n1")
-    cluster.run_command("volume", "limit", "disk", "--bandwidth", 64 * KIB)
-    client = NbdClient(gateway, "disk")
-    start_time = time.monotonic()
-    assert client.write_data(0, b"x" * (DURATION_SECONDS * 64 * KIB)) == 0
-    if not is_control:
-        cluster.run_command("move", "disk", "--to", "n1")
-    assert client.write_data(0, b"x") == 0
-    duration = time.monotonic() - start_time
-    print(f"a debt of {DURATION_SECONDS} s ended after {duration:.1f} s")
-    return duration < 0.8 * DURATION_SECONDS
 
 
 def count_written_bytes(client, offset):
@@ -58,7 +43,7 @@ def is_limit_exceeded(cluster, gateway, is_control):
 def run_scenario(is_control):
     with Cluster(5) as cluster:
         gateway = cluster.add_gateway("gateway", "--retry-timeout", "30s")
-        return any([is_debt_cleared(cluster, gateway, is_control), is_limit_exceeded(cluster, gateway, is_control)])
+        return is_limit_exceeded(cluster, gateway, is_control)
 
 
 run_main(run_scenario)

@@ -58,6 +58,14 @@ class RequestClassTest : public ShardFixture {
     return open_disk();
   }
 
+  // The disk has no shards, and a limit of 1 KiB/s.
+  block::DiskClient& create_indebted_disk(Duration debt) {
+    EXPECT_TRUE(create_disk({{.name = "disk", .size_bytes = kMiB, .bandwidth_limit = kKiB}, "n0", "n1"}));
+    block::DiskClient& disk = open_disk();
+    EXPECT_TRUE(caller->run_task(disk.write_range(0, Bytes::copy_from(std::string(debt / 1s * kKiB, 'x')))));
+    return disk;
+  }
+
   template <typename T>
   void start_request(Task<T> request) {
     caller->spawn([](Task<T> started) -> Task<> { std::ignore = co_await started; }(std::move(request)));
@@ -158,6 +166,44 @@ TEST_F(RequestClassTest, LimitedVolumesTogetherDoNotFillTheirOwnersConnection) {
   cluster->simulator.run_for(100ms);
   EXPECT_GT(stalled_transport->stalled_bytes, 32 * kMiB);
   EXPECT_LT(stalled_transport->stalled_bytes, 100 * kMiB);
+}
+
+TEST_F(RequestClassTest, OwnerReleasesSupersededWritesThatWaitForTheLimit) {
+  block::DiskClient& disk = create_indebted_disk(10min);
+  const Configuration configuration = get_shard(0);
+  IoRequest request{.target = {configuration.volume, configuration.owner.id, configuration.generation},
+                    .client = ClientId{1},
+                    .request_id = RequestId{ClientId{1}, 0, 1},
+                    .command = encode(block::Command{block::Write{disk.get_description().attachment.epoch}}),
+                    .data = Bytes::copy_from("data")};
+  std::vector<Future<Result<Bytes>>> replies;
+  for (; request.client_epoch < 10; ++request.client_epoch) {
+    const ProcessContext context(caller->get_process());
+    replies.push_back(get_transport().start_request("n0", request, {Channel::data, Duration::max()}));
+  }
+  cluster->simulator.run_for(1s);
+  for (const auto& reply : std::span(replies).first(9)) {
+    ASSERT_TRUE(reply.is_ready());
+    EXPECT_EQ(reply.get_value().error().code, ErrorCode::fenced);
+  }
+  EXPECT_FALSE(replies.back().is_ready());
+}
+
+TEST_F(RequestClassTest, DebtOutlastsASwapAMoveAndAFailover) {
+  block::DiskClient& disk = create_indebted_disk(100s);
+  for (const std::string name : {"n1", "n5"})
+    ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {.volume_name = "disk", .destination_name = name})));
+  cluster->hosts[5].crash(/*loses_power=*/false);
+  EXPECT_FALSE(succeeds_within(80s, disk.read_range(0, 1)));
+  EXPECT_TRUE(succeeds_within(21s, disk.read_range(0, 1)));
+}
+
+TEST_F(RequestClassTest, DebtOfAReadOutlastsAMove) {
+  block::DiskClient& disk = create_indebted_disk(1s);
+  ASSERT_TRUE(succeeds_within(2s, disk.read_range(0, 100 * kKiB)));
+  ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {.volume_name = "disk", .destination_name = "n5"})));
+  EXPECT_FALSE(succeeds_within(80s, disk.read_range(0, 1)));
+  EXPECT_TRUE(succeeds_within(21s, disk.read_range(0, 1)));
 }
 
 TEST_F(RequestClassTest, HandshakeConsumesNoLimit) {

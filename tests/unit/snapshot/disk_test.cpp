@@ -30,6 +30,23 @@ class DiskSnapshot : public SnapshotFixture {
     caller->spawn(unblock_link_when_due());
   }
 
+  Task<> repeat_log_stall(SimulatedHost& host, Duration duration) {
+    const auto set_stalled = [&host](bool is_stalled) {
+      const ProcessContext context(host.get_process());
+      host.get_store().set_stalled(is_stalled);
+    };
+    for (; !stops_writer; co_await sleep_for(300us)) {
+      set_stalled(true);
+      co_await sleep_for(duration);
+      set_stalled(false);
+    }
+  }
+
+  Task<> repeat_write(block::DiskClient& disk, std::uint64_t offset) {
+    const Bytes data = Bytes::copy_from(std::string(512, 'x'));
+    for (; !stops_writer; co_await sleep_for(20ms)) std::ignore = co_await disk.write_range(offset, data);
+  }
+
   template <typename Request>
   Result<typename Request::Reply> send_to_shard(std::uint32_t index, Request command) {
     return caller->run_task(execute_on_volume(get_transport(), get_shard(index).volume, std::move(command)));
@@ -98,6 +115,22 @@ TEST_F(DiskSnapshot, HoldLetsEveryCutSucceedUnderLoad) {
     EXPECT_EQ(create(fmt::format("s{}", index)).value().cut, ++last_cut);
     expect_consistent(read_counters(fmt::format("disk@s{}", index)), counter_before);
   }
+}
+
+TEST_F(DiskSnapshot, HoldOutlastsTheCommitLatencyOfAnotherShard) {
+  create_separated_disk();
+  block::DiskClient& disk = open_disk();
+  caller->spawn(write_dependent_counters(disk, 1));
+  caller->spawn(repeat_write(disk, kShardSize + 4096));
+  cluster->simulator.run_until([&] { return acknowledged_counter > 6; }, 1s);
+  caller->spawn(repeat_log_stall(cluster->get_host("n5"), 2400ms));
+  const Result<SnapshotInfo> snapshot = create("s");
+  stops_writer = true;
+  EXPECT_EQ(get_shard(2).generation, 1);
+  cluster->simulator.run_for(30s);
+  ASSERT_TRUE(snapshot) << snapshot.error().message;
+  expect_consistent(read_counters("disk@s"), 6);
+  expect_no_unused_cuts();
 }
 
 TEST_F(DiskSnapshot, LateCommandsOfAnEarlierCoordinatorChangeNothing) {
