@@ -18,8 +18,6 @@ DIRECTORY = Path(__file__).parent
 TIMEOUT_SECONDS = 840
 # The other scripts take over 30 s, need a guest or an earlier release, or depend on timing.
 DEFAULT_SCRIPTS = (DIRECTORY / "default_scripts.txt").read_text().split()
-RELEASE_0_3_COMMIT = "53698ab"
-RELEASE_0_3_SCRIPTS = ()
 
 
 class KnownBug(Exception):
@@ -41,9 +39,7 @@ def test_script_shows_no_bug(script, request):
         os.chmod(directory, 0o755)
         environment = {**os.environ, "TMPDIR": directory, "FHV_BINARY": str(BINARY), "PYTHONDONTWRITEBYTECODE": "1",
                        "AWS_EC2_METADATA_DISABLED": "true"}
-        if script.stem in RELEASE_0_3_SCRIPTS:
-            environment["FHV_PREVIOUS_BINARY"] = str(request.getfixturevalue("build_release")(RELEASE_0_3_COMMIT))
-        elif "PREVIOUS_BINARY" in script.read_text():
+        if "PREVIOUS_BINARY" in script.read_text():
             environment["FHV_PREVIOUS_BINARY"] = str(request.getfixturevalue("previous_binary"))
         status = subprocess.run(["timeout", str(TIMEOUT_SECONDS), sys.executable, script], env=environment,
                                 cwd=REPOSITORY, stdin=subprocess.DEVNULL).returncode
