@@ -1,21 +1,17 @@
-# A waiting maintenance command forces failovers after --end
+# A waiting maintenance command forced failovers after `--end`
 
-**Status:** open.
+**Status:** fixed.
 
-**Found by:** model-run testing of NBD and the operator's tools.
+**Found by:** model-run testing of the operator's tools.
 
-**Promise:** OPS-11: `--end` restores a node's copy roles.
+**Symptom:** After another command ran `--end`, `fhv node maintenance` kept waiting, and forced a failover every 15 s.
 
-**Trigger:** `fhv node maintenance n0` waits for an import, and `--end` runs in another terminal.
+**Cause:** `set_maintenance` never read the intent again.
 
-**Effect:** The first command still waits after 45 s. Every 15 s it fails the volume over from the active node, which takes it back.
-The history names n0 as the initiator. No data loss was observed.
+**Fix:** It fails once a scan shows the reverse intent, also for a waiting `--end`.
 
-**Cause (from the code):** The loop of `set_maintenance` never checks that the node is still in maintenance, and `check_takeover`
-(f324407) sends a real failover.
+**Failed attempts:** None.
 
-**How often:** 3 of 3 runs.
+**Cost:** None. An `--end` between a scan and its request can still cause one planned failover.
 
-**Control:** Without `--end`, the command succeeds after one failover. Exit status 0.
-
-**Test:** tests/known_bugs/scripts/ended_maintenance_repeats_failovers.py, an expected failure.
+**Test:** `test_waiting_maintenance_fails_once_another_command_ends_it` in tests/integration/test_maintenance.py.

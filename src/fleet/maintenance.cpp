@@ -71,6 +71,20 @@ bool is_pending(const VolumeView& volume, const Topology& topology, const Member
   return is_returning || (role != Role::none && !is_redundant(volume));
 }
 
+// Fails if another command has reversed the intent of one of `members`.
+Status check_intents(const NodeTable& nodes, const std::vector<Member>& members, bool is_enabled) {
+  for (const Member& member : members) {
+    const NodeStatus* status = nodes.find_status(member);
+    if (status == nullptr || status->intent.is_in_maintenance == is_enabled) continue;
+    if (is_enabled) {
+      return make_error(ErrorCode::io_error,
+                        "another command has ended the maintenance of node '{}', so do not stop it", member.name);
+    }
+    return make_error(ErrorCode::io_error, "another command has put node '{}' into maintenance again", member.name);
+  }
+  return {};
+}
+
 // Repeats the request with which a node of `members` gives up its copy, since that node only logs a refusal.
 Task<Status> check_takeover(Transport& transport, const VolumeView& volume, const std::vector<Member>& members) {
   const Configuration& configuration = volume.configuration;
@@ -120,6 +134,7 @@ Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes,
     const std::vector<std::string> unresponsive_names = view.nodes.list_unreachable();
     view = co_await scan_fleet(transport,
                                {.includes_residual = false, .timeout = unresponsive_names.empty() ? 2500ms : 500ms});
+    FHV_TRY(co_return, check_intents(view.nodes, members, is_enabled));
     const auto unresponsive =
         std::ranges::find_if(members, [&](const Member& member) { return view.nodes.find_status(member) == nullptr; });
     if (unresponsive == members.end()) {

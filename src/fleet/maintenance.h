@@ -13,7 +13,7 @@ using MaintenanceObserver = std::function<void(const std::vector<std::string>& p
 // again. A start is refused with `busy` while another member of one of their volumes is unresponsive, incomplete, in
 // maintenance or among `nodes`. It awaits the creation of a volume with a copy on them, and fails with `unknown` if the
 // other copy keeps refusing to take over, or another member becomes unavailable. Both fail with `unreachable` if a node
-// stops answering.
+// stops answering, and with `io_error` if another call reverses the intent.
 Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes, bool is_enabled,
                              MaintenanceObserver observer = {});
 

@@ -58,3 +58,14 @@ def test_maintenance_fails_if_another_member_dies_during_its_wait(create_cluster
     cluster.kill("n1")
     assert "n1 is unreachable" in maintenance.communicate(timeout=60)[1]
     assert maintenance.returncode == 1
+
+
+def test_waiting_maintenance_fails_once_another_command_ends_it(create_cluster):
+    cluster = create_cluster(3)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    cluster.run("node", "cordon", "n2")
+    maintenance = cluster.spawn("node", "maintenance", "n0")
+    assert "waiting for 1 volume" in maintenance.stderr.readline()
+    cluster.run("node", "maintenance", "n0", "--end")
+    assert "another command has ended the maintenance" in maintenance.communicate(timeout=60)[1]
+    assert maintenance.returncode == 1
