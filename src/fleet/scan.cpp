@@ -4,6 +4,7 @@
 
 #include "base/try.h"
 #include "fleet/names.h"
+#include "fleet/peer_drains.h"
 #include "fleet/shards.h"
 #include "protocol/admin_messages.h"
 #include "rpc/node_directory.h"
@@ -354,6 +355,7 @@ class RecordQuery {
       record_failure(*view_.nodes.find_node(name), "no reply");
     }
     for (const NodeId node : exclude_retired_nodes(view_.nodes)) discard_reports(node);
+    apply_peer_cordons(view_.nodes);
   }
 
   // If every owner asked its mirror, a scan would open a connection per volume. So the mirror's own report is the
@@ -603,6 +605,7 @@ Task<NodeTable> broadcast_request(Transport& transport, std::vector<NodeEntry> e
     }
   }
   exclude_retired_nodes(nodes);
+  apply_peer_cordons(nodes);
   co_return nodes;
 }
 

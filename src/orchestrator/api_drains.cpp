@@ -47,8 +47,7 @@ Task<> run_drain(Transport& transport, DrainTarget target, std::optional<std::ui
   TaskScope scope;
   scope.spawn(confirm_admission(reported, admitted));
   const Status status = co_await drain_nodes(
-      transport, target.nodes, rate_limit, [&](const Progress&) { reported.set_value({}); }, allows_shared_rack,
-      /*stores_on_peers=*/true);
+      transport, target.nodes, rate_limit, [&](const Progress&) { reported.set_value({}); }, allows_shared_rack);
   // A refusal is reported as progress too, but arrives here before confirm_admission can resume.
   admitted.set_value(status);
   log_message(LogLevel::info, "drain of {}: {}", target.label, status ? "complete" : status.error().message);

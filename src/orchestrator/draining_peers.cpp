@@ -7,26 +7,8 @@ namespace fhv {
 namespace {
 
 using State = PeerDrain::State;
-using PeerDrains = std::map<std::string, PeerDrain>;
 
 constexpr std::size_t kHolderCount = 3;
-
-PeerDrains list_latest_drains(const NodeTable& nodes) {
-  PeerDrains drains;
-  for (const NodeView& node : nodes) {
-    if (!node.status) continue;
-    for (const PeerDrain& drain : node.status->intent.draining_peers) {
-      if (PeerDrain& latest = drains[drain.node_name]; drain.version > latest.version) latest = drain;
-    }
-  }
-  return drains;
-}
-
-bool is_in_effect(const PeerDrain& drain, const NodeTable& nodes) {
-  const NodeView* node = nodes.find_node(drain.node_name);
-  return drain.state == State::requested && node != nullptr &&
-         (!node->status || drain.node_ids.empty() || std::ranges::count(drain.node_ids, node->status->node.id) > 0);
-}
 
 // An operator's change overrides a concurrent one of reconcile_draining_peers, which adds 1. The clock orders it after
 // the versions that only unresponsive nodes store.
@@ -83,14 +65,6 @@ Task<bool> transfer_drain(Transport& transport, const NodeTable& nodes, const Pe
 }
 
 }  // namespace
-
-std::set<std::string> list_draining_peers(const NodeTable& nodes) {
-  std::set<std::string> names;
-  for (const auto& [name, drain] : list_latest_drains(nodes)) {
-    if (is_in_effect(drain, nodes)) names.insert(name);
-  }
-  return names;
-}
 
 bool is_peer_drain_cancelled(const NodeTable& nodes, const std::string& node_name) {
   const PeerDrains drains = list_latest_drains(nodes);

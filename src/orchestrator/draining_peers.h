@@ -4,12 +4,10 @@
 // knows of it. They also store its end, which overrides a holder that has missed it. In each function, `nodes` is a
 // recent query of the whole fleet.
 
-#include "fleet/view.h"
+#include "fleet/peer_drains.h"
 
 namespace fhv {
 
-// Returns the nodes whose drain other nodes store: the unresponsive ones, and those that have only just returned.
-std::set<std::string> list_draining_peers(const NodeTable& nodes);
 // True if the drain of `node_name` was cancelled after the last add_draining_peers for it.
 bool is_peer_drain_cancelled(const NodeTable& nodes, const std::string& node_name);
 

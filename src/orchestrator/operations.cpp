@@ -105,6 +105,15 @@ class DrainIntent {
     }
   }
 
+  // Returns the unresponsive nodes whose drain no peer stores, such as one that failed just after the first scan.
+  std::set<std::string> list_unstored_names(const NodeTable& nodes) const {
+    const std::set<std::string> stored_names = list_draining_peers(nodes);
+    std::set<std::string> names = get_node_names(nodes_);
+    std::erase_if(names,
+                  [&](const std::string& name) { return nodes.get_status(name) || stored_names.contains(name); });
+    return names;
+  }
+
   // Call it once the view is newer than add_draining_peers, which overrides the cancellations of earlier drains.
   void follow_peers() { follows_peers_ = true; }
 
@@ -220,7 +229,7 @@ class RecentMoves {
 }  // namespace
 
 Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
-                         ProgressObserver observer, bool allows_shared_rack, bool stores_on_peers) {
+                         ProgressObserver observer, bool allows_shared_rack) {
   Reconciler reconciler(transport, {.draining_nodes = get_node_names(nodes)});
   co_await reconciler.update_view();
   FHV_TRY(co_return, reconciler.get_view().nodes.require_any_answer());
@@ -232,10 +241,11 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
   }
   DrainIntent intent(transport, nodes, rate_limit, admission.keeps_racks_apart);
   co_await intent.store_intent(reconciler, nodes);
-  if (stores_on_peers) {
-    co_await add_draining_peers(transport, reconciler.get_view().nodes, get_node_names(nodes), rate_limit,
-                                admission.keeps_racks_apart);
-  }
+  const auto store_on_peers = [&](std::set<std::string> names) {
+    return add_draining_peers(transport, reconciler.get_view().nodes, std::move(names), rate_limit,
+                              admission.keeps_racks_apart);
+  };
+  co_await store_on_peers(get_node_names(nodes));
   ProgressTracker tracker(std::move(observer));
   std::set<VolumeId> tracked;
   RedirectBudget redirect_budget;
@@ -243,7 +253,7 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
   Instant pending_time = get_time();
   // The first pass uses the view from before the cordon, which is no evidence that the nodes are empty.
   for (bool is_full_scan = false;; is_full_scan = co_await reconciler.update_view()) {
-    if (stores_on_peers && is_full_scan) intent.follow_peers();
+    if (is_full_scan) intent.follow_peers();
     const Status cordon_check = check_drain_intents(reconciler.get_view().nodes, get_node_names(nodes));
     if (Status status = co_await intent.check_intent(reconciler); !status) co_return status;
     const Plan& plan = reconciler.update_plan([&](Planner& planner) {
@@ -259,6 +269,7 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
       FHV_TRY(co_return, check_selection(reconciler.get_view(), get_node_names(nodes)));
       Status status = cordon_check;
       if (status) {
+        co_await store_on_peers(intent.list_unstored_names(reconciler.get_view().nodes));
         status = co_await prepare_erasure(transport, reconciler.get_view(), get_node_names(nodes),
                                           /*keeps_registrar_minority=*/true);
       }

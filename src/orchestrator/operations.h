@@ -23,10 +23,10 @@ using ProgressObserver = std::function<void(const Progress&)>;
 
 // Refuses, with no effect, what check_selection or admit_drain refuses. Stores the intent on `nodes`, and yields once
 // their volumes are redundant elsewhere and prepare_erasure has succeeded. Fails if the drain is cancelled, or if all
-// remaining volumes stay blocked by a lack of nodes or space; the intent then remains. With `stores_on_peers`, it
-// also calls add_draining_peers.
+// remaining volumes stay blocked by a lack of nodes or space; the intent then remains. Other nodes store the
+// drain of those that are unresponsive.
 Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
-                         ProgressObserver observer, bool allows_shared_rack = false, bool stores_on_peers = false);
+                         ProgressObserver observer, bool allows_shared_rack = false);
 // Clears the intent and the cordon, and aborts the drain's moves off `nodes`. Yields the number of aborted moves.
 // Every failure is `unknown`.
 Task<Result<std::size_t>> cancel_drain(Transport& transport, std::vector<NodeEntry> nodes);

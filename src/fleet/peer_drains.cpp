@@ -1,0 +1,36 @@
+#include "fleet/peer_drains.h"
+
+namespace fhv {
+
+PeerDrains list_latest_drains(const NodeTable& nodes) {
+  PeerDrains drains;
+  for (const NodeView& node : nodes) {
+    if (!node.status) continue;
+    for (const PeerDrain& drain : node.status->intent.draining_peers) {
+      if (PeerDrain& latest = drains[drain.node_name]; drain.version > latest.version) latest = drain;
+    }
+  }
+  return drains;
+}
+
+bool is_in_effect(const PeerDrain& drain, const NodeTable& nodes) {
+  const NodeView* node = nodes.find_node(drain.node_name);
+  return drain.state == PeerDrain::State::requested && node != nullptr &&
+         (!node->status || drain.node_ids.empty() || std::ranges::count(drain.node_ids, node->status->node.id) > 0);
+}
+
+std::set<std::string> list_draining_peers(const NodeTable& nodes) {
+  std::set<std::string> names;
+  for (const auto& [name, drain] : list_latest_drains(nodes)) {
+    if (is_in_effect(drain, nodes)) names.insert(name);
+  }
+  return names;
+}
+
+void apply_peer_cordons(NodeTable& nodes) {
+  for (const std::string& name : list_draining_peers(nodes)) {
+    if (std::optional<NodeStatus>& status = nodes.find_node(name)->status) status->intent.is_cordoned = true;
+  }
+}
+
+}  // namespace fhv
