@@ -9,10 +9,10 @@
 **Cause:** Only API drains were stored on other nodes, and placement ignored those records.
 
 **Fix:** Every drain stores them, and a scan reports a returned node with such a record as cordoned.
-[Failovers](bug-drained_node_becomes_spare.md) do not scan.
+[Failovers](bug-drained_node_becomes_spare.md) do not scan, and have their own check.
 
 **Failed attempts:** None.
 
 **Cost:** The returned node needs `fhv node uncordon`, as does a new disk if no node knew an id under its name.
 
-**Test:** tests/integration/test_dead_node_drain.py, and `NodeThatWasDeadDuringItsDrainIsUnschedulableAfterItsReturn`.
+**Test:** tests/integration/test_dead_node_drain.py, and `ReturnedNodeIsUnschedulableUntilTheCancellation`.

@@ -1,18 +1,19 @@
-# A failover gives a role to a node that was dead during its drain
+# A failover gave a role to a node that was dead during its drain
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run review of drains.
 
-**Symptom:** The node returns, and becomes a member before an orchestrator has cordoned it. Erasing it then removes that
-member.
+**Symptom:** The node returned while no orchestrator ran, and became the mirror of a volume whose witness could not hold a
+copy. Erasing it would remove that copy.
 
-**Cause:** A failover reads only the spare's own intent, not the drain that other nodes store.
+**Cause:** `find_spare` read only the candidate's own intent.
 
-**Fix:** None yet. A returning node could fetch that record before it accepts a role.
+**Fix:** It skips a candidate whose drain the local node stores, unless the candidate stores a later end.
 
 **Failed attempts:** None.
 
-**Cost:** None.
+**Cost:** None. A node that was down during that drain too learns of it from an orchestrator, or from the next drain or
+uncordon.
 
-**Test:** tests/known_bugs/scripts/drained_node_becomes_spare.py.
+**Test:** `test_returned_nodes_are_no_spares_until_they_are_uncordoned` in tests/integration/test_dead_node_drain.py.

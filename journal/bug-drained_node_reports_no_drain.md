@@ -1,19 +1,17 @@
-# A drained node's state becomes `none` when it is switched off
+# A drained node's state became `none` when it was switched off
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of drains.
 
-**Promise:** docs/api.md: the state of an uncancelled drain. Minor: API-3 exempts dead nodes, but only after an orchestrator's loss.
+**Symptom:** A node was down at the `PUT`, returned, and was switched off at `drained`. `GET` then replied `none`.
 
-**Trigger:** `PUT drains/node/n5` while n5 is down. n5 returns, is cordoned, and is switched off at `drained`. One orchestrator runs
-throughout.
+**Cause:** `run_drain` took the node for uncordoned when it answered before it had received its intent.
 
-**Effect:** `GET` replies `none`.
+**Fix:** It does so only if no other node stores that node's drain.
 
-**Cause:** `run_drain` (src/orchestrator/api_drains.cpp) sets `has_ended` when the node answers before `transfer_drain` has cordoned it.
-`reconcile_draining_peers` then supersedes the peers' record, so only the stopped node stores the drain.
+**Failed attempts:** None.
 
-**Frequency:** 3 of 3 at 98ef367. **Control** (n5 is running at the request): `drained`.
+**Cost:** None.
 
-**Test:** tests/known_bugs/scripts/drained_node_reports_no_drain.py, an expected failure.
+**Test:** `test_drain_is_reported_after_the_returned_node_is_switched_off` in tests/integration/test_api_drains.py.

@@ -1,19 +1,18 @@
-# A pause exits 0 but skips a node that has returned
+# A pause exited 0 but skipped a node that had returned
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of drains.
 
-**Promise:** OPS-7: `--pause` controls a drain, or exits 1.
+**Symptom:** A node that was down during the request of a drain returned while no orchestrator ran. After `fhv drain
+--pause`, the next orchestrator drained it.
 
-**Trigger:** A rack is drained through the API while n4 is down. n4 returns while no orchestrator runs, and has a copy.
-`fhv drain --rack r0 --pause` exits 0 with every node answering. An orchestrator starts.
+**Cause:** `change_drain_settings` omitted a node without `is_draining`, although peers stored its drain.
 
-**Effect:** It moves the copy off n4 during the pause.
+**Fix:** It first transfers the stored drain to that node.
 
-**Cause:** `change_drain_settings` (src/orchestrator/drain_control.cpp) silently omits a node that answers without `is_draining`, although
-peers store its drain. `transfer_drain` then stores the original request, which has no pause and the original rate limit.
+**Failed attempts:** None.
 
-**Frequency:** 2 of 2 at 98ef367. **Control** (n4 returns under the first orchestrator, and so gets no copy): passes.
+**Cost:** A query of all nodes if a selected one answers without a drain.
 
-**Test:** tests/known_bugs/scripts/pause_skips_returned_node.py, an expected failure.
+**Test:** `PauseReachesAReturnedNode` in tests/unit/orchestrator/peer_drain_test.cpp.

@@ -1,20 +1,21 @@
-# One rack's outage hides a stored drain, and its return revives the drain after an uncordon
+# One rack's outage hid a stored drain, and its return revived the drain after an uncordon
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of drains.
 
-**Promise:** OPS-7, and docs/api.md: the drain is stored "until it is cancelled, also by ... `fhv node uncordon`".
+**Symptom:** During the outage the drain's state was `none`. `fhv node uncordon` exited 0, and the node was drained again
+when the rack returned.
 
-**Trigger:** The inventory lists nodes rack by rack. A dead node of r2 is drained through the API. Rack r0 fails, and the node returns.
-`fhv node uncordon n8` exits 0. Rack r0 returns.
+**Cause:** All three holders could be in one rack, and no cancellation was stored for a node without a visible drain. A
+cancellation was also evicted by 64 later ones.
 
-**Effect:** During the outage `GET` says `none`, `DELETE` gets 409, and the node is active. A second after r0's return, the orchestrator
-cordons and drains the node again.
+**Fix:** Every node stores the drain. A cancellation is always stored, in every rack and on the node itself, which never
+evicts it.
 
-**Cause:** `store_drains` takes the first three hosts in inventory order, whatever their racks. `remove_draining_peers` stores no
-cancellation for a node that answers without a drain, although unresponsive nodes may hold one.
+**Failed attempts:** None.
 
-**Frequency:** 3 of 3 at 98ef367. **Control** (r1 fails instead): passes.
+**Cost:** About one durable write per rack for each uncordon.
 
-**Test:** tests/known_bugs/scripts/rack_outage_revives_peer_drain.py, an expected failure.
+**Test:** `StaysVisibleDuringAnOutageOfThreeNodesAndEndsWithoutThem` and the two `Cancellation` tests in
+tests/unit/orchestrator/peer_drain_test.cpp.

@@ -1,18 +1,18 @@
-# A new orchestrator never cordons a drained node through a peer
+# A new orchestrator never cordoned a drained node through a peer
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of drains.
 
-**Promise:** ORC-1, OPS-8, API-3 (a new orchestrator adopts and finishes a drain). docs/api.md: `PUT` replies "202 once the nodes are cordoned".
+**Symptom:** Only peers reached a node of a drained rack. After a restart of the orchestrator, the state stayed `draining`,
+and the node got new volumes.
 
-**Trigger:** The orchestrator cannot reach n4, but its peers can. `PUT drains/rack/r0`, and a restart of the orchestrator during the moves.
+**Cause:** Only `drain_nodes` relayed the intent. `reconcile_draining_peers` skipped a node without a status.
 
-**Effect:** The state stays `draining` with nothing pending (observed for 75 s; `obstacle` names n4). n4 stays uncordoned and gets new volumes.
+**Fix:** It relays the intent after each scan. Until then, placement skips the node because of the stored drain.
 
-**Cause:** Only `drain_nodes` calls `store_through_peers`, and only after its last move. `reconcile_draining_peers` skips a node
-without a status.
+**Failed attempts:** None.
 
-**Frequency:** 2 of 2 at 98ef367. **Control** (no restart): `drained` after 22 s.
+**Cost:** While a drained node is unresponsive, each scan of an orchestrator makes every node probe it.
 
-**Test:** tests/known_bugs/scripts/successor_never_relays_cordon.py, an expected failure.
+**Test:** `OrchestratorRelaysItToANodeThatOnlyPeersReach` in tests/unit/orchestrator/peer_drain_test.cpp.

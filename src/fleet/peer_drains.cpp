@@ -1,5 +1,7 @@
 #include "fleet/peer_drains.h"
 
+#include "protocol/peer_drain.h"
+
 namespace fhv {
 
 PeerDrains list_latest_drains(const NodeTable& nodes) {
@@ -15,8 +17,8 @@ PeerDrains list_latest_drains(const NodeTable& nodes) {
 
 bool is_in_effect(const PeerDrain& drain, const NodeTable& nodes) {
   const NodeView* node = nodes.find_node(drain.node_name);
-  return drain.state == PeerDrain::State::requested && node != nullptr &&
-         (!node->status || drain.node_ids.empty() || std::ranges::count(drain.node_ids, node->status->node.id) > 0);
+  if (node == nullptr) return false;
+  return node->status ? is_requested_for(drain, *node->status) : drain.state == PeerDrain::State::requested;
 }
 
 std::set<std::string> list_draining_peers(const NodeTable& nodes) {

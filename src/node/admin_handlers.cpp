@@ -28,13 +28,16 @@ Task<Result<NodeStatus>> handle_get_node(HandlerContext& context, GetNodeRequest
   co_return context.volumes.get_node_status();
 }
 
-void merge_peer_drain(std::vector<PeerDrain>& drains, PeerDrain drain) {
+// Never evicts the end of the drain of `own_name`, which overrides any holder that has missed it.
+void merge_peer_drain(std::vector<PeerDrain>& drains, PeerDrain drain, const std::string& own_name) {
   if (const auto stored = std::ranges::find(drains, drain.node_name, &PeerDrain::node_name); stored != drains.end()) {
     if (stored->version >= drain.version) return;
     drains.erase(stored);
   }
   drains.push_back(std::move(drain));
-  const auto has_ended = [](const PeerDrain& entry) { return entry.state != PeerDrain::State::requested; };
+  const auto has_ended = [&](const PeerDrain& entry) {
+    return entry.state != PeerDrain::State::requested && entry.node_name != own_name;
+  };
   if (std::ranges::count_if(drains, has_ended) > kMaxEndedPeerDrainCount)
     drains.erase(std::ranges::find_if(drains, has_ended));
 }
@@ -67,7 +70,8 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   for (std::string& name : request.vacant_names) {
     if (std::ranges::count(intent.vacant_names, name) == 0) intent.vacant_names.push_back(std::move(name));
   }
-  for (PeerDrain& drain : request.draining_peers) merge_peer_drain(intent.draining_peers, std::move(drain));
+  for (PeerDrain& drain : request.draining_peers)
+    merge_peer_drain(intent.draining_peers, std::move(drain), node.self.name);
   intent.common_node_level = std::max(intent.common_node_level, request.common_node_level);
   add_node_ids(request.banned_nodes, request.retired_nodes);
   add_node_ids(request.banned_nodes, request.excluded_nodes);

@@ -3,6 +3,7 @@
 #include "ownership/feature_level.h"
 #include "placement/placement.h"
 #include "protocol/admin_messages.h"
+#include "protocol/peer_drain.h"
 
 namespace fhv {
 namespace {
@@ -89,6 +90,8 @@ Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current,
     if (!status || node.is_banned(status->node.id) || find_role(current, status->node.id) != Role::none) continue;
     if (status->node.name != nodes[index].entry.name) continue;  // Another node has that address now.
     if (!supports_volume(node, current, *status)) continue;
+    const PeerDrain* drain = find_peer_drain(node.intent, status->node.name);
+    if (drain != nullptr && is_requested_for(*drain, *status)) continue;
     nodes[index].status = std::move(*status);
     Placement placement(nodes);
     if (const Candidate* best = choose_spare(placement, request, current.witness)) {

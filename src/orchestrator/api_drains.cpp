@@ -4,6 +4,7 @@
 #include "base/try.h"
 #include "fleet/erasure.h"
 #include "fleet/intent.h"
+#include "fleet/peer_drains.h"
 #include "fleet/scan.h"
 #include "orchestrator/api.h"
 #include "orchestrator/drain_control.h"
@@ -40,6 +41,16 @@ Task<> confirm_admission(Future<Done> reported, Future<Status> admitted) {
   admitted.set_value({});
 }
 
+// Yields true if one of `nodes` answers without the intent of a drain, and no other node stores its drain.
+Task<bool> has_node_in_service(Transport& transport, const std::vector<NodeEntry>& nodes) {
+  std::set<std::string> names = get_node_names(nodes);
+  if (check_drain_intents(co_await query_nodes(transport, nodes), names)) co_return false;
+  // The peers' drain ends after the node has stored the intent, so the node is queried last.
+  const NodeTable fleet = co_await query_nodes(transport, transport.list_nodes());
+  for (const std::string& name : list_draining_peers(fleet)) names.erase(name);
+  co_return !check_drain_intents(co_await query_nodes(transport, nodes), names);
+}
+
 // Sets `admitted` once the intent is stored or the drain is refused, and `has_ended` once a node is in service again.
 Task<> run_drain(Transport& transport, DrainTarget target, std::optional<std::uint64_t> rate_limit,
                  bool allows_shared_rack, Future<Status> admitted, bool& is_running, bool& has_ended) {
@@ -53,9 +64,7 @@ Task<> run_drain(Transport& transport, DrainTarget target, std::optional<std::ui
   log_message(LogLevel::info, "drain of {}: {}", target.label, status ? "complete" : status.error().message);
   is_running = false;
   if (!admitted.get_value()) co_return;
-  const std::set<std::string> names = get_node_names(target.nodes);
-  while (check_drain_intents(co_await query_nodes(transport, target.nodes), names))
-    co_await sleep_for(kEndCheckInterval);
+  while (!co_await has_node_in_service(transport, target.nodes)) co_await sleep_for(kEndCheckInterval);
   has_ended = true;
 }
 

@@ -112,7 +112,14 @@ Task<Result<DrainStatus>> inspect_drain(Transport& transport, std::vector<NodeEn
 
 Task<Result<NodeTable>> change_drain_settings(Transport& transport, std::vector<NodeEntry> nodes, std::string label,
                                               std::optional<bool> is_paused, std::optional<std::uint64_t> rate_limit) {
-  const NodeTable current = co_await query_nodes(transport, nodes);
+  NodeTable current = co_await query_nodes(transport, nodes);
+  if (!check_drain_intents(current, get_node_names(nodes))) {
+    std::set<std::string> names = get_node_names(nodes);
+    for (const std::string& name : current.list_unreachable()) names.erase(name);
+    NodeTable fleet = co_await query_nodes(transport, transport.list_nodes());
+    FHV_TRY(co_return, co_await transfer_peer_drains(transport, std::move(fleet), std::move(names)));
+    current = co_await query_nodes(transport, nodes);
+  }
   FHV_TRY(co_return, current.require_any_answer());
   std::erase_if(nodes, [&](const NodeEntry& node) {
     const Result<NodeStatus> status = current.get_status(node.name);

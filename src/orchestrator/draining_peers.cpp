@@ -1,14 +1,17 @@
 #include "orchestrator/draining_peers.h"
 
 #include "fleet/intent.h"
+#include "fleet/reachability.h"
 #include "fleet/scan.h"
+#include "io/task_pool.h"
+#include "protocol/peer_drain.h"
 
 namespace fhv {
 namespace {
 
 using State = PeerDrain::State;
 
-constexpr std::size_t kHolderCount = 3;
+constexpr std::size_t kMinEndHolderCount = 3;
 
 // An operator's change overrides a concurrent one of reconcile_draining_peers, which adds 1. The clock orders it after
 // the versions that only unresponsive nodes store.
@@ -17,51 +20,76 @@ std::uint64_t choose_version(const PeerDrains& drains, const std::string& node_n
   return std::max((latest == drains.end() ? 0 : latest->second.version) + 2, get_unix_milliseconds());
 }
 
-// Sends `drains` to the nodes that store an earlier version, and to the first kHolderCount hosts that accept roles.
-Task<Status> store_drains(Transport& transport, const NodeTable& nodes, std::vector<PeerDrain> drains) {
-  if (drains.empty()) co_return Status();
-  const auto is_changed = [&](const std::string& name) {
-    return std::ranges::count(drains, name, &PeerDrain::node_name) > 0;
-  };
-  std::vector<NodeEntry> holders;
-  std::set<std::string> host_names;
+// Sends each node the versions that it lacks, of `changes` and of the drains in `nodes`. Every node stores a drain that
+// is in effect, since any other can be erased. Ends are frequent and enlarge every status, so an end goes only to the
+// node that it names, the holders of an earlier version, and one node per rack, on at least kMinEndHolderCount hosts.
+// Fails if no receiver confirms.
+Task<Status> store_drains(Transport& transport, const NodeTable& nodes, std::vector<PeerDrain> changes) {
+  PeerDrains drains = list_latest_drains(nodes);
+  std::set<std::string> changed_names;
+  for (const PeerDrain& change : changes) {
+    changed_names.insert(change.node_name);
+    drains[change.node_name] = change;
+  }
+  std::set<std::string> rack_names, host_names;
+  std::vector<Task<NodeTable>> calls;
   for (const NodeView& node : nodes) {
     if (!node.status || node.status->feature_level < FeatureLevel::strict_fencing) continue;
-    const bool is_chosen = host_names.size() < kHolderCount && is_schedulable(node) && !is_changed(node.entry.name) &&
-                           host_names.insert(get_host_name(node.entry)).second;
-    if (is_chosen || std::ranges::any_of(node.status->intent.draining_peers, is_changed, &PeerDrain::node_name))
-      holders.push_back(node.entry);
-  }
-  SetIntentRequest request{.draining_peers = std::move(drains)};
-  co_return (co_await set_intent(transport, std::move(holders), std::move(request))).require_any_answer();
-}
-
-// Returns the valid versions of the drains that some holder still stores as requested, although they have ended.
-std::vector<PeerDrain> list_missed_ends(const NodeTable& nodes, const PeerDrains& drains) {
-  std::vector<PeerDrain> ends;
-  for (const NodeView& node : nodes) {
-    if (!node.status) continue;
-    for (const PeerDrain& stored : node.status->intent.draining_peers) {
-      const PeerDrain& latest = drains.at(stored.node_name);
-      if (stored.state == State::requested && latest.state != State::requested) ends.push_back(latest);
+    const bool holds_ends = is_schedulable(node) && !changed_names.contains(node.entry.name) &&
+                            (rack_names.insert(node.entry.rack).second || host_names.size() < kMinEndHolderCount) &&
+                            host_names.insert(get_host_name(node.entry)).second;
+    SetIntentRequest request;
+    for (const auto& [name, drain] : drains) {
+      const PeerDrain* stored = find_peer_drain(node.status->intent, name);
+      const bool is_holder =
+          name == node.entry.name || is_in_effect(drain, nodes) || (holds_ends && changed_names.contains(name));
+      if (stored != nullptr ? stored->version < drain.version : is_holder) request.draining_peers.push_back(drain);
     }
+    if (!request.draining_peers.empty()) calls.push_back(set_intent(transport, {node.entry}, std::move(request)));
   }
-  return ends;
+  Status status;
+  for (const NodeTable& reply : co_await await_all(std::move(calls))) {
+    status = reply.require_any_answer();
+    if (status) break;
+  }
+  co_return status;
 }
 
-// Yields true if the node of `drain` has stored the intent.
-Task<bool> transfer_drain(Transport& transport, const NodeTable& nodes, const PeerDrain& drain) {
-  // A scan can take seconds, and so predate a cancellation.
+// The query `nodes` can take seconds, and so predate a cancellation of `drain`.
+Task<bool> is_latest_version(Transport& transport, const NodeTable& nodes, const PeerDrain& drain) {
   std::vector<NodeEntry> holders;
   for (const NodeView& node : nodes) {
-    if (node.status && !node.status->intent.draining_peers.empty()) holders.push_back(node.entry);
+    if (node.status && find_peer_drain(node.status->intent, drain.node_name) != nullptr) holders.push_back(node.entry);
   }
   PeerDrains current_drains = list_latest_drains(co_await query_nodes(transport, std::move(holders)));
-  if (current_drains[drain.node_name].version != drain.version) co_return false;
-  std::vector<NodeEntry> entries{nodes.find_node(drain.node_name)->entry};
+  co_return current_drains[drain.node_name].version == drain.version;
+}
+
+// Yields true if the node of `drain`, which answered in `nodes`, has stored the intent.
+Task<bool> transfer_drain(Transport& transport, const NodeTable& nodes, const PeerDrain& drain) {
+  const NodeView& node = *nodes.find_node(drain.node_name);
+  if (node.status->intent.is_draining) co_return true;
+  if (!co_await is_latest_version(transport, nodes, drain)) co_return false;
+  std::vector<NodeEntry> entries{node.entry};
   const NodeTable replies =
       co_await set_intent(transport, std::move(entries), make_drain_request(drain.rate_limit, drain.keeps_racks_apart));
   co_return require_answers(replies).has_value();
+}
+
+// Stores the intent on the drained nodes that only a peer reaches. Their stored drains remain in effect, since a scan
+// shows nothing else of them.
+Task<> relay_drains(Transport& transport, const NodeTable& nodes, const PeerDrains& drains) {
+  std::vector<std::string> names;
+  for (const auto& [name, drain] : drains) {
+    if (is_in_effect(drain, nodes) && !nodes.get_status(name)) names.push_back(name);
+  }
+  for (const ReachedNode& reached : co_await probe_through_peers(transport, nodes, std::move(names))) {
+    const PeerDrain& drain = drains.at(reached.node.name);
+    const Result<NodeStatus> status = co_await relay_intent(transport, nodes, reached, SetIntentRequest());
+    if (!status || status->intent.is_draining || !is_requested_for(drain, *status)) continue;
+    if (co_await is_latest_version(transport, nodes, drain))
+      co_await relay_intent(transport, nodes, reached, make_drain_request(drain.rate_limit, drain.keeps_racks_apart));
+  }
 }
 
 }  // namespace
@@ -96,29 +124,37 @@ Task<> add_draining_peers(Transport& transport, const NodeTable& nodes, std::set
 
 Task<Status> remove_draining_peers(Transport& transport, NodeTable nodes, std::set<std::string> node_names) {
   const PeerDrains drains = list_latest_drains(nodes);
-  const std::set<std::string> requested_names = list_draining_peers(nodes);
   std::vector<PeerDrain> changes;
-  for (const std::string& name : node_names) {
-    const Result<NodeStatus> status = nodes.get_status(name);
-    if (!status || status->intent.is_draining || requested_names.contains(name))
-      changes.push_back({name, choose_version(drains, name), State::cancelled});
-  }
+  changes.reserve(node_names.size());
+  for (const std::string& name : node_names) changes.push_back({name, choose_version(drains, name), State::cancelled});
   co_return co_await store_drains(transport, nodes, std::move(changes));
+}
+
+Task<Status> transfer_peer_drains(Transport& transport, NodeTable nodes, std::set<std::string> node_names) {
+  const PeerDrains drains = list_latest_drains(nodes);
+  for (const auto& [name, drain] : drains) {
+    if (!node_names.contains(name) || !is_in_effect(drain, nodes)) continue;
+    if (nodes.get_status(name)) {
+      if (co_await transfer_drain(transport, nodes, drain)) continue;
+    }
+    co_return make_error(ErrorCode::busy, "node {} has yet to store its drain; repeat the request", name);
+  }
+  co_return Status();
 }
 
 Task<> reconcile_draining_peers(Transport& transport, NodeTable nodes) {
   const PeerDrains drains = list_latest_drains(nodes);
-  std::vector<PeerDrain> changes = list_missed_ends(nodes, drains);
+  std::vector<PeerDrain> changes;
   for (const auto& [name, drain] : drains) {
     if (drain.state != State::requested) continue;
     if (is_in_effect(drain, nodes)) {
-      const Result<NodeStatus> status = nodes.get_status(name);
-      if (!status) continue;
-      if (!status->intent.is_draining && !co_await transfer_drain(transport, nodes, drain)) continue;
+      if (!nodes.get_status(name)) continue;
+      if (!co_await transfer_drain(transport, nodes, drain)) continue;
     }
     changes.push_back({name, drain.version + 1, State::superseded});
   }
   co_await store_drains(transport, nodes, std::move(changes));
+  co_await relay_drains(transport, nodes, drains);
 }
 
 }  // namespace fhv

@@ -11,15 +11,20 @@ namespace fhv {
 // True if the drain of `node_name` was cancelled after the last add_draining_peers for it.
 bool is_peer_drain_cancelled(const NodeTable& nodes, const std::string& node_name);
 
-// Stores the drain of those of `node_names` that are unresponsive, on up to three nodes that are not being drained.
+// Stores the drain of those of `node_names` that are unresponsive, on every node that answers. Like the removal and the
+// reconciliation, it also copies the other stored drains to the nodes that lack them.
 Task<> add_draining_peers(Transport& transport, const NodeTable& nodes, std::set<std::string> node_names,
                           std::optional<std::uint64_t> rate_limit = {}, bool keeps_racks_apart = false);
 
-// Stores a cancellation for those of `node_names` that may be draining. Fails with `unreachable` if no holder confirms.
+// Stores a cancellation for each of `node_names`, since an unresponsive node may hold a drain that `nodes` lacks. Fails
+// with `unreachable` if no holder confirms.
 Task<Status> remove_draining_peers(Transport& transport, NodeTable nodes, std::set<std::string> node_names);
 
+// Stores the intent on those of `node_names` whose drain other nodes store. Fails with `busy` unless each confirms it.
+Task<Status> transfer_peer_drains(Transport& transport, NodeTable nodes, std::set<std::string> node_names);
+
 // Stores the intent on each drained node that answers again, and then ends its stored drain. Also ends those of nodes
-// that have a new disk or have left the inventory, and updates the holders that have missed an end.
+// that have a new disk or have left the inventory, and relays the intent to a node that only its peers reach.
 Task<> reconcile_draining_peers(Transport& transport, NodeTable nodes);
 
 }  // namespace fhv

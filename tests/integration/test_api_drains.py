@@ -63,3 +63,13 @@ def test_peer_that_missed_the_cancellation_does_not_revive_the_drain(cluster, ap
     cluster.run("drain", "--node", "n5", "--cancel", expected_status=1)
     cluster.start("n0")
     assert DrainApi(cluster).get_state(TARGET) == "none"
+
+
+def test_drain_is_reported_after_the_returned_node_is_switched_off(cluster, api):
+    cluster.pause("n0")  # The query of this holder delays the cordon of n5 beyond the API's next check.
+    cluster.start("n5")
+    wait_until(lambda: cluster.run_json("node", "list")["nodes"][5]["draining"], "the cordon of n5")
+    cluster.resume("n0")
+    wait_until(lambda: api.get_state(TARGET) == "drained", "the drain of the returned node")
+    cluster.kill("n5")
+    assert api.get_state(TARGET) == "drained"

@@ -23,3 +23,14 @@ def test_returned_nodes_get_no_volume_until_they_are_uncordoned(cluster):
     assert [node["state"] for node in cluster.run_json("node", "list")["nodes"][4:]] == ["cordoned"] * 2
     cluster.run("node", "uncordon", *NAMES)
     cluster.run(*CREATION)
+
+
+@pytest.mark.parametrize("is_uncordoned", [False, True])
+def test_returned_nodes_are_no_spares_until_they_are_uncordoned(cluster, is_uncordoned):
+    cluster.run("node", "cordon", "n2", "n3")
+    if is_uncordoned:
+        cluster.run("node", "uncordon", *NAMES)
+    generation = cluster.wait_until_healthy("disk")["generation"]
+    cluster.run("verb", "failover", "disk", "--node", "n1", "--generation", str(generation))
+    history = cluster.run_json("volume", "history", "disk")["history"]
+    assert any(entry["mirror"] in NAMES for entry in history) == is_uncordoned

@@ -78,19 +78,6 @@ TEST_F(StalledOperation, OrchestratorFinishesTheDrainThatPeersStoreAndForgetsItF
   EXPECT_TRUE(list_draining_peers(scan().nodes).empty());
 }
 
-TEST_F(StalledOperation, NodeThatWasDeadDuringItsDrainIsUnschedulableAfterItsReturn) {
-  start_cluster(6, 6, 0);
-  add_pinned_volumes(1);
-  cluster->get_host("n0").crash(false);
-  ASSERT_TRUE(caller->run_task(drain_nodes(get_transport(), get_rack("r0"), {}, {})));
-  cluster->get_host("n0").start();
-  cluster->simulator.run_for(5s);
-  ASSERT_TRUE(scan().nodes.get_status("n0"));
-  EXPECT_FALSE(is_schedulable(*scan().nodes.find_node("n0")));
-  ASSERT_TRUE(caller->run_task(cancel_existing_drain(get_transport(), get_rack("r0"), "r0")));
-  EXPECT_TRUE(is_schedulable(*scan().nodes.find_node("n0")));
-}
-
 TEST_F(StalledOperation, NodeThatRestartsRepeatedlyDelaysNoOtherRepairForLong) {
   start_cluster(7, 7, 0);
   caller->run_task(set_intent(get_transport(), get_rack("r6"), {.is_cordoned = true}));

@@ -1,0 +1,110 @@
+// The drain of a node that could not store its own intent.
+
+#include "orchestrator/drain_control.h"
+#include "orchestrator/draining_peers.h"
+#include "simulated_fleet.h"
+
+namespace fhv {
+namespace {
+
+// Each of eight nodes has its own rack. The drained node is n7.
+class StoredDrain : public SimulatedFleet {
+ protected:
+  void SetUp() override {
+    start_cluster(8, 8, 0);
+    stop_nodes({"n7"});
+    ASSERT_TRUE(drain_rack("r7"));
+  }
+
+  void stop_nodes(const std::vector<std::string>& names) {
+    for (const std::string& name : names) cluster->get_host(name).crash(false);
+  }
+
+  void start_nodes(const std::vector<std::string>& names) {
+    for (const std::string& name : names) cluster->get_host(name).start();
+    cluster->simulator.run_for(5s);
+  }
+
+  Status drain_rack(const std::string& rack) {
+    return caller->run_task(drain_nodes(get_transport(), get_rack(rack), {}, {}));
+  }
+
+  void cancel_stored_drains(std::set<std::string> names) {
+    ASSERT_TRUE(caller->run_task(remove_draining_peers(get_transport(), scan().nodes, std::move(names))));
+  }
+
+  bool is_node_schedulable() { return is_schedulable(*scan().nodes.find_node("n7")); }
+};
+
+TEST_F(StoredDrain, ReturnedNodeIsUnschedulableUntilTheCancellation) {
+  start_nodes({"n7"});
+  ASSERT_TRUE(scan().nodes.get_status("n7"));
+  EXPECT_FALSE(is_node_schedulable());
+  ASSERT_TRUE(caller->run_task(cancel_existing_drain(get_transport(), get_rack("r7"), "r7")));
+  EXPECT_TRUE(is_node_schedulable());
+}
+
+TEST_F(StoredDrain, OutlastsTheDrainAndErasureOfEveryOtherNode) {
+  for (int index = 0; index < 7; ++index) {
+    const std::string name = fmt::format("n{}", index);
+    ASSERT_TRUE(drain_rack(fmt::format("r{}", index)));
+    stop_nodes({name});
+    cluster->get_host(name).replace_disk({});
+    start_nodes({name});
+  }
+  start_nodes({"n7"});
+  EXPECT_EQ(list_draining_peers(scan().nodes), std::set<std::string>{"n7"});
+}
+
+TEST_F(StoredDrain, StaysVisibleDuringAnOutageOfThreeNodesAndEndsWithoutThem) {
+  stop_nodes({"n0", "n1", "n2"});
+  start_nodes({"n7"});
+  EXPECT_FALSE(is_node_schedulable());
+  cancel_stored_drains({"n7"});
+  start_nodes({"n0", "n1", "n2"});
+  EXPECT_TRUE(is_node_schedulable());
+}
+
+TEST_F(StoredDrain, CancellationOverridesHoldersThatAreAllUnresponsive) {
+  const std::vector<std::string> holder_names{"n0", "n1", "n2", "n3", "n4", "n5", "n6"};
+  stop_nodes(holder_names);
+  start_nodes({"n7"});
+  cancel_stored_drains({"n7"});
+  start_nodes(holder_names);
+  EXPECT_TRUE(is_node_schedulable());
+}
+
+TEST_F(StoredDrain, CancellationOutlastsOneHundredLaterOnes) {
+  stop_nodes({"n0"});
+  start_nodes({"n7"});
+  cancel_stored_drains({"n7"});
+  std::set<std::string> names;
+  while (names.size() < 100) names.insert(fmt::format("other{}", names.size()));
+  cancel_stored_drains(names);
+  start_nodes({"n0"});
+  EXPECT_TRUE(is_node_schedulable());
+}
+
+TEST_F(StoredDrain, PauseReachesAReturnedNode) {
+  start_nodes({"n7"});
+  ASSERT_TRUE(caller->run_task(change_drain_settings(get_transport(), get_rack("r7"), "r7", true, kMiB)));
+  const auto orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(10s);
+  const NodeIntent intent = scan().nodes.get_status("n7")->intent;
+  EXPECT_TRUE(intent.is_draining && intent.is_drain_paused);
+  EXPECT_EQ(intent.drain_rate_limit, kMiB);
+}
+
+TEST_F(StoredDrain, OrchestratorRelaysItToANodeThatOnlyPeersReach) {
+  start_nodes({"n7"});
+  cluster->network.block_link("orchestrator", "n7");
+  const auto orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(20s);
+  EXPECT_TRUE(scan().nodes.get_status("n7")->intent.is_draining);
+  ASSERT_TRUE(caller->run_task(cancel_existing_drain(get_transport(), get_rack("r7"), "r7")));
+  cluster->simulator.run_for(60s);
+  EXPECT_TRUE(is_node_schedulable());
+}
+
+}  // namespace
+}  // namespace fhv
