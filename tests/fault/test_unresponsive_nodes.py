@@ -1,7 +1,6 @@
 """Nodes that do not answer are never taken for nodes that hold nothing."""
 
 import json
-import os
 import re
 import signal
 import time
@@ -17,7 +16,7 @@ AUDIT_SECONDS = 3
 
 
 def count_sockets(pid):
-    return sum("socket:" in os.path.realpath(path) for path in Path(f"/proc/{pid}/fd").iterdir())
+    return sum(path.is_socket() for path in Path(f"/proc/{pid}/fd").iterdir())
 
 
 def test_scan_whose_own_process_stalls_asks_again(create_cluster):
