@@ -171,6 +171,20 @@ void check_failover(SimulatedCluster& cluster, Workload& workload) {
   workload.check_availability(kFailoverTimeout);
 }
 
+// An owner reaches no node but its witness. The members must restore I/O while that lasts.
+void check_partial_partition(SimulatedCluster& cluster, Oracle& oracle, Report& report, Workload& workload) {
+  const Configuration latest = cluster.simulator.draw_element(oracle.get_volumes()).second.get_latest();
+  const bool is_symmetric = cluster.simulator.draw_chance(0.5);
+  log_message(LogLevel::info, "PHASE {} reaches only {}", latest.owner.name, latest.witness.name);
+  for (const SimulatedHost& host : cluster.hosts) {
+    if (host.get_name() == latest.owner.name || host.get_name() == latest.witness.name) continue;
+    cluster.network.block_link(latest.owner.name, host.get_name());
+    if (is_symmetric) cluster.network.block_link(host.get_name(), latest.owner.name);
+  }
+  report.increment_counter("partial_partitions");
+  workload.check_availability(kFailoverTimeout);
+}
+
 // After the operator accepts each reported loss, the volume must get two complete and equal copies.
 void check_accepted_loss(SimulatedCluster& cluster, Oracle& oracle, Report& report, SimulatedCaller& caller,
                          VolumeId id) {
@@ -261,7 +275,9 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
     return check_frozen_retirement(cluster, scenario, oracle, report, workload);
   if (cluster.simulator.draw_chance(0.15)) return check_plain_retirement(cluster, scenario, oracle, report, workload);
   const std::vector<std::string> pair = draw_dispensable_pair(cluster, oracle);
-  pair.empty() ? check_failover(cluster, workload) : check_retirement(cluster, report, workload, pair);
+  if (!pair.empty()) return check_retirement(cluster, report, workload, pair);
+  if (cluster.simulator.draw_chance(0.3)) return check_partial_partition(cluster, oracle, report, workload);
+  check_failover(cluster, workload);
 }
 
 }  // namespace fhv::simulation

@@ -43,6 +43,7 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
                               "frozen_retirements.survivor_serves",
                               "plain_retirements.accepted",
                               "plain_retirements.refused",
+                              "partial_partitions",
                               "growths.ok",
                               "snapshots.created",
                               "snapshots.deleted",

@@ -67,5 +67,47 @@ TEST_F(DegradedRead, FailureIsNotFinalWhileTheSupersededCopyIsDown) {
   expect_readable_block();
 }
 
+// The backfill has ended while the replaced node, which alone has the last block, was down.
+class BackfilledLoss : public DegradedRead {
+ protected:
+  void SetUp() override {
+    DegradedRead::SetUp();
+    stop_node(configuration.mirror);
+    damage_block(configuration.owner, kBlockCount - 1);
+    write_block(0);
+    cluster->simulator.run_for(2min);
+    ASSERT_EQ(list_damaged_blocks(configuration.witness), std::vector{kBlockCount - 1});
+  }
+};
+
+TEST_F(BackfilledLoss, IsFinalOnlyOnceTheReplacedNodeIsRetired) {
+  const Result<IoReply> early_reply = read_blocks(kBlockCount - 1, 1);
+  ASSERT_FALSE(early_reply);
+  EXPECT_TRUE(is_retryable(early_reply.error())) << early_reply.error().message;
+  retire_members({configuration.mirror});
+  const Result<IoReply> late_reply = read_blocks(kBlockCount - 1, 1);
+  ASSERT_FALSE(late_reply);
+  EXPECT_EQ(late_reply.error().code, ErrorCode::corrupt) << late_reply.error().message;
+}
+
+TEST_F(BackfilledLoss, IsRepairedByANodeThatWaitsBehindAnotherMove) {
+  const Configuration current = get_view().configuration;
+  const SimulatedHost& destination = *std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
+    return host.is_running() && find_role(current, host.get_member()->id) == Role::none;
+  });
+  const SeedRequest seed{.target = {current.volume, destination.get_member()->id, current.generation},
+                         .plan = {.id = MoveId{1},
+                                  .source = current.owner.id,
+                                  .source_name = current.owner.name,
+                                  .destination_name = destination.get_name()},
+                         .owner = current.owner};
+  ASSERT_TRUE(caller->call_node(destination.get_name(), seed));
+  start_node(configuration.mirror);
+  cluster->simulator.run_for(2min);
+  ASSERT_EQ(get_view().configuration.generation, current.generation);
+  EXPECT_TRUE(list_damaged_blocks(current.owner).empty());
+  EXPECT_TRUE(list_damaged_blocks(current.mirror).empty());
+}
+
 }  // namespace
 }  // namespace fhv

@@ -2,6 +2,7 @@
 
 #include "lost_disk_fixture.h"
 #include "support/manual_connection.h"
+#include "support/function_filter.h"
 
 namespace fhv {
 namespace {
@@ -260,6 +261,7 @@ class SmallFleetFailover : public SimulatedFleet {
     ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
   }
 
+  FunctionFilter filter;
   Configuration configuration;
   SimulatedHost* outsider = nullptr;
 };
@@ -286,6 +288,19 @@ TEST_F(SmallFleetFailover, WaitsForARecorderThatReplacedARetiredOne) {
   EXPECT_FALSE(caller->run_task(write_volume(get_transport(), "v0")));
   outsider->get_process().resume();
   EXPECT_TRUE(caller->run_task(write_volume(get_transport(), "v0")));
+}
+
+TEST_F(SmallFleetFailover, OwnerThatReachesOnlyItsWitnessIsRecordedThroughIt) {
+  start_cluster(6, 6, 1);
+  configuration = scan().volumes.begin()->second.configuration;
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    return call.client_name == configuration.owner.name && call.server_name != configuration.witness.name;
+  };
+  cluster->network.set_call_filter(&filter);
+  EXPECT_TRUE(caller->run_task(write_volume(get_transport(), "v0")));
+  const Configuration successor = scan().volumes.begin()->second.configuration;
+  EXPECT_EQ(successor.owner, configuration.owner);
+  EXPECT_EQ(successor.mirror, configuration.witness);
 }
 
 TEST_F(SmallFleetFailover, SurvivesAnyRackWithoutARecorder) {
