@@ -1,11 +1,19 @@
-# An owner that reaches only its witness waits for ever
+# An owner that reached only its witness waited for a recorder for ever
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of the core.
 
-**Symptom:** I/O hangs without a failover, although the mirror and the witness are healthy.
+**Symptom:** I/O hung, and no node failed the owner over, although the mirror and the witness were healthy.
 
-**Cause:** The owner waits for a recorder (src/node/recorder.cpp), and reaches none.
+**Cause:** The owner made the witness its mirror, and then needed a third host to store that generation (R21). It reached none.
+The new mirror found it responsive.
 
-**Test:** None yet.
+**Fix:** After 1 s the owner also sends the request through its mirror. The recorder sees the owner as the sender and checks the
+same ban, so this is the model's existing transition on another path. It needs a mirror of version 0.4.
+
+**Failed attempts:** None.
+
+**Cost:** The method `relay_record`.
+
+**Test:** `SmallFleetFailover.OwnerThatReachesOnlyItsWitnessIsRecordedThroughIt`, and the simulation's final partial partition.

@@ -65,6 +65,11 @@ Task<bool> trim_quarantined_copies(Volume& volume) {
 
 }  // namespace
 
+Task<> supply_lost_sectors(Volume& volume) {
+  co_await request_release(volume, volume.get_configuration().mirror);
+  co_await request_release(volume, volume.get_configuration().owner);
+}
+
 Task<> delete_when_released(Volume& volume, std::vector<VolumeId> ids) {
   const Configuration& configuration = volume.get_configuration();
   bool is_trimmed = false;

@@ -12,4 +12,7 @@ namespace fhv {
 // An install, a new move or a further quarantine must cancel the task, so that the decision is not outdated.
 Task<> delete_when_released(Volume& volume, std::vector<VolumeId> ids);
 
+// Lets the owner and the mirror, if they are complete, take their lost sectors from this node. It deletes nothing.
+Task<> supply_lost_sectors(Volume& volume);
+
 }  // namespace fhv

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "node/copy_release.h"
 #include "node/fleet_query.h"
 #include "node/lost_tail.h"
 #include "node/move_machine.h"
@@ -80,6 +81,7 @@ Task<> Destination::run_tasks() {
     retention_end_.reset();
     co_await run_move();
     if (!is_displaced(volume_.get_configuration(), node_.self.id)) break;
+    co_await supply_lost_sectors(volume_);
   }
   co_await retain_partial_seed();
   co_await delete_superseded_copy();

@@ -83,6 +83,20 @@ Task<Result<ExchangeReply>> handle_exchange(HandlerContext& context, ExchangeReq
   co_return reply;
 }
 
+// The recorder checks its bans against the owner, exactly as for a direct request.
+Task<Result<ExchangeReply>> handle_relay_record(HandlerContext& context, RelayRecordRequest relay) {
+  NodeContext& node = context.node;
+  FHV_TRY(co_return, node.check_peer(relay.configuration.owner));
+  const std::optional<Member> recorder = co_await node.probe_node(relay.recorder_name, kRelayedProbeTimeout);
+  if (!recorder) co_return make_error(ErrorCode::unreachable, "recorder {} is unresponsive", relay.recorder_name);
+  FHV_TRY(co_return, node.check_peer(*recorder));
+  const ExchangeRequest request{.receiver = recorder->id,
+                                .sender = relay.configuration.owner,
+                                .configuration = relay.configuration,
+                                .sends_release_requests = true};
+  co_return co_await node.transport.call(recorder->name, request);
+}
+
 Task<Result<ReportCommitReply>> handle_report_commit(HandlerContext& context, ReportCommitRequest request) {
   const Result<Volume*> volume = find_current_volume(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
@@ -305,6 +319,7 @@ Task<Result<EmptyReply>> handle_release_copy(HandlerContext& context, ReleaseCop
 void add_peer_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_administrator_handler<ProbeRequest>(dispatcher, context, handle_probe);
   add_administrator_handler<ExchangeRequest>(dispatcher, context, handle_exchange);
+  add_administrator_handler<RelayRecordRequest>(dispatcher, context, handle_relay_record);
   add_administrator_handler<ReportCommitRequest>(dispatcher, context, handle_report_commit);
   add_administrator_handler<StartGenerationRequest>(dispatcher, context, handle_start_generation);
   add_administrator_handler<ReplicateRequest>(dispatcher, context, handle_replicate);

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kWitnessDelay = 100ms;  // The witness of a healthy move answers sooner, so no other node is asked.
 constexpr Duration kOptionalRecordTimeout = 500ms;
+constexpr Duration kRelayDelay = 1s;
 constexpr std::size_t kInitialBatchSize = 2;  // Each recorder keeps its record for good.
 constexpr std::size_t kMaxBatchSize = 16;
 
@@ -61,6 +62,17 @@ Task<> request_record_by_name(Volume& volume, std::string name, Future<Done> rec
   if (recorder) co_await request_record(volume, *recorder, recorded);
 }
 
+// An owner that reaches only its new mirror is not failed over, since that mirror finds it responsive.
+Task<> request_record_through_mirror(Volume& volume, std::string name, Future<Done> recorded) {
+  NodeContext& node = volume.get_node();
+  const RelayRecordRequest request{std::move(name), volume.get_configuration()};
+  const Member& mirror = request.configuration.mirror;
+  Result<ExchangeReply> reply = co_await node.transport.call(mirror.name, request);
+  if (!reply || !node.check_peer(mirror) || !node.check_peer(reply->node)) co_return;
+  if (reply->later_configuration) co_await volume.learn(std::move(*reply->later_configuration));
+  recorded.set_value({});
+}
+
 }  // namespace
 
 Task<> record_generation(Volume& volume) {
@@ -82,10 +94,14 @@ Task<> record_generation(Volume& volume) {
     const bool is_witness_suspected = configuration.history.back().cause == Cause::failover;
     if (request_count == 0 && !is_witness_suspected && co_await recorded.wait_for(kWitnessDelay)) co_return;
 
+    const bool needs_relay = get_time() >= start_time + kRelayDelay;
+    if (needs_relay && candidates.is_witness_eligible)
+      requests.spawn(request_record_through_mirror(volume, configuration.witness.name, recorded));
     const std::size_t batch_size = std::clamp(request_count, kInitialBatchSize, kMaxBatchSize);
     for (std::size_t index = 0; index < std::min(batch_size, candidates.names.size()); ++index) {
       const std::string& name = candidates.names[request_count++ % candidates.names.size()];
       requests.spawn(request_record_by_name(volume, name, recorded));
+      if (needs_relay) requests.spawn(request_record_through_mirror(volume, name, recorded));
     }
     if (co_await recorded.wait_for(backoff.draw_delay())) co_return;
     if (get_time() > start_time + kProbeTimeout && !std::exchange(has_warned, true)) {

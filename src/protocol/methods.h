@@ -52,6 +52,7 @@ enum class Method : std::uint16_t {
   query_names,
   rebuild_names,
   exchange_identities,
+  relay_record,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

@@ -76,6 +76,14 @@ struct ExchangeRequest {
   bool sends_release_requests = false;
 };
 
+// From an owner to its mirror, which notifies the node `recorder_name` of `configuration` in the owner's name (R21).
+struct RelayRecordRequest {
+  static constexpr Method kMethod = Method::relay_record;
+  using Reply = ExchangeReply;
+  std::string recorder_name;
+  Configuration configuration;
+};
+
 struct ReportCommitReply {
   bool defers_saves = false;  // Up to version 0.3.0, each report costs a disk write.
 };

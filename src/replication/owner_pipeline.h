@@ -29,6 +29,7 @@ struct OwnerPipelineEvents {
   std::function<void()> on_unrepairable_corruption;
   std::function<void(std::size_t byte_count)> on_charge;  // For each request that counts towards the limits.
   std::function<void()> on_snapshot_work;  // After the commit of a command for which snapshot::starts_work holds.
+  std::function<bool(NodeId)> is_node_banned;
 };
 
 // The owner's read and write path for one generation (R7 to R11). Precondition: the local copy has no gaps.

@@ -49,9 +49,12 @@ Task<OwnerPipeline::RepairOutcome> OwnerPipeline::repair_addresses(AddressRange 
   bool is_unanswered = was_mirror_complete && !progress && progress.error().code != ErrorCode::corrupt;
   // An incomplete mirror refuses the whole range, but holds the latest writes. The superseded copies hold the others.
   std::vector<Member> holders = configuration_.backfill_sources;
-  holders.insert(holders.begin(), configuration_.mirror);
+  const Member& witness = configuration_.witness;
+  if (is_displaced(configuration_, witness.id) && std::ranges::count(holders, witness.id, &Member::id) == 0)
+    holders.push_back(witness);
+  if (!was_mirror_complete) holders.insert(holders.begin(), configuration_.mirror);
   for (const Member& member : holders) {
-    if (was_mirror_complete) break;
+    if (events_.is_node_banned(member.id)) continue;
     const RepairSource holder = make_repair_source(store_, transport_, configuration_, member);
     const Status salvaged = co_await salvage_range(holder, addresses);
     is_unanswered |=

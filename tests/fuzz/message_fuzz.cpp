@@ -45,7 +45,7 @@ constexpr auto kChecks =
                 ForwardRequest, SplitChangesRequest, PullChangesRequest, DigestRequest, FetchFragmentRequest,
                 GetWindowRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest, ReleaseCopyRequest,
                 RenewOpenLeaseRequest, CheckOpenLeasesRequest, SampleIoRequest, ChargeLimitsRequest, RenewClaimsRequest,
-                PullClaimRequest, WriteClaimRequest, QueryNamesRequest, RebuildNamesRequest>();
+                PullClaimRequest, WriteClaimRequest, QueryNamesRequest, RebuildNamesRequest, RelayRecordRequest>();
 
 }  // namespace
 }  // namespace fhv

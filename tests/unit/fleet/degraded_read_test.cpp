@@ -104,7 +104,7 @@ TEST_F(BackfilledLoss, IsRepairedByANodeThatWaitsBehindAnotherMove) {
   ASSERT_TRUE(caller->call_node(destination.get_name(), seed));
   start_node(configuration.mirror);
   cluster->simulator.run_for(2min);
-  ASSERT_EQ(get_view().configuration.generation, current.generation);
+  ASSERT_EQ(get_view().configuration.mirror.id, current.mirror.id);
   EXPECT_TRUE(list_damaged_blocks(current.owner).empty());
   EXPECT_TRUE(list_damaged_blocks(current.mirror).empty());
 }

@@ -1,8 +1,8 @@
 // Nodes that are retired while they are only frozen or cut off (R21).
 
 #include "lost_disk_fixture.h"
-#include "support/manual_connection.h"
 #include "support/function_filter.h"
+#include "support/manual_connection.h"
 
 namespace fhv {
 namespace {
