@@ -94,6 +94,10 @@ entries for each backfill source. A longer history would only have moved the lim
 - Seed 187418748 opened a name through a node that had missed a deletion, and got the earlier volume. Its I/O was correctly
   refused, and the availability check never opened the name again.
 
+Seed 1707 reported `adopted shard is not live` at commit `e60b392`. Both copies of the new shard had activated it before the
+adoption, but they were the pair that a false `--powered-off` retired, so the oracle had stopped observing it at generation 0. The
+check now skips such shards, and therefore misses a wrong deletion of one in that ending.
+
 ## Mutations that survived at first
 
 - Dropping the inherited detach passed 1,500 seeds: no check tied a successor to a confirmed detach.
