@@ -10,7 +10,7 @@
 The new mirror found it responsive.
 
 **Fix:** After 1 s the owner also sends the request through its mirror. The recorder sees the owner as the sender and checks the
-same ban, so this is the model's existing transition on another path. It needs a mirror of version 0.4.
+same ban, so this is the model's existing transition on another path. Both copies need version 0.4.
 
 **Failed attempts:** None.
 

@@ -112,8 +112,8 @@ class OwnerPipeline {
   Task<Result<IoReply>> execute_read(const IoRequest& request, Priority priority);
   // Yields true if the read now succeeds.
   Task<bool> repair_index(DamagedRead read);
-  Task<RepairOutcome> repair_extents(std::vector<ExtentRange> ranges);
-  Task<RepairOutcome> repair_addresses(AddressRange addresses);
+  Task<RepairOutcome> repair_extents(std::vector<ExtentRange> ranges, Priority priority);
+  Task<RepairOutcome> repair_addresses(AddressRange addresses, Priority priority);
   // Only for damage in a range that the mirror has just supplied, so that the client can repeat its request there.
   Task<> give_up_copy();
   // The space that both copies have for this volume's next mutation.

@@ -27,19 +27,19 @@ Task<bool> OwnerPipeline::repair_index(DamagedRead read) {
   co_return false;
 }
 
-Task<OwnerPipeline::RepairOutcome> OwnerPipeline::repair_extents(std::vector<ExtentRange> ranges) {
+Task<OwnerPipeline::RepairOutcome> OwnerPipeline::repair_extents(std::vector<ExtentRange> ranges, Priority priority) {
   RepairOutcome worst = RepairOutcome::supplied;
   for (const ExtentRange& range : ranges) {
     const std::uint64_t start = range.offset - std::min(range.offset, kRepairMargin);
     const std::uint64_t end = std::min(range.offset + range.length + kRepairMargin, kMaxObjectSize);
     const AddressRange addresses = make_address_range({range.object, start, end - start});
-    worst = std::max(worst, co_await repair_addresses(addresses));
+    worst = std::max(worst, co_await repair_addresses(addresses, priority));
     if (worst == RepairOutcome::unanswered || !is_active()) co_return RepairOutcome::unanswered;
   }
   co_return worst;
 }
 
-Task<OwnerPipeline::RepairOutcome> OwnerPipeline::repair_addresses(AddressRange addresses) {
+Task<OwnerPipeline::RepairOutcome> OwnerPipeline::repair_addresses(AddressRange addresses, Priority priority) {
   const bool was_mirror_complete = is_mirror_complete_;
   const RepairSource mirror = make_repair_source(store_, transport_, configuration_, configuration_.mirror);
   const Result<RepairProgress> progress = co_await repair_range(mirror, addresses);
@@ -54,6 +54,8 @@ Task<OwnerPipeline::RepairOutcome> OwnerPipeline::repair_addresses(AddressRange 
     holders.push_back(witness);
   if (!was_mirror_complete) holders.insert(holders.begin(), configuration_.mirror);
   for (const Member& member : holders) {
+    // A restore checks the former copies itself, and reports the one that it waits for.
+    if (was_mirror_complete && priority != Priority::tenant) break;
     if (events_.is_node_banned(member.id)) continue;
     const RepairSource holder = make_repair_source(store_, transport_, configuration_, member);
     const Status salvaged = co_await salvage_range(holder, addresses);

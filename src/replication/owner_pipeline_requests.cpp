@@ -245,7 +245,7 @@ Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request, Prio
     }
     if (!is_corrupt(reply)) break;
     if (!repair) {
-      repair = co_await repair_extents(transaction.get_attached_extents());
+      repair = co_await repair_extents(transaction.get_attached_extents(), priority);
       continue;
     }
     if (repair == RepairOutcome::supplied) co_await give_up_copy();

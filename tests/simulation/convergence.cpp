@@ -276,7 +276,9 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
   if (cluster.simulator.draw_chance(0.15)) return check_plain_retirement(cluster, scenario, oracle, report, workload);
   const std::vector<std::string> pair = draw_dispensable_pair(cluster, oracle);
   if (!pair.empty()) return check_retirement(cluster, report, workload, pair);
-  if (cluster.simulator.draw_chance(0.3)) return check_partial_partition(cluster, oracle, report, workload);
+  // Version 0.2.0 lacks Method::relay_record.
+  if (scenario.released_node_probability == 0 && cluster.simulator.draw_chance(0.3))
+    return check_partial_partition(cluster, oracle, report, workload);
   check_failover(cluster, workload);
 }
 
