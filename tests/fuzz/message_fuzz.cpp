@@ -8,6 +8,7 @@
 #include "protocol/admin_messages.h"
 #include "protocol/claim_messages.h"
 #include "protocol/client_messages.h"
+#include "protocol/identity_messages.h"
 #include "protocol/io_sample_messages.h"
 #include "protocol/lease_messages.h"
 #include "protocol/limit_messages.h"
@@ -45,7 +46,8 @@ constexpr auto kChecks =
                 ForwardRequest, SplitChangesRequest, PullChangesRequest, DigestRequest, FetchFragmentRequest,
                 GetWindowRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest, ReleaseCopyRequest,
                 RenewOpenLeaseRequest, CheckOpenLeasesRequest, SampleIoRequest, ChargeLimitsRequest, RenewClaimsRequest,
-                PullClaimRequest, WriteClaimRequest, QueryNamesRequest, RebuildNamesRequest, RelayRecordRequest>();
+                PullClaimRequest, WriteClaimRequest, QueryNamesRequest, RebuildNamesRequest, ExchangeIdentitiesRequest,
+                RelayRecordRequest>();
 
 }  // namespace
 }  // namespace fhv
