@@ -10,10 +10,12 @@
 The new mirror found it responsive.
 
 **Fix:** After 1 s the owner also sends the request through its mirror. The recorder sees the owner as the sender and checks the
-same ban, so this is the model's existing transition on another path. Both copies need version 0.4.
+same ban, so this is the model's existing transition on another path. The owner and the witness need version 0.4: if
+either runs an earlier one, I/O still waits until the partition ends or the owner is stopped. The recorder may run 0.3.
 
 **Failed attempts:** None.
 
 **Cost:** The method `relay_record`.
 
-**Test:** `SmallFleetFailover.OwnerThatReachesOnlyItsWitnessIsRecordedThroughIt`, and the simulation's final partial partition.
+**Test:** `SmallFleetFailover.OwnerThatReachesOnlyItsWitnessIsRecordedThroughIt`, and the simulation's final partial partition,
+which runs with nodes of version 0.2.0 omit.

@@ -171,6 +171,21 @@ void check_failover(SimulatedCluster& cluster, Workload& workload) {
   workload.check_availability(kFailoverTimeout);
 }
 
+// Ends the fault of check_failover, and waits until every volume tolerates another one.
+void restore_redundancy(SimulatedCluster& cluster, Oracle& oracle, Report& report, const DiskLoss& disk_loss) {
+  log_message(LogLevel::info, "PHASE return of the failed host");
+  cluster.start_hosts();
+  for (SimulatedHost& host : cluster.hosts) {
+    if (host.get_process().is_frozen()) host.get_process().resume();
+    host.get_process().post([&store = host.get_store()] { store.set_stalled(false); });
+  }
+  std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
+  caller->spawn(run_production_reconciler(caller->get_transport()));
+  check_redundancy(cluster, oracle, report, disk_loss);
+  caller.reset();
+  check_quiescence(cluster, report);
+}
+
 // An owner reaches no node but its witness. The members must restore I/O while that lasts.
 void check_partial_partition(SimulatedCluster& cluster, Oracle& oracle, Report& report, Workload& workload) {
   const Configuration latest = cluster.simulator.draw_element(oracle.get_volumes()).second.get_latest();
@@ -276,10 +291,11 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
   if (cluster.simulator.draw_chance(0.15)) return check_plain_retirement(cluster, scenario, oracle, report, workload);
   const std::vector<std::string> pair = draw_dispensable_pair(cluster, oracle);
   if (!pair.empty()) return check_retirement(cluster, report, workload, pair);
-  // Version 0.2.0 lacks Method::relay_record.
-  if (scenario.released_node_probability == 0 && cluster.simulator.draw_chance(0.3))
-    return check_partial_partition(cluster, oracle, report, workload);
   check_failover(cluster, workload);
+  // Versions before 0.4 lack Method::relay_record, and wait until a partial partition ends.
+  if (!report.violation.empty() || scenario.released_node_probability > 0) return;
+  restore_redundancy(cluster, oracle, report, disk_loss);
+  if (report.violation.empty()) check_partial_partition(cluster, oracle, report, workload);
 }
 
 }  // namespace fhv::simulation
