@@ -1,19 +1,18 @@
-# fhv-refresh-disks aborts a QEMU that awaits a migration
+# fhv-refresh-disks aborts a QEMU whose disks are inactive
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of NBD and the operator's tools.
 
-**Promise:** None directly. NBD-3 covers running guests, and docs/operations.md runs the tool after a migration, without a warning.
+**Symptom:** On the destination of an unfinished migration, the tool ended QEMU with `SIGABRT`.
 
-**Trigger:** The tool runs on the destination before the migration has ended (`-incoming defer`).
+**Cause:** `block_resize` fails an assertion on an inactive node. The source's nodes are inactive after a migration too.
 
-**Effect:** QEMU ends with SIGABRT: `bdrv_co_write_req_prepare: Assertion '!(bs->open_flags & BDRV_O_INACTIVE)' failed`.
+**Fix:** The tool refuses the run states `inmigrate`, `finish-migrate` and `postmigrate`. It checks once, so it must not
+run on a source whose migration is about to complete.
 
-**Cause (from the code):** `refresh_disk` sends `block_resize` even for an unchanged size, and never checks `query-status`.
+**Failed attempts:** None.
 
-**How often:** 3 of 3 runs.
+**Cost:** None.
 
-**Control:** Without `-incoming`, the tool succeeds. Exit status 0.
-
-**Test:** tests/known_bugs/scripts/refresh_aborts_inactive_guest.py, an expected failure.
+**Test:** `test_refresh_refuses_the_destination_of_an_unfinished_migration`.

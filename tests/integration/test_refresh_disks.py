@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness import REPOSITORY
+from harness.gateway import UnixGateway
 from harness.model_disk import MIB, assert_content
 
 REFRESH_DISKS = REPOSITORY / "packaging/libvirt/fhv-refresh-disks"
@@ -19,12 +20,12 @@ def format_nbd_node(gateway, name):
 
 
 @contextlib.contextmanager
-def run_qemu(cluster, *nodes):
+def run_qemu(cluster, *nodes, options=()):
     """Yields the monitor's path of a QEMU without an operating system, whose device vda uses the node `root`."""
     monitor_path = cluster.root / "qmp"
     command = ["setpriv", "--pdeathsig", "KILL", "qemu-system-x86_64", "-nodefaults", "-display", "none", "-m", "64",
                *(word for node in nodes for word in ("-blockdev", node)), "-device", "virtio-blk-pci,drive=root,id=vda",
-               "-S", "-qmp", f"unix:{monitor_path},server=on,wait=off", "-qmp", "stdio"]
+               "-S", "-qmp", f"unix:{monitor_path},server=on,wait=off", "-qmp", "stdio", *options]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         try:
             assert b"QMP" in process.stdout.readline()
@@ -75,3 +76,25 @@ def test_refresh_skips_a_disk_with_force_share_and_leaves_no_new_node(cluster):
             assert output == "disk: unchanged, since it is read-only with force-share\n"
         names = {node["node-name"] for node in execute_command(monitor_path, "query-named-block-nodes", {})}
     assert names == {"disk-nbd", "root"}
+
+
+def test_refresh_keeps_the_writer_record_of_a_disconnected_disk_with_force_share(cluster):
+    cluster.create_volume("disk", size="8M")
+    gateway = UnixGateway(cluster).start()
+    nodes = [f"driver=nbd,node-name=disk-nbd,server.type=unix,server.path={gateway.path},export=disk",
+             "driver=raw,node-name=root,file=disk-nbd,read-only=on,force-share=on"]
+    with run_qemu(cluster, *nodes) as monitor_path:
+        execute_command(monitor_path, "query-status", {})  # The greeting can precede the NBD handshake.
+        gateway.stop()
+        gateway.start()
+        subprocess.run([REFRESH_DISKS, "--qmp", monitor_path], check=True)
+        assert "fhv attachment reset disk" in cluster.run("volume", "delete", "disk", expected_status=3).stderr
+
+
+def test_refresh_refuses_the_destination_of_an_unfinished_migration(cluster):
+    cluster.create_volume("disk", size="8M")
+    nodes = [format_nbd_node(cluster.start_gateway("nbd"), "disk"), "driver=raw,node-name=root,file=disk-nbd"]
+    with run_qemu(cluster, *nodes, options=["-incoming", "defer"]) as monitor_path:
+        result = subprocess.run([REFRESH_DISKS, "--qmp", monitor_path], capture_output=True, text=True)
+        assert result.returncode == 1 and "after the migration" in result.stderr
+        assert execute_command(monitor_path, "query-status", {})["status"] == "inmigrate"
