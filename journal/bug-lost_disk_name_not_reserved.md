@@ -1,19 +1,21 @@
 # The deletion of a disk that has lost all three members reserves no name
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of NBD and the operator's tools.
 
-**Promise:** CHANGELOG.md: "Deleting a disk that is lost ... reserves its name"; docs/block.md (ee944af).
+**Symptom:** A disk's owner, mirror and witness were retired and erased. After its deletion, its TCP client overwrote an
+acknowledged write of the next disk of that name.
 
-**Trigger:** The owner, the mirror and the witness are retired and erased. The disk is deleted and created again, and the gateway restarts.
+**Cause:** Only the name index lists such a disk, and `release_lost_name` deleted that entry without a reservation.
 
-**Effect:** The earlier TCP client reconnects and overwrites an acknowledged write of the new disk.
+**Fix:** It reserves the name first. `attachment reset` now also ends a reservation while a tree or a bucket has the name,
+where it exited 2.
 
-**Cause (from the code):** `delete_unreported_volume` in src/fleet/volumes.cpp calls `release_lost_name`, but not `reserve_name`.
+**Failed attempts:** None.
 
-**How often:** 3 of 3 runs.
+**Cost:** An entry has no kind. The deletion of any such entry, other than a tenant's bucket's, therefore reserves the name,
+which affects only the creation of a disk.
 
-**Control:** If the witness survives, the creation is refused with `wrong_state`. Exit status 0.
-
-**Test:** tests/known_bugs/scripts/lost_disk_name_not_reserved.py, an expected failure.
+**Test:** `WriterRecordTest.DeletionOfADiskThatOnlyTheNameIndexListsReservesItsName` and
+`WriterRecordTest.ResetReleasesAReservedNameThatABucketHas`.

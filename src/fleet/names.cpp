@@ -211,6 +211,9 @@ Task<Result<bool>> release_lost_name(Transport& transport, std::string name) {
                          fmt::join(missing_names, ", "));
   }
   FHV_TRY(co_return, check_inventories(view));
+  // An entry has no kind, so each one other than a tenant's bucket can be that of a disk with a TCP client.
+  if (std::ranges::any_of(request.updates, [](const NameEntry& entry) { return entry.tenant.empty(); }))
+    FHV_TRY(co_return, co_await reserve_name(transport, name));
   FHV_TRY(co_return, co_await query_current_index(transport, std::move(request)));
   co_return true;
 }

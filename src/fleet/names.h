@@ -36,7 +36,7 @@ Task<bool> can_hide_named_volume(Transport& transport, const FleetView& view, st
 Task<Result<std::vector<std::string>>> list_unreported_volumes(Transport& transport, const FleetView& view);
 
 // Frees `name` if it is registered for a volume of which no node has a record. Yields whether it was. Fails with
-// `unreachable` if a node that is not retired may have one.
+// `unreachable` if a node that is not retired may have one. It calls reserve_name if the volume can have been a disk.
 Task<Result<bool>> release_lost_name(Transport& transport, std::string name);
 
 // Yields true if one of `node_names` is a registrar, the registrars that are neither those nor draining lack a quorum,

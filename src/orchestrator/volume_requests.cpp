@@ -149,7 +149,8 @@ Task<Result<std::optional<block::Attachment>>> reset_disk_clients(Transport& tra
     FHV_TRY(co_return, co_await (*disk)->reset_writers());
     co_return (*disk)->get_description().attachment;
   }
-  if (disk.error().code == ErrorCode::not_found) {
+  // `invalid_argument`: a volume of another kind can have a reserved name.
+  if (disk.error().code == ErrorCode::not_found || disk.error().code == ErrorCode::invalid_argument) {
     FHV_TRY_VALUE(co_return, is_released, co_await release_reserved_name(transport, name));
     if (is_released) co_return std::nullopt;
   }

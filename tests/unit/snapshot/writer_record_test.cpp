@@ -1,6 +1,7 @@
 // What the handshake of an NBD client stores, and what it awaits.
 
 #include "client/caller_connection.h"
+#include "fleet/names.h"
 #include "orchestrator/volume_requests.h"
 #include "protocol/lease_messages.h"
 #include "snapshot_fixture.h"
@@ -57,6 +58,37 @@ TEST_F(WriterRecordTest, OnlyARecordedClientGetsAWritableExportFromAFullNode) {
 TEST_F(WriterRecordTest, ClientBeyondTheRecordLimitGetsAReadOnlyExport) {
   for (std::uint64_t id = 1; id <= block::kMaxWriterCount; ++id) ASSERT_EQ(open_export(id), "writable");
   EXPECT_EQ(open_export(block::kMaxWriterCount + 1), "read-only");
+}
+
+TEST_F(WriterRecordTest, HandshakeFailsIfTheDiskIsDeletedBeforeItsRecord) {
+  const auto run_interleaved = [](Transport& transport) -> Task<Result<bool>> {
+    const std::unique_ptr<Client> client = create_client(transport, {});
+    SocketConnection connection(nullptr, /*is_pipelined=*/true);
+    const auto disk = (co_await block::DiskClient::open_disk(*client, "disk", {}, 1s, false)).value();
+    const Status deleted = co_await delete_user_volume(transport, "disk", false, "test");
+    EXPECT_TRUE(deleted);
+    disk->bind_connection(connection, {.writer = {1}, .peer = {1}});
+    co_return co_await disk->record_writer(1s, /*waits_if_detached=*/false);
+  };
+  const Result<bool> is_recorded = caller->run_task(run_interleaved(get_transport()));
+  ASSERT_FALSE(is_recorded);
+  EXPECT_EQ(is_recorded.error().code, ErrorCode::not_found);
+}
+
+TEST_F(WriterRecordTest, DeletionOfADiskThatOnlyTheNameIndexListsReservesItsName) {
+  const QueryNamesRequest request{.updates = {{.volume = {1}, .name = "lost"}}};
+  ASSERT_TRUE(caller->run_task(query_current_index(get_transport(), request)));
+  ASSERT_TRUE(caller->run_task(delete_user_volume(get_transport(), "lost", true, "test")));
+  ASSERT_FALSE(create_disk({{.name = "lost", .size_bytes = kShardSize}}));
+  ASSERT_TRUE(caller->run_task(reset_disk_clients(get_transport(), "lost")));
+  EXPECT_TRUE(create_disk({{.name = "lost", .size_bytes = kShardSize}}));
+}
+
+TEST_F(WriterRecordTest, ResetReleasesAReservedNameThatABucketHas) {
+  ASSERT_TRUE(caller->run_task(reserve_name(get_transport(), "reserved")));
+  ASSERT_TRUE(caller->run_task(create_volume(get_transport(), {{"reserved", VolumeKind::bucket, 0, "acme"}}, "test")));
+  EXPECT_TRUE(caller->run_task(reset_disk_clients(get_transport(), "reserved")));
+  EXPECT_FALSE(caller->run_task(release_reserved_name(get_transport(), "reserved")).value());
 }
 
 TEST_F(WriterRecordTest, RecordDoesNotWaitForTheRateLimit) {
