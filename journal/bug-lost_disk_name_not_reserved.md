@@ -14,8 +14,9 @@ where it exited 2.
 
 **Failed attempts:** None.
 
-**Cost:** An entry has no kind. The deletion of any such entry, other than a tenant's bucket's, therefore reserves the name,
+**Cost:** An entry has no kind. The deletion of any such entry, other than a tenant's bucket or key volume, therefore reserves the name,
 which affects only the creation of a disk.
 
-**Test:** `WriterRecordTest.DeletionOfADiskThatOnlyTheNameIndexListsReservesItsName` and
+**Test:** `DeadHost.DiskGetsTheNameOfAnErasedVolumeAfterItsDeletionAndAReset`,
+`WriterRecordTest.DeletionOfADiskThatOnlyTheNameIndexListsReservesItsName` and
 `WriterRecordTest.ResetReleasesAReservedNameThatABucketHas`.

@@ -8,6 +8,7 @@
 #include "base/try.h"
 #include "fleet/completeness.h"
 #include "fleet/name_index_builder.h"
+#include "fleet/reserved_names.h"
 #include "fleet/scan.h"
 #include "fleet/shards.h"
 #include "ownership/bucket_names.h"
@@ -211,9 +212,11 @@ Task<Result<bool>> release_lost_name(Transport& transport, std::string name) {
                          fmt::join(missing_names, ", "));
   }
   FHV_TRY(co_return, check_inventories(view));
-  // An entry has no kind, so each one other than a tenant's bucket can be that of a disk with a TCP client.
-  if (std::ranges::any_of(request.updates, [](const NameEntry& entry) { return entry.tenant.empty(); }))
-    FHV_TRY(co_return, co_await reserve_name(transport, name));
+  // An entry has no kind, and the records of a lost disk's TCP clients are lost too.
+  const auto may_be_disk = [](const NameEntry& entry) {
+    return entry.tenant.empty() && check_unreserved_name(entry.name);
+  };
+  if (std::ranges::any_of(request.updates, may_be_disk)) FHV_TRY(co_return, co_await reserve_name(transport, name));
   FHV_TRY(co_return, co_await query_current_index(transport, std::move(request)));
   co_return true;
 }

@@ -105,6 +105,16 @@ TEST_F(DeadHost, PlainDeletionFreesTheNameOfAnErasedVolume) {
   for (const Member& member : list_members()) restart_with_disk(member, {});
   ASSERT_FALSE(create_first_volume());
   EXPECT_TRUE(caller->run_task(delete_user_volume(get_transport(), "v0", false, "test")));
+  EXPECT_TRUE(caller->run_task(create_volume(get_transport(), {{"v0", VolumeKind::file}}, "test")));
+}
+
+TEST_F(DeadHost, DiskGetsTheNameOfAnErasedVolumeAfterItsDeletionAndAReset) {
+  stop_nodes(list_members());
+  for (const Member& member : list_members()) restart_with_disk(member, {});
+  ASSERT_FALSE(create_first_volume());
+  EXPECT_TRUE(caller->run_task(delete_user_volume(get_transport(), "v0", false, "test")));
+  ASSERT_FALSE(create_first_volume());  // A TCP client of the erased disk could reconnect.
+  EXPECT_TRUE(caller->run_task(reset_disk_clients(get_transport(), "v0")));
   EXPECT_TRUE(create_first_volume());
 }
 
