@@ -18,3 +18,5 @@ needs positions that the owner authenticates.
 **Cost:** None.
 
 **Test:** `LostWrites.CopyThatHasNotRestartedRefutesAFalsePosition`.
+`k23_false_position.py` in `tests/known_bugs` shows the rest. The original script cannot authenticate, since it lacks the volume's
+id that `credential create --volume` now puts into a credential.

@@ -13,3 +13,4 @@
 **Cost:** None.
 
 **Test:** `DeadHost.KeyVolumeCanBeDeletedOnlyOnceItIsLost`.
+The original script's `retire` now needs `--powered-off`. It passes with that flag and `--not-deleted`.

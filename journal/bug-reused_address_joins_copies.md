@@ -17,3 +17,4 @@ node's name.
 `NodeAtTheAddressOfAnotherDoesNotBecomeTheWitness`.
 In the original case with a witness, the drain now exits 1 and names the outdated `cluster.toml`. The members stay on three
 hosts. The later failover waits for a recorder (R21) until that file is updated, since the only one has the reused address.
+The original script's `retire` now needs `--powered-off`, since the survivor's backfill has not ended. It passes with that flag.
