@@ -13,6 +13,7 @@
 
 #include "base/log.h"
 #include "io/event_loop.h"
+#include "io/future.h"
 #include "io/peer_watch.h"
 #include "io/socket_address.h"
 #include "io/stream.h"
@@ -21,6 +22,8 @@ namespace fhv {
 namespace {
 
 constexpr Duration kAcceptRetryInterval = 100ms;
+// The minimum that RFC 8305 recommends between the connection attempts to two addresses of a host.
+constexpr Duration kNextAddressDelay = 100ms;
 // A socket that always has data must not keep the other coroutines of the thread from running.
 constexpr int kMaxReadsWithoutSuspension = 16;
 // A reader that expects more still wakes at this size, so that its work overlaps the arrival of the rest.
@@ -227,8 +230,10 @@ void remove_stale_socket(const SocketAddress& address) {
   }
 }
 
-// Yields the stream, or an errno value.
-Task<std::expected<std::unique_ptr<Stream>, int>> connect_socket(SocketAddress address) {
+// The stream, or an errno value.
+using ConnectResult = std::expected<std::unique_ptr<Stream>, int>;
+
+Task<ConnectResult> connect_socket(SocketAddress address) {
   UniqueDescriptor socket = create_socket(address);
   if (!socket) co_return std::unexpected(errno);
   const int descriptor = socket.get();
@@ -246,6 +251,28 @@ Task<std::expected<std::unique_ptr<Stream>, int>> connect_socket(SocketAddress a
     }
   }
   co_return stream;
+}
+
+// Sets `result` on success, or if this is the last of `remaining_count` attempts to fail.
+Task<Done> run_attempt(SocketAddress address, std::size_t& remaining_count, Future<ConnectResult> result) {
+  ConnectResult stream = co_await connect_socket(address);
+  if (stream || --remaining_count == 0) result.set_value(std::move(stream));
+  co_return Done{};
+}
+
+// Yields the first stream that connects, or the errno value of the last failure. An address that drops packets never
+// fails within the caller's timeout, so its attempt continues beside those of the following addresses.
+Task<ConnectResult> connect_any_socket(std::vector<SocketAddress> addresses) {
+  if (addresses.size() == 1) co_return co_await connect_socket(addresses.front());
+  const Future<ConnectResult> result;
+  std::size_t remaining_count = addresses.size();
+  TaskScope attempts;
+  for (const SocketAddress& address : addresses) {
+    if (result.is_ready()) break;
+    const Future<Done> attempt = start_task(attempts, run_attempt(address, remaining_count, result));
+    co_await attempt.wait_for(kNextAddressDelay);
+  }
+  co_return co_await result;
 }
 
 }  // namespace
@@ -269,13 +296,10 @@ Result<std::unique_ptr<Listener>> open_listener(const std::string& address, bool
 Task<Result<std::unique_ptr<Stream>>> connect_stream(std::string address) {
   const Result<std::vector<SocketAddress>> resolved = co_await look_up_address(address);
   if (!resolved) co_return make_error(ErrorCode::unreachable, "{}", resolved.error().message);
-  int error = 0;
-  for (const SocketAddress& candidate : *resolved) {
-    auto stream = co_await connect_socket(candidate);
-    if (stream) co_return std::move(*stream);
-    error = stream.error();
-  }
-  co_return make_error(ErrorCode::unreachable, "{}", make_system_error(error, "connect to " + address).error().message);
+  auto stream = co_await connect_any_socket(*resolved);
+  if (stream) co_return std::move(*stream);
+  co_return make_error(ErrorCode::unreachable, "{}",
+                       make_system_error(stream.error(), "connect to " + address).error().message);
 }
 
 std::unique_ptr<Stream> adopt_socket(UniqueDescriptor socket) {

@@ -1,10 +1,14 @@
-"""Outdated copies of cluster.toml, and a slow name server."""
+"""Outdated copies of cluster.toml, a slow name server, and hosts with two addresses."""
 
 import re
 import shutil
+import socket
 import subprocess
 import time
+from contextlib import ExitStack
 from pathlib import Path
+
+import pytest
 
 from fault_suite.machines import start_orchestrator
 from fault_suite.pinned_volumes import BUSY_NAMES, get_highest_generation, list_members, run_pinned_volumes
@@ -92,19 +96,37 @@ def test_cordon_of_a_rack_fails_if_the_inventory_lacks_one_of_its_nodes(create_c
     assert [node["name"] for node in cluster.run_json("node", "list")["nodes"] if node["cordoned"]] == ["n1", "n5"]
 
 
+def create_resolver_environment(cluster, resolver_name):
+    """Returns an environment whose inventory has host names, and which preloads the mock `resolver_name`."""
+    library = cluster.root / f"{resolver_name}.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name(f"{resolver_name}.c")],
+                   check=True)
+    inventory = cluster.directory / "cluster.toml"
+    directory = create_stale_directory(cluster)
+    (directory / "cluster.toml").write_text(
+        re.sub(r'(name = "(\w+)"\naddress = ")[^:]+', r"\1\2.fhv.invalid", inventory.read_text()))
+    return {**cluster.environment, "FHV_CLUSTER": str(directory), "LD_PRELOAD": str(library),
+            "RESOLVED_ADDRESS": cluster.get_process("n0")["address"].partition(":")[0],
+            "ASAN_OPTIONS": cluster.environment.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+
+
+@pytest.mark.parametrize("drops_packets", [False, True])
+def test_node_is_reached_at_the_second_address_of_its_host(cluster, drops_packets):
+    first_address = "127.0.0.2"
+    environment = {**create_resolver_environment(cluster, "multihomed_resolver"), "FIRST_ADDRESS": first_address}
+    with ExitStack() as sockets:
+        for node in cluster.run_json("cluster", "ps")["nodes"] if drops_packets else []:
+            # A listener whose queue is full drops each SYN.
+            address = (first_address, int(node["address"].partition(":")[2]))
+            sockets.enter_context(socket.create_server(address, backlog=0))
+            sockets.enter_context(socket.create_connection(address))
+        assert cluster.run_json("scan", env=environment)["unreachable"] == []
+
+
 def test_slow_name_server_delays_no_failover_and_stops_no_drain(create_cluster):
     cluster = create_cluster(5)
-    library = cluster.root / "slow_resolver.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_resolver.c")], check=True)
-    inventory = cluster.directory / "cluster.toml"
     # The commands that set the test up keep the numeric addresses, since each would wait for its first lookup.
-    fast_environment = cluster.environment
-    slow_directory = create_stale_directory(cluster)
-    (slow_directory / "cluster.toml").write_text(
-        re.sub(r'(name = "(\w+)"\naddress = ")[^:]+', r"\1\2.fhv.invalid", inventory.read_text()))
-    slow_environment = {**fast_environment, "FHV_CLUSTER": str(slow_directory), "LD_PRELOAD": str(library),
-                        "RESOLVED_ADDRESS": cluster.get_process("n0")["address"].partition(":")[0],
-                        "ASAN_OPTIONS": fast_environment.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+    slow_environment = create_resolver_environment(cluster, "slow_resolver")
     nodes = {}
     for node in cluster.run_json("cluster", "ps")["nodes"]:
         cluster.kill(node["name"])
