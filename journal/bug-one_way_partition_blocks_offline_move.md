@@ -1,21 +1,20 @@
-# An offline move stays detached if the owner cannot connect to its destination
+# An offline move stayed detached if the owner could not call its destination, or that disk was full
 
-**Status:** open.
+**Status:** fixed.
 
-**Found by:** model-run testing of drains.
+**Found by:** model-run testing of drains; the full disk in the simulator.
 
-**Promise:** P4 (every interrupted move resolves), OWN-8.
+**Symptom:** The owner's packets to the destination were dropped, or the destination's disk filled during `fhv move
+--offline`. The volume refused I/O indefinitely, also with an orchestrator.
 
-**Trigger:** The owner's packets to the destination's port are dropped, before or during `fhv move --offline`. The destination still
-reaches the owner.
+**Cause:** `MoveSource::run_move_watch` counted only the checks without a subscription, and such a destination keeps
+subscribing.
 
-**Effect:** The volume stays detached and refuses I/O (observed for 190 s), also with an orchestrator. The command prints `queued`
-without a cause, and the owner logs nothing.
+**Fix:** It also counts a check at which the destination reports a disconnection, or an error and no progress, for 10 s. The
+sixth in a row aborts the move.
 
-**Cause (from reading):** `MoveSource::run_move_watch` (src/node/move_source.cpp) counts only checks without a subscription. The
-destination keeps subscribing, so the abort of 2ced21a never runs, although the owner's seed stream cannot connect.
+**Failed attempts:** None.
 
-**Frequency:** 4 of 4 at 98ef367: two plain runs, one with `--orchestrator`, one with the partition during the copy.
-**Control** (both directions are dropped): aborted, and readable after 96 s.
+**Cost:** An offline move that is paused or queued for a minute after an error is aborted too, and must be repeated.
 
-**Test:** tests/known_bugs/scripts/one_way_partition_blocks_offline_move.py, an expected failure.
+**Test:** `EndedMove.OwnerRollsBackAnOfflineMove*`.

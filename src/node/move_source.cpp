@@ -8,7 +8,7 @@ namespace {
 
 // A destination subscribes every two seconds. After this long without that, the owner asks it for the move.
 constexpr Duration kMoveCheckInterval = 10s;
-// An offline move is aborted after this many consecutive checks without a subscription.
+// An offline move is aborted after this many consecutive checks that find it unsubscribed or stalled.
 constexpr int kMaxOfflineCheckCount = 6;
 // How long a new owner waits for the destination of an offline move to subscribe.
 constexpr Duration kOfflineResumeTimeout = 20s;
@@ -26,6 +26,12 @@ constexpr int kMaxFailedHandoffCount = 3;
 // A rollback crosses the owner's link too, so on a slow path it would only add to the wait.
 constexpr int kAllowedReplyTimeCount = 3;
 constexpr Duration kClientCheckInterval = 50ms;
+
+// Idleness without an error is normal for a move that is queued, paused or rate-limited.
+bool is_move_stalled(const MoveStatus& move) {
+  return move.disconnected_ms >= kMoveDisconnectionLimitMs ||
+         (!move.last_error.empty() && std::chrono::milliseconds(move.idle_ms) >= kMoveCheckInterval);
+}
 
 }  // namespace
 
@@ -49,7 +55,8 @@ Task<> MoveSource::run_move_watch(MoveId move) {
   for (int check_count = 0;;) {
     co_await sleep_for(kMoveCheckInterval);
     if (!machine_.has_move(move)) co_return;
-    check_count = get_time() - get_move()->last_contact < kMoveCheckInterval ? 0 : check_count + 1;
+    const bool is_subscribed = get_time() - get_move()->last_contact < kMoveCheckInterval;
+    check_count = is_subscribed && !is_move_stalled(get_move()->status) ? 0 : check_count + 1;
     if (check_count == 0) continue;
     // Without an orchestrator, nothing else would end its detach.
     const bool is_overdue = get_move()->status.plan.is_offline && check_count >= kMaxOfflineCheckCount;

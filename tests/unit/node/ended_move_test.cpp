@@ -21,6 +21,13 @@ class EndedMove : public VolumeFixture {
     EXPECT_TRUE(has_expected_data());
   }
 
+  void expect_delayed_rollback() {
+    run_for(50s);
+    EXPECT_EQ(get_view().state, VolumeState::detached);
+    run_for(70s);
+    EXPECT_EQ(get_view().state, VolumeState::attached);
+  }
+
   void fail_over_from_owner() {
     stop_node("n0");
     ASSERT_TRUE(write_data());
@@ -118,12 +125,39 @@ TEST_F(EndedMove, MaintenanceOfTheDestinationPostponesTheHandoff) {
 TEST_F(EndedMove, OwnerRollsBackAnOfflineMoveToADeadNode) {
   start_slow_move(true);
   stop_node("n3");
-  run_for(50s);
-  EXPECT_EQ(get_view().state, VolumeState::detached);
-  run_for(70s);
-  EXPECT_EQ(get_view().state, VolumeState::attached);
+  expect_delayed_rollback();
   start_node("n3");
   expect_no_copy_on_destination();
+}
+
+TEST_F(EndedMove, OwnerRollsBackAnOfflineMoveToANodeThatItCannotCall) {
+  filter.is_rejected = [](const ReceivedCall& call) { return call.client_name == "n0" && call.server_name == "n3"; };
+  start_slow_move(true);
+  expect_delayed_rollback();
+  expect_no_copy_on_destination();
+}
+
+TEST_F(EndedMove, OwnerRollsBackAnOfflineMoveWhoseCallsFailDuringTheCopy) {
+  start_slow_move(true);
+  filter.is_rejected = [](const ReceivedCall& call) { return call.client_name == "n0" && call.server_name == "n3"; };
+  expect_no_copy_on_destination();
+}
+
+TEST_F(EndedMove, OwnerRollsBackAnOfflineMoveToAFullDisk) {
+  start_slow_move(true);
+  cluster->get_host("n3").get_store().set_full(true);
+  expect_delayed_rollback();
+  expect_no_copy_on_destination();
+}
+
+TEST_F(EndedMove, OfflineMoveOutlastsAPause) {
+  set_node_intent("n1", {.is_drain_paused = true});
+  start_slow_move(true);
+  run_for(5min);
+  EXPECT_EQ(get_view().state, VolumeState::detached);
+  set_node_intent("n1", {.is_drain_paused = false});
+  run_for(1min);
+  EXPECT_EQ(format_members(), "n0 n3 n2");
 }
 
 }  // namespace
